@@ -1,0 +1,43 @@
+# The front door to the build. CMake and Ninja do the work.
+JOBS ?= $(shell nproc)
+CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+
+.PHONY: all test unit sanitize e2e lint format test-deps clean
+
+all: build/build.ninja
+	ninja -C build -j$(JOBS) stitch stitch-lab
+
+build/build.ninja: tools/packages/build.txt
+	tools/install-packages build
+	$(CONFIGURE) -B build
+
+build-asan/build.ninja: build/build.ninja
+	$(CONFIGURE) -B build-asan -DSTITCH_SANITIZE=ON
+
+test: test-deps
+	$(MAKE) unit lint sanitize e2e
+
+test-deps:
+	tools/install-packages build test
+
+unit: build/build.ninja
+	ninja -C build -j$(JOBS)
+	ctest --test-dir build -j$(JOBS) --output-on-failure
+
+sanitize: build-asan/build.ninja
+	ninja -C build-asan -j$(JOBS)
+	ctest --test-dir build-asan -j$(JOBS) --output-on-failure
+
+e2e: all
+	/usr/bin/python3 -m pytest -rs tests
+
+lint: build/build.ninja
+	ninja -C build -j$(JOBS)
+	tools/lint
+
+format:
+	tools/lint --format
+
+clean:
+	rm -rf build build-asan dist

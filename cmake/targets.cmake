@@ -1,0 +1,39 @@
+# stitch_library(NAME [DEPS ...] [TEST_DEPS ...] [SOURCES ...])
+#
+# Makes a library of the folder's *.cc and *.proto files, and the program NAME_test of its
+# *_test.cc files. A *_fuzzer.cc file belongs to neither.
+function(stitch_library name)
+  cmake_parse_arguments(arg "" "" "DEPS;TEST_DEPS;SOURCES" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "_(test|fuzzer)\\.cc$")
+  foreach(proto ${protos})
+    file(RELATIVE_PATH path ${CMAKE_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "proto$" "pb" stem ${CMAKE_BINARY_DIR}/generated/${path})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protoc -I${CMAKE_SOURCE_DIR}/src --cpp_out=${CMAKE_BINARY_DIR}/generated ${proto}
+      DEPENDS ${proto})
+    list(APPEND sources ${stem}.cc ${stem}.h)
+    list(APPEND arg_DEPS ext_protobuf)
+  endforeach()
+  add_library(${name} STATIC ${sources} ${arg_SOURCES})
+  set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_link_libraries(${name} PUBLIC ${arg_DEPS})
+  if(tests)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test ${name} ${arg_TEST_DEPS} GTest::gmock GTest::gtest_main)
+    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
+    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+  endif()
+endfunction()
+
+# stitch_program(NAME LIBRARY...) makes a program of the folder's *.cc files.
+function(stitch_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} ${ARGN})
+endfunction()
+
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)

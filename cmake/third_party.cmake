@@ -1,0 +1,20 @@
+# Every library that ships is linked statically, so the programs need only the C library.
+find_package(PkgConfig REQUIRED)
+find_package(GTest REQUIRED)
+
+function(static_package name)
+  pkg_check_modules(${name} REQUIRED QUIET ${ARGN})
+  set(libraries ${${name}_STATIC_LIBRARIES})
+  list(REMOVE_DUPLICATES libraries)
+  list(REMOVE_ITEM libraries m dl rt pthread atomic)
+  list(TRANSFORM libraries REPLACE "(.+)" "-l:lib\\1.a")
+  add_library(ext_${name} INTERFACE)
+  target_link_libraries(ext_${name} INTERFACE ${libraries})
+endfunction()
+
+static_package(zstd libzstd)
+static_package(lz4 liblz4)
+static_package(absl absl_flat_hash_map absl_flat_hash_set absl_btree absl_inlined_vector absl_time)
+static_package(protobuf protobuf)
+static_package(grpc grpc++ protobuf libcares re2 openssl zlib)
+static_package(bpf libbpf libdw libelf)

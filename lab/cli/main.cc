@@ -1,0 +1,6 @@
+#include "program/program.h"
+
+int main(int argc, char** argv) {
+  return stitch::RunProgram("stitch-lab", "Workloads and simulators for testing stitch.", argc,
+                            argv);
+}

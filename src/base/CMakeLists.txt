@@ -1,0 +1,1 @@
+stitch_library(base DEPS ext_zstd ext_absl)

@@ -1,0 +1,112 @@
+// The little-endian and LEB128 fields that every packed format is made of.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+namespace stitch {
+
+constexpr uint64_t Zigzag(int64_t value) {
+  return (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
+}
+constexpr int64_t Unzigzag(uint64_t value) {
+  return static_cast<int64_t>((value >> 1) ^ (0 - (value & 1)));
+}
+
+class WireWriter {
+ public:
+  template <typename T>
+    requires std::has_unique_object_representations_v<T>
+  void Fixed(const T& value) {
+    std::memcpy(Room(sizeof value), &value, sizeof value);
+    size_ += sizeof value;
+  }
+  void Varint(uint64_t value) {
+    char* const begin = Room(10);
+    char* out = begin;
+    for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+    *out++ = static_cast<char>(value);
+    size_ += out - begin;
+  }
+  void Signed(int64_t value) { Varint(Zigzag(value)); }
+  void Raw(std::string_view bytes) {
+    std::copy(bytes.begin(), bytes.end(), Room(bytes.size()));
+    size_ += bytes.size();
+  }
+  // A length, then the bytes.
+  void String(std::string_view bytes) {
+    Varint(bytes.size());
+    Raw(bytes);
+  }
+
+  size_t size() const { return size_; }
+  std::string_view view() const { return {buffer_.data(), size_}; }
+  void Clear() { size_ = 0; }
+  std::string Take() {
+    buffer_.resize(std::exchange(size_, 0));
+    return std::exchange(buffer_, {});
+  }
+
+ private:
+  char* Room(size_t bytes) {
+    if (buffer_.size() - size_ < bytes) [[unlikely]] {
+      buffer_.resize(std::max(2 * buffer_.size(), size_ + bytes + 54));
+    }
+    return buffer_.data() + size_;
+  }
+
+  std::string buffer_;
+  size_t size_ = 0;
+};
+
+// Throws Error instead of reading past the end.
+class WireReader {
+ public:
+  explicit WireReader(std::string_view bytes) : at_(bytes.data()), end_(at_ + bytes.size()) {}
+
+  template <typename T>
+    requires std::has_unique_object_representations_v<T>
+  T Fixed() {
+    T value;
+    std::memcpy(&value, Raw(sizeof value).data(), sizeof value);
+    return value;
+  }
+  uint64_t Varint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64 && at_ != end_; shift += 7) {
+      const auto byte = static_cast<uint8_t>(*at_++);
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return value;
+    }
+    CutOff();
+  }
+  int64_t Signed() { return Unzigzag(Varint()); }
+  // A number of items that follow, each of at least one byte: safe to allocate for.
+  size_t Count() {
+    const uint64_t count = Varint();
+    if (count > left()) CutOff();
+    return count;
+  }
+  std::string_view Raw(size_t size) {
+    if (size > left()) CutOff();
+    return {std::exchange(at_, at_ + size), size};
+  }
+  std::string_view String() { return Raw(Varint()); }
+
+  size_t left() const { return end_ - at_; }
+  bool done() const { return at_ == end_; }
+  std::string_view rest() const { return {at_, left()}; }
+
+ private:
+  [[noreturn]] static void CutOff();
+
+  const char* at_;
+  const char* end_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,3 @@
+stitch_program(stitch
+  program
+)

@@ -1,0 +1,72 @@
+// A batch is about 100 ms of one host's stream: the unit of sending, storing and retrying.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/hash.h"
+#include "event/event.h"
+
+namespace stitch {
+
+// One run of one collector. Random, so that a cloned image starts a stream of its own.
+using StreamId = uint64_t;
+
+enum class Loss : uint8_t { kRingFull, kRecursion, kTableFull, kSpoolFull, kUncleanEnd };
+// An unclean end loses an unknown number of events, so that entry counts ends.
+inline constexpr std::array<std::string_view, 5> kLossNames = {
+    "ring_full", "recursion", "table_full", "spool_full", "unclean_end"};
+using LossCounts = std::array<uint64_t, kLossNames.size()>;
+
+inline constexpr size_t kMaxBatchEvents = 1 << 17;
+inline constexpr size_t kMaxBatchBytes = 3 << 20;
+inline constexpr size_t kMaxNameBytes = 255;
+// A definition is sent with an id's first use in each period of this length, and after a gap. So a
+// reader may forget an id that has been quiet for longer.
+inline constexpr Nanos kDefinitionPeriod = 10 * kSecond;
+
+struct BatchHeader {
+  StreamId stream = 0;
+  uint64_t sequence = 0;     // From 0, with no holes.
+  uint64_t first_event = 0;  // The sum of `events` over all earlier batches.
+  uint32_t events = 0;       // Gap markers are not counted.
+  bool last = false;         // The stream ends here.
+  Nanos begin = 0;           // The previous batch's `progress`, or the stream's start.
+  Nanos progress = 0;        // begin <= each event's time <= progress. Later events are no earlier.
+  Nanos clock_offset = 0;    // Cluster time (Unix nanoseconds) less the host's monotonic time.
+  LossCounts lost{};         // Since the stream began.
+  std::string host;
+
+  bool operator==(const BatchHeader&) const = default;
+};
+
+struct Batch {
+  BatchHeader header;
+  // These apply before the batch's events. A later definition of an id replaces the earlier one.
+  std::vector<ThreadInfo> threads;
+  std::vector<ObjectInfo> objects;
+  std::vector<Event> events;  // In time order.
+
+  bool operator==(const Batch&) const = default;
+};
+
+// An event's identity is its stream and its index there. Sums of this value stand for sets of them.
+constexpr uint64_t EventChecksum(StreamId stream, uint64_t index) { return Mix(stream + index); }
+
+// Sets `events` in the header and rounds times down to ticks. Throws Error past a limit above.
+std::string EncodeBatch(const Batch& batch);
+
+// Verifies the checksum of the whole batch and reads the header alone. Throws Error.
+BatchHeader ReadBatchHeader(std::string_view bytes);
+
+// Reuses the memory of `batch`. Throws Error for anything but a well-formed batch, whose enums are
+// in range and whose times are in order and within the header's. Ids may still be undefined.
+void DecodeBatch(std::string_view bytes, Batch& batch);
+
+// The same body under another header, with the same `events`. Times move with `begin`.
+std::string ReplaceBatchHeader(std::string_view bytes, const BatchHeader& header);
+
+}  // namespace stitch

@@ -1,0 +1,55 @@
+// Where events went. Every acknowledged event is in one graph, unmatched for one reason, or open.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "event/batch.h"
+
+namespace stitch {
+
+// A set of events: how many, and the sum of their EventChecksum.
+struct Tally {
+  uint64_t count = 0;
+  uint64_t checksum = 0;
+
+  Tally& operator+=(const Tally& other) {
+    count += other.count;
+    checksum += other.checksum;
+    return *this;
+  }
+  bool operator==(const Tally&) const = default;
+};
+
+enum class Unmatched : uint8_t {
+  kBackground,  // The thread was idle, or worked for no request.
+  kSetUp,       // A connection's opening exchanges.
+  kNoReply,     // Input that was never answered.
+  kUnclaimed,   // A hop whose caller's request was settled without it.
+  kGap,         // Lost events made its request unknowable.
+  kLate,        // It arrived for a window that was already sealed.
+  kOverLimit,   // A limit on size or age was passed.
+  kMalformed,   // Its batch passed the checksum but could not be decoded.
+};
+inline constexpr std::array<std::string_view, 8> kUnmatchedNames = {
+    "background", "set_up", "no_reply", "unclaimed", "gap", "late", "over_limit", "malformed"};
+
+// One window's movements. What is open is the running sum of `arrived` less the rest.
+struct Ledger {
+  Tally arrived;
+  Tally in_graphs;
+  std::array<Tally, kUnmatchedNames.size()> unmatched{};
+  LossCounts lost{};
+
+  Ledger& operator+=(const Ledger& other) {
+    arrived += other.arrived;
+    in_graphs += other.in_graphs;
+    for (size_t i = 0; i < unmatched.size(); ++i) unmatched[i] += other.unmatched[i];
+    for (size_t i = 0; i < lost.size(); ++i) lost[i] += other.lost[i];
+    return *this;
+  }
+  bool operator==(const Ledger&) const = default;
+};
+
+}  // namespace stitch

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace stitch {
+
+// Windows divide cluster time evenly, counting from the Unix epoch.
+using Window = int64_t;
+
+inline constexpr Nanos kWindowLength = 500 * kMillisecond;
+// Hosts' clocks may differ by this many windows without changing any graph.
+inline constexpr Window kSkewWindows = 2;
+// A hop that no request has claimed after this many windows is unmatched.
+inline constexpr Window kHorizonWindows = 120;
+
+constexpr Window WindowOf(Nanos cluster_time) { return cluster_time / kWindowLength; }
+constexpr Nanos StartOf(Window window) { return window * kWindowLength; }
+
+// [begin, end)
+struct WindowRange {
+  Window begin = 0;
+  Window end = 0;
+};
+
+}  // namespace stitch

@@ -1,0 +1,55 @@
+// The join, as partitions by connection that exchange messages in rounds. Any count of partitions
+// gives the same requests, ledger and digest.
+//
+// To settle window W, a driver does this with every partition:
+//   1. Add each share of each stream's records, for the windows up to W + lookahead.
+//   2. Begin, then deliver every message and call Step, until a round in which none is sent.
+//   3. Finish.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/window.h"
+#include "join/piece.h"
+
+namespace stitch {
+
+// Splits encoded host windows of one window, or residues, into a share for each partition.
+std::vector<Bytes> SplitRecords(std::span<const Bytes> host_windows, size_t partitions);
+std::vector<Bytes> SplitResidue(const Bytes& residue, size_t partitions);
+
+class Partition {
+ public:
+  // A message for each partition, this one included. Empty bytes are no message.
+  using Outbox = std::vector<Bytes>;
+
+  // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
+  Partition(size_t index, size_t partitions, Window lookahead);
+  ~Partition();
+
+  // Shares may come in any order.
+  void AddRecords(Window window, Bytes share);
+  void AddResidue(Bytes share);
+
+  // Settles a run of windows in one set of rounds, with the results of settling them one by one.
+  // `everything` says that no records follow those added, so nothing may stay open.
+  Outbox Begin(WindowRange windows, bool everything);
+  Outbox Step(std::span<const Bytes> inbox);
+  // A piece for each window of the run that has anything, in order.
+  std::vector<Piece> Finish();
+
+  // What is unsettled from the finished windows, and what was claimed from later ones. New
+  // partitions that get every residue, and the records of the later windows, go on as these would.
+  Bytes Residue() const;
+
+  size_t MemoryBytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "explain/summary.h"
+#include "graph/window.h"
+#include "join/piece.h"
+
+namespace stitch {
+
+struct WindowInfo {
+  Window window = 0;
+  bool final = false;
+  PieceHead head;
+  std::vector<std::string> waiting_for;  // Hosts.
+};
+
+struct Extent {
+  WindowRange windows;      // From the oldest that is kept to the newest with a result.
+  Window final_before = 0;  // Earlier windows are final.
+  Window graphs_from = 0;   // Earlier windows have only their slow graphs left.
+  bool expired = false;     // Windows before `windows.begin` were deleted.
+  bool live = false;        // A stream is open, so the latest minute is the default range.
+};
+
+struct Audit {
+  uint64_t acknowledged = 0;  // Counted from the log, apart from the ledger.
+  Ledger settled;             // The sum over all final windows, expired ones too.
+  LossCounts lost{};          // As the streams last reported.
+  bool caught_up = false;     // Every stream has ended and every window is final.
+};
+
+// Where answers come from: a cluster, or recordings stitched in this process. Calls block, may come
+// from any thread, and throw Error rather than return a part of the answer.
+class Results {
+ public:
+  virtual ~Results() = default;
+
+  virtual Extent GetExtent() = 0;
+  // Windows that have nothing and wait for nobody may be left out.
+  virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
+  virtual Summary Summarize(WindowRange range) = 0;
+  // Inputs for ForEachRequest.
+  virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
+  virtual std::optional<Bytes> Graph(RequestId id) = 0;
+  virtual Audit GetAudit() = 0;
+};
+
+}  // namespace stitch
