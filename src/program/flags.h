@@ -1,0 +1,22 @@
+// Flags that several commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <string>
+
+#include "system/security.h"
+
+namespace stitch {
+
+// Adds --certs and --insecure.
+void AddSecurityFlags(CLI::App& command, Security& security);
+
+// Adds those and --cluster, which it returns.
+CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster);
+
+// A flag that takes a size such as 512M or 4GiB. Units are powers of 1024.
+CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& bytes,
+                         const std::string& help);
+
+}  // namespace stitch
