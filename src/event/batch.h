@@ -53,10 +53,18 @@ struct Batch {
   bool operator==(const Batch&) const = default;
 };
 
+// Whether `next` is the batch after `previous` in one stream.
+inline bool Follows(const BatchHeader& next, const BatchHeader& previous) {
+  return !previous.last && next.stream == previous.stream &&
+         next.sequence == previous.sequence + 1 &&
+         next.first_event == previous.first_event + previous.events &&
+         next.begin >= previous.progress;
+}
+
 // An event's identity is its stream and its index there. Sums of this value stand for sets of them.
 constexpr uint64_t EventChecksum(StreamId stream, uint64_t index) { return Mix(stream + index); }
 
-// Sets `events` in the header and rounds times down to ticks. Throws Error past a limit above.
+// Sets `events` in the header and rounds all times down to ticks. Throws Error past a limit above.
 std::string EncodeBatch(const Batch& batch);
 
 // Verifies the checksum of the whole batch and reads the header alone. Throws Error.

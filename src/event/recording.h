@@ -43,6 +43,7 @@ class RecordingReader {
   std::filesystem::path path_;
   std::ifstream file_;
   uint64_t offset_ = 0;
+  uint64_t end_ = 0;
   uint64_t batches_ = 0;
   BatchHeader header_;
 };
