@@ -1,0 +1,1 @@
+stitch_library(sim DEPS runtime)
