@@ -26,6 +26,11 @@ class WireWriter {
     std::memcpy(Room(sizeof value), &value, sizeof value);
     size_ += sizeof value;
   }
+  // Overwrites a field that Fixed wrote at `offset`.
+  template <typename T>
+  void Patch(size_t offset, const T& value) {
+    std::memcpy(buffer_.data() + offset, &value, sizeof value);
+  }
   void Varint(uint64_t value) {
     char* const begin = Room(10);
     char* out = begin;

@@ -2,12 +2,26 @@
 #pragma once
 
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/wire.h"
 #include "graph/hop.h"
 #include "graph/ledger.h"
 
 namespace stitch {
+
+// The parts of an encoded host window, as views into it.
+struct HostWindow {
+  Ledger ledger;
+  std::vector<Endpoint> servers;  // Where this stream's hops were received.
+  std::string_view open_calls;    // For CallRange::Decode.
+  std::string_view open_hops;     // For PackedHop::Read.
+  std::string_view hops;          // Likewise.
+
+  // Throws Error.
+  static HostWindow Decode(std::string_view bytes);
+};
 
 class HostWindowWriter {
  public:
@@ -25,6 +39,8 @@ class HostWindowWriter {
   // Events that arrived, those that the slicer settled as unmatched, and losses.
   Ledger& ledger() { return ledger_; }
 
+  bool empty() const;
+
   // The encoded window. The writer is empty afterwards.
   std::string Finish();
 
@@ -33,7 +49,14 @@ class HostWindowWriter {
   void Load(WireReader& in);
 
  private:
+  void AddServer(const Endpoint& server);
+  void Encode(WireWriter& out) const;
+
   Ledger ledger_;
+  std::vector<Endpoint> servers_;
+  WireWriter open_calls_;
+  WireWriter open_hops_;
+  WireWriter hops_;
 };
 
 }  // namespace stitch

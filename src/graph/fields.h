@@ -1,0 +1,62 @@
+// Fields that several packed formats share.
+#pragma once
+
+#include <cstring>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/wire.h"
+#include "graph/ledger.h"
+
+namespace stitch {
+
+inline void ExpectVersion(WireReader& in, uint8_t version, std::string_view format) {
+  if (const auto found = in.Fixed<uint8_t>(); found != version) {
+    throw Error("{} has format version {}; this program reads version {}", format, found, version);
+  }
+}
+
+inline constexpr std::array<uint8_t, 12> kMappedIpv4 = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255};
+
+inline void EncodeEndpoint(const Endpoint& endpoint, WireWriter& out) {
+  const bool ipv4 = std::memcmp(endpoint.address.data(), kMappedIpv4.data(), 12) == 0;
+  const std::string_view address(reinterpret_cast<const char*>(endpoint.address.data()), 16);
+  out.Fixed<uint8_t>(ipv4 ? 4 : 6);
+  out.Raw(ipv4 ? address.substr(12) : address);
+  out.Fixed(endpoint.port);
+}
+
+inline Endpoint DecodeEndpoint(WireReader& in) {
+  Endpoint endpoint;
+  if (in.Fixed<uint8_t>() == 4) {
+    std::memcpy(endpoint.address.data(), kMappedIpv4.data(), 12);
+    std::memcpy(endpoint.address.data() + 12, in.Raw(4).data(), 4);
+  } else {
+    std::memcpy(endpoint.address.data(), in.Raw(16).data(), 16);
+  }
+  endpoint.port = in.Fixed<uint16_t>();
+  return endpoint;
+}
+
+inline void EncodeLedger(const Ledger& ledger, WireWriter& out) {
+  const auto put = [&](const Tally& tally) {
+    out.Varint(tally.count);
+    out.Varint(tally.checksum);
+  };
+  put(ledger.arrived);
+  put(ledger.in_graphs);
+  for (const Tally& tally : ledger.unmatched) put(tally);
+  for (const uint64_t count : ledger.lost) out.Varint(count);
+}
+
+inline Ledger DecodeLedger(WireReader& in) {
+  const auto get = [&] { return Tally{in.Varint(), in.Varint()}; };
+  Ledger ledger;
+  ledger.arrived = get();
+  ledger.in_graphs = get();
+  for (Tally& tally : ledger.unmatched) tally = get();
+  for (uint64_t& count : ledger.lost) count = in.Varint();
+  return ledger;
+}
+
+}  // namespace stitch

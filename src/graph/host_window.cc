@@ -1,0 +1,88 @@
+#include "graph/host_window.h"
+
+#include <algorithm>
+
+#include "graph/fields.h"
+#include "graph/packed_hop.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kMaxServers = 64;
+
+}  // namespace
+
+HostWindow HostWindow::Decode(std::string_view bytes) {
+  WireReader in(bytes);
+  ExpectVersion(in, kVersion, "a host window");
+  HostWindow window;
+  window.ledger = DecodeLedger(in);
+  window.servers.resize(in.Count());
+  for (Endpoint& server : window.servers) server = DecodeEndpoint(in);
+  window.open_calls = in.String();
+  window.open_hops = in.String();
+  window.hops = in.String();
+  return window;
+}
+
+void HostWindowWriter::AddHop(const Hop& hop) {
+  AddServer(hop.server);
+  PackedHop::Encode(hop, hops_);
+}
+
+void HostWindowWriter::AddOpenCall(Link link, uint32_t size) {
+  CallRange{link, size, false}.Encode(open_calls_);
+}
+
+void HostWindowWriter::AddOpenHop(const Hop& hop) {
+  AddServer(hop.server);
+  PackedHop::Encode(hop, open_hops_);
+}
+
+bool HostWindowWriter::empty() const {
+  return hops_.size() + open_hops_.size() + open_calls_.size() == 0 && ledger_ == Ledger();
+}
+
+std::string HostWindowWriter::Finish() {
+  WireWriter out;
+  Encode(out);
+  ledger_ = {};
+  servers_.clear();
+  for (WireWriter* part : {&open_calls_, &open_hops_, &hops_}) part->Clear();
+  return out.Take();
+}
+
+void HostWindowWriter::Save(WireWriter& out) const {
+  WireWriter encoded;
+  Encode(encoded);
+  out.String(encoded.view());
+}
+
+void HostWindowWriter::Load(WireReader& in) {
+  HostWindow window = HostWindow::Decode(in.String());
+  *this = {};
+  ledger_ = window.ledger;
+  servers_ = std::move(window.servers);
+  open_calls_.Raw(window.open_calls);
+  open_hops_.Raw(window.open_hops);
+  hops_.Raw(window.hops);
+}
+
+void HostWindowWriter::AddServer(const Endpoint& server) {
+  // A Unix socket has no port, and no address that its callers know it by.
+  if (server.port == 0 || servers_.size() == kMaxServers) return;
+  if (std::ranges::find(servers_, server) == servers_.end()) servers_.push_back(server);
+}
+
+void HostWindowWriter::Encode(WireWriter& out) const {
+  out.Fixed(kVersion);
+  EncodeLedger(ledger_, out);
+  out.Varint(servers_.size());
+  for (const Endpoint& server : servers_) EncodeEndpoint(server, out);
+  out.String(open_calls_.view());
+  out.String(open_hops_.view());
+  out.String(hops_.view());
+}
+
+}  // namespace stitch
