@@ -1,3 +1,4 @@
 stitch_program(stitch-lab
+  payments
   program
 )

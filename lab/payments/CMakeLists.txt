@@ -1,0 +1,1 @@
+stitch_library(payments DEPS base ext_absl)
