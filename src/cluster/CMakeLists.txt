@@ -1,0 +1,1 @@
+stitch_library(cluster DEPS protocol store graph)

@@ -1,0 +1,85 @@
+// What the results plane needs from the control and ingest planes. For the loop thread only.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "cluster/state.pb.h"
+#include "event/batch.h"
+#include "graph/window.h"
+#include "runtime/runtime.h"
+
+namespace stitch {
+
+using NodeId = uint64_t;
+using TenureId = uint64_t;
+
+inline constexpr Window kEndOfTime = std::numeric_limits<Window>::max() / kWindowLength / 2;
+
+struct Progress {
+  // The tenure's records of earlier windows are decided. kEndOfTime once its slicer has ended.
+  Window complete_before = 0;
+  Window data_before = 0;  // One past its latest window with records; 0 if there is none.
+};
+
+struct HostWindow {
+  TenureId tenure = 0;
+  Window window = 0;
+  Bytes records;
+};
+
+struct IngestTotals {
+  uint64_t acknowledged = 0;
+  LossCounts lost{};
+};
+
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual NodeId self() const = 0;
+  // From one moment of the meta store, and never older than before. References last until the
+  // current task of the loop ends.
+  virtual const pb::ControlState& state() const = 0;
+  virtual const pb::Seal& seal() const = 0;
+  // Called, in a task of its own, after the state, the seal or any tenure's progress has changed.
+  virtual void Watch(Task changed) = 0;
+  // Reads the meta store now: for when a peer seems to know more. That takes 200 ms by itself.
+  virtual void Refresh() = 0;
+
+  // Stores `next` as seal number `next.number()`, if the last seal is the one before, the epoch is
+  // still `epoch`, and no tenure newer than `roster_revision` starts before `next.read_before()`.
+  // If `done` gets false the seal may have moved all the same: seal() will show it.
+  virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
+                        std::function<void(bool moved)> done) = 0;
+
+  // The furthest that any owner has reported, up to 200 ms ago. It never falls.
+  virtual Progress ProgressOf(const pb::Tenure& tenure) const = 0;
+  // How far ReadRecords can serve a tenure here. Nothing unless this node owns it. After a change
+  // of owner it starts behind ProgressOf, and catches up.
+  virtual std::optional<Progress> LocalProgress(TenureId tenure) const = 0;
+  // The records of these tenures in `windows`, from memory or disk. Every owner gives the same
+  // bytes. Nothing if one is not complete here to `windows.end`, or `windows.begin` is sealed.
+  virtual void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
+                           std::function<void(std::optional<std::vector<HostWindow>>)> done) = 0;
+
+  // Asks every live node, so the totals include all that was acknowledged before the call.
+  // Nothing if some stream's count cannot be had just now.
+  virtual void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) = 0;
+
+  // A live node that drains stays a member while this is true. It is false at first.
+  virtual void SetHoldsResults(bool holds) = 0;
+};
+
+// How many disks hold whatever is acknowledged or sealed.
+inline int CopiesOf(const pb::ControlState& state) {
+  int staying = 0;
+  for (const pb::Member& member : state.members()) staying += !member.draining();
+  return staying > 1 ? 2 : 1;
+}
+
+}  // namespace stitch

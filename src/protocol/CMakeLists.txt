@@ -1,0 +1,1 @@
+stitch_library(protocol DEPS runtime event)

@@ -1,0 +1,1 @@
+stitch_library(store DEPS runtime)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <numeric>
+
+namespace stitch {
+
+// Divides a node's memory and disk. Shares are fixed, so that no part can starve the one that would
+// free its space. Each part reports its use and keeps to its limit. For the loop thread only.
+class Budget {
+ public:
+  enum Account : uint8_t {
+    kBatchMemory,   // Batches on their way to disk, to a peer or to a slicer.
+    kRecordMemory,  // Sliced records of open windows, and checkpoints that are not stored yet.
+    kResultMemory,  // The join, provisional results, caches and queries.
+    kLogDisk,       // Batches, checkpoints and spilled records.
+    kResultDisk,
+  };
+
+  // The memory that no account has is for slicers, sockets and the allocator.
+  Budget(uint64_t memory, uint64_t disk)
+      : memory_(memory),
+        disk_(disk),
+        limits_{memory / 8, memory / 8, memory / 8 * 3, disk / 5 * 2, disk / 5 * 3} {}
+
+  uint64_t limit(Account account) const { return limits_[account]; }
+  uint64_t used(Account account) const { return used_[account]; }
+  bool Full(Account account) const { return used(account) >= limit(account); }
+  void Set(Account account, uint64_t bytes) { used_[account] = bytes; }
+  void Add(Account account, int64_t bytes) { used_[account] += bytes; }
+
+  uint64_t memory_limit() const { return memory_; }
+  uint64_t disk_limit() const { return disk_; }
+  uint64_t memory_used() const { return std::reduce(used_.begin(), used_.begin() + kLogDisk); }
+  uint64_t disk_used() const { return std::reduce(used_.begin() + kLogDisk, used_.end()); }
+
+ private:
+  using Amounts = std::array<uint64_t, kResultDisk + 1>;
+
+  uint64_t memory_;
+  uint64_t disk_;
+  Amounts limits_;
+  Amounts used_{};
+};
+
+}  // namespace stitch
