@@ -1,8 +1,10 @@
 // Who may talk to whom. See docs/security.md.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace stitch {
@@ -18,5 +20,29 @@ struct ClusterAccess {
   std::vector<std::string> addresses;  // Any of the stitchers, as HOST:PORT.
   Security security;
 };
+
+// A certificate's common name is its holder's role.
+inline constexpr const char* kStitcherRole = "stitcher";
+inline constexpr const char* kCollectorRole = "collector";
+inline constexpr const char* kReaderRole = "reader";
+inline constexpr const char* kEtcdRole = "etcd";
+
+// Servers are known by their role and not by their address, so one certificate serves any host.
+std::string ServerName(std::string_view role);
+
+bool MayCall(std::string_view role, std::string_view method);
+
+struct HostPort {
+  std::string host;  // An IPv6 address keeps its brackets.
+  uint16_t port = 0;
+};
+
+// Throws UsageError unless `address` is HOST:PORT.
+HostPort SplitAddress(const std::string& address);
+
+bool IsLoopback(const std::string& address);
+
+// Throws UsageError if `address` is malformed, or needs TLS or --insecure and has neither.
+void CheckAddress(const std::string& address, const Security& security);
 
 }  // namespace stitch

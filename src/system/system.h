@@ -23,7 +23,11 @@ class SystemLoop : public Loop {
 
 std::unique_ptr<SystemLoop> StartLoop();
 
-// Creates the folder if need be. Throws Error if another process has it open.
+// How many cores this process may keep busy, given its affinity and its cgroup's quota.
+int UsableCores();
+
+// Creates the folder if need be. Throws Error if another process has it open. An Append that fails
+// leaves the file as it was. After a failed Sync, every Append and Sync of that file fails.
 std::unique_ptr<Disk> OpenDisk(const std::filesystem::path& folder);
 
 // The largest message, head and parts together. A larger one fails like a lost one, and is logged.
@@ -31,15 +35,16 @@ inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
 class SystemNetwork : public Network {
  public:
-  // Starts to serve, and returns the address, with port 0 replaced. Throws Error.
-  virtual std::string Listen(const std::string& address) = 0;
-  // Why the last call to `address` got no reply, in words for a user. Call it on the loop.
+  // Starts to serve, and returns the address that others should call: `advertised` if given, or
+  // else `address` with port 0 and a wildcard host filled in. Once per loop. Throws Error.
+  virtual std::string Listen(const std::string& address, const std::string& advertised) = 0;
+  // Why the last call to `address` got no reply, in words for a user.
   virtual std::string Trouble(const std::string& address) = 0;
 };
 
-// Destroy these after the loop has stopped, and before the loop itself.
-std::unique_ptr<SystemNetwork> OpenNetwork(Loop& loop, const Security& security);
-std::unique_ptr<MetaStore> OpenEtcd(Loop& loop, const ClusterAccess& members);
+// Call their methods on the loop. Destroy them after it has stopped, and before it is destroyed.
+std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security);
+std::unique_ptr<MetaStore> OpenEtcd(SystemLoop& loop, const ClusterAccess& members);
 std::unique_ptr<MetaStore> OpenLocalMetaStore(Loop& loop, const std::filesystem::path& folder);
 
 }  // namespace stitch

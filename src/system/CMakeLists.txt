@@ -1,0 +1,1 @@
+stitch_library(system DEPS base runtime ext_grpc)

@@ -1,0 +1,92 @@
+#include "system/credentials.h"
+
+#include <grpc/grpc_security_constants.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::pair<const char*, int> kTransportSettings[] = {
+    // Left to itself, the window grows to tens of megabytes for each sender.
+    {GRPC_ARG_HTTP2_BDP_PROBE, 0},
+    {GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 2 << 20},
+    {GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20},
+    // A silent connection is replaced, rather than left to TCP's ever longer retries.
+    {GRPC_ARG_KEEPALIVE_TIME_MS, 6000},
+    {GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 6000},
+    {GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0},
+    {GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0},
+    {GRPC_ARG_ENABLE_CHANNELZ, 0},
+};
+
+constexpr std::pair<const char*, int> kClientSettings[] = {
+    {GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1},
+    {GRPC_ARG_ENABLE_RETRIES, 0},
+    {GRPC_ARG_ENABLE_HTTP_PROXY, 0},
+    {GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1},
+    {GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100},
+    {GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500},
+    {GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000},  // Despite its name, the time allowed to connect.
+};
+
+std::string ReadPem(const Security& security, const char* name) {
+  const std::filesystem::path path = security.certs / name;
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  if (text.view().find("-----BEGIN ") == std::string_view::npos) {
+    throw Error("cannot read {} as PEM: --certs takes one role's folder from `stitch certs`",
+                path.string());
+  }
+  return text.str();
+}
+
+}  // namespace
+
+Dialer::Dialer(const Security& security, const char* server_role)
+    : security_(security),
+      server_role_(server_role),
+      credentials_(security.certs.empty()
+                       ? grpc::InsecureChannelCredentials()
+                       : grpc::SslCredentials({.pem_root_certs = ReadPem(security, "ca.pem"),
+                                               .pem_private_key = ReadPem(security, "key.pem"),
+                                               .pem_cert_chain = ReadPem(security, "cert.pem")})) {}
+
+std::shared_ptr<grpc::Channel> Dialer::Dial(const std::string& address,
+                                            int max_message_bytes) const {
+  CheckAddress(address, security_);
+  grpc::ChannelArguments arguments;
+  for (const auto& [name, value] : kTransportSettings) arguments.SetInt(name, value);
+  for (const auto& [name, value] : kClientSettings) arguments.SetInt(name, value);
+  arguments.SetMaxReceiveMessageSize(max_message_bytes);
+  if (!security_.certs.empty()) arguments.SetSslTargetNameOverride(ServerName(server_role_));
+  return grpc::CreateCustomChannel("dns:///" + address, credentials_, arguments);
+}
+
+void AddListener(grpc::ServerBuilder& builder, const std::string& address, const Security& security,
+                 int& port) {
+  CheckAddress(address, security);
+  for (const auto& [name, value] : kTransportSettings) builder.AddChannelArgument(name, value);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 1);
+  auto credentials = grpc::InsecureServerCredentials();
+  if (!security.certs.empty()) {
+    grpc::SslServerCredentialsOptions options(
+        GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+    options.pem_root_certs = ReadPem(security, "ca.pem");
+    options.pem_key_cert_pairs = {{ReadPem(security, "key.pem"), ReadPem(security, "cert.pem")}};
+    credentials = grpc::SslServerCredentials(options);
+  }
+  builder.AddListeningPort(address, credentials, &port);
+}
+
+std::string CallerRole(const grpc::ServerContext& context, const Security& security) {
+  if (security.certs.empty()) return kStitcherRole;
+  const auto names = context.auth_context()->FindPropertyValues(GRPC_X509_CN_PROPERTY_NAME);
+  return names.size() == 1 ? std::string(names[0].begin(), names[0].end()) : "";
+}
+
+}  // namespace stitch

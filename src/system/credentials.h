@@ -1,0 +1,34 @@
+// Our settings for gRPC's connections.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <memory>
+#include <string>
+
+#include "system/security.h"
+
+namespace stitch {
+
+// Makes channels to servers of one role. Throws Error if the certificates cannot be used.
+class Dialer {
+ public:
+  Dialer(const Security& security, const char* server_role);
+
+  // Each channel is a connection of its own. Throws UsageError for an address that is not allowed.
+  std::shared_ptr<grpc::Channel> Dial(const std::string& address, int max_message_bytes) const;
+
+ private:
+  Security security_;
+  const char* server_role_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+};
+
+// `port` is set when the server is built.
+void AddListener(grpc::ServerBuilder& builder, const std::string& address, const Security& security,
+                 int& port);
+
+// Without TLS every caller is a stitcher.
+std::string CallerRole(const grpc::ServerContext& context, const Security& security);
+
+}  // namespace stitch

@@ -1,0 +1,126 @@
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "system/caller.h"
+#include "system/credentials.h"
+#include "system/listener.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kReconnectPause = 50 * kMillisecond;
+
+std::string ReachableAddress(const std::string& listened, int port) {
+  std::string host = SplitAddress(listened).host;
+  if (host == "0.0.0.0" || host == "[::]") {
+    std::array<char, HOST_NAME_MAX + 1> name{};
+    gethostname(name.data(), HOST_NAME_MAX);
+    host = name.data();
+  }
+  return fmt::format("{}:{}", host, port);
+}
+
+class GrpcNetwork final : public SystemNetwork {
+ public:
+  GrpcNetwork(EventLoop& loop, const Security& security)
+      : loop_(loop), security_(security), dialer_(security, kStitcherRole) {}
+
+  ~GrpcNetwork() override {
+    for (auto& [address, peer] : peers_) {
+      for (const auto& caller : peer.lanes) {
+        if (caller) caller->Cancel();
+      }
+    }
+  }
+
+  std::string Listen(const std::string& address, const std::string& advertised) override {
+    listener_.emplace(loop_, address, security_, handlers_);
+    self_ = advertised.empty() ? ReachableAddress(address, listener_->port()) : advertised;
+    return self_;
+  }
+
+  void Handle(std::string_view method, Handler handler) override {
+    handlers_[std::string(method)] = std::move(handler);
+  }
+
+  void Call(const std::string& address, Lane lane, std::string_view method, Message request,
+            Nanos timeout, Done done) override {
+    if (address == self_) return CallSelf(method, std::move(request), timeout, std::move(done));
+    Peer& peer = peers_[address];
+    std::shared_ptr<Caller>& caller = peer.lanes.at(static_cast<size_t>(lane));
+    try {
+      if (const size_t size = MessageSize(request); size > kMaxMessageBytes) {
+        Log("a call to {} of {} bytes is over the limit of {}", method, size, kMaxMessageBytes);
+        throw Error("the message is too large");
+      }
+      if (!caller || caller->ended()) caller = Connect(address, caller ? kReconnectPause : 0);
+    } catch (const Error& error) {
+      peer.trouble = error.what();
+      loop_.Post([done = std::move(done)] { done(std::nullopt); });
+      return;
+    }
+    caller->Call(method, std::move(request), timeout, std::move(done));
+  }
+
+  std::string Trouble(const std::string& address) override { return peers_[address].trouble; }
+
+ private:
+  struct Peer {
+    std::array<std::shared_ptr<Caller>, 2> lanes;
+    std::string trouble;
+  };
+
+  // A new channel each time: an old one would sit out its back-off although the peer is back.
+  std::shared_ptr<Caller> Connect(const std::string& address, Nanos pause) {
+    auto channel = dialer_.Dial(address, kChunkBytes);
+    auto caller = std::make_shared<Caller>(loop_, peers_[address].trouble);
+    loop_.After(pause, [caller, channel] { caller->Connect(channel); });
+    return caller;
+  }
+
+  void CallSelf(std::string_view method, Message request, Nanos timeout, Done done) {
+    auto waiting = std::make_shared<Done>(std::move(done));
+    const auto timer = loop_.StartTimer(timeout, [this, waiting] {
+      peers_[self_].trouble = "no answer in time";
+      std::exchange(*waiting, nullptr)(std::nullopt);
+    });
+    auto finish = [this, waiting, timer](std::optional<Message> reply) {
+      if (!*waiting) return;
+      loop_.CancelTimer(timer);
+      loop_.Post([done = std::exchange(*waiting, nullptr), reply = std::move(reply)]() mutable {
+        done(std::move(reply));
+      });
+    };
+    loop_.Post(
+        [this, method = std::string(method), request = std::move(request), finish]() mutable {
+          try {
+            const auto handler = handlers_.find(method);
+            if (handler == handlers_.end()) throw Error("it does not serve {}", method);
+            handler->second(std::move(request), finish);
+          } catch (const Error& error) {
+            peers_[self_].trouble = error.what();
+            finish(std::nullopt);
+          }
+        });
+  }
+
+  EventLoop& loop_;
+  const Security security_;
+  const Dialer dialer_;
+  Handlers handlers_;
+  std::map<std::string, Peer> peers_;
+  std::optional<Listener> listener_;
+  std::string self_;
+};
+
+}  // namespace
+
+std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security) {
+  return std::make_unique<GrpcNetwork>(dynamic_cast<EventLoop&>(loop), security);
+}
+
+}  // namespace stitch

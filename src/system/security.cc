@@ -1,0 +1,44 @@
+#include "system/security.h"
+
+#include <arpa/inet.h>
+
+#include <charconv>
+
+#include "base/error.h"
+
+namespace stitch {
+
+std::string ServerName(std::string_view role) { return fmt::format("{}.stitch.internal", role); }
+
+bool MayCall(std::string_view role, std::string_view method) {
+  return role == kStitcherRole || (role == kCollectorRole && method.starts_with("ingest.")) ||
+         (role == kReaderRole && method.starts_with("query."));
+}
+
+HostPort SplitAddress(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  HostPort parts{address.substr(0, colon)};
+  const char* const end = address.data() + address.size();
+  const auto parsed = std::from_chars(address.data() + (colon + 1), end, parts.port);
+  const bool bracketed = parts.host.starts_with('[') && parts.host.ends_with(']');
+  if (colon == std::string::npos || parsed.ec != std::errc() || parsed.ptr != end ||
+      parts.host.empty() || (!bracketed && parts.host.find_first_of(":/ ") != std::string::npos)) {
+    throw UsageError("'{}' is not an address of the form HOST:PORT", address);
+  }
+  return parts;
+}
+
+bool IsLoopback(const std::string& address) {
+  const std::string host = SplitAddress(address).host;
+  in_addr ipv4{};
+  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == 127;
+  return host == "localhost" || host == "[::1]";
+}
+
+void CheckAddress(const std::string& address, const Security& security) {
+  if (IsLoopback(address) || security.insecure || !security.certs.empty()) return;
+  throw UsageError("{} is not a loopback address: give --certs (see `stitch certs`) or --insecure",
+                   address);
+}
+
+}  // namespace stitch
