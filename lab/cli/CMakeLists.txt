@@ -1,4 +1,5 @@
 stitch_program(stitch-lab
   payments
   program
+  fleet
 )

@@ -1,0 +1,120 @@
+#include <deque>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "event/recording.h"
+#include "lab/fleet/fleet.h"
+#include "program/flags.h"
+#include "program/program.h"
+#include "ship/sender.h"
+
+namespace stitch::fleet {
+namespace {
+
+struct Flags {
+  Options options;
+  double seconds = 10;
+  double skew_ms = 5;
+  double hold_back = 0;
+  double start = 0;
+  bool flat_out = false;
+  std::filesystem::path output;
+  std::filesystem::path truth;
+  ClusterAccess cluster;
+};
+
+Nanos FromSeconds(double seconds) { return static_cast<Nanos>(seconds * kSecond); }
+
+Totals Record(const Flags& flags, std::ostream* truth) {
+  std::deque<RecordingWriter> files;
+  return Simulate(flags.options, truth, [&](const std::vector<std::string>& batches, Nanos) {
+    for (size_t i = 0; i < batches.size(); ++i) {
+      if (i == files.size())
+        files.emplace_back(flags.output / (ReadBatchHeader(batches[i]).host + ".stitch"));
+      files[i].Append(batches[i]);
+    }
+  });
+}
+
+int Run(Flags& flags) {
+  Options& options = flags.options;
+  options.duration = FromSeconds(flags.seconds);
+  options.skew = FromSeconds(flags.skew_ms / 1000);
+  if (flags.start > 0) {
+    options.start = FromSeconds(flags.start);
+  } else if (flags.output.empty() && !flags.flat_out) {
+    options.start = WallClock() + kSecond / 2;
+  }
+  const std::filesystem::path folder = flags.truth.empty() ? flags.output : flags.truth;
+  std::ofstream file;
+  if (!flags.output.empty()) std::filesystem::create_directories(flags.output);
+  if (!folder.empty()) {
+    std::filesystem::create_directories(folder);
+    file.exceptions(std::ios::failbit | std::ios::badbit);
+    file.open(folder / (options.prefix + "fleet.truth.jsonl"));
+  }
+  std::ostream* truth = folder.empty() ? nullptr : &file;
+  nlohmann::json report = nlohmann::json::object();
+  const Totals totals = Record(flags, truth);
+  report.update({{"start_ns", options.start},
+                 {"requests", totals.requests},
+                 {"hops", totals.hops},
+                 {"events", totals.events},
+                 {"bytes", totals.bytes}});
+  fmt::print("{}\n", report.dump());
+  return 0;
+}
+
+Command::Run Declare(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  Options& options = flags->options;
+  options.threads = static_cast<int>(std::thread::hardware_concurrency());
+  const std::map<std::string, Shape> shapes{{"fleet", Shape::kFleet}, {"lean", Shape::kLean}};
+  const std::map<std::string, Incident> incidents{{"none", Incident::kNone},
+                                                  {"lock", Incident::kLock},
+                                                  {"disk", Incident::kDisk},
+                                                  {"stall", Incident::kStall}};
+  command.add_option("--hosts", options.hosts, "Hosts, over three tiers")
+      ->check(CLI::Range(3, 1000));
+  command.add_option("--seconds", flags->seconds, "How long requests arrive")
+      ->check(CLI::Range(0.1, 86400.0));
+  command.add_option("--seed", options.seed, "The same seed and flags give the same batches");
+  auto* output = command.add_option("--output", flags->output, "Folder for a recording per host");
+  auto* cluster = AddClusterFlags(command, flags->cluster)->excludes(output);
+  command.add_option("--truth", flags->truth, "Folder for the truth (default: --output)");
+  command.add_option("--truth-every", options.truth_every, "Describe one request in so many")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--shape", options.shape, "fleet: 2,250 events a request; lean: 100")
+      ->transform(CLI::CheckedTransformer(shapes).description(""));
+  command.add_option("--rate", options.events_per_second, "Mean events/s of a host")
+      ->check(CLI::Range(100.0, 400000.0));
+  command.add_option("--incident", options.incident, "none, lock (default), disk or stall")
+      ->transform(CLI::CheckedTransformer(incidents).description(""));
+  command.add_option("--incident-from", options.incident_from, "Its start, as a part of the run")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--incident-to", options.incident_to, "Its end")->check(CLI::Range(0.0, 1.0));
+  command.add_option("--skew-ms", flags->skew_ms, "How far apart the clocks start")
+      ->check(CLI::Range(0.0, 1e6));
+  command.add_option("--start", flags->start, "Unix seconds at which the run starts")
+      ->check(CLI::Range(1e9, 4e9));
+  command.add_option("--prefix", options.prefix, "Of host names, to run several fleets at once");
+  command.add_option("--threads", options.threads, "Threads that make batches")
+      ->check(CLI::Range(1, 1024));
+  command
+      .add_option("--hold-back", flags->hold_back, "Send one host's batches so many seconds late")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(cluster);
+  command.add_flag("--flat-out", flags->flat_out, "Send as fast as possible, dated in the past")
+      ->needs(cluster);
+  return [flags, output, cluster] {
+    if (output->empty() || !cluster->empty()) throw UsageError("give --output");
+    return Run(*flags);
+  };
+}
+
+const Command kFleet(10, "fleet", "Simulate the collectors of a three-tier fleet", Declare);
+
+}  // namespace
+}  // namespace stitch::fleet
