@@ -1,12 +1,16 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "explain/profile.h"
 #include "graph/request.h"
 
 namespace stitch {
+
+struct SummaryTables;
 
 // Mergeable sums of blame by entry tier, latency bucket and cause. Its encoded size is bounded:
 // light causes are folded into coarser ones, so that the sums stay exact.
@@ -24,10 +28,11 @@ class Summary {
   void Merge(std::string_view encoded);
 
   std::string Encode() const;
+  // Valid until the summary changes.
+  Profile Read(std::optional<std::string_view> entry = {}) const;
 
  private:
-  struct Tables;
-  std::unique_ptr<Tables> tables_;
+  std::unique_ptr<SummaryTables> tables_;
 };
 
 }  // namespace stitch

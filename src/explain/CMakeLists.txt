@@ -1,0 +1,1 @@
+stitch_library(explain DEPS graph ext_absl)

@@ -1,0 +1,156 @@
+// Hierarchical heavy hitters: a light row forgets one detail after another, and joins the rows that
+// it then equals, until together they are heavy.
+#include <algorithm>
+#include <span>
+
+#include "explain/summary_tables.h"
+
+namespace stitch {
+namespace {
+
+using Key = BasicOwner<NameId>;
+using Forget = void (*)(Key&);
+
+constexpr size_t kMaxBandRows = 128;
+constexpr size_t kMaxOpenRows = 256;
+constexpr Window kOpenWindows = 4;
+
+// A lock's waiters are many and its holder is the news, so the waiter goes first.
+constexpr std::array<Forget, 7> kDetails = {[](Key& key) { key.tid = 0; },
+                                            [](Key& key) { key.thread = key.pid = 0; },
+                                            [](Key& key) { key.holder_tid = 0; },
+                                            [](Key& key) { key.holder = key.holder_pid = 0; },
+                                            [](Key& key) { key.lock = 0; },
+                                            [](Key& key) {
+                                              key.label = 0;
+                                              key.syscall = Segment::kNoSyscall;
+                                            },
+                                            [](Key& key) { key.host = 0; }};
+
+// Names stay, since a cause on every host of a tier has the same ones on each.
+void ForgetHost(Key& key) {
+  key.host = key.tid = key.pid = key.holder_tid = key.holder_pid = 0;
+  key.lock = 0;
+}
+
+uint64_t HashOf(const Key& key) {
+  static_assert(std::has_unique_object_representations_v<Key>);
+  return HashBytes({reinterpret_cast<const char*>(&key), sizeof key});
+}
+uint64_t HashOf(const Row& row) { return HashOf(row.owner); }
+uint64_t HashOf(const OpenRow& row) { return Mix(HashOf(row.owner), row.window); }
+
+void Absorb(Row& row, const Row& other) {
+  row.ns += other.ns;
+  row.example = std::max(row.example, other.example);
+}
+void Absorb(OpenRow& row, const OpenRow& other) {
+  row.hops += other.hops;
+  row.ns += other.ns;
+  row.longest = std::max(row.longest, other.longest);
+}
+
+template <typename R>
+class Grouper {
+ public:
+  void Add(const R& row) {
+    const auto [at, added] = index_.try_emplace(HashOf(row), rows_.size());
+    added ? rows_.push_back(row) : Absorb(rows_[at->second], row);
+  }
+  std::vector<R> Take() { return std::move(rows_); }
+
+ private:
+  absl::flat_hash_map<uint64_t, uint32_t> index_;
+  std::vector<R> rows_;
+};
+
+template <typename R, typename Light>
+std::vector<R> ForgetIf(const std::vector<R>& rows, Forget forget, Light light) {
+  Grouper<R> grouper;
+  for (R row : rows) {
+    if (light(row)) forget(row.owner);
+    grouper.Add(row);
+  }
+  return grouper.Take();
+}
+
+// A few stalled workers can keep hundreds of requests waiting. Their time is the root cause, so it
+// is weighed against the time that was not spent waiting for them.
+class Scale {
+ public:
+  void Add(const Row& row) {
+    total_ += row.ns;
+    if (!Waits(row.owner)) service_ += row.ns;
+  }
+  bool Light(const Key& owner, Nanos ns) const {
+    return ns < (Waits(owner) ? total_ : service_) / kHeavyPart;
+  }
+  Nanos total() const { return total_; }
+
+ private:
+  static bool Waits(const Key& owner) {
+    return owner.kind == Kind::kQueue || owner.kind == Kind::kWait || owner.doing == Kind::kNetwork;
+  }
+
+  Nanos total_ = 0;
+  Nanos service_ = 0;
+};
+
+uint64_t HostKey(const Key& key) {
+  return Mix(uint64_t{key.host} << 8 | static_cast<uint8_t>(key.kind));
+}
+
+}  // namespace
+
+std::vector<Row> Fold(const BandTable& band) {
+  std::vector<Row> plain;
+  for (const auto& [route, sums] : band.routes) {
+    for (size_t kind = 0; kind < sums.light.size(); ++kind) {
+      if (sums.light[kind] == 0) continue;
+      plain.push_back({{.route = route, .kind = static_cast<Kind>(kind)}, sums.light[kind]});
+    }
+  }
+  std::ranges::sort(plain, {}, &Row::owner);
+
+  Scale scale;
+  absl::flat_hash_map<uint64_t, Nanos> by_host;
+  by_host.reserve(std::min<size_t>(band.rows.size(), 4096));
+  for (const Row& row : plain) scale.Add(row);
+  for (const Row& row : band.rows) {
+    scale.Add(row);
+    by_host[HostKey(row.owner)] += row.ns;
+  }
+  std::vector<Row> rows = ForgetIf(band.rows, ForgetHost, [&](const Row& row) {
+    return scale.Light(row.owner, by_host[HostKey(row.owner)]);
+  });
+  rows.insert(rows.end(), plain.begin(), plain.end());
+  for (const Forget forget : kDetails) {
+    rows = ForgetIf(rows, forget, [&](const Row& row) { return scale.Light(row.owner, row.ns); });
+  }
+  if (rows.size() <= kMaxBandRows) return rows;
+  return ForgetIf(
+      rows, [](Key& key) { key = {.kind = key.kind}; },
+      [&](const Row& row) { return row.ns < scale.total() / Nanos{2 * kMaxBandRows}; });
+}
+
+std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits) {
+  if (waits.empty()) return {};
+  const Window latest = std::ranges::max(waits, {}, &OpenRow::window).window;
+  Grouper<OpenRow> grouper;
+  for (const OpenRow& wait : waits) {
+    if (wait.window > latest - kOpenWindows) grouper.Add(wait);
+  }
+  std::vector<OpenRow> rows = grouper.Take();
+  // One stuck lock is among thousands of callers that wait for it, so each kind is weighed alone.
+  TimeByKind totals{};
+  for (const OpenRow& row : rows) totals[static_cast<size_t>(row.owner.kind)] += row.ns;
+  const auto light = [&](const OpenRow& row) {
+    return row.ns < totals[static_cast<size_t>(row.owner.kind)] / (kHeavyPart * kOpenWindows);
+  };
+  for (const Forget forget : kDetails) {
+    if (rows.size() > kMaxOpenRows) rows = ForgetIf(rows, forget, light);
+  }
+  return rows;
+}
+
+}  // namespace stitch
