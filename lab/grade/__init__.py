@@ -1,0 +1,1 @@
+"""Compares stitch's answers with a workload's own truth."""

@@ -1,0 +1,38 @@
+"""Asks stitch, through its command line."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab.grade.truth import Json
+
+PROGRAMS = Path(__file__).resolve().parents[2] / "build" / "bin"
+STITCH = PROGRAMS / "stitch"
+STITCH_LAB = PROGRAMS / "stitch-lab"
+
+
+@dataclass(frozen=True)
+class Source:
+    flag: str  # --input or --cluster
+    value: str
+
+    def text(self, *command: str) -> str:
+        done = subprocess.run(
+            [STITCH, *command, self.flag, self.value], capture_output=True, text=True, timeout=900
+        )
+        # An audit that does not balance fails, but still has an answer.
+        if done.returncode != 0 and not (command[0] == "audit" and done.stdout):
+            raise RuntimeError(f"stitch {command[0]} ended with {done.returncode}: {done.stderr}")
+        return done.stdout
+
+    def lines(self, *command: str) -> list[Json]:
+        return [json.loads(line) for line in self.text(*command, "--json").splitlines()]
+
+    def one(self, *command: str) -> Json:
+        answer: Json = json.loads(self.text(*command, "--json"))
+        return answer
+
+
+def time_range(from_ns: int, to_ns: int) -> str:
+    return f"{from_ns / 1e9:.3f}..{to_ns / 1e9:.3f}"

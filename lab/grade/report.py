@@ -1,0 +1,59 @@
+"""Grades one run."""
+
+from collections import Counter
+from dataclasses import dataclass
+from typing import Optional
+
+from lab.grade.graphs import score_graphs
+from lab.grade.holders import score_holders
+from lab.grade.product import Source
+from lab.grade.truth import Truth
+from lab.grade.verdict import Verdict, judge
+
+FAULTS = "wrong", "wrong_proven", "missing", "missing_root", "extra", "split", "spurious"
+
+
+def percent(part: int, whole: int) -> str:
+    """Rounded down, so that a miss never shows as 100%."""
+    return f"{part * 10_000 // whole / 100:.2f}%" if whole else "-"
+
+
+@dataclass(frozen=True)
+class Report:
+    counts: Counter[str]  # Those of GraphScore and score_holders, and `lost` events.
+    cases: list[str]
+    latency_gap_ns: Optional[float]
+    balanced: bool
+    verdict: Verdict
+
+    def broken_promises(self) -> list[str]:
+        """What is wrong on any workload, however hard."""
+        broken = [name for name in ("wrong_proven", "bad_sums") if self.counts[name]]
+        return broken if self.balanced else [*broken, "audit"]
+
+    def graph_line(self) -> str:
+        counts = self.counts
+        parts = [
+            f"{percent(counts['exact'], counts['requests'])} of {counts['requests']} exact",
+            f"slowest {counts['slow_exact']}/{counts['slow']}",
+            f"{percent(counts['right_proven'], counts['links'])} of links proven",
+            f"unknown {percent(counts['unknown_ns'], counts['total_ns'])}",
+            *(f"{counts[name]} {name}" for name in (*FAULTS, "bad_sums", "lost") if counts[name]),
+        ]
+        if self.latency_gap_ns is not None:
+            parts.append(f"client sees {self.latency_gap_ns / 1000:+.0f} us")
+        if counts["held_ns"]:
+            parts.append(f"true holder {percent(counts['held_right_ns'], counts['held_ns'])}")
+        return ", ".join(parts if self.balanced else [*parts, "AUDIT DOES NOT BALANCE"])
+
+    def verdict_line(self) -> str:
+        return f"{'right' if self.verdict.right else 'WRONG'}: {self.verdict.detail}"
+
+
+def grade(truth: Truth, source: Source, *why_flags: str) -> Report:
+    score = score_graphs(truth, source.lines("requests"))
+    audit = source.one("audit")
+    counts = score.counts + score_holders(truth, score.graph_of)
+    counts["lost"] = sum(audit["lost"].values())
+    verdict = judge(truth, source.one("why", *why_flags))
+    return Report(counts, score.cases, score.latency_gap_ns, audit["balanced"], verdict)

@@ -1,0 +1,114 @@
+"""The grader must notice each kind of wrong answer."""
+
+import pytest
+
+from lab.grade.graphs import score_graphs
+from lab.grade.holders import score_holders
+from lab.grade.truth import Truth
+from lab.grade.verdict import judge
+
+INCIDENT = {
+    "type": "incident",
+    "name": "compaction",
+    "host": "back",
+    "kind": "lock",
+    "lock": "0x1000",
+    "holder": {"tid": 9},
+}
+CAUSE = {"host": "back", "kind": "lock", "lock": "0x1000", "holder": {"tid": 9}, "share": 0.95}
+
+
+def place(host, request):
+    """Two overlapping requests, each on connections of its own."""
+    return {
+        "host": host,
+        "client": f"127.0.0.1:{5000 + request}",
+        "start_mono_ns": 100 + request,
+        "end_mono_ns": 900 + request,
+    }
+
+
+@pytest.fixture
+def truth():
+    return Truth(
+        {"type": "hop", "request": request, "hop": hop, "parent": parent, **place(host, request)}
+        for request in (1, 2)
+        for hop, parent, host in ((1, None, "front"), (2, 1, "back"))
+    )
+
+
+@pytest.fixture
+def graphs():
+    return [
+        {
+            "id": f"graph-{request}",
+            "latency_ns": 800,
+            "tiers": {"front": 300, "back": 500},
+            "blame": [{"kind": "cpu", "ns": 800}],
+            "hops": [
+                {"parent": None, "evidence": "proven", **place("front", request)},
+                {"parent": 0, "evidence": "proven", **place("back", request)},
+            ],
+        }
+        for request in (1, 2)
+    ]
+
+
+def faults(truth, graphs):
+    counts = score_graphs(truth, graphs).counts
+    return tuple(counts[name] for name in ("exact", "wrong", "wrong_proven", "missing"))
+
+
+def test_right_graphs_pass(truth, graphs):
+    assert faults(truth, graphs) == (2, 0, 0, 0)
+
+
+def test_planted_wrong_join_fails(truth, graphs):
+    first, second = (graph["hops"] for graph in graphs)
+    first[1], second[1] = second[1], first[1]
+    second[1]["evidence"] = "inferred"
+    assert faults(truth, graphs) == (0, 2, 1, 0)
+
+
+def test_missing_link_is_not_a_wrong_one(truth, graphs):
+    graphs[0]["hops"].pop()
+    assert faults(truth, graphs) == (1, 0, 0, 1)
+
+
+def test_unmatched_request_is_a_miss(truth, graphs):
+    assert faults(truth, graphs[1:]) == (1, 0, 0, 1)
+
+
+def test_one_exchange_given_twice_is_not_exact(truth, graphs):
+    graphs[0]["hops"].append(graphs[0]["hops"][1])
+    assert faults(truth, graphs) == (1, 0, 0, 0)
+
+
+def test_tiers_must_add_up(truth, graphs):
+    graphs[0]["tiers"]["back"] += 9
+    assert score_graphs(truth, graphs).counts["bad_sums"] == 1
+
+
+def test_last_waker_is_not_the_holder():
+    lock = {"host": "back", "lock": "0x1000"}
+    truth = Truth(
+        [
+            {"type": "hold", "tid": 9, "start_mono_ns": 0, "end_mono_ns": 100, **lock},
+            {"type": "hold", "tid": 8, "start_mono_ns": 100, "end_mono_ns": 110, **lock},
+            {"type": "wait", "request": 1, "start_mono_ns": 10, "end_mono_ns": 110, **lock},
+        ]
+    )
+    row = {"kind": "lock", "host": "back", "holder": {"tid": 8}, "ns": 100}
+    assert score_holders(truth, {1: {"blame": [row]}}) == {"held_ns": 100, "held_right_ns": 10}
+
+
+def test_true_verdict_passes():
+    assert judge(Truth([INCIDENT]), {"causes": [CAUSE]}).right
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"host": "front"}, {"kind": "queue"}, {"lock": "0x1040"}, {"holder": None}, {"share": 0.85}],
+)
+def test_wrong_verdict_fails(change):
+    assert not judge(Truth([INCIDENT]), {"causes": [CAUSE | change, CAUSE]}).right
