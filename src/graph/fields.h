@@ -10,6 +10,17 @@
 
 namespace stitch {
 
+// The longest duration, over three days. Sums of durations then stay far from overflow.
+inline constexpr Nanos kLongest = Nanos{1} << 48;
+
+// For instants, which a stream may set to anything.
+constexpr Nanos WrappingSum(Nanos a, Nanos b) {
+  return static_cast<Nanos>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
+}
+constexpr Nanos WrappingDifference(Nanos a, Nanos b) {
+  return static_cast<Nanos>(static_cast<uint64_t>(a) - static_cast<uint64_t>(b));
+}
+
 inline void ExpectVersion(WireReader& in, uint8_t version, std::string_view format) {
   if (const auto found = in.Fixed<uint8_t>(); found != version) {
     throw Error("{} has format version {}; this program reads version {}", format, found, version);

@@ -19,15 +19,6 @@ constexpr uint8_t kHasHolder = 64;
 constexpr uint8_t kHasSyscall = 128;
 
 constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
-// Over three days. Sums of durations then stay far from overflow, whatever a stream holds.
-constexpr Nanos kLongest = Nanos{1} << 48;
-
-Nanos Sum(Nanos a, Nanos b) {
-  return static_cast<Nanos>(static_cast<uint64_t>(a) + static_cast<uint64_t>(b));
-}
-Nanos Difference(Nanos a, Nanos b) {
-  return static_cast<Nanos>(static_cast<uint64_t>(a) - static_cast<uint64_t>(b));
-}
 
 // How many low bits all of the hop's durations can do without.
 int ShiftOf(const Hop& hop) {
@@ -174,15 +165,15 @@ void PackedHop::Encode(const Hop& hop, WireWriter& out) {
                      (shift > 0 ? kInTicks : 0));
   out.Fixed(hop.clock_offset);
   out.Fixed(hop.start);
-  PutDuration(Difference(hop.end, hop.start), shift, out);
+  PutDuration(WrappingDifference(hop.end, hop.start), shift, out);
   out.Varint(hop.events.count);
   out.Fixed(hop.flags);
   out.Varint(hop.request_size);
   PutNames(hop, out);
   for (const Call& call : hop.calls) {
     out.Fixed(call.evidence);
-    out.Signed(Difference(call.start, hop.start) >> shift);
-    PutDuration(Difference(call.end, call.start), shift, out);
+    out.Signed(WrappingDifference(call.start, hop.start) >> shift);
+    PutDuration(WrappingDifference(call.end, call.start), shift, out);
     EncodeEndpoint(call.server, out);
   }
   out.Varint(hop.segments.size());
@@ -193,7 +184,10 @@ void PackedHop::Encode(const Hop& hop, WireWriter& out) {
 PackedHop::Outline PackedHop::outline() const {
   WireReader in(body());
   const Opening opening(in);
-  return {{opening.events, checksum()}, Sum(opening.start, opening.clock_offset), opening.duration};
+  return {{opening.events, checksum()},
+          WrappingSum(opening.start, opening.clock_offset),
+          opening.duration,
+          in.Fixed<uint8_t>()};
 }
 
 void PackedHop::Decode(Hop& hop) const {
@@ -203,7 +197,7 @@ void PackedHop::Decode(Hop& hop) const {
   hop.evidence = opening.bits & kInferred ? Evidence::kInferred : Evidence::kProven;
   hop.clock_offset = opening.clock_offset;
   hop.start = opening.start;
-  hop.end = Sum(hop.start, opening.duration);
+  hop.end = WrappingSum(hop.start, opening.duration);
   hop.events = {opening.events, checksum()};
   hop.flags = in.Fixed<uint8_t>();
   hop.request_size = in.Varint();
@@ -215,8 +209,8 @@ void PackedHop::Decode(Hop& hop) const {
     decoded.size = range.size;
     decoded.answered = range.answered;
     decoded.evidence = in.Fixed<uint8_t>() != 0 ? Evidence::kInferred : Evidence::kProven;
-    decoded.start = Sum(hop.start, in.Signed() << opening.shift);
-    decoded.end = Sum(decoded.start, GetDuration(in, opening.shift));
+    decoded.start = WrappingSum(hop.start, in.Signed() << opening.shift);
+    decoded.end = WrappingSum(decoded.start, GetDuration(in, opening.shift));
     decoded.server = DecodeEndpoint(in);
   }
   GetSegments(in, opening.shift, opening.duration, hop);

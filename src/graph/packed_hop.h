@@ -59,6 +59,7 @@ class PackedHop {
     Tally events;
     Nanos cluster_start = 0;
     Nanos duration = 0;
+    uint8_t flags = 0;
   };
   Outline outline() const;
 

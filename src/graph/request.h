@@ -24,6 +24,7 @@ struct Node {
   uint32_t call = kNone;                  // Index in the parent's calls.
   Evidence evidence = Evidence::kProven;  // Of the whole link to the parent.
   Nanos offset = 0;  // From the request's start to the hop's, placed within its call. For display.
+  bool open = false;  // The hop had not ended when the request was settled. Its events are not counted.
 };
 
 // A stretch of the critical path.

@@ -23,14 +23,15 @@ std::vector<Bytes> SplitResidue(const Bytes& residue, size_t partitions);
 
 class Partition {
  public:
-  // A message for each partition, this one included. Empty bytes are no message.
+  // A message for each partition. Empty bytes are no message, and this one's own is always empty.
   using Outbox = std::vector<Bytes>;
 
   // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
   Partition(size_t index, size_t partitions, Window lookahead);
   ~Partition();
 
-  // Shares may come in any order.
+  // Shares may come in any order. Residues come before the first run. Damaged bytes make these or
+  // later calls throw Error, after which the partition is of no use.
   void AddRecords(Window window, Bytes share);
   void AddResidue(Bytes share);
 
@@ -45,6 +46,8 @@ class Partition {
   // partitions that get every residue, and the records of the later windows, go on as these would.
   Bytes Residue() const;
 
+  // No hop or record is held, so windows without records would all be empty.
+  bool idle() const;
   size_t MemoryBytes() const;
 
  private:

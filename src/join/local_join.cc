@@ -1,0 +1,71 @@
+#include "join/local_join.h"
+
+#include <algorithm>
+
+namespace stitch {
+
+LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each)
+    : for_each_(std::move(for_each)) {
+  for (size_t i = 0; i < partitions; ++i) partitions_.emplace_back(i, partitions, lookahead);
+}
+
+void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows) {
+  const size_t count = partitions_.size();
+  std::vector<std::vector<Bytes>> shares(std::min(count, host_windows.size()));
+  for_each_(shares.size(), [&](size_t group) {
+    const size_t begin = group * host_windows.size() / shares.size();
+    const size_t end = (group + 1) * host_windows.size() / shares.size();
+    shares[group] = SplitRecords(host_windows.subspan(begin, end - begin), count);
+  });
+  for (std::vector<Bytes>& group : shares) {
+    for (size_t i = 0; i < count; ++i) {
+      bytes_ += group[i].size();
+      partitions_[i].AddRecords(window, std::move(group[i]));
+    }
+  }
+}
+
+void LocalJoin::AddResidues(std::span<const Bytes> residues) {
+  for (const Bytes& residue : residues) {
+    const std::vector<Bytes> shares = SplitResidue(residue, partitions_.size());
+    for (size_t i = 0; i < shares.size(); ++i) partitions_[i].AddResidue(shares[i]);
+  }
+}
+
+std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
+  const size_t count = partitions_.size();
+  std::vector<Partition::Outbox> outboxes(count);
+  for_each_(count, [&](size_t i) { outboxes[i] = partitions_[i].Begin(windows, everything); });
+  for (;; ++rounds_) {
+    const uint64_t bytes_before = bytes_;
+    std::vector<std::vector<Bytes>> inboxes(count);
+    for (Partition::Outbox& outbox : outboxes) {
+      for (size_t to = 0; to < count; ++to) {
+        bytes_ += outbox[to].size();
+        inboxes[to].push_back(std::move(outbox[to]));
+      }
+    }
+    if (bytes_ == bytes_before) break;
+    for_each_(count, [&](size_t i) { outboxes[i] = partitions_[i].Step(inboxes[i]); });
+  }
+  std::vector<std::vector<Piece>> finished(count);
+  for_each_(count, [&](size_t i) { finished[i] = partitions_[i].Finish(); });
+  std::vector<Piece> pieces;
+  for (std::vector<Piece>& some : finished) std::ranges::move(some, std::back_inserter(pieces));
+  return pieces;
+}
+
+std::vector<Bytes> LocalJoin::Residues() const {
+  std::vector<Bytes> residues;
+  residues.reserve(partitions_.size());
+  for (const Partition& partition : partitions_) residues.push_back(partition.Residue());
+  return residues;
+}
+
+bool LocalJoin::idle() const { return std::ranges::all_of(partitions_, &Partition::idle); }
+
+void LocalJoin::InOrder(size_t count, const std::function<void(size_t)>& work) {
+  for (size_t i = 0; i < count; ++i) work(i);
+}
+
+}  // namespace stitch

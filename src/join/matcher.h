@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/bytes.h"
+#include "join/callers.h"
+#include "join/piece_builder.h"
+#include "join/run.h"
+#include "join/traced_servers.h"
+
+namespace stitch::join {
+
+// A hop whose tree is to be pulled in `window`: for a request, or else to be booked as unmatched.
+struct Root {
+  PackedHop hop;
+  Window hop_window = 0;
+  Window window = 0;
+  std::optional<Unmatched> unmatched;
+};
+
+// Holds one partition's hops, and gives each its parent or makes it a root.
+//
+// It reads the records window by window, and needs no message. Pulls never change what it decides,
+// except that a late callee is an orphan, so a whole run can be matched before any pull.
+class Matcher {
+ public:
+  explicit Matcher(Window lookahead) : callers_(std::max(lookahead, kSkewWindows)) {}
+
+  void AddRecords(Window window, Bytes share);
+  void AddResidue(Bytes share);
+
+  // Reads every record that the run can see.
+  std::vector<Root> FindRoots(const Run& run);
+
+  // Between FindRoots and Close: the hops that wait for a pull, and ones that are open.
+  struct Child {
+    CallId parent = 0;
+    HeldHop* held = nullptr;
+  };
+  Buckets<Child> Children();
+  std::optional<PackedHop> FindOpenHop(const CallRange& call, Window window) const;
+  void Spend(const SpentCall& call) { callers_.Spend(call); }
+  const TracedServers& servers() const { return servers_; }
+
+  // Books the run's ledgers, open hops and expired hops, and frees what is settled.
+  void Close(const Run& run, PieceBuilders& pieces);
+
+  Residue Save() const;
+  bool idle() const;
+  size_t MemoryBytes() const;
+
+ private:
+  // The records of one window, or a residue.
+  struct Shelf {
+    Window window = 0;
+    std::vector<Bytes> buffers;
+    std::vector<HeldHop> hops;
+    std::vector<PackedHop> open_hops;  // By link.
+    std::vector<std::string_view> open_calls;
+    Ledger ledger;
+  };
+
+  void LoadResidues();
+  void Read(Window window, std::vector<Bytes> shares);
+  void MatchNewHops(Shelf& shelf);
+  void Decide(const Run& run, Window window, std::vector<Root>& roots);
+  CoverIndex OpenCalls(Window window) const;
+  const Shelf* ShelfOf(Window window) const;
+  static void Compact(Shelf& shelf);
+
+  std::map<Window, std::vector<Bytes>> unread_;
+  std::vector<Bytes> residues_;
+  absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;
+
+  Window frontier_ = INT64_MIN;  // Earlier windows are settled.
+  std::deque<Shelf> shelves_;
+  std::map<Window, const Shelf*> shelves_by_window_;  // During a run.
+  std::vector<HeldHop*> undecided_;                   // During a run: pending hops and orphans.
+  Callers callers_;
+  TracedServers servers_;
+};
+
+}  // namespace stitch::join

@@ -1,0 +1,25 @@
+// One partition's share of some host windows: docs/formats/join.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "graph/ledger.h"
+
+namespace stitch::join {
+
+// Views into the output of SplitRecords.
+struct Share {
+  Ledger ledger;
+  std::vector<uint64_t> servers;  // ServerKey. Every partition gets them all.
+  std::string_view calls;         // For TaggedCall::Decode.
+  std::string_view open_calls;    // For CallRange::Decode.
+  std::string_view open_hops;     // For PackedHop::Read.
+  std::string_view hops;          // Likewise.
+
+  // Throws Error.
+  static Share Decode(std::string_view bytes);
+};
+
+}  // namespace stitch::join
