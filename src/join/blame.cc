@@ -1,6 +1,7 @@
 #include "join/blame.h"
 
 #include <algorithm>
+#include <span>
 
 #include "graph/fields.h"
 #include "join/keys.h"
