@@ -8,19 +8,14 @@
 #include <vector>
 
 #include "event/batch.h"
+#include "ship/shipper.h"
 #include "system/security.h"
 
 namespace stitch {
 
-// In events. sent = acknowledged + those that still wait; a lost event is never sent.
-struct ShipCounts {
-  uint64_t sent = 0;
-  uint64_t acknowledged = 0;
-  uint64_t lost = 0;  // Dropped by Offer.
-};
-
 // Any thread may call any method, but one stream's batches must be handed over in order. Methods
-// that wait throw Error once the cluster has refused a stream for good.
+// that wait throw Error once the cluster has refused a stream for good, or if no stitcher
+// has ever answered after half a minute. Neither happens to live streams.
 class Sender {
  public:
   struct Options {

@@ -1,0 +1,1 @@
+stitch_library(ship DEPS event protocol system TEST_DEPS sim)

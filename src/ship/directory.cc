@@ -1,0 +1,106 @@
+#include "ship/directory.h"
+
+#include <set>
+
+#include "base/hash.h"
+#include "protocol/methods.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kLeastPause = 100 * kMillisecond;
+constexpr Nanos kMostPause = 500 * kMillisecond;
+constexpr Nanos kTimeout = 1500 * kMillisecond;
+constexpr Nanos kShunTime = 5 * kSecond;
+
+}  // namespace
+
+Nanos Jitter(Loop& loop, Nanos delay) {
+  return delay - static_cast<Nanos>(loop.Random() % (delay / 2 + 1));
+}
+
+Directory::Directory(Loop& loop, Network& network, std::vector<std::string> seeds,
+                     Listener listener)
+    : loop_(loop),
+      network_(network),
+      seeds_(std::move(seeds)),
+      listener_(std::move(listener)),
+      nodes_(seeds_),
+      backoff_(kLeastPause) {}
+
+void Directory::Ask(uint64_t stream, Question question) {
+  questions_[stream] = std::move(question);
+  if (!busy_) Schedule(0);
+}
+
+std::vector<std::string> Directory::Pick(size_t count) {
+  std::vector<std::string> order = nodes_;
+  std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second < loop_.Steady(); });
+  const uint64_t shuffle = loop_.Random();
+  std::ranges::sort(order, {}, [&](const std::string& address) {
+    const auto found = shunned_until_.find(address);
+    return std::pair(found == shunned_until_.end() ? 0 : found->second,
+                     HashBytes(address, shuffle));
+  });
+  order.resize(std::min(count, order.size()));
+  return order;
+}
+
+void Directory::Shun(const std::string& address) {
+  shunned_until_[address] = loop_.Steady() + kShunTime;
+}
+
+void Directory::NoteSilence(const std::string& address) {
+  Shun(address);
+  listener_.silent(address);
+}
+
+void Directory::Schedule(Nanos delay) {
+  busy_ = true;
+  loop_.After(delay, [this] { Call(); });
+}
+
+void Directory::Call() {
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  request.set_refuse_sealed(true);
+  std::erase_if(questions_, [&](const auto& entry) {
+    pb::OpenRequest::Stream stream;
+    if (!entry.second.describe(stream)) return true;
+    *request.add_streams() = std::move(stream);
+    if (!entry.second.refuse_sealed) request.set_refuse_sealed(false);
+    return false;
+  });
+  busy_ = !questions_.empty();
+  if (!busy_) return;
+  const std::string address = Pick(1)[0];
+  network_.Call(address, Network::Lane::kControl, kOpenMethod, {request.SerializeAsString()},
+                kTimeout, [this, address, request](std::optional<Message> message) {
+                  pb::OpenReply reply;
+                  if (!message) NoteSilence(address);
+                  const bool answered =
+                      message && reply.ParseFromString(message->head) && Take(request, reply);
+                  backoff_ = answered ? kLeastPause : std::min(backoff_ * 3 / 2, kMostPause);
+                  Schedule(Jitter(loop_, backoff_));
+                });
+}
+
+bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply) {
+  ever_answered_ = true;
+  if (!reply.nodes().empty()) {
+    std::set<std::string> all(seeds_.begin(), seeds_.end());
+    all.insert(reply.nodes().begin(), reply.nodes().end());
+    nodes_.assign(all.begin(), all.end());
+  }
+  if (reply.status() == pb::OpenReply::REFUSED) listener_.refused(reply.error());
+  if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {
+    return false;
+  }
+  for (int i = 0; i < reply.streams_size(); ++i) {
+    const auto question = questions_.extract(request.streams(i).stream());
+    if (question) question.mapped().answered(reply.streams(i));
+  }
+  return true;
+}
+
+}  // namespace stitch

@@ -1,0 +1,191 @@
+#include "ship/spool.h"
+
+#include <charconv>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "base/wire.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::string_view kMagic = "STSPOOL";
+constexpr uint8_t kVersion = 1;
+constexpr uint64_t kBlockBytes = 4096;
+constexpr Nanos kComplaintGap = 60 * kSecond;
+
+uint64_t Footprint(const Segment& segment) { return (segment.bytes / kBlockBytes + 1) * kBlockBytes; }
+
+std::string SegmentName(const Segment& segment) {
+  return fmt::format("{:016x}-{:016x}-{:016x}.batches", segment.stream, segment.first, segment.end);
+}
+
+std::string NoteName(StreamId stream, bool measured) {
+  return fmt::format("{:016x}.{}", stream, measured ? "measured" : "started");
+}
+
+// The number in the `index`th field of a file's name, or 0.
+uint64_t NameField(std::string_view name, size_t index) {
+  const std::string_view field = name.substr(std::min(name.size(), index * 17), 16);
+  uint64_t value = 0;
+  std::from_chars(field.begin(), field.end(), value, 16);
+  return value;
+}
+
+WireWriter StartFile() {
+  WireWriter writer;
+  writer.Raw(kMagic);
+  writer.Fixed(kVersion);
+  return writer;
+}
+
+std::string EncodeNote(Nanos offset) {
+  WireWriter writer = StartFile();
+  writer.Fixed(offset);
+  writer.Fixed(HashBytes(writer.view()));
+  return writer.Take();
+}
+
+std::optional<Nanos> DecodeNote(std::string_view file) {
+  if (file.size() != EncodeNote(0).size()) return std::nullopt;
+  const auto offset = WireReader(file.substr(StartFile().size())).Fixed<Nanos>();
+  return file == EncodeNote(offset) ? std::optional(offset) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<QueuedBatch> DecodeSegment(const Segment& segment, const Bytes& file) {
+  std::vector<QueuedBatch> batches;
+  WireReader reader(file.view());
+  try {
+    const WireWriter start = StartFile();
+    if (reader.Raw(start.size()) != start.view()) throw Error("it is not of this version");
+    for (uint64_t sequence = segment.first; sequence < segment.end; ++sequence) {
+      const Bytes bytes = file.Share(reader.String());
+      BatchHeader header = ReadBatchHeader(bytes.view());
+      if (header.stream != segment.stream || header.sequence != sequence) {
+        throw Error("the batch belongs elsewhere");
+      }
+      batches.push_back({std::move(header), bytes});
+    }
+  } catch (const Error& error) {
+    Log("spool file {}, batch {}: {}", SegmentName(segment), segment.first + batches.size(),
+        error.what());
+  }
+  return batches;
+}
+
+Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes)
+    : loop_(loop), disk_(disk), reserve_bytes_(reserve_bytes) {
+  std::vector<Disk::Entry> files = disk_.List();
+  std::ranges::sort(files, {}, &Disk::Entry::name);
+  for (const Disk::Entry& file : files) Adopt(file);
+}
+
+// Files that are not ours are left alone.
+void Spool::Adopt(const Disk::Entry& file) {
+  const StreamId stream = NameField(file.name, 0);
+  const Segment segment{stream, NameField(file.name, 1), NameField(file.name, 2), file.size};
+  const bool measured = file.name == NoteName(stream, true);
+  if (file.name == SegmentName(segment)) {
+    leftovers_[stream].segments.push_back(segment);
+    bytes_ += Footprint(segment);
+  } else if (measured || file.name == NoteName(stream, false)) {
+    std::optional<EarlyOffset>& early = leftovers_[stream].early;
+    const auto offset = DecodeNote(disk_.Read(file.name, 0, kBlockBytes).view());
+    if (offset && (measured || !early)) early = {*offset, measured};
+  }
+}
+
+void Spool::Note(StreamId stream, EarlyOffset early, Task done) {
+  Queue([=, this] { WriteFile(NoteName(stream, early.measured), {Bytes(EncodeNote(early.offset))}); },
+        [done = std::move(done)](bool) { done(); });
+}
+
+void Spool::Write(const std::vector<QueuedBatch>& batches,
+                  std::function<void(std::optional<Segment>)> done) {
+  Segment segment{batches[0].header.stream, batches[0].header.sequence,
+                  batches.back().header.sequence + 1};
+  std::vector<Bytes> parts;
+  WireWriter framing = StartFile();
+  for (const QueuedBatch& batch : batches) {
+    framing.Varint(batch.bytes.size());
+    segment.bytes += framing.size() + batch.bytes.size();
+    parts.insert(parts.end(), {Bytes(framing.Take()), batch.bytes});
+  }
+  Queue(
+      [=, this] {
+        if (disk_.FreeBytes() < reserve_bytes_ + segment.bytes) throw Error("the disk is too full");
+        WriteFile(SegmentName(segment), parts);
+      },
+      [=, this](bool ok) {
+        if (ok) bytes_ += Footprint(segment);
+        done(ok ? std::optional(segment) : std::nullopt);
+      });
+}
+
+void Spool::Read(const Segment& segment, std::function<void(std::vector<QueuedBatch>)> done) {
+  auto batches = std::make_shared<std::vector<QueuedBatch>>();
+  Queue(
+      [=, this] {
+        *batches = DecodeSegment(segment, disk_.Read(SegmentName(segment), 0, segment.bytes));
+      },
+      [=](bool) { done(std::move(*batches)); });
+}
+
+void Spool::Remove(const Segment& segment) {
+  bytes_ -= Footprint(segment);
+  Queue([=, this] { disk_.Remove(SegmentName(segment)); }, [](bool) {});
+}
+
+void Spool::Forget(StreamId stream) {
+  Queue(
+      [=, this] {
+        // No batch may come back after a power loss without the offset that it was sent with.
+        disk_.SyncFolder();
+        for (const bool measured : {false, true}) disk_.Remove(NoteName(stream, measured));
+      },
+      [](bool) {});
+}
+
+void Spool::WriteFile(const std::string& name, const std::vector<Bytes>& parts) {
+  try {
+    disk_.Remove(name);
+    disk_.Append(name, parts);
+    disk_.Sync(name);
+    disk_.SyncFolder();
+  } catch (const Error&) {
+    disk_.Remove(name);
+    throw;
+  }
+}
+
+void Spool::Queue(Task work, std::function<void(bool ok)> done) {
+  jobs_.push_back({std::move(work), std::move(done)});
+  if (jobs_.size() == 1) RunNext();
+}
+
+void Spool::RunNext() {
+  auto failure = std::make_shared<std::optional<std::string>>();
+  loop_.Offload(
+      Loop::Pool::kDisk,
+      [work = std::move(jobs_.front().work), failure] {
+        try {
+          work();
+        } catch (const Error& error) {
+          *failure = error.what();
+        }
+      },
+      [this, failure] {
+        if (*failure && loop_.Steady() >= next_complaint_) {
+          Log("spool: {}", **failure);
+          next_complaint_ = loop_.Steady() + kComplaintGap;
+        }
+        const auto done = std::move(jobs_.front().done);
+        jobs_.pop_front();
+        if (!jobs_.empty()) RunNext();
+        done(!*failure);
+      });
+}
+
+}  // namespace stitch

@@ -1,0 +1,243 @@
+#include "ship/uplink.h"
+
+#include "base/log.h"
+#include "protocol/methods.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kRetryPause = 150 * kMillisecond;
+// A slow call is left to run while we ask whether the owner has changed. So the timeout can be long
+// enough never to add load to a busy cluster, and failover still does not wait for it.
+constexpr Nanos kSuspectAfter = 2 * kCreditWait;
+constexpr Nanos kSuspectPeriod = 200 * kMillisecond;
+constexpr Nanos kTimeout = 4 * kSecond;
+constexpr Nanos kTimeoutPerByte = 4 * kMicrosecond;
+// A running collector sends several batches in this time, even when its host is idle.
+constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
+
+}  // namespace
+
+Uplink::Uplink(Context& context, StreamId stream)
+    : context_(context), stream_(stream), backlog_(context.spool, context.memory_bytes, [this] {
+        Step();
+        context_.changed();
+      }) {}
+
+Uplink::Uplink(Context& context, const BatchHeader& first, EarlyOffset early)
+    : Uplink(context, first.stream) {
+  upcoming_ = first;
+  early_ = early;
+  backlog_.Acknowledge(first.sequence);
+  if (early.measured) {
+    SettleEarlyOffset(early.offset);
+  } else if (context_.spool != nullptr) {
+    context_.spool->Note(stream_, early, [] {});
+  }
+}
+
+Uplink::Uplink(Context& context, StreamId stream, Leftover leftover) : Uplink(context, stream) {
+  orphan_ = true;
+  early_ = leftover.early.value_or(EarlyOffset{context.loop.Wall() - context.loop.Steady()});
+  early_saved_ = early_.measured;
+  backlog_.Adopt(std::move(leftover.segments));
+  context_.loop.Post([this] { Step(); });
+}
+
+void Uplink::Enroll(bool refuse_sealed) {
+  refuse_sealed_ = refuse_sealed;
+  enrolling_ = true;
+  Step();
+}
+
+void Uplink::Add(QueuedBatch batch) {
+  upcoming_ = batch.header;
+  upcoming_->begin = batch.header.progress;
+  added_events_ = batch.header.first_event + batch.header.events;
+  backlog_.Add(std::move(batch), context_.loop.Steady());
+  Step();
+}
+
+void Uplink::SettleEarlyOffset(Nanos offset) {
+  early_ = {offset, true};
+  const auto saved = [this] {
+    early_saved_ = true;
+    Step();
+  };
+  // On disk first, so that a later process resends the same bytes.
+  context_.spool != nullptr ? context_.spool->Note(stream_, early_, saved) : saved();
+}
+
+Nanos Uplink::OffsetOf(const BatchHeader& header) const {
+  return header.clock_offset == 0 ? early_.offset : header.clock_offset;
+}
+
+void Uplink::Step() {
+  if (finished_ || !early_saved_) return;
+  if (backlog_.last_acknowledged() || (ended_ && orphan_)) return Finish();
+  if (ended_ && !backlog_.empty()) return Break("the cluster has ended it");
+  if (enrolling_ && !enrolled_) return Locate();
+  if (busy_ || (backlog_.empty() && !orphan_)) return;
+  const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
+  if (oldest == nullptr) return;
+  if (oldest->empty() && !backlog_.empty()) return Break("its spool is damaged");
+  if (owner_.empty()) {
+    if (!backlog_.empty()) return Locate();
+    owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.
+  }
+  Append(*oldest);
+}
+
+void Uplink::Locate() {
+  context_.directory.Ask(stream_, {[this](auto& stream) { return Describe(stream); },
+                                   [this](const pb::OpenReply::Stream& reply) {
+                                     enrolled_ = true;
+                                     ended_ |= reply.owner().empty();
+                                     backlog_.Acknowledge(reply.next_sequence());
+                                     Redirect(reply.owner());
+                                     Step();
+                                     context_.changed();
+                                   },
+                                   refuse_sealed_ && !enrolled_});
+}
+
+bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
+  if (finished_ || !early_saved_) return false;
+  const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
+  if (oldest == nullptr || (oldest->empty() && orphan_)) return false;
+  const BatchHeader& header = oldest->empty() ? *upcoming_ : oldest->front().header;
+  stream.set_stream(stream_);
+  stream.set_host(header.host);
+  stream.set_first_sequence(backlog_.next_sequence());
+  stream.set_begin(header.begin + OffsetOf(header));
+  return true;
+}
+
+void Uplink::Redirect(const std::string& owner) {
+  if (owner == owner_) return;
+  owner_ = owner;
+  credit_ = 0;
+  busy_ = false;
+  ++calls_;
+}
+
+void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
+  pb::AppendRequest request;
+  request.set_version(kIngestVersion);
+  request.set_stream(stream_);
+  request.set_first_sequence(backlog_.next_sequence());
+  request.set_unclean_end(certainly_dead_);
+  Message message{request.SerializeAsString()};
+  uint64_t size = 0;
+  for (const auto& [header, bytes] : oldest) {
+    Bytes part = bytes;
+    if (OffsetOf(header) != header.clock_offset) {
+      BatchHeader stamped = header;
+      stamped.clock_offset = OffsetOf(header);
+      part = Bytes(ReplaceBatchHeader(bytes.view(), stamped));
+    }
+    if (credit_ == 0 || (size > 0 && size + part.size() > credit_)) break;
+    size += part.size();
+    message.parts.push_back(std::move(part));
+  }
+  busy_ = true;
+  credit_ = 0;
+  const uint64_t call = ++calls_;
+  context_.network.Call(owner_, Network::Lane::kBulk, kAppendMethod, std::move(message),
+                        kTimeout + static_cast<Nanos>(size) * kTimeoutPerByte,
+                        [this, call](std::optional<Message> answer) {
+                          if (call != calls_) return;
+                          ++calls_;
+                          busy_ = false;
+                          pb::AppendReply reply;
+                          if (answer && reply.ParseFromString(answer->head)) return Take(reply);
+                          context_.directory.NoteSilence(std::exchange(owner_, {}));
+                          Pause(kRetryPause);
+                        });
+  WatchCall(call, kSuspectAfter);
+}
+
+void Uplink::WatchCall(uint64_t call, Nanos delay) {
+  context_.loop.After(delay, [this, call] {
+    if (call != calls_) return;
+    context_.directory.Shun(owner_);
+    Locate();
+    WatchCall(call, kSuspectPeriod);
+  });
+}
+
+void Uplink::Take(const pb::AppendReply& reply) {
+  const bool had_batches = !backlog_.empty();
+  backlog_.Acknowledge(reply.next_sequence());
+  switch (reply.status()) {
+    case pb::AppendReply::OK:
+      credit_ = std::min<uint64_t>(reply.credit(), kMaxCredit);
+      if (orphan_ && !had_batches) TakeAsOrphan(reply);
+      break;
+    case pb::AppendReply::ENDED:
+      ended_ = true;
+      break;
+    case pb::AppendReply::MALFORMED:
+      Break(reply.error());
+      Pause(kRetryPause);
+      break;
+    case pb::AppendReply::NOT_OPEN:
+      ended_ |= orphan_ && !had_batches;
+      Redirect("");
+      Pause(kRetryPause);
+      break;
+    case pb::AppendReply::NOT_OWNER:
+      Redirect(reply.owner());
+      Pause(kRetryPause / 5);
+      break;
+    case pb::AppendReply::RETRY:
+      Locate();  // This node may be the one that is cut off.
+      Pause(kRetryPause);
+      break;
+    default:
+      Pause(kRetryPause);
+  }
+  Step();
+  context_.changed();
+}
+
+// The spool may be a copy, in a cloned image, of one whose collector still runs. So the stream is
+// ended only once it has been seen to stand still.
+void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
+  if (!watched_sequence_) {
+    watched_sequence_ = backlog_.next_sequence();
+    Pause(kOrphanWatch);
+  } else if (reply.next_sequence() > *watched_sequence_ && !broken_) {
+    Log("stream {:016x} in the spool is still running elsewhere, and is left to it", stream_);
+    ended_ = true;
+  } else if (std::exchange(certainly_dead_, true)) {
+    Pause(kRetryPause);
+  }
+}
+
+void Uplink::Pause(Nanos delay) {
+  busy_ = true;
+  context_.loop.After(Jitter(context_.loop, delay), [this, call = calls_] {
+    if (call != calls_) return;
+    busy_ = false;
+    Step();
+  });
+}
+
+void Uplink::Break(const std::string& why) {
+  broken_ = true;
+  orphan_ = true;
+  backlog_.Clear();
+  context_.loop.Post([this] { Step(); });
+  context_.broken(stream_, why);
+}
+
+void Uplink::Finish() {
+  finished_ = true;
+  ++calls_;
+  backlog_.Clear();
+  if (context_.spool != nullptr) context_.spool->Forget(stream_);
+  context_.changed();
+}
+
+}  // namespace stitch
