@@ -1,3 +1,6 @@
 stitch_program(stitch
+  collector
+  explain
   program
+  ship
 )

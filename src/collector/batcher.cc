@@ -1,0 +1,80 @@
+#include "collector/batcher.h"
+
+#include <algorithm>
+
+namespace stitch {
+namespace {
+
+// Even with the longest names and events that do not compress, these fit in kMaxBatchBytes.
+constexpr size_t kFullEvents = 1 << 16;
+constexpr size_t kFullDefinitions = 3000;
+
+}  // namespace
+
+Batcher::Batcher(const BatchHeader& first, Catalog& catalog, BatchSink sink)
+    : catalog_(catalog), sink_(std::move(sink)), batch_{first}, start_(first.begin) {
+  batch_.header.progress = first.begin;
+}
+
+void Batcher::CountLoss(const LossCounts& lost) {
+  for (size_t reason = 0; reason < lost.size(); ++reason) batch_.header.lost[reason] += lost[reason];
+}
+
+void Batcher::OpenHole(Nanos begin, Nanos end, Loss reason) {
+  hole_begin_ = hole_end_ == 0 ? begin : std::min(hole_begin_, begin);
+  hole_end_ = end;
+  hole_reason_ = reason;
+}
+
+void Batcher::Add(std::span<const Event> events, Nanos progress) {
+  for (const Event& event : events) {
+    if (event.time < start_) continue;
+    if (hole_end_ != 0 && event.time >= hole_begin_) {
+      if (event.time <= hole_end_) {
+        ++batch_.header.lost[static_cast<size_t>(hole_reason_)];
+        continue;
+      }
+      CloseHole();
+    }
+    Append(event);
+  }
+  if (hole_end_ != 0 && progress > hole_end_) CloseHole();
+  // A reader must not take the start of a hole for a quiet time.
+  if (hole_end_ != 0 && progress > hole_begin_) Append({.time = progress, .type = Type::kGap});
+  batch_.header.progress = std::max(batch_.header.progress, progress);
+  if (batch_.header.progress - batch_.header.begin >= kBatchTime) Cut();
+}
+
+void Batcher::CloseHole() { Append({.time = std::exchange(hole_end_, 0), .type = Type::kGap}); }
+
+void Batcher::Append(Event event) {
+  if (batch_.events.size() >= kFullEvents || batch_.threads.size() + batch_.objects.size() >= kFullDefinitions) Cut();
+  // Clocks of two CPUs may disagree by a hair.
+  event.time = batch_.header.progress = std::max(event.time, batch_.header.progress);
+  if (event.time >= period_end_ || event.type == Type::kGap) {
+    period_end_ = (event.time / kDefinitionPeriod + 1) * kDefinitionPeriod;
+    catalog_.ForgetWhatWasSent();
+  }
+  gaps_ += event.type == Type::kGap ? 1 : 0;
+  catalog_.Introduce(event, batch_);
+  batch_.events.push_back(event);
+}
+
+void Batcher::Close() {
+  batch_.header.last = true;
+  Cut();
+}
+
+void Batcher::Cut() {
+  catalog_.AddChanges(batch_);
+  if (!sink_(EncodeBatch(batch_))) catalog_.ForgetWhatWasSent();
+  BatchHeader& header = batch_.header;
+  ++header.sequence;
+  header.first_event += batch_.events.size() - std::exchange(gaps_, 0);
+  header.begin = header.progress;
+  batch_.threads.clear();
+  batch_.objects.clear();
+  batch_.events.clear();
+}
+
+}  // namespace stitch

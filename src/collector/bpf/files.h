@@ -1,0 +1,229 @@
+// From a descriptor to its object, and the positions of the bytes that move through it.
+#pragma once
+
+#include "sockets.h"
+#include "threads.h"
+
+static __always_inline u64 file_of(u32 fd) {
+  struct fdtable* table = bpf_get_current_task_btf()->files->fdt;
+  u64 file = 0;
+  if (fd < table->max_fds)
+    bpf_probe_read_kernel(&file, sizeof(file), (void*)(address_of(table->fd) + fd * sizeof(file)));
+  return file;
+}
+
+static __always_inline u64 socket_of(u64 file) {
+  if ((READ(inode, READ(file, file, f_inode), i_mode) & S_IFMT) != S_IFSOCK) return 0;
+  return READ_ADDRESS(socket, READ(file, file, private_data), sk);
+}
+
+static __always_inline bool is_eventfd(u64 file) {
+  char name[10] = {};
+  bpf_probe_read_kernel_str(name, sizeof(name),
+                            BPF_CORE_READ((struct file*)file, f_path.dentry, d_name.name));
+  return __builtin_memcmp(name, "[eventfd]", 9) == 0;
+}
+
+static __always_inline bool is_pipe_empty(u64 pipe) {
+  return READ(pipe_inode_info, pipe, head) == READ(pipe_inode_info, pipe, tail);
+}
+
+// Sends the object's definition. `file` may be 0, unless the object is a locked file.
+__noinline int send_object(u64 address, struct object* object, u64 file) {
+  if (!object) return false;
+  struct object_record* record = start_definition(object);
+  if (!record) return false;
+  if (object->kind == KIND_TCP) describe_tcp(address, record);
+  if (object->kind == KIND_UNIX) describe_unix(address, record);
+  if (object->kind == KIND_FILE && object->named) {
+    bpf_probe_read_kernel_str(record->name, sizeof(record->name),
+                              BPF_CORE_READ((struct file*)file, f_path.dentry, d_name.name));
+  }
+  if (object->kind == KIND_FUTEX) record->process = object->bytes[IN];
+  finish_definition(object, record);
+  return true;
+}
+
+// Notes the object in `target`, with its definition sent if the ring has room.
+static __always_inline void aim(struct target* target, struct object* object, u64 file) {
+  if (!is_settled(object)) settle_socket(target->address, object);
+  if (object->epoch != epoch) send_object(target->address, object, file);
+  target->id = object->id;
+  target->kind = object->kind;
+  target->epoch = object->epoch;
+  target->base = object->bytes[target->direction & 1];
+}
+
+static __always_inline struct object* socket_object(u64 sk, u64 inode) {
+  struct object* object = find_object(sk, 0);
+  if (object && is_entry_of(object, sk, inode)) return object;
+  return add_object(sk, 0, inode, socket_kind(sk));
+}
+
+static __always_inline struct object* file_object(u64 file, struct target* target) {
+  struct inode* inode = READ(file, file, f_inode);
+  u16 type = READ(inode, inode, i_mode) & S_IFMT;
+  u64 number = READ(inode, inode, i_ino);
+  u64 data = READ_ADDRESS(file, file, private_data);
+  if (type == S_IFSOCK) {
+    target->address = READ_ADDRESS(socket, data, sk);
+    return target->address ? socket_object(target->address, number) : 0;
+  }
+  u64 token = number + ((u64)READ(inode, inode, i_generation) << 32);
+  u8 kind = type == S_IFREG || type == S_IFBLK || type == S_IFDIR ? KIND_FILE : KIND_OTHER;
+  target->address = address_of(inode);
+  if (type == S_IFIFO) {
+    kind = KIND_PIPE;
+    target->address = data;
+  } else if (READ(super_block, READ(inode, inode, i_sb), s_magic) == ANON_INODE_FS_MAGIC) {
+    kind = KIND_EVENTFD;
+    target->address = file;
+    token = data;
+  }
+  struct object* object = find_object(target->address, 0);
+  if (object && object->token == token) return object;
+  if (kind == KIND_EVENTFD && !is_eventfd(file)) kind = KIND_OTHER;
+  object = add_object(target->address, 0, token, kind);
+  if (object && kind == KIND_FILE) object->key = number;
+  if (object && kind == KIND_PIPE) object->exact = !target->late && is_pipe_empty(data);
+  return object;
+}
+
+static __always_inline u32 tcp_sequence(const struct target* target) {
+  return target->direction == IN ? READ(tcp_sock, target->address, copied_seq)
+                                 : READ(tcp_sock, target->address, write_seq);
+}
+
+// What else a call tells about its descriptor.
+enum { USE_PLAIN, USE_IN, USE_OUT, USE_ACCEPTED, USE_CONNECTING, USE_PAIRED, USE_LOCKED };
+
+static __always_inline void note_use(struct object* object, u32 use) {
+  if (use == USE_LOCKED && !object->named) {
+    object->named = true;
+    object->epoch = 0;
+  }
+  if (use == USE_ACCEPTED) object->accepted = true;
+  bool born = use == USE_ACCEPTED || use == USE_CONNECTING || use == USE_PAIRED;
+  if (born && object->kind == KIND_UNIX) object->exact = true;
+}
+
+__noinline int open_target(struct target* target, u32 fd, u32 use) {
+  if (!target) return 0;
+  u64 file = file_of(fd);
+  if (!file) return 0;
+  struct object* object = file_object(file, target);
+  if (!object) return 0;
+  // A socket that was disconnected can be connected anew.
+  if (use == USE_CONNECTING && object->kind == KIND_TCP && object->key != 0 &&
+      READ(sock, target->address, __sk_common.skc_state) == TCP_CLOSE) {
+    object->id = new_id();
+    object->key = object->epoch = object->arrived = object->exact = 0;
+  }
+  note_use(object, use);
+  target->direction = use == USE_OUT;
+  aim(target, object, file);
+  target->moves = (use == USE_IN || use == USE_OUT) && object->kind <= KIND_EVENTFD;
+  if (!is_settled(object)) target->epoch = object->epoch == epoch ? epoch - 1 : 0;
+  if (!target->moves) return 0;
+  if (object->kind == KIND_TCP) {
+    target->start = object->key ? tcp_sequence(target) - target->base : 0;
+  } else {
+    __sync_fetch_and_add(&object->calls[use == USE_OUT], 1);
+    target->start = object->bytes[use == USE_OUT];
+  }
+  return 0;
+}
+
+// A pipe that is empty, with no other call in progress, has been read as far as it was written.
+// That repairs the counts after a late start, or after bytes that we did not see.
+static __always_inline bool realign_pipe(u64 pipe, struct object* object, u32 read) {
+  u32 written = object->bytes[OUT];
+  if (read == written && object->exact) return false;
+  if (*(volatile s32*)&object->calls[OUT] != 0 || !is_pipe_empty(pipe) ||
+      *(volatile s32*)&object->calls[OUT] != 0 || *(volatile u32*)&object->bytes[OUT] != written) {
+    return false;
+  }
+  if ((s32)(read - written) > 0) {
+    __sync_fetch_and_add(&object->bytes[OUT], read - written);
+  } else {
+    __sync_fetch_and_add(&object->bytes[IN], written - read);
+  }
+  object->exact = true;
+  return true;
+}
+
+static __always_inline void count_bytes(const struct target* target, struct object* object,
+                                        u32 bytes, struct event_record* event) {
+  u32 direction = target->direction & 1;
+  event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
+  bool alone = object->calls[direction] == 1 && event->position == target->start;
+  bool sure = alone && (object->exact || object->kind == KIND_EVENTFD);
+  if (alone && bytes > 0 && direction == IN && object->kind == KIND_PIPE &&
+      realign_pipe(target->address, object, event->position + bytes)) {
+    sure = false;
+  }
+  __sync_fetch_and_add(&object->calls[direction], -1);
+  if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
+}
+
+// If the socket moved on by just this call's bytes while it ran, no other call can have mixed in.
+static __always_inline void place_tcp_bytes(const struct target* target, u32 bytes,
+                                            struct event_record* event) {
+  event->position = target->start;
+  if (bytes == 0) return;
+  u32 moved = tcp_sequence(target) - target->base - target->start;
+  bool read_fin = target->direction == IN && moved == bytes + 1 &&
+                  (READ(sock, target->address, sk_shutdown) & RCV_SHUTDOWN);
+  if (moved == bytes || read_fin) return;
+  event->position += moved - bytes;
+  event->flags |= FLAG_UNSURE;
+}
+
+// Fills in the position of the call's `bytes`. Returns whether the object is defined.
+__noinline int close_target(struct target* target, u32 bytes, struct event_record* event) {
+  if (!target || !event) return false;
+  bool counted = target->moves && target->kind != KIND_TCP;
+  if (counted || target->epoch != epoch) {
+    struct object* object = find_object(target->address, target->within);
+    if (!object || object->id != target->id) {
+      // Another thread closed it meanwhile, or the table overflowed.
+      target->id = 0;
+      return true;
+    }
+    aim(target, object, 0);
+    if (counted) count_bytes(target, object, bytes, event);
+  }
+  if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
+  return target->epoch != 0;
+}
+
+// `end` is the TCP sequence number after the data.
+__noinline int note_arrival(u64 sk, u32 kind, u32 end) {
+  if (READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return 0;
+  struct object* object = find_object(sk, 0);
+  if (!object && READ(sock, sk, sk_socket)) return 0;
+  if (READ(sock, sk, __sk_common.skc_flags) & SOCK_DEAD_BIT) return 0;
+  u64 inode = socket_inode(sk);
+  if (!object || !is_entry_of(object, sk, inode)) {
+    if (inode != 0 || !has_traced_listener(sk, kind)) return 0;
+    forget_object(sk);
+    object = add_object(sk, 0, 0, kind);
+    if (!object) return 0;
+    note_use(object, USE_ACCEPTED);
+  }
+  if (!is_settled(object)) settle_socket(sk, object);
+  if (kind == KIND_TCP) {
+    // A FIN takes a sequence number, but is no data.
+    end -= object->bytes[IN] + (READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN);
+    if (object->key == 0 || end == object->arrived) return 0;
+  } else {
+    u32 queued = READ(sock, sk, sk_receive_queue.qlen);
+    if (queued == 0) return 0;
+    end = (queued == 1 ? object->bytes[IN] : object->arrived) +
+          READ(sk_buff, READ(sock, sk, sk_receive_queue.prev), len);
+  }
+  object->arrived = end;
+  struct event_record event = {.object = object->id, .position = end, .type = EV_ARRIVE};
+  emit(&event, object->epoch == epoch || send_object(sk, object, 0));
+  return 0;
+}

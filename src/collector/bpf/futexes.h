@@ -1,0 +1,112 @@
+// What a futex call does, and to which futex.
+#pragma once
+
+#include "files.h"
+
+enum {
+  FUTEX_WAIT, FUTEX_WAKE, FUTEX_REQUEUE = 3, FUTEX_CMP_REQUEUE, FUTEX_WAKE_OP, FUTEX_LOCK_PI,
+  FUTEX_UNLOCK_PI, FUTEX_WAIT_BITSET = 9, FUTEX_WAKE_BITSET, FUTEX_WAIT_REQUEUE_PI,
+  FUTEX_CMP_REQUEUE_PI, FUTEX_LOCK_PI2, FUTEX_COMMAND_MASK = 127, FUTEX_PRIVATE = 128,
+  FUTEX_TID_MASK = 0x3fffffff
+};
+
+struct backing {
+  u64 address;
+  u64 inode;  // 0 for memory that is not shared.
+  u64 offset;
+};
+
+static long read_backing(struct task_struct* task, struct vm_area_struct* area, struct backing* backing) {
+  if (!(area->vm_flags & VM_MAYSHARE)) return 0;
+  backing->inode = (u64)BPF_CORE_READ(area, vm_file, f_inode);
+  backing->offset = (area->vm_pgoff << PAGE_SHIFT) + backing->address - area->vm_start;
+  return 0;
+}
+
+// A futex in shared memory is its file and offset. The search fails while the address space is
+// being changed, so each process also remembers the last answer under the address.
+static __always_inline void find_backing(u32 process, struct backing* backing) {
+  struct object* memo = get_object(backing->address, (u64)process << 32, 1, KIND_OTHER);
+  bool found = bpf_find_vma(bpf_get_current_task_btf(), backing->address, read_backing, backing, 0) == 0;
+  if (!memo) return;
+  if (found) {
+    memo->key = backing->inode;
+    *(u64*)memo->bytes = backing->offset;
+  } else {
+    backing->inode = memo->key;
+    backing->offset = *(u64*)memo->bytes;
+  }
+}
+
+static __always_inline void send_site(const struct thread* thread, struct object* object, u64 address) {
+  struct site_record* record = reserve(sizeof(*record));
+  if (!record) return;
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
+  record->id = object->id;
+  record->pid = thread->pid;
+  record->process = thread->process;
+  record->address = address;
+  record->ip = regs->ip;
+  record->sp = regs->sp;
+  record->bp = regs->bp;
+  // A shallow stack ends before all of it.
+  record->stack_bytes = 0;
+#pragma unroll
+  for (u32 at = 0; at < STACK_BYTES; at += 128) {
+    if (bpf_probe_read_user(record->stack + at, 128, (void*)(record->sp + at)) != 0) break;
+    record->stack_bytes = at + 128;
+  }
+  submit(record);
+  object->named = true;
+}
+
+__noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
+  if (!thread) return 0;
+  struct backing backing = {address};
+  if (!is_private) find_backing(thread->process, &backing);
+  struct target* target = &thread->target;
+  // The odd address keeps a shared futex apart from its file.
+  target->address = backing.inode ? backing.inode + 1 : address;
+  target->within = backing.inode ? backing.offset : thread->process;
+  u64 token = backing.inode ? READ(inode, backing.inode, i_ino) : 1;
+  struct object* object = get_object(target->address, target->within, token, KIND_FUTEX);
+  if (!object) return 0;
+  if (object->key == 0) {
+    object->bytes[IN] = backing.inode ? 0 : thread->process;
+    object->key = address;
+  }
+  aim(target, object, 0);
+  if (!object->named && thread->op == OP_FUTEX_WAIT) send_site(thread, object, address);
+  return 0;
+}
+
+// The tid that a lock records as its owner. User space drops one that names no thread of the
+// process, since the word may be anything.
+static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
+  u32 word = 0;
+  if (command == FUTEX_LOCK_PI || command == FUTEX_LOCK_PI2) {
+    bpf_probe_read_user(&word, sizeof(word), (void*)address);
+    return word & FUTEX_TID_MASK;
+  }
+  // A contended pthread mutex of glibc holds 2, and its owner 8 bytes on.
+  if (expected == 2) bpf_probe_read_user(&word, sizeof(word), (void*)(address + 8));
+  return word;
+}
+
+static __always_inline void begin_futex(struct thread* thread, struct pt_regs* regs, struct event_record* event) {
+  const u32 waits = 1 << FUTEX_WAIT | 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAIT_REQUEUE_PI | 1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2;
+  const u32 wakes = 1 << FUTEX_WAKE | 1 << FUTEX_WAKE_BITSET | 1 << FUTEX_WAKE_OP | 1 << FUTEX_REQUEUE | 1 << FUTEX_CMP_REQUEUE | 1 << FUTEX_CMP_REQUEUE_PI | 1 << FUTEX_UNLOCK_PI;
+  const u32 bitsets = 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAKE_BITSET;
+  const u32 inheriting = 1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2 | 1 << FUTEX_UNLOCK_PI;
+  u32 command = regs->si & FUTEX_COMMAND_MASK;
+  u32 bit = command < 32 ? 1 << command : 0;
+  if (!(bit & (waits | wakes))) return;
+  thread->op = bit & waits ? OP_FUTEX_WAIT : OP_FUTEX_WAKE;
+  thread->flags = (bit & bitsets ? FLAG_BITSET : 0) | (bit & inheriting ? FLAG_PI : 0);
+  event->value = bit & inheriting ? command == FUTEX_UNLOCK_PI : regs->dx;
+  if (bit & waits) {
+    if (regs->r10) thread->flags |= FLAG_TIMED;
+    event->position = owner_hint(regs->di, command, regs->dx);
+  }
+  open_futex(thread, regs->di, regs->si & FUTEX_PRIVATE);
+}

@@ -1,0 +1,89 @@
+// The table that gives sockets, pipes, files and futexes their ids.
+#pragma once
+
+#include "output.h"
+
+enum { IN, OUT };
+
+struct object_key {
+  u64 address;  // Of the kernel's structure, or of a futex.
+  u64 within;   // A futex: its process, or its offset in a shared file.
+};
+
+struct object {
+  u32 id;
+  u32 epoch;  // In which it was last defined.
+  // Tells the object from earlier ones at its address; mostly its inode number. The kernel reuses
+  // addresses soon, so entries are overwritten and no close has to be seen.
+  u64 token;
+  u64 key;       // As in ObjectInfo.
+  u32 bytes[2];  // TCP: the sequence number of the first byte. Others: the bytes so far.
+  s32 calls[2];  // In progress, where we count the bytes.
+  u32 arrived;
+  u8 kind;
+  bool accepted;
+  bool paired;
+  bool exact;   // `bytes` can be trusted.
+  bool named;   // A file: its name is sent. A futex: its call site has been.
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 17);
+  __type(key, struct object_key);
+  __type(value, struct object);
+} objects SEC(".maps");
+
+static __always_inline struct object* find_object(u64 address, u64 within) {
+  struct object_key key = {address, within};
+  return bpf_map_lookup_elem(&objects, &key);
+}
+
+static __always_inline void forget_object(u64 address) {
+  struct object_key key = {address, 0};
+  bpf_map_delete_elem(&objects, &key);
+}
+
+// Of two CPUs that meet a new object at once, both get the first one's entry.
+static __noinline struct object* add_object(u64 address, u64 within, u64 token, u8 kind) {
+  struct object_key key = {address, within};
+  struct object fresh;
+  __builtin_memset(&fresh, 0, sizeof(fresh));
+  fresh.id = new_id();
+  fresh.token = token;
+  fresh.kind = kind;
+  struct object* object = bpf_map_lookup_elem(&objects, &key);
+  if (object) {
+    u64 old = object->token;
+    if (old != token && __sync_val_compare_and_swap(&object->token, old, token) == old) {
+      *object = fresh;
+    }
+    return object;
+  }
+  bpf_map_update_elem(&objects, &key, &fresh, BPF_NOEXIST);
+  object = bpf_map_lookup_elem(&objects, &key);
+  if (!object) count_loss(false);
+  return object;
+}
+
+static __always_inline struct object* get_object(u64 address, u64 within, u64 token, u8 kind) {
+  struct object* object = find_object(address, within);
+  return object && object->token == token ? object : add_object(address, within, token, kind);
+}
+
+static __always_inline struct object_record* start_definition(const struct object* object) {
+  struct object_record* record = reserve(sizeof(*record));
+  if (!record) return 0;
+  __builtin_memset(record, 0, sizeof(*record));
+  record->id = object->id;
+  record->key = object->key;
+  record->kind = object->kind;
+  record->accepted = object->accepted;
+  record->paired = object->paired;
+  return record;
+}
+
+static __always_inline void finish_definition(struct object* object, struct object_record* record) {
+  submit(record);
+  object->epoch = epoch;
+}

@@ -1,0 +1,113 @@
+// What the kernel programs and the collector share. Compiled as C and as C++.
+#pragma once
+
+#include <linux/types.h>
+
+// These mirror event/event.h, which is C++. records_test.cc holds the two together.
+enum { EV_ENTER, EV_EXIT, EV_SWITCH_OUT, EV_SWITCH_IN, EV_WAKE, EV_ARRIVE, EV_FORK, EV_EXEC, EV_END };
+enum {
+  OP_OTHER, OP_READ, OP_WRITE, OP_PEEK, OP_ACCEPT, OP_CONNECT, OP_CLOSE, OP_POLL, OP_FUTEX_WAIT,
+  OP_FUTEX_WAKE, OP_SLEEP, OP_YIELD, OP_SYNC, OP_FILE_LOCK, OP_FILE_UNLOCK, OP_SIGNAL,
+  OP_WAIT_CHILD, OP_URING
+};
+enum { OFF_PREEMPTED, OFF_SLEEPING, OFF_DISK, OFF_THROTTLED };
+enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND_OTHER };
+enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8 };
+
+// How to read a system call's arguments.
+enum {
+  SHAPE_PLAIN,        // They do not matter.
+  SHAPE_FD,           // The first is the descriptor that it acts on.
+  SHAPE_RECEIVE,      // The same, and `argument` holds MSG_ flags.
+  SHAPE_MESSAGES,     // recvmmsg and sendmmsg, which return a count of messages.
+  SHAPE_SPLICE,       // From the first to the third.
+  SHAPE_SENDFILE,     // From the second to the first.
+  SHAPE_LISTEN,       // The first is a listener: listen and accept.
+  SHAPE_PAIR,         // socketpair.
+  SHAPE_NEW_FD,       // Returns a new descriptor that has no inode of its own.
+  SHAPE_FUTEX,
+  SHAPE_FLOCK,
+  SHAPE_FCNTL,
+  SHAPE_POLL_MILLIS,  // `argument` is a timeout, negative for none.
+  SHAPE_POLL_POINTER  // `argument` points to a timeout, or is null.
+};
+
+enum { SYSCALL_SLOTS = 512, NO_ARGUMENT = 6, STACK_BYTES = 1024, NAME_BYTES = 64 };
+
+struct syscall_rule {
+  __u8 op;
+  __u8 shape;
+  __u8 argument;
+  __u8 watched;  // A poll: the argument that counts its descriptors. With none, it is a sleep.
+};
+
+enum { SCOPE_NONE, SCOPE_THREAD, SCOPE_NAMESPACE, SCOPE_PROCESS, SCOPE_CGROUP };
+
+struct scope {
+  __u32 kind;
+  __u32 pid;        // The thread, or the root of the process tree.
+  __u64 started;    // A process that started later has only reused that pid.
+  __u64 cgroup;     // Its id, which is its folder's inode number.
+  __u32 hierarchy;  // 0 for cgroup v2.
+};
+
+// One per CPU. Events that found no room, and the time of the first since user space cleared it.
+struct cpu_loss {
+  __u64 ring_full;
+  __u64 table_full;
+  __u64 since;
+  __u64 padding[5];
+};
+
+// A ring holds four kinds of record, which differ in size. This one is laid out as stitch::Event.
+struct event_record {
+  __u64 time;
+  __u32 thread;
+  __u32 object;
+  __u32 position;
+  __s32 value;
+  __u8 type;
+  __u8 op;
+  __u8 flags;
+  __u16 syscall;
+};
+
+// An id is defined before its first use in each epoch, so user space only keeps a cache.
+struct thread_record {
+  __u32 id;
+  __u32 process;
+  __u32 tid;
+  __u32 pid;
+  __u32 own_tid;  // In the thread's own PID namespace.
+  __u32 traced;
+  __u64 cgroups;  // Equal for threads that are in the same cgroups.
+  char name[16];
+  char program[NAME_BYTES];
+};
+
+struct object_record {
+  __u32 id;
+  __u32 process;
+  __u64 key;
+  __u8 kind;
+  __u8 accepted;
+  __u8 paired;
+  __u16 local_port;
+  __u16 remote_port;
+  __u8 local[16];
+  __u8 remote[16];
+  char name[NAME_BYTES];
+};
+
+// The first wait on a futex: enough to find its symbol or call site. It never leaves the host.
+struct site_record {
+  __u32 id;
+  __u32 pid;
+  __u32 process;
+  __u32 stack_bytes;
+  __u64 address;
+  __u64 ip;
+  __u64 sp;
+  __u64 bp;
+  __u8 stack[STACK_BYTES];
+};

@@ -1,0 +1,156 @@
+// Connection keys, listeners and the arrival of data.
+#pragma once
+
+#include "objects.h"
+
+// Where a traced thread listens. A new connection is ours from its first byte, before any accept.
+struct listener_key {
+  u64 space;  // TCP: the network namespace. Unix: the name, which connections share.
+  u32 port;
+  u32 address;  // Its last four bytes; 0 for any.
+};
+
+struct listener {
+  u64 sock;
+  u64 inode;
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 14);
+  __type(key, struct listener_key);
+  __type(value, struct listener);
+} listeners SEC(".maps");
+
+static __always_inline u8 socket_kind(u64 sk) {
+  u16 family = READ(sock, sk, __sk_common.skc_family);
+  u16 type = READ(sock, sk, sk_type);
+  if (family == AF_UNIX) return type == SOCK_DGRAM ? KIND_OTHER : KIND_UNIX;
+  bool internet = family == AF_INET || family == AF_INET6;
+  return internet && type == SOCK_STREAM && READ(sock, sk, sk_protocol) == IPPROTO_TCP ? KIND_TCP : KIND_OTHER;
+}
+
+// 0 before accept and after close.
+static __always_inline u64 socket_inode(u64 sk) {
+  struct socket* socket = READ(sock, sk, sk_socket);
+  return socket ? READ(socket_alloc, socket, vfs_inode.i_ino) : 0;
+}
+
+static __always_inline u32 last_address_bytes(u64 sk) {
+  u32 bytes = BPF_CORE_READ((struct sock*)sk, __sk_common.skc_rcv_saddr);
+  if (bpf_core_field_exists(struct sock_common, skc_v6_rcv_saddr) &&
+      BPF_CORE_READ((struct sock*)sk, __sk_common.skc_family) == AF_INET6) {
+    bpf_probe_read_kernel(&bytes, 4, (void*)(sk + OFFSET(sock_common, skc_v6_rcv_saddr) + 12));
+  }
+  return bytes;
+}
+
+static __always_inline struct listener_key listener_key(u64 sk, u8 kind) {
+  if (kind == KIND_UNIX) return (struct listener_key){(u64)BPF_CORE_READ((struct unix_sock*)sk, addr)};
+  struct listener_key key = {0, BPF_CORE_READ((struct sock*)sk, __sk_common.skc_num), last_address_bytes(sk)};
+  if (bpf_core_field_exists(possible_net_t, net)) key.space = (u64)BPF_CORE_READ((struct sock*)sk, __sk_common.skc_net.net);
+  return key;
+}
+
+__noinline int add_listener(u64 sk) {
+  u8 kind = socket_kind(sk);
+  if (kind == KIND_OTHER || READ(sock, sk, __sk_common.skc_state) != TCP_LISTEN) return 0;
+  struct listener_key key = listener_key(sk, kind);
+  struct listener listener = {sk, socket_inode(sk)};
+  struct listener* known = bpf_map_lookup_elem(&listeners, &key);
+  if (known && socket_inode(known->sock) == known->inode) return 0;
+  return bpf_map_update_elem(&listeners, &key, &listener, BPF_ANY);
+}
+
+__noinline int has_traced_listener(u64 sk, u32 kind) {
+  struct listener_key key = listener_key(sk, kind);
+  struct listener* listener = bpf_map_lookup_elem(&listeners, &key);
+  if (listener && socket_inode(listener->sock) == listener->inode) return true;
+  key.address = 0;
+  listener = bpf_map_lookup_elem(&listeners, &key);
+  return listener && socket_inode(listener->sock) == listener->inode;
+}
+
+// The sequence numbers of the first data bytes: the client's << 32 | the server's. 0 before the
+// handshake. The connecting end counts its SYN as acknowledged.
+__noinline u64 tcp_key(u64 sk, u32 accepted) {
+  u8 state = READ(sock, sk, __sk_common.skc_state);
+  u64 acked = READ(tcp_sock, sk, bytes_acked);
+  if (state == TCP_LISTEN || state == TCP_SYN_SENT || (!accepted && acked == 0)) return 0;
+  u32 out = READ(tcp_sock, sk, snd_una) - acked + !accepted;
+  u32 in = READ(tcp_sock, sk, rcv_nxt) - READ(tcp_sock, sk, bytes_received);
+  return accepted ? (u64)in << 32 | out : (u64)out << 32 | in;
+}
+
+// The socket is not locked, so a reading can tear. It is trusted once two events agree on it.
+static __always_inline void settle_tcp(u64 sk, struct object* object) {
+  if (READ(sock, sk, sk_max_ack_backlog) != 0) object->accepted = true;
+  u64 key = tcp_key(sk, object->accepted);
+  if (key == 0) return;
+  object->exact = key == object->key;
+  if (object->exact) return;
+  object->bytes[IN] = object->accepted ? key >> 32 : key;
+  object->bytes[OUT] = object->accepted ? key : key >> 32;
+  object->key = key;
+  object->epoch = 0;
+}
+
+// A Unix connection's key is the client's inode number, which every collector on the machine can
+// see. The server's end shares its listener's name.
+static __always_inline void settle_unix(u64 sk, struct object* object) {
+  u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)sk, peer);
+  if (!peer) return;
+  if (!object->accepted) {
+    int sharing = BPF_CORE_READ((struct unix_sock*)sk, addr, refcnt.refs.counter);
+    int peer_sharing = BPF_CORE_READ((struct unix_sock*)peer, addr, refcnt.refs.counter);
+    object->accepted = sharing > peer_sharing && !object->exact;
+    object->paired = sharing == 0 && peer_sharing == 0;
+  }
+  bool peers = object->paired ? peer < sk : object->accepted;
+  object->key = socket_inode(peers ? peer : sk);
+  if (object->key) object->epoch = 0;
+}
+
+__noinline int settle_socket(u64 sk, struct object* object) {
+  if (!object) return 0;
+  if (object->kind == KIND_TCP) settle_tcp(sk, object);
+  if (object->kind == KIND_UNIX) settle_unix(sk, object);
+  return 0;
+}
+
+static __always_inline bool is_settled(const struct object* object) {
+  return object->kind == KIND_TCP ? object->exact : object->kind != KIND_UNIX || object->key != 0;
+}
+
+// An entry that was made before accept has no inode to go by, only its key.
+static __always_inline bool is_entry_of(struct object* object, u64 sk, u64 inode) {
+  if (object->token != 0) return object->token == inode;
+  u64 key = object->kind == KIND_TCP ? tcp_key(sk, true) : socket_inode((u64)BPF_CORE_READ((struct unix_sock*)sk, peer));
+  if (object->kind == KIND_TCP && key != object->key) key = tcp_key(sk, true);
+  if (key != object->key && !(object->kind == KIND_UNIX && key == 0)) return false;
+  object->token = inode;
+  return true;
+}
+
+static __always_inline void describe_tcp(u64 address, struct object_record* record) {
+  struct sock* sk = (void*)address;
+  // Unlike skc_num, this outlives the connection.
+  record->local_port = bpf_ntohs(BPF_CORE_READ((struct inet_sock*)sk, inet_sport));
+  record->remote_port = bpf_ntohs(BPF_CORE_READ(sk, __sk_common.skc_dport));
+  if (bpf_core_field_exists(struct sock_common, skc_v6_daddr) && BPF_CORE_READ(sk, __sk_common.skc_family) == AF_INET6) {
+    BPF_CORE_READ_INTO(&record->local, sk, __sk_common.skc_v6_rcv_saddr);
+    BPF_CORE_READ_INTO(&record->remote, sk, __sk_common.skc_v6_daddr);
+    return;
+  }
+  record->local[10] = record->local[11] = record->remote[10] = record->remote[11] = 0xff;
+  *(u32*)&record->local[12] = BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
+  *(u32*)&record->remote[12] = BPF_CORE_READ(sk, __sk_common.skc_daddr);
+}
+
+static __always_inline void describe_unix(u64 sk, struct object_record* record) {
+  u64 server = record->accepted ? sk : (u64)BPF_CORE_READ((struct unix_sock*)sk, peer);
+  u64 name = (u64)BPF_CORE_READ((struct unix_sock*)server, addr);
+  if (!name) return;
+  u64 path = name + OFFSET(unix_address, name) + OFFSET(sockaddr_un, sun_path);
+  bpf_probe_read_kernel_str(record->name, sizeof(record->name), (void*)path);
+}

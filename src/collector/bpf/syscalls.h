@@ -1,0 +1,202 @@
+// Entry to and exit from system calls.
+#pragma once
+
+#include "futexes.h"
+
+enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
+
+// The layouts of struct flock and struct mmsghdr.
+struct user_flock {
+  short type;
+  short whence;
+  long start;
+};
+enum { MESSAGE_BYTES = 64, MESSAGE_LENGTH_AT = 56 };
+
+static __always_inline u64 argument(struct pt_regs* regs, u32 index) {
+  u64 values[8] = {regs->di, regs->si, regs->dx, regs->r10, regs->r8, regs->r9, 1, 1};
+  return values[index & 7];
+}
+
+// A 32-bit program's calls have other numbers, and are all reported as plain.
+static __always_inline struct syscall_rule rule_for(struct task_struct* task, u64 number) {
+  if (number >= SYSCALL_SLOTS || (task->thread_info.status & TS_COMPAT))
+    return (struct syscall_rule){};
+  barrier_var(number);
+  const volatile struct syscall_rule* rule = &rules[number & (SYSCALL_SLOTS - 1)];
+  return (struct syscall_rule){rule->op, rule->shape, rule->argument, rule->watched};
+}
+
+static __always_inline u32 use_of(u8 op) {
+  if (op == OP_READ) return USE_IN;
+  if (op == OP_WRITE) return USE_OUT;
+  return op == OP_CONNECT ? USE_CONNECTING : USE_PLAIN;
+}
+
+// The event is about the socket, if one side is a socket, and otherwise about the side written.
+static __always_inline void begin_transfer(struct thread* thread, u32 from, u32 to) {
+  bool reads = socket_of(file_of(from)) != 0;
+  thread->op = reads ? OP_READ : OP_WRITE;
+  open_target(&thread->target, reads ? from : to, reads ? USE_IN : USE_OUT);
+  open_target(&thread->other, reads ? to : from, reads ? USE_OUT : USE_IN);
+}
+
+static __always_inline void begin_record_lock(struct thread* thread, struct pt_regs* regs,
+                                              struct event_record* event) {
+  u32 command = regs->si;
+  if (command != F_SETLK && command != F_SETLKW && command != F_OFD_SETLK &&
+      command != F_OFD_SETLKW)
+    return;
+  struct user_flock lock = {};
+  bpf_probe_read_user(&lock, sizeof(lock), (void*)regs->dx);
+  thread->op = lock.type == F_UNLCK ? OP_FILE_UNLOCK : OP_FILE_LOCK;
+  event->position = lock.start;
+  open_target(&thread->target, regs->di, USE_LOCKED);
+}
+
+static __always_inline void begin_poll(struct thread* thread, struct pt_regs* regs,
+                                       struct syscall_rule rule) {
+  u64 timeout = argument(regs, rule.argument);
+  if (rule.shape == SHAPE_POLL_MILLIS ? (s32)timeout >= 0 : timeout != 0)
+    thread->flags = FLAG_TIMED;
+  if (thread->flags && (u32)argument(regs, rule.watched) == 0) thread->op = OP_SLEEP;
+}
+
+// Notes the call in `thread`, and fills in the entry's `value` and `position`.
+static __always_inline void begin_call(struct task_struct* task, struct thread* thread,
+                                       struct pt_regs* regs, bool late,
+                                       struct event_record* event) {
+  struct syscall_rule rule = rule_for(task, regs->orig_ax);
+  thread->in_call = true;
+  thread->syscall = regs->orig_ax;
+  thread->shape = rule.shape;
+  thread->op = rule.op;
+  thread->flags = 0;
+  thread->target = (struct target){.late = late};
+  thread->other.id = 0;
+  switch (rule.shape) {
+    case SHAPE_RECEIVE:
+    case SHAPE_MESSAGES:
+      if (rule.op == OP_READ &&
+          (argument(regs, rule.argument) & (MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)))
+        thread->op = OP_PEEK;
+      __attribute__((fallthrough));
+    case SHAPE_FD:
+      open_target(&thread->target, regs->di, use_of(thread->op));
+      break;
+    case SHAPE_SPLICE:
+      begin_transfer(thread, regs->di, regs->dx);
+      break;
+    case SHAPE_SENDFILE:
+      begin_transfer(thread, regs->si, regs->di);
+      break;
+    case SHAPE_LISTEN:
+      if (rule.op == OP_ACCEPT) add_listener(socket_of(file_of(regs->di)));
+      break;
+    case SHAPE_FUTEX:
+      begin_futex(thread, regs, event);
+      break;
+    case SHAPE_FLOCK:
+      thread->op = regs->si & LOCK_UN ? OP_FILE_UNLOCK : OP_FILE_LOCK;
+      open_target(&thread->target, regs->di, USE_LOCKED);
+      break;
+    case SHAPE_FCNTL:
+      begin_record_lock(thread, regs, event);
+      break;
+    case SHAPE_POLL_MILLIS:
+    case SHAPE_POLL_POINTER:
+      begin_poll(thread, regs, rule);
+      break;
+  }
+}
+
+struct message_sum {
+  u64 messages;
+  u32 bytes;
+};
+
+static long add_message(u32 index, struct message_sum* sum) {
+  u32 length = 0;
+  bpf_probe_read_user(&length, sizeof(length),
+                      (void*)(sum->messages + index * MESSAGE_BYTES + MESSAGE_LENGTH_AT));
+  sum->bytes += length;
+  return 0;
+}
+
+__noinline u32 message_bytes(u64 messages, u32 count) {
+  struct message_sum sum = {messages};
+  bpf_loop(count, add_message, &sum, 0);
+  return sum.bytes;
+}
+
+// Both ends get their key now, while both are surely open.
+static __always_inline void note_pair(struct thread* thread, u64 descriptors) {
+  u32 fds[2];
+  if (bpf_probe_read_user(fds, sizeof(fds), (void*)descriptors) != 0) return;
+  open_target(&thread->other, fds[0], USE_PAIRED);
+  open_target(&thread->other, fds[1], USE_PAIRED);
+  thread->other.id = 0;
+}
+
+// Takes note of what a successful call made. Returns the result to report.
+static __always_inline long finish_call(struct thread* thread, struct pt_regs* regs, long result) {
+  switch (thread->shape) {
+    case SHAPE_MESSAGES:
+      return message_bytes(regs->si, result);
+    case SHAPE_LISTEN:
+      if (thread->op == OP_ACCEPT) {
+        open_target(&thread->target, result, USE_ACCEPTED);
+      } else {
+        add_listener(socket_of(file_of(regs->di)));
+      }
+      break;
+    case SHAPE_PAIR:
+      note_pair(thread, regs->r10);
+      break;
+    case SHAPE_NEW_FD:
+      forget_object(file_of(result));
+      break;
+  }
+  return thread->op == OP_OTHER ? 0 : result;
+}
+
+static __always_inline void emit_call(struct thread* thread, struct event_record* event,
+                                      bool defined) {
+  event->thread = thread->id;
+  event->object = thread->target.id;
+  event->op = thread->op;
+  event->flags |= thread->flags;
+  event->syscall = thread->syscall;
+  emit(event, defined);
+}
+
+static __always_inline void enter_call(struct task_struct* task, struct thread* thread,
+                                       struct pt_regs* regs) {
+  struct event_record event = {.type = EV_ENTER};
+  bool defined = define_thread(task, thread);
+  begin_call(task, thread, regs, false, &event);
+  emit_call(thread, &event, defined && (thread->target.id == 0 || thread->target.epoch != 0));
+}
+
+static __always_inline void exit_call(struct task_struct* task, struct thread* thread,
+                                      struct pt_regs* regs, long result) {
+  struct event_record event = {.type = EV_EXIT};
+  bool defined = define_thread(task, thread);
+  // The call began before tracing did, or in the parent. Its arguments are still in the registers.
+  if (!thread->in_call) {
+    struct event_record entry;
+    begin_call(task, thread, regs, true, &entry);
+  }
+  thread->in_call = false;
+  bool failed = result < 0 && result > -4096;
+  event.value = failed ? result : finish_call(thread, regs, result);
+  u32 bytes = failed ? 0 : event.value;
+  if (thread->other.id) {
+    close_target(&thread->other, bytes, &event);
+    event.position = event.flags = 0;
+  }
+  // What was closed may be gone, and its entry has just defined it.
+  if (thread->target.id && thread->op != OP_CLOSE)
+    defined &= close_target(&thread->target, bytes, &event);
+  emit_call(thread, &event, defined);
+}

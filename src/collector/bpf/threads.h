@@ -1,0 +1,229 @@
+// Which threads are traced, and their ids.
+#pragma once
+
+#include "objects.h"
+
+// The object that a system call in progress acts on.
+struct target {
+  u64 address;  // Its key in `objects`; 0 for none.
+  u64 within;
+  u32 id;
+  u32 epoch;  // Until this passes, the table need not be asked again.
+  u32 start;  // The byte position on entry.
+  u32 base;   // TCP: the sequence number of position 0.
+  u8 kind;
+  u8 direction;
+  bool moves;  // The call transfers bytes.
+  bool late;   // Its entry was not seen.
+};
+
+struct thread {
+  u32 id;
+  u32 process;
+  u32 epoch;              // In which it was last defined.
+  u32 tid, pid, own_tid;  // Kept, since a dying task gives them up before its last event.
+  u64 cgroups;
+  // The system call in progress.
+  bool in_call;
+  u8 shape;
+  u8 op;
+  u8 flags;
+  u16 syscall;
+  struct target target;
+  struct target other;  // The pipe of a splice, whose bytes are counted without an event.
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_TASK_STORAGE);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __type(key, int);
+  __type(value, struct thread);
+} threads SEC(".maps");
+
+// Stamps of tasks that were found out of scope, by tid. It keeps their system calls cheap.
+u64 outsiders[1 << 14];
+
+// The task's number in the collector's PID namespace, 0 if it is not visible there, or in its own.
+static __noinline u32 task_number(u64 task, bool own) {
+  u64 pid = (u64)BPF_CORE_READ((struct task_struct*)task, thread_pid);
+  u32 deepest = BPF_CORE_READ((struct pid*)pid, level);
+  u64 numbers = pid + OFFSET(pid, numbers);
+  if (own)
+    return BPF_CORE_READ((struct upid*)(numbers + deepest * bpf_core_type_size(struct upid)), nr);
+  for (u32 level = 0; level <= deepest && level < 8; level++) {
+    struct upid* number = (void*)(numbers + level * bpf_core_type_size(struct upid));
+    if (BPF_CORE_READ(number, ns, ns.inum) == pid_namespace) return BPF_CORE_READ(number, nr);
+  }
+  return 0;
+}
+
+static __always_inline u32 process_number(u64 task) {
+  return task_number((u64)BPF_CORE_READ((struct task_struct*)task, group_leader), false);
+}
+
+// A global function, so that the verifier walks the inner loop once.
+__noinline int is_scope_root(u64 task) {
+  return process_number(task) == scope.pid &&
+         BPF_CORE_READ((struct task_struct*)task, group_leader, start_time) <= scope.started;
+}
+
+static __always_inline bool descends_from_root(u64 task) {
+  for (int depth = 0; depth < 64; depth++) {
+    if (is_scope_root(task)) return true;
+    task = (u64)BPF_CORE_READ((struct task_struct*)task, real_parent);
+    if (BPF_CORE_READ((struct task_struct*)task, pid) == 0) break;
+  }
+  return false;
+}
+
+__noinline int is_under_scope_cgroup(u64 address) {
+  struct cgroup* cgroup = (void*)address;
+  for (int depth = 0; depth < 32 && cgroup; depth++) {
+    if (BPF_CORE_READ(cgroup, kn, id) == scope.cgroup) return true;
+    cgroup = BPF_CORE_READ(cgroup, self.parent, cgroup);
+  }
+  return false;
+}
+
+// A task has one cgroup in each hierarchy, v1 or v2.
+static __always_inline bool in_scope_cgroup(u64 task) {
+  u64 head = (u64)BPF_CORE_READ((struct task_struct*)task, cgroups) + OFFSET(css_set, cgrp_links);
+  u64 node = head;
+  for (int hierarchies = 0; hierarchies < 24; hierarchies++) {
+    node = (u64)BPF_CORE_READ((struct list_head*)node, next);
+    if (node == head) break;
+    struct cgroup* cgroup =
+        BPF_CORE_READ((struct cgrp_cset_link*)(node - OFFSET(cgrp_cset_link, cgrp_link)), cgrp);
+    if (BPF_CORE_READ(cgroup, root, hierarchy_id) == scope.hierarchy) {
+      return is_under_scope_cgroup((u64)cgroup);
+    }
+  }
+  return false;
+}
+
+__noinline int in_scope(u64 task) {
+  if (scope.kind == SCOPE_THREAD) return task_number(task, false) == scope.pid;
+  u32 pid = process_number(task);
+  if (pid == own_pid) return false;
+  if (scope.kind == SCOPE_PROCESS) return descends_from_root(task);
+  if (scope.kind == SCOPE_CGROUP) return in_scope_cgroup(task);
+  return scope.kind == SCOPE_NAMESPACE && pid != 0;
+}
+
+static __always_inline struct thread* find_thread(struct task_struct* task) {
+  struct thread* thread = bpf_task_storage_get(&threads, task, 0, 0);
+  return thread && thread->id ? thread : 0;
+}
+
+// One id for a process and the program that it runs.
+static __noinline u32 process_id(u64 task) {
+  struct task_struct* leader = BPF_CORE_READ((struct task_struct*)task, group_leader);
+  u64 token = BPF_CORE_READ(leader, start_time) + BPF_CORE_READ(leader, self_exec_id);
+  struct object* process = get_object((u64)leader, 1, token, KIND_OTHER);
+  return process ? process->id : 0;
+}
+
+// Allocates, so it must not be called under the scheduler's locks.
+static __always_inline struct thread* add_thread(struct task_struct* task, u32 process) {
+  struct thread* thread = bpf_task_storage_get(&threads, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
+  if (!thread) {
+    count_loss(false);
+    return 0;
+  }
+  thread->process = process ?: process_id(address_of(task));
+  thread->cgroups = address_of(task->cgroups);
+  thread->epoch = 0;
+  thread->in_call = false;
+  thread->id = new_id();
+  return thread;
+}
+
+static __always_inline void describe_task(struct thread_record* record, u64 address) {
+  struct task_struct* task = (void*)address;
+  __builtin_memset(record, 0, sizeof(*record));
+  record->cgroups = (u64)BPF_CORE_READ(task, cgroups);
+  BPF_CORE_READ_STR_INTO(&record->name, task, comm);
+}
+
+__noinline int number_task(u64 task, struct thread* thread) {
+  if (!thread || !BPF_CORE_READ((struct task_struct*)task, thread_pid)) return 0;
+  thread->tid = task_number(task, false);
+  thread->own_tid = task_number(task, true);
+  thread->pid = process_number(task);
+  return 0;
+}
+
+static __noinline bool send_thread(u64 task, struct thread* thread) {
+  number_task(task, thread);
+  struct thread_record* record = reserve(sizeof(*record));
+  if (!record) return false;
+  describe_task(record, task);
+  record->id = thread->id;
+  record->process = thread->process;
+  record->tid = thread->tid;
+  record->pid = thread->pid;
+  record->own_tid = thread->own_tid;
+  record->traced = true;
+  bpf_probe_read_kernel_str(
+      record->program, sizeof(record->program),
+      BPF_CORE_READ((struct task_struct*)task, mm, exe_file, f_path.dentry, d_name.name));
+  submit(record);
+  thread->epoch = epoch;
+  return true;
+}
+
+static __always_inline bool define_thread(struct task_struct* task, struct thread* thread) {
+  return thread->epoch == epoch || send_thread(address_of(task), thread);
+}
+
+// The id of a task that is not traced, but took a traced thread's CPU or woke it. 0 on failure.
+__noinline u32 neighbour_id(u64 task) {
+  struct object* entry = get_object(task, 0, READ(task_struct, task, start_time), KIND_OTHER);
+  if (!entry) return 0;
+  if (entry->epoch == epoch) return entry->id;
+  u32 process = process_id(task);
+  u32 tid = task_number(task, false);
+  u32 pid = process_number(task);
+  struct thread_record* record = reserve(sizeof(*record));
+  if (!record) return 0;
+  describe_task(record, task);
+  record->id = entry->id;
+  record->process = process;
+  record->tid = tid;
+  record->pid = pid;
+  submit(record);
+  entry->epoch = epoch;
+  return entry->id;
+}
+
+// The id of the other party to a switch or a wake, or 0 if it could not be defined.
+static __always_inline u32 party_id(struct task_struct* task, struct thread* thread) {
+  if (!thread) return neighbour_id(address_of(task));
+  return define_thread(task, thread) ? thread->id : 0;
+}
+
+static __always_inline void emit_for(struct task_struct* task, struct thread* thread, u8 type) {
+  struct event_record event = {.thread = thread->id, .type = type};
+  emit(&event, define_thread(task, thread));
+}
+
+// The current task's state if it is traced. Here tasks enter the scope, and leave a cgroup's.
+static __always_inline struct thread* current_thread(struct task_struct* task) {
+  struct thread* thread = find_thread(task);
+  u64 cgroups = address_of(task->cgroups);
+  if (thread) {
+    if (thread->cgroups == cgroups) return thread;
+    thread->cgroups = cgroups;
+    thread->epoch = 0;
+    if (scope.kind != SCOPE_CGROUP || in_scope(address_of(task))) return thread;
+    emit_for(task, thread, EV_END);
+    thread->id = 0;
+    return 0;
+  }
+  u64* outsider = &outsiders[task->pid & (sizeof(outsiders) / sizeof(*outsiders) - 1)];
+  u64 stamp = task->start_time + epoch + cgroups;
+  if (*outsider == stamp) return 0;
+  if (in_scope(address_of(task))) return add_thread(task, 0);
+  *outsider = stamp;
+  return 0;
+}

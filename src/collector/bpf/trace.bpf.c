@@ -1,0 +1,135 @@
+// The kernel side of the collector. Every program hangs on a tracepoint and only observes.
+#include "syscalls.h"
+
+// The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
+char LICENSE[] SEC("license") = "Dual BSD/GPL";
+
+SEC("tp_btf/sys_enter")
+int on_sys_enter(u64* arguments) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = current_thread(task);
+  if (thread) enter_call(task, thread, (struct pt_regs*)arguments[0]);
+  return 0;
+}
+
+SEC("tp_btf/sys_exit")
+int on_sys_exit(u64* arguments) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = current_thread(task);
+  if (thread) exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
+  return 0;
+}
+
+static __always_inline u8 off_reason(struct task_struct* task, const struct thread* thread,
+                                     bool preempted, u32 state) {
+  if (preempted || state == 0) return is_throttled(task) ? OFF_THROTTLED : OFF_PREEMPTED;
+  if (thread->in_call && thread->op == OP_URING) return OFF_SLEEPING;
+  if (BPF_CORE_READ_BITFIELD(task, in_iowait)) return OFF_DISK;
+  // A wait for the file system's journal or an inode's lock is not marked as I/O.
+  bool on_file = thread->in_call &&
+                 (thread->op == OP_SYNC || (thread->target.id && thread->target.kind == KIND_FILE));
+  return on_file && (state & TASK_UNINTERRUPTIBLE) ? OFF_DISK : OFF_SLEEPING;
+}
+
+SEC("tp_btf/sched_switch")
+int on_sched_switch(u64* arguments) {
+  struct task_struct* from = (void*)arguments[1];
+  struct task_struct* to = (void*)arguments[2];
+  u32 state = arguments[3];
+  struct thread* leaving = from->pid ? find_thread(from) : 0;
+  struct thread* coming = to->pid ? find_thread(to) : 0;
+  if (leaving && (state & TASK_DEAD)) {
+    emit_for(from, leaving, EV_END);
+  } else if (leaving) {
+    struct event_record event = {.thread = leaving->id, .type = EV_SWITCH_OUT};
+    event.flags = off_reason(from, leaving, (u8)arguments[0], state);
+    if (event.flags == OFF_PREEMPTED && to->pid) event.object = party_id(to, coming);
+    emit(&event, define_thread(from, leaving));
+  }
+  if (coming) {
+    struct event_record event = {.thread = coming->id, .type = EV_SWITCH_IN};
+    if (from->pid) event.object = party_id(from, leaving);
+    emit(&event, define_thread(to, coming));
+  }
+  return 0;
+}
+
+// Whether the current task is itself at work here, and is not just where an interrupt landed.
+// Interrupts and soft interrupts that break into the kernel run on a stack of their own, and the
+// tracepoint's arguments lie on whichever stack is in use. One that breaks into user code runs on
+// the task's stack, but leaves no system call number in the saved registers.
+static __always_inline bool is_own_doing(struct task_struct* task, void* arguments) {
+  if (task->flags & PF_KTHREAD) return false;
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  u64 here = address_of(arguments);
+  if (here < address_of(task->stack) || here > address_of(regs)) return false;
+  return (long)regs->orig_ax >= 0 || (task->flags & PF_EXITING);
+}
+
+SEC("tp_btf/sched_waking")
+int on_sched_waking(u64* arguments) {
+  struct task_struct* task = (void*)arguments[0];
+  struct thread* woken = find_thread(task);
+  if (!woken) return 0;
+  struct event_record event = {.object = woken->id, .type = EV_WAKE};
+  struct task_struct* waker = bpf_get_current_task_btf();
+  if (is_own_doing(waker, arguments)) event.thread = party_id(waker, find_thread(waker));
+  emit(&event, define_thread(task, woken));
+  return 0;
+}
+
+SEC("tp_btf/sched_process_fork")
+int on_fork(u64* arguments) {
+  struct task_struct* parent_task = (void*)arguments[0];
+  struct task_struct* child_task = (void*)arguments[1];
+  struct thread* parent = find_thread(parent_task);
+  if (!parent) return 0;
+  struct thread* child =
+      add_thread(child_task, child_task->tgid == parent_task->tgid ? parent->process : 0);
+  if (!child) return 0;
+  // It may have been started in another cgroup.
+  child->cgroups = parent->cgroups;
+  struct event_record event = {.thread = parent->id, .object = child->id, .type = EV_FORK};
+  emit(&event, define_thread(parent_task, parent) && define_thread(child_task, child));
+  return 0;
+}
+
+SEC("tp_btf/sched_process_exec")
+int on_exec(u64* arguments) {
+  struct task_struct* task = (void*)arguments[0];
+  struct thread* thread = find_thread(task);
+  if (!thread) return 0;
+  thread->process = process_id(address_of(task));
+  thread->epoch = 0;
+  emit_for(task, thread, EV_EXEC);
+  return 0;
+}
+
+SEC("tp_btf/task_rename")
+int on_rename(u64* arguments) {
+  struct thread* thread = find_thread((struct task_struct*)arguments[0]);
+  if (thread) thread->epoch = 0;
+  return 0;
+}
+
+SEC("tp_btf/sk_data_ready")
+int on_data_ready(u64* arguments) {
+  u64 sk = address_of((void*)arguments[0]);
+  u8 kind = socket_kind(sk);
+  if (kind != KIND_OTHER)
+    note_arrival(sk, kind, kind == KIND_TCP ? READ(tcp_sock, sk, rcv_nxt) : 0);
+  return 0;
+}
+
+// Stands in for sk_data_ready before Linux 6.3. It runs before the segment is queued.
+SEC("tp_btf/tcp_probe")
+int on_tcp_segment(u64* arguments) {
+  u64 sk = address_of((void*)arguments[0]);
+  struct sk_buff* segment = (void*)arguments[1];
+  struct tcp_skb_cb* control = (void*)(address_of(segment) + OFFSET(sk_buff, cb));
+  u32 first = BPF_CORE_READ(control, seq);
+  u32 end = BPF_CORE_READ(control, end_seq);
+  if (BPF_CORE_READ(control, tcp_flags) & TCP_FIN) end--;
+  if (first != end && first == READ(tcp_sock, sk, rcv_nxt)) note_arrival(sk, KIND_TCP, end);
+  return 0;
+}

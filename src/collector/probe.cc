@@ -1,0 +1,207 @@
+#include "collector/probe.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdarg>
+#include <cstdio>
+#include <fstream>
+
+#include "collector/requirements.h"
+#include "collector/syscalls.h"
+// The skeleton uses the types of records.h, and these of the kernel side.
+using u32 = uint32_t;
+using u64 = uint64_t;
+#include "trace.skel.h"
+
+namespace stitch {
+namespace {
+
+// The kernel's fast clock may lag a little behind ours while it is being adjusted.
+constexpr Nanos kClockSlack = 20 * kMicrosecond;
+// To the kernel side, 0 means never defined, and the epoch before the present one, look again.
+constexpr uint32_t kFirstEpoch = 2;
+
+std::string& LibraryMessages() {
+  static std::string messages;
+  return messages;
+}
+
+int KeepLibraryMessage(libbpf_print_level level, const char* format, va_list arguments) {
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
+  constexpr size_t kKept = 3000;  // A verifier's log gives its reason last.
+  std::string& messages = LibraryMessages();
+  messages += text;
+  messages.erase(0, messages.size() - std::min(messages.size(), kKept));
+  free(text);
+  return 0;
+}
+
+Nanos TimeNamespaceShift() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (Nanos seconds = 0, nanos = 0; offsets >> clock >> seconds >> nanos;) {
+    if (clock == "monotonic") return seconds * kSecond + nanos;
+  }
+  return 0;
+}
+
+bpf_prog_info Describe(const bpf_program* program) {
+  bpf_prog_info info{};
+  uint32_t size = sizeof(info);
+  if (bpf_program__autoload(program)) {
+    Must(bpf_obj_get_info_by_fd(bpf_program__fd(program), &info, &size), "query a BPF program");
+  }
+  return info;
+}
+
+template <typename Record>
+bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
+  if (bytes.size() != sizeof(Record)) return false;
+  std::memcpy(&records.emplace_back(), bytes.data(), sizeof(Record));
+  return true;
+}
+
+}  // namespace
+
+Probe::Probe(size_t ring_bytes)
+    : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
+      clock_shift_(TimeNamespaceShift()),
+      programs_(nullptr, trace_bpf__destroy),
+      merger_(cpus_),
+      drained_at_(cpus_) {
+  libbpf_set_print(KeepLibraryMessage);
+  RequireKernelAndRights();
+  for (size_t cpu = 0; cpu < cpus_; ++cpu) rings_.emplace_back(std::bit_ceil(std::max(ring_bytes, Ring::kPage)));
+  Load();
+  Attach();
+}
+
+Probe::~Probe() = default;
+
+void Probe::Load() {
+  programs_.reset(trace_bpf__open());
+  if (!programs_) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
+  struct stat pid_namespace {};
+  Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
+  programs_->rodata->pid_namespace = pid_namespace.st_ino;
+  programs_->rodata->own_pid = getpid();
+  FillSyscallRules(programs_->rodata->rules);
+  const KernelFeatures features = ReadKernelFeatures();
+  programs_->rodata->can_cast = features.casts;
+  bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
+  bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
+  programs_->bss->epoch = kFirstEpoch;
+  bpf_map__set_max_entries(programs_->maps.rings, cpus_);
+  bpf_map__set_max_entries(programs_->maps.losses, cpus_);
+  if (trace_bpf__load(programs_.get()) != 0) {
+    throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
+  }
+  losses_ = std::make_unique<Mapping>(bpf_map__fd(programs_->maps.losses), 0, cpus_ * sizeof(cpu_loss), true);
+  std::vector<uint32_t> cpus;
+  std::vector<int> fds;
+  for (const Ring& ring : rings_) {
+    cpus.push_back(cpus.size());
+    fds.push_back(ring.fd());
+  }
+  // One call, since each waits for an RCU grace period.
+  uint32_t count = cpus_;
+  Must(bpf_map_update_batch(bpf_map__fd(programs_->maps.rings), cpus.data(), fds.data(), &count, nullptr), "install the rings");
+}
+
+void Probe::Attach() {
+  if (trace_bpf__attach(programs_.get()) != 0) {
+    throw Error("cannot attach to a tracepoint:\n{}", LibraryMessages());
+  }
+}
+
+void Probe::Trace(Scope scope) {
+  scope.started -= clock_shift_;
+  const std::atomic_ref kind(programs_->bss->scope.kind);
+  kind = SCOPE_NONE;
+  const uint32_t wanted = std::exchange(scope.kind, SCOPE_NONE);
+  programs_->bss->scope = scope;
+  kind = wanted;
+  NextEpoch();
+}
+
+void Probe::NextEpoch() { ++std::atomic_ref(programs_->bss->epoch); }
+
+uint64_t Probe::ids_used() const { return std::atomic_ref(programs_->bss->last_id); }
+
+uint32_t Probe::verified_instructions() const {
+  uint32_t most = 0;
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, programs_->obj) most = std::max(most, Describe(program).verified_insns);
+  return most;
+}
+
+void Probe::Poll(Harvest& harvest) {
+  harvest.threads.clear();
+  harvest.objects.clear();
+  harvest.sites.clear();
+  harvest.events.clear();
+  const Nanos previous_progress = progress_;
+  DrainRings(harvest);
+  CountLosses(previous_progress, harvest);
+  merger_.Release(progress_, harvest.events);
+  harvest.progress = progress_;
+}
+
+void Probe::DrainRings(Harvest& harvest) {
+  const Nanos before = SteadyClock() - kClockSlack;
+  Nanos reached = before;
+  for (size_t cpu = 0; cpu < cpus_; ++cpu) {
+    const auto take = [&](std::span<const std::byte> bytes) {
+      if (bytes.size() == sizeof(Event)) {
+        Event event;
+        std::memcpy(&event, bytes.data(), sizeof(event));
+        event.time += clock_shift_;
+        merger_.Add(cpu, event);
+      } else {
+        STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) || TakeIf(bytes, harvest.sites));
+      }
+    };
+    // A record is open for nanoseconds, unless its CPU is held up. Then so is our progress.
+    const uint64_t reserved = rings_[cpu].reserved();
+    bool whole = false;
+    for (int tries = 0; tries < 100 && !whole; ++tries) whole = rings_[cpu].Drain(reserved, take);
+    if (whole) drained_at_[cpu] = before;
+    reached = std::min(reached, drained_at_[cpu]);
+  }
+  progress_ = reached;
+}
+
+void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
+  Counters now;
+  Nanos since = std::numeric_limits<Nanos>::max();
+  for (cpu_loss& loss : std::span(losses_->as<cpu_loss>(), cpus_)) {
+    if (std::atomic_ref(loss.since) != 0) {
+      since = std::min<Nanos>(since, std::atomic_ref(loss.since).exchange(0) + clock_shift_);
+    }
+    now.ring_full += std::atomic_ref(loss.ring_full);
+    now.table_full += std::atomic_ref(loss.table_full);
+  }
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, programs_->obj) {
+    const bool arrivals = program == programs_->progs.on_data_ready || program == programs_->progs.on_tcp_segment;
+    (arrivals ? now.missed_arrivals : now.recursion) += Describe(program).recursion_misses;
+  }
+  // The kernel does not say when it skipped a program. A missed arrival leaves no hole: the read
+  // that follows tells the same, only later.
+  if (now.recursion != counted_.recursion) since = previous_progress;
+  harvest.lost = {};
+  harvest.lost[static_cast<size_t>(Loss::kRingFull)] = now.ring_full - counted_.ring_full;
+  harvest.lost[static_cast<size_t>(Loss::kTableFull)] = now.table_full - counted_.table_full;
+  harvest.lost[static_cast<size_t>(Loss::kRecursion)] =
+      now.recursion + now.missed_arrivals - counted_.recursion - counted_.missed_arrivals;
+  counted_ = now;
+  harvest.hole_begin = since;
+  harvest.hole_end = since == std::numeric_limits<Nanos>::max() ? 0 : SteadyClock();
+}
+
+}  // namespace stitch

@@ -1,0 +1,79 @@
+// The kernel programs, loaded and attached, and the rings that they fill.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "collector/bpf/records.h"
+#include "collector/merger.h"
+#include "collector/ring.h"
+#include "collector/scope.h"
+#include "event/batch.h"
+
+struct trace_bpf;
+
+namespace stitch {
+
+// What the kernel reported since the last poll.
+struct Harvest {
+  std::vector<thread_record> threads;
+  std::vector<object_record> objects;
+  std::vector<site_record> sites;
+  std::vector<Event> events;  // In time order, and all before `progress`.
+  Nanos progress = 0;         // No CPU can still deliver an earlier event.
+  LossCounts lost{};          // Since the last poll.
+  // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
+  Nanos hole_begin = 0;
+  Nanos hole_end = 0;
+};
+
+// Times are this process's CLOCK_MONOTONIC, which a time namespace shifts against the kernel's.
+class Probe {
+ public:
+  // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
+  explicit Probe(size_t ring_bytes);
+  ~Probe();
+
+  // Threads that were in an earlier scope stay traced.
+  void Trace(Scope scope);
+
+  // Replaces the contents of `harvest`.
+  void Poll(Harvest& harvest);
+
+  // The kernel defines each id again before its next use.
+  void NextEpoch();
+
+  // For an id's whole life; a stream must end before they run out.
+  uint64_t ids_used() const;
+
+  // The verifier's work for the largest program, of a million allowed.
+  uint32_t verified_instructions() const;
+
+ private:
+  struct Counters {
+    uint64_t ring_full = 0;
+    uint64_t table_full = 0;
+    uint64_t recursion = 0;
+    uint64_t missed_arrivals = 0;
+  };
+
+  void Load();
+  void Attach();
+  void DrainRings(Harvest& harvest);
+  void CountLosses(Nanos previous_progress, Harvest& harvest);
+
+  const size_t cpus_;
+  const Nanos clock_shift_;
+  std::deque<Ring> rings_;
+  std::unique_ptr<trace_bpf, void (*)(trace_bpf*)> programs_;
+  std::unique_ptr<Mapping> losses_;
+  Merger merger_;
+  std::vector<Nanos> drained_at_;  // By CPU: it can deliver nothing earlier.
+  Counters counted_;
+  Nanos progress_ = 0;
+};
+
+}  // namespace stitch

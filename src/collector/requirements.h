@@ -1,0 +1,30 @@
+// What the collector needs of the kernel and of its own rights. Features are probed, and version
+// strings never read.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace stitch {
+
+struct Requirement {
+  std::string name;
+  bool met = false;
+  bool optional = false;
+  std::string advice;  // What to do about it, or what is lost without it.
+};
+
+std::vector<Requirement> CheckRequirements();
+
+// Throws an Error that names each requirement that is neither met nor optional.
+void RequireKernelAndRights();
+
+// Where kernels differ in a way that chooses between programs.
+struct KernelFeatures {
+  bool casts = false;       // bpf_rdonly_cast
+  bool data_ready = false;  // The tracepoint sk_data_ready.
+};
+
+KernelFeatures ReadKernelFeatures();
+
+}  // namespace stitch
