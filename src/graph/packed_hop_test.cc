@@ -1,0 +1,117 @@
+#include "graph/packed_hop.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "graph/fields.h"
+#include "graph/host_window.h"
+
+namespace stitch {
+namespace {
+
+Hop FullHop(Nanos unit) {
+  const Endpoint ipv4{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 7}, 8080};
+  const Endpoint ipv6{{0xfd, 1, 2, 3}, 50312};
+  return {.link = {0x1122334455667788, UINT32_MAX},
+          .request_size = 300,
+          .evidence = Evidence::kInferred,
+          .flags = kHopTouchesGap,
+          .host = "ledger-2",
+          .tier = "\xff\x01",
+          .client = ipv6,
+          .server = ipv4,
+          .start = 1000 * unit,
+          .end = 1100 * unit,
+          .clock_offset = -12345,
+          .events = {225, 0xfedcba9876543210},
+          .workers = 1,
+          .actors = {{"commit-3", 977, 961}, {"compactor", 970, 961}},
+          .locks = {{0x7f3a5c001040, "accounts"}},
+          .calls = {{{9, 8}, 70, 990 * unit, 1100 * unit, false, Evidence::kInferred, ipv6}},
+          .segments = {{10 * unit, Kind::kCpu},
+                       {60 * unit, Kind::kLock, 0, kNone, 0, 1, Kind::kDisk, 75},
+                       {30 * unit, Kind::kNetwork, 0, 0}}};
+}
+
+auto Fields(const Hop& hop) {
+  return std::tuple(hop.link.connection, hop.link.position, hop.request_size, hop.evidence,
+                    hop.flags, hop.host, hop.tier, hop.client, hop.server, hop.start, hop.end,
+                    hop.clock_offset, hop.events, hop.workers, hop.actors.at(1).name,
+                    hop.actors[1].tid, hop.actors[1].pid, hop.locks.at(0).address,
+                    hop.locks[0].label);
+}
+auto Fields(const Call& call) {
+  return std::tuple(call.link.connection, call.link.position, call.size, call.start, call.end,
+                    call.answered, call.evidence, call.server);
+}
+auto Fields(const Segment& segment) {
+  return std::tuple(segment.duration, segment.kind, segment.actor, segment.call, segment.lock,
+                    segment.holder, segment.doing, segment.syscall);
+}
+
+Hop RoundTrip(const Hop& hop, WireWriter& out) {
+  PackedHop::Encode(hop, out);
+  WireReader in(out.view());
+  Hop decoded;
+  PackedHop::Read(in).Decode(decoded);
+  EXPECT_TRUE(in.done());
+  return decoded;
+}
+
+TEST(PackedHopTest, KeepsEveryFieldInTicksOrNot) {
+  for (const Nanos unit : {kTick, Nanos{7}, Nanos{1} << 38}) {
+    const Hop hop = FullHop(unit);
+    WireWriter out;
+    const Hop decoded = RoundTrip(hop, out);
+    EXPECT_EQ(Fields(decoded), Fields(hop));
+    EXPECT_EQ(Fields(decoded.calls.at(0)), Fields(hop.calls[0]));
+    ASSERT_EQ(decoded.segments.size(), 3);
+    for (size_t i = 0; i < 3; ++i) EXPECT_EQ(Fields(decoded.segments[i]), Fields(hop.segments[i]));
+  }
+}
+
+TEST(PackedHopTest, SegmentsAlwaysAddUp) {
+  Hop hop = FullHop(1);
+  hop.end += 5;
+  WireWriter longer;
+  EXPECT_EQ(Fields(RoundTrip(hop, longer).segments.at(3)), Fields(Segment{5, Kind::kUnknown}));
+  hop.end -= 10;
+  WireWriter shorter;
+  EXPECT_EQ(RoundTrip(hop, shorter).segments.back().duration, 25);
+}
+
+TEST(HostWindowTest, SurvivesACheckpoint) {
+  HostWindowWriter writer;
+  EXPECT_TRUE(writer.empty());
+  writer.AddHop(FullHop(1));
+  writer.AddOpenHop(FullHop(2));
+  writer.AddOpenCall({5, 6}, 7);
+  writer.ledger().lost[1] = 3;
+  WireWriter checkpoint;
+  writer.Save(checkpoint);
+  HostWindowWriter restored;
+  WireReader in(checkpoint.view());
+  restored.Load(in);
+
+  const std::string bytes = restored.Finish();
+  EXPECT_EQ(bytes, writer.Finish());
+  EXPECT_TRUE(writer.empty());
+  const HostWindow window = HostWindow::Decode(bytes);
+  EXPECT_EQ(window.ledger.lost[1], 3);
+  EXPECT_EQ(window.servers, std::vector{FullHop(1).server});
+  EXPECT_EQ(CallRange::At(window.open_calls.data()).size, 7);
+}
+
+TEST(HostWindowTest, RefusesAnotherVersionAndAnyCut) {
+  HostWindowWriter writer;
+  writer.AddHop(FullHop(1));
+  std::string bytes = writer.Finish();
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(HostWindow::Decode(bytes.substr(0, size)), Error);
+  }
+  ++bytes[0];
+  EXPECT_THROW(HostWindow::Decode(bytes), Error);
+}
+
+}  // namespace
+}  // namespace stitch

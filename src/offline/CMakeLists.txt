@@ -1,0 +1,1 @@
+stitch_library(offline DEPS join slice TEST_DEPS fleet)
