@@ -1,6 +1,8 @@
 stitch_program(stitch
   collector
   explain
+  launch
   program
+  replay
   ship
 )

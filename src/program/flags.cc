@@ -9,12 +9,18 @@ void AddSecurityFlags(CLI::App& command, Security& security) {
   command.add_flag("--insecure", security.insecure, "Allow addresses beyond loopback without TLS");
 }
 
+CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
+                              std::vector<std::string>& addresses, const std::string& help) {
+  return command.add_option(name, addresses, help)
+      ->type_name("ADDR,..")
+      ->delimiter(',')
+      ->transform([](const std::string& address) { return CLI::detail::trim_copy(address); })
+      ->allow_extra_args(false);
+}
+
 CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster) {
   CLI::Option* option =
-      command.add_option("--cluster", cluster.addresses, "Any of the stitchers, as HOST:PORT")
-          ->type_name("ADDR,..")
-          ->delimiter(',')
-          ->allow_extra_args(false);
+      AddAddressesFlag(command, "--cluster", cluster.addresses, "Any of the stitchers, as HOST:PORT");
   AddSecurityFlags(command, cluster.security);
   return option;
 }

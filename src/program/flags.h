@@ -9,6 +9,10 @@
 
 namespace stitch {
 
+// A flag that takes a list with commas.
+CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
+                              std::vector<std::string>& addresses, const std::string& help);
+
 // Adds --certs and --insecure.
 void AddSecurityFlags(CLI::App& command, Security& security);
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "program/settings.h"
 
 namespace stitch {
 namespace {
@@ -31,6 +32,7 @@ int RunProgram(const char* name, const char* description, int argc, char** argv)
   std::map<const CLI::App*, Command::Run> runs;
   for (const auto& [rank, entry] : Registry()) {
     CLI::App* command = app.add_subcommand(entry.name, entry.description);
+    AddSettings(*command);
     runs[command] = entry.declare(*command);
   }
   try {

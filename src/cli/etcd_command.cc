@@ -1,0 +1,28 @@
+#include "launch/etcd_member.h"
+#include "program/flags.h"
+#include "program/program.h"
+
+namespace stitch {
+namespace {
+
+Command::Run Declare(CLI::App& command) {
+  const auto options = std::make_shared<EtcdMemberOptions>();
+  command.add_option("--data", options->data, "This member's folder")->type_name("DIR")->required();
+  command.add_option("--listen", options->listen, "This member. Its peers use the next port")
+      ->type_name("ADDR")
+      ->required();
+  AddAddressesFlag(command, "--members", options->members.addresses, "All members, as HOST:PORT")
+      ->required();
+  command.add_flag("--bootstrap", options->bootstrap, "For the very first start, and never again")
+      ->configurable(false);
+  AddSecurityFlags(command, options->members.security);
+  command.footer(
+      "Example:\n  stitch etcd --data /var/lib/stitch/etcd --certs certs/etcd --bootstrap \\\n"
+      "    --listen a:2379 --members a:2379,b:2379,c:2379");
+  return [options]() -> int { BecomeEtcdMember(*options); };
+}
+
+const Command kEtcd(200, "etcd", "Run one etcd member, safely after a lost or restored disk", Declare);
+
+}  // namespace
+}  // namespace stitch

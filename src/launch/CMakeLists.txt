@@ -1,0 +1,1 @@
+stitch_library(launch DEPS program protocol system)

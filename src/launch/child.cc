@@ -1,0 +1,81 @@
+#include "launch/child.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <thread>
+#include <utility>
+
+#include "base/error.h"
+#include "base/time.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kGrace = 3 * kSecond;
+
+std::vector<char*> Arguments(const std::vector<std::string>& command) {
+  std::vector<char*> arguments(command.size() + 1);
+  for (size_t i = 0; i < command.size(); ++i) arguments[i] = const_cast<char*>(command[i].c_str());
+  return arguments;
+}
+
+}  // namespace
+
+void Execute(const std::vector<std::string>& command) {
+  execvp(command[0].c_str(), Arguments(command).data());
+}
+
+Child::Child(const std::vector<std::string>& command, std::filesystem::path log)
+    : log_(std::move(log)) {
+  const std::vector<char*> arguments = Arguments(command);
+  const int output = open(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  if (output < 0) throw Error("cannot write {}: {}", log_.string(), std::strerror(errno));
+  const pid_t parent = getpid();
+  // Unlike fork, this runs no library's handlers.
+  pid_ = _Fork();
+  if (pid_ == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    dup2(output, STDOUT_FILENO);
+    dup2(output, STDERR_FILENO);
+    if (getppid() == parent) execv(arguments[0], arguments.data());
+    _exit(127);
+  }
+  const int error = errno;
+  close(output);
+  if (pid_ < 0) throw Error("cannot start {}: {}", command[0], std::strerror(error));
+}
+
+Child::~Child() {
+  Stop();
+  const Nanos deadline = SteadyClock() + kGrace;
+  while (Running()) {
+    if (SteadyClock() > deadline) kill(pid_, SIGKILL);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+void Child::Stop() {
+  if (!Running() || std::exchange(stopping_, true)) return;
+  kill(pid_, SIGTERM);
+  kill(pid_, SIGCONT);
+}
+
+bool Child::Running() {
+  reaped_ = reaped_ || waitpid(pid_, nullptr, WNOHANG) != 0;
+  return !reaped_;
+}
+
+std::string Child::LastLogLine() const {
+  std::ifstream file(log_);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+}  // namespace stitch

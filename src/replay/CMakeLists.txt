@@ -1,0 +1,1 @@
+stitch_library(replay DEPS program ship)
