@@ -11,6 +11,7 @@ from lab.grade.truth import Truth
 from lab.grade.verdict import Verdict, judge
 
 FAULTS = "wrong", "wrong_proven", "missing", "missing_root", "extra", "split", "spurious"
+NOTES = "bad_sums", "lost", "changed_by_clocks"
 
 
 def percent(part: int, whole: int) -> str:
@@ -38,7 +39,7 @@ class Report:
             f"slowest {counts['slow_exact']}/{counts['slow']}",
             f"{percent(counts['right_proven'], counts['links'])} of links proven",
             f"unknown {percent(counts['unknown_ns'], counts['total_ns'])}",
-            *(f"{counts[name]} {name}" for name in (*FAULTS, "bad_sums", "lost") if counts[name]),
+            *(f"{counts[name]} {name}" for name in FAULTS + NOTES if counts[name]),
         ]
         if self.latency_gap_ns is not None:
             parts.append(f"client sees {self.latency_gap_ns / 1000:+.0f} us")

@@ -1,0 +1,98 @@
+"""Records each scenario that FOLDER lacks, grades them all, and prints the table of targets."""
+
+import argparse
+import re
+import shutil
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from subprocess import TimeoutExpired
+from typing import Union
+
+from lab.grade.product import Source
+from lab.grade.report import Report, grade
+from lab.grade.truth import Truth
+from lab.suite.distortions import TRUE_CLOCKS
+from lab.suite.record import DONE, record
+from lab.suite.scenario import SCENARIOS, Purpose
+from lab.suite.table import Results, format_table, target_rows
+
+
+def outlines(source: Source) -> Counter[str]:
+    """The graphs, with ids and times left aside."""
+    fields = "host", "client", "tids", "parent", "evidence"
+    return Counter(
+        str([[hop[name] for name in fields] for hop in graph["hops"]])
+        for graph in source.lines("requests")
+    )
+
+
+@dataclass(frozen=True)
+class Job:
+    name: str
+    seed: int
+    folder: Path
+
+    def run(self) -> Union[Report, str]:
+        """The report, or why there is none."""
+        try:
+            if not (self.folder / DONE).exists():
+                shutil.rmtree(self.folder, ignore_errors=True)
+                record(self.name, self.seed, self.folder)
+            source = Source("--input", str(self.folder))
+            report = grade(Truth.load(self.folder), source)
+            if (self.folder / TRUE_CLOCKS).exists():
+                before = outlines(Source("--input", str(self.folder / TRUE_CLOCKS)))
+                changed = (before - outlines(source)).total()
+                report.counts.update(skewed=before.total(), changed_by_clocks=changed)
+            return report
+        except (RuntimeError, TimeoutExpired) as error:
+            return str(error)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m lab.suite", description=__doc__)
+    parser.add_argument("folder", type=Path, help="keeps each run's recordings, truth and logs")
+    parser.add_argument("--only", default="", help="a pattern for names, or a purpose or shape")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--jobs", type=int, default=2, help="runs at once; each needs 2 to 4 cores")
+    parser.add_argument("--regrade", action="store_true", help="record nothing new")
+    parser.add_argument("--cases", action="store_true", help="print a few wrong cases of each run")
+    return parser.parse_args()
+
+
+def plan(options: argparse.Namespace) -> list[Job]:
+    jobs = [
+        Job(name, seed, options.folder.resolve() / f"{name}-{seed}{f'-{copy}' * (copy > 0)}")
+        for seed in options.seeds
+        for name, scenario in SCENARIOS.items()
+        for copy in range(scenario.runs)
+        if re.search(options.only, name)
+        or options.only in (scenario.purpose.value, scenario.shape.name.lower())
+    ]
+    return [job for job in jobs if not options.regrade or (job.folder / DONE).exists()]
+
+
+def main() -> int:
+    options = parse_options()
+    jobs = plan(options)
+    results: Results = []
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for job, report in zip(jobs, pool.map(Job.run, jobs)):
+            if isinstance(report, str):
+                print(f"{job.folder.name}: FAILED: {report}", flush=True)
+                continue
+            scenario = SCENARIOS[job.name]
+            results.append((scenario, report))
+            notes = [] if scenario.purpose is Purpose.PATTERN else [report.verdict_line()]
+            notes += report.cases if options.cases else []
+            print(f"{job.folder.name}: {report.graph_line()}", *notes, sep="\n    ", flush=True)
+    rows = target_rows(results)
+    print(f"\n{len(results)} of {len(jobs)} runs were graded.\n\n{format_table(rows)}")
+    return 0 if 0 < len(results) == len(jobs) and all(row.met for row in rows) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,92 @@
+"""Real recordings, rewritten as hosts with bad clocks or lost events would have made them."""
+
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable
+
+from lab.grade.product import STITCH_LAB
+from lab.grade.truth import append_lines, read_lines
+from lab.suite import payments
+from lab.suite.run import CALM_SECONDS, Run, flags
+from lab.suite.scenario import Purpose, Shape, scenario
+
+TRUE_CLOCKS = "true-clocks"  # A folder in which a run keeps its recordings as they were.
+MILLISECOND = 10**6
+skewed = scenario(Purpose.INCIDENT, Shape.PROXY)
+
+
+def _distort(recording: Path, **distortion: int) -> None:
+    original = recording.rename(recording.with_suffix(".original"))
+    subprocess.run([STITCH_LAB, "distort", original, recording, *flags(**distortion)], check=True)
+    original.unlink()
+
+
+def _warp_truth(path: Path, shift_ns: int, drift_ppm: int) -> None:
+    lines = read_lines(path)
+    for line in lines:
+        for name in line.keys() & {"start_mono_ns", "end_mono_ns"}:
+            line[name] += shift_ns + round(line[name] * drift_ppm / 1e6)
+    path.unlink()
+    append_lines(path, lines)
+
+
+def _with_bad_clocks(run: Run, wall_clock: Callable[[str], dict[str, int]]) -> None:
+    """Every host's monotonic clock gets an origin of its own, and drifts by 200 ppm."""
+
+    def rewrite() -> None:
+        (run.folder / TRUE_CLOCKS).mkdir()
+        for recording in sorted(run.folder.glob("*.stitch")):
+            shutil.copy(recording, run.folder / TRUE_CLOCKS)
+            shift, drift = run.random.randrange(10**13), run.random.choice([-200, 200])
+            _distort(recording, shift_ns=shift, drift_ppm=drift, **wall_clock(recording.stem))
+            _warp_truth(recording.with_suffix(".truth.jsonl"), shift, drift)
+
+    run.callback(rewrite)
+    culprit = f"ledger-{run.random.randint(1, 2)}"
+    hold = {culprit: dict(incident="hold", holder_does="sleep")}
+    run.load_through_incident(*payments.tiers(run, hold))
+
+
+def _apart(run: Run, milliseconds: int) -> None:
+    half = milliseconds * MILLISECOND // 2
+    _with_bad_clocks(run, lambda host: {"wall_error_ns": half if "1" in host else -half})
+
+
+@skewed
+def clocks_5_ms_apart(run: Run) -> None:
+    _apart(run, 5)
+
+
+@skewed
+def clocks_500_ms_apart(run: Run) -> None:
+    _apart(run, 500)
+
+
+@skewed
+def clock_5_s_off(run: Run) -> None:
+    error = run.random.choice([-5000, 5000]) * MILLISECOND
+    _with_bad_clocks(run, lambda host: {"wall_error_ns": error * (host == "order-1")})
+
+
+@skewed
+def wall_clock_steps(run: Run) -> None:
+    when = time.monotonic_ns() + CALM_SECONDS * 10**9
+    steps = {"order-1": 3000 * MILLISECOND, "ledger-2": -3000 * MILLISECOND}
+    _with_bad_clocks(run, lambda host: {"step_at_ns": when, "step_ns": steps.get(host, 0)})
+
+
+@scenario(Purpose.PATTERN, Shape.UNSPLIT)
+def lost_events(run: Run) -> None:
+    """Each host loses 50 ms, at a time of its own."""
+
+    def cut() -> None:
+        for number, recording in enumerate(sorted(run.folder.glob("*.stitch"))):
+            when = start + (number + 1) * 500 * MILLISECOND
+            _distort(recording, cut_at_ns=when, cut_ns=50 * MILLISECOND)
+
+    run.callback(cut)
+    gateways = payments.tiers(run)
+    start = time.monotonic_ns()
+    run.load(*gateways, rate=1000)

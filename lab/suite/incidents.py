@@ -1,0 +1,280 @@
+"""Injected causes that `why` must name, and calm runs in which it must name none."""
+
+import socket
+import threading
+import time
+from typing import Callable, Sequence
+
+from lab.grade.truth import Json
+from lab.suite import machine, middle, payments, proxies, stores
+from lab.suite.middle import http, trouble_file
+from lab.suite.proxies import FRONT
+from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run, free_address, port_of
+from lab.suite.scenario import Purpose, Shape, scenario
+from lab.suite.services.python_backends import connect_database, split_address
+
+blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
+proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
+WAITING = ["lock", "wait"]  # Where nothing in the kernel's record tells the two apart.
+BUSY_LOOP = ["cpu", "queue"]
+
+
+def _one_of(run: Run, role: str) -> str:
+    return f"{role}-{run.random.randint(1, 2)}"
+
+
+def _payments(run: Run, role: str, everywhere: Json = {}, rate: int = 400, **flags: object) -> None:
+    """The application injects the incident on one host of `role`, and logs it."""
+    culprit: Json = {"incident_ms": run.random.randint(40, 90), **flags}
+    run.load_through_incident(
+        *payments.tiers(run, {**everywhere, _one_of(run, role): culprit}), rate=rate
+    )
+
+
+def _inject(
+    run: Run,
+    peers: Sequence[str],
+    truth: Json,
+    step: Callable[[], object] = lambda: None,
+    **load: object,
+) -> None:
+    """Under load, makes the trouble file and repeats `step` for the incident's length."""
+
+    def trouble() -> None:
+        start = time.time_ns()
+        end = start + INCIDENT_SECONDS * 10**9
+        trouble_file(run).touch()
+        while time.time_ns() < end:
+            step()
+            time.sleep(0.25)
+        run.note({"type": "incident", "name": "injected", "from_ns": start, "to_ns": end, **truth})
+
+    timer = threading.Timer(CALM_SECONDS, trouble)
+    timer.start()
+    run.load_through_incident(*peers, failures=False, **load)
+    timer.join()
+
+
+def _in_service(host: str, **more: object) -> Json:
+    return {"host": host, "tier": host, "kind": WAITING, "holder": {"thread": "report"}, **more}
+
+
+@proxied
+def holder_on_disk(run: Run) -> None:
+    _payments(run, "ledger", {"order": {"threads": 64}}, incident="hold")
+
+
+@proxied
+def holder_computes(run: Run) -> None:
+    _payments(run, "order", incident="hold", holder_does="cpu")
+
+
+@proxied
+def holder_calls_another_tier(run: Run) -> None:
+    audit = payments.host(run, "ledger-audit")
+    _payments(run, "order", incident="hold", holder_does="call", holder_peer=audit)
+
+
+@proxied
+def lock_fills_pools_upstream(run: Run) -> None:
+    hold = dict(incident="hold", holder_does="sleep", incident_ms=200, incident_every_ms=600)
+    _payments(run, "ledger", {"order": {"threads": 4}}, 800, **hold)
+
+
+@proxied
+def lock_blocks_event_loops(run: Run) -> None:
+    _payments(run, "gateway", incident="hold", holder_does="sleep")
+
+
+@proxied
+def read_write_lock(run: Run) -> None:
+    _payments(run, "order", incident="hold", guard="rwlock", holder_does="sleep")
+
+
+@proxied
+def file_lock(run: Run) -> None:
+    _payments(run, "ledger", incident="hold", guard="file", holder_does="sleep")
+
+
+@proxied
+def slow_syncs(run: Run) -> None:
+    _payments(run, "ledger", incident="sync", incident_ms=25)
+
+
+@proxied
+def slow_code_fills_pool(run: Run) -> None:
+    _payments(run, "order", incident="sleep", incident_ms=30, incident_one_in=1, threads=8)
+
+
+@proxied
+def two_causes(run: Run) -> None:
+    sleep = dict(incident="sleep", incident_ms=run.random.randint(15, 30), incident_one_in=1)
+    hold = dict(incident="hold", holder_does="sleep", incident_ms=run.random.randint(50, 80))
+    options: Json = {"order-1": {**sleep, "threads": 64}, "ledger-1": hold}
+    run.load_through_incident(*payments.tiers(run, options, hosts=1))
+
+
+@blocking
+def hot_lock(run: Run) -> None:
+    hot = dict(guard_times=40, guard_us=14, work_us=200, log_locks=True)
+    rare = dict(incident="hold", holder_does="sleep", incident_ms=40, incident_every_ms=500)
+    ledger = payments.host(run, "ledger-1", options=hot | rare)
+    run.load_through_incident(ledger, rate=800)
+
+
+@blocking
+def lock_never_released(run: Run) -> None:
+    hold = dict(incident="hold", holder_does="sleep", incident_ms=3_600_000)
+    orders = payments.tiers(run, {_one_of(run, "ledger"): hold}, ["ledger", "order"])
+    run.load_through_incident(*orders, failures=True, rate=100, patience=0)
+
+
+@blocking
+def holder_preempted(run: Run) -> None:
+    """The holder computes for a moment, on a CPU that a neighbour takes for long."""
+    hold = dict(incident="hold", holder_does="cpu", incident_ms=5, incident_every_ms=20)
+    orders = payments.tiers(run, {"ledger-1": hold}, ["ledger", "order"])
+    holder = [tid for tid, name in run.threads("ledger-1").items() if name == "compactor"]
+    machine.start_neighbour(run, holder, lambda: True, 0.08)
+    run.load_through_incident(*orders)
+
+
+@blocking
+def full_worker_pool(run: Run) -> None:
+    orders = payments.tiers(run, {"order": {"threads": 2, "work_us": 2000}}, ["ledger", "order"])
+    busy = run.random.randrange(2)
+    names = (f"burst-{number}" for number in range(1000))
+    truth = {"host": f"order-{busy + 1}", "tier": "order", "kind": BUSY_LOOP}
+
+    def burst() -> None:
+        run.start_load([orders[busy]], next(names), rate=5000, seconds=0.01).wait()
+
+    _inject(run, orders, truth, burst, rate=200)
+
+
+@proxied
+def neighbour_takes_the_cpu(run: Run) -> None:
+    gateways, host = payments.tiers(run), _one_of(run, "order")
+    active = trouble_file(run).exists
+    pid = machine.start_neighbour(run, list(run.threads(host)), active, 0.06)
+    _inject(run, gateways, {"host": host, "kind": "runqueue", "holder": {"pid": pid}})
+
+
+@proxied
+def cgroup_throttling(run: Run) -> None:
+    gateways, host = payments.tiers(run, {"order": {"work_us": 1000}}), _one_of(run, "order")
+    limit = machine.cpu_limiter(run, run.pid(host))
+    _inject(run, gateways, {"host": host, "kind": "throttled"}, lambda: limit(32_000))
+
+
+@proxied
+def network_delay(run: Run) -> None:
+    delay = run.random.uniform(0.004, 0.010)
+    machine.start_mirror(run, lambda: delay * trouble_file(run).exists())
+    port = port_of(free_address())
+    payments.host(run, "ledger-1", options={"listen": f"0.0.0.0:{port}"})
+    ledgers = f"{machine.MIRROR}:{port}", payments.host(run, "ledger-2")
+    order = payments.host(run, "order-1", ledgers, {"threads": 64})
+    truth = {"host": ["order-1", "ledger-1"], "kind": "network"}
+    _inject(run, [payments.host(run, "gateway-1", [order])], truth, rate=300)
+
+
+def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) -> None:
+    """A session of a batch job updates the most popular accounts and dawdles before it commits."""
+    cursor = run.enter_context(connect_database(database).cursor())
+    cursor.execute(holder_query)
+    holder = {holder_field: cursor.fetchone()[0]}
+    seconds = run.random.uniform(0.05, 0.09)
+
+    def hold() -> None:
+        cursor.execute("begin")
+        cursor.execute("update accounts set balance = 0 where id = 0")
+        time.sleep(seconds)
+        cursor.execute("commit")
+
+    front = proxies.nginx(run, [middle.python(run, [database | {"pool": 16}])])
+    truth = {"host": database["host"], "kind": WAITING, "holder": holder}
+    _inject(run, [front], truth, hold, front=FRONT, zipf=1.3)
+
+
+@proxied
+def postgres_row_lock(run: Run) -> None:
+    _row_lock(run, stores.postgres(run), "select pg_backend_pid()", "pid")
+
+
+@proxied
+def mariadb_row_lock(run: Run) -> None:
+    query = "select tid from information_schema.processlist where id = connection_id()"
+    _row_lock(run, stores.mariadb(run), query, "tid")
+
+
+@proxied
+def redis_slow_command(run: Run) -> None:
+    cache = stores.redis(run)
+    client = run.enter_context(socket.create_connection(split_address(cache["address"])))
+    command = f'EVAL "for i = 1, {run.random.randint(8, 14)}e6 do end" 0\r\n'.encode()
+
+    def run_script() -> None:
+        client.sendall(command)
+        client.recv(64)
+
+    front = proxies.haproxy(run, [middle.python(run, [cache])])
+    _inject(run, [front], {"host": "redis", "kind": BUSY_LOOP}, run_script, front=FRONT)
+
+
+@blocking
+def python_interpreter_lock(run: Run) -> None:
+    _inject(run, [middle.python(run, [stores.redis(run)], trouble="gil")], _in_service("python"))
+
+
+@blocking
+def python_connections_exhausted(run: Run) -> None:
+    service = middle.python(run, [stores.postgres(run) | {"pool": 4}], trouble="connections")
+    _inject(run, [service], _in_service("python"))
+
+
+def _java(run: Run, trouble: str, truth: Json) -> None:
+    service = middle.java(run, [stores.postgres(run)], workers=16, trouble=trouble)
+    run.start_load([service], "warm-up", rate=1000, seconds=2).wait()
+    _inject(run, [service], truth)
+
+
+@blocking
+def java_monitor(run: Run) -> None:
+    _java(run, "monitor", _in_service("java"))
+
+
+@blocking
+def java_connections_exhausted(run: Run) -> None:
+    _java(run, "connections", _in_service("java"))
+
+
+@blocking
+def java_collection_pause(run: Run) -> None:
+    collectors = ["VM Thread", "GC Thread#0", "GC Thread#1"]
+    _java(run, "gc", _in_service("java", holder={"thread": collectors}))
+
+
+@scenario(Purpose.INCIDENT, Shape.NODE)
+def node_blocked_loop(run: Run) -> None:
+    front = proxies.nginx(run, [middle.node(run, [stores.redis(run)], trouble="block")])
+    _inject(run, [front], {"host": "node", "kind": BUSY_LOOP}, front=FRONT)
+
+
+@scenario(Purpose.INCIDENT, Shape.UNSPLIT)
+def lock_behind_go(run: Run) -> None:
+    hold = {_one_of(run, "ledger"): dict(incident="hold", holder_does="sleep")}
+    run.load_through_incident(middle.go(run, [*map(http, payments.tiers(run, hold, ["ledger"]))]))
+
+
+@scenario(Purpose.CALM, Shape.PROXY, runs=5)
+def calm_payments(run: Run) -> None:
+    decoys = {role: {"decoys": 3} for role in ("gateway", "order", "ledger")}
+    run.load_through_incident(*payments.tiers(run, decoys), rate=run.random.randint(200, 800))
+
+
+@scenario(Purpose.CALM, Shape.PROXY, runs=2)
+def calm_real_servers(run: Run) -> None:
+    ledger = payments.host(run, "ledger-1", options={"decoys": 3})
+    back = middle.python(run, [stores.redis(run)], [http(ledger)])
+    run.load_through_incident(proxies.nginx(run, [back]), front=FRONT, rate=300)

@@ -1,0 +1,107 @@
+"""What a scenario does to the machine around its hosts, inside the run's own namespaces."""
+
+import fcntl
+import multiprocessing
+import os
+import select
+import struct
+import subprocess
+import time
+from collections import deque
+from pathlib import Path
+from typing import Callable
+
+from lab.suite.run import Run, port_of
+
+MIRROR = "10.9.0.2"  # A packet sent here comes back from here.
+
+
+def _beside(run: Run, body: Callable[[], None]) -> int:
+    """Runs `body` in an untraced process until the run ends. Returns its pid."""
+    process = multiprocessing.Process(target=body, daemon=True)
+    process.start()
+    run.callback(process.terminate)
+    assert process.pid is not None
+    return process.pid
+
+
+def reuse_pids(run: Run) -> None:
+    """Winds the namespace's counter back all the time, so that each fork takes a pid just freed."""
+
+    def wind_back() -> None:
+        while True:
+            Path("/proc/sys/kernel/ns_last_pid").write_text(str(os.getpid()))
+            time.sleep(0.001)
+
+    _beside(run, wind_back)
+
+
+def behind_nat(address: str) -> str:
+    """Another address for the server, through which it sees another client address and port too."""
+    port, table = port_of(address), f"nat{port_of(address)}"
+    rules = f"""table ip {table} {{
+        chain out {{
+          type nat hook output priority -100; ip daddr 127.9.9.9 tcp dport {port} dnat to {address}
+        }}
+        chain post {{
+          type nat hook postrouting priority 100; tcp dport {port} snat to 127.8.8.8 fully-random
+        }}
+      }}"""
+    subprocess.run(["/usr/sbin/nft", "-f", "-"], input=rules.encode(), check=True)
+    return f"127.9.9.9:{port}"
+
+
+def start_mirror(run: Run, delay: Callable[[], float]) -> None:
+    """Servers that listen on every address are then reached at MIRROR, `delay()` seconds late."""
+    set_interface, tun_without_header = 0x400454CA, 0x1001
+    tun = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", b"mirror", tun_without_header))
+    for command in "address add 10.9.0.1/24 dev mirror", "link set mirror up":
+        subprocess.run(["ip", *command.split()], check=True)
+
+    def reflect() -> None:
+        held: deque[tuple[float, bytes]] = deque()
+        while True:
+            patience = max(held[0][0] - time.monotonic(), 0) if held else None
+            if select.select([tun], [], [], patience)[0]:
+                old = os.read(tun, 65536)
+                if old[0] >> 4 == 4:  # Swapping IPv4 addresses changes no checksum.
+                    new = old[:12] + old[16:20] + old[12:16] + old[20:]
+                    held.append((time.monotonic() + delay(), new))
+            while held and held[0][0] <= time.monotonic():
+                os.write(tun, held.popleft()[1])
+
+    _beside(run, reflect)
+
+
+def start_neighbour(run: Run, tids: list[int], active: Callable[[], bool], seconds: float) -> int:
+    """Confines threads to one CPU, which a process takes in bursts while `active()`."""
+    cpu = {run.random.choice(sorted(os.sched_getaffinity(0)))}
+    for tid in tids:
+        os.sched_setaffinity(tid, cpu)
+
+    def burn() -> None:
+        Path("/proc/self/comm").write_text("neighbour")
+        os.sched_setaffinity(0, cpu)
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        while True:
+            time.sleep(0.25)
+            end = time.monotonic() + seconds * active()
+            while time.monotonic() < end:
+                pass
+
+    return _beside(run, burn)
+
+
+def cpu_limiter(run: Run, pid: int) -> Callable[[int], object]:
+    """Moves a process to a cgroup. Returns what sets its quota, in microseconds per 100 ms."""
+    root = Path("/sys/fs/cgroup")
+    unified = (root / "cgroup.controllers").exists()
+    parent = root if unified else root / "cpu"
+    group = parent / run.scratch.name
+    group.mkdir()
+    run.callback(group.rmdir)
+    (group / "cgroup.procs").write_text(str(pid))
+    run.callback((parent / "cgroup.procs").write_text, str(pid))
+    quota = group / ("cpu.max" if unified else "cpu.cfs_quota_us")
+    return lambda microseconds: quota.write_text(str(microseconds))

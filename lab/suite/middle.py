@@ -1,0 +1,66 @@
+"""Starts the middle-tier services in lab/suite/services.
+
+Each takes one JSON argument. All know `host`, `listen`, `truth` (a file to append to), `stages`
+(lists of back ends, called at once within a list) and `trouble` (what to do, for `trouble_ms` at a
+time, while `trouble_file` exists). Each service's own file names its further settings.
+"""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from lab.grade.truth import Json, append_lines
+from lab.suite.run import Run, free_address
+
+SERVICES = Path(__file__).parent / "services"
+JDBC_DRIVER = "/usr/share/java/postgresql.jar"
+JSON_LIBRARY = "/usr/share/java/gson.jar"
+
+
+def http(address: str, **settings: object) -> Json:
+    """A back end that logs its own hops."""
+    return {"kind": "http", "address": address, "pool": 8, **settings}
+
+
+def trouble_file(run: Run) -> Path:
+    return run.scratch / "trouble"
+
+
+def _start(run: Run, host: str, stages: list[list[Json]], settings: Json, *command: object) -> str:
+    truth = run.folder / f"{host}.truth.jsonl"
+    append_lines(truth, [])
+    config: Json = {
+        "host": host,
+        "listen": free_address(),
+        "truth": str(truth),
+        "stages": stages,
+        "trouble": "",
+        "trouble_ms": run.random.randint(50, 90),
+        "trouble_file": str(trouble_file(run)),
+        **settings,
+    }
+    tier = host.partition("-")[0]
+    return run.serve(host, tier, config["listen"], *command, json.dumps(config))
+
+
+def python(run: Run, *stages: list[Json], host: str = "python", **settings: object) -> str:
+    command = sys.executable, "-m", "lab.suite.services.python_service"
+    return _start(run, host, list(stages), settings, *command)
+
+
+def node(run: Run, *stages: list[Json], **settings: object) -> str:
+    return _start(run, "node", list(stages), settings, "node", SERVICES / "service.js")
+
+
+def java(run: Run, *stages: list[Json], **settings: object) -> str:
+    path = f"{JDBC_DRIVER}:{JSON_LIBRARY}:{run.scratch}"
+    subprocess.run(["javac", "-cp", path, "-d", run.scratch, SERVICES / "Service.java"], check=True)
+    options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC", "-cp", path
+    return _start(run, "java", list(stages), settings, "java", *options, "Service")
+
+
+def go(run: Run, *stages: list[Json], **settings: object) -> str:
+    program = run.scratch / "service"
+    subprocess.run(["go", "build", "-o", program, SERVICES / "service.go"], check=True)
+    return _start(run, "go", list(stages), settings, "env", "GOMAXPROCS=4", program)

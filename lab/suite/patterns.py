@@ -1,0 +1,276 @@
+"""Ways in which servers are built and connected. No incident is injected."""
+
+import subprocess
+import time
+
+from lab.suite import machine, middle, payments, proxies, stores
+from lab.suite.middle import http
+from lab.suite.proxies import FRONT
+from lab.suite.run import Run, free_address, port_of
+from lab.suite.scenario import Purpose, Shape, scenario
+
+blocking = scenario(Purpose.PATTERN, Shape.BLOCKING)
+proxied = scenario(Purpose.PATTERN, Shape.PROXY)
+on_node = scenario(Purpose.PATTERN, Shape.NODE)
+unsplit = scenario(Purpose.PATTERN, Shape.UNSPLIT)
+BACK_TIERS = "ledger", "order"
+
+
+def _pool(run: Run, rate: int, **order: object) -> None:
+    run.load(*payments.tiers(run, {"order": order}, BACK_TIERS), rate=rate)
+
+
+def _ledgers(run: Run, **options: object) -> list[str]:
+    """Slow enough, and unevenly so, for replies to overtake each other."""
+    uneven = dict(incident="sleep", incident_ms=3, incident_one_in=3, incident_after=0)
+    settings: payments.Options = {**uneven, "incident_for": 600, **options}
+    return payments.tiers(run, {"ledger": settings}, ["ledger"])
+
+
+def _certificate(run: Run) -> str:
+    path = run.scratch / "lab.pem"
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=lab -days 1".split()
+    subprocess.run([*request, "-keyout", path, "-out", path], check=True, capture_output=True)
+    return str(path)
+
+
+@blocking
+def pool_idle(run: Run) -> None:
+    _pool(run, 500)
+
+
+@blocking
+def pool_saturated(run: Run) -> None:
+    _pool(run, 1400, threads=2, work_us=1500)
+
+
+@blocking
+def pool_by_pipe(run: Run) -> None:
+    _pool(run, 1400, threads=2, work_us=1500, feed="pipe")
+
+
+@blocking
+def pool_hands_back(run: Run) -> None:
+    _pool(run, 1000, hand_back=True)
+
+
+@blocking
+def pool_hands_back_saturated(run: Run) -> None:
+    _pool(run, 1400, threads=2, work_us=1500, hand_back=True)
+
+
+@blocking
+def python_threads(run: Run) -> None:
+    stages = [stores.redis(run)], [stores.memcached(run)]
+    run.load(middle.python(run, *stages))
+
+
+@blocking
+def python_pool_transactions(run: Run) -> None:
+    run.load(middle.python(run, [stores.postgres(run) | {"transaction": True}], model="pool"))
+
+
+@blocking
+def python_prefork_mariadb(run: Run) -> None:
+    run.load(middle.python(run, [stores.mariadb(run) | {"transaction": True}], model="prefork"))
+
+
+@blocking
+def python_fan_out(run: Run) -> None:
+    run.load(middle.python(run, [stores.redis(run), *map(http, _ledgers(run))]), rate=300)
+
+
+@blocking
+def server_speaks_first(run: Run) -> None:
+    run.load(middle.python(run, [stores.mariadb(run) | {"reconnect": True}]), rate=150)
+
+
+@blocking
+def process_per_connection(run: Run) -> None:
+    database = stores.postgres(run) | {"reconnect": True}
+    run.load(middle.python(run, [database], model="fork"), rate=80)
+
+
+@blocking
+def exec_per_request(run: Run) -> None:
+    run.load(middle.python(run, [stores.redis(run)], child=["cat"]), rate=150)
+
+
+@blocking
+def reused_pids_and_descriptors(run: Run) -> None:
+    cache = stores.redis(run) | {"reconnect": True}
+    back = middle.python(run, [cache], host="python-2", model="fork")
+    front = middle.python(run, [http(back, reconnect=True)], host="python-1")
+    machine.reuse_pids(run)
+    run.load(front, rate=150)
+
+
+@blocking
+def one_request_then_silence(run: Run) -> None:
+    run.load(middle.python(run, [stores.redis(run)]), rate=1, seconds=0.001)
+    time.sleep(3)
+
+
+def _python_chain(run: Run, rate: int = 300, **back: object) -> None:
+    address = middle.python(run, [stores.redis(run)], host="python-2", **back)
+    callee = http(address, tls=back.get("tls"))
+    run.load(middle.python(run, [callee], host="python-1"), rate=rate)
+
+
+@blocking
+def reply_pauses(run: Run) -> None:
+    _python_chain(run, reply="pause")
+
+
+@blocking
+def peeked_requests(run: Run) -> None:
+    _python_chain(run, reply="peek")
+
+
+@blocking
+def large_replies(run: Run) -> None:
+    _python_chain(run, 100, reply="large")
+
+
+@blocking
+def sendfile_replies(run: Run) -> None:
+    _python_chain(run, 100, reply="sendfile")
+
+
+@blocking
+def tls_kept_alive(run: Run) -> None:
+    _python_chain(run, tls=_certificate(run))
+
+
+@blocking
+def timeout_and_retry(run: Run) -> None:
+    ledger = _ledgers(run, incident_ms=60, incident_one_in=20)[0]
+    run.load(middle.python(run, [http(ledger, reconnect=True, timeout_ms=25)]), rate=200)
+    time.sleep(0.2)
+
+
+@blocking
+def untraced_peer(run: Run) -> None:
+    outside = payments.host(run, "ledger-1", traced=False)
+    run.load(middle.python(run, [http(outside)], [stores.redis(run)]))
+
+
+@blocking
+def two_processes_on_a_host(run: Run) -> None:
+    run.load(payments.order_beside_ledger(run))
+
+
+@blocking
+def ipv4_mapped(run: Run) -> None:
+    port = port_of(free_address())
+    middle.python(run, [stores.redis(run)], host="python-2", listen=f"[::]:{port}")
+    callers = [http(f"127.0.0.1:{port}")], [http(f"[::1]:{port}")]
+    run.load(middle.python(run, *callers, host="python-1"), rate=300)
+
+
+@blocking
+def address_translation(run: Run) -> None:
+    ledgers = [machine.behind_nat(address) for address in _ledgers(run)]
+    run.load(payments.host(run, "order-1", ledgers))
+
+
+@blocking
+def connections_older_than_the_collector(run: Run) -> None:
+    run.load(payments.traced_late(run))
+
+
+@blocking
+def java_pool(run: Run) -> None:
+    run.load(middle.java(run, [stores.postgres(run)], workers=8))
+
+
+@blocking
+def java_pool_saturated(run: Run) -> None:
+    run.load(middle.java(run, [stores.postgres(run) | {"pool": 2}], workers=3), rate=1500)
+
+
+@proxied
+def payments_three_tiers(run: Run) -> None:
+    run.load(*payments.tiers(run, {"ledger": {"sync_one_in": 10}}), rate=1000)
+
+
+@proxied
+def nginx_busy(run: Run) -> None:
+    run.load(proxies.nginx(run, _ledgers(run)), front=FRONT, rate=4000, seconds=2)
+
+
+@proxied
+def nginx_python_postgres(run: Run) -> None:
+    back = middle.python(run, [stores.postgres(run)], model="prefork")
+    run.load(proxies.nginx(run, [back], workers=2, keep_alive=False), front=FRONT)
+
+
+@proxied
+def nginx_unix_socket(run: Run) -> None:
+    back = middle.python(run, [stores.redis(run)], listen=str(run.scratch / "python.socket"))
+    run.load(proxies.nginx(run, [back]), front=FRONT)
+
+
+@proxied
+def nginx_tls_handshakes(run: Run) -> None:
+    back = middle.python(run, [stores.redis(run)], tls=_certificate(run))
+    run.load(proxies.nginx(run, [back], keep_alive=False, scheme="https"), front=FRONT, rate=150)
+
+
+@proxied
+def nginx_large_replies(run: Run) -> None:
+    back = middle.python(run, [stores.redis(run)], reply="sendfile")
+    run.load(proxies.nginx(run, [back]), front=FRONT, rate=100)
+
+
+@proxied
+def haproxy_busy(run: Run) -> None:
+    run.load(proxies.haproxy(run, _ledgers(run)), front=FRONT, rate=4000, seconds=2)
+
+
+@proxied
+def haproxy_threads_java(run: Run) -> None:
+    back = middle.java(run, [stores.postgres(run)], workers=8)
+    run.load(proxies.haproxy(run, [back], threads=2), front=FRONT)
+
+
+@proxied
+def haproxy_upstreams_full(run: Run) -> None:
+    run.load(proxies.haproxy(run, _ledgers(run), limit=2), front=FRONT, rate=2000, seconds=2)
+
+
+@proxied
+def haproxy_splice(run: Run) -> None:
+    back = middle.python(run, [stores.redis(run)], reply="sendfile")
+    run.load(proxies.haproxy(run, [back], mode="tcp"), front=FRONT, rate=100)
+
+
+@proxied
+def apache_event(run: Run) -> None:
+    run.load(proxies.apache(run, _ledgers(run)), front=FRONT, rate=1000)
+
+
+@on_node
+def node_sequential(run: Run) -> None:
+    run.load(middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])]), rate=600)
+
+
+@on_node
+def node_fan_out(run: Run) -> None:
+    run.load(middle.node(run, [stores.redis(run), *map(http, _ledgers(run))]), rate=500)
+
+
+@on_node
+def nginx_node_redis(run: Run) -> None:
+    back = middle.node(run, [stores.redis(run)])
+    run.load(proxies.nginx(run, [back]), front=FRONT, rate=1000)
+
+
+@unsplit
+def node_pipelined(run: Run) -> None:
+    run.load(middle.node(run, [stores.redis(run)], pipelined=True), rate=2000, seconds=2)
+
+
+@unsplit
+def go_fan_out(run: Run) -> None:
+    run.load(middle.go(run, [*map(http, _ledgers(run))]), rate=1000)

@@ -1,0 +1,140 @@
+"""One run of a workload: its traced hosts, its load and its incident."""
+
+import os
+import random
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Callable, Optional, Sequence, TypeVar
+
+from lab.grade.product import STITCH, STITCH_LAB
+from lab.grade.truth import Json, append_lines
+
+T = TypeVar("T")
+Process = subprocess.Popen[bytes]
+CALM_SECONDS = 5
+INCIDENT_SECONDS = 4
+
+
+def wait_for(what: str, probe: Callable[[], Optional[T]], seconds: float = 90) -> T:
+    deadline = time.monotonic() + seconds
+    while not (found := probe()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {what} after {seconds} s")
+        time.sleep(0.05)
+    return found
+
+
+def free_address() -> str:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+def port_of(address: str) -> int:
+    return int(address.rpartition(":")[2])
+
+
+def is_listening(address: str) -> bool:
+    """Asks the kernel, since a connection would show in the recording."""
+    if address.startswith("/"):
+        return os.path.exists(address)
+    rows = "".join(Path("/proc/net", name).read_text() for name in ("tcp", "tcp6")).splitlines()
+    ending = f":{port_of(address):04X}"
+    return any(row[1].endswith(ending) and row[3] == "0A" for row in map(str.split, rows))
+
+
+def flags(**values: object) -> list[str]:
+    """flags(hand_back=True, seed=1) is ["--hand-back", "--seed=1"]."""
+    return [
+        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
+        for name, value in values.items()
+        if value is not False
+    ]
+
+
+def stop(process: Process) -> None:
+    process.terminate()
+    try:
+        process.wait(60)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        raise
+
+
+class Run(ExitStack):
+    """Hosts are recorded into `folder`, or sent to `cluster`. On exit they stop, the last first."""
+
+    def __init__(self, folder: Path, seed: int, cluster: Optional[str] = None) -> None:
+        super().__init__()
+        folder.mkdir(parents=True, exist_ok=True)
+        self.folder = folder.resolve()
+        self.seed = seed
+        self.random = random.Random(f"{folder.name}/{seed}")
+        self.scratch = Path(self.enter_context(TemporaryDirectory(prefix="stitch-lab-")))
+        self.scratch.chmod(0o1777)  # Some servers give up root.
+        self._cluster = cluster
+        self._hosts: dict[str, Process] = {}
+
+    def spawn(self, name: str, command: Sequence[object]) -> Process:
+        """Starts an untraced process, with its output in NAME.log."""
+        with (self.folder / f"{name}.log").open("a") as log:
+            process = subprocess.Popen(
+                [str(word) for word in command], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        self.callback(stop, process)
+        return process
+
+    def collector(self, host: str, tier: str) -> list[object]:
+        """The command that traces a host, less its scope."""
+        if self._cluster is None:
+            target = ["record", f"--output={self.folder / host}.stitch"]
+        else:
+            target = [
+                "collect",
+                *flags(cluster=self._cluster, spool=self.scratch / f"{host}.spool"),
+            ]
+        return [STITCH, *target, *flags(host=host, tier=tier)]
+
+    def serve(self, host: str, tier: Optional[str], address: str, *command: object) -> str:
+        """Starts a server, traced unless it has no tier, and waits until it listens."""
+        tracer = [*self.collector(host, tier), "--"] if tier else []
+        process = self._hosts[host] = self.spawn(host, [*tracer, *command])
+        wait_for(f"listener of {host}", lambda: is_listening(address) or process.poll() is not None)
+        if process.poll() is not None:
+            raise RuntimeError(f"{host} ended: {(self.folder / f'{host}.log').read_text()}")
+        return address
+
+    def attach(self, host: str, tier: str) -> None:
+        """Begins to record a server that was started untraced."""
+        self.spawn(host, [*self.collector(host, tier), f"--pid={self._hosts[host].pid}"])
+        log = self.folder / f"{host}.log"
+        wait_for(f"collector of {host}", lambda: "tracing as host" in log.read_text())
+
+    def pid(self, host: str) -> int:
+        """Of a traced host's first process."""
+        tasks = Path(f"/proc/{self._hosts[host].pid}/task")
+        return int("".join(path.read_text() for path in tasks.glob("*/children")).split()[0])
+
+    def threads(self, host: str) -> dict[int, str]:
+        """The names of that process's threads, by tid."""
+        tasks = Path(f"/proc/{self.pid(host)}/task").iterdir()
+        return {int(task.name): (task / "comm").read_text().strip() for task in tasks}
+
+    def start_load(self, peers: Sequence[str], host: str = "load", **options: object) -> Process:
+        common = flags(peers=",".join(peers), host=host, truth=self.folder, seed=self.seed)
+        return self.spawn(host, [STITCH_LAB, "payments", "load", *common, *flags(**options)])
+
+    def load(self, *peers: str, failures: bool = False, **options: object) -> None:
+        process = self.start_load(peers, "load", **({"seconds": 4, "rate": 400} | options))
+        if process.wait() != 0 and not failures:
+            raise RuntimeError(f"requests failed: {(self.folder / 'load.log').read_text()}")
+
+    def load_through_incident(self, *peers: str, failures: bool = False, **options: object) -> None:
+        self.load(*peers, failures=failures, seconds=CALM_SECONDS + INCIDENT_SECONDS, **options)
+
+    def note(self, line: Json) -> None:
+        append_lines(self.folder / "run.truth.jsonl", [line])

@@ -1,0 +1,143 @@
+// A middle tier in Java: the JDK's HTTP server with a pool of `workers`, over PostgreSQL by JDBC.
+// `trouble`: monitor (a report holds the rates' monitor), connections (it takes every pooled
+// connection) or gc (it asks for full collections of a large heap).
+
+import com.google.gson.Gson;
+import com.google.gson.JsonObject;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
+
+public class Service {
+  record Backend(String host, String address, int pool) {}
+
+  record Pooled(Connection connection, String client) {}
+
+  static final int HOP_BASE = 16;
+
+  final JsonObject config;
+  final Backend backend;
+  final BlockingQueue<Pooled> idle;
+  final FileOutputStream truth;
+  final Object rates = new Object();
+  final List<long[]> ballast = new ArrayList<>();
+  long conversions;
+
+  Service(JsonObject config) throws IOException, SQLException {
+    this.config = config;
+    var stage = config.getAsJsonArray("stages").get(0).getAsJsonArray();
+    backend = new Gson().fromJson(stage.get(0), Backend.class);
+    truth = new FileOutputStream(setting("truth"), true);
+    idle = new ArrayBlockingQueue<>(backend.pool);
+    for (int i = 0; i < backend.pool; i++) {
+      var url = "jdbc:postgresql://" + backend.address + "/postgres?user=lab";
+      var connection = DriverManager.getConnection(url);
+      var port = connection.createStatement().executeQuery("select inet_client_port()");
+      port.next();
+      idle.add(new Pooled(connection, "127.0.0.1:" + port.getInt(1)));
+    }
+  }
+
+  String setting(String name) {
+    return config.get(name).getAsString();
+  }
+
+  static String hopLine(long request, long hop, String host, String client, long start) {
+    var line = new JsonObject();
+    line.addProperty("type", "hop");
+    line.addProperty("request", request);
+    line.addProperty("hop", hop);
+    line.addProperty("parent", hop < HOP_BASE ? null : Long.valueOf(hop / HOP_BASE));
+    line.addProperty("host", host);
+    line.addProperty("client", client);
+    line.addProperty("start_mono_ns", start);
+    line.addProperty("end_mono_ns", System.nanoTime());
+    return line + "\n";
+  }
+
+  String update(long request, long hop, String account) throws InterruptedException, SQLException {
+    Pooled pooled = idle.take();
+    try (var statement = pooled.connection.createStatement()) {
+      long start = System.nanoTime();
+      statement.execute("update accounts set balance = balance + 1 where id = " + account);
+      return hopLine(request, hop, backend.host, pooled.client, start);
+    } finally {
+      idle.add(pooled);
+    }
+  }
+
+  void answer(HttpExchange exchange) throws IOException {
+    long start = System.nanoTime();
+    String[] path = exchange.getRequestURI().getPath().split("/");
+    long request = Long.parseLong(path[2]);
+    long hop = Long.parseLong(path[3]);
+    synchronized (rates) {
+      conversions++;
+    }
+    try (exchange) {
+      String lines = update(request, hop * HOP_BASE + 1, path[4]);
+      String client = exchange.getRemoteAddress().toString().substring(1);
+      exchange.sendResponseHeaders(200, 3);
+      truth.write((lines + hopLine(request, hop, setting("host"), client, start)).getBytes());
+      exchange.getResponseBody().write("ok\n".getBytes());
+    } catch (InterruptedException | SQLException error) {
+      throw new IOException(error);
+    }
+  }
+
+  void troubleOnce(long milliseconds) throws InterruptedException {
+    switch (setting("trouble")) {
+      case "gc" -> System.gc();
+      case "monitor" -> {
+        synchronized (rates) {
+          Thread.sleep(milliseconds);
+        }
+      }
+      default -> {
+        var taken = new ArrayList<Pooled>();
+        while (taken.size() < backend.pool) taken.add(idle.take());
+        Thread.sleep(milliseconds);
+        idle.addAll(taken);
+      }
+    }
+  }
+
+  void makeTrouble() {
+    try {
+      while (true) {
+        Thread.sleep(300);
+        if (new File(setting("trouble_file")).exists()) {
+          troubleOnce(config.get("trouble_ms").getAsLong());
+        }
+      }
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    var service = new Service(new Gson().fromJson(arguments[0], JsonObject.class));
+    if (service.setting("trouble").equals("gc")) {
+      for (int i = 0; i < 2_000_000; i++) service.ballast.add(new long[2]);
+      System.gc();
+    }
+    if (!service.setting("trouble").isEmpty()) new Thread(service::makeTrouble, "report").start();
+    String[] listen = service.setting("listen").split(":");
+    var server = HttpServer.create(new InetSocketAddress(listen[0], Integer.parseInt(listen[1])), 4096);
+    server.createContext("/", service::answer);
+    server.setExecutor(Executors.newFixedThreadPool(service.config.get("workers").getAsInt()));
+    server.start();
+  }
+}

@@ -1,0 +1,73 @@
+// A middle tier in Go, over HTTP back ends.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+const hopBase = 16
+
+var config struct {
+	Host, Listen, Truth string
+	Stages              [][]struct{ Address string }
+}
+var client = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var truth *os.File
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+// Package time does not reveal the monotonic clock's own reading.
+func now() int64 {
+	const clockMonotonic = 1
+	var time syscall.Timespec
+	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clockMonotonic, uintptr(unsafe.Pointer(&time)), 0)
+	return time.Nano()
+}
+
+func answer(reply http.ResponseWriter, incoming *http.Request) {
+	start := now()
+	var request, hop, account int64
+	must(fmt.Sscanf(incoming.URL.Path, "/pay/%d/%d/%d", &request, &hop, &account))
+	child := hop * hopBase
+	for _, stage := range config.Stages {
+		var calls sync.WaitGroup
+		for _, backend := range stage {
+			child++
+			url := fmt.Sprintf("http://%s/commit/%d/%d/%d", backend.Address, request, child, account)
+			calls.Add(1)
+			go func() {
+				defer calls.Done()
+				body := must(client.Get(url)).Body
+				defer body.Close()
+				must(io.ReadAll(body))
+			}()
+		}
+		calls.Wait()
+	}
+	line := map[string]any{"type": "hop", "request": request, "hop": hop, "parent": nil,
+		"host": config.Host, "client": incoming.RemoteAddr, "start_mono_ns": start, "end_mono_ns": now()}
+	if hop >= hopBase {
+		line["parent"] = hop / hopBase
+	}
+	must(truth.Write(append(must(json.Marshal(line)), '\n')))
+	io.WriteString(reply, "ok\n")
+}
+
+func main() {
+	must(0, json.Unmarshal([]byte(os.Args[1]), &config))
+	truth = must(os.OpenFile(config.Truth, os.O_WRONLY|os.O_APPEND, 0))
+	log.Fatal(http.ListenAndServe(config.Listen, http.HandlerFunc(answer)))
+}

@@ -1,0 +1,80 @@
+// A middle tier in Node.js, over HTTP and Redis back ends.
+// `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
+'use strict';
+const fs = require('fs');
+const http = require('http');
+const net = require('net');
+
+const config = JSON.parse(process.argv[2]);
+const HOP_BASE = 16;
+const now = () => Number(process.hrtime.bigint());
+const agent = new http.Agent({keepAlive: true});
+let truth = '';
+
+function log(request, hop, host, client, start) {
+  const parent = Math.floor(hop / HOP_BASE) || null;
+  const times = {start_mono_ns: start, end_mono_ns: now()};
+  truth += JSON.stringify({type: 'hop', request, hop, parent, host, client, ...times}) + '\n';
+}
+
+function flush() {
+  fs.appendFileSync(config.truth, truth);
+  truth = '';
+}
+
+function openRedis(backend) {
+  const [host, port] = backend.address.split(':');
+  const socket = net.connect({host, port, noDelay: true});
+  socket.waiting = [];
+  socket.on('data', (data) => {
+    for (const byte of data) if (byte === 10) socket.waiting.shift()();
+  });
+  return socket;
+}
+
+async function callRedis(backend, request, hop, account) {
+  backend.idle ??= [];
+  const socket = (config.pipelined ? backend.idle[0] : backend.idle.pop()) ?? openRedis(backend);
+  if (config.pipelined) backend.idle[0] = socket;
+  const start = now();
+  await new Promise((resolve) => {
+    socket.waiting.push(resolve);
+    socket.write(`INCR account:${account}\r\n`);
+  });
+  log(request, hop, backend.host, `${socket.localAddress}:${socket.localPort}`, start);
+  if (!config.pipelined) backend.idle.push(socket);
+}
+
+function callHttp(backend, request, hop, account) {
+  const url = `http://${backend.address}/commit/${request}/${hop}/${account}`;
+  return new Promise((resolve) => http.get(url, {agent}, (r) => r.resume().on('end', resolve)));
+}
+
+async function answer(incoming, reply) {
+  const start = now();
+  const [request, hop, account] = incoming.url.split('/').slice(2).map(Number);
+  let child = hop * HOP_BASE;
+  for (const stage of config.stages) {
+    await Promise.all(stage.map((backend) => {
+      const call = backend.kind === 'http' ? callHttp : callRedis;
+      return call(backend, request, ++child, account);
+    }));
+  }
+  const {remoteAddress, remotePort} = incoming.socket;
+  log(request, hop, config.host, `${remoteAddress}:${remotePort}`, start);
+  reply.end('ok\n');
+}
+
+function makeTrouble() {
+  if (!fs.existsSync(config.trouble_file)) return;
+  for (const end = now() + config.trouble_ms * 1e6; now() < end;);
+}
+
+const [host, port] = config.listen.split(':');
+http.createServer({keepAliveTimeout: 60000, noDelay: true}, answer).listen(port, host);
+setInterval(flush, 200);
+if (config.trouble) setInterval(makeTrouble, 300);
+process.on('SIGTERM', () => {
+  flush();
+  process.exit(0);
+});

@@ -1,0 +1,75 @@
+"""Starts Debian's databases and caches. Each returns how a service is to call it."""
+
+import subprocess
+from pathlib import Path
+
+from lab.grade.truth import Json
+from lab.suite.run import Run, free_address, port_of, wait_for
+
+ACCOUNTS = 10_000
+AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+
+
+def _backend(kind: str, address: str) -> Json:
+    return {"kind": kind, "host": kind, "address": address, "pool": 8}
+
+
+def _quietly(*command: object, script: str = "") -> None:
+    words = [str(word) for word in command]
+    subprocess.run(words, input=script.encode(), check=True, capture_output=True, cwd="/")
+
+
+def redis(run: Run) -> Json:
+    address = free_address()
+    options = "--port", port_of(address), "--bind", "127.0.0.1", "--save", "", "--dir", run.scratch
+    return _backend("redis", run.serve("redis", "redis", address, "redis-server", *options))
+
+
+def memcached(run: Run) -> Json:
+    address = free_address()
+    command = "memcached", "-u", "nobody", "-l", "127.0.0.1", "-p", port_of(address), "-t", 2
+    return _backend("memcached", run.serve("memcached", "memcached", address, *command))
+
+
+def postgres(run: Run) -> Json:
+    programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
+    address, data = free_address(), run.scratch / "postgres"
+    _quietly(*AS_NOBODY, programs / "initdb", "--no-sync", "-A", "trust", "-U", "lab", data)
+    table = (
+        "create table accounts (id int primary key, balance int);\n"
+        f"insert into accounts select generate_series(0, {ACCOUNTS}), 0;\nanalyze;\n"
+    )
+    server = *AS_NOBODY, programs / "postgres"
+    _quietly(*server, "--single", "-D", data, "postgres", script=table)
+    options = "-D", data, "-F", "-h", "127.0.0.1", "-p", port_of(address), "-k", data
+    run.serve("postgres", "postgres", address, *server, *options)
+    wait_for("ready PostgreSQL", lambda: "ready" in (data / "postmaster.pid").read_text())
+    return _backend("postgres", address)
+
+
+def mariadb(run: Run) -> Json:
+    address, data = free_address(), run.scratch / "mariadb"
+    data.mkdir()
+    script = run.scratch / "mariadb.sql"
+    script.write_text(
+        "create database lab;\nuse lab;\n"
+        "create table accounts (id int primary key, balance int);\n"
+        f"insert into accounts select seq, 0 from seq_0_to_{ACCOUNTS};\n"
+    )
+    options = [
+        "--no-defaults",
+        "--user=root",
+        "--skip-grant-tables",
+        "--skip-name-resolve",
+        "--bind-address=127.0.0.1",
+        "--innodb-log-file-size=8M",
+        "--innodb-flush-log-at-trx-commit=0",
+        f"--port={port_of(address)}",
+        f"--datadir={data}",
+        f"--socket={data}/socket",
+        f"--init-file={script}",
+    ]
+    run.serve("mariadb", "mariadb", address, "/usr/sbin/mariadbd", *options)
+    log = run.folder / "mariadb.log"
+    wait_for("ready MariaDB", lambda: "ready for connections" in log.read_text())
+    return _backend("mariadb", address)

@@ -1,0 +1,86 @@
+"""Adds up the reports of many runs, and holds them against the targets."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from lab.grade.report import Report, percent
+from lab.suite.scenario import Purpose, Scenario, Shape
+
+EXACT_TARGETS = {Shape.BLOCKING: 99.9, Shape.PROXY: 99, Shape.NODE: 95, Shape.UNSPLIT: 0}
+Results = list[tuple[Scenario, Report]]
+
+
+@dataclass(frozen=True)
+class Row:
+    what: str
+    target: str
+    measured: str
+    met: bool
+
+
+def _total(results: Results, *shapes: Shape) -> Counter[str]:
+    chosen = (report.counts for scenario, report in results if scenario.shape in shapes)
+    return sum(chosen, Counter())
+
+
+def _at_least(what: str, target: float, part: int, whole: int, measured: str) -> Row:
+    return Row(what, f"{target}%" if target else "-", measured, part * 100 >= target * whole)
+
+
+def _none(what: str, count: int, whole: int, note: str = "") -> Row:
+    return Row(what, "none", f"{count} of {whole}{note}", count == 0)
+
+
+def _graph_rows(results: Results) -> list[Row]:
+    everything = _total(results, *Shape)
+    rows = [_none("Wrong links marked proven", everything["wrong_proven"], everything["links"])]
+    for shape, target in EXACT_TARGETS.items():
+        n = _total(results, shape)
+        measured = (
+            f"{percent(n['exact'], n['requests'])} of {n['requests']}; "
+            f"slowest 1%: {percent(n['slow_exact'], n['slow'])}; "
+            f"links wrong {percent(n['wrong'], n['links'])}, "
+            f"missing {percent(n['missing'], n['links'])}, "
+            f"proven {percent(n['right_proven'], n['links'])}"
+        )
+        what = f"Exact graphs: {shape.value}"
+        rows.append(_at_least(what, target, n["exact"], n["requests"], measured))
+    supported = _total(results, Shape.BLOCKING, Shape.PROXY, Shape.NODE)
+    unknown, total = supported["unknown_ns"], supported["total_ns"]
+    right, held = everything["held_right_ns"], everything["held_ns"]
+    return rows + [
+        _none("Tiers that miss the latency by 1%", everything["bad_sums"], everything["requests"]),
+        _none("Graphs changed by bad clocks", everything["changed_by_clocks"], everything["skewed"]),
+        Row("Time that is `unknown`", "under 2%", percent(unknown, total), unknown * 50 <= total),
+        _at_least("Lock wait given to its true holder", 97, right, held, percent(right, held)),
+    ]
+
+
+def _verdict_rows(results: Results) -> list[Row]:
+    incidents, calm = (
+        [report.verdict for scenario, report in results if scenario.purpose is purpose]
+        for purpose in (Purpose.INCIDENT, Purpose.CALM)
+    )
+    right, named = sum(v.right for v in incidents), sum(v.named for v in incidents)
+    measured = f"{right} of {len(incidents)}; ranked first in {named}"
+    real = sum(verdict.real_rise for verdict in calm)
+    false = sum(not verdict.right for verdict in calm) - real
+    note = f"; in {real} more, the clients' own p99 did rise"
+    unbalanced = sum(not report.balanced for _, report in results)
+    return [
+        _at_least("Cause first, share within 10 points", 95, right, len(incidents), measured),
+        _none("Culprits named in calm runs", false, len(calm), note),
+        _none("Audits that do not balance", unbalanced, len(results)),
+    ]
+
+
+def target_rows(results: Results) -> list[Row]:
+    return _graph_rows(results) + _verdict_rows(results)
+
+
+def format_table(rows: list[Row]) -> str:
+    lines = ["| What | Target | Measured | Met |", "|---|---|---|---|"]
+    lines += [
+        f"| {r.what} | {r.target} | {r.measured} | {'yes' if r.met else 'NO'} |" for r in rows
+    ]
+    return "\n".join(lines)
