@@ -16,6 +16,7 @@ class Row:
     target: str
     measured: str
     met: bool
+    sample: int  # How much was measured. A row with nothing is left out.
 
 
 def _total(results: Results, *shapes: Shape) -> Counter[str]:
@@ -24,11 +25,11 @@ def _total(results: Results, *shapes: Shape) -> Counter[str]:
 
 
 def _at_least(what: str, target: float, part: int, whole: int, measured: str) -> Row:
-    return Row(what, f"{target}%" if target else "-", measured, part * 100 >= target * whole)
+    return Row(what, f"{target}%" if target else "-", measured, part * 100 >= target * whole, whole)
 
 
 def _none(what: str, count: int, whole: int, note: str = "") -> Row:
-    return Row(what, "none", f"{count} of {whole}{note}", count == 0)
+    return Row(what, "none", f"{count} of {whole}{note}", count == 0, whole)
 
 
 def _graph_rows(results: Results) -> list[Row]:
@@ -50,8 +51,16 @@ def _graph_rows(results: Results) -> list[Row]:
     right, held = everything["held_right_ns"], everything["held_ns"]
     return rows + [
         _none("Tiers that miss the latency by 1%", everything["bad_sums"], everything["requests"]),
-        _none("Graphs changed by bad clocks", everything["changed_by_clocks"], everything["skewed"]),
-        Row("Time that is `unknown`", "under 2%", percent(unknown, total), unknown * 50 <= total),
+        _none(
+            "Graphs changed by bad clocks", everything["changed_by_clocks"], everything["skewed"]
+        ),
+        Row(
+            "Time that is `unknown`",
+            "under 2%",
+            percent(unknown, total),
+            unknown * 50 < total,
+            total,
+        ),
         _at_least("Lock wait given to its true holder", 97, right, held, percent(right, held)),
     ]
 
@@ -75,7 +84,7 @@ def _verdict_rows(results: Results) -> list[Row]:
 
 
 def target_rows(results: Results) -> list[Row]:
-    return _graph_rows(results) + _verdict_rows(results)
+    return [row for row in _graph_rows(results) + _verdict_rows(results) if row.sample]
 
 
 def format_table(rows: list[Row]) -> str:
