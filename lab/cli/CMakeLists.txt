@@ -2,4 +2,5 @@ stitch_program(stitch-lab
   payments
   program
   fleet
+  ship
 )

@@ -38,6 +38,38 @@ Totals Record(const Flags& flags, std::ostream* truth) {
   });
 }
 
+Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
+  // Room for the seconds of a failover, as the collectors' spools would give.
+  Sender sender(
+      {.cluster = flags.cluster, .memory_bytes = (uint64_t{16} + 8 * flags.options.hosts) << 20});
+  std::deque<std::string> held;
+  Nanos behind = 0;
+  const Totals totals =
+      Simulate(flags.options, truth, [&](std::vector<std::string> batches, Nanos elapsed) {
+        if (elapsed == kBatchLength) {
+          std::vector<BatchHeader> firsts;
+          std::ranges::transform(batches, std::back_inserter(firsts), ReadBatchHeader);
+          sender.Enroll(firsts);
+        }
+        if (!flags.flat_out) {
+          const Nanos early = flags.options.start + elapsed - WallClock();
+          std::this_thread::sleep_for(std::chrono::nanoseconds(early));
+          behind = std::max(behind, -early);
+        }
+        held.push_back(std::move(batches.back()));
+        batches.pop_back();
+        for (std::string& batch : batches) sender.Send(std::move(batch));
+        for (; std::ssize(held) * kBatchLength > FromSeconds(flags.hold_back); held.pop_front()) {
+          sender.Send(std::move(held.front()));
+        }
+      });
+  for (std::string& batch : held) sender.Send(std::move(batch));
+  if (!sender.Drain(120 * kSecond)) throw Error("the cluster stopped acknowledging batches");
+  report["acknowledged"] = sender.counts().acknowledged;
+  report["most_behind_ns"] = behind;
+  return totals;
+}
+
 int Run(Flags& flags) {
   Options& options = flags.options;
   options.duration = FromSeconds(flags.seconds);
@@ -57,7 +89,7 @@ int Run(Flags& flags) {
   }
   std::ostream* truth = folder.empty() ? nullptr : &file;
   nlohmann::json report = nlohmann::json::object();
-  const Totals totals = Record(flags, truth);
+  const Totals totals = flags.output.empty() ? Stream(flags, truth, report) : Record(flags, truth);
   report.update({{"start_ns", options.start},
                  {"requests", totals.requests},
                  {"hops", totals.hops},
@@ -109,7 +141,7 @@ Command::Run Declare(CLI::App& command) {
   command.add_flag("--flat-out", flags->flat_out, "Send as fast as possible, dated in the past")
       ->needs(cluster);
   return [flags, output, cluster] {
-    if (output->empty() || !cluster->empty()) throw UsageError("give --output");
+    if (output->empty() && cluster->empty()) throw UsageError("give --output or --cluster");
     return Run(*flags);
   };
 }
