@@ -1,0 +1,1 @@
+stitch_library(slice DEPS graph ext_absl)

@@ -1,0 +1,243 @@
+#include "slice/activity.h"
+
+#include <cerrno>
+
+namespace stitch::slice {
+namespace {
+
+// A thread that runs for longer than this between two sleeps did more than try again.
+constexpr Nanos kLongestRetry = 200 * kMicrosecond;
+constexpr size_t kMaxSpansPerRetry = 8;
+constexpr ptrdiff_t kMaxSpansPerHold = 256;
+
+void Become(Thread& thread, Nanos time, const Activity& activity) {
+  thread.state = activity.state;
+  thread.timeline.Append(time, activity);
+}
+
+bool Asleep(State state) { return state >= State::kDisk; }
+
+State SleepInIo(Host& host, const Thread& thread) {
+  const Object* object = host.objects.Find(thread.object);
+  if (object == nullptr) return State::kWait;
+  if (IsConnection(object->info)) return State::kSocket;
+  if (IsChannel(object->info)) return State::kPipe;
+  return object->info.kind == ObjectKind::kFile ? State::kDisk : State::kWait;
+}
+
+State SleepOf(Host& host, const Thread& thread) {
+  switch (thread.op) {
+    case Op::kRead:
+    case Op::kWrite:
+    case Op::kPeek:
+      return SleepInIo(host, thread);
+    case Op::kAccept:
+      return State::kIdle;
+    case Op::kConnect:
+      return State::kSocket;
+    case Op::kPoll:
+    case Op::kUring:
+      return State::kPoll;
+    case Op::kFutexWait:
+      return thread.wants_lock ? State::kMutex : State::kWait;
+    case Op::kSleep:
+      return State::kSleep;
+    case Op::kSync:
+      return State::kDisk;
+    case Op::kFileLock:
+      return State::kBlocked;
+    case Op::kWaitChild:
+      return State::kPipe;
+    default:
+      return State::kWait;
+  }
+}
+
+// A thread that wakes, finds the lock taken or its timeout passed, and sleeps again has waited all
+// along. Takes back the spans since its last sleep, and says whether it did.
+bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
+  if (thread.retry != sleep.object || time - thread.dispatched > kLongestRetry) return false;
+  const ptrdiff_t index = thread.timeline.Before(thread.retry_since + 1);
+  if (index < 0 || thread.timeline.size() - index > kMaxSpansPerRetry) return false;
+  Activity& earlier = thread.timeline[index].activity;
+  if (earlier.state != sleep.state || earlier.object != sleep.object) return false;
+  earlier.other = 0;
+  thread.timeline.Truncate(index + 1);
+  thread.state = sleep.state;
+  return true;
+}
+
+void FallAsleep(Host& host, Thread& thread, Nanos time) {
+  const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
+  const Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
+  thread.slept = true;
+  if (on_object && MergeRetry(thread, time, sleep)) return;
+  thread.retry = 0;
+  thread.retry_since = time;
+  Become(thread, time, sleep);
+}
+
+// Whether `waker` woke the thread on purpose, rather than by delivering a packet in passing.
+bool Caused(Host& host, const Thread& waker, const Thread& thread) {
+  if (waker.op == Op::kFutexWake) {
+    return thread.op == Op::kFutexWait && waker.object == thread.object;
+  }
+  if (thread.op == Op::kFutexWait && thread.wants_lock) return false;
+  if (waker.op != Op::kWrite && waker.op != Op::kRead) return waker.op != Op::kConnect;
+  const Object* object = host.objects.Find(waker.object);
+  return object == nullptr || !IsConnection(object->info);
+}
+
+// Where the address names the sleeper, a lock shows as a convoy: each thread that is let through
+// soon lets the next one through, which was asleep already.
+void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
+  Futex& futex = host.objects[thread.object].futex;
+  if (futex.shared) return;
+  Object* earlier = host.objects.Find(std::exchange(waker.relay, 0));
+  if (earlier != nullptr && thread.retry_since < waker.woken) {
+    futex.relay = earlier->futex.relay = true;
+  }
+  thread.relay = thread.object;
+}
+
+// Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
+// variables and semaphores count, so they pass through those values only by chance.
+bool LooksLikeLock(const Event& event) {
+  if (event.flags & kFutexPi) return true;
+  if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
+  return event.value == 2 || event.value < 0;
+}
+
+// Gives the stretch since the last release to `holder`, less the part in which it was itself still
+// waiting: the lock was then free and being handed over.
+void RecordHold(Object& lock, const Thread& holder, Nanos time) {
+  Futex& futex = lock.futex;
+  const Timeline& history = holder.timeline;
+  const ptrdiff_t last = history.Before(time);
+  ptrdiff_t first = last;
+  bool handed_over = false;
+  for (; first >= 0 && last - first < kMaxSpansPerHold; --first) {
+    const Activity& activity = history[first].activity;
+    handed_over = activity.state == State::kMutex && activity.object == lock.id;
+    if (handed_over || history[first].start <= futex.released) break;
+  }
+  Nanos begin = futex.released;
+  if (handed_over) ++first;
+  if (first >= 1 && first <= last && history[first].activity.state == State::kWoken &&
+      history[first - 1].activity.object == lock.id) {
+    handed_over = true;
+    ++first;
+  }
+  if (handed_over) {
+    futex.holders.Append(begin, {.state = State::kWoken});
+    begin = first <= last ? std::max(begin, history[first].start) : time;
+  }
+  if (first < 0 || last - first >= kMaxSpansPerHold) {
+    futex.holders.Append(begin, {.other = holder.id});
+    first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
+  }
+  for (; first <= last; ++first) {
+    const Activity& doing = history[first].activity;
+    futex.holders.Append(std::max(begin, history[first].start),
+                         {holder.id, 0, doing.syscall, doing.state});
+  }
+  futex.holders.Append(time, {});
+}
+
+}  // namespace
+
+void NoteRunning(Thread& thread, Nanos time) {
+  if (!thread.timeline.empty()) thread.timeline.back().activity = {};
+  Become(thread, time, {.state = State::kRunning});
+}
+
+void SwitchOut(Host& host, Thread& thread, const Event& event) {
+  switch (static_cast<Off>(event.flags)) {
+    case Off::kSleeping:
+      return FallAsleep(host, thread, event.time);
+    case Off::kDisk:
+      return Become(thread, event.time, {0, 0, thread.syscall, State::kDisk});
+    case Off::kThrottled:
+      return Become(thread, event.time, {.state = State::kThrottled});
+    default:
+      return Become(thread, event.time, {.other = event.object, .state = State::kPreempted});
+  }
+}
+
+void SwitchIn(Thread& thread, const Event& event) {
+  if (thread.state == State::kWoken) {
+    thread.timeline.back().activity.other = event.object;
+    thread.dispatched = event.time;
+  } else if (Asleep(thread.state)) {
+    thread.timeline.back().activity.other = thread.early_waker;
+    thread.woken = thread.dispatched = event.time;
+  }
+  thread.early_waker = 0;
+  Become(thread, event.time, {.state = State::kRunning});
+}
+
+bool Wake(Host& host, Thread* waker, Thread& thread) {
+  const bool caused = waker != nullptr && waker != &thread && Caused(host, *waker, thread);
+  if (!Asleep(thread.state) && thread.state != State::kUnknown) {
+    if (caused) thread.early_waker = waker->id;
+    return caused;
+  }
+  if (caused && thread.state != State::kUnknown) {
+    Activity& sleep = thread.timeline.back().activity;
+    sleep.other = waker->id;
+    if (sleep.state == State::kPoll && waker->op == Op::kSignal) sleep.state = State::kBlocked;
+    if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
+  }
+  thread.woken = host.now;
+  Become(thread, host.now, {.state = State::kWoken});
+  return caused;
+}
+
+void Reclassify(Thread& thread, State from, State to) {
+  const ptrdiff_t index = thread.timeline.Before(thread.retry_since + 1);
+  if (index < 0 || thread.retry_since < thread.entered) return;
+  State& state = thread.timeline[index].activity.state;
+  if (state == from) state = to;
+}
+
+void EnterFutexWait(Host& host, Thread& thread, const Event& event) {
+  Object& object = host.objects[event.object];
+  object.seen = event.time;
+  Futex& futex = object.futex;
+  if (futex.sleeper != thread.id) futex.shared |= std::exchange(futex.sleeper, thread.id) != 0;
+  futex.counter |= (event.flags & kFutexBitset) != 0 && !LooksLikeLock(event);
+  thread.wants_lock = LooksLikeLock(event) && !futex.counter;
+  thread.owner_hint = event.position;
+  if (!thread.wants_lock) return;
+  // A read-write lock's readers and first writer sleep on its third word, other writers on the
+  // next.
+  if (event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
+  if (futex.acquirer == thread.id) futex.acquirer = 0;
+  if (futex.waiters++ == 0 && thread.retry != object.id) futex.released = event.time;
+}
+
+void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
+  if (thread.wants_lock) {
+    Futex& futex = host.objects[thread.object].futex;
+    futex.waiters -= futex.waiters > 0;
+    if (event.value == 0) futex.acquirer = thread.id;
+  }
+  if (thread.slept && (thread.wants_lock || event.value == -ETIMEDOUT))
+    thread.retry = thread.object;
+  thread.wants_lock = false;
+}
+
+void EnterFutexWake(Host& host, Thread& thread, const Event& event) {
+  Object& object = host.objects[event.object];
+  object.seen = event.time;
+  Futex& futex = object.futex;
+  if (thread.retry == object.id) thread.retry = 0;
+  if (futex.waiters > 0) {
+    RecordHold(object, thread, event.time);
+    if (event.value > 1 && futex.offset == 0) futex.offset = 8;
+  }
+  futex.released = event.time;
+  futex.acquirer = 0;
+}
+
+}  // namespace stitch::slice

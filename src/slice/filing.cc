@@ -1,0 +1,109 @@
+#include "slice/filing.h"
+
+#include <algorithm>
+
+#include "slice/inbound.h"
+#include "slice/jobs.h"
+#include "slice/stuck.h"
+
+namespace stitch::slice {
+namespace {
+
+// Long enough for a hop that ended in a window to have fallen quiet.
+constexpr Nanos kEmitDelay = 150 * kMillisecond;
+// More windows than this are open at once only when the mapping to cluster time jumps.
+constexpr Window kMaxOpenWindows = 8;
+
+}  // namespace
+
+void Filing::Follow(const BatchHeader& header) {
+  host_name_ = header.host;
+  clock_offset_ = header.clock_offset;
+}
+
+HostWindowWriter& Filing::WriterOf(Window window) {
+  const size_t index = std::clamp<Window>(window - next_, 0, kMaxOpenWindows - 1);
+  if (index >= writers_.size()) writers_.resize(index + 1);
+  return writers_[index];
+}
+
+void Filing::Stamp(Hop& hop) const {
+  hop.host = host_name_;
+  hop.clock_offset = clock_offset_;
+}
+
+void Filing::File(OpenHop& open) {
+  Hop* hop = builder_.Take(open);
+  if (hop == nullptr) return;
+  Stamp(*hop);
+  const Window window = std::min(WindowOf(hop->end + clock_offset_), next_ + kMaxOpenWindows - 1);
+  WriterOf(window).AddHop(*hop);
+  for (Window earlier = next_; earlier < window; ++earlier) {
+    for (const Call& call : hop->calls) {
+      if (call.size > 0 && WindowOf(call.start + clock_offset_) <= earlier) {
+        WriterOf(earlier).AddOpenCall(call.link, call.size);
+      }
+    }
+  }
+}
+
+void Filing::FileClosedHops() {
+  host_.hops.ForEach([&](OpenHop& hop) {
+    if (!hop.closed) CloseIfQuiet(host_, hop);
+    if (hop.closed) File(hop);
+  });
+}
+
+void Filing::FileEverything(Unmatched reason) {
+  host_.hops.ForEach([&](OpenHop& hop) {
+    if (hop.serving && hop.hung_up == 0) hop.flags |= kHopTruncated;
+    CloseHop(host_, hop);
+    File(hop);
+  });
+  host_.jobs.ForEach([&](Job& job) {
+    Tally events = RemoveJob(host_, job);
+    Unmatch(host_, reason, events);
+  });
+}
+
+void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
+  host_.calls.ForEach([&](const OpenCall& open) {
+    const Call& call = open.call;
+    if (call.size > 0 && call.start < until) writer.AddOpenCall(call.link, call.size);
+  });
+  for (const Stuck& stuck : FindStuckHops(host_)) {
+    Hop& hop = builder_.Peek(*stuck.hop, stuck.worker, stuck.queued);
+    Stamp(hop);
+    writer.AddOpenHop(hop);
+  }
+}
+
+void Filing::Emit(std::vector<SlicedWindow>& out) {
+  HostWindowWriter& writer = WriterOf(next_);
+  writer.ledger() += std::exchange(host_.ledger, {});
+  if (!writer.empty()) out.push_back({next_, Bytes(writer.Finish())});
+  // The buffers go to the back, to be used again.
+  writers_.push_back(std::move(writer));
+  writers_.pop_front();
+  ++next_;
+}
+
+void Filing::EmitDue(std::vector<SlicedWindow>& out) {
+  const Window due = WindowOf(host_.now + clock_offset_ - kEmitDelay);
+  const Window stop = std::min(due, next_ + kMaxOpenWindows);
+  while (next_ < stop) {
+    AddNotices(WriterOf(next_), StartOf(next_ + 1) - clock_offset_);
+    Emit(out);
+  }
+  next_ = std::max(next_, due);
+}
+
+void Filing::EmitAll(std::vector<SlicedWindow>& out) {
+  const auto pending = [&] {
+    return host_.ledger != Ledger() || !std::ranges::all_of(writers_, &HostWindowWriter::empty);
+  };
+  while (pending()) Emit(out);
+  next_ = std::max(next_, WindowOf(host_.now + clock_offset_) + 1);
+}
+
+}  // namespace stitch::slice

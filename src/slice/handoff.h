@@ -1,0 +1,21 @@
+// Work that passes between the threads and processes of one host: by a pipe, a wake or a fork.
+#pragma once
+
+#include "slice/host.h"
+
+namespace stitch::slice {
+
+// A write is noted on entry, since its reader may return before the writer does.
+void EnterChannelWrite(Host& host, Thread& thread, Object& channel);
+void ExitChannelWrite(Thread& thread, Object& channel, const Event& event);
+void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& event);
+
+// Takes finished work that was posted to the thread, which may act on it before it reads of it.
+void CheckInbox(Host& host, Thread& thread);
+
+// `waker` ended the thread's wait on a futex that is no lock.
+void HandOffByWake(Host& host, Thread& waker, Thread& thread);
+
+void Fork(Host& host, Thread& parent, Thread& child);
+
+}  // namespace stitch::slice

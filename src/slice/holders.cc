@@ -1,0 +1,103 @@
+// The part of the path that says whom a sleeping thread was waiting for.
+#include <algorithm>
+
+#include "slice/path.h"
+
+namespace stitch::slice {
+namespace {
+
+// One wait costs at most this many steps, however many threads queue for the lock.
+constexpr int kMaxSteps = 1024;
+
+// Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
+bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
+  if (earlier.state != wait.state) return false;
+  if (earlier.object == wait.object) return true;
+  const Object* one = host.objects.Find(wait.object);
+  const Object* other = host.objects.Find(earlier.object);
+  if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
+  // A condition variable alternates between two words.
+  return (one->info.key ^ other->info.key) == 4 || (!one->futex.shared && !other->futex.shared);
+}
+
+}  // namespace
+
+// Nobody has released the lock since this stretch began, so its holder can only be hinted at.
+Id PathFinder::PresentHolder(const Object& lock) {
+  const Thread* waiter = host_.threads.Find(thread_);
+  if (lock.futex.acquirer != 0) return lock.futex.acquirer;
+  if (waiter == nullptr || waiter->state != State::kMutex || waiter->owner_hint == 0 ||
+      waiter->entered < lock.futex.released) {
+    return 0;
+  }
+  Id holder = 0;
+  host_.threads.ForEach([&](const Thread& thread) {
+    if (thread.info.tid == waiter->owner_hint && thread.info.process == waiter->info.process &&
+        (holder == 0 || !thread.ended)) {
+      holder = thread.id;
+    }
+  });
+  return holder;
+}
+
+void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
+  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = Kind::kLock};
+  const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
+    Owner owner = unnamed;
+    owner.holder = holder == thread_ ? 0 : holder;
+    owner.doing = KindOf(doing.state);
+    owner.syscall = doing.syscall;
+    Add(from, to, owner);
+  };
+  const Object* lock = host_.objects.Find(wait.object);
+  if (lock == nullptr) return Add(begin, end, unnamed);
+
+  if (const Nanos released = std::max(begin, lock->futex.released); released < end) {
+    const Thread* holder = end == host_.now ? host_.threads.Find(PresentHolder(*lock)) : nullptr;
+    if (holder == nullptr) {
+      Add(released, end, unnamed);
+    } else {
+      holder->timeline.WalkBack(released, end, [&](Nanos from, Nanos to, const Activity& doing) {
+        add(from, to, holder->id, doing);
+        return true;
+      });
+    }
+    end = released;
+  }
+  lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
+    add(from, to, hold.other, hold);
+    return true;
+  });
+}
+
+// Blames the waker for as long as it was not itself waiting for the same thing, then its waker.
+void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
+  Owner owner = {.actor = thread_, .lock = wait.object, .syscall = wait.syscall};
+  owner.kind = wait.state == State::kPoll ? Kind::kWait : KindOf(wait.state);
+  const Object* object = host_.objects.Find(wait.object);
+  if (wait.state == State::kWait && object != nullptr && !object->futex.shared) {
+    owner.lock = 0;
+    if (object->futex.relay) owner.kind = Kind::kLock;
+  }
+  int steps = 0;
+  for (Id waker = wait.other; end > begin && steps++ < kMaxSteps;) {
+    const Thread* holder = host_.threads.Find(std::exchange(waker, 0));
+    if (holder == nullptr) break;
+    holder->timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
+      if (SameQueue(host_, wait, doing)) {
+        waker = doing.other;
+        return false;
+      }
+      Owner held = owner;
+      held.holder = holder->id == thread_ ? 0 : holder->id;
+      held.doing = KindOf(doing.state);
+      held.syscall = doing.syscall;
+      Add(from, to, held);
+      end = from;
+      return ++steps < kMaxSteps;
+    });
+  }
+  Add(begin, end, owner);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,207 @@
+#include "slice/hop_builder.h"
+
+#include <algorithm>
+
+#include "slice/jobs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxWorkers = 64;
+constexpr size_t kMaxHolders = 64;
+constexpr size_t kMaxLocks = 32;
+// Input that was dropped sooner than this, with nothing done for it, was a farewell.
+constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
+
+bool TouchesGap(const Host& host, const Work& work) {
+  return work.start <= host.last_gap && std::ranges::any_of(host.gaps, [&](const Interval& gap) {
+           return gap.begin <= work.end && gap.end >= work.start;
+         });
+}
+
+}  // namespace
+
+Hop* HopBuilder::Take(OpenHop& open) {
+  Job& root = *host_.jobs.Find(open.job);
+  CollectTree(host_, root, tree_);
+  for (const Job* job : tree_) {
+    // A worker that has replied may be deep in its next request, with no marker yet.
+    Thread* thread = host_.threads.Find(job->thread);
+    if (thread != nullptr && thread->job == job->self && thread->attached) {
+      CloseSlice(host_, *thread);
+    }
+  }
+  work_.end = open.end;
+  work_.last_thread = open.writer != 0 ? open.writer : open.reader;
+  work_.slices.clear();
+  calls_.clear();
+  hop_.flags = open.flags;
+  Gather(open, root);
+
+  const bool unanswered = open.flags & kHopNoReply;
+  const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
+  Hop* hop = open.set_up || (unanswered && trivial) ? nullptr : &hop_;
+  if (hop != nullptr) Describe(open);
+  hop_.events = {};
+  for (auto job = tree_.rbegin(); job != tree_.rend(); ++job)
+    hop_.events += RemoveJob(host_, **job);
+  if (hop == nullptr) {
+    Unmatch(host_, open.set_up ? Unmatched::kSetUp : Unmatched::kNoReply, hop_.events);
+  }
+  host_.hops.Remove(open);
+  return hop;
+}
+
+Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
+  work_.end = host_.now;
+  work_.last_thread = worker != nullptr ? worker->id : open.reader;
+  work_.slices.clear();
+  calls_.clear();
+  hop_.flags = open.flags;
+  if (worker != nullptr && !queued) {
+    Job* job = LiveJob(host_, worker->job);
+    const bool same = job != nullptr || worker->resumed == 0;
+    work_.slices.push_back({same ? worker->marked : worker->resumed, host_.now, worker->id});
+    if (job != nullptr && HopOf(host_, *job) == nullptr) Gather(open, *job);
+  }
+  Gather(open, *host_.jobs.Find(open.job));
+  Describe(open);
+  hop_.events = {};
+  return hop_;
+}
+
+// Adds the slices and calls under `root`. Work that a reply claimed may have begun before the
+// request was read, and that part was for something else.
+void HopBuilder::Gather(const OpenHop& open, Job& root) {
+  CollectTree(host_, root, tree_);
+  const bool migrates = host_.processes[open.process].migrates;
+  if (migrates) hop_.flags |= kHopUnsplit;
+  for (const Job* job : tree_) {
+    const Nanos floor = job->hop ? open.start : open.read;
+    for (const Slice& slice : job->slices) {
+      if (slice.end <= floor || slice.start >= work_.end) continue;
+      work_.slices.push_back({std::max(slice.start, floor), slice.end, slice.thread});
+    }
+    for (const Ref<OpenCall> ref : job->calls) {
+      const OpenCall& made = *host_.calls.Find(ref);
+      Call call = made.call;
+      if (call.start < open.read) continue;
+      if (call.end == 0) call.end = std::max(call.start, work_.end);
+      if (call.size == 0 && (call.end == call.start || call.answered)) continue;
+      if (made.shared) hop_.flags |= kHopUnsplit;
+      const bool forced = job->sure && job->confirmed && call.answered && call.end <= work_.end;
+      if (!forced || made.shared) call.evidence = Evidence::kInferred;
+      calls_.emplace_back(call, made.thread);
+    }
+  }
+}
+
+void HopBuilder::Describe(const OpenHop& open) {
+  work_.start = open.start;
+  work_.read = open.read;
+  work_.end = std::max(work_.end, work_.start);
+  // Ties are broken in full, so that the order does not depend on the library's sort.
+  std::ranges::sort(work_.slices, {},
+                    [](const Slice& s) { return std::tie(s.start, s.end, s.thread); });
+  std::ranges::sort(calls_, {}, [](const auto& made) {
+    const Call& call = made.first;
+    return std::tie(call.start, call.link.connection, call.link.position, call.end, made.second);
+  });
+  if (TouchesGap(host_, work_)) hop_.flags |= kHopTouchesGap;
+  work_.calls.clear();
+  work_.call_threads.clear();
+  for (auto& [call, thread] : calls_) {
+    if (hop_.flags & (kHopTouchesGap | kHopUnsplit)) call.evidence = Evidence::kInferred;
+    work_.calls.push_back(call);
+    work_.call_threads.push_back(thread);
+  }
+
+  hop_.link = open.link;
+  hop_.request_size = open.request_size;
+  hop_.evidence = open.evidence;
+  hop_.client = open.client;
+  hop_.server = open.server;
+  hop_.start = work_.start;
+  hop_.end = work_.end;
+  hop_.calls = work_.calls;
+  hop_.actors.clear();
+  hop_.locks.clear();
+  hop_.segments.clear();
+  actors_.clear();
+  locks_.clear();
+  const Thread* reader = host_.threads.Find(open.reader);
+  hop_.tier = reader != nullptr ? std::string_view(reader->info.tier) : "";
+  ActorIndex(open.reader);
+  ActorIndex(work_.last_thread);
+  for (const Slice& slice : work_.slices) {
+    if (actors_.size() < kMaxWorkers) ActorIndex(slice.thread);
+  }
+  hop_.workers = actors_.size();
+
+  std::vector<Share>& shares = finder_.Find(work_);
+  if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
+  for (const auto& [duration, owner, call] : shares) {
+    hop_.segments.push_back({duration, owner.kind, ActorIndex(owner.actor), call,
+                             LockIndex(owner.lock), ActorIndex(owner.holder), owner.doing,
+                             owner.syscall});
+  }
+}
+
+void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
+  std::vector<std::pair<Nanos, Id>> holders;
+  for (const Share& share : shares) sums_.Add({.holder = share.owner.holder}, share.duration);
+  sums_.Drain([&](const Owner& owner, Nanos sum) { holders.emplace_back(-sum, owner.holder); });
+  if (holders.size() <= kMaxHolders) return;
+  std::ranges::sort(holders);
+  holders.resize(kMaxHolders);
+  std::ranges::sort(holders, {}, &std::pair<Nanos, Id>::second);
+
+  std::vector<Share> kept;
+  const auto flush = [&] {
+    sums_.Drain([&](const Owner& owner, Nanos sum) { kept.push_back({sum, owner}); });
+  };
+  for (Share& share : shares) {
+    if (!std::ranges::binary_search(holders, share.owner.holder, {},
+                                    &std::pair<Nanos, Id>::second)) {
+      share.owner.holder = 0;
+    }
+    if (share.call == kNone) {
+      sums_.Add(share.owner, share.duration);
+    } else {
+      flush();
+      kept.push_back(share);
+    }
+  }
+  flush();
+  shares = std::move(kept);
+}
+
+uint32_t HopBuilder::ActorIndex(Id thread) {
+  if (thread == 0) return kNone;
+  const auto found = std::ranges::find(actors_, thread);
+  if (found != actors_.end()) return found - actors_.begin();
+  const Thread* known = host_.threads.Find(thread);
+  if (known == nullptr) return kNone;
+  actors_.push_back(thread);
+  hop_.actors.push_back({known->info.name, known->info.tid, known->info.pid});
+  return actors_.size() - 1;
+}
+
+uint32_t HopBuilder::LockIndex(Id object) {
+  if (object == 0) return kNone;
+  const auto found = std::ranges::find(locks_, object);
+  if (found != locks_.end()) return found - locks_.begin();
+  const Object* known = host_.objects.Find(object);
+  if (known == nullptr || locks_.size() == kMaxLocks) return kNone;
+  uint64_t address = 0;
+  if (known->info.kind == ObjectKind::kFutex) {
+    // Both words of a condition variable get one name.
+    address = known->futex.counter ? known->info.key & ~uint64_t{7}
+                                   : known->info.key - known->futex.offset;
+  }
+  locks_.push_back(object);
+  hop_.locks.push_back({address, known->info.label});
+  return locks_.size() - 1;
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,170 @@
+// All that the slicer remembers about one host. The rules that change it are in the files beside.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <vector>
+
+#include "graph/ledger.h"
+#include "slice/pool.h"
+#include "slice/timeline.h"
+#include "slice/work.h"
+
+namespace stitch::slice {
+
+// Something that a thread has taken in for a job and has not yet acted on.
+struct Input {
+  Ref<Job> job;
+  uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
+};
+
+struct Thread {
+  Id id = 0;
+  State state = State::kUnknown;
+  // The system call that it is in.
+  Op op = Op::kOther;
+  uint16_t syscall = Segment::kNoSyscall;
+  Nanos seen = 0;
+  Tally events;  // Of the open slice.
+
+  // Of the last system call other than Op::kOther.
+  Nanos entered = 0;
+  Id object = 0;
+  Id early_waker = 0;       // Woke it before it had left its CPU.
+  uint32_t owner_hint = 0;  // The tid in the lock that it waits for.
+  bool wants_lock = false;
+  bool slept = false;
+  Tally before_call;  // `events` on entry.
+
+  Nanos woken = 0;
+  Nanos dispatched = 0;  // When it last got a CPU after a sleep.
+  Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
+  Nanos retry_since = 0;
+  Id relay = 0;  // The futex of its own that it was last woken from.
+  Timeline timeline;
+
+  // The open slice.
+  Ref<Job> job;
+  Nanos marked = 0;       // Its start.
+  bool attached = false;  // It began with an input, so it is `job`'s whatever follows.
+  Nanos resumed = 0;      // When the thread last went back to work, if it has looked for any.
+  Tally idle_events;      // Those before `resumed`.
+  std::vector<Input> inputs;
+  uint64_t round = 0;  // Inputs with a later ticket came since it last looked for work.
+  Id inbox = 0;        // The channel on which it was last handed finished work.
+
+  // What it has been seen to do.
+  uint32_t serving = 0;  // Hops that it read and that have no reply.
+  bool reads_requests = false;
+  bool replies = false;
+  bool posts = false;   // Hands work on through a pipe.
+  bool forked = false;  // It has had one job since birth.
+  bool ended = false;
+  ThreadInfo info;
+};
+
+struct Arrival {
+  Nanos time = 0;
+  uint32_t end = 0;
+};
+
+enum class Tls : uint8_t { kNo, kPossible, kYes };
+
+struct Socket {
+  absl::InlinedVector<Arrival, 2> arrivals;  // Not yet read in full.
+  Tally events;                              // Their events.
+  uint32_t read = 0;                         // Where the next read is expected.
+  bool has_read = false;
+  bool listed = false;     // In Host::unread.
+  bool overlaps = false;   // It has carried several exchanges at once.
+  uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
+  Tls tls = Tls::kNo;
+  uint32_t handshake_end = 0;  // The position of the client's first byte after it.
+  Ref<OpenHop> hop;
+  Nanos replied = 0;                            // The end of its last hop.
+  absl::InlinedVector<Ref<OpenCall>, 1> calls;  // That may get more of an answer, oldest first.
+};
+
+struct Futex {
+  Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
+  Nanos released = 0;
+  uint32_t waiters = 0;
+  Id acquirer = 0;  // The last to be let through, if it has not released since.
+  Id sleeper = 0;
+  bool shared = false;   // More than one thread has slept on it.
+  bool counter = false;  // It has had values that no lock's word has.
+  bool relay = false;    // Its sleeper has been one of a convoy.
+  uint8_t offset = 0;    // From the start of the lock to this word.
+};
+
+struct Message {
+  Ref<Job> job;
+  Id writer = 0;
+  bool finished = false;  // The job itself moves on, rather than a part of it.
+  bool placed = false;    // The write has returned, so `position` is known.
+  uint32_t position = 0;
+};
+
+// A pipe, an eventfd or a socket pair.
+struct Channel {
+  std::vector<Message> messages;
+  Id reader = 0;
+};
+
+struct Object {
+  Id id = 0;
+  bool closed = false;
+  Nanos seen = 0;
+  ObjectInfo info;
+  Socket socket;
+  Futex futex;
+  Channel channel;
+};
+
+struct Process {
+  Id id = 0;
+  uint32_t serving = 0;   // Hops with no reply.
+  bool migrates = false;  // Its work moves between threads unseen, or does I/O unseen.
+  Nanos pause = 0;        // The longest seen within a reply.
+  Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.
+};
+
+struct Interval {
+  Nanos begin = 0;
+  Nanos end = 0;
+};
+
+struct Host {
+  Nanos now = 0;
+  IdTable<Thread> threads;
+  IdTable<Object> objects;
+  IdTable<Process> processes;
+  Pool<OpenHop> hops;
+  Pool<Job> jobs;
+  Pool<OpenCall> calls;
+  size_t slices = 0;  // In all jobs.
+  uint64_t tickets = 0;
+  std::vector<Id> unread;      // Sockets that may have arrivals.
+  std::vector<Interval> gaps;  // The latest, in order.
+  Nanos last_gap = -1;         // The end of the last.
+  Ledger ledger;               // Not yet booked in a window.
+};
+
+inline void Unmatch(Host& host, Unmatched reason, Tally& events) {
+  host.ledger.unmatched[static_cast<size_t>(reason)] += events;
+  events = {};
+}
+
+// Byte positions wrap, so only their differences can be compared.
+inline int32_t Ahead(uint32_t position, uint32_t of) { return static_cast<int32_t>(position - of); }
+
+inline bool IsConnection(const ObjectInfo& info) {
+  return info.kind == ObjectKind::kTcp || (info.kind == ObjectKind::kUnix && !info.paired);
+}
+inline bool IsChannel(const ObjectInfo& info) {
+  return info.kind == ObjectKind::kPipe || info.kind == ObjectKind::kEventFd ||
+         (info.kind == ObjectKind::kUnix && info.paired);
+}
+
+}  // namespace stitch::slice

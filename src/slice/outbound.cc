@@ -1,0 +1,179 @@
+#include "slice/outbound.h"
+
+#include <algorithm>
+
+#include "slice/jobs.h"
+#include "slice/ownership.h"
+#include "slice/socket.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxCallsPerSocket = 64;
+
+OpenCall* LastCall(const Host& host, const Socket& socket) {
+  return socket.calls.empty() ? nullptr : host.calls.Find(socket.calls.back());
+}
+
+void EndWait(Host& host, OpenCall& call, Nanos end) {
+  if (call.call.end == 0) --host.jobs.Find(call.job)->waiting;
+  call.call.end = std::max({end, call.call.start, Nanos{1}});
+}
+
+void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
+  OpenCall& call = host.calls.Add();
+  call.job = job.self;
+  call.socket = object.id;
+  call.thread = thread.id;
+  call.call = {.start = start, .answered = false, .server = object.info.remote};
+  call.shared = object.socket.overlaps;
+  job.calls.push_back(call.self);
+  ++job.waiting;
+  object.socket.calls.push_back(call.self);
+  MarkOutput(host, thread, job);
+}
+
+// Whether a write is more of the connection's last call.
+bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
+  if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
+  if (last.call.size == 0) return true;
+  if (socket.tls != Tls::kNo && Ahead(last.call.size, socket.handshake_end) <= 0 &&
+      last.call.link.position == 0) {
+    return socket.tls == Tls::kYes;
+  }
+  if (last.call.end != 0) return false;
+  // With nothing else taken in since, the writer is still at the same message.
+  return thread.job == last.job ||
+         (!thread.attached && !socket.overlaps && !thread.inputs.empty() &&
+          thread.inputs.back().ticket <= thread.round);
+}
+
+// Forgets the calls that a new one ends. One that still awaits its answer stays.
+void EndEarlierCalls(Host& host, Socket& socket) {
+  const auto over = [&](Ref<OpenCall> ref) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr) return true;
+    const Job* job = LiveJob(host, call->job);
+    if (job == nullptr || call->call.start <= host.last_gap) return true;
+    if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
+    if (socket.has_read) call->shared = socket.overlaps = true;
+    return socket.calls.size() >= kMaxCallsPerSocket;
+  };
+  socket.calls.erase(std::remove_if(socket.calls.begin(), socket.calls.end(), over),
+                     socket.calls.end());
+}
+
+// The second flight of a TLS handshake was taken for a call of its own. It is part of the first.
+void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
+  Job& job = *host.jobs.Find(finished.job);
+  socket.handshake_end = finished.call.link.position + finished.call.size;
+  for (Job* owner : {&job, host.jobs.Find(job.parent)}) {
+    if (owner == nullptr) continue;
+    const auto hello = std::ranges::find_if(owner->calls, [&](Ref<OpenCall> ref) {
+      return ref != finished.self && host.calls.Find(ref)->socket == finished.socket;
+    });
+    if (hello == owner->calls.end()) continue;
+    OpenCall& first = *host.calls.Find(*hello);
+    EndWait(host, first, host.now);
+    finished.call.start = first.call.start;
+    owner->calls.erase(hello);
+    host.calls.Remove(first);
+    break;
+  }
+  finished.call.link.position = 0;
+  finished.call.size = socket.handshake_end;
+}
+
+}  // namespace
+
+void Connect(Host& host, Thread& thread, Object& object) {
+  if (!object.socket.calls.empty() || object.socket.has_read) return;
+  Job* job = JobForCall(host, thread);
+  if (job != nullptr) BeginCall(host, thread, object, *job, thread.entered);
+}
+
+void EnterCall(Host& host, Thread& thread, Object& object) {
+  Socket& socket = object.socket;
+  if (socket.unanswered >= kOneWayTurns) return;
+  OpenCall* last = LastCall(host, socket);
+  if (last != nullptr && Continues(host, thread, socket, *last)) {
+    Job& job = *host.jobs.Find(last->job);
+    if (std::exchange(last->call.end, 0) != 0) ++job.waiting;
+    last->call.answered = false;
+    // A connection that one request opened may go to another.
+    if (thread.serving > 1 || last->thread != thread.id) job.sure = false;
+    job.ticket = 0;
+    return MarkOutput(host, thread, job);
+  }
+  if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
+  EndEarlierCalls(host, socket);
+  if (Job* job = JobForCall(host, thread)) {
+    BeginCall(host, thread, object, *job, host.now);
+  } else {
+    socket.calls.clear();
+  }
+}
+
+void ExitCall(Host& host, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || event.value <= 0 || socket.unanswered >= kOneWayTurns) return;
+  Call& call = open->call;
+  if (call.size == 0) {
+    call.link = {object.info.key, event.position};
+    call.server = object.info.remote;
+  }
+  call.size = event.position + event.value - call.link.position;
+  if (event.flags & kPositionUnsure) call.evidence = Evidence::kInferred;
+
+  if (event.position == 0) {
+    if (MayBeClientHello(event.value) && !socket.has_read) socket.tls = Tls::kPossible;
+  } else if (socket.tls == Tls::kPossible && call.size != 6) {
+    socket.tls = MayBeClientFinished(call.size) && socket.has_read ? Tls::kYes : Tls::kNo;
+    if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
+  } else if (socket.tls == Tls::kYes && MayBeTlsAlert(call.size)) {
+    call.size = 0;
+    EndWait(host, *open, call.start);
+  }
+}
+
+void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  const Arrived arrived = Consume(socket, thread, event);
+  socket.unanswered = 0;
+  Job* oldest = nullptr;
+  // Which of several calls an answer is for cannot be seen, so it may be for any made before it.
+  for (const Ref<OpenCall> ref : socket.calls) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr) continue;
+    if (call->shared && (call->call.start > arrived.last || !LiveJob(host, call->job))) continue;
+    Job& job = *host.jobs.Find(call->job);
+    EndWait(host, *call, arrived.last);
+    call->call.answered = true;
+    if (call->thread != thread.id) job.sure = false;
+    if (call->thread != thread.id && thread.reads_requests) {
+      host.processes[thread.info.process].migrates = true;
+    }
+    if (oldest == nullptr) {
+      oldest = &job;
+      job.events += std::exchange(socket.events, {});
+      MarkInput(host, thread, job, thread.entered);
+    }
+    if (job.waiting == 0) AddInput(host, thread, job);
+  }
+}
+
+void CloseOutbound(Host& host, Thread& thread, Object& object) {
+  for (const Ref<OpenCall> ref : object.socket.calls) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr || call->call.end != 0) continue;
+    Job& job = *host.jobs.Find(call->job);
+    if (job.process != thread.info.process) continue;
+    // The caller has given up. It goes on with a retry or an error.
+    EndWait(host, *call, thread.resumed != 0 ? thread.resumed : thread.entered);
+    MarkInput(host, thread, job, thread.entered);
+    if (job.waiting == 0) AddInput(host, thread, job);
+  }
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,219 @@
+#include "slice/path.h"
+
+#include <algorithm>
+
+namespace stitch::slice {
+namespace {
+
+// Looking no further back than this keeps a hop of thousands of calls from costing their square.
+constexpr size_t kLookBack = 128;
+
+// Whether a thread in this state may have been waiting for the answer to a call.
+bool MayAwaitCall(State state) {
+  return state != State::kRunning && state != State::kMutex && state != State::kDisk &&
+         state != State::kSleep && state != State::kThrottled;
+}
+
+bool AwaitsPeer(State state) {
+  return state == State::kPoll || state == State::kTimer || state == State::kSocket;
+}
+
+}  // namespace
+
+std::vector<Share>& PathFinder::Find(const Work& work) {
+  work_ = &work;
+  cursor_ = work.end;
+  thread_ = work.last_thread;
+  slices_ = work.slices.size();
+  calls_ = work.calls.size();
+  shares_.clear();
+  for (int stalls = 0; cursor_ > work.start && stalls < 8;) {
+    const Nanos before = cursor_;
+    const Thread* thread = host_.threads.Find(thread_);
+    Nanos floor = cursor_;
+    for (const Slice& slice : RecentSlices()) {
+      if (slice.thread == thread_ && slice.end >= cursor_) floor = std::min(floor, slice.start);
+    }
+    if (thread != nullptr && floor < cursor_) {
+      WalkOwn(thread->timeline, std::max(floor, work.start));
+    } else {
+      WalkQueue(thread != nullptr ? &thread->timeline : nullptr);
+    }
+    stalls = cursor_ < before ? 0 : stalls + 1;
+  }
+  Add(work.start, cursor_, {});
+  Flush();
+  std::ranges::reverse(shares_);
+  return shares_;
+}
+
+std::span<const Slice> PathFinder::RecentSlices() {
+  while (slices_ > 0 && work_->slices[slices_ - 1].start >= cursor_) --slices_;
+  return std::span(work_->slices).first(slices_).last(std::min(slices_, kLookBack));
+}
+
+size_t PathFinder::FirstRecentCall() {
+  while (calls_ > 0 && work_->calls[calls_ - 1].start >= cursor_) --calls_;
+  return calls_ - std::min(calls_, kLookBack);
+}
+
+void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
+  timeline.WalkBack(floor, cursor_, [&](Nanos begin, Nanos end, const Activity& activity) {
+    if (MayAwaitCall(activity.state)) {
+      if (FollowHelper(begin, activity) || TakeCall(begin, activity)) return false;
+    }
+    AddOwn(begin, end, activity);
+    cursor_ = begin;
+    return true;
+  });
+}
+
+// The thread was off its CPU from `begin` to the cursor. If an answer came meanwhile, the last one
+// to come is what it needed.
+bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
+  size_t best = kNone;
+  Nanos best_end = begin;
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    const Nanos end = work_->calls[i].end;
+    if (end <= cursor_ && end > best_end) std::tie(best, best_end) = std::pair(i, end);
+  }
+  if (best == kNone && AwaitsPeer(activity.state)) {
+    // It timed out, or woke for a part of the answer.
+    for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+      if (work_->calls[i].end >= cursor_) std::tie(best, best_end) = std::pair(i, cursor_);
+    }
+  }
+  if (best == kNone) return false;
+  AddOwn(best_end, cursor_, activity);
+  cursor_ = best_end;
+  AddCall(best);
+  return true;
+}
+
+// A sleep that another thread of the same hop ended is replaced by what that thread did.
+bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
+  if (activity.state < State::kBlocked) return false;
+  const Slice* best = nullptr;
+  for (const Slice& slice : RecentSlices()) {
+    if (slice.thread == thread_ || slice.end <= begin) continue;
+    // A child that exits wakes its parent after its last event.
+    if (slice.thread != activity.other && activity.state != State::kPipe) continue;
+    if (best == nullptr || slice.end > best->end) best = &slice;
+  }
+  if (best == nullptr) return false;
+  const Nanos end = std::min(best->end, cursor_);
+  Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
+  cursor_ = end;
+  thread_ = best->thread;
+  return true;
+}
+
+// The thread had not yet turned to this hop. It could have, since the last thing done for it.
+void PathFinder::WalkQueue(const Timeline* timeline) {
+  Nanos ready = work_->start;
+  Id from = thread_;
+  size_t call = kNone;
+  for (const Slice& slice : RecentSlices()) {
+    if (timeline == nullptr && slice.thread == thread_) continue;
+    const Nanos end = std::min(slice.end, cursor_);
+    if (end > ready) std::tie(ready, from) = std::pair(end, slice.thread);
+  }
+  const Nanos worked = ready;
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    const Nanos end = work_->calls[i].end;
+    if (end <= cursor_ && end >= ready) std::tie(ready, call) = std::pair(end, i);
+  }
+  for (size_t i = FirstRecentCall(); call == kNone && worked < cursor_ && i < calls_; ++i) {
+    if (work_->calls[i].end > cursor_) std::tie(ready, call) = std::pair(cursor_, i);
+  }
+  if (timeline == nullptr) {
+    Add(ready, cursor_, {});
+  } else {
+    timeline->WalkBack(ready, cursor_, [&](Nanos begin, Nanos end, const Activity& activity) {
+      AddQueued(begin, end, activity);
+      return true;
+    });
+  }
+  cursor_ = ready;
+  thread_ = from;
+  if (call != kNone) AddCall(call);
+}
+
+void PathFinder::AddCall(size_t index) {
+  Flush();
+  const Nanos start = std::max(work_->calls[index].start, work_->start);
+  if (start < cursor_) {
+    shares_.push_back({cursor_ - start,
+                       {.actor = thread_, .kind = Kind::kNetwork},
+                       static_cast<uint32_t>(index)});
+  }
+  cursor_ = std::min(cursor_, start);
+  thread_ = work_->call_threads[index];
+}
+
+void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
+  Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = KindOf(activity.state)};
+  switch (activity.state) {
+    case State::kPreempted:
+    case State::kWoken:
+      owner.holder = activity.other;
+      if (owner.holder != 0) owner.doing = Kind::kCpu;
+      break;
+    case State::kMutex:
+      return AddHolders(begin, end, activity);
+    case State::kIdle:
+      return AddQueued(begin, end, activity);
+    case State::kPoll:
+      if (activity.other != 0) return AddWakers(begin, end, activity);
+      break;
+    case State::kBlocked:
+    case State::kWait:
+    case State::kPipe:
+      return AddWakers(begin, end, activity);
+    default:
+      break;
+  }
+  Add(begin, end, owner);
+}
+
+void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
+  Owner owner = {.actor = thread_, .kind = Kind::kQueue};
+  switch (activity.state) {
+    case State::kUnknown:
+      owner = {};
+      break;
+    case State::kIdle:
+      break;
+    case State::kPreempted:
+    case State::kWoken:
+    case State::kThrottled:
+    case State::kTimer:
+      // Nothing that the thread was doing is to blame for these.
+      return AddOwn(begin, end, activity);
+    default:
+      owner.holder = thread_;
+      owner.doing = KindOf(activity.state);
+      owner.syscall = activity.syscall;
+      if (owner.doing == Kind::kLock) owner.lock = activity.object;
+  }
+  Add(begin, end, owner);
+}
+
+void PathFinder::Add(Nanos begin, Nanos end, const Owner& owner) {
+  Nanos duration = end - begin;
+  if (begin < host_.last_gap) [[unlikely]] {
+    Nanos lost = 0;
+    for (const Interval& gap : host_.gaps) {
+      lost += std::max<Nanos>(0, std::min(end, gap.end) - std::max(begin, gap.begin));
+    }
+    if (lost > 0) sums_.Add({}, lost);
+    duration -= lost;
+  }
+  if (duration > 0) sums_.Add(owner, duration);
+}
+
+void PathFinder::Flush() {
+  sums_.Drain([&](const Owner& owner, Nanos duration) { shares_.push_back({duration, owner}); });
+}
+
+}  // namespace stitch::slice

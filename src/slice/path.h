@@ -1,0 +1,81 @@
+// Walks back from a hop's reply and gives each instant one owner.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "slice/host.h"
+#include "slice/sums.h"
+
+namespace stitch::slice {
+
+// A Segment's owner, by the stream's ids.
+struct Owner {
+  Id actor = 0;
+  Id lock = 0;
+  Id holder = 0;
+  uint16_t syscall = Segment::kNoSyscall;
+  Kind kind = Kind::kUnknown;
+  Kind doing = Kind::kUnknown;
+
+  bool operator==(const Owner&) const = default;
+  uint64_t Hash() const {
+    return (uint64_t{holder} << 36) + (uint64_t{actor} << 20) + lock * 977 + (syscall << 8) +
+           (static_cast<uint8_t>(kind) << 4) + static_cast<uint8_t>(doing);
+  }
+};
+
+struct Share {
+  Nanos duration = 0;
+  Owner owner;
+  uint32_t call = kNone;
+};
+
+// What is known of one hop's work.
+struct Work {
+  Nanos start = 0;
+  Nanos read = 0;
+  Nanos end = 0;
+  Id last_thread = 0;
+  std::vector<Slice> slices;     // By start.
+  std::vector<Call> calls;       // By start.
+  std::vector<Id> call_threads;  // Who began each.
+};
+
+class PathFinder {
+ public:
+  explicit PathFinder(Host& host) : host_(host) {}
+
+  // The shares in time order, summed by owner between waits for calls. Valid until the next call.
+  std::vector<Share>& Find(const Work& work);
+
+ private:
+  // Each of these explains some time before the cursor and moves it, or moves to another thread.
+  void WalkOwn(const Timeline& timeline, Nanos floor);
+  void WalkQueue(const Timeline* timeline);
+  bool TakeCall(Nanos begin, const Activity& activity);
+  bool FollowHelper(Nanos begin, const Activity& activity);
+  void AddCall(size_t index);
+
+  void AddOwn(Nanos begin, Nanos end, const Activity& activity);
+  void AddQueued(Nanos begin, Nanos end, const Activity& activity);
+  void AddHolders(Nanos begin, Nanos end, const Activity& wait);
+  void AddWakers(Nanos begin, Nanos end, const Activity& wait);
+  void Add(Nanos begin, Nanos end, const Owner& owner);
+  void Flush();
+
+  std::span<const Slice> RecentSlices();
+  size_t FirstRecentCall();
+  Id PresentHolder(const Object& lock);
+
+  Host& host_;
+  const Work* work_ = nullptr;
+  Nanos cursor_ = 0;
+  Id thread_ = 0;
+  size_t slices_ = 0;  // How many start before the cursor.
+  size_t calls_ = 0;
+  Sums<Owner> sums_;
+  std::vector<Share> shares_;
+};
+
+}  // namespace stitch::slice

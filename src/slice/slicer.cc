@@ -1,0 +1,178 @@
+#include "slice/slicer.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "slice/archive.h"
+#include "slice/filing.h"
+#include "slice/markers.h"
+#include "slice/upkeep.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint8_t kCheckpointVersion = 1;
+// Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
+// graph depends on the mapping to cluster time.
+constexpr Nanos kTickPeriod = 50 * kMillisecond;
+// Nothing that was open lasts through a longer stretch with no batch and no event.
+constexpr Nanos kLongestSilence = 90 * kSecond;
+
+Tally TallyOf(const BatchHeader& header) {
+  Tally tally = {.count = header.events};
+  for (uint64_t i = 0; i < header.events; ++i) {
+    tally.checksum += EventChecksum(header.stream, header.first_event + i);
+  }
+  return tally;
+}
+
+}  // namespace
+
+struct Slicer::State {
+  void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
+  void Consume(const Batch& batch, std::vector<SlicedWindow>& out);
+  void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
+  void BookLosses(const BatchHeader& header);
+  void Finish(std::vector<SlicedWindow>& out);
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(host, filing, first, lost, next_tick, ended);
+  }
+
+  slice::Host host;
+  slice::Filing filing{host};
+  Window first = 0;
+  LossCounts lost{};
+  Nanos next_tick = 0;
+  bool ended = false;
+};
+
+void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out) {
+  // Shared by all the slicers that a thread runs, and so likely to be in its cache.
+  thread_local Batch batch;
+  bool malformed = false;
+  try {
+    DecodeBatch(bytes, batch);
+  } catch (const Error&) {
+    batch = {ReadBatchHeader(bytes)};
+    malformed = true;
+  }
+  const BatchHeader& header = batch.header;
+  filing.Follow(header);
+  if (header.begin > host.now && next_tick != 0) slice::NoteGap(host, header.begin);
+  AdvanceTo(header.begin, out);
+  BookLosses(header);
+
+  Tally arrived = TallyOf(header);
+  host.ledger.arrived += arrived;
+  if (malformed || header.begin < host.now) {
+    slice::Unmatch(host, Unmatched::kMalformed, arrived);
+    slice::NoteGap(host, std::max(host.now, header.progress));
+  } else {
+    Consume(batch, out);
+  }
+  AdvanceTo(header.progress, out);
+  slice::Tidy(host);
+  if (header.last) Finish(out);
+}
+
+void Slicer::State::Consume(const Batch& batch, std::vector<SlicedWindow>& out) {
+  const BatchHeader& header = batch.header;
+  slice::Define(host, batch);
+  const Nanos late_before = StartOf(first) - header.clock_offset;
+  uint64_t index = header.first_event;
+  for (const Event& event : batch.events) {
+    if (event.type == Type::kGap) [[unlikely]] {
+      slice::NoteGap(host, event.time);
+      AdvanceTo(event.time, out);
+      continue;
+    }
+    if (event.time >= next_tick) [[unlikely]] {
+      AdvanceTo(event.time, out);
+    }
+    host.now = event.time;
+    Tally tally = {1, EventChecksum(header.stream, index++)};
+    if (event.time < late_before) [[unlikely]] {
+      slice::Unmatch(host, Unmatched::kLate, tally);
+    } else if (!slice::ApplyPlain(host, event, tally.checksum)) {
+      slice::Apply(host, event, tally);
+      if (slice::Overflowing(host)) [[unlikely]] {
+        filing.FileEverything(Unmatched::kOverLimit);
+      }
+    }
+  }
+}
+
+void Slicer::State::AdvanceTo(Nanos time, std::vector<SlicedWindow>& out) {
+  if (time - host.now > kLongestSilence) filing.FileEverything(Unmatched::kBackground);
+  while (next_tick <= time) {
+    if (host.jobs.size() == 0) next_tick = time / kTickPeriod * kTickPeriod;
+    host.now = std::max(host.now, next_tick / kTick * kTick);
+    next_tick += kTickPeriod;
+    filing.FileClosedHops();
+    filing.EmitDue(out);
+  }
+  host.now = std::max(host.now, time);
+}
+
+void Slicer::State::BookLosses(const BatchHeader& header) {
+  for (size_t i = 0; i < lost.size(); ++i) {
+    if (header.lost[i] <= lost[i]) continue;
+    host.ledger.lost[i] += header.lost[i] - lost[i];
+    lost[i] = header.lost[i];
+  }
+}
+
+void Slicer::State::Finish(std::vector<SlicedWindow>& out) {
+  filing.FileEverything(Unmatched::kBackground);
+  slice::SettleLooseEvents(host);
+  filing.EmitAll(out);
+  ended = true;
+}
+
+Slicer::Slicer(Window first, const LossCounts& lost_before) : state_(std::make_unique<State>()) {
+  state_->first = first;
+  state_->lost = lost_before;
+  state_->filing.Begin(first);
+}
+
+Slicer::~Slicer() = default;
+
+std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
+  WireReader in(checkpoint);
+  if (const auto version = in.Fixed<uint8_t>(); version != kCheckpointVersion) {
+    throw Error("the checkpoint has format version {}, and this program reads {}", version,
+                kCheckpointVersion);
+  }
+  const auto checksum = in.Fixed<uint64_t>();
+  if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
+  auto slicer = std::make_unique<Slicer>(0);
+  slice::Archive archive(in);
+  archive(*slicer->state_);
+  return slicer;
+}
+
+std::string Slicer::Checkpoint() const {
+  WireWriter out;
+  out.Fixed(kCheckpointVersion);
+  out.Fixed(uint64_t{0});
+  const size_t head = out.size();
+  slice::Archive archive(out);
+  archive(*state_);
+  out.Patch<uint64_t>(sizeof kCheckpointVersion, HashBytes(out.view().substr(head)));
+  return out.Take();
+}
+
+void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
+  STITCH_CHECK(!state_->ended);
+  state_->Push(batch, out);
+}
+
+void Slicer::Truncate(std::vector<SlicedWindow>& out) {
+  if (!state_->ended) state_->Finish(out);
+}
+
+Window Slicer::next_window() const { return state_->filing.next_window(); }
+
+}  // namespace stitch

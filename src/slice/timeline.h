@@ -1,0 +1,107 @@
+// The recent history of a thread or a lock, as spans that each last until the next one starts.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "graph/hop.h"
+
+namespace stitch::slice {
+
+enum class State : uint8_t {
+  kUnknown,
+  kRunning,
+  kPreempted,  // `other` took the CPU.
+  kWoken,      // Runnable after a sleep. `other` had the CPU last.
+  kThrottled,
+  // In the rest the thread sleeps, on `object` if there is one, and `other` woke it.
+  kDisk,
+  kSleep,
+  kMutex,    // On a futex that behaves as a lock.
+  kBlocked,  // On a lock with no address: a file's, or one whose release sends a signal.
+  kWait,     // On any other futex.
+  kPoll,
+  kTimer,   // In a poll that timed out.
+  kSocket,  // For the peer of a connection.
+  kPipe,    // For a pipe or a child process.
+  kIdle,    // For work.
+};
+
+struct Activity {
+  Id other = 0;
+  Id object = 0;
+  uint16_t syscall = Segment::kNoSyscall;
+  State state = State::kUnknown;
+
+  auto operator<=>(const Activity&) const = default;
+  uint64_t Hash() const {
+    return (uint64_t{other} << 32) + object * 977 + (syscall << 4) + static_cast<uint8_t>(state);
+  }
+};
+
+struct Span {
+  Nanos start = 0;
+  Activity activity;
+};
+
+// What a thread in this state is spending its time on.
+Kind KindOf(State state);
+
+class Timeline {
+ public:
+  // `start` is no earlier than the last span's.
+  void Append(Nanos start, const Activity& activity) {
+    if (!spans_.empty() && spans_.back().start == start) spans_.pop_back();
+    spans_.push_back({start, activity});
+  }
+
+  // The index of the span that holds the instant just before `time`, or -1 if that is forgotten.
+  ptrdiff_t Before(Nanos time) const {
+    // Most questions are about the last moments.
+    ptrdiff_t high = std::ssize(spans_);
+    ptrdiff_t step = 2;
+    for (; high > step && spans_[high - step].start >= time; step *= 4) high -= step;
+    const auto found =
+        std::partition_point(spans_.begin() + std::max<ptrdiff_t>(0, high - step),
+                             spans_.begin() + high, [&](auto& span) { return span.start < time; });
+    return found - spans_.begin() - 1;
+  }
+
+  // Calls visit(begin, end, activity) for the parts of [from, to), the latest first, until it
+  // returns false. What is forgotten comes as State::kUnknown.
+  template <typename Visit>
+  void WalkBack(Nanos from, Nanos to, Visit visit) const {
+    for (ptrdiff_t index = Before(to); to > from; --index) {
+      const Nanos begin = index < 0 ? from : std::max(from, spans_[index].start);
+      if (!visit(begin, to, index < 0 ? kForgotten : spans_[index].activity)) return;
+      to = begin;
+    }
+  }
+
+  // Drops the spans from `index` on.
+  void Truncate(size_t index) { spans_.resize(index); }
+  // May drop the spans that end by `time`.
+  void Forget(Nanos time);
+  // Shortens the history by a third or more. Among the older spans, long ones stay at their times
+  // and the short ones between them are summed by activity.
+  void Coarsen();
+
+  size_t size() const { return spans_.size(); }
+  bool empty() const { return spans_.empty(); }
+  Span& operator[](size_t index) { return spans_[index]; }
+  const Span& operator[](size_t index) const { return spans_[index]; }
+  Span& back() { return spans_.back(); }
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(spans_);
+  }
+
+ private:
+  static constexpr Activity kForgotten{};
+
+  std::vector<Span> spans_;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,163 @@
+#include "slice/upkeep.h"
+
+#include <algorithm>
+
+#include "slice/jobs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxThreads = 1 << 15;
+constexpr size_t kMaxObjects = 1 << 16;
+// Beyond this many objects, closed ones go at once rather than when their definitions lapse.
+constexpr size_t kManyObjects = 1 << 11;
+constexpr size_t kMaxSpans = 1 << 17;
+constexpr size_t kMaxSpansPerTimeline = 1 << 13;
+constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
+// Events that no request has claimed for this long are background.
+constexpr Nanos kLooseFor = kSecond;
+
+void Loosen(Host& host, Thread& thread) {
+  Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
+  if (job != nullptr) job->events += std::exchange(thread.events, {});
+  Unmatch(host, Unmatched::kBackground, thread.events);
+  Unmatch(host, Unmatched::kBackground, thread.idle_events);
+  thread.before_call = {};
+}
+
+// The earliest time that a hop's path may still have to explain.
+Nanos FindHorizon(Host& host) {
+  Nanos horizon = host.now;
+  host.processes.ForEach([&](Process& process) { process.oldest_read = host.now; });
+  host.hops.ForEach([&](const OpenHop& hop) {
+    horizon = std::min(horizon, hop.start);
+    Nanos& oldest = host.processes[hop.process].oldest_read;
+    oldest = std::min(oldest, hop.read);
+  });
+  std::erase_if(host.unread, [&](Id id) {
+    Object* object = host.objects.Find(id);
+    if (object == nullptr) return true;
+    Socket& socket = object->socket;
+    const bool waiting = !socket.arrivals.empty() && !object->closed &&
+                         host.now - socket.arrivals[0].time < kDefinitionPeriod;
+    if (waiting) {
+      if (object->info.accepted) horizon = std::min(horizon, socket.arrivals[0].time);
+      return false;
+    }
+    Unmatch(host, Unmatched::kBackground, socket.events);
+    socket.listed = false;
+    return true;
+  });
+  return horizon;
+}
+
+// A job with no request can only be claimed by one that was read before the job's last step.
+void DropUnclaimedJobs(Host& host) {
+  host.jobs.ForEach([&](Job& job) {
+    if (job.hop || job.parent) return;
+    const Process* process = host.processes.Find(job.process);
+    const Nanos oldest = process != nullptr ? process->oldest_read : host.now;
+    if (job.last < oldest) {
+      Tally events = RemoveJob(host, job);
+      return Unmatch(host, Unmatched::kBackground, events);
+    }
+    const auto stale = [&](Ref<OpenCall> ref) {
+      OpenCall& call = *host.calls.Find(ref);
+      if (call.call.start >= oldest) return false;
+      job.waiting -= call.call.end == 0;
+      host.calls.Remove(call);
+      return true;
+    };
+    job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
+    const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
+    host.slices -= kept - job.slices.begin();
+    job.slices.erase(job.slices.begin(), kept);
+    if (job.start < oldest - kLooseFor) {
+      Unmatch(host, Unmatched::kBackground, job.events);
+      job.start = oldest;
+    }
+  });
+}
+
+// The time before which entries must go for the table to be well within its limit.
+template <typename T>
+Nanos CutOff(const IdTable<T>& table, size_t limit) {
+  if (table.size() <= limit) return -1;
+  std::vector<Nanos> times;
+  table.ForEach([&](const T& entry) { times.push_back(entry.seen); });
+  std::ranges::nth_element(times, times.end() - limit * 3 / 4);
+  return times.end()[-static_cast<ptrdiff_t>(limit * 3 / 4)];
+}
+
+void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
+  const Nanos cut_off = CutOff(host.threads, kMaxThreads);
+  host.threads.RemoveIf([&](Thread& thread) {
+    const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
+    const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
+    if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
+    if (doomed) return true;
+    thread.timeline.Forget(horizon);
+    timelines.push_back(&thread.timeline);
+    if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {
+      awaited->seen = host.now;
+    }
+    return false;
+  });
+}
+
+void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
+  const Nanos cut_off = CutOff(host.objects, kMaxObjects);
+  const bool crowded = host.objects.size() > kManyObjects;
+  host.objects.RemoveIf([&](Object& object) {
+    const Nanos quiet = host.now - object.seen;
+    // An idle connection keeps what was learnt of it for much longer than a definition lasts.
+    const Nanos lapse = object.closed && crowded                      ? kLooseFor / 4
+                        : IsConnection(object.info) && !object.closed ? 30 * kLapse
+                                                                      : kLapse;
+    const bool in_use = host.hops.Find(object.socket.hop) != nullptr ||
+                        (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
+    if ((quiet > lapse && !in_use) || object.seen <= cut_off) {
+      Unmatch(host, Unmatched::kBackground, object.socket.events);
+      return true;
+    }
+    if (object.futex.holders.size() > 1) {
+      object.futex.holders.Forget(horizon);
+      timelines.push_back(&object.futex.holders);
+    }
+    return false;
+  });
+}
+
+void LimitHistory(const std::vector<Timeline*>& timelines) {
+  size_t total = 0;
+  for (const Timeline* timeline : timelines) total += timeline->size();
+  const size_t limit = total <= kMaxSpans ? kMaxSpansPerTimeline
+                                          : std::clamp<size_t>(kMaxSpans / timelines.size(), 32,
+                                                               kMaxSpansPerTimeline);
+  for (Timeline* timeline : timelines) {
+    while (timeline->size() > limit) timeline->Coarsen();
+  }
+}
+
+}  // namespace
+
+void Tidy(Host& host) {
+  const Nanos horizon = FindHorizon(host);
+  DropUnclaimedJobs(host);
+  std::vector<Timeline*> timelines;
+  TidyThreads(host, horizon, timelines);
+  TidyObjects(host, horizon, timelines);
+  LimitHistory(timelines);
+  const bool crowded = host.processes.size() > kManyObjects;
+  host.processes.RemoveIf([&](const Process& process) {
+    return process.serving == 0 && (crowded || (!process.migrates && process.pause == 0));
+  });
+}
+
+void SettleLooseEvents(Host& host) {
+  host.threads.ForEach([&](Thread& thread) { Loosen(host, thread); });
+  host.objects.ForEach(
+      [&](Object& object) { Unmatch(host, Unmatched::kBackground, object.socket.events); });
+}
+
+}  // namespace stitch::slice

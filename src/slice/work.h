@@ -1,0 +1,73 @@
+// Requests in progress on one host, and the work that is done for them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "graph/hop.h"
+#include "slice/pool.h"
+
+namespace stitch::slice {
+
+struct Job;
+struct OpenHop;
+
+// A run of one thread's time between two markers.
+struct Slice {
+  Nanos start = 0;
+  Nanos end = 0;
+  Id thread = 0;
+};
+
+struct OpenCall {
+  Ref<OpenCall> self;
+  Ref<Job> job;
+  Id socket = 0;
+  Id thread = 0;        // The one that began it.
+  Call call;            // Its end is 0 while the caller still waits.
+  bool shared = false;  // It overlapped another call on its connection.
+};
+
+// A chain of slices and calls that belong together, whichever request they are for. A hop's work is
+// the tree under its first job, so a wrong guess is mended by moving one branch.
+struct Job {
+  Ref<Job> self;
+  Ref<OpenHop> hop;  // Set on a hop's first job, which has no parent.
+  Ref<Job> parent;
+  Id process = 0;
+  Id thread = 0;           // The last to work on it.
+  uint32_t waiting = 0;    // Calls with no answer yet.
+  bool sure = false;       // Nothing so far was chosen among several.
+  bool confirmed = false;  // A reply followed from it.
+  uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
+  Nanos start = 0;
+  Nanos last = 0;
+  Tally events;
+  absl::InlinedVector<Ref<Job>, 2> children;
+  absl::InlinedVector<Slice, 3> slices;
+  absl::InlinedVector<Ref<OpenCall>, 4> calls;
+};
+
+struct OpenHop {
+  Ref<OpenHop> self;
+  Ref<Job> job;
+  Id socket = 0;
+  Id process = 0;
+  Id reader = 0;
+  Id writer = 0;  // Of the last write. 0 until there is a reply.
+  Link link;
+  uint32_t request_size = 0;
+  Evidence evidence = Evidence::kProven;
+  uint8_t flags = 0;
+  bool serving = true;  // It has no reply and is not closed.
+  bool closed = false;  // It takes no more bytes, and is reported at the next tick.
+  bool set_up = false;
+  Endpoint client;
+  Endpoint server;
+  Nanos start = 0;
+  Nanos read = 0;  // When the first read returned.
+  Nanos last_read = 0;
+  Nanos end = 0;
+  Nanos hung_up = 0;  // When its socket was closed with no reply.
+};
+
+}  // namespace stitch::slice
