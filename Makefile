@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all test unit sanitize e2e lint format test-deps clean
+.PHONY: all demo suite test unit sanitize e2e lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -15,11 +15,20 @@ build/build.ninja: tools/packages/build.txt
 build-asan/build.ninja: build/build.ninja
 	$(CONFIGURE) -B build-asan -DSTITCH_SANITIZE=ON
 
+# DEMO and SUITE hold flags, such as DEMO="--seed 7 --culprit order-2".
+demo: all
+	tools/install-packages demo
+	/usr/bin/python3 -m lab.demo $(DEMO)
+
+suite: all
+	tools/install-packages demo suite
+	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
+
 test: test-deps
 	$(MAKE) unit lint sanitize e2e
 
 test-deps:
-	tools/install-packages build test
+	tools/install-packages build test demo suite
 
 unit: build/build.ninja
 	ninja -C build -j$(JOBS)

@@ -1,9 +1,8 @@
-#include <sys/resource.h>
-
 #include <map>
 #include <memory>
 
 #include "lab/payments/options.h"
+#include "program/process.h"
 #include "program/program.h"
 
 namespace stitch::payments {
@@ -79,13 +78,6 @@ void AddLoad(CLI::App& command, LoadOptions& options) {
   app.add_option("--in-flight", options.in_flight, "Skip requests while so many are open");
 }
 
-void AllowManyConnections() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 struct Roles {
   ServerOptions gateway{.threads = 2};
   ServerOptions order{.threads = 8};
@@ -114,7 +106,7 @@ Command::Run Declare(CLI::App& command) {
 
   AddLoad(command, roles->load);
   return [roles, &gateway, &order, &ledger] {
-    AllowManyConnections();
+    RaiseOpenFileLimit();
     if (gateway.parsed()) RunGateway(roles->gateway);
     if (order.parsed()) RunOrder(roles->order);
     if (ledger.parsed()) RunLedger(roles->ledger);

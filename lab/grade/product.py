@@ -3,13 +3,9 @@
 import json
 import subprocess
 from dataclasses import dataclass
-from pathlib import Path
 
+from lab.cluster import STITCH
 from lab.grade.truth import Json
-
-PROGRAMS = Path(__file__).resolve().parents[2] / "build" / "bin"
-STITCH = PROGRAMS / "stitch"
-STITCH_LAB = PROGRAMS / "stitch-lab"
 
 
 @dataclass(frozen=True)

@@ -36,8 +36,9 @@ def _differences(incident: Json, cause: Json) -> list[str]:
 
 
 def _brief(line: Json) -> str:
-    names = "share", "kind", "tier", "host", "thread", "lock", "holder"
-    return " ".join(f"{name}={line[name]}" for name in names if line.get(name) is not None)
+    holder = {f"holder.{name}": value for name, value in (line.get("holder") or {}).items()}
+    fields = {name: line.get(name) for name in ("kind", "host", "thread", "lock")} | holder
+    return " ".join(f"{name}={value}" for name, value in fields.items() if value is not None)
 
 
 def _tail(truth: Truth, from_ns: float, to_ns: float) -> list[Json]:
@@ -91,11 +92,11 @@ def judge(truth: Truth, why: Json) -> Verdict:
     if all(_differences(incident, causes[0]) for incident in leaders):
         wrong = ", ".join(_differences(main, causes[0]))
         return Verdict(False, False, f"wrong {wrong}: {_brief(causes[0])}; wanted {_brief(main)}")
-    right, details = True, []
+    right, details = True, [_brief(causes[0])]
     for share, incident in shares:
         got = next((c["share"] for c in causes if not _differences(incident, c)), 0)
         right &= abs(got - share) <= SHARE_TOLERANCE
-        details.append(f"{incident['name']} has share {got:.2f}, truly {share:.2f}")
+        details.append(f"share {got:.2f}, truly {share:.2f}")
     if not right:
-        details += [f"next {_brief(cause)}" for cause in causes[1:3]]
+        details += [f"then {cause['share']:.2f} {_brief(cause)}" for cause in causes[1:3]]
     return Verdict(True, right, "; ".join(details))

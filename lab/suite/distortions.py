@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from lab.grade.product import STITCH_LAB
+from lab.cluster import STITCH_LAB
 from lab.grade.truth import append_lines, read_lines
 from lab.suite import payments
 from lab.suite.run import CALM_SECONDS, Run, flags

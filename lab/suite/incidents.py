@@ -116,10 +116,10 @@ def two_causes(run: Run) -> None:
 
 @blocking
 def hot_lock(run: Run) -> None:
-    hot = dict(guard_times=40, guard_us=14, work_us=200, log_locks=True)
+    hot = dict(guard_times=64, guard_us=4, work_us=500, log_locks=True)
     rare = dict(incident="hold", holder_does="sleep", incident_ms=40, incident_every_ms=500)
-    ledger = payments.host(run, "ledger-1", options=hot | rare)
-    run.load_through_incident(ledger, rate=800)
+    options: Json = {"order": {"threads": 32, **hot, **rare}}
+    run.load_through_incident(*payments.tiers(run, options, ["ledger", "order"], 1), rate=1000)
 
 
 @blocking
@@ -132,7 +132,7 @@ def lock_never_released(run: Run) -> None:
 @blocking
 def holder_preempted(run: Run) -> None:
     """The holder computes for a moment, on a CPU that a neighbour takes for long."""
-    hold = dict(incident="hold", holder_does="cpu", incident_ms=5, incident_every_ms=20)
+    hold = dict(incident="hold", holder_does="cpu", incident_ms=6, incident_every_ms=4)
     orders = payments.tiers(run, {"ledger-1": hold}, ["ledger", "order"])
     holder = [tid for tid, name in run.threads("ledger-1").items() if name == "compactor"]
     machine.start_neighbour(run, holder, lambda: True, 0.08)
@@ -164,7 +164,7 @@ def neighbour_takes_the_cpu(run: Run) -> None:
 def cgroup_throttling(run: Run) -> None:
     gateways, host = payments.tiers(run, {"order": {"work_us": 1000}}), _one_of(run, "order")
     limit = machine.cpu_limiter(run, run.pid(host))
-    _inject(run, gateways, {"host": host, "kind": "throttled"}, lambda: limit(32_000))
+    _inject(run, gateways, {"host": host, "kind": "throttled"}, lambda: limit(22_000))
 
 
 @proxied

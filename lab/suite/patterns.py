@@ -41,12 +41,12 @@ def pool_idle(run: Run) -> None:
 
 @blocking
 def pool_saturated(run: Run) -> None:
-    _pool(run, 1400, threads=2, work_us=1500)
+    _pool(run, 1850, threads=2, work_us=1500)
 
 
 @blocking
 def pool_by_pipe(run: Run) -> None:
-    _pool(run, 1400, threads=2, work_us=1500, feed="pipe")
+    _pool(run, 1850, threads=2, work_us=1500, feed="pipe")
 
 
 @blocking
@@ -56,7 +56,7 @@ def pool_hands_back(run: Run) -> None:
 
 @blocking
 def pool_hands_back_saturated(run: Run) -> None:
-    _pool(run, 1400, threads=2, work_us=1500, hand_back=True)
+    _pool(run, 1850, threads=2, work_us=1500, hand_back=True)
 
 
 @blocking

@@ -5,10 +5,10 @@ import shutil
 from typing import Mapping, Optional, Sequence
 from urllib.request import urlopen
 
-from lab.grade.product import STITCH_LAB
+from lab.cluster import STITCH_LAB, wait_until
 from lab.grade.truth import NO_REQUEST
 from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run
-from lab.suite.run import flags, free_address, is_listening, wait_for
+from lab.suite.run import flags, free_address, is_listening
 
 Options = Mapping[str, object]
 
@@ -64,7 +64,7 @@ def order_beside_ledger(run: Run) -> str:
         commands.append(shlex.join([str(STITCH_LAB), "payments", role, *common, *own]))
     script = f"{' & '.join(commands)} & trap 'kill $(jobs -p); wait' TERM; wait"
     run.serve("both", "both", front, "bash", "-c", script)
-    wait_for("ledger", lambda: is_listening(back))
+    wait_until(lambda: is_listening(back), "ledger")
     return front
 
 

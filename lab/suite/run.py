@@ -4,28 +4,17 @@ import os
 import random
 import socket
 import subprocess
-import time
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Callable, Optional, Sequence, TypeVar
+from typing import Optional, Sequence
 
-from lab.grade.product import STITCH, STITCH_LAB
+from lab.cluster import STITCH, STITCH_LAB, wait_until
 from lab.grade.truth import Json, append_lines
 
-T = TypeVar("T")
 Process = subprocess.Popen[bytes]
 CALM_SECONDS = 5
 INCIDENT_SECONDS = 4
-
-
-def wait_for(what: str, probe: Callable[[], Optional[T]], seconds: float = 90) -> T:
-    deadline = time.monotonic() + seconds
-    while not (found := probe()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"no {what} after {seconds} s")
-        time.sleep(0.05)
-    return found
 
 
 def free_address() -> str:
@@ -103,7 +92,9 @@ class Run(ExitStack):
         """Starts a server, traced unless it has no tier, and waits until it listens."""
         tracer = [*self.collector(host, tier), "--"] if tier else []
         process = self._hosts[host] = self.spawn(host, [*tracer, *command])
-        wait_for(f"listener of {host}", lambda: is_listening(address) or process.poll() is not None)
+        wait_until(
+            lambda: is_listening(address) or process.poll() is not None, f"listener of {host}"
+        )
         if process.poll() is not None:
             raise RuntimeError(f"{host} ended: {(self.folder / f'{host}.log').read_text()}")
         return address
@@ -112,7 +103,7 @@ class Run(ExitStack):
         """Begins to record a server that was started untraced."""
         self.spawn(host, [*self.collector(host, tier), f"--pid={self._hosts[host].pid}"])
         log = self.folder / f"{host}.log"
-        wait_for(f"collector of {host}", lambda: "tracing as host" in log.read_text())
+        wait_until(lambda: "tracing as host" in log.read_text(), f"collector of {host}")
 
     def pid(self, host: str) -> int:
         """Of a traced host's first process."""

@@ -3,8 +3,9 @@
 import subprocess
 from pathlib import Path
 
+from lab.cluster import wait_until
 from lab.grade.truth import Json
-from lab.suite.run import Run, free_address, port_of, wait_for
+from lab.suite.run import Run, free_address, port_of
 
 ACCOUNTS = 10_000
 AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
@@ -43,7 +44,7 @@ def postgres(run: Run) -> Json:
     _quietly(*server, "--single", "-D", data, "postgres", script=table)
     options = "-D", data, "-F", "-h", "127.0.0.1", "-p", port_of(address), "-k", data
     run.serve("postgres", "postgres", address, *server, *options)
-    wait_for("ready PostgreSQL", lambda: "ready" in (data / "postmaster.pid").read_text())
+    wait_until(lambda: "ready" in (data / "postmaster.pid").read_text(), "ready PostgreSQL")
     return _backend("postgres", address)
 
 
@@ -71,5 +72,5 @@ def mariadb(run: Run) -> Json:
     ]
     run.serve("mariadb", "mariadb", address, "/usr/sbin/mariadbd", *options)
     log = run.folder / "mariadb.log"
-    wait_for("ready MariaDB", lambda: "ready for connections" in log.read_text())
+    wait_until(lambda: "ready for connections" in log.read_text(), "ready MariaDB")
     return _backend("mariadb", address)
