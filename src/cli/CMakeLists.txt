@@ -2,7 +2,9 @@ stitch_program(stitch
   collector
   explain
   launch
+  offline
   program
+  report
   replay
   ship
 )

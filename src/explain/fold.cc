@@ -1,7 +1,6 @@
 // Hierarchical heavy hitters: a light row forgets one detail after another, and joins the rows that
 // it then equals, until together they are heavy.
 #include <algorithm>
-#include <span>
 
 #include "explain/summary_tables.h"
 
@@ -13,7 +12,6 @@ using Forget = void (*)(Key&);
 
 constexpr size_t kMaxBandRows = 128;
 constexpr size_t kMaxOpenRows = 256;
-constexpr Window kOpenWindows = 4;
 
 // A lock's waiters are many and its holder is the news, so the waiter goes first.
 constexpr std::array<Forget, 7> kDetails = {[](Key& key) { key.tid = 0; },
@@ -37,14 +35,17 @@ uint64_t HashOf(const Key& key) {
   static_assert(std::has_unique_object_representations_v<Key>);
   return HashBytes({reinterpret_cast<const char*>(&key), sizeof key});
 }
-uint64_t HashOf(const Row& row) { return HashOf(row.owner); }
-uint64_t HashOf(const OpenRow& row) { return Mix(HashOf(row.owner), row.window); }
 
 void Absorb(Row& row, const Row& other) {
   row.ns += other.ns;
   row.example = std::max(row.example, other.example);
 }
+// A wait is reported anew in each window, so only an owner's latest counts.
 void Absorb(OpenRow& row, const OpenRow& other) {
+  if (other.window != row.window) {
+    if (other.window > row.window) row = other;
+    return;
+  }
   row.hops += other.hops;
   row.ns += other.ns;
   row.longest = std::max(row.longest, other.longest);
@@ -54,7 +55,7 @@ template <typename R>
 class Grouper {
  public:
   void Add(const R& row) {
-    const auto [at, added] = index_.try_emplace(HashOf(row), rows_.size());
+    const auto [at, added] = index_.try_emplace(HashOf(row.owner), rows_.size());
     added ? rows_.push_back(row) : Absorb(rows_[at->second], row);
   }
   std::vector<R> Take() { return std::move(rows_); }
@@ -135,18 +136,16 @@ std::vector<Row> Fold(const BandTable& band) {
 
 std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits) {
   if (waits.empty()) return {};
-  const Window latest = std::ranges::max(waits, {}, &OpenRow::window).window;
-  Grouper<OpenRow> grouper;
-  for (const OpenRow& wait : waits) {
-    if (wait.window > latest - kOpenWindows) grouper.Add(wait);
-  }
-  std::vector<OpenRow> rows = grouper.Take();
-  // One stuck lock is among thousands of callers that wait for it, so each kind is weighed alone.
-  TimeByKind totals{};
-  for (const OpenRow& row : rows) totals[static_cast<size_t>(row.owner.kind)] += row.ns;
-  const auto light = [&](const OpenRow& row) {
-    return row.ns < totals[static_cast<size_t>(row.owner.kind)] / (kHeavyPart * kOpenWindows);
+  std::vector<OpenRow> rows = ForgetIf(waits, nullptr, [](const OpenRow&) { return false; });
+  // One stuck lock is among thousands of callers that wait for it, and among waits that ended long
+  // ago. So each kind is weighed alone, and the present apart from the past.
+  const Window latest = std::ranges::max(rows, {}, &OpenRow::window).window;
+  std::array<TimeByKind, 2> totals{};
+  const auto total = [&](const OpenRow& row) -> Nanos& {
+    return totals[row.window > latest - kOpenWindows][static_cast<size_t>(row.owner.kind)];
   };
+  for (const OpenRow& row : rows) total(row) += row.ns;
+  const auto light = [&](const OpenRow& row) { return row.ns < total(row) / kHeavyPart; };
   for (const Forget forget : kDetails) {
     if (rows.size() > kMaxOpenRows) rows = ForgetIf(rows, forget, light);
   }

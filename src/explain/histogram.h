@@ -29,6 +29,26 @@ class Histogram {
   }
   const std::map<int, uint64_t>& counts() const { return counts_; }
 
+  uint64_t CountFrom(int first_bucket) const {
+    uint64_t total = 0;
+    for (auto at = counts_.lower_bound(first_bucket); at != counts_.end(); ++at)
+      total += at->second;
+    return total;
+  }
+  uint64_t Count() const { return CountFrom(0); }
+  // Interpolated within its bucket; 0 if there are no counts.
+  Nanos Percentile(double percentile) const {
+    double rank = static_cast<double>(Count()) * percentile / 100;
+    for (const auto& [bucket, count] : counts_) {
+      if (count > 0 && rank <= static_cast<double>(count)) {
+        const auto width = static_cast<double>(Nanos{1} << std::max(bucket / 16 - 1, 0));
+        return LowerBound(bucket) + static_cast<Nanos>((width - 1) * rank / count);
+      }
+      rank -= static_cast<double>(count);
+    }
+    return counts_.empty() ? 0 : LowerBound(counts_.rbegin()->first);
+  }
+
   void Encode(WireWriter& out) const {
     out.Varint(counts_.size());
     for (const auto& [bucket, count] : counts_) {

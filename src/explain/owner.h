@@ -17,7 +17,7 @@ struct BasicOwner {
   Name route{};
   Name host{};
   uint64_t lock = 0;
-  Name label{};  // Of the lock; for kExternal, the peer's endpoint.
+  Name label{};  // Of the lock; between tiers, the peer.
   Name thread{};
   uint32_t tid = 0;
   uint32_t pid = 0;
@@ -42,6 +42,10 @@ std::string_view LastTier(std::string_view route);
 
 // The name under which time is shown: its tier's, or "network" or "external" between tiers.
 std::string_view TierOf(const Owner& owner);
+
+inline bool HasHolder(const Owner& owner) {
+  return !owner.holder.empty() || owner.holder_tid != 0 || owner.doing != Kind::kUnknown;
+}
 
 // The owner of `segment` when the critical path counts it as `kind`, with no route. `intern` maps
 // a string_view to a Name.

@@ -39,6 +39,9 @@ struct BasicOpenWait {
 };
 using OpenWait = BasicOpenWait<std::string_view>;
 
+// Hosts report at different times, so a wait from so few windows ago may well be open still.
+inline constexpr Window kOpenWindows = 4;
+
 // Latencies over time, in blocks of equal length.
 struct Series {
   Window block_windows = 1;
@@ -62,7 +65,7 @@ struct Profile {
   std::vector<std::string_view> entries;  // All of the summary's, whichever was asked for.
   std::map<int, Band> bands;
   Series series;
-  std::vector<OpenWait> open;  // From the last few windows that had any, whatever the entry.
+  std::vector<OpenWait> open;  // Each owner's latest, whatever the entry.
 };
 
 }  // namespace stitch

@@ -98,7 +98,7 @@ struct SummaryTables {
 
 // A bounded number of rows with the band's total, and nearly always its total by route and kind.
 std::vector<Row> Fold(const BandTable& band);
-// The same for the waits of the last few windows.
+// A bounded number of open waits, with only the latest of each owner.
 std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits);
 
 std::string EncodeTables(const SummaryTables& tables);

@@ -1,0 +1,44 @@
+#include "cli/source.h"
+
+#include "offline/offline.h"
+#include "program/flags.h"
+#include "query/local_answerer.h"
+#include "query/remote.h"
+
+namespace stitch {
+
+Source::Source(CLI::App& command, std::string question, From from)
+    : command_(command), question_{std::move(question)} {
+  AddClusterFlags(command, cluster_)->required(from == From::kCluster);
+  if (from == From::kCluster) return;
+  command.add_option("--input", inputs_, "A recording or a folder of them, instead of a cluster")
+      ->type_name("PATH")
+      ->allow_extra_args(false)
+      ->excludes("--cluster");
+}
+
+CLI::Option* Source::AddParameter(const std::string& name, const std::string& type,
+                                  const std::string& help, bool positional) {
+  const auto set = [this, name](const std::string& value) { question_.parameters[name] = value; };
+  return command_.add_option_function<std::string>(positional ? name : "--" + name, set, help)
+      ->type_name(type);
+}
+
+void Source::AddRange() {
+  AddParameter("range", "A..B", "Each end is RFC 3339, Unix seconds, now, or relative like -5m");
+}
+
+Answerer& Source::Open() {
+  if (answerer_) return *answerer_;
+  if (!inputs_.empty()) {
+    results_ = StitchRecordings(inputs_);
+    answerer_ = std::make_unique<LocalAnswerer>(*results_);
+  } else if (!cluster_.addresses.empty()) {
+    answerer_ = AskCluster(cluster_);
+  } else {
+    throw UsageError("{} needs --cluster ADDR or --input PATH", command_.get_name());
+  }
+  return *answerer_;
+}
+
+}  // namespace stitch

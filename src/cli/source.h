@@ -1,0 +1,40 @@
+// The flags of the commands that ask a question.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "query/question.h"
+#include "query/results.h"
+#include "system/security.h"
+
+namespace stitch {
+
+class Source {
+ public:
+  enum class From : uint8_t { kEither, kCluster };
+
+  // Adds --cluster and --input.
+  Source(CLI::App& command, std::string question, From from = From::kEither);
+
+  // Adds --NAME, or with `positional` NAME, as a parameter of the question.
+  CLI::Option* AddParameter(const std::string& name, const std::string& type,
+                            const std::string& help, bool positional = false);
+  void AddRange();
+
+  // Connects, or stitches the recordings, at the first call.
+  Answerer& Open();
+  Question& question() { return question_; }
+
+ private:
+  CLI::App& command_;
+  Question question_;
+  ClusterAccess cluster_;
+  std::vector<std::string> inputs_;
+  std::unique_ptr<Results> results_;
+  std::unique_ptr<Answerer> answerer_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,42 @@
+#include "explain/amounts.h"
+
+#include <utility>
+
+namespace stitch {
+
+void AddBand(const Profile::Band& band, double weight, Amounts& amounts) {
+  for (const auto& row : band.rows) {
+    Amount& amount = amounts[row.owner];
+    amount.ns += weight * static_cast<double>(row.ns);
+    if (weight > 0 && row.example.ns > 0) amount.examples.push_back(row.example);
+  }
+}
+
+double Total(const Amounts& amounts) {
+  double total = 0;
+  for (const auto& [owner, amount] : amounts) total += amount.ns;
+  return total;
+}
+
+void KeepGains(Amounts& amounts) {
+  struct Sums {
+    double net = 0;
+    double gained = 0;
+  };
+  std::map<std::pair<std::string_view, Kind>, Sums> groups;
+  for (const auto& [owner, amount] : amounts) {
+    Sums& sums = groups[{TierOf(owner), owner.kind}];
+    sums.net += amount.ns;
+    sums.gained += std::max(amount.ns, 0.0);
+  }
+  for (auto at = amounts.begin(); at != amounts.end();) {
+    const Sums& sums = groups[{TierOf(at->first), at->first.kind}];
+    if (at->second.ns <= 0 || sums.net <= 0) {
+      at = amounts.erase(at);
+    } else {
+      (at++)->second.ns *= sums.net / sums.gained;
+    }
+  }
+}
+
+}  // namespace stitch

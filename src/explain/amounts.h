@@ -1,0 +1,27 @@
+// Time by owner, and the arithmetic that `why` does on it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "explain/profile.h"
+
+namespace stitch {
+
+struct Amount {
+  double ns = 0;
+  std::vector<Example> examples;
+  std::map<Owner, double> via;  // The part of `ns` that was spent in waits which this owner caused.
+};
+using Amounts = std::map<Owner, Amount>;
+
+// Adds `weight` times the band's rows. Only added time brings examples.
+void AddBand(const Profile::Band& band, double weight, Amounts& amounts);
+
+double Total(const Amounts& amounts);
+
+// Leaves only owners that gained. What an owner lost is taken from those of its tier and kind that
+// gained, since the same time may be under a thread in one period and under its tier in the other.
+void KeepGains(Amounts& amounts);
+
+}  // namespace stitch

@@ -1,0 +1,193 @@
+// The requests that occupy a stalled pool are slow themselves. So the slow requests' time under a
+// tier, less what as many ordinary hops take, is what held that tier's workers up. If that excess
+// is small beside their ordinary work, the pool is simply too small for its load, and stays the
+// cause. An owner's route says which tiers it was under, so this needs no table per pool.
+#include "explain/chains.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace stitch {
+namespace {
+
+// Excess over ordinary work: below the first nothing is handed over, from the second on all is.
+constexpr double kNoiseExcess = 0.25;
+constexpr double kPlainExcess = 0.75;
+constexpr double kNoticeableLoad = 1.25;
+constexpr double kNegligible = 0.001;
+
+// A wait can be caused only by what comes later in this order, so chains end.
+auto Order(const Owner& owner) {
+  const int rank = owner.kind == Kind::kQueue  ? 0
+                   : owner.kind == Kind::kWait ? 1
+                   : owner.kind == Kind::kLock ? 2
+                                               : 3;
+  return std::pair(std::ranges::count(owner.route, kRouteEnd), rank);
+}
+
+bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
+
+bool IsDownstream(const Owner& wait, const Owner& other) {
+  return other.route.starts_with(wait.route) && (other.route != wait.route || IsRemote(other.kind));
+}
+
+bool IsLocal(const Owner& wait, const Owner& other) {
+  return other.route == wait.route && !IsRemote(other.kind) && Order(other) > Order(wait);
+}
+
+// Whether `other` is what the occupants were doing, as far as the wait itself says.
+bool MayCause(const Owner& wait, const Owner& other) {
+  if (IsRemote(wait.doing)) return IsDownstream(wait, other);
+  const bool here = IsLocal(wait, other) && (wait.host.empty() || other.host == wait.host);
+  if (wait.doing != Kind::kUnknown) return here && other.kind == wait.doing;
+  return here || IsDownstream(wait, other);
+}
+
+uint64_t Requests(const Profile& profile) { return profile.series.Total().Count(); }
+
+class Chains {
+ public:
+  explicit Chains(const Comparison& comparison) : comparison_(comparison) {
+    // Slow requests that the baseline had too are not the incident's.
+    const double scale = 1.0 * Requests(comparison.range) / Requests(comparison.baseline);
+    std::map<std::string_view, double> slow_hops;
+    for (const auto& [profile, weight] :
+         {std::pair(&comparison.range, 1.0), std::pair(&comparison.baseline, -scale)}) {
+      for (auto at = profile->bands.lower_bound(BandOf(comparison.slow));
+           at != profile->bands.end(); ++at) {
+        AddBand(at->second, weight, excess_);
+        for (const auto& [route, hops] : at->second.hops) slow_hops[route] += weight * hops;
+      }
+    }
+    ExpectOrdinaryWork(slow_hops);
+    for (const auto& [owner, amount] : ordinary_) excess_[owner].ns -= amount.ns;
+    KeepGains(excess_);
+    for (const auto& [index, band] : comparison.range.bands) {
+      for (const auto& row : band.rows) workers_.emplace(row.owner.host, row.owner.tid);
+    }
+  }
+
+  void Follow(Amounts& rise) const {
+    const double negligible = kNegligible * Total(rise);
+    std::set<Owner> owners;
+    for (const auto& [owner, amount] : rise) owners.insert(owner);
+    for (const auto& [owner, amount] : excess_) owners.insert(owner);
+    std::vector<Owner> ordered(owners.begin(), owners.end());
+    std::ranges::stable_sort(ordered, {}, Order);
+    for (const Owner& wait : ordered) {
+      const auto at = rise.find(wait);
+      if (at == rise.end() || at->second.ns <= negligible) continue;
+      if (CanPassOn(wait)) PassOn(wait, rise);
+      if (wait.kind == Kind::kWait && wait.doing == Kind::kDisk) PassToWaker(wait, rise);
+    }
+  }
+
+ private:
+  void ExpectOrdinaryWork(const std::map<std::string_view, double>& slow_hops) {
+    std::map<std::string_view, double> hops;
+    Amounts usual;
+    for (const auto& [index, band] : comparison_.baseline.bands) {
+      for (const auto& [route, count] : band.hops) hops[route] += count;
+      AddBand(band, 1, usual);
+    }
+    for (const auto& [owner, amount] : usual) {
+      const auto slow = slow_hops.find(owner.route);
+      if (slow == slow_hops.end() || slow->second <= 0 || hops[owner.route] == 0) continue;
+      ordinary_[owner].ns = amount.ns * slow->second / hops[owner.route];
+    }
+  }
+
+  bool CanPassOn(const Owner& wait) const {
+    if (wait.route.empty() || Order(wait).second == 3) return false;
+    if (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown) return true;
+    // What a background thread does is in no request, so nothing in the excess can stand for it.
+    const bool background =
+        wait.holder_tid != 0 && !workers_.contains({wait.host, wait.holder_tid});
+    if (wait.kind != Kind::kLock) return !background || IsRemote(wait.doing);
+    if (background) return false;
+    // What a thread chooses to do under a lock is the lock's problem; a slow peer or machine is
+    // not.
+    return IsRemote(wait.doing) || wait.doing == Kind::kRunqueue ||
+           wait.doing == Kind::kThrottled || (wait.doing == Kind::kDisk && WasUsual(wait));
+  }
+
+  bool WasUsual(const Owner& wait) const {
+    return std::ranges::any_of(ordinary_, [&](const auto& entry) {
+      const Owner& usual = entry.first;
+      return usual.route == wait.route && usual.kind == wait.kind && usual.doing == wait.doing;
+    });
+  }
+
+  // The part of a wait that the occupants' slowness explains, and more load does not.
+  double Explained(const Owner& wait, double excess) const {
+    const bool local = !IsRemote(wait.doing) && wait.doing != Kind::kUnknown;
+    double work = 0;
+    for (const auto& [owner, amount] : ordinary_) {
+      if (IsLocal(wait, owner) || (!local && IsDownstream(wait, owner))) work += amount.ns;
+    }
+    const double ratio = excess / std::max(work, 1.0);
+    const double part =
+        std::clamp((ratio - kNoiseExcess) / (kPlainExcess - kNoiseExcess), 0.0, 1.0);
+    if (part == 0 || comparison_.load_ratio < kNoticeableLoad) return part;
+    return part * std::log1p(ratio) / (std::log1p(ratio) + std::log(comparison_.load_ratio));
+  }
+
+  void PassOn(const Owner& wait, Amounts& rise) const {
+    double excess = 0;
+    for (const auto& [owner, amount] : excess_) excess += MayCause(wait, owner) ? amount.ns : 0;
+    const double part = Explained(wait, excess);
+    if (part == 0) return;
+    const Amount moved = Take(wait, part, rise);
+    for (const auto& [owner, amount] : excess_) {
+      if (!MayCause(wait, owner)) continue;
+      Amount& cause = rise[owner];
+      if (cause.examples.empty()) cause.examples = amount.examples;
+      Give(moved, amount.ns / excess, cause);
+    }
+  }
+
+  // A wait for a thread that was on disk, such as a group commit, is that disk's time.
+  static void PassToWaker(const Owner& wait, Amounts& rise) {
+    Amount& cause = rise[{.route = wait.route,
+                          .host = wait.host,
+                          .thread = wait.holder,
+                          .tid = wait.holder_tid,
+                          .pid = wait.holder_pid,
+                          .syscall = wait.syscall,
+                          .kind = wait.doing}];
+    if (cause.examples.empty()) cause.examples = rise[wait].examples;
+    Give(Take(wait, 1, rise), 1, cause);
+  }
+
+  static Amount Take(const Owner& wait, double part, Amounts& rise) {
+    Amount& from = rise[wait];
+    Amount taken{.ns = from.ns * part};
+    double own = taken.ns;
+    for (auto& [owner, ns] : from.via) {
+      own -= taken.via[owner] = ns * part;
+      ns *= 1 - part;
+    }
+    from.ns *= 1 - part;
+    Owner shown = wait;  // Thread ids would multiply the entries and never be shown.
+    shown.tid = 0;
+    taken.via[shown] += own;
+    return taken;
+  }
+
+  static void Give(const Amount& moved, double part, Amount& to) {
+    to.ns += moved.ns * part;
+    for (const auto& [owner, ns] : moved.via) to.via[owner] += ns * part;
+  }
+
+  const Comparison& comparison_;
+  Amounts excess_;    // Of the slow requests, over `ordinary_`.
+  Amounts ordinary_;  // What the slow requests' hops would have taken in the baseline.
+  std::set<std::pair<std::string_view, uint32_t>> workers_;  // Host and tid.
+};
+
+}  // namespace
+
+void FollowChains(const Comparison& comparison, Amounts& rise) { Chains(comparison).Follow(rise); }
+
+}  // namespace stitch

@@ -1,0 +1,107 @@
+#include "explain/hangs.h"
+
+#include <algorithm>
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kLeastHang = kSecond;
+constexpr Nanos kTimesUsual = 5;
+
+// Open hops are not joined, so the chain is told from the kinds: the stuck hops of the lowest rank
+// are the cause, and the others are taken to wait for them.
+int Rank(const Owner& owner) {
+  switch (owner.kind) {
+    case Kind::kLock:
+      return owner.doing == Kind::kLock || owner.doing == Kind::kNetwork ? 1 : 0;
+    case Kind::kWait:
+    case Kind::kIpc:
+      return 2;
+    case Kind::kQueue:
+      return 3;
+    case Kind::kUnknown:
+      return 4;
+    case Kind::kNetwork:
+    case Kind::kExternal:
+      return 5;
+    default:
+      return 1;
+  }
+}
+
+// Long polls and streams are always open, so a wait of their sort is no news.
+bool IsUsual(const OpenWait& wait, const Period& range, const Period& baseline) {
+  if (wait.owner.kind == Kind::kLock) return false;
+  const auto alike = [&](const Period& period) {
+    uint64_t hops = 0;
+    for (const OpenWait& other : period.profile.open) {
+      const bool same =
+          other.owner.route == wait.owner.route && other.owner.kind == wait.owner.kind;
+      if (same && other.longest >= kLeastHang) hops += other.hops;
+    }
+    return hops;
+  };
+  return alike(range) <= 2 * alike(baseline);
+}
+
+std::vector<OpenWait> StuckWaits(const Period& range, const Period& baseline, Nanos usual) {
+  const Nanos slowest = range.profile.series.Total().Percentile(100);
+  std::vector<OpenWait> stuck;
+  for (const OpenWait& wait : range.profile.open) {
+    // A wait that has ended is told better by its request, if that was ever answered.
+    const bool open = wait.window >= range.windows.end - kOpenWindows;
+    if ((open || wait.longest > slowest) &&
+        wait.longest >= std::max(kLeastHang, kTimesUsual * usual) &&
+        !IsUsual(wait, range, baseline)) {
+      stuck.push_back(wait);
+    }
+  }
+  return stuck;
+}
+
+bool Covers(const Owner& cause, const Owner& owner) {
+  return cause.kind == owner.kind && TierOf(cause) == TierOf(owner) &&
+         (cause.host.empty() || cause.host == owner.host) &&
+         (cause.lock == 0 || cause.lock == owner.lock);
+}
+
+}  // namespace
+
+std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
+                             Nanos usual, const TierHosts& hosts) {
+  const std::vector<OpenWait> stuck = StuckWaits(range, baseline, usual);
+  if (stuck.empty()) return {};
+  const int root = Rank(std::ranges::min(stuck, {}, [](auto& w) { return Rank(w.owner); }).owner);
+  Amounts roots;
+  Amounts others;
+  uint64_t hops = 0;
+  bool lock = false;
+  for (const OpenWait& wait : stuck) {
+    const bool is_root = Rank(wait.owner) == root;
+    (is_root ? roots : others)[wait.owner].ns += static_cast<double>(wait.ns);
+    hops += wait.hops;
+    lock |= is_root && wait.owner.kind == Kind::kLock;
+  }
+  // A lock that is held for seconds is always news. Other waits must be enough to move the
+  // percentile, had they ended.
+  const auto finished = static_cast<double>(range.profile.series.Total().Count());
+  if (!lock && hops < finished * (1 - percentile / 100)) return {};
+
+  std::vector<Cause> causes = Narrow(roots, hosts);
+  const double all = Total(roots) + Total(others);
+  // A caller's wait for its callee is not time in the network.
+  std::erase_if(others, [](const auto& entry) { return entry.first.kind == Kind::kNetwork; });
+  for (Cause& cause : causes) {
+    cause.share = cause.ns / Total(roots);
+    cause.via = Narrow(others, hosts);
+    for (Cause& via : cause.via) via.share = cause.share * via.ns / all;
+    for (const OpenWait& wait : stuck) {
+      if (!Covers(cause.owner, wait.owner)) continue;
+      cause.open_hops += wait.hops;
+      cause.open_ns = std::max(cause.open_ns, wait.longest);
+    }
+  }
+  return causes;
+}
+
+}  // namespace stitch

@@ -1,0 +1,140 @@
+// Slow requests come in bursts, so they are not independent trials. The test is a quasi-binomial
+// likelihood ratio on the share of requests over a threshold: it is divided by how much burstier
+// than chance the baseline was, and the range's worst second is left out, because even a calm
+// system has a worst second.
+#include "explain/noise.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace stitch {
+namespace {
+
+struct Bar {
+  double z;
+  double factor;  // Of the baseline's percentile. With many requests any drift is significant.
+};
+constexpr Bar kChosen{.z = 3.5, .factor = 1.2};
+constexpr Bar kSearched{.z = 4.5, .factor = 1.5};
+
+constexpr Nanos kLeastRise = 200 * kMicrosecond;
+constexpr double kLeastDispersion = 1.5;
+constexpr Window kBurstWindows = kSecond / kWindowLength;
+
+// A single stall counts only when it is far outside all that the baseline saw.
+constexpr Nanos kStallRise = 100 * kMillisecond;
+constexpr double kStallFactor = 4;
+
+struct Count {
+  double slow = 0;
+  double all = 0;
+
+  Count& operator+=(const Count& other) {
+    slow += other.slow;
+    all += other.all;
+    return *this;
+  }
+  double rate() const { return all > 0 ? slow / all : 0; }
+};
+
+std::vector<Count> CountBlocks(const Series& series, double threshold) {
+  const int first_slow = Histogram::BucketOf(static_cast<Nanos>(threshold)) + 1;
+  std::vector<Count> counts;
+  counts.reserve(series.blocks.size());
+  for (const auto& [first, block] : series.blocks) {
+    counts.emplace_back(block.CountFrom(first_slow), block.Count());
+  }
+  return counts;
+}
+
+Count Sum(const std::vector<Count>& counts) {
+  Count sum;
+  for (const Count& count : counts) sum += count;
+  return sum;
+}
+
+// Pearson's estimate. Slow spells outlast a block, so runs of blocks are tried as well.
+double Dispersion(const std::vector<Count>& counts) {
+  const double rate = Sum(counts).rate();
+  double most = kLeastDispersion;
+  if (rate <= 0 || rate >= 1) return most;
+  for (size_t run = 1; counts.size() / run >= 4; run *= 2) {
+    const size_t runs = counts.size() / run;
+    double squares = 0;
+    for (size_t i = 0; i < runs; ++i) {
+      Count sum;
+      for (size_t j = 0; j < run; ++j) sum += counts[i * run + j];
+      const double expected = sum.all * rate;
+      if (expected > 0) squares += std::pow(sum.slow - expected, 2) / (expected * (1 - rate));
+    }
+    most = std::max(most, squares / static_cast<double>(runs - 1));
+  }
+  return most;
+}
+
+Count WithoutWorstSecond(const Series& series, double threshold) {
+  const std::vector<Count> counts = CountBlocks(series, threshold);
+  Count total = Sum(counts);
+  double worst = 0;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    Count pair = counts[i];
+    if (i + 1 < counts.size()) pair += counts[i + 1];
+    const double one_second = pair.all * kBurstWindows / (2.0 * series.block_windows);
+    worst = std::max(worst, std::min(pair.slow, one_second));
+  }
+  total += {-worst, -worst};
+  return total;
+}
+
+double Z(const Count& range, const std::vector<Count>& baseline) {
+  const Count before = Sum(baseline);
+  if (range.rate() <= before.rate()) return 0;
+  return std::sqrt(2 * LikelihoodRatio(range.slow, range.all, before.slow, before.all) /
+                   Dispersion(baseline));
+}
+
+bool IsStall(Nanos latency, const Series& baseline, double percentile) {
+  Nanos worst = 0;
+  for (const auto& [first, block] : baseline.blocks) {
+    worst = std::max(worst, block.Percentile(percentile));
+  }
+  return latency - worst >= kStallRise && latency >= kStallFactor * worst;
+}
+
+}  // namespace
+
+double LikelihoodRatio(double hits, double trials, double other_hits, double other_trials) {
+  const auto fit = [](double k, double n) {
+    return k <= 0 || k >= n ? 0 : k * std::log(k / n) + (n - k) * std::log1p(-k / n);
+  };
+  return std::max(0.0, fit(hits, trials) + fit(other_hits, other_trials) -
+                           fit(hits + other_hits, trials + other_trials));
+}
+
+RiseTest TestRise(const Series& range, const Series& baseline, double percentile, bool searched) {
+  if (range.blocks.empty() || baseline.blocks.empty()) return {};
+  const Bar bar = searched ? kSearched : kChosen;
+  const Nanos now = range.Total().Percentile(percentile);
+  const Nanos before = baseline.Total().Percentile(percentile);
+  const double least = std::max<double>(before * bar.factor, before + kLeastRise);
+  if (now < least) return {};
+
+  // Whoever chooses a range of a second or two asks about that very burst.
+  const Window length =
+      range.blocks.rbegin()->first + range.block_windows - range.blocks.begin()->first;
+  const bool whole =
+      (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile);
+  const auto count = [&](double threshold) {
+    return whole ? Sum(CountBlocks(range, threshold)) : WithoutWorstSecond(range, threshold);
+  };
+  RiseTest test;
+  // The low threshold sees many requests that are a little slower, the high one few by a lot.
+  for (const double threshold : {least, std::max(least, std::sqrt(1.0 * before * now))}) {
+    test.z = std::max(test.z, Z(count(threshold), CountBlocks(baseline, threshold)));
+  }
+  test.beyond_noise = test.z >= bar.z && (whole || count(least).rate() >= 1 - percentile / 100);
+  return test;
+}
+
+}  // namespace stitch

@@ -1,0 +1,19 @@
+// Tells a rise in a percentile from noise.
+#pragma once
+
+#include "explain/profile.h"
+
+namespace stitch {
+
+struct RiseTest {
+  bool beyond_noise = false;
+  double z = 0;  // In standard deviations, after allowing for bursts.
+};
+
+// The log of how much likelier two counts are with a rate each than with one rate for both.
+double LikelihoodRatio(double hits, double trials, double other_hits, double other_trials);
+
+// `searched` says that the range was picked because it looked slow, which raises the bar.
+RiseTest TestRise(const Series& range, const Series& baseline, double percentile, bool searched);
+
+}  // namespace stitch

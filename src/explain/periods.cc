@@ -1,0 +1,184 @@
+// A scan statistic. For each of a ladder of latencies, blocks whose percentile is over it are
+// slow, and the stretch in which slow blocks are most unusually dense is a candidate. Density, not
+// an unbroken run, so that a lock that is held for long every few seconds is one incident.
+#include "explain/periods.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "explain/noise.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kMaxBlocks = 400;
+constexpr uint64_t kLeastBlockRequests = 20;
+constexpr Window kBaselineWindows = 60 * kSecond / kWindowLength;
+constexpr size_t kLeastCalmBlocks = 2;
+constexpr double kLadderStep = 1.3;
+constexpr size_t kCandidatesTested = 4;
+
+struct Block {
+  WindowRange windows;
+  double latency = 0;
+};
+
+struct Stretch {
+  size_t begin = 0;  // Blocks.
+  size_t end = 0;
+  size_t slow = 0;
+  double factor = 0;  // Its slow blocks are at least this many times the calm level.
+  double score = 0;
+};
+
+Series Pool(const Timeline& timeline, WindowRange range) {
+  const auto begin = timeline.lower_bound(range.begin);
+  const auto end = timeline.lower_bound(std::max(range.begin, range.end));
+  uint64_t requests = 0;
+  Window windows = 0;
+  for (auto at = begin; at != end; ++at, ++windows) requests += at->second.Count();
+  Series series;
+  if (requests == 0) return series;
+  series.block_windows =
+      std::max<Window>({1, windows / Window{kMaxBlocks} + 1,
+                        std::min<Window>(windows * kLeastBlockRequests / requests, windows / 8)});
+  for (auto at = begin; at != end; ++at) {
+    series.blocks[at->first - (at->first - begin->first) % series.block_windows] += at->second;
+  }
+  return series;
+}
+
+std::vector<Block> Blocks(const Timeline& timeline, WindowRange range, double percentile) {
+  const Series series = Pool(timeline, range);
+  std::vector<Block> blocks;
+  blocks.reserve(series.blocks.size());
+  for (const auto& [first, block] : series.blocks) {
+    blocks.push_back({{first, std::min(first + series.block_windows, range.end)},
+                      std::max<double>(block.Percentile(percentile), 1)});
+  }
+  return blocks;
+}
+
+double Quantile(std::vector<Block> blocks, double part) {
+  const auto at = blocks.begin() + static_cast<ptrdiff_t>((blocks.size() - 1) * part);
+  std::ranges::nth_element(blocks, at, {}, &Block::latency);
+  return at->latency;
+}
+
+// An incident may fill most of the time, but then the start is calm.
+double CalmLevel(const std::vector<Block>& blocks) {
+  const auto start = static_cast<ptrdiff_t>(std::min<size_t>(blocks.size(), 6));
+  return std::min(Quantile(blocks, 0.3), Quantile({blocks.begin(), blocks.begin() + start}, 0.5));
+}
+
+Stretch Densest(const std::vector<Block>& blocks, double threshold, size_t calm_before) {
+  std::vector<size_t> slow;
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    if (blocks[i].latency > threshold) slow.push_back(i);
+  }
+  const auto all = static_cast<double>(blocks.size());
+  Stretch best;
+  for (size_t i = 0; i < slow.size(); ++i) {
+    if (slow[i] - i < calm_before || (i > 0 && slow[i - 1] + 1 == slow[i])) continue;
+    for (size_t j = i; j < slow.size(); ++j) {
+      if (j + 1 < slow.size() && slow[j] + 1 == slow[j + 1]) continue;
+      const auto hits = static_cast<double>(j - i + 1);
+      const auto length = static_cast<double>(slow[j] - slow[i] + 1);
+      if (hits * all <= slow.size() * length) continue;
+      const double score = LikelihoodRatio(hits, length, slow.size() - hits, all - length);
+      if (score > best.score) best = {slow[i], slow[j] + 1, j - i + 1, 0, score};
+    }
+  }
+  return best;
+}
+
+// Best first, and each stretch once.
+std::vector<Stretch> SlowStretches(const std::vector<Block>& blocks, size_t calm_before) {
+  std::vector<Stretch> found;
+  if (blocks.empty()) return found;
+  const double calm = CalmLevel(blocks);
+  for (int step = 1;; ++step) {
+    const double factor = std::pow(kLadderStep, step);
+    if (calm * factor >= std::ranges::max(blocks, {}, &Block::latency).latency) break;
+    Stretch stretch = Densest(blocks, calm * factor, calm_before);
+    if (stretch.slow == 0) continue;
+    stretch.factor = factor;
+    stretch.score *= std::log(factor);
+    if (!found.empty() && found.back().begin == stretch.begin && found.back().end == stretch.end) {
+      if (stretch.score > found.back().score) found.back() = stretch;
+    } else {
+      found.push_back(stretch);
+    }
+  }
+  std::ranges::stable_sort(found, std::greater(), &Stretch::score);
+  return found;
+}
+
+// Only a plain incident is cut out. Cutting ordinary bursts would make the next one look a rise.
+WindowRange WithoutIncident(const Timeline& timeline, WindowRange range, double percentile) {
+  const std::vector<Block> blocks = Blocks(timeline, range, percentile);
+  if (blocks.empty()) return range;
+  const double calm = CalmLevel(blocks);
+  size_t begin = 0;
+  while (begin < blocks.size() / 2 && blocks[begin].latency > 2 * calm) ++begin;
+  size_t end = blocks.size();
+  const std::vector<Stretch> stretches = SlowStretches(blocks, 0);
+  if (!stretches.empty() && stretches[0].factor >= 3 && stretches[0].slow >= 4) {
+    const Stretch& incident = stretches[0];
+    if (incident.begin > begin && incident.begin - begin > end - incident.end) {
+      end = incident.begin;
+    } else if (incident.end < end) {
+      begin = std::max(begin, incident.end);
+    }
+  }
+  return {blocks[begin].windows.begin,
+          end == blocks.size() ? range.end : blocks[end].windows.begin};
+}
+
+// The baseline for a rise that begins at `start`.
+std::optional<WindowRange> CalmUntil(const Timeline& timeline, Window start, Window length,
+                                     double percentile) {
+  const auto after = timeline.lower_bound(start);
+  if (after == timeline.begin()) return std::nullopt;
+  const Window end = std::prev(after)->first + 1;
+  const Window begin = std::max(timeline.begin()->first, end - std::max(length, kBaselineWindows));
+  return WithoutIncident(timeline, {begin, end}, percentile);
+}
+
+}  // namespace
+
+std::optional<WindowRange> CalmBefore(const Timeline& timeline, WindowRange range,
+                                      double percentile) {
+  if (timeline.empty()) return std::nullopt;
+  const std::vector<Block> blocks =
+      Blocks(timeline, {timeline.begin()->first, range.end}, percentile);
+  const std::vector<Stretch> stretches = SlowStretches(blocks, kLeastCalmBlocks);
+  Window start = range.begin;
+  if (!stretches.empty() && stretches[0].factor >= 1.5 &&
+      blocks[stretches[0].end - 1].windows.end > range.begin) {
+    start = std::min(start, blocks[stretches[0].begin].windows.begin);
+  }
+  return CalmUntil(timeline, start, range.end - range.begin, percentile);
+}
+
+std::optional<Periods> FindRise(const Timeline& timeline, Window since, double percentile) {
+  if (timeline.empty()) return std::nullopt;
+  const std::vector<Block> blocks =
+      Blocks(timeline, {timeline.begin()->first, timeline.rbegin()->first + 1}, percentile);
+  size_t tested = 0;
+  for (const Stretch& stretch : SlowStretches(blocks, kLeastCalmBlocks)) {
+    const WindowRange range{blocks[stretch.begin].windows.begin,
+                            blocks[stretch.end - 1].windows.end};
+    if (range.end <= since) continue;
+    if (++tested > kCandidatesTested) break;
+    const auto baseline = CalmUntil(timeline, range.begin, range.end - range.begin, percentile);
+    if (baseline &&
+        TestRise(Pool(timeline, range), Pool(timeline, *baseline), percentile, true).beyond_noise) {
+      return Periods{range, *baseline};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace stitch

@@ -1,0 +1,159 @@
+#include "explain/verdict.h"
+
+#include <algorithm>
+
+#include "explain/chains.h"
+#include "explain/hangs.h"
+
+namespace stitch {
+namespace {
+
+constexpr double kLeastShare = 0.02;
+constexpr size_t kMaxCauses = 10;
+constexpr double kLeastNeighbours = 10;
+
+Verdict::Side Measure(const Profile& profile, double percentile) {
+  Verdict::Side side{.latency = profile.series.Total().Percentile(percentile)};
+  for (const auto& [index, band] : profile.bands) {
+    side.requests += band.requests;
+    side.incomplete += band.incomplete;
+  }
+  return side;
+}
+
+// Adds the mean blame of the requests around the percentile, scaled to add up to `total`.
+void AddBlameAround(const Profile& profile, const Verdict::Side& side, double percentile,
+                    double total, Amounts& amounts) {
+  const auto requests = static_cast<double>(side.requests);
+  const double rank = requests * percentile / 100;
+  const double reach = std::max(std::min((requests - rank) / 2, requests / 20), kLeastNeighbours);
+  // Of few requests, the very slowest would outweigh those at the percentile.
+  const double last = std::min(rank + reach, (rank + requests) / 2);
+  std::vector<std::pair<const Profile::Band*, double>> weights;
+  double below = 0;
+  double sum = 0;
+  for (const auto& [index, band] : profile.bands) {
+    const auto count = static_cast<double>(band.requests);
+    const double overlap = std::min(below + count, last) - std::max(below, rank - reach);
+    below += count;
+    if (overlap <= 0) continue;
+    weights.emplace_back(&band, overlap / count);
+    for (const auto& row : band.rows) sum += overlap / count * static_cast<double>(row.ns);
+  }
+  if (sum == 0) return;
+  for (const auto& [band, weight] : weights) AddBand(*band, weight * total / sum, amounts);
+}
+
+double Coverage(const Amounts& amounts) {
+  double known = 0;
+  for (const auto& [owner, amount] : amounts) known += owner.kind == Kind::kUnknown ? 0 : amount.ns;
+  return known > 0 ? known / Total(amounts) : 0;
+}
+
+TierHosts HostsOf(const Period& range, const Period& baseline) {
+  TierHosts hosts;
+  const auto note = [&](const Owner& owner) {
+    if (owner.host.empty()) return;
+    hosts[TierOf(owner)].insert(owner.host);
+    hosts[LastTier(owner.route)].insert(owner.host);
+  };
+  for (const Profile* profile : {&range.profile, &baseline.profile}) {
+    for (const auto& [index, band] : profile->bands) {
+      for (const auto& row : band.rows) note(row.owner);
+    }
+    for (const OpenWait& wait : profile->open) note(wait.owner);
+  }
+  return hosts;
+}
+
+double Rate(const Period& period, const Verdict::Side& side) {
+  const Series& series = period.profile.series;
+  const Window begin = std::max(period.windows.begin, series.blocks.begin()->first);
+  const Window end =
+      std::min(period.windows.end, series.blocks.rbegin()->first + series.block_windows);
+  return static_cast<double>(side.requests) / static_cast<double>(std::max<Window>(end - begin, 1));
+}
+
+void Scale(Cause& cause, double factor) {
+  cause.share *= factor;
+  for (Cause& via : cause.via) via.share *= factor;
+}
+
+// Requests that gave up on a hang show it as a wait of some sort, and belong to it. Any other cause
+// keeps its part by the number of requests that it made slow.
+std::vector<Cause> Combine(std::vector<Cause> hangs, std::vector<Cause> finished, double slow) {
+  std::erase_if(finished, [&](const Cause& cause) {
+    const Kind kind = cause.owner.kind;
+    const auto same = [&](const Cause& hang) {
+      return hang.owner.kind == kind && hang.owner.host == cause.owner.host;
+    };
+    const auto hang = std::ranges::find_if(hangs, same);
+    if (hang != hangs.end() && hang->examples.empty()) hang->examples = cause.examples;
+    return hang != hangs.end() || kind == Kind::kQueue || kind == Kind::kWait ||
+           kind == Kind::kUnknown || kind == Kind::kExternal || kind == Kind::kNetwork;
+  });
+  double hung = 0;
+  for (const Cause& hang : hangs) hung += static_cast<double>(hang.open_hops);
+  double rest = 0;
+  for (Cause& cause : finished) {
+    Scale(cause, std::min(slow / (slow + hung), 0.49));
+    rest += cause.share;
+  }
+  for (Cause& hang : hangs) Scale(hang, 1 - rest);
+  hangs.insert(hangs.end(), finished.begin(), finished.end());
+  std::ranges::stable_sort(hangs, std::greater(), &Cause::share);
+  return hangs;
+}
+
+void Finish(std::vector<Cause>& causes, Nanos rise) {
+  std::erase_if(causes, [](const Cause& cause) { return cause.share < kLeastShare; });
+  causes.resize(std::min(causes.size(), kMaxCauses));
+  for (Cause& cause : causes) {
+    cause.ns = cause.share * static_cast<double>(rise);
+    Finish(cause.via, rise);
+  }
+}
+
+}  // namespace
+
+Verdict Explain(const Period& range, const Period& baseline, double percentile, bool searched) {
+  Verdict verdict{
+      .range = Measure(range.profile, percentile),
+      .baseline = Measure(baseline.profile, percentile),
+      .test = TestRise(range.profile.series, baseline.profile.series, percentile, searched)};
+  const Nanos now = verdict.range.latency;
+  const Nanos before = verdict.baseline.latency;
+  if (verdict.range.requests > 0 && verdict.baseline.requests > 0) verdict.rise = now - before;
+  Amounts rise;
+  AddBlameAround(range.profile, verdict.range, percentile, static_cast<double>(now), rise);
+  verdict.coverage = Coverage(rise);
+  const TierHosts hosts = HostsOf(range, baseline);
+
+  if (verdict.test.beyond_noise) {
+    AddBlameAround(baseline.profile, verdict.baseline, percentile, -static_cast<double>(before),
+                   rise);
+    KeepGains(rise);
+    FollowChains({.range = range.profile,
+                  .baseline = baseline.profile,
+                  .slow = before + verdict.rise / 3,
+                  .load_ratio = Rate(range, verdict.range) / Rate(baseline, verdict.baseline)},
+                 rise);
+    // What got faster leaves the gains larger than the rise, so they share it in proportion.
+    const double gains = Total(rise);
+    verdict.causes = Narrow(rise, hosts);
+    for (Cause& cause : verdict.causes) {
+      cause.share = std::min(cause.ns / gains, 1.0);
+      for (Cause& via : cause.via) via.share = via.ns / gains;
+    }
+  }
+  if (auto hangs = FindHangs(range, baseline, percentile, before, hosts); !hangs.empty()) {
+    verdict.rise = std::max(verdict.rise, hangs[0].open_ns - before);
+    if (verdict.range.requests == 0) verdict.coverage = hangs[0].owner.kind != Kind::kUnknown;
+    verdict.causes = Combine(std::move(hangs), std::move(verdict.causes),
+                             verdict.range.requests * (1 - percentile / 100));
+  }
+  Finish(verdict.causes, verdict.rise);
+  return verdict;
+}
+
+}  // namespace stitch

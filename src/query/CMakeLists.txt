@@ -1,0 +1,1 @@
+stitch_library(query DEPS explain join protocol system)

@@ -1,0 +1,21 @@
+// One function for each question of docs/api.md.
+#pragma once
+
+#include "query/question.h"
+#include "query/results.h"
+
+namespace stitch {
+
+namespace pb {
+class ClusterStatus;
+}
+
+Page AnswerWhy(Results& results, const Question& question, Nanos now);
+Page AnswerRequests(Results& results, const Question& question, Nanos now);
+Page AnswerShow(Results& results, const Question& question, Nanos now);
+Page AnswerWindows(Results& results, const Question& question, Nanos now);
+Page AnswerHeatmap(Results& results, const Question& question, Nanos now);
+Page AnswerAudit(Results& results, const Question& question, Nanos now);
+Page AnswerStatus(const pb::ClusterStatus& status, const Question& question);
+
+}  // namespace stitch

@@ -1,0 +1,22 @@
+#include "query/local_answerer.h"
+
+#include "protocol/admin.pb.h"
+#include "query/answers.h"
+#include "query/words.h"
+
+namespace stitch {
+
+Page LocalAnswerer::Ask(const Question& question) {
+  static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
+      {"why", AnswerWhy},         {"requests", AnswerRequests}, {"show", AnswerShow},
+      {"windows", AnswerWindows}, {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit}};
+  if (const auto at = answers.find(question.name); at != answers.end()) {
+    return at->second(results_, question, WallClock());
+  }
+  if (question.name != "status")
+    throw NotFound("no question is named \"{}\"", Printable(question.name));
+  if (!status_) throw NotFound("recordings have no status; only a cluster has");
+  return AnswerStatus(status_(), question);
+}
+
+}  // namespace stitch

@@ -1,0 +1,28 @@
+// Ways of reading Results that several answers share.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "query/results.h"
+
+namespace stitch {
+
+// The part of `range` that has results. Throws NotFound if all of it has expired, and adds a
+// sentence to `note` if a part has.
+WindowRange Kept(WindowRange range, const Extent& extent, std::string& note);
+
+void AddNote(std::string& note, std::string_view sentence);
+
+// Unclean ends are left out: they count ends, not events.
+uint64_t LostEvents(const LossCounts& lost);
+
+// In order, until `visit` returns false. A long range is read in parts.
+void ForEachWindow(Results& results, WindowRange range,
+                   const std::function<bool(const WindowInfo&)>& visit);
+
+// Throws NotFound, with the reason.
+void WithRequest(Results& results, RequestId id,
+                 const std::function<void(const Request&, bool final)>& visit);
+
+}  // namespace stitch

@@ -1,0 +1,136 @@
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <tuple>
+
+#include "query/answers.h"
+#include "query/parameters.h"
+#include "query/reading.h"
+#include "query/request_json.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kPageBytes = 4 << 20;
+constexpr size_t kPageRequests = 4096;
+constexpr uint64_t kMaxSlowest = 10'000;
+
+std::string LineOf(const Request& request, bool final, bool detail = false) {
+  std::string line;
+  JsonWriter json(line);
+  json.Line([&] { WriteRequest(json, request, final, detail); });
+  return line;
+}
+
+// Requests are listed in this order. A cursor is a place in it, not a count, so a provisional
+// window that changes between two pages repeats no request.
+using Place = std::tuple<Window, Nanos, uint64_t>;
+Place PlaceOf(const Request& request) {
+  return {request.id.window, request.start, request.id.hash};
+}
+
+Page ListAll(Results& results, WindowRange range, const std::optional<std::string>& after) {
+  Place last{INT64_MIN, 0, 0};
+  if (after) {
+    auto& [window, start, hash] = last;
+    if (std::sscanf(after->c_str(), "%10lx_%lx_%lx_%10lx", &window, &start, &hash, &range.end) !=
+        4) {
+      throw UsageError("after: \"{}\" is not from an earlier page", Printable(*after));
+    }
+    range = {window, std::min(range.end, results.GetExtent().windows.end)};
+  }
+  Page page;
+  ForEachWindow(results, range, [&](const WindowInfo& info) {
+    if (info.head.requests == 0) return true;
+    const std::vector<Bytes> graphs = results.Graphs(info.window, false);
+    const auto for_each = [&](const auto& visit) {
+      for (const Bytes& part : graphs) ForEachRequest(part.view(), visit);
+    };
+    std::map<Place, std::string> lines;
+    for_each([&](const Request& request) {
+      if (PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
+      if (lines.size() > kPageRequests) lines.erase(std::prev(lines.end()));
+    });
+    for_each([&](const Request& request) {
+      const auto at = lines.find(PlaceOf(request));
+      if (at != lines.end()) at->second = LineOf(request, info.final);
+    });
+    for (const auto& [place, line] : lines) page.lines += line;
+    if (lines.empty() || (lines.size() < kPageRequests && page.lines.size() < kPageBytes))
+      return true;
+    const auto& [window, start, hash] = lines.rbegin()->first;
+    page.next =
+        fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, range.end);
+    return false;
+  });
+  return page;
+}
+
+// The windows' histograms say where the slowest are, so few graphs are read.
+Page ListSlowest(Results& results, WindowRange range, size_t count) {
+  std::vector<WindowInfo> windows;
+  Histogram all;
+  int least = 0;
+  const auto none_slow = [&](const WindowInfo& info) {
+    return info.head.latencies.CountFrom(least) == 0;
+  };
+  ForEachWindow(results, range, [&](const WindowInfo& info) {
+    if (none_slow(info)) return true;
+    all += info.head.latencies;
+    windows.push_back(info);
+    while (all.CountFrom(least + 1) >= count) ++least;
+    if (windows.size() % kMaxSlowest == 0) std::erase_if(windows, none_slow);
+    return true;
+  });
+  std::erase_if(windows, none_slow);
+
+  std::map<std::pair<Nanos, RequestId>, std::string> slowest;
+  for (const WindowInfo& info : windows) {
+    for (const bool slow_only : {true, false}) {
+      uint64_t found = 0;
+      for (const Bytes& part : results.Graphs(info.window, slow_only)) {
+        ForEachRequest(part.view(), [&](const Request& request) {
+          if (Histogram::BucketOf(request.latency) < least) return;
+          ++found;
+          const std::pair key(-request.latency, request.id);
+          if (slowest.size() == count && key > slowest.rbegin()->first) return;
+          slowest[key] = LineOf(request, info.final);
+          if (slowest.size() > count) slowest.erase(std::prev(slowest.end()));
+        });
+      }
+      if (found >= info.head.latencies.CountFrom(least)) break;
+    }
+  }
+  Page page;
+  for (const auto& [key, line] : slowest) page.lines += line;
+  return page;
+}
+
+}  // namespace
+
+Page AnswerRequests(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "slowest", "after"}, now);
+  const auto slowest = parameters.Count("slowest", kMaxSlowest);
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range =
+      Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
+  if (range.begin < std::min(range.end, extent.graphs_from)) {
+    AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
+                              TimeText(StartOf(extent.graphs_from))));
+  }
+  Page page = slowest ? ListSlowest(results, range, *slowest)
+                      : ListAll(results, range, parameters.Text("after"));
+  page.note = note;
+  return page;
+}
+
+Page AnswerShow(Results& results, const Question& question, Nanos now) {
+  Page page;
+  WithRequest(
+      results, Parameters(question, {"id"}, now).Id(),
+      [&](const Request& request, bool final) { page.lines = LineOf(request, final, true); });
+  return page;
+}
+
+}  // namespace stitch

@@ -1,0 +1,229 @@
+// Fills in the periods that a question leaves open, and writes the verdict.
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "explain/periods.h"
+#include "explain/verdict.h"
+#include "query/answers.h"
+#include "query/parameters.h"
+#include "query/reading.h"
+#include "query/request_json.h"
+#include "query/sentence.h"
+
+namespace stitch {
+namespace {
+
+constexpr Window kMinute = 60 * kSecond / kWindowLength;
+constexpr Window kLookBack = 10 * kMinute;      // For the calm before a range.
+constexpr Window kLongestScan = 120 * kMinute;  // Of windows that are read one by one.
+constexpr size_t kLeastHistory = kMinute / 6;   // Before the latest minute.
+
+// A verdict, with the summaries that its names are views into.
+struct Finding {
+  Periods periods;
+  std::string note;  // How the periods were chosen, if that needs saying.
+  Summary range;
+  Summary baseline;
+  std::vector<std::string_view> entries;
+  Verdict verdict;
+};
+
+class Inquiry {
+ public:
+  Inquiry(Results& results, const Parameters& parameters)
+      : results_(results),
+        percentile_(parameters.Percentile()),
+        entry_(parameters.Text("entry")),
+        extent_(results.GetExtent()) {
+    if (const auto range = parameters.Range("range", extent_.windows)) {
+      range_ = Kept(*range, extent_, note_);
+    }
+    if (const auto baseline = parameters.Range("baseline", extent_.windows)) {
+      baseline_ = Kept(*baseline, extent_, note_);
+    }
+  }
+
+  Page Answer() {
+    const Finding finding = range_ ? OfRange(*range_) : extent_.live ? OfLatest() : OfRecording();
+    if (entry_ && !finding.entries.empty() &&
+        std::ranges::find(finding.entries, *entry_) == finding.entries.end()) {
+      throw NotFound("no request entered at tier \"{}\"; they entered at: {}", Printable(*entry_),
+                     Printable(fmt::to_string(fmt::join(finding.entries, ", "))));
+    }
+    if (!finding.note.empty()) AddNote(note_, finding.note);
+    if (finding.verdict.range.requests == 0 && extent_.windows.begin < extent_.windows.end) {
+      AddNote(note_, fmt::format("There are results for {}.", RangeText(extent_.windows)));
+    }
+    Page page;
+    JsonWriter json(page.lines);
+    json.Line([&] { Write(json, finding); });
+    return page;
+  }
+
+ private:
+  void Scan(WindowRange range) {
+    scanned_ = {std::max(range.begin, extent_.windows.begin), range.end};
+    ForEachWindow(results_, scanned_, [&](const WindowInfo& info) {
+      if (info.head.requests > 0) timeline_[info.window] = info.head.latencies;
+      if (const uint64_t lost = LostEvents(info.head.ledger.lost)) lost_[info.window] = lost;
+      if (!info.waiting_for.empty()) waiting_[info.window] = info.waiting_for;
+      return true;
+    });
+  }
+
+  Finding Compare(Periods periods, bool searched, std::string note = "") const {
+    Finding finding{periods, std::move(note), results_.Summarize(periods.range),
+                    results_.Summarize(periods.baseline)};
+    const Period range{periods.range, finding.range.Read(entry_)};
+    finding.entries = range.profile.entries;
+    finding.verdict =
+        Explain(range, {periods.baseline, finding.baseline.Read(entry_)}, percentile_, searched);
+    return finding;
+  }
+
+  Finding OfRange(WindowRange range) {
+    Scan({range.begin - (baseline_ ? 0 : kLookBack),
+          std::min(range.end, range.begin + kLongestScan)});
+    if (baseline_) return Compare({range, *baseline_}, false);
+    if (const auto calm = CalmBefore(timeline_, range, percentile_)) {
+      return Compare({range, *calm}, false);
+    }
+    if (const auto rise = FindRise(timeline_, range.begin, percentile_)) {
+      return Compare({range, rise->baseline}, false,
+                     "Nothing precedes the range, so the baseline is its own calm start.");
+    }
+    const WindowRange after{range.end,
+                            std::clamp(extent_.windows.end, range.end, range.end + kMinute)};
+    return Compare({range, after}, false,
+                   after.begin == after.end || range.begin == range.end
+                       ? ""
+                       : "Nothing precedes the range, so the baseline follows it.");
+  }
+
+  Finding OfLatest() {
+    const Window end = extent_.windows.end;
+    const WindowRange minute{std::max(extent_.windows.begin, end - kMinute), end};
+    if (baseline_) return OfRange(minute);
+    Scan({minute.begin - kLookBack, end});
+    const auto history = std::distance(timeline_.begin(), timeline_.lower_bound(minute.begin));
+    if (static_cast<size_t>(history) < kLeastHistory) {
+      return OfScanned("There is too little history before the latest minute. ");
+    }
+    Finding finding = Compare({minute, *CalmBefore(timeline_, minute, percentile_)}, false);
+    if (!finding.verdict.causes.empty()) return finding;
+    // A rise that has just begun is lost in a whole minute.
+    const auto rise = FindRise(timeline_, minute.begin, percentile_);
+    if (!rise) return finding;
+    return Compare(*rise, true, "The latest minute as a whole did not rise, but this range did.");
+  }
+
+  Finding OfRecording() {
+    Scan({extent_.windows.end - kLongestScan, extent_.windows.end});
+    return OfScanned("");
+  }
+
+  Finding OfScanned(const std::string& why) {
+    if (const auto rise = FindRise(timeline_, 0, percentile_)) {
+      return Compare({rise->range, baseline_.value_or(rise->baseline)}, true,
+                     why + "The range is the clearest rise.");
+    }
+    // The range runs to the very end, where a hang would be.
+    const Window middle = timeline_.empty()
+                              ? scanned_.begin
+                              : std::next(timeline_.begin(), std::ssize(timeline_) / 2)->first;
+    const WindowRange later{middle, scanned_.end};
+    const WindowRange earlier = baseline_.value_or(
+        CalmBefore(timeline_, later, percentile_).value_or(WindowRange{middle, middle}));
+    return Compare(
+        {later, earlier}, true,
+        timeline_.empty() ? "" : why + "No stretch stands out, so the range is the later half.");
+  }
+
+  static void WriteSide(JsonWriter& json, const char* key, WindowRange range,
+                        const Verdict::Side& side) {
+    json.Object(key, [&] {
+      json.Field("from_ns", StartOf(range.begin))
+          .Field("to_ns", StartOf(range.end))
+          .Field("requests", side.requests)
+          .Field("incomplete", side.incomplete)
+          .Field("latency_ns", side.latency);
+    });
+  }
+
+  static double Rounded(double value) { return std::round(value * 1e4) / 1e4; }
+
+  static void WriteCause(JsonWriter& json, const Cause& cause) {
+    WriteOwner(json, cause.owner);
+    json.Field("ns", std::llround(cause.ns))
+        .Field("share", Rounded(cause.share))
+        .Field("text", Describe(cause.owner));
+  }
+
+  void Write(JsonWriter& json, const Finding& finding) const {
+    const auto& [range, baseline] = finding.periods;
+    const Verdict& verdict = finding.verdict;
+    json.Field("verdict", Sentence(verdict, percentile_))
+        .Field("percentile", percentile_)
+        .Optional("entry", entry_                        ? *entry_
+                           : finding.entries.size() == 1 ? finding.entries[0]
+                                                         : "")
+        .Values("entries", finding.entries)
+        .Field("final", range.begin < range.end && !ReachesPastFinal(finding))
+        .Field("coverage", Rounded(verdict.coverage))
+        .Field("rise_ns", verdict.rise)
+        .Field("z", Rounded(verdict.test.z));
+    WriteSide(json, "range", range, verdict.range);
+    WriteSide(json, "baseline", baseline, verdict.baseline);
+    json.Objects("causes", verdict.causes, [&](const Cause& cause) {
+      WriteCause(json, cause);
+      if (cause.open_hops > 0)
+        json.Field("open_hops", cause.open_hops).Field("open_ns", cause.open_ns);
+      json.Array("examples", cause.examples, [&](RequestId id) { json.Value(IdText(id)); })
+          .Objects("via", cause.via, [&](const Cause& via) { WriteCause(json, via); });
+    });
+    WriteGaps(json, range);
+    json.Optional("note", note_);
+  }
+
+  // A range that was cut off at the newest result will grow while streams are open.
+  bool ReachesPastFinal(const Finding& finding) const {
+    const Window end = std::max(finding.periods.range.end, finding.periods.baseline.end);
+    return end > extent_.final_before || (extent_.live && end == extent_.windows.end);
+  }
+
+  void WriteGaps(JsonWriter& json, WindowRange range) const {
+    const auto within = [&](Window window) { return window >= range.begin && window < range.end; };
+    uint64_t lost = 0;
+    for (const auto& [window, events] : lost_) lost += within(window) ? events : 0;
+    std::set<std::string_view> late;
+    for (const auto& [window, hosts] : waiting_) {
+      if (within(window)) late.insert(hosts.begin(), hosts.end());
+    }
+    range.end <= scanned_.end ? json.Field("lost_events", lost)
+                              : json.Field("lost_events", nullptr);
+    json.Values("waiting_for", late);
+  }
+
+  Results& results_;
+  double percentile_;
+  std::optional<std::string> entry_;
+  Extent extent_;
+  std::string note_;
+  std::optional<WindowRange> range_;
+  std::optional<WindowRange> baseline_;
+
+  WindowRange scanned_;
+  Timeline timeline_;
+  std::map<Window, uint64_t> lost_;
+  std::map<Window, std::vector<std::string>> waiting_;
+};
+
+}  // namespace
+
+Page AnswerWhy(Results& results, const Question& question, Nanos now) {
+  return Inquiry(results, Parameters(question, {"range", "baseline", "percentile", "entry"}, now))
+      .Answer();
+}
+
+}  // namespace stitch

@@ -1,0 +1,115 @@
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <map>
+
+#include "query/answers.h"
+#include "query/json_writer.h"
+#include "query/parameters.h"
+#include "query/reading.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kPageWindows = 4096;
+constexpr uint64_t kMaxColumns = 2000;
+constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
+constexpr Window kLongestHeatmap = 86400 * kSecond / kWindowLength;
+
+void WriteLatencies(JsonWriter& json, const Histogram& latencies) {
+  json.Field("requests", latencies.Count())
+      .Optional("p50_ns", latencies.Percentile(50))
+      .Optional("p90_ns", latencies.Percentile(90))
+      .Optional("p99_ns", latencies.Percentile(99));
+}
+
+WindowRange DefaultHeatmap(const Extent& extent) {
+  const Window length = extent.live ? kDefaultHeatmap : 8 * kDefaultHeatmap;
+  return {std::max(extent.windows.begin, extent.windows.end - length), extent.windows.end};
+}
+
+}  // namespace
+
+Page AnswerWindows(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "after"}, now);
+  const Extent extent = results.GetExtent();
+  Page page;
+  WindowRange range = parameters.Range("range", extent.windows).value_or(extent.windows);
+  if (const auto after = parameters.Text("after");
+      after && std::sscanf(after->c_str(), "%10lx_%10lx", &range.begin, &range.end) != 2) {
+    throw UsageError("after: \"{}\" is not from an earlier page", Printable(*after));
+  }
+  range = Kept(range, extent, page.note);
+  JsonWriter json(page.lines);
+  size_t listed = 0;
+  ForEachWindow(results, range, [&](const WindowInfo& info) {
+    json.Line([&] {
+      json.Field("start_ns", StartOf(info.window))
+          .Field("end_ns", StartOf(info.window + 1))
+          .Field("final", info.final)
+          .Field("digest", fmt::format("{:016x}", info.head.digest));
+      WriteLatencies(json, info.head.latencies);
+      json.Field("events", info.head.ledger.arrived.count)
+          .Field("lost", LostEvents(info.head.ledger.lost))
+          .Values("waiting_for", info.waiting_for);
+    });
+    if (++listed < kPageWindows) return true;
+    page.next = fmt::format("{:x}_{:x}", info.window + 1, range.end);
+    return false;
+  });
+  return page;
+}
+
+Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "columns"}, now);
+  const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range = Kept(
+      parameters.Range("range", extent.windows).value_or(DefaultHeatmap(extent)), extent, note);
+  if (range.end - range.begin > kLongestHeatmap) {
+    throw UsageError("range: a heat map covers at most 24 hours");
+  }
+  // Columns stand at multiples of their width, so they stay put while a live range moves on.
+  const Window step = std::max<Window>((range.end - range.begin + most - 1) / most, 1);
+  struct Column {
+    bool final = true;
+    Histogram latencies;
+  };
+  std::map<Window, Column> columns;
+  ForEachWindow(results, range, [&](const WindowInfo& info) {
+    Column& column = columns[info.window / step * step];
+    column.final &= info.final;
+    column.latencies += info.head.latencies;
+    return true;
+  });
+
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    json.Field("from_ns", StartOf(range.begin))
+        .Field("to_ns", StartOf(range.end))
+        .Field("step_ns", StartOf(step))
+        .Field("oldest_ns", StartOf(extent.windows.begin))
+        .Field("newest_ns", StartOf(extent.windows.end))
+        .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
+        .Field("live", extent.live)
+        .Optional("note", note)
+        .Objects("columns", columns, [&](const auto& entry) {
+          const auto& [first, column] = entry;
+          json.Field("start_ns", StartOf(first)).Field("final", column.final);
+          WriteLatencies(json, column.latencies);
+          std::map<int, uint64_t> bands;
+          for (const auto& [bucket, count] : column.latencies.counts()) bands[bucket / 4] += count;
+          json.Array("cells", bands, [&](const auto& band) {
+            const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
+                                               Histogram::LowerBound(4 * band.first + 4),
+                                               static_cast<Nanos>(band.second)};
+            json.Array(cell, [&](Nanos value) { json.Value(value); });
+          });
+        });
+  });
+  return page;
+}
+
+}  // namespace stitch

@@ -1,0 +1,1 @@
+stitch_library(report DEPS query)
