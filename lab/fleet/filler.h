@@ -8,7 +8,7 @@
 namespace stitch::fleet {
 
 // The mean time between the events of Work.
-inline constexpr Nanos kFillerGap = 1400;
+inline constexpr Nanos kFillerGap = 7000;
 
 // Appends a random mix of system calls, preemptions, disk waits and errands, all within `work`.
 void Fill(const Work& work, Random& random, std::vector<Event>& events);

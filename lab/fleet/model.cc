@@ -71,7 +71,10 @@ void StartHost(Host& host, const Options& options, Random& random) {
       .data_file = AddObject(host, {.kind = ObjectKind::kFile, .key = 12, .label = "table.dat"}),
       .idle_futex = AddFutex(host, heap + 0x100),
       .neighbour = AddThread(host, {.tid = 77, .pid = 77, .traced = false, .name = "kworker/0:1"})};
-  StartThread(host, host.loop, host.tier == kGateway ? "loop" : "dispatcher", shared);
+  for (int i = 0; i < (host.tier == kGateway ? 8 : 2); ++i) {
+    const char* role = host.tier == kGateway ? "loop" : "dispatcher";
+    StartThread(host, host.loops.emplace_back(), fmt::format("{}-{}", role, i), shared);
+  }
   if (host.tier == kGateway) return;
 
   host.condition = AddFutex(host, heap + 0x228);

@@ -38,6 +38,7 @@ struct Hop {
   uint32_t numbers_used = 0;  // By the request so far. Kept in the hop that makes the calls.
   Hop* parent = nullptr;
   Host* host = nullptr;
+  Worker* loop = nullptr;
   Worker* worker = nullptr;
   Connection connection;
   uint32_t request_size = 0;
@@ -65,6 +66,7 @@ struct Worker {
   Hop* awaited = nullptr;
   Lock* lock = nullptr;
   bool slept_on_lock = false;
+  bool polling = false;
 };
 
 struct Host {
@@ -78,9 +80,8 @@ struct Host {
   uint32_t pid = 0;
   uint16_t last_port = 0;
 
-  // A gateway has only this event loop. Elsewhere it reads requests and queues them for the pool.
-  Worker loop;
-  bool loop_asleep = false;
+  // A gateway has only event loops. Elsewhere they read requests and queue them for the pool.
+  std::deque<Worker> loops;
   Id condition = 0;
   std::deque<Worker> workers;
   std::deque<Worker*> idle;

@@ -27,7 +27,9 @@ void Planner::RunUntil(Nanos end) {
     Run(step);
   }
   now_ = end;
-  for (Host& host : fleet_.hosts) Park(host);
+  for (Host& host : fleet_.hosts) {
+    for (Worker& loop : host.loops) Park(loop);
+  }
 }
 
 void Planner::Run(const Step& step) {

@@ -62,8 +62,8 @@ class Planner {
   void Release(Hop& hop, Pen* caller);
 
   // Event loops.
-  void Park(Host& host);
-  void Rouse(Host& host);
+  void Park(Worker& loop);
+  void Rouse(Worker& loop);
   void Arrive(Hop& hop);
   void Enqueue(Hop& hop);
 

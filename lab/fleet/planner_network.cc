@@ -6,7 +6,7 @@ namespace {
 
 constexpr Nanos kWire = 60 * kMicrosecond;
 // A dispatcher's next job is planned before it is known whether this one needs a wake.
-constexpr Nanos kWakeSlot = 3 * kMicrosecond;
+constexpr Nanos kWakeSlot = 9 * kMicrosecond;
 constexpr uint32_t kUsesOfAConnection = 500;
 constexpr Syscall kClose{Op::kClose, SYS_close};
 
@@ -34,6 +34,7 @@ Hop* Planner::NewHop(Hop* parent, Tier tier, Pen* caller) {
           .request_size = 120 + random_.Below(80),
           .reply_size = static_cast<uint32_t>(40 + random_.Around(300))};
   hop->numbers_used = hop->number;
+  hop->loop = &host.loops[Mix(hop->connection.callee_socket) % host.loops.size()];
   ++totals_.hops;
   return hop;
 }
@@ -87,8 +88,8 @@ void Planner::ReplyArrives(Hop& hop) {
                                       .type = Type::kArrive});
   hop.reply_arrived = true;
   if (parent.host->tier == kGateway) {
-    Rouse(*parent.host);
-    Turn turn(*this, parent.host->loop);
+    Rouse(*parent.loop);
+    Turn turn(*this, *parent.loop);
     turn.Enter(kRecv, hop.connection.caller_socket);
     turn.ReadReply(hop);
     Release(hop, &turn);
@@ -107,8 +108,8 @@ void Planner::Release(Hop& hop, Pen* caller) {
   connection.replied += hop.reply_size;
   if (random_.OneIn(kUsesOfAConnection)) {
     if (caller != nullptr) caller->Call(kClose, connection.caller_socket);
-    Rouse(*hop.host);
-    Turn turn(*this, hop.host->loop);
+    Rouse(*hop.loop);
+    Turn turn(*this, *hop.loop);
     turn.Call(kRecv, connection.callee_socket, 0, connection.sent);
     turn.Call(kClose, connection.callee_socket);
   } else {
@@ -118,18 +119,18 @@ void Planner::Release(Hop& hop, Pen* caller) {
 }
 
 // A loop's jobs are planned in order of arrival, so only now is it known that it ran out of them.
-void Planner::Park(Host& host) {
-  if (host.loop_asleep || host.loop.time >= now_) return;
-  Pen pen(host.tape.events, random_, host.loop.kit.thread, host.loop.time);
+void Planner::Park(Worker& loop) {
+  if (loop.polling || loop.time >= now_) return;
+  Pen pen(loop.host->tape.events, random_, loop.kit.thread, loop.time);
   pen.Block(kPoll);
-  host.loop.time = pen.time;
-  host.loop_asleep = true;
+  loop.time = pen.time;
+  loop.polling = true;
 }
 
-void Planner::Rouse(Host& host) {
-  Park(host);
-  Turn turn(*this, host.loop);
-  if (std::exchange(host.loop_asleep, false)) {
+void Planner::Rouse(Worker& loop) {
+  Park(loop);
+  Turn turn(*this, loop);
+  if (std::exchange(loop.polling, false)) {
     turn.ResumeAt(turn.time + 1);
     turn.Exit(kPoll, 0, 1);
   } else if (random_.OneIn(2)) {
@@ -145,8 +146,8 @@ void Planner::Arrive(Hop& hop) {
                               .object = connection.callee_socket,
                               .position = connection.sent + hop.request_size,
                               .type = Type::kArrive});
-  Rouse(host);
-  Turn turn(*this, host.loop);
+  Rouse(*hop.loop);
+  Turn turn(*this, *hop.loop);
   if (!std::exchange(connection.accepted, true)) {
     turn.Enter({Op::kAccept, SYS_accept4});
     turn.Exit({Op::kAccept, SYS_accept4}, connection.callee_socket);
@@ -167,7 +168,7 @@ void Planner::Enqueue(Hop& hop) {
   if (host.idle.empty()) return;
   Worker& worker = *host.idle.front();
   host.idle.pop_front();
-  Pen pen(host.tape.events, random_, host.loop.kit.thread, 0);
+  Pen pen(host.tape.events, random_, hop.loop->kit.thread, 0);
   pen.WakeOne(host.condition, worker.kit.thread);
   Fit(std::span(host.tape.events).last(3), pen.time, now_, now_ + kWakeSlot);
   Turn turn(*this, worker);

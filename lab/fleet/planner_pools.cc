@@ -44,9 +44,9 @@ void Planner::Look(Worker& worker) {
     if (During(Incident::kStall)) Sleep(turn, 500 * kMillisecond);
     return At(turn.time, Action::kCall, &worker);
   }
-  turn.Work(0.55);
-  if (During(Incident::kDisk) && &host == fleet_.tiers[kLedger].hosts[0] && random_.OneIn(2)) {
-    const Nanos slow = options_.shape == Shape::kFleet ? 4 * kMillisecond : kMillisecond;
+  turn.Work(0.6);
+  if (During(Incident::kDisk) && &host == fleet_.tiers[kLedger].hosts[0] && random_.OneIn(4)) {
+    const Nanos slow = options_.shape == Shape::kFleet ? 9 * kMillisecond : 2 * kMillisecond;
     Sync(turn, worker.kit.data_file, random_.Around(slow));
   }
   worker.lock = &host.locks[random_.OneIn(4) ? 1 + random_.Below(2) : 0];
@@ -101,7 +101,7 @@ void Planner::TryLock(Worker& worker) {
   if (&worker == &worker.host->compactor) {
     Sync(turn, worker.kit.data_file, kCompaction);
   } else {
-    turn.Work(0.15);
+    turn.Work(0.07);
   }
   At(turn.time, Action::kUnlock, &worker);
 }
@@ -123,7 +123,7 @@ void Planner::Unlock(Worker& worker) {
     }
   }
   if (&worker != &worker.host->compactor) {
-    turn.Work(0.3);
+    turn.Work(0.33);
     Reply(*worker.hop, turn);
     At(turn.time, Action::kLook, &worker);
   } else if (During(Incident::kLock)) {

@@ -60,20 +60,20 @@ class Pen {
       : time(time), events_(events), random_(random), thread_(thread) {}
 
   void Enter(Syscall call, Id object = 0, int32_t value = 0) {
-    Write(Type::kEnter, call, object, value, 0, 900);
+    Write(Type::kEnter, call, object, value, 0, 3000);
   }
   void Exit(Syscall call, Id object = 0, int32_t value = 0, uint32_t position = 0) {
-    Write(Type::kExit, call, object, value, position, call.op == Op::kOther ? 700 : 1500);
+    Write(Type::kExit, call, object, value, position, call.op == Op::kOther ? 1500 : 4500);
   }
   void Call(Syscall call, Id object = 0, int32_t value = 0, uint32_t position = 0) {
     Enter(call, object);
     Exit(call, object, value, position);
   }
   void SwitchOut(Off why, Id next = 0) {
-    Write(Type::kSwitchOut, {.flags = static_cast<uint8_t>(why)}, next, 0, 0, 1200);
+    Write(Type::kSwitchOut, {.flags = static_cast<uint8_t>(why)}, next, 0, 0, 2500);
   }
-  void SwitchIn(Id previous = 0) { Write(Type::kSwitchIn, {}, previous, 0, 0, 9000); }
-  void Mark(Type type, Id object = 0) { Write(type, {}, object, 0, 0, 600); }
+  void SwitchIn(Id previous = 0) { Write(Type::kSwitchIn, {}, previous, 0, 0, 12000); }
+  void Mark(Type type, Id object = 0) { Write(type, {}, object, 0, 0, 1500); }
 
   // Enters at once, so that a wake which is planned next cannot come before the entry.
   void Block(Syscall call, Id object = 0, int32_t value = 0, Off why = Off::kSleeping) {

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from statistics import median
-from typing import Optional
+from typing import Iterable, Optional
 
 from lab.grade.hops import HopIndex
 from lab.grade.truth import NO_REQUEST, Json, Truth
@@ -146,7 +146,7 @@ class _Grader:
                 self.score.fault("missing", f"{_show(hop)} is the root of {self.seen[id(hop)]}")
 
 
-def score_graphs(truth: Truth, graphs: list[Json]) -> GraphScore:
+def score_graphs(truth: Truth, graphs: Iterable[Json]) -> GraphScore:
     grader = _Grader(truth)
     for graph in graphs:
         grader.add(graph)

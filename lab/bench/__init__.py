@@ -1,0 +1,1 @@
+"""Benchmarks of a running cluster, each of which checks its answers."""

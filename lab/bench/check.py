@@ -1,0 +1,37 @@
+"""Checks a cluster's answers against the truth."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from lab.grade.graphs import score_graphs
+from lab.grade.product import STITCH, Source
+from lab.grade.report import percent
+from lab.grade.truth import Json, Truth
+from lab.grade.verdict import judge
+
+
+def stream_requests(address: str) -> Iterator[Json]:
+    command = [str(STITCH), "requests", "--json", "--cluster", address]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        yield from map(json.loads, process.stdout)
+    if process.returncode != 0:
+        raise RuntimeError("stitch requests failed")
+
+
+def check(address: str, folder: Path, events: int) -> Json:
+    """`right` is whether the promises held; the share of exact graphs stands beside it."""
+    source = Source("--cluster", address)
+    truth = Truth.load(folder)
+    audit = source.one("audit")
+    counts = score_graphs(truth, stream_requests(address)).counts
+    verdict = judge(truth, source.one("why"))
+    whole = audit["balanced"] and audit["acknowledged"] == events and audit["open"] == 0
+    return {
+        "graded": counts["requests"],
+        "exact": percent(counts["exact"], counts["requests"]),
+        "verdict": "right" if verdict.right else f"WRONG: {verdict.detail}",
+        "right": whole and verdict.right and not counts["wrong_proven"] + counts["bad_sums"],
+    }
