@@ -16,6 +16,9 @@ struct NodeOptions {
   Nanos silence_limit = 900 * kSecond;
   // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
   Nanos raw_retention = 60 * kSecond;
+  // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
+  Nanos keep_graphs = 6 * 3600 * kSecond;
+  Nanos keep_summaries = 28 * 24 * 3600 * kSecond;
 
   // Called once, when the node is a member, has read its disk and serves.
   std::function<void()> on_ready = [] {};

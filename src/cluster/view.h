@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,7 +27,7 @@ struct Progress {
   Window data_before = 0;  // One past its latest window with records; 0 if there is none.
 };
 
-struct HostWindow {
+struct TenureWindow {
   TenureId tenure = 0;
   Window window = 0;
   Bytes records;
@@ -65,7 +66,10 @@ class ClusterView {
   // The records of these tenures in `windows`, from memory or disk. Every owner gives the same
   // bytes. Nothing if one is not complete here to `windows.end`, or `windows.begin` is sealed.
   virtual void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
-                           std::function<void(std::optional<std::vector<HostWindow>>)> done) = 0;
+                           std::function<void(std::optional<std::vector<TenureWindow>>)> done) = 0;
+  // The bytes that ReadRecords would give, for the first `most` of `windows` that have any.
+  virtual std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures,
+                                                 WindowRange windows, size_t most) const = 0;
 
   // Asks every live node, so the totals include all that was acknowledged before the call.
   // Nothing if some stream's count cannot be had just now.

@@ -1,0 +1,1 @@
+stitch_library(results DEPS cluster join explain TEST_DEPS sim)

@@ -1,0 +1,270 @@
+#include "results/block_store.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/log.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr std::string_view kPrefix = "result-";
+constexpr size_t kCachedIndexes = 96;
+
+// Short-lived series get short segments, since space is freed by whole files.
+size_t EntriesPerSegment(const Series& series) {
+  return series.provisional || series.shelf == Shelf::kResidue ? 32 : 2048;
+}
+
+std::string NamePrefix(const Series& series) {
+  constexpr std::array<std::string_view, 4> kShelves = {"residue", "kept", "graphs", "rollup"};
+  const auto shelf = static_cast<size_t>(std::min(series.shelf, Shelf::kRollup));
+  return fmt::format("{}{}-", kPrefix, series.provisional ? "provisional" : kShelves[shelf]);
+}
+
+}  // namespace
+
+BlockStore::BlockStore(Disk& disk, uint64_t seed, uint64_t segment_bytes)
+    : disk_(disk), segment_bytes_(segment_bytes), next_name_(seed) {}
+
+void BlockStore::Open() {
+  disk_.SyncFolder();
+  unread_ = disk_.List();
+  std::erase_if(unread_, [](const Disk::Entry& file) { return !file.name.starts_with(kPrefix); });
+  RetryUnread();
+}
+
+void BlockStore::RetryUnread() {
+  std::erase_if(unread_, [this](const Disk::Entry& file) {
+    try {
+      Adopt(file);
+      return true;
+    } catch (const Error& error) {
+      Log("cannot read stored results: {}", error.what());
+      return false;
+    }
+  });
+}
+
+void BlockStore::Adopt(const Disk::Entry& file) {
+  // A file with no whole block holds nothing, and goes with the next sweep.
+  const SegmentInfo info = InspectSegment(disk_, file).value_or(SegmentInfo{.bytes = file.size});
+  // The last run may have ended between a write and its sync.
+  if (info.series.durable()) disk_.Sync(file.name);
+  const std::lock_guard lock(mutex_);
+  Row& row = rows_[info.series];
+  row.segments.emplace(info.windows.begin, std::make_shared<Segment>(file.name, info));
+  row.held += AsInterval(info.windows);
+}
+
+void BlockStore::Append(std::span<const Block> blocks, uint64_t seal) {
+  std::vector<Write> writes;
+  try {
+    for (const Block& block : blocks) {
+      Write& write = writes.emplace_back(Reserve(block, seal));
+      std::vector<Bytes> parts = EncodeBlock(block);
+      parts.push_back(EncodeTrailer(write.after));
+      for (const Bytes& part : parts) write.after.bytes += part.size();
+      disk_.Append(write.segment->name, parts);
+    }
+    bool created = false;
+    for (const Write& write : writes) {
+      if (!write.after.series.durable()) continue;
+      disk_.Sync(write.segment->name);
+      created |= write.before.bytes == 0;
+    }
+    if (created) disk_.SyncFolder();
+  } catch (const Error&) {
+    for (Write& write : writes) Retract(write);
+    throw;
+  }
+  for (const Write& write : writes) Commit(write);
+}
+
+BlockStore::Write BlockStore::Reserve(const Block& block, uint64_t seal) {
+  const std::lock_guard lock(mutex_);
+  auto& segments = rows_[block.series].segments;
+  const auto after = segments.lower_bound(block.windows.begin);
+  SegmentPtr segment = after == segments.begin() ? nullptr : std::prev(after)->second;
+  if (!segment || segment->writing || segment->room == 0 || !segment->damaged.empty() ||
+      segment->info.windows.end != block.windows.begin || segment->info.bytes >= segment_bytes_) {
+    segment = std::make_shared<Segment>(
+        Segment{.name = fmt::format("{}{:016x}", NamePrefix(block.series), next_name_++),
+                .info = {block.series, {block.windows.begin, block.windows.begin}},
+                .room = EntriesPerSegment(block.series)});
+    segments.emplace(block.windows.begin, segment);
+  }
+  segment->writing = true;
+  segment->room -= std::min(segment->room, block.entries.size() + 1);
+  Write write{segment, segment->info, segment->info};
+  write.after.windows.end = block.windows.end;
+  write.after.written = block.written;
+  write.after.seal = std::max(write.before.seal, seal);
+  return write;
+}
+
+void BlockStore::Retract(Write& write) {
+  try {
+    // After a failed sync the block reads well but may never reach the disk. The older trailer
+    // keeps a later run from counting it as a copy.
+    disk_.Append(write.segment->name, {EncodeTrailer(write.before)});
+  } catch (const Error& error) {
+    Log("cannot withdraw an unsynced block of results: {}", error.what());
+  }
+  write.before.bytes = write.after.bytes;
+  const std::lock_guard lock(mutex_);
+  write.segment->info = write.before;
+  write.segment->room = 0;
+  write.segment->writing = false;
+}
+
+void BlockStore::Commit(const Write& write) {
+  const std::lock_guard lock(mutex_);
+  write.segment->info = write.after;
+  write.segment->writing = false;
+  rows_[write.after.series].held += Interval(write.before.windows.end, write.after.windows.end);
+}
+
+Block BlockStore::Read(const Series& series, WindowRange windows, const ReadOptions& options) {
+  Block block{series, {windows.begin, windows.begin}};
+  size_t bytes = 0;
+  while (block.windows.end < windows.end) {
+    const std::optional<Segment> segment = Locate(series, block.windows.end);
+    if (!segment) break;
+    block.written = std::max(block.written, segment->info.written);
+    if (!ReadSegment(*segment, windows.end, options, bytes, block)) break;
+  }
+  return block;
+}
+
+std::optional<BlockStore::Segment> BlockStore::Locate(const Series& series, Window window) const {
+  const std::lock_guard lock(mutex_);
+  const auto row = rows_.find(series);
+  if (row == rows_.end() || Reach(row->second.held, window) == window) return std::nullopt;
+  const auto& segments = row->second.segments;
+  for (auto at = std::reverse_iterator(segments.upper_bound(window)); at != segments.rend(); ++at) {
+    Segment segment = *at->second;
+    const Window end = Reach(WindowSet(AsInterval(segment.info.windows)) - segment.damaged, window);
+    if (end == window) continue;
+    segment.info.windows.end = end;
+    return segment;
+  }
+  return std::nullopt;
+}
+
+bool BlockStore::ReadSegment(const Segment& segment, Window end, const ReadOptions& options,
+                             size_t& bytes, Block& block) {
+  const auto index = IndexOf(segment);
+  end = std::min({end, index->end, segment.info.windows.end});
+  auto place = std::ranges::lower_bound(index->places, block.windows.end, {},
+                                        [](const auto& found) { return found.row.window; });
+  for (; place != index->places.end() && place->row.window < end; ++place) {
+    const Table::Row& row = place->row;
+    if ((options.fields & Bit(row.field)) == 0) continue;
+    const Window stop = RoundDown(row.window, options.stride);
+    if (bytes >= options.bytes && !block.entries.empty() && block.entries.back().window < stop) {
+      block.windows.end = stop;
+      return false;
+    }
+    try {
+      Bytes content = disk_.Read(segment.name, place->offset, row.size);
+      Verify(row, content);
+      bytes += content.size();
+      block.entries.push_back({row.window, row.field, std::move(content)});
+    } catch (const Error& error) {
+      MarkDamaged(segment, {row.window, row.window + 1}, error.what());
+      std::erase_if(block.entries, [&](const Entry& entry) { return entry.window == row.window; });
+      end = row.window;
+    }
+  }
+  block.windows.end = std::max(block.windows.end, end);
+  return true;
+}
+
+std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) {
+  const auto named = [&](const auto& cached) { return cached.first == segment.name; };
+  SegmentIndex index{.end = segment.info.windows.begin};
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = std::ranges::find_if(indexes_, named); found != indexes_.end()) {
+      indexes_.splice(indexes_.begin(), indexes_, found);
+      if (found->second->end >= segment.info.windows.end) return found->second;
+      index = *found->second;
+    }
+  }
+  try {
+    while (index.end < segment.info.windows.end) {
+      index.ScanBlock(disk_, segment.name, segment.info.series);
+    }
+  } catch (const Error& error) {
+    MarkDamaged(segment, {index.end, segment.info.windows.end}, error.what());
+  }
+  const std::lock_guard lock(mutex_);
+  indexes_.remove_if(named);
+  indexes_.emplace_front(segment.name, std::make_shared<const SegmentIndex>(std::move(index)));
+  if (indexes_.size() > kCachedIndexes) indexes_.pop_back();
+  return indexes_.front().second;
+}
+
+void BlockStore::MarkDamaged(const Segment& segment, WindowRange windows, std::string_view reason) {
+  const std::lock_guard lock(mutex_);
+  const auto row = rows_.find(segment.info.series);
+  if (row == rows_.end()) return;
+  for (auto& [begin, stored] : row->second.segments) {
+    if (stored->name != segment.name) continue;
+    Log("{} is damaged, and will be read from another copy: {}", segment.name, reason);
+    stored->damaged += AsInterval(windows);
+  }
+  Recount(row->second);
+}
+
+void BlockStore::RemoveIf(const std::function<bool(const SegmentInfo&)>& unwanted) {
+  std::vector<std::string> names;
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto& [series, row] : rows_) {
+      const size_t removed = std::erase_if(row.segments, [&](const auto& stored) {
+        const Segment& segment = *stored.second;
+        if (segment.writing || !unwanted(segment.info)) return false;
+        names.push_back(segment.name);
+        return true;
+      });
+      if (removed > 0) Recount(row);
+    }
+    std::erase_if(rows_, [](const auto& row) { return row.second.segments.empty(); });
+  }
+  for (const std::string& name : names) disk_.Remove(name);
+}
+
+Holdings BlockStore::Held() const {
+  const std::lock_guard lock(mutex_);
+  Holdings holdings;
+  for (const auto& [series, row] : rows_) holdings.emplace_hint(holdings.end(), series, row.held);
+  return holdings;
+}
+
+std::vector<SegmentInfo> BlockStore::Segments() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<SegmentInfo> infos;
+  for (const auto& [series, row] : rows_) {
+    for (const auto& [begin, segment] : row.segments) infos.push_back(segment->info);
+  }
+  return infos;
+}
+
+void BlockStore::ForgetDamage(const Series& series) {
+  const std::lock_guard lock(mutex_);
+  const auto row = rows_.find(series);
+  if (row == rows_.end()) return;
+  for (auto& [begin, segment] : row->second.segments) segment->damaged.clear();
+  Recount(row->second);
+}
+
+void BlockStore::Recount(Row& row) {
+  row.held.clear();
+  for (const auto& [begin, segment] : row.segments) {
+    row.held += WindowSet(AsInterval(segment->info.windows)) - segment->damaged;
+  }
+}
+
+}  // namespace stitch::results

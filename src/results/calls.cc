@@ -1,0 +1,29 @@
+#include "results/calls.h"
+
+namespace stitch::results {
+
+Message Failure(std::string_view error) {
+  wire::Status status;
+  status.set_error(std::string(error));
+  return Pack(status);
+}
+
+Finished Responding(Network::Respond respond) {
+  return [respond = std::move(respond)](const std::string& error) { respond(Failure(error)); };
+}
+
+void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done) {
+  const auto error = std::make_shared<std::string>();
+  loop.Offload(
+      pool,
+      [work = std::move(work), error] {
+        try {
+          work();
+        } catch (const Error& thrown) {
+          *error = thrown.what();
+        }
+      },
+      [done = std::move(done), error] { done(*error); });
+}
+
+}  // namespace stitch::results

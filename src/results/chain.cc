@@ -1,0 +1,246 @@
+#include "results/chain.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "results/seat.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kPatience = 3 * kSecond;
+constexpr int kMostDoublings = 4;
+constexpr int kMostFailedLoads = 3;
+// A step that catches up covers at most this many windows with records,
+constexpr uint32_t kStepWindows = 64;
+// and about this many bytes of them for each node.
+constexpr uint64_t kStepBytes = 12 << 20;
+
+// Where the records that fit into one step end.
+Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room) {
+  std::map<Window, uint64_t> total;
+  for (const auto& [size, parts] : sizes.each) {
+    for (int i = 0; i < std::min(size.windows_size(), size.bytes_size()); ++i) {
+      total[size.windows(i)] += size.bytes(i);
+    }
+  }
+  uint32_t windows = 0;
+  for (const auto& [window, bytes] : total) {
+    if (bytes > room || ++windows > kStepWindows) return window;
+    room -= bytes;
+  }
+  return reach;
+}
+
+}  // namespace
+
+Chain::Chain(Site& site, const Options& options)
+    : site_(site),
+      options_(options),
+      lookahead_(options.provisional ? 0 : kSkewWindows),
+      patience_(kPatience << std::min(options.failures, kMostDoublings)),
+      era_(site.loop.Random() | 1),
+      epoch_(site.view.state().epoch()),
+      addresses_(LiveAddresses(site.view.state(), true)),
+      next_(options.first),
+      read_before_(options.first),
+      roster_revision_(site.view.state().roster_revision()) {}
+
+template <typename F>
+auto Chain::IfAlive(F callback) {
+  return [weak = weak_from_this(), callback = std::move(callback)](auto&& result) {
+    if (const auto alive = weak.lock()) callback(std::forward<decltype(result)>(result));
+  };
+}
+
+template <typename M, typename F>
+void Chain::Command(const M& method, Addressed<typename M::Request> requests, F next) {
+  // Long enough for the node to make calls of its own, and try another holder.
+  CallAll(site_.network, method, std::move(requests), 3 * patience_,
+          IfAlive([this, next = std::move(next)](const Replies<typename M::Reply>& replies) {
+            replies.error.empty() ? next(replies) : Fail(replies.error);
+          }));
+}
+
+void Chain::Advance(Goal goal, Done done) {
+  STITCH_CHECK(!busy());
+  done_ = std::move(done);
+  step_ = {.roster_revision = site_.view.state().roster_revision()};
+  if (!ChooseSources(goal.reach)) return End({});
+  Addressed<wire::MeasureRequest> requests;
+  for (const auto& [address, tenures] : step_.sources) {
+    wire::MeasureRequest request;
+    request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
+    *request.mutable_windows() = ToWire(WindowRange{read_before_, goal.reach});
+    request.set_most(kStepWindows + 1);
+    requests.push_back({address, {request}});
+  }
+  CallAll(site_.network, kMeasure, std::move(requests), patience_,
+          IfAlive([this, goal](const auto& sizes) { Plan(goal, sizes); }));
+}
+
+bool Chain::ChooseSources(Window reach) {
+  const pb::ControlState& state = site_.view.state();
+  for (const pb::Tenure& tenure : state.roster()) {
+    const Progress progress = site_.view.ProgressOf(tenure);
+    const bool spent = progress.complete_before >= reach && progress.data_before <= read_before_;
+    if (spent || tenure.first_window() >= reach) continue;
+    const auto owner = std::ranges::find(state.members(), tenure.owner(), &pb::Member::id);
+    if (owner != state.members().end() && owner->live()) {
+      step_.sources[owner->address()].push_back(tenure.id());
+    } else if (!options_.provisional) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Chain::Plan(Goal goal, const Replies<wire::MeasureReply>& sizes) {
+  if (!sizes.error.empty()) return End({});
+  const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 16,
+                                  site_.budget.limit(Budget::kResultDisk) / 64});
+  const Window least = std::max(next_, options_.keep_from) + 1;
+  Window reach = Fit(sizes, goal.reach, room * addresses_.size());
+  reach = std::min(std::max(reach, least + lookahead_), goal.reach);
+  if (!options_.provisional) {
+    // A new owner may not yet have sliced as far as the old one did.
+    for (const auto& size : sizes.each) reach = std::min(reach, size.head.complete_before());
+  }
+  step_.reach = reach;
+  step_.everything = goal.everything && reach == goal.reach;
+  step_.windows = {next_, step_.everything ? reach : reach - lookahead_};
+  if (step_.windows.end < least) return End({});
+  begun_ ? Load({}) : Open();
+}
+
+void Chain::Open() {
+  wire::OpenRequest request;
+  request.set_era(era_);
+  request.set_provisional(options_.provisional);
+  request.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  auto requests = ToEach(addresses_, request);
+  for (size_t i = 0; i < requests.size(); ++i) requests[i].second.head.set_index(i);
+  Command(kOpen, std::move(requests),
+          [this](const auto&) { options_.provisional ? Load({}) : FindResidues(); });
+}
+
+void Chain::FindResidues() {
+  const WindowRange last{next_ - 1, next_};
+  const auto choose = [this, last,
+                       spans = site_.catalogs.Spans(Shelf::kResidue, last)](const Atlas& atlas) {
+    if (spans.empty() && next_ > 0) return Fail("another node has moved the seal");
+    std::map<std::string, std::vector<Series>> residues;
+    for (const Span& span : spans) {
+      for (uint32_t partition = 0; partition < span.partitions; ++partition) {
+        const Series series = span.Of(partition, Shelf::kResidue);
+        const Atlas::Source source = atlas.Find(series, last, site_.loop.Random());
+        if (source.node == nullptr) return Fail("no live node holds a part of the sealed state");
+        residues[source.node->address].push_back(series);
+      }
+    }
+    Load(residues);
+  };
+  TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, patience_,
+             IfAlive(choose));
+}
+
+void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
+  wire::LoadRequest common;
+  common.set_era(era_);
+  common.set_round(++round_);
+  common.set_provisional(options_.provisional);
+  common.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  *common.mutable_windows() = ToWire(WindowRange{read_before_, step_.reach});
+  common.set_residue_window(next_ - 1);
+  common.set_timeout_ns(patience_);
+  for (const auto& [address, series] : residues) step_.sources[address];
+  Addressed<wire::LoadRequest> requests;
+  for (const auto& [address, tenures] : step_.sources) {
+    wire::LoadRequest request = common;
+    request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
+    if (const auto held = residues.find(address); held != residues.end()) {
+      for (const Series& series : held->second) *request.add_residues() = ToWire(series);
+    }
+    requests.push_back({address, {std::move(request)}});
+  }
+  // Streams move between owners with no change of members, and that should not end an era.
+  CallAll(site_.network, kLoad, std::move(requests), 2 * patience_,
+          IfAlive([this](const Replies<wire::Status>& replies) {
+            failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
+            if (failed_loads_ == 0) return Round(true);
+            failed_loads_ < kMostFailedLoads ? End({}) : Fail(replies.error);
+          }));
+}
+
+void Chain::Round(bool first) {
+  wire::RoundRequest request;
+  request.set_era(era_);
+  request.set_round(first ? round_ : ++round_);
+  request.set_timeout_ns(patience_);
+  if (first) {
+    *request.mutable_begin() = ToWire(step_.windows);
+    request.set_everything(step_.everything);
+    begun_ = true;
+    read_before_ = step_.reach;
+    roster_revision_ = step_.roster_revision;
+  }
+  Command(kRound, ToEach(addresses_, request), [this](const Replies<wire::RoundReply>& replies) {
+    const auto sent = [](const auto& reply) { return reply.head.sent(); };
+    std::ranges::any_of(replies.each, sent) ? Round(false) : Finish();
+  });
+}
+
+void Chain::Finish() {
+  const WindowRange kept{std::max(next_, options_.keep_from), step_.windows.end};
+  wire::FinishRequest request;
+  request.set_era(era_);
+  *request.mutable_windows() = ToWire(kept);
+  Command(kFinish, ToEach(addresses_, request), [this, kept](const Replies<wire::Status>& replies) {
+    const auto result = std::make_shared<std::pair<Settled, Parts>>();
+    result->first = {era_, static_cast<uint32_t>(addresses_.size()), kept};
+    const auto sum = [result, replies, now = site_.loop.Wall()] {
+      std::vector<Block> blocks;
+      blocks.reserve(replies.each.size());
+      for (const auto& reply : replies.each) blocks.push_back(DecodeBlock(reply.parts));
+      Block heads = SumHeads(blocks);
+      heads.written = now;
+      auto& [settled, parts] = *result;
+      if (!heads.entries.empty()) settled.first_data = heads.entries[0].window;
+      for (const Entry& entry : heads.entries) settled.ledger += HeadOf(entry).ledger;
+      parts = EncodeBlock(heads);
+    };
+    Attempt(site_.loop, Loop::Pool::kCompute, sum,
+            IfAlive([this, result](const std::string& error) {
+              step_.settled = result->first;
+              error.empty() ? Store(result->second) : Fail(error);
+            }));
+  });
+}
+
+void Chain::Store(Parts heads) {
+  wire::StoreRequest request;
+  request.set_era(era_);
+  request.set_seal(site_.view.seal().number() + 1);
+  request.set_copies(options_.provisional ? 1 : CopiesOf(site_.view.state()));
+  request.set_timeout_ns(patience_);
+  Command(kStore, ToEach(addresses_, request, heads), [this](const auto& replies) {
+    for (const auto& reply : replies.each) Raise(step_.settled.wanted, reply.head.wanted());
+    next_ = step_.windows.end;
+    End(step_.settled);
+  });
+}
+
+void Chain::Fail(const std::string& error) {
+  Log("the {} join of window {} failed, and will start again: {}",
+      options_.provisional ? "provisional" : "final", next_, error);
+  broken_ = true;
+  End({});
+}
+
+void Chain::End(std::optional<Settled> settled) {
+  // The callback may drop the chain.
+  const auto alive = shared_from_this();
+  std::exchange(done_, nullptr)(std::move(settled));
+}
+
+}  // namespace stitch::results

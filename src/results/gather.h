@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "results/atlas.h"
+#include "results/cluster_results.h"
+
+namespace stitch::results {
+
+// Lets a thread other than the loop's make calls and wait for them.
+struct Caller {
+  // Runs `start` on the loop, and returns what it passes to its callback.
+  template <typename Result>
+  Result Await(std::function<void(std::function<void(Result)>)> start) const {
+    const auto promise = std::make_shared<std::promise<Result>>();
+    std::future<Result> future = promise->get_future();
+    loop.Post([start = std::move(start), promise] {
+      start([promise](Result result) { promise->set_value(std::move(result)); });
+    });
+    const auto ready = [&](Nanos wait) {
+      return future.wait_for(std::chrono::nanoseconds(wait)) == std::future_status::ready;
+    };
+    wait(ready);
+    if (!ready(0)) throw Error("this stitcher is stopping");
+    return future.get();
+  }
+
+  template <typename M>
+  Replies<typename M::Reply> CallAll(const M& method, Addressed<typename M::Request> requests,
+                                     Nanos timeout) const {
+    auto replies = Await<Replies<typename M::Reply>>([=, &network = network](auto done) {
+      results::CallAll(network, method, requests, timeout, std::move(done));
+    });
+    if (!replies.error.empty()) throw Error("{}", replies.error);
+    return replies;
+  }
+
+  void Sleep(Nanos duration) const;
+
+  Loop& loop;
+  Network& network;
+  ClusterResults::Wait wait;
+};
+
+// One try at an answer: a consistent pair of catalogs, and who holds what they name.
+class Gatherer {
+ public:
+  struct Query {
+    Shelf shelf = Shelf::kKept;
+    uint32_t fields = 0;
+    wire::ReadRequest::Reduction reduction = wire::ReadRequest::NONE;
+    uint64_t hash = 0;
+    bool one_partition = false;  // Each has the same, so any will do.
+  };
+
+  // Later tries wait longer, and prefer other holders.
+  Gatherer(const Caller& caller, const std::string& home, WindowRange windows, int attempt);
+
+  // Visits the entries of the windows by era, partition and window, whoever holds them. Throws
+  // Error if any final ones cannot be had. Provisional ones have one copy, and may be missing.
+  void Read(const Query& query, WindowRange windows,
+            const std::function<void(const Entry&)>& visit) const;
+
+  const Catalogs& catalogs() const { return catalogs_; }
+  const wire::Survey& home() const { return home_; }
+
+ private:
+  struct Item {
+    Span span;  // Its windows are those still to be read.
+    uint32_t partition = 0;
+    std::vector<Entry> entries;
+  };
+
+  // Nothing, once the item has no more that can be read.
+  std::optional<std::pair<std::string, wire::ReadRequest>> NextRead(const Query& query,
+                                                                    Item& item) const;
+  void ReadAll(const Query& query, std::span<Item> items) const;
+  void SkipMissing(const Series& series, Item& item) const;
+
+  const Caller& caller_;
+  int attempt_;
+  wire::Survey home_;
+  Catalogs catalogs_;
+  Atlas atlas_;
+};
+
+}  // namespace stitch::results

@@ -1,0 +1,176 @@
+#include "results/holder.h"
+
+#include "base/log.h"
+#include "join/piece.h"
+#include "results/retention.h"
+#include "results/rollup.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
+constexpr Nanos kShunAfterFailure = 5 * kSecond;
+constexpr size_t kScrubBytes = 128 << 10;  // Each upkeep: 22 GB a day.
+
+Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
+  const Series series = FromWire(request.series());
+  const WindowRange windows = FromWire(request.windows());
+  if (request.reduction() == wire::ReadRequest::SUMMARIZE) {
+    const Bytes summary(SummarizeSeries(store, series, windows));
+    return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
+  }
+  Block block = store.Read(series, windows, {.fields = request.fields()});
+  if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
+  if (request.reduction() == wire::ReadRequest::FIND) {
+    for (const Entry& entry : std::exchange(block.entries, {})) {
+      if (auto found = FindRequest(entry.bytes.view(), {entry.window, request.hash()})) {
+        block.entries.push_back({entry.window, entry.field, Bytes(std::move(*found))});
+      }
+    }
+  }
+  return block;
+}
+
+}  // namespace
+
+Holder::Holder(Site& site) : site_(site) {
+  Serve(site.network, kPublish, [this](const auto& request, const auto& respond) {
+    if (site_.open) site_.catalogs.Learn(request.head.sealed(), request.head.provisional());
+    respond({});
+  });
+  Serve(site.network, kSurvey,
+        [this](const auto& request, const auto& respond) { Survey(request.head, respond); });
+  Serve(site.network, kRead,
+        [this](const auto& request, const auto& respond) { Read(request.head, respond); });
+  Serve(site.network, kPut, [this](auto request, const auto& respond) {
+    site_.RequireOpen();
+    Put(std::move(request.parts), request.head.seal(), [this, respond](const std::string& error) {
+      wire::PutReply reply;
+      reply.set_error(error);
+      *reply.mutable_wanted() = usage_.wanted;
+      respond(Pack(reply));
+    });
+  });
+}
+
+void Holder::Start() {
+  settled_ = site_.catalogs;
+  Upkeep();
+}
+
+void Holder::Put(Parts parts, uint64_t seal, Finished done) {
+  Change([this, parts = std::move(parts), seal] { site_.store.Append(DecodeBlocks(parts), seal); },
+         [this, done = std::move(done)](const std::string& error) {
+           if (!error.empty()) {
+             if (site_.loop.Steady() >= failing_until_) Log("cannot store results: {}", error);
+             failing_until_ = site_.loop.Steady() + kShunAfterFailure;
+           }
+           done(error);
+         });
+}
+
+bool Holder::Unwilling() const {
+  return site_.loop.Steady() < failing_until_ || site_.budget.Full(Budget::kResultDisk);
+}
+
+void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
+  site_.RequireOpen();
+  wire::Survey survey;
+  for (const auto& [series, held] : site_.store.Held()) {
+    const WindowSet asked = held & AsInterval(FromWire(request.windows()));
+    if (series.shelf >= Shelf::kRollup || asked.empty()) continue;
+    wire::Survey::Holding& holding = *survey.add_holdings();
+    *holding.mutable_series() = ToWire(series);
+    for (const Interval run : asked) *holding.add_windows() = ToWire(AsRange(run));
+  }
+  *survey.mutable_sealed() = site_.catalogs.sealed;
+  *survey.mutable_provisional() = site_.catalogs.provisional;
+  *survey.mutable_wanted() = usage_.wanted;
+  survey.set_unwilling(Unwilling());
+  if (request.with_hosts()) {
+    for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
+      survey.add_live_addresses(address);
+    }
+    for (const pb::Tenure& tenure : site_.view.state().roster()) {
+      const Window complete_before = site_.view.ProgressOf(tenure).complete_before;
+      if (complete_before == kEndOfTime) continue;
+      wire::Survey::Host& host = *survey.add_hosts();
+      host.set_name(tenure.host());
+      host.set_complete_before(complete_before);
+    }
+  }
+  respond(Pack(survey));
+}
+
+void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {
+  site_.RequireOpen();
+  const auto reply = std::make_shared<Message>();
+  Attempt(
+      site_.loop, Loop::Pool::kDisk,
+      [this, request, reply] {
+        const Block block = Reduce(site_.store, request);
+        wire::ReadReply head;
+        head.set_end(block.windows.end);
+        *reply = Pack(head, EncodeBlock(block));
+      },
+      [reply, respond](const std::string& error) {
+        respond(error.empty() ? std::move(*reply) : Failure(error));
+      });
+}
+
+void Holder::Change(Task work, Finished done) {
+  const auto usage = std::make_shared<std::optional<Usage>>();
+  const auto change = [this, work = std::move(work), usage, catalogs = site_.catalogs,
+                       limit = site_.budget.limit(Budget::kResultDisk), now = site_.loop.Wall()] {
+    work();
+    const std::vector<SegmentInfo> segments = site_.store.Segments();
+    *usage = Usage{.wanted = WantedFloors(segments, catalogs, limit, site_.options, now)};
+    for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
+  };
+  Attempt(site_.loop, Loop::Pool::kDisk, change,
+          [this, usage, done = std::move(done)](const std::string& error) {
+            if (*usage) usage_ = **usage;
+            site_.budget.Set(Budget::kResultDisk, usage_.bytes);
+            done(error);
+          });
+}
+
+void Holder::Upkeep() {
+  const auto work = [this, settled = std::exchange(settled_, site_.catalogs),
+                     catalogs = site_.catalogs, limit = site_.budget.limit(Budget::kResultDisk),
+                     failing = site_.loop.Steady() < failing_until_] {
+    Sweep(site_.store, settled, limit);
+    site_.store.RetryUnread();
+    const Holdings held = site_.store.Held();
+    Scrub(held, catalogs);
+    for (const auto& [series, windows] : held) {
+      if (series.shelf != Shelf::kKept || failing) continue;
+      RollUp(site_.store, held, series, catalogs.Needed(series));
+    }
+  };
+  Change(work, [this](const std::string& error) {
+    if (!error.empty()) {
+      Log("cannot look after stored results: {}", error);
+      failing_until_ = site_.loop.Steady() + kShunAfterFailure;
+    }
+    site_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });
+  });
+}
+
+// Reading is what finds damage, which then shows in surveys as a missing copy.
+void Holder::Scrub(const Holdings& held, const Catalogs& catalogs) {
+  auto& [series, window] = scrubbed_;
+  for (auto at = held.lower_bound(series); at != held.end(); ++at) {
+    if (at->first != std::exchange(series, at->first)) window = 0;
+    const WindowRange rest = Overlap(catalogs.Needed(series), {window, kEndOfTime});
+    const WindowSet unread = at->second & AsInterval(rest);
+    if (!series.durable() || unread.empty()) continue;
+    const WindowRange run = AsRange(*unread.begin());
+    window = site_.store.Read(series, run, {.bytes = kScrubBytes}).windows.end;
+    // A series that grows is left at its end, or the others would never get a turn.
+    if (window < rest.end) return;
+  }
+  scrubbed_ = {};
+}
+
+}  // namespace stitch::results

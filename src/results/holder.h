@@ -1,0 +1,40 @@
+#pragma once
+
+#include "results/calls.h"
+#include "results/site.h"
+
+namespace stitch::results {
+
+// Serves a node's stored results, and looks after them: roll-ups, retention and scrubbing.
+class Holder {
+ public:
+  explicit Holder(Site& site);
+
+  // For a site that is open.
+  void Start();
+  // Syncs the blocks that `parts` encode, for seal number `seal`.
+  void Put(Parts parts, uint64_t seal, Finished done);
+  // Whether this node should be given no copies that others could take.
+  bool Unwilling() const;
+
+ private:
+  struct Usage {
+    uint64_t bytes = 0;
+    wire::Floors wanted;
+  };
+
+  void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
+  void Read(const wire::ReadRequest& request, const Network::Respond& respond);
+  // Runs `work` on the store off the loop, and then takes note of what the store uses.
+  void Change(Task work, Finished done);
+  void Upkeep();
+  void Scrub(const Holdings& held, const Catalogs& catalogs);
+
+  Site& site_;
+  Usage usage_;
+  Nanos failing_until_ = 0;
+  Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
+  std::pair<Series, Window> scrubbed_;
+};
+
+}  // namespace stitch::results

@@ -1,0 +1,92 @@
+#include "results/schedule.h"
+
+#include <algorithm>
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kSamplePeriod = 50 * kMillisecond;
+// How long a window waits for the rest once most hosts have passed it, and once any has.
+constexpr Nanos kWaitAfterMajority = 500 * kMillisecond;
+constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
+constexpr Nanos kStall = 2 * kSecond;
+constexpr Nanos kPaceSpan = 4 * kSecond;
+// Data this close to the clock is live.
+constexpr Window kLiveWindows = 20;
+
+}  // namespace
+
+Front Front::Of(const ClusterView& view) {
+  Front front;
+  for (const pb::Tenure& tenure : view.state().roster()) {
+    const Progress progress = view.ProgressOf(tenure);
+    front.data_before = std::max(front.data_before, progress.data_before);
+    if (progress.complete_before == kEndOfTime) continue;
+    front.passed.push_back(progress.complete_before);
+    if (progress.complete_before > tenure.first_window()) {
+      front.lead = std::max(front.lead, progress.complete_before);
+    }
+  }
+  front.lead = std::max(front.lead, front.data_before);
+  std::ranges::sort(front.passed);
+  return front;
+}
+
+std::optional<Goal> FinalGoal(const Front& front, const wire::Catalog& sealed, Window read_before,
+                              Window clock) {
+  const Window sealed_before = EndOf(sealed);
+  Window reach = front.lead;
+  if (front.passed.empty()) {
+    const bool settled = sealed.drained() || sealed_before == 0;
+    if (settled && reach <= sealed_before) return std::nullopt;
+    reach = std::max({reach, read_before, sealed_before + 1});
+    if (reach <= clock) return Goal{reach, true};
+  } else {
+    reach = std::min(reach, front.passed.front());
+  }
+  reach = std::min(reach, clock + kSkewWindows);
+  if (reach - kSkewWindows <= sealed_before) return std::nullopt;
+  return Goal{reach};
+}
+
+void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {
+  if (!samples_.empty() && steady - samples_.back().time < kSamplePeriod) return;
+  const auto passed = [&](size_t rank) {
+    return front.passed.empty() ? front.lead : std::min(front.passed[rank], front.lead);
+  };
+  const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
+  samples_.push_back({steady, passed(0), passed(middle), front.lead, sealed_before});
+  while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
+}
+
+Window Pacer::Due(const Front& front, Window from, Window clock) const {
+  const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
+  if (!live && !Stalled()) return from;
+  const auto punctual = std::ranges::lower_bound(front.passed, from);
+  Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
+  if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);
+  if (const Sample* then = Before(kWaitAfterLead)) due = std::max(due, then->lead);
+  return std::min(due, clock);
+}
+
+const Pacer::Sample* Pacer::Before(Nanos age) const {
+  if (samples_.empty()) return nullptr;
+  const auto after =
+      std::ranges::upper_bound(samples_, samples_.back().time - age, {}, &Sample::time);
+  return after == samples_.begin() ? nullptr : &*std::prev(after);
+}
+
+bool Pacer::Stalled() const {
+  const Sample* then = Before(kStall);
+  return then != nullptr && then->slowest == samples_.back().slowest &&
+         then->sealed_before == samples_.back().sealed_before;
+}
+
+bool Pacer::InRealTime() const {
+  const Sample* then = Before(kPaceSpan);
+  if (then == nullptr) return false;
+  const Window elapsed = (samples_.back().time - then->time) / kWindowLength;
+  return std::abs(samples_.back().lead - then->lead - elapsed) <= 1;
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,53 @@
+// When windows may be joined, from how far the hosts have come.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "cluster/view.h"
+#include "results/chain.h"
+
+namespace stitch::results {
+
+// The roster's progress at one moment.
+struct Front {
+  static Front Of(const ClusterView& view);
+
+  std::vector<Window> passed;  // Sorted: the `complete_before` of each open stream.
+  Window lead = 0;             // The furthest that any stream's batches have come.
+  Window data_before = 0;
+};
+
+// What a final step may read, if it can settle anything. `read_before` is the seal's, and `clock`
+// is the present window.
+std::optional<Goal> FinalGoal(const Front& front, const wire::Catalog& sealed, Window read_before,
+                              Window clock);
+
+// Decides how far provisional results should go.
+class Pacer {
+ public:
+  // Call it several times a second.
+  void Observe(const Front& front, Window sealed_before, Nanos steady);
+  // Windows from `from` to the result are due. It waits briefly for hosts that have kept up so far,
+  // and not at all for the rest. Nothing is due while final results come as fast as the data does.
+  Window Due(const Front& front, Window from, Window clock) const;
+
+ private:
+  struct Sample {
+    Nanos time = 0;
+    Window slowest = 0;
+    Window majority = 0;
+    Window lead = 0;
+    Window sealed_before = 0;
+  };
+
+  // The latest sample that is at least so old.
+  const Sample* Before(Nanos age) const;
+  bool Stalled() const;
+  bool InRealTime() const;
+
+  std::deque<Sample> samples_;
+};
+
+}  // namespace stitch::results

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/options.h"
+#include "cluster/view.h"
+#include "results/block_store.h"
+#include "results/catalog.h"
+#include "store/budget.h"
+
+namespace stitch::results {
+
+// What the parts of one node's results plane share. Only `store` may be used off the loop.
+struct Site {
+  void RequireOpen() const {
+    if (!open) throw Error("this stitcher is still starting");
+  }
+
+  Loop& loop;
+  Network& network;
+  ClusterView& view;
+  Budget& budget;
+  const NodeOptions options;
+  BlockStore store;
+  Catalogs catalogs;  // The newest that this node has heard of.
+  bool open = false;  // The view is valid, and the store has been opened.
+};
+
+// The addresses of live members: all, or only those that do not drain. The first of the latter
+// coordinates. Two nodes may both think so for a while, which costs time and nothing else.
+inline std::vector<std::string> LiveAddresses(const pb::ControlState& state, bool staying_only) {
+  std::vector<std::string> addresses;
+  for (const pb::Member& member : state.members()) {
+    if (member.live() && !(staying_only && member.draining()))
+      addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,270 @@
+#include "results/worker.h"
+
+#include <map>
+
+#include "base/hash.h"
+#include "results/seat.h"
+
+namespace stitch::results {
+
+// This node's place in a chain.
+struct Worker::Member {
+  Series series;
+  std::vector<std::string> addresses;
+  Seat seat;
+  std::map<uint64_t, Seat::Mail> mail;  // By round.
+  size_t memory = 0;
+};
+
+namespace {
+
+// Puts blocks on the first `copies` of `candidates` that take them.
+class Placing : public std::enable_shared_from_this<Placing> {
+ public:
+  Placing(Network& network, std::vector<std::string> candidates, Letter<wire::PutRequest> request,
+          Nanos timeout, Network::Respond respond)
+      : network_(network),
+        candidates_(std::move(candidates)),
+        request_(std::move(request)),
+        timeout_(timeout),
+        respond_(std::move(respond)) {}
+
+  void Place(size_t copies) {
+    if (copies == 0) reply_.clear_error();
+    if (copies == 0 || copies > candidates_.size()) return respond_(Pack(reply_));
+    const std::vector chosen(candidates_.begin(), candidates_.begin() + copies);
+    candidates_.erase(candidates_.begin(), candidates_.begin() + copies);
+    CallAll(network_, kPut, ToEach(chosen, request_.head, request_.parts), timeout_,
+            [self = shared_from_this()](const Replies<wire::PutReply>& replies) {
+              size_t failed = 0;
+              for (const auto& reply : replies.each) {
+                failed += !reply.head.error().empty();
+                Raise(*self->reply_.mutable_wanted(), reply.head.wanted());
+              }
+              self->reply_.set_error(replies.error);
+              self->Place(failed);
+            });
+  }
+
+ private:
+  Network& network_;
+  std::vector<std::string> candidates_;
+  Letter<wire::PutRequest> request_;
+  Nanos timeout_;
+  Network::Respond respond_;
+  wire::PutReply reply_;
+};
+
+// The partition's own node, then the others in a turn that gives each node one second copy.
+std::vector<std::string> Candidates(std::vector<std::string> addresses, const Series& series) {
+  std::ranges::rotate(addresses, addresses.begin() + series.partition);
+  if (addresses.size() > 2) {
+    const size_t turn = Mix(series.era) % (addresses.size() - 1);
+    std::rotate(addresses.begin() + 1, addresses.begin() + 1 + turn, addresses.end());
+  }
+  return addresses;
+}
+
+Addressed<wire::SharesRequest> SplitShares(const wire::LoadRequest& request,
+                                           const std::vector<TenureWindow>& records,
+                                           BlockStore& store) {
+  wire::SharesRequest head;
+  head.set_era(request.era());
+  head.set_round(request.round());
+  auto letters = ToEach({request.addresses().begin(), request.addresses().end()}, head);
+  const auto add = [&](std::vector<Bytes> shares, std::optional<Window> window) {
+    for (size_t i = 0; i < letters.size(); ++i) {
+      if (shares[i].empty()) continue;
+      if (window) letters[i].second.head.add_windows(*window);
+      letters[i].second.parts.push_back(std::move(shares[i]));
+    }
+  };
+
+  std::map<Window, std::vector<Bytes>> by_window;
+  for (const TenureWindow& record : records) by_window[record.window].push_back(record.records);
+  for (const auto& [window, hosts] : by_window) add(SplitRecords(hosts, letters.size()), window);
+  for (const wire::Series& series : request.residues()) {
+    const Window window = request.residue_window();
+    const Block block = store.Read(FromWire(series), {window, window + 1}, {});
+    if (Empty(block.windows)) throw Error("a residue is not held here");
+    for (const Entry& entry : block.entries) add(SplitResidue(entry.bytes, letters.size()), {});
+  }
+  std::erase_if(letters, [](const auto& letter) { return letter.second.parts.empty(); });
+  return letters;
+}
+
+}  // namespace
+
+Worker::Worker(Site& site) : site_(site) {
+  Network& network = site.network;
+  Serve(network, kMeasure, [this](auto request, auto respond) { Measure(request.head, respond); });
+  Serve(network, kOpen, [this](auto request, auto respond) {
+    Open(request.head);
+    respond({});
+  });
+  Serve(network, kLoad,
+        [this](auto request, auto respond) { Load(request.head, Responding(respond)); });
+  Serve(network, kShares, [this](auto request, auto respond) {
+    Seat::Mail& mail = Find(request.head.era())->mail[request.head.round()];
+    for (int i = 0; Bytes & part : request.parts) {
+      if (i < request.head.windows_size()) {
+        mail.records.emplace_back(request.head.windows(i++), std::move(part));
+      } else {
+        mail.residues.push_back(std::move(part));
+      }
+    }
+    respond({});
+  });
+  Serve(network, kRound, [this](auto request, auto respond) { Round(request.head, respond); });
+  Serve(network, kDeliver, [this](auto request, auto respond) {
+    const auto member = Find(request.head.era());
+    std::vector<Bytes>& messages = member->mail[request.head.round()].messages;
+    messages.resize(member->addresses.size());
+    if (request.head.from() >= messages.size() || request.parts.size() != 1) {
+      throw Error("a malformed delivery");
+    }
+    messages[request.head.from()] = std::move(request.parts[0]);
+    respond({});
+  });
+  Serve(network, kFinish, [this](auto request, auto respond) { Finish(request.head, respond); });
+  Serve(network, kStore,
+        [this](auto request, auto respond) { Store(std::move(request), respond); });
+}
+
+void Worker::Measure(const wire::MeasureRequest& request, const Network::Respond& respond) {
+  site_.RequireOpen();
+  const std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
+  wire::MeasureReply reply;
+  reply.set_complete_before(kEndOfTime);
+  for (const TenureId tenure : tenures) {
+    const Progress progress = site_.view.LocalProgress(tenure).value_or(Progress{});
+    reply.set_complete_before(std::min(reply.complete_before(), progress.complete_before));
+  }
+  for (const auto& [window, bytes] :
+       site_.view.RecordBytes(tenures, FromWire(request.windows()), request.most())) {
+    reply.add_windows(window);
+    reply.add_bytes(bytes);
+  }
+  respond(Pack(reply));
+}
+
+void Worker::Open(const wire::OpenRequest& request) {
+  site_.RequireOpen();
+  const size_t partitions = request.addresses().size();
+  if (request.index() >= partitions) throw Error("no partition has index {}", request.index());
+  const Series series{request.era(), request.index(), Shelf::kKept, request.provisional()};
+  std::shared_ptr<Member> member(new Member{
+      series, {request.addresses().begin(), request.addresses().end()}, Seat(series, partitions)});
+  std::swap(member, members_[request.provisional()]);
+  // Freeing a large partition takes a while.
+  site_.loop.Offload(
+      Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
+}
+
+void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
+  site_.RequireOpen();
+  const WindowRange windows = FromWire(request.windows());
+  std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
+  if (request.provisional()) {
+    std::erase_if(tenures, [&](TenureId tenure) {
+      return site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before < windows.end;
+    });
+  }
+  if (tenures.empty()) return Scatter(request, {}, done);
+  site_.view.ReadRecords(tenures, windows, [this, request, done](auto records) {
+    records ? Scatter(request, std::move(*records), done) : done("its records are not complete");
+  });
+}
+
+void Worker::Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
+                     const Finished& done) {
+  const auto letters = std::make_shared<Addressed<wire::SharesRequest>>();
+  Attempt(
+      site_.loop, request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
+      [this, request, records = std::move(records), letters] {
+        *letters = SplitShares(request, records, site_.store);
+      },
+      [this, letters, timeout = request.timeout_ns(), done](const std::string& error) {
+        if (!error.empty()) return done(error);
+        CallAll(site_.network, kShares, std::move(*letters), timeout,
+                [done](const auto& replies) { done(replies.error); });
+      });
+}
+
+void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  Seat::Mail mail = std::move(member->mail[request.round()]);
+  mail.messages.resize(member->addresses.size());
+  member->mail.erase(member->mail.begin(), member->mail.upper_bound(request.round()));
+
+  const auto letters = std::make_shared<Addressed<wire::DeliverRequest>>();
+  auto work = [member, request, mail = std::move(mail), letters]() mutable {
+    Partition::Outbox outbox =
+        request.has_begin()
+            ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
+            : member->seat.Step(mail);
+    wire::DeliverRequest head;
+    head.set_era(request.era());
+    head.set_round(request.round() + 1);
+    head.set_from(member->series.partition);
+    for (size_t i = 0; i < outbox.size(); ++i) {
+      if (!outbox[i].empty()) letters->push_back({member->addresses[i], {head, {outbox[i]}}});
+    }
+  };
+  Attempt(site_.loop, Loop::Pool::kCompute, std::move(work),
+          [this, letters, timeout = request.timeout_ns(), respond](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            CallAll(site_.network, kDeliver, std::move(*letters), timeout,
+                    [respond](const Replies<wire::Status>& replies) {
+                      wire::RoundReply reply;
+                      reply.set_sent(!replies.each.empty());
+                      reply.set_error(replies.error);
+                      respond(Pack(reply));
+                    });
+          });
+}
+
+void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  const auto result = std::make_shared<std::pair<Parts, size_t>>();
+  Attempt(
+      site_.loop, Loop::Pool::kCompute,
+      [member, result, windows = FromWire(request.windows())] {
+        result->first = EncodeBlock(member->seat.Finish(windows));
+        result->second = member->seat.MemoryBytes();
+      },
+      [this, member, result, respond](const std::string& error) {
+        member->memory = result->second;
+        size_t memory = 0;
+        for (const auto& each : members_) memory += each ? each->memory : 0;
+        site_.budget.Set(Budget::kResultMemory, memory);
+        respond(error.empty() ? Message{.parts = std::move(result->first)} : Failure(error));
+      });
+}
+
+void Worker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {
+  const auto member = Find(request.head.era());
+  if (request.head.copies() > member->addresses.size()) throw Error("too few nodes for the copies");
+  const auto put = std::make_shared<Letter<wire::PutRequest>>();
+  put->head.set_seal(request.head.seal());
+  Attempt(
+      site_.loop, Loop::Pool::kCompute,
+      [member, put, heads = std::move(request.parts)] {
+        put->parts = EncodeBlocks(member->seat.TakeBlocks(DecodeBlock(heads)));
+      },
+      [this, member, put, head = request.head, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        std::make_shared<Placing>(site_.network, Candidates(member->addresses, member->series),
+                                  std::move(*put), head.timeout_ns(), respond)
+            ->Place(head.copies());
+      });
+}
+
+std::shared_ptr<Worker::Member> Worker::Find(uint64_t era) const {
+  for (const auto& member : members_) {
+    if (member && member->series.era == era) return member;
+  }
+  throw Error("it has no partition of this chain");
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "results/calls.h"
+#include "results/site.h"
+
+namespace stitch::results {
+
+// A node's side of the join: it supplies its streams' records, and runs one partition of the final
+// chain and one of the provisional. It does what a Chain tells it, and all its state is a cache.
+class Worker {
+ public:
+  explicit Worker(Site& site);
+
+ private:
+  struct Member;
+
+  void Measure(const wire::MeasureRequest& request, const Network::Respond& respond);
+  void Open(const wire::OpenRequest& request);
+  void Load(const wire::LoadRequest& request, const Finished& done);
+  void Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
+               const Finished& done);
+  void Round(const wire::RoundRequest& request, const Network::Respond& respond);
+  void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
+  void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
+  std::shared_ptr<Member> Find(uint64_t era) const;
+
+  Site& site_;
+  std::array<std::shared_ptr<Member>, 2> members_;  // Final, then provisional.
+};
+
+}  // namespace stitch::results
