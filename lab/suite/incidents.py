@@ -15,6 +15,7 @@ from lab.suite.services.python_backends import connect_database, split_address
 
 blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
 proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
+unsplit = scenario(Purpose.INCIDENT, Shape.UNSPLIT)
 WAITING = ["lock", "wait"]  # Where nothing in the kernel's record tells the two apart.
 BUSY_LOOP = ["cpu", "queue"]
 
@@ -119,7 +120,7 @@ def hot_lock(run: Run) -> None:
     hot = dict(guard_times=64, guard_us=4, work_us=500, log_locks=True)
     rare = dict(incident="hold", holder_does="sleep", incident_ms=40, incident_every_ms=500)
     options: Json = {"order": {"threads": 32, **hot, **rare}}
-    run.load_through_incident(*payments.tiers(run, options, ["ledger", "order"], 1), rate=1000)
+    run.load_through_incident(*payments.tiers(run, options, ["ledger", "order"], 1), rate=1300)
 
 
 @blocking
@@ -208,9 +209,7 @@ def mariadb_row_lock(run: Run) -> None:
     _row_lock(run, stores.mariadb(run), query, "tid")
 
 
-@proxied
-def redis_slow_command(run: Run) -> None:
-    cache = stores.redis(run)
+def _slow_redis(run: Run, cache: Json, service: str) -> None:
     client = run.enter_context(socket.create_connection(split_address(cache["address"])))
     command = f'EVAL "for i = 1, {run.random.randint(8, 14)}e6 do end" 0\r\n'.encode()
 
@@ -218,8 +217,14 @@ def redis_slow_command(run: Run) -> None:
         client.sendall(command)
         client.recv(64)
 
-    front = proxies.haproxy(run, [middle.python(run, [cache])])
+    front = proxies.haproxy(run, [service])
     _inject(run, [front], {"host": "redis", "kind": BUSY_LOOP}, run_script, front=FRONT)
+
+
+@proxied
+def redis_slow_command(run: Run) -> None:
+    cache = stores.redis(run)
+    _slow_redis(run, cache, middle.python(run, [cache]))
 
 
 @blocking
@@ -261,10 +266,33 @@ def node_blocked_loop(run: Run) -> None:
     _inject(run, [front], {"host": "node", "kind": BUSY_LOOP}, front=FRONT)
 
 
-@scenario(Purpose.INCIDENT, Shape.UNSPLIT)
+def _ledger_with_lock_incident(run: Run) -> Json:
+    hold = dict(incident="hold", holder_does="sleep")
+    return http(payments.host(run, "ledger-1", options=hold))
+
+
+@unsplit
 def lock_behind_go(run: Run) -> None:
-    hold = {_one_of(run, "ledger"): dict(incident="hold", holder_does="sleep")}
-    run.load_through_incident(middle.go(run, [*map(http, payments.tiers(run, hold, ["ledger"]))]))
+    stage = [_ledger_with_lock_incident(run), http(payments.host(run, "ledger-2"))]
+    run.load_through_incident(middle.go(run, stage))
+
+
+@unsplit
+def lock_behind_http2(run: Run) -> None:
+    back = middle.node(run, [_ledger_with_lock_incident(run)], http2=True)
+    run.load_through_incident(proxies.haproxy(run, [back], server="proto h2"), front=FRONT)
+
+
+@unsplit
+def slow_redis_pipelined(run: Run) -> None:
+    cache = stores.redis(run)
+    _slow_redis(run, cache, middle.node(run, [cache], pipelined=True))
+
+
+@unsplit
+def slow_uring_server(run: Run) -> None:
+    service = middle.python(run, [middle.uring_cache(run)])
+    _inject(run, [service], {"host": "uring", "kind": ["sleep", "queue", "unknown"]})
 
 
 @scenario(Purpose.CALM, Shape.PROXY, runs=5)

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from lab.grade.truth import Json, append_lines
-from lab.suite.run import Run, free_address
+from lab.suite.run import Run, free_address, port_of
 
 SERVICES = Path(__file__).parent / "services"
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
@@ -64,3 +64,11 @@ def go(run: Run, *stages: list[Json], **settings: object) -> str:
     program = run.scratch / "service"
     subprocess.run(["go", "build", "-o", program, SERVICES / "service.go"], check=True)
     return _start(run, "go", list(stages), settings, "env", "GOMAXPROCS=4", program)
+
+
+def uring_cache(run: Run) -> Json:
+    """A back end that speaks like Redis."""
+    program, address = run.scratch / "uring_cache", free_address()
+    subprocess.run(["clang-19", SERVICES / "uring_cache.c", "-luring", "-o", program], check=True)
+    run.serve("uring", "uring", address, program, port_of(address), trouble_file(run))
+    return {"kind": "redis", "host": "uring", "address": address, "pool": 8}

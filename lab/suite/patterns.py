@@ -4,7 +4,7 @@ import subprocess
 import time
 
 from lab.suite import machine, middle, payments, proxies, stores
-from lab.suite.middle import http
+from lab.suite.middle import http, trouble_file
 from lab.suite.proxies import FRONT
 from lab.suite.run import Run, free_address, port_of
 from lab.suite.scenario import Purpose, Shape, scenario
@@ -138,6 +138,21 @@ def sendfile_replies(run: Run) -> None:
 
 
 @blocking
+def sequence_wrap(run: Run) -> None:
+    """Over 4 GiB pass through one connection."""
+    back = middle.python(run, [stores.redis(run)], host="python-2", reply="sendfile", size=1 << 24)
+    front = middle.python(run, [http(back, pool=1)], host="python-1")
+    run.load(front, rate=40, seconds=8, patience=60)
+
+
+@blocking
+def background_calls(run: Run) -> None:
+    """A thread that serves no request keeps polling the cache, through the requests' own pool."""
+    trouble_file(run).touch()
+    run.load(middle.python(run, [stores.redis(run)], trouble="poll"))
+
+
+@blocking
 def tls_kept_alive(run: Run) -> None:
     _python_chain(run, tls=_certificate(run))
 
@@ -236,7 +251,9 @@ def haproxy_threads_java(run: Run) -> None:
 
 @proxied
 def haproxy_upstreams_full(run: Run) -> None:
-    run.load(proxies.haproxy(run, _ledgers(run), limit=2), front=FRONT, rate=2000, seconds=2)
+    run.load(
+        proxies.haproxy(run, _ledgers(run), server="maxconn 2"), front=FRONT, rate=2000, seconds=2
+    )
 
 
 @proxied
@@ -274,3 +291,9 @@ def node_pipelined(run: Run) -> None:
 @unsplit
 def go_fan_out(run: Run) -> None:
     run.load(middle.go(run, [*map(http, _ledgers(run))]), rate=1000)
+
+
+@unsplit
+def http2_streams(run: Run) -> None:
+    back = middle.node(run, [http(_ledgers(run)[0])], http2=True)
+    run.load(proxies.haproxy(run, [back], server="proto h2"), front=FRONT, rate=800)

@@ -46,11 +46,11 @@ def nginx(
 
 
 def haproxy(
-    run: Run, upstreams: Sequence[str], threads: int = 1, limit: int = 0, mode: str = "http"
+    run: Run, upstreams: Sequence[str], threads: int = 1, server: str = "", mode: str = "http"
 ) -> str:
-    """`limit` caps the connections to each upstream. In `tcp` mode it relays with splice."""
+    """`server` holds settings for each upstream. In `tcp` mode it relays with splice."""
     address = free_address()
-    servers = "\n".join(f"server s{i} {peer} maxconn {limit}" for i, peer in enumerate(upstreams))
+    servers = "\n".join(f"server s{i} {peer} {server}" for i, peer in enumerate(upstreams))
     options = ["http-reuse always"]
     if mode == "tcp":
         options = ["option splice-request", "option splice-response"]

@@ -7,6 +7,7 @@ from lab.grade.report import Report, percent
 from lab.suite.scenario import Purpose, Scenario, Shape
 
 EXACT_TARGETS = {Shape.BLOCKING: 99.9, Shape.PROXY: 99, Shape.NODE: 95, Shape.UNSPLIT: 0}
+SUPPORTED = Shape.BLOCKING, Shape.PROXY, Shape.NODE
 Results = list[tuple[Scenario, Report]]
 
 
@@ -46,7 +47,7 @@ def _graph_rows(results: Results) -> list[Row]:
         )
         what = f"Exact graphs: {shape.value}"
         rows.append(_at_least(what, target, n["exact"], n["requests"], measured))
-    supported = _total(results, Shape.BLOCKING, Shape.PROXY, Shape.NODE)
+    supported = _total(results, *SUPPORTED)
     unknown, total = supported["unknown_ns"], supported["total_ns"]
     right, held = everything["held_right_ns"], everything["held_ns"]
     return rows + [
@@ -65,19 +66,24 @@ def _graph_rows(results: Results) -> list[Row]:
     ]
 
 
+def _incident_row(what: str, results: Results, *shapes: Shape) -> Row:
+    verdicts = [
+        r.verdict for s, r in results if s.purpose is Purpose.INCIDENT and s.shape in shapes
+    ]
+    right, named = sum(v.right for v in verdicts), sum(v.named for v in verdicts)
+    measured = f"{right} of {len(verdicts)}; ranked first in {named}"
+    return _at_least(what, 95, right, len(verdicts), measured)
+
+
 def _verdict_rows(results: Results) -> list[Row]:
-    incidents, calm = (
-        [report.verdict for scenario, report in results if scenario.purpose is purpose]
-        for purpose in (Purpose.INCIDENT, Purpose.CALM)
-    )
-    right, named = sum(v.right for v in incidents), sum(v.named for v in incidents)
-    measured = f"{right} of {len(incidents)}; ranked first in {named}"
+    calm = [report.verdict for scenario, report in results if scenario.purpose is Purpose.CALM]
     real = sum(verdict.real_rise for verdict in calm)
     false = sum(not verdict.right for verdict in calm) - real
     note = f"; in {real} more, the clients' own p99 did rise"
     unbalanced = sum(not report.balanced for _, report in results)
     return [
-        _at_least("Cause first, share within 10 points", 95, right, len(incidents), measured),
+        _incident_row("Cause first, share within 10 points", results, *SUPPORTED),
+        _incident_row("The same, where requests cannot be split", results, Shape.UNSPLIT),
         _none("Culprits named in calm runs", false, len(calm), note),
         _none("Audits that do not balance", unbalanced, len(results)),
     ]

@@ -2,9 +2,11 @@
 
 `model`: thread or fork (per connection), prefork (workers that accept, answer once and close) or
 pool (a poller hands readable connections to `workers` threads).
-`reply`: plain, pause, peek (the request is peeked at first), large or sendfile.
+`reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
+have many sizes, or the one in `size`.
 `child`: a command to run per request. `tls`: a file with a key and certificate.
-`trouble`: gil (a long call into C) or connections (a report takes every pooled connection).
+`trouble`: gil (a long call into C), connections (a report takes every pooled connection) or poll
+(it makes calls of its own).
 """
 
 import json
@@ -24,7 +26,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from lab.grade.truth import Json
+from lab.grade.truth import NO_REQUEST, Json
 from lab.suite.services.python_backends import Pool, Request, split_address
 
 
@@ -62,7 +64,7 @@ class Service:
         rest = self.begin_reply(connection, request, closing)
         request.log(request.hop, self.config["host"], peer, start, tid=threading.get_native_id())
         connection.sendall(rest)
-        os.write(self.truth, "".join(json.dumps(line) + "\n" for line in request.lines).encode())
+        self.write_truth(request)
         return not closing
 
     def work(self, request: Request) -> None:
@@ -77,6 +79,7 @@ class Service:
     def begin_reply(self, connection: socket.socket, request: Request, closing: bool) -> bytes:
         """Sends all but the last part of the reply, which it returns."""
         size = 1 << request.id % 23 if self.reply in ("large", "sendfile") else 0
+        size = self.config.get("size", size)
         close = "Connection: close\r\n" * closing
         head = f"HTTP/1.1 200 OK\r\n{close}Content-Length: {size + 3}\r\n\r\n".encode()
         if self.reply in ("plain", "peek"):
@@ -93,19 +96,26 @@ class Service:
 
     def make_trouble(self) -> None:
         Path("/proc/thread-self/comm").write_text("report")
-        milliseconds = self.config["trouble_ms"]
+        trouble, milliseconds = self.config["trouble"], self.config["trouble_ms"]
+        pool = self.stages[0][0]
         while True:
-            time.sleep(0.25)
+            time.sleep(0.005 if trouble == "poll" else 0.25)
             if not os.path.exists(self.config["trouble_file"]):
                 continue
-            if self.config["trouble"] == "gil":
+            if trouble == "gil":
                 sum(range(milliseconds * 60_000))
-                continue
-            pool = self.stages[0][0]
-            with ExitStack() as borrowed:
-                for _ in range(pool.backend["pool"]):
-                    borrowed.enter_context(pool.borrow())
-                time.sleep(milliseconds / 1000)
+            elif trouble == "poll":
+                request = Request(NO_REQUEST, 0, 0)
+                pool.call(request)
+                self.write_truth(request)
+            else:
+                with ExitStack() as borrowed:
+                    for _ in range(pool.backend["pool"]):
+                        borrowed.enter_context(pool.borrow())
+                    time.sleep(milliseconds / 1000)
+
+    def write_truth(self, request: Request) -> None:
+        os.write(self.truth, "".join(json.dumps(line) + "\n" for line in request.lines).encode())
 
 
 def listen(address: str) -> socket.socket:

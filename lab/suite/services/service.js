@@ -1,8 +1,10 @@
 // A middle tier in Node.js, over HTTP and Redis back ends.
+// `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
 'use strict';
 const fs = require('fs');
 const http = require('http');
+const http2 = require('http2');
 const net = require('net');
 
 const config = JSON.parse(process.argv[2]);
@@ -71,7 +73,7 @@ function makeTrouble() {
 }
 
 const [host, port] = config.listen.split(':');
-http.createServer({keepAliveTimeout: 60000, noDelay: true}, answer).listen(port, host);
+(config.http2 ? http2 : http).createServer({keepAliveTimeout: 60000, noDelay: true}, answer).listen(port, host);
 setInterval(flush, 200);
 if (config.trouble) setInterval(makeTrouble, 300);
 process.on('SIGTERM', () => {

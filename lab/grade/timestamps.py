@@ -1,0 +1,127 @@
+"""Plain timestamp matching, as a yardstick: python3 -m lab.grade.timestamps FOLDER..
+
+Its rules are the obvious ones. A call belongs to the request that its thread, or else its host,
+read last. A hop's caller is the last write, by the wall clock, to its address from its client.
+A lock wait is the fault of the last thread to wake that address.
+"""
+
+import json
+import subprocess
+import sys
+from bisect import bisect_right
+from collections import defaultdict
+from pathlib import Path
+from typing import Optional
+
+from lab.cluster import STITCH
+from lab.grade.graphs import score_graphs
+from lab.grade.holders import score_holders
+from lab.grade.report import percent
+from lab.grade.truth import Json, Truth
+
+Writes = defaultdict[tuple[str, str], list[tuple[int, Optional[Json]]]]
+
+
+class HostReader:
+    """Adds one recording's hops to `hops`, and its calls to `writes`."""
+
+    def __init__(self, hops: list[Json], writes: Writes) -> None:
+        self.hops, self.writes = hops, writes
+        self.batch: Json = {}
+        self.known: dict[int, Json] = {}  # Threads and objects.
+        self.entered: dict[int, int] = {}
+        self.serving: dict[int, Json] = {}  # By socket.
+        self.last_read: dict[Optional[int], Json] = {}  # By thread, and under None for the host.
+        self.last_waker: dict[int, int] = {}
+
+    def add(self, line: Json) -> None:
+        if line["type"] == "batch":
+            self.batch = line
+        elif line["type"] in ("thread", "object"):
+            self.known[line["id"]] = line
+        elif line["type"] == "enter":
+            self.entered[line["thread"]] = line["time"]
+            if line["op"] == "futex_wake":
+                self.last_waker[line["object"]] = line["thread"]
+        elif line["type"] == "exit" and line["object"] in self.known:
+            if line["op"] == "futex_wait":
+                self.add_wait(line)
+            elif self.known[line["object"]]["kind"] == "tcp" and line["value"] > 0:
+                self.add_transfer(line, self.known[line["object"]])
+
+    def add_wait(self, event: Json) -> None:
+        hop, waker = self.last_read.get(event["thread"]), self.last_waker.get(event["object"])
+        if hop and waker and not hop["answered"]:
+            waited = event["time"] - self.entered.get(event["thread"], event["time"])
+            holder = {"tid": self.known[waker]["tid"]}
+            hop["blame"].append(dict(kind="lock", host=hop["host"], holder=holder, ns=waited))
+
+    def add_transfer(self, event: Json, socket: Json) -> None:
+        thread, hop = event["thread"], self.serving.get(socket["id"])
+        if not socket["accepted"]:
+            if event["op"] == "write":
+                wall = self.entered.get(thread, event["time"]) + self.batch["clock_offset"]
+                owner = self.last_read.get(thread) or self.last_read.get(None)
+                self.writes[socket["local"], socket["remote"]].append((wall, owner))
+        elif event["op"] == "write" and hop:
+            hop.update(answered=True, end_mono_ns=event["time"])
+        elif event["op"] == "read":
+            if hop is None or hop["answered"]:
+                hop = self.serving[socket["id"]] = self.new_hop(event["time"], socket)
+                self.hops.append(hop)
+            self.last_read[thread] = self.last_read[None] = hop
+
+    def new_hop(self, time: int, socket: Json) -> Json:
+        return dict(
+            host=self.batch["host"],
+            client=socket["remote"],
+            server=socket["local"],
+            start_mono_ns=time,
+            end_mono_ns=time,
+            wall=time + self.batch["clock_offset"],
+            evidence="inferred",
+            answered=False,
+            blame=[],
+            callees=[],
+        )
+
+
+def _graph(root: Json) -> Json:
+    hops = [root | {"parent": None}]
+    for place, hop in enumerate(hops):
+        hops += [callee | {"parent": place} for callee in hop["callees"]]
+    blame = [row for hop in hops for row in hop["blame"]]
+    return dict(id=root["wall"], hops=hops, blame=blame, tiers={}, latency_ns=0)
+
+
+def match_by_time(folder: Path) -> list[Json]:
+    hops: list[Json] = []
+    writes: Writes = defaultdict(list)
+    for recording in folder.glob("*.stitch"):
+        reader = HostReader(hops, writes)
+        for line in subprocess.check_output([STITCH, "dump", "--json", recording]).splitlines():
+            reader.add(json.loads(line))
+    roots: list[Json] = []
+    for hop in hops:
+        calls = writes[hop["client"], hop["server"]]
+        earlier = bisect_right(calls, hop["wall"], key=lambda call: call[0])
+        caller = calls[earlier - 1][1] if earlier else None
+        (caller["callees"] if caller else roots).append(hop)
+    return [_graph(root) for root in roots]
+
+
+def main() -> None:
+    for folder in map(Path, sys.argv[1:]):
+        truth = Truth.load(folder)
+        score = score_graphs(truth, match_by_time(folder))
+        n = score.counts + score_holders(truth, score.graph_of)
+        print(
+            f"{folder.name}: exact {percent(n['exact'], n['requests'])}, "
+            f"links wrong {percent(n['wrong'], n['links'])}, "
+            f"missing {percent(n['missing'], n['links'])}, "
+            f"true holder {percent(n['held_right_ns'], n['held_ns'])}"
+        )
+
+
+if __name__ == "__main__":
+    main()
