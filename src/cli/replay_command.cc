@@ -3,7 +3,6 @@
 
 #include "base/error.h"
 #include "program/flags.h"
-#include "program/process.h"
 #include "program/program.h"
 #include "replay/replay.h"
 
@@ -37,13 +36,12 @@ Command::Run Declare(CLI::App& command) {
   command.footer("Example:\n  stitch replay --cluster 127.0.0.1:7400 --speed max recordings/");
   return [flags] {
     flags->options.speed = ParseSpeed(flags->speed);
-    RaiseOpenFileLimit();
     const auto [counts, duration, interrupted] = Replay(flags->options);
-    fmt::print(fmt::runtime(flags->json
-                                ? R"({{"sent":{},"acknowledged":{},"lost":{},"seconds":{:.3f}}}{})"
-                                : "{} events sent, {} acknowledged, {} lost, in {:.1f} s{}"),
-               counts.sent, counts.acknowledged, counts.lost,
-               static_cast<double>(duration) / kSecond, '\n');
+    fmt::print(
+        fmt::runtime(flags->json ? R"({{"sent":{},"acknowledged":{},"lost":{},"seconds":{:.3f}}}{})"
+                                 : "{} events sent, {} acknowledged, {} lost, in {:.1f} s{}"),
+        counts.sent, counts.acknowledged, counts.lost, static_cast<double>(duration) / kSecond,
+        '\n');
     if (interrupted) throw Error("interrupted: the streams were closed early");
     return 0;
   };

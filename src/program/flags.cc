@@ -1,6 +1,18 @@
 #include "program/flags.h"
 
 namespace stitch {
+namespace {
+
+using Units = std::vector<std::pair<std::string, int64_t>>;  // The largest first.
+
+std::string Shortest(uint64_t value, const Units& units) {
+  for (const auto& [unit, size] : units) {
+    if (value != 0 && value % size == 0) return std::to_string(value / size) + unit;
+  }
+  return "";
+}
+
+}  // namespace
 
 void AddSecurityFlags(CLI::App& command, Security& security) {
   command
@@ -19,8 +31,8 @@ CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
 }
 
 CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster) {
-  CLI::Option* option =
-      AddAddressesFlag(command, "--cluster", cluster.addresses, "Any of the stitchers, as HOST:PORT");
+  CLI::Option* option = AddAddressesFlag(command, "--cluster", cluster.addresses,
+                                         "Any of the stitchers, as HOST:PORT");
   AddSecurityFlags(command, cluster.security);
   return option;
 }
@@ -29,7 +41,24 @@ CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& b
                          const std::string& help) {
   return command.add_option(name, bytes, help)
       ->transform(CLI::AsSizeValue(false).description(""))
-      ->type_name("SIZE");
+      ->type_name("SIZE")
+      ->default_str(Shortest(bytes, {{"G", 1 << 30}, {"M", 1 << 20}, {"B", 1}}));
+}
+
+CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Nanos& duration,
+                             const std::string& help) {
+  const Units units = {{"d", 86400 * kSecond},
+                       {"h", 3600 * kSecond},
+                       {"m", 60 * kSecond},
+                       {"s", kSecond},
+                       {"ms", kMillisecond}};
+  const CLI::AsNumberWithUnit with_unit(std::map(units.begin(), units.end()),
+                                        CLI::AsNumberWithUnit::UNIT_REQUIRED);
+  return command.add_option(name, duration, help)
+      ->transform(with_unit.description(""))
+      ->check(CLI::NonNegativeNumber.description(""))
+      ->type_name("TIME")
+      ->default_str(Shortest(duration, units));
 }
 
 }  // namespace stitch

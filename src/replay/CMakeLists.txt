@@ -1,1 +1,1 @@
-stitch_library(replay DEPS program ship)
+stitch_library(replay DEPS offline program ship)

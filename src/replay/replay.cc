@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "event/recording.h"
+#include "offline/inputs.h"
 #include "program/process.h"
 
 namespace stitch {
@@ -55,14 +56,10 @@ class Track {
 // A stream that broke off halfway would hold up the cluster's windows, so all is read once first.
 // Returns the events that the collectors lost.
 uint64_t Verify(const std::vector<fs::path>& paths) {
-  std::map<StreamId, fs::path> seen;
   uint64_t lost = 0;
   for (const fs::path& path : paths) {
     RecordingReader reader(path);
     while (reader.Next()) continue;
-    if (const auto [other, added] = seen.emplace(reader.header().stream, path); !added) {
-      throw Error("{} and {} are the same recording", other->second.string(), path.string());
-    }
     LossCounts counts = reader.header().lost;
     counts[static_cast<size_t>(Loss::kUncleanEnd)] = 0;
     for (const uint64_t count : counts) lost += count;
@@ -73,7 +70,8 @@ uint64_t Verify(const std::vector<fs::path>& paths) {
 std::vector<Track> OpenTracks(const std::vector<fs::path>& paths, bool shift) {
   std::vector<Track> tracks;
   tracks.reserve(paths.size());
-  for (const fs::path& path : paths) tracks.emplace_back(path, 0);
+  const std::vector<Nanos> alignments = AlignRecordings(paths);
+  for (size_t i = 0; i < paths.size(); ++i) tracks.emplace_back(paths[i], alignments[i]);
   if (!shift) return tracks;
   const Nanos now = WallClock();
   // By whole seconds, so that the same requests share a window.
@@ -86,7 +84,7 @@ std::vector<Track> OpenTracks(const std::vector<fs::path>& paths, bool shift) {
 
 ReplayOutcome Replay(const ReplayOptions& options) {
   Sender sender({.cluster = options.cluster, .memory_bytes = uint64_t{128} << 20});
-  const std::vector<fs::path> paths = FindRecordings(options.paths);
+  const std::vector<fs::path> paths = DistinctRecordings(options.paths);
   const uint64_t lost = Verify(paths);
   std::vector<Track> tracks = OpenTracks(paths, options.shift);
   const Nanos origin = std::ranges::min_element(tracks, {}, &Track::begin)->begin();

@@ -110,12 +110,12 @@ class MetaStore {
     std::vector<Entry> entries;
   };
 
-  using Done = std::function<void(std::optional<Outcome> outcome)>;
+  using Finished = std::function<void(std::optional<Outcome> outcome)>;
 
   virtual ~MetaStore() = default;
 
   // `done` is called once, on the loop, within two seconds. Nothing means an unknown outcome.
-  virtual void Run(Transaction transaction, Done done) = 0;
+  virtual void Run(Transaction transaction, Finished done) = 0;
 };
 
 }  // namespace stitch

@@ -74,7 +74,7 @@ class Etcd final : public MetaStore {
     for (Attempt* attempt : attempts_) attempt->context.TryCancel();
   }
 
-  void Run(Transaction transaction, Done done) override {
+  void Run(Transaction transaction, Finished done) override {
     Try({Encode(transaction), transaction.writes.empty(), loop_.Steady() + kDeadline,
          members_.size(), std::move(done)});
   }
@@ -87,7 +87,7 @@ class Etcd final : public MetaStore {
     bool repeatable = false;  // A write that was applied unseen would fail its own conditions.
     Nanos deadline = 0;
     size_t tries_left = 0;
-    Done done;
+    Finished done;
   };
   struct Attempt {
     Job job;

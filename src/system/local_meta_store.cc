@@ -62,7 +62,7 @@ class LocalMetaStore final : public MetaStore {
     }
   }
 
-  void Run(Transaction transaction, Done done) override {
+  void Run(Transaction transaction, Finished done) override {
     const auto job = std::make_shared<Job>(std::move(transaction), std::move(done));
     loop_.After(kDeadline, [job] { job->Finish(std::nullopt); });
     jobs_.push_back(job);
@@ -76,7 +76,7 @@ class LocalMetaStore final : public MetaStore {
     }
 
     Transaction transaction;
-    Done done;
+    Finished done;
     std::optional<Outcome> outcome;
   };
 

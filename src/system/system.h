@@ -23,6 +23,17 @@ class SystemLoop : public Loop {
 
 std::unique_ptr<SystemLoop> StartLoop();
 
+// Declared after what the loop's tasks use, this stops the loop before that is destroyed.
+class StopsLoop {
+ public:
+  explicit StopsLoop(SystemLoop& loop) : loop_(loop) {}
+  StopsLoop(const StopsLoop&) = delete;
+  ~StopsLoop() { loop_.Stop(); }
+
+ private:
+  SystemLoop& loop_;
+};
+
 // How many cores this process may keep busy, given its affinity and its cgroup's quota.
 int UsableCores();
 

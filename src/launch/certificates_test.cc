@@ -1,0 +1,85 @@
+#include "launch/certificates.h"
+
+#include <gmock/gmock.h>
+
+#include "system/testing.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::HasSubstr;
+namespace fs = std::filesystem;
+
+class Certificates : public ::testing::Test {
+ protected:
+  Certificates() {
+    MakeCertificates(scratch_.path() / "ours", {}, 1);
+    MakeCertificates(scratch_.path() / "theirs", {"a.example", "192.0.2.1"}, 1);
+  }
+  Security Of(const char* folder) const { return {scratch_.path() / folder}; }
+
+  ScratchFolder scratch_;
+};
+
+TEST_F(Certificates, EachRoleMayCallOnlyItsOwnMethods) {
+  TestPeer server(Of("ours/stitcher"));
+  const std::string address = server.Serve();
+  const auto allowed = [&](const char* folder) {
+    TestPeer client(Of(folder));
+    std::string methods;
+    for (const char* method : {"ingest.echo", "query.echo", "peer.echo"}) {
+      const std::string outcome = client.Outcome(address, method);
+      if (outcome == "answered") {
+        methods += method[0];
+      } else {
+        EXPECT_THAT(outcome, HasSubstr("certificate may not call"));
+      }
+    }
+    return methods;
+  };
+  EXPECT_EQ(allowed("ours/stitcher"), "iqp");
+  EXPECT_EQ(allowed("ours/collector"), "i");
+  EXPECT_EQ(allowed("ours/reader"), "q");
+}
+
+TEST_F(Certificates, ACallerWithoutOneOfOursIsNotServed) {
+  TestPeer server(Of("ours/stitcher"));
+  const std::string address = server.Serve();
+  // This one trusts our stitcher, so it is the stitcher that must say no.
+  fs::copy_file(Of("ours/reader").certs / "ca.pem", Of("theirs/stitcher").certs / "ca.pem",
+                fs::copy_options::overwrite_existing);
+  EXPECT_NE(TestPeer(Of("theirs/stitcher")).Outcome(address, "query.echo"), "answered");
+  EXPECT_NE(TestPeer().Outcome(address, "query.echo"), "answered");
+}
+
+TEST_F(Certificates, OnlyOurStitchersCanServe) {
+  TestPeer client(Of("ours/collector"));
+  for (const char* folder : {"ours/collector", "ours/reader", "theirs/stitcher"}) {
+    TestPeer server(Of(folder));
+    EXPECT_NE(client.Outcome(server.Serve(), "ingest.echo"), "answered") << folder;
+  }
+}
+
+TEST_F(Certificates, KeysArePrivateAndNeverOverwritten) {
+  EXPECT_EQ(fs::status(Of("ours/stitcher").certs / "key.pem").permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_THROW(MakeCertificates(Of("ours").certs, {}, 1), Error);
+  EXPECT_THROW(TestPeer{Of("ours")}, Error);
+}
+
+TEST(Security, AnAddressBeyondLoopbackNeedsTlsOrConsent) {
+  for (const char* address : {"127.0.0.1:1", "127.8.9.1:1", "localhost:1", "[::1]:1"}) {
+    EXPECT_NO_THROW(CheckAddress(address, {})) << address;
+  }
+  for (const char* address : {"0.0.0.0:1", "[::]:1", "192.0.2.1:1", "127.0.0.1.example:1"}) {
+    EXPECT_THROW(CheckAddress(address, {}), UsageError) << address;
+    EXPECT_NO_THROW(CheckAddress(address, {.insecure = true}));
+    EXPECT_NO_THROW(CheckAddress(address, {.certs = "certs"}));
+  }
+  for (const char* address : {"", "a", ":1", "a:", "a:65536", "a:1x", "http://a:1", "::1:1"}) {
+    EXPECT_THROW(CheckAddress(address, {.insecure = true}), UsageError) << address;
+  }
+}
+
+}  // namespace
+}  // namespace stitch
