@@ -4,7 +4,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "base/error.h"
+#include "collector/proc.h"
 
 namespace stitch {
 namespace {
@@ -14,7 +14,9 @@ constexpr uint32_t kNoteEpochs = 3600;
 constexpr size_t kMaxNotes = 1 << 15;
 
 template <size_t size>
-std::string Text(const char (&bytes)[size]) { return {bytes, strnlen(bytes, size)}; }
+std::string Text(const char (&bytes)[size]) {
+  return {bytes, strnlen(bytes, size)};
+}
 
 template <typename Map>
 void DropOlder(Map& map, uint32_t now, uint32_t epochs) {
@@ -27,7 +29,8 @@ void DropNotes(Map& map, uint32_t now) {
 }
 
 bool NamesThread(Type type) {
-  return type == Type::kSwitchOut || type == Type::kSwitchIn || type == Type::kWake || type == Type::kFork;
+  return type == Type::kSwitchOut || type == Type::kSwitchIn || type == Type::kWake ||
+         type == Type::kFork;
 }
 
 }  // namespace
@@ -50,7 +53,7 @@ void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
 std::vector<std::string> Catalog::CgroupsOf(const thread_record& record) {
   auto& note = cgroups_[record.cgroups];
   if (note.value.empty() || note.epoch != epoch_) {
-    std::ifstream file(fmt::format("/proc/{}/cgroup", record.tid));
+    std::ifstream file(ProcFolder(record.pid) / "cgroup");
     if (auto paths = ParseCgroupPaths(file); !paths.empty()) note = {std::move(paths), epoch_};
   }
   return note.value;
@@ -58,7 +61,8 @@ std::vector<std::string> Catalog::CgroupsOf(const thread_record& record) {
 
 void Catalog::Define(const thread_record& record) {
   ++fresh_;
-  ThreadInfo info{record.id, record.process, record.tid, record.pid, record.traced != 0, Text(record.name)};
+  ThreadInfo info{record.id,  record.process,     record.tid,
+                  record.pid, record.traced != 0, Text(record.name)};
   if (info.traced) {
     auto& [facts, epoch] = processes_[record.process];
     epoch = epoch_;
@@ -73,7 +77,12 @@ void Catalog::Define(const thread_record& record) {
 
 void Catalog::Define(const object_record& record) {
   ++fresh_;
-  ObjectInfo info{record.id, static_cast<ObjectKind>(record.kind), record.accepted != 0, record.paired != 0, record.key, record.process};
+  ObjectInfo info{record.id,
+                  static_cast<ObjectKind>(record.kind),
+                  record.accepted != 0,
+                  record.paired != 0,
+                  record.key,
+                  record.process};
   if (info.kind == ObjectKind::kUnix && info.key != 0) info.key = Mix(salt_, info.key);
   std::ranges::copy(record.local, info.local.address.begin());
   std::ranges::copy(record.remote, info.remote.address.begin());
@@ -119,7 +128,8 @@ void Catalog::NoteServing(Id thread, uint16_t port) {
 }
 
 void Catalog::IntroduceThread(Id id, Batch& batch) {
-  if (const auto found = threads_.find(id); found != threads_.end()) Tell(found->second, batch.threads);
+  if (const auto found = threads_.find(id); found != threads_.end())
+    Tell(found->second, batch.threads);
 }
 
 void Catalog::Introduce(Event& event, Batch& batch) {
@@ -134,7 +144,9 @@ void Catalog::Introduce(Event& event, Batch& batch) {
   const auto thread = threads_.find(event.thread);
   if (thread != threads_.end()) Tell(thread->second, batch.threads);
   if (event.op == Op::kFutexWait && event.position != 0) {
-    const auto owner = thread == threads_.end() ? tids_.end() : tids_.find({thread->second.info.process, event.position});
+    const auto owner = thread == threads_.end()
+                           ? tids_.end()
+                           : tids_.find({thread->second.info.process, event.position});
     event.position = owner == tids_.end() ? 0 : owner->second.value;
   }
 }
@@ -142,7 +154,8 @@ void Catalog::Introduce(Event& event, Batch& batch) {
 void Catalog::AddChanges(Batch& batch) {
   for (const Id id : changed_) {
     IntroduceThread(id, batch);
-    if (const auto found = objects_.find(id); found != objects_.end()) Tell(found->second, batch.objects);
+    if (const auto found = objects_.find(id); found != objects_.end())
+      Tell(found->second, batch.objects);
   }
   changed_.clear();
 }

@@ -22,6 +22,7 @@ class Catalog {
   void Define(const thread_record& record);
   void Define(const object_record& record);
   void Label(Id object, std::string label);
+  bool HasLabel(Id object) const { return labels_.contains(object); }
 
   // Adds to `batch` the definitions that `event` needs. Clears an owner's tid that is none.
   void Introduce(Event& event, Batch& batch);

@@ -108,6 +108,10 @@ void Collector::Step(Batcher& batcher) {
   probe_->Poll(harvest_);
   for (const thread_record& record : harvest_.threads) catalog_.Define(record);
   for (const object_record& record : harvest_.objects) catalog_.Define(record);
+  for (const site_record& site : harvest_.sites) {
+    if (!catalog_.HasLabel(site.id)) labeler_.Ask(site);
+  }
+  for (auto& [futex, label] : labeler_.TakeAnswers()) catalog_.Label(futex, std::move(label));
   batcher.CountLoss(harvest_.lost);
   if (harvest_.hole_end != 0) {
     const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();

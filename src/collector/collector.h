@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "collector/batcher.h"
+#include "collector/labeler.h"
 #include "collector/probe.h"
 #include "collector/watch.h"
 
@@ -45,6 +46,7 @@ class Collector {
   Watch watch_;
   Scope scope_;
   std::unique_ptr<Probe> probe_;
+  Labeler labeler_;
   Harvest harvest_;
   std::optional<int> exit_code_;
   Nanos epoch_began_ = 0;

@@ -13,6 +13,7 @@
 #include "collector/requirements.h"
 #include "collector/syscalls.h"
 // The skeleton uses the types of records.h, and these of the kernel side.
+using s32 = int32_t;
 using u32 = uint32_t;
 using u64 = uint64_t;
 #include "trace.skel.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr Nanos kClockSlack = 20 * kMicrosecond;
 // To the kernel side, 0 means never defined, and the epoch before the present one, look again.
 constexpr uint32_t kFirstEpoch = 2;
+constexpr int kSitesPerEpoch = 256;
 
 std::string& LibraryMessages() {
   static std::string messages;
@@ -76,7 +78,8 @@ Probe::Probe(size_t ring_bytes)
       drained_at_(cpus_) {
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
-  for (size_t cpu = 0; cpu < cpus_; ++cpu) rings_.emplace_back(std::bit_ceil(std::max(ring_bytes, Ring::kPage)));
+  for (size_t cpu = 0; cpu < cpus_; ++cpu)
+    rings_.emplace_back(std::bit_ceil(std::max(ring_bytes, Ring::kPage)));
   Load();
   Attach();
 }
@@ -86,7 +89,7 @@ Probe::~Probe() = default;
 void Probe::Load() {
   programs_.reset(trace_bpf__open());
   if (!programs_) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
-  struct stat pid_namespace {};
+  struct stat pid_namespace{};
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
@@ -101,7 +104,8 @@ void Probe::Load() {
   if (trace_bpf__load(programs_.get()) != 0) {
     throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
   }
-  losses_ = std::make_unique<Mapping>(bpf_map__fd(programs_->maps.losses), 0, cpus_ * sizeof(cpu_loss), true);
+  losses_ = std::make_unique<Mapping>(bpf_map__fd(programs_->maps.losses), 0,
+                                      cpus_ * sizeof(cpu_loss), true);
   std::vector<uint32_t> cpus;
   std::vector<int> fds;
   for (const Ring& ring : rings_) {
@@ -110,7 +114,9 @@ void Probe::Load() {
   }
   // One call, since each waits for an RCU grace period.
   uint32_t count = cpus_;
-  Must(bpf_map_update_batch(bpf_map__fd(programs_->maps.rings), cpus.data(), fds.data(), &count, nullptr), "install the rings");
+  Must(bpf_map_update_batch(bpf_map__fd(programs_->maps.rings), cpus.data(), fds.data(), &count,
+                            nullptr),
+       "install the rings");
 }
 
 void Probe::Attach() {
@@ -129,14 +135,18 @@ void Probe::Trace(Scope scope) {
   NextEpoch();
 }
 
-void Probe::NextEpoch() { ++std::atomic_ref(programs_->bss->epoch); }
+void Probe::NextEpoch() {
+  ++std::atomic_ref(programs_->bss->epoch);
+  std::atomic_ref(programs_->bss->site_allowance).store(kSitesPerEpoch);
+}
 
 uint64_t Probe::ids_used() const { return std::atomic_ref(programs_->bss->last_id); }
 
 uint32_t Probe::verified_instructions() const {
   uint32_t most = 0;
   bpf_program* program = nullptr;
-  bpf_object__for_each_program(program, programs_->obj) most = std::max(most, Describe(program).verified_insns);
+  bpf_object__for_each_program(program, programs_->obj) most =
+      std::max(most, Describe(program).verified_insns);
   return most;
 }
 
@@ -163,7 +173,8 @@ void Probe::DrainRings(Harvest& harvest) {
         event.time += clock_shift_;
         merger_.Add(cpu, event);
       } else {
-        STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) || TakeIf(bytes, harvest.sites));
+        STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
+                     TakeIf(bytes, harvest.sites));
       }
     };
     // A record is open for nanoseconds, unless its CPU is held up. Then so is our progress.
@@ -188,7 +199,8 @@ void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   }
   bpf_program* program = nullptr;
   bpf_object__for_each_program(program, programs_->obj) {
-    const bool arrivals = program == programs_->progs.on_data_ready || program == programs_->progs.on_tcp_segment;
+    const bool arrivals =
+        program == programs_->progs.on_data_ready || program == programs_->progs.on_tcp_segment;
     (arrivals ? now.missed_arrivals : now.recursion) += Describe(program).recursion_misses;
   }
   // The kernel does not say when it skipped a program. A missed arrival leaves no hole: the read

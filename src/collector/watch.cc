@@ -29,7 +29,8 @@ namespace {
 
 }  // namespace
 
-Watch::Watch(const std::vector<std::string>& command, int pid) : pid_(pid), own_child_(!command.empty()) {
+Watch::Watch(const std::vector<std::string>& command, int pid)
+    : pid_(pid), own_child_(!command.empty()) {
   sigset_t watched, before;
   sigemptyset(&watched);
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGCHLD}) sigaddset(&watched, signal);
@@ -37,7 +38,9 @@ Watch::Watch(const std::vector<std::string>& command, int pid) : pid_(pid), own_
     for (const int signal : {SIGUSR1, SIGUSR2, SIGWINCH}) sigaddset(&watched, signal);
   }
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, the command's exit code would be lost.
-  sigprocmask(SIG_BLOCK, &watched, &before);
+  sigset_t blocked = watched;
+  for (const int signal : {SIGPIPE, SIGXFSZ}) sigaddset(&blocked, signal);  // Errors tell more.
+  sigprocmask(SIG_BLOCK, &blocked, &before);
   signals_ = Descriptor(signalfd(-1, &watched, SFD_CLOEXEC), "watch for signals");
   if (own_child_) {
     std::array<int, 2> ends{};
@@ -71,13 +74,15 @@ std::optional<int> Watch::OnSignal() {
     // As the first process of a PID namespace, we inherit its orphans.
     int status = 0;
     for (int child = 0; (child = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (own_child_ && child == pid_) return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+      if (own_child_ && child == pid_)
+        return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
     }
     return std::nullopt;
   }
   if (!own_child_) return 0;
   // A key at the terminal has reached the command already, if it is still in our group.
-  const bool typed = signal.ssi_code == SI_KERNEL && signal.ssi_signo != SIGHUP && getpgid(pid_) == getpgrp();
+  const bool typed =
+      signal.ssi_code == SI_KERNEL && signal.ssi_signo != SIGHUP && getpgid(pid_) == getpgrp();
   if (!typed) kill(pid_, static_cast<int>(signal.ssi_signo));
   return std::nullopt;
 }

@@ -4,9 +4,20 @@
 #include "files.h"
 
 enum {
-  FUTEX_WAIT, FUTEX_WAKE, FUTEX_REQUEUE = 3, FUTEX_CMP_REQUEUE, FUTEX_WAKE_OP, FUTEX_LOCK_PI,
-  FUTEX_UNLOCK_PI, FUTEX_WAIT_BITSET = 9, FUTEX_WAKE_BITSET, FUTEX_WAIT_REQUEUE_PI,
-  FUTEX_CMP_REQUEUE_PI, FUTEX_LOCK_PI2, FUTEX_COMMAND_MASK = 127, FUTEX_PRIVATE = 128,
+  FUTEX_WAIT,
+  FUTEX_WAKE,
+  FUTEX_REQUEUE = 3,
+  FUTEX_CMP_REQUEUE,
+  FUTEX_WAKE_OP,
+  FUTEX_LOCK_PI,
+  FUTEX_UNLOCK_PI,
+  FUTEX_WAIT_BITSET = 9,
+  FUTEX_WAKE_BITSET,
+  FUTEX_WAIT_REQUEUE_PI,
+  FUTEX_CMP_REQUEUE_PI,
+  FUTEX_LOCK_PI2,
+  FUTEX_COMMAND_MASK = 127,
+  FUTEX_PRIVATE = 128,
   FUTEX_TID_MASK = 0x3fffffff
 };
 
@@ -16,7 +27,8 @@ struct backing {
   u64 offset;
 };
 
-static long read_backing(struct task_struct* task, struct vm_area_struct* area, struct backing* backing) {
+static long read_backing(struct task_struct* task, struct vm_area_struct* area,
+                         struct backing* backing) {
   if (!(area->vm_flags & VM_MAYSHARE)) return 0;
   backing->inode = (u64)BPF_CORE_READ(area, vm_file, f_inode);
   backing->offset = (area->vm_pgoff << PAGE_SHIFT) + backing->address - area->vm_start;
@@ -27,7 +39,8 @@ static long read_backing(struct task_struct* task, struct vm_area_struct* area, 
 // being changed, so each process also remembers the last answer under the address.
 static __always_inline void find_backing(u32 process, struct backing* backing) {
   struct object* memo = get_object(backing->address, (u64)process << 32, 1, KIND_OTHER);
-  bool found = bpf_find_vma(bpf_get_current_task_btf(), backing->address, read_backing, backing, 0) == 0;
+  bool found =
+      bpf_find_vma(bpf_get_current_task_btf(), backing->address, read_backing, backing, 0) == 0;
   if (!memo) return;
   if (found) {
     memo->key = backing->inode;
@@ -38,13 +51,15 @@ static __always_inline void find_backing(u32 process, struct backing* backing) {
   }
 }
 
-static __always_inline void send_site(const struct thread* thread, struct object* object, u64 address) {
+static __always_inline void send_site(const struct thread* thread, struct object* object,
+                                      u64 address) {
   struct site_record* record = reserve(sizeof(*record));
   if (!record) return;
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
   record->id = object->id;
   record->pid = thread->pid;
   record->process = thread->process;
+  record->waits = object->waits;
   record->address = address;
   record->ip = regs->ip;
   record->sp = regs->sp;
@@ -57,7 +72,14 @@ static __always_inline void send_site(const struct thread* thread, struct object
     record->stack_bytes = at + 128;
   }
   submit(record);
-  object->named = true;
+}
+
+// A futex is described at its first wait, within an allowance since many are used only once, and
+// again at its 16th, 256th and so on, in case user space was too busy.
+static __always_inline bool wants_site(struct object* object) {
+  u32 waits = ++object->waits;
+  if (waits > 1) return (waits & (waits - 1)) == 0 && (waits & 0x11111110);
+  return site_allowance > 0 && __sync_fetch_and_add(&site_allowance, -1) > 0;
 }
 
 __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
@@ -76,7 +98,7 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
     object->key = address;
   }
   aim(target, object, 0);
-  if (!object->named && thread->op == OP_FUTEX_WAIT) send_site(thread, object, address);
+  if (thread->op == OP_FUTEX_WAIT && wants_site(object)) send_site(thread, object, address);
   return 0;
 }
 
@@ -93,9 +115,13 @@ static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
   return word;
 }
 
-static __always_inline void begin_futex(struct thread* thread, struct pt_regs* regs, struct event_record* event) {
-  const u32 waits = 1 << FUTEX_WAIT | 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAIT_REQUEUE_PI | 1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2;
-  const u32 wakes = 1 << FUTEX_WAKE | 1 << FUTEX_WAKE_BITSET | 1 << FUTEX_WAKE_OP | 1 << FUTEX_REQUEUE | 1 << FUTEX_CMP_REQUEUE | 1 << FUTEX_CMP_REQUEUE_PI | 1 << FUTEX_UNLOCK_PI;
+static __always_inline void begin_futex(struct thread* thread, struct pt_regs* regs,
+                                        struct event_record* event) {
+  const u32 waits = 1 << FUTEX_WAIT | 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAIT_REQUEUE_PI |
+                    1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2;
+  const u32 wakes = 1 << FUTEX_WAKE | 1 << FUTEX_WAKE_BITSET | 1 << FUTEX_WAKE_OP |
+                    1 << FUTEX_REQUEUE | 1 << FUTEX_CMP_REQUEUE | 1 << FUTEX_CMP_REQUEUE_PI |
+                    1 << FUTEX_UNLOCK_PI;
   const u32 bitsets = 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAKE_BITSET;
   const u32 inheriting = 1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2 | 1 << FUTEX_UNLOCK_PI;
   u32 command = regs->si & FUTEX_COMMAND_MASK;

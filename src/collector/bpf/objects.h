@@ -19,12 +19,15 @@ struct object {
   u64 key;       // As in ObjectInfo.
   u32 bytes[2];  // TCP: the sequence number of the first byte. Others: the bytes so far.
   s32 calls[2];  // In progress, where we count the bytes.
-  u32 arrived;
+  union {
+    u32 arrived;  // A socket: the position of the last arrival.
+    u32 waits;    // A futex.
+  };
   u8 kind;
   bool accepted;
   bool paired;
-  bool exact;   // `bytes` can be trusted.
-  bool named;   // A file: its name is sent. A futex: its call site has been.
+  bool exact;  // `bytes` can be trusted.
+  bool named;  // A file that was locked: its name is sent.
 };
 
 struct {

@@ -12,14 +12,16 @@ const volatile u32 own_pid;
 struct scope scope __attribute__((aligned(64)));
 u32 epoch;  // Never 0.
 u64 last_id __attribute__((aligned(64)));
+s32 site_allowance;  // For this epoch.
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
   __type(key, u32);
-  __array(values, struct {
-    __uint(type, BPF_MAP_TYPE_RINGBUF);
-    __uint(max_entries, 4096);
-  });
+  __array(
+      values, struct {
+        __uint(type, BPF_MAP_TYPE_RINGBUF);
+        __uint(max_entries, 4096);
+      });
 } rings SEC(".maps");
 
 struct {

@@ -4,11 +4,36 @@
 #include <linux/types.h>
 
 // These mirror event/event.h, which is C++. records_test.cc holds the two together.
-enum { EV_ENTER, EV_EXIT, EV_SWITCH_OUT, EV_SWITCH_IN, EV_WAKE, EV_ARRIVE, EV_FORK, EV_EXEC, EV_END };
 enum {
-  OP_OTHER, OP_READ, OP_WRITE, OP_PEEK, OP_ACCEPT, OP_CONNECT, OP_CLOSE, OP_POLL, OP_FUTEX_WAIT,
-  OP_FUTEX_WAKE, OP_SLEEP, OP_YIELD, OP_SYNC, OP_FILE_LOCK, OP_FILE_UNLOCK, OP_SIGNAL,
-  OP_WAIT_CHILD, OP_URING
+  EV_ENTER,
+  EV_EXIT,
+  EV_SWITCH_OUT,
+  EV_SWITCH_IN,
+  EV_WAKE,
+  EV_ARRIVE,
+  EV_FORK,
+  EV_EXEC,
+  EV_END
+};
+enum {
+  OP_OTHER,
+  OP_READ,
+  OP_WRITE,
+  OP_PEEK,
+  OP_ACCEPT,
+  OP_CONNECT,
+  OP_CLOSE,
+  OP_POLL,
+  OP_FUTEX_WAIT,
+  OP_FUTEX_WAKE,
+  OP_SLEEP,
+  OP_YIELD,
+  OP_SYNC,
+  OP_FILE_LOCK,
+  OP_FILE_UNLOCK,
+  OP_SIGNAL,
+  OP_WAIT_CHILD,
+  OP_URING
 };
 enum { OFF_PREEMPTED, OFF_SLEEPING, OFF_DISK, OFF_THROTTLED };
 enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND_OTHER };
@@ -16,15 +41,15 @@ enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8 };
 
 // How to read a system call's arguments.
 enum {
-  SHAPE_PLAIN,        // They do not matter.
-  SHAPE_FD,           // The first is the descriptor that it acts on.
-  SHAPE_RECEIVE,      // The same, and `argument` holds MSG_ flags.
-  SHAPE_MESSAGES,     // recvmmsg and sendmmsg, which return a count of messages.
-  SHAPE_SPLICE,       // From the first to the third.
-  SHAPE_SENDFILE,     // From the second to the first.
-  SHAPE_LISTEN,       // The first is a listener: listen and accept.
-  SHAPE_PAIR,         // socketpair.
-  SHAPE_NEW_FD,       // Returns a new descriptor that has no inode of its own.
+  SHAPE_PLAIN,     // They do not matter.
+  SHAPE_FD,        // The first is the descriptor that it acts on.
+  SHAPE_RECEIVE,   // The same, and `argument` holds MSG_ flags.
+  SHAPE_MESSAGES,  // recvmmsg and sendmmsg, which return a count of messages.
+  SHAPE_SPLICE,    // From the first to the third.
+  SHAPE_SENDFILE,  // From the second to the first.
+  SHAPE_LISTEN,    // The first is a listener: listen and accept.
+  SHAPE_PAIR,      // socketpair.
+  SHAPE_NEW_FD,    // Returns a new descriptor that has no inode of its own.
   SHAPE_FUTEX,
   SHAPE_FLOCK,
   SHAPE_FCNTL,
@@ -99,12 +124,13 @@ struct object_record {
   char name[NAME_BYTES];
 };
 
-// The first wait on a futex: enough to find its symbol or call site. It never leaves the host.
+// A wait on a futex: enough to find its symbol or call site. It never leaves the host.
 struct site_record {
   __u32 id;
   __u32 pid;
   __u32 process;
   __u32 stack_bytes;
+  __u32 waits;  // On this futex so far.
   __u64 address;
   __u64 ip;
   __u64 sp;

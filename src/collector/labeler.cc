@@ -1,0 +1,77 @@
+#include "collector/labeler.h"
+
+#include <algorithm>
+#include <ctime>
+#include <map>
+
+#include "collector/proc.h"
+#include "collector/symbols.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kMaxWaiting = 512;
+constexpr size_t kMaxProcesses = 4;
+// Symbols are forgotten after this, which frees memory and finds libraries that were loaded since.
+constexpr Nanos kSymbolLife = 10 * kSecond;
+constexpr Nanos kFreeWork = 200 * kMillisecond;
+constexpr int kRestPerWork = 200;
+
+Nanos ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+}  // namespace
+
+Labeler::Labeler() : worker_([this](const std::stop_token& stop) { Work(stop); }) {}
+
+void Labeler::Ask(const site_record& site) {
+  const std::lock_guard lock(mutex_);
+  if (sites_.size() < kMaxWaiting) {
+    sites_.push_back(site);
+    asked_.notify_one();
+  } else if (auto least = std::ranges::min_element(sites_, {}, &site_record::waits);
+             least->waits < site.waits) {
+    *least = site;
+  }
+}
+
+std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(answers_, {});
+}
+
+void Labeler::Work(const std::stop_token& stop) {
+  std::map<Id, ProcessSymbols> processes;
+  Nanos forgotten = SteadyClock();
+  Nanos rested = 0;  // When the work so far is paid for.
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    const Nanos rest = rested - kFreeWork * kRestPerWork - SteadyClock();
+    asked_.wait_for(lock, stop, std::chrono::nanoseconds(rest), [] { return false; });
+    const bool asked = asked_.wait_for(lock, stop, std::chrono::nanoseconds(kSymbolLife),
+                                       [&] { return !sites_.empty(); });
+    if (SteadyClock() - forgotten >= kSymbolLife) {
+      processes.clear();
+      forgotten = SteadyClock();
+    }
+    if (!asked) continue;
+    const auto busiest = std::ranges::max_element(sites_, {}, &site_record::waits);
+    const site_record site = std::exchange(*busiest, sites_.back());
+    sites_.pop_back();
+    lock.unlock();
+    const Nanos began = ThreadCpuTime();
+    if (!processes.contains(site.process)) {
+      if (processes.size() == kMaxProcesses) processes.erase(processes.begin());
+      processes.try_emplace(site.process, ProcFolder(site.pid));
+    }
+    std::string label = processes.at(site.process).Describe(site);
+    rested = std::max(rested, SteadyClock()) + (ThreadCpuTime() - began) * kRestPerWork;
+    lock.lock();
+    if (!label.empty()) answers_.emplace_back(site.id, std::move(label));
+  }
+}
+
+}  // namespace stitch

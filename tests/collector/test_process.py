@@ -1,0 +1,280 @@
+"""Scopes, namespaces, tiers, rights, loss and privacy."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import pytest
+from tracing import LIBC, Task, Trace, in_child, reap, wait_blocked
+
+from lab.cluster import STITCH, Cluster, wait_until
+
+SYS_WAIT4, SYS_GETPPID, PR_SET_NAME = 61, 110, 15
+
+
+def stitch(*arguments, wrapper=()):
+    return subprocess.run(
+        list(map(str, [*wrapper, STITCH, *arguments])), capture_output=True, text=True, timeout=60
+    )
+
+
+def only_capabilities(names):
+    """A wrapper that runs a command as nobody, with just these."""
+    caps = ",".join(["-all", *(f"+{name}" for name in names)])
+    return [
+        "setpriv",
+        "--reuid=65534",
+        "--regid=65534",
+        "--clear-groups",
+        f"--inh-caps={caps}",
+        f"--ambient-caps={caps}",
+    ]
+
+
+@pytest.mark.parametrize(
+    "command, code",
+    [(["sh", "-c", "exit 7"], 7), (["sh", "-c", "kill $$"], 143), (["/no/such"], 127)],
+)
+def test_the_commands_exit_code_is_returned(tmp_path, command, code):
+    assert stitch("record", "--output", tmp_path / "a", "--", *command).returncode == code
+    assert Trace(tmp_path / "a").batches[-1]["last"]
+
+
+def test_signals_are_passed_on(record, tmp_path):
+    script = f"trap 'exit 9' TERM; touch {tmp_path}/ready; while :; do sleep 0.01; done"
+    recorder = record("--", "sh", "-c", script)
+    wait_until((tmp_path / "ready").exists, "the command")
+    recorder.process.terminate()
+    assert recorder.process.wait(60) == 9
+
+
+@pytest.mark.parametrize(
+    "flags, code, words",
+    [
+        (["--pid", "4194304"], 1, "process 4194304"),
+        (["--cgroup", "/usr"], 2, "not a cgroup"),
+        (["--pid", os.getpid(), "--", "true"], 2, "excludes"),
+        (["--tier-rule", "web=port:http", "--", "true"], 2, "web=port:http"),
+    ],
+)
+def test_bad_flags_leave_an_earlier_recording_alone(tmp_path, flags, code, words):
+    (tmp_path / "a").write_text("earlier")
+    result = stitch("record", "--output", tmp_path / "a", *flags)
+    assert result.returncode == code and words in result.stderr
+    assert (tmp_path / "a").read_text() == "earlier"
+
+
+def test_a_process_tree_with_old_children_and_orphans(record):
+    gate, done = os.pipe(), os.pipe()
+
+    def old_child():
+        os.read(gate[0], 1)
+        in_child(
+            lambda: (
+                time.sleep(0.02),
+                os.execvp("sh", ["orphan", "-c", f"echo >/proc/{me}/fd/{done[1]}"]),
+            )
+        )
+
+    me = os.getpid()
+    root = in_child(lambda: (reap(in_child(old_child)), os.read(gate[0], 1)))
+    wait_blocked(root, SYS_WAIT4)
+    recorder = record("--pid", root)
+    os.write(gate[1], b"1")
+    os.read(done[0], 1)
+    os.write(gate[1], b"1")
+    reap(root)
+    trace = recorder.finish()
+    (exec_event,) = trace.find(type="exec")
+    assert exec_event["thread"]["name"] == "sh"
+    assert len(trace.traced("pid")) == 3 and me not in trace.traced("pid")
+
+
+@pytest.mark.parametrize("hierarchy", ["cgroup2", "pids", "name=systemd"])
+def test_a_cgroup_with_those_below_it(record, cgroup, hierarchy):
+    top, below, beside = (cgroup(hierarchy, name) for name in ("a", "a/below", "b"))
+
+    def wander():
+        for group in (beside, below, beside):
+            (group / "cgroup.procs").write_text("0")
+            os.getppid()
+
+    with record("--cgroup", top) as recorder:
+        reap(child := in_child(wander))
+    assert recorder.trace.traced("pid") == {child}
+    assert len(recorder.trace.find(type="exit", syscall=SYS_GETPPID)) == 1
+
+
+def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload):
+    script = f"""
+      {STITCH} record --output {tmp_path}/a 2>{tmp_path}/log &
+      until grep -q tracing {tmp_path}/log; do sleep 0.01; done
+      for i in 1 2 3; do echo 499 > /proc/sys/kernel/ns_last_pid; {workload} calls 1; done
+      unshare --pid --fork {workload} calls 1
+      kill $!; wait $!"""
+    subprocess.run(
+        ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script], check=True, timeout=60
+    )
+    trace = Trace(tmp_path / "a")
+    workloads = [t for t in trace.threads if t["name"] == "workload" and t["traced"]]
+    assert [t["pid"] for t in workloads] == [500, 500, 500, 502]
+    assert len({t["process"] for t in workloads}) == 4
+    assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
+
+
+def test_a_time_namespace_a_day_ahead(tmp_path):
+    clock = "import time; print(time.monotonic_ns(), time.time_ns())"
+    wrapper = ["unshare", "--time", "--monotonic", "86400", "--fork"]
+    result = stitch(
+        "record", "--output", tmp_path / "a", "--", sys.executable, "-c", clock, wrapper=wrapper
+    )
+    monotonic, wall = map(int, result.stdout.split())
+    trace = Trace(tmp_path / "a")
+    assert trace.events[0]["time"] < monotonic < trace.events[-1]["time"]
+    (offset,) = {batch["clock_offset"] for batch in trace.batches}
+    assert abs(monotonic + offset - wall) < 10**9
+
+
+def test_an_idle_host_sends_progress(record):
+    trace = record("--", "sleep", "1").finish()
+    assert [batch for batch in trace.batches[1:-1] if batch["events"] == 0]
+    assert all(a["progress"] == b["begin"] for a, b in zip(trace.batches, trace.batches[1:]))
+
+
+def test_tiers_by_program_port_and_cgroup(record, cgroup, workload):
+    group = cgroup("cgroup2")
+    listener = socket.create_server(("127.0.0.1", 0))
+    rules = [
+        "batch=program:work*",
+        f"web=port:{listener.getsockname()[1]}",
+        f"db=cgroup:/{group.name}",
+    ]
+    gate = os.pipe()
+
+    def database():
+        (group / "cgroup.procs").write_text("0")
+        os.read(gate[0], 1)
+
+    with record("--tier", "rest", *(f"--tier-rule={rule}" for rule in rules)) as recorder:
+        db, web = in_child(database), in_child(listener.accept)
+        batch = in_child(lambda: os.execv(workload, [workload, "calls"]))
+        socket.create_connection(listener.getsockname())
+        wait_until(
+            lambda: 'tier="db"' in stitch("dump", "--no-events", recorder.path).stdout, "the tier"
+        )
+        os.write(gate[1], b"1")
+        reap(db, web, batch)
+    tiers = [recorder.trace.thread(pid)["tier"] for pid in (db, web, batch, os.getpid())]
+    assert tiers == ["db", "web", "batch", "rest"]
+
+
+def test_a_renamed_thread(record):
+    with record() as recorder:
+        task = Task(LIBC.prctl, PR_SET_NAME, b"new \x1b[2J\xff")
+        task.result()
+    assert recorder.trace.thread(task.native_id)["name"] == "new \x1b[2J\ufffd"
+    assert "\x1b" not in stitch("dump", recorder.path).stdout
+
+
+def test_a_frozen_collector_counts_what_it_loses(record, workload):
+    calls = 50000
+    script = f"kill -STOP $PPID; {workload} calls {calls}; kill -CONT $PPID; sleep 0.3; {workload} calls 3"
+    recorder = record("--ring-size", "64K", "--", "sh", "-c", script)
+    trace = recorder.finish()
+    delivered = trace.find(syscall=SYS_GETPPID)
+    lost = trace.lost["ring_full"]
+    # The programs' starts and the scheduler make some hundreds of other events.
+    assert 2 * calls <= len(delivered) + lost < 2 * calls + 3000 and lost > calls
+    last_gap = trace.find(type="gap")[-1]
+    assert len([e for e in delivered if e["time"] > last_gap["time"]]) == 6
+    assert len(recorder.log.splitlines()) <= 3
+
+
+def test_the_application_outlives_a_killed_collector(record, tmp_path, workload):
+    recorder = record(
+        "--", "sh", "-c", f"kill -KILL $PPID; {workload} pingpong 5000 && touch {tmp_path}/done"
+    )
+    wait_until((tmp_path / "done").exists, "the application")
+    assert recorder.process.wait() == -signal.SIGKILL
+
+
+def test_the_command_outlives_a_full_disk(tmp_path):
+    limit = ["prlimit", "--fsize=200"]
+    result = stitch(
+        "record",
+        "--output",
+        tmp_path / "a",
+        "--",
+        "sh",
+        "-c",
+        "sleep 0.5; echo finished",
+        wrapper=limit,
+    )
+    assert (result.returncode, result.stdout) == (1, "finished\n") and str(
+        tmp_path
+    ) in result.stderr
+
+
+def test_only_observing_programs_are_loaded(record):
+    with record() as recorder:
+        folder = f"/proc/{recorder.process.pid}/fdinfo"
+        lines = subprocess.run(
+            f"cat {folder}/*", shell=True, capture_output=True, text=True
+        ).stdout.splitlines()
+    kinds = {line for line in lines if line.startswith(("prog_type", "link_type"))}
+    assert kinds == {"prog_type:\t26", "link_type:\traw_tracepoint"}  # 26 is BPF_PROG_TYPE_TRACING.
+
+
+def test_no_payload_argument_or_environment_value_is_recorded(tmp_path):
+    secret = "4111222233334444"
+    script = f"""
+import ctypes, os, socket, sys
+secret = sys.argv[1].encode()
+listener = socket.create_server(("127.0.0.1", 0))
+ends = [socket.create_connection(listener.getsockname()), listener.accept()[0]]
+pair = socket.socketpair()
+file = os.open("{tmp_path}/" + sys.argv[1], os.O_CREAT | os.O_RDWR)
+for source, sink in [[s.fileno() for s in ends], [s.fileno() for s in pair], os.pipe(), (file, file)]:
+    os.write(sink, secret)
+    os.read(source, 100)
+# A futex with the secret where a mutex has its owner.
+ctypes.CDLL(None).syscall(202, ctypes.create_string_buffer(bytes(8) + secret), 128, 2, None)
+"""
+    command = ["env", f"CARD={secret}", sys.executable, "-c", script, secret]
+    assert stitch("record", "--output", tmp_path / "a", "--", *command).returncode == 0
+    trace = Trace(tmp_path / "a")
+    assert len(trace.find(type="exit", op="write", value=len(secret))) == 4
+    words = {int.from_bytes(secret[i : i + 4].encode(), "little") for i in range(len(secret) - 3)}
+    for line in trace.lines:
+        for value in line.values():
+            assert secret[:8] not in value if isinstance(value, str) else value not in list(words)
+
+
+@pytest.mark.parametrize(
+    "names, missing",
+    [(["bpf", "perfmon"], None), (["bpf"], "CAP_PERFMON"), (["perfmon"], "CAP_BPF")],
+)
+def test_the_documented_capabilities_are_enough_and_needed(names, missing):
+    with open(STITCH) as program:  # Its folder may be closed to other users.
+        command = [*only_capabilities(names), "/proc/self/fd/0", "doctor"]
+        result = subprocess.run(command, stdin=program, capture_output=True, text=True)
+    problems = [
+        line.split()[1] for line in result.stdout.splitlines() if line.startswith("MISSING")
+    ]
+    assert (result.returncode, problems) == (
+        (1, [f"{missing}:"]) if missing else (0, [])
+    ), result.stderr
+
+
+def test_collect_delivers_every_event(tmp_path, workload):
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        flags = ["--cluster", cluster.address, "--spool", tmp_path / "spool"]
+        result = stitch("collect", *flags, "--", workload, "calls", "20000")
+        assert result.returncode == 0, result.stderr
+        audit = cluster.json("audit")
+    assert (
+        f"{audit['acknowledged']} events, 0 lost" in result.stderr and audit["acknowledged"] > 40000
+    )

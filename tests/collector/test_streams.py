@@ -1,0 +1,350 @@
+"""Connection keys, byte positions and arrivals, as the kernel side reports them."""
+
+import ctypes
+import itertools
+import os
+import select
+import socket
+import struct
+import subprocess
+
+import pytest
+from tracing import LIBC, Task, in_child, in_new_network, reap, wait_blocked
+
+from lab.cluster import wait_until
+
+SYS_READ, SYS_RECVFROM = 0, 45
+
+
+def connect(listener, host="127.0.0.1"):
+    client = socket.create_connection((host, listener.getsockname()[1]))
+    return client, listener.accept()[0], client.getsockname()[1]
+
+
+def tcp_pair():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return connect(listener)
+
+
+def exchange(client, server, size=5):
+    client.send(bytes(size))
+    server.recv(size, socket.MSG_WAITALL)
+    server.send(bytes(2 * size))
+    client.recv(2 * size, socket.MSG_WAITALL)
+
+
+def tiled(sizes):
+    return [(start % 2**32, n) for start, n in zip(itertools.accumulate(sizes, initial=0), sizes)]
+
+
+def assert_exchanges(trace, client, server, count):
+    assert trace.ranges("write", client) == trace.ranges("read", server) == tiled([5] * count)
+    assert trace.ranges("write", server) == trace.ranges("read", client) == tiled([10] * count)
+
+
+def test_both_ends_of_a_kept_alive_connection_agree(record):
+    with record() as recorder:
+        client, server, port = tcp_pair()
+        for _ in range(1000):
+            exchange(client, server)
+    trace = recorder.trace
+    client, server = trace.sockets(port)
+    assert (client["local"], client["remote"]) == (server["remote"], server["local"])
+    assert_exchanges(trace, client, server, 1000)
+    assert [e["position"] for e in trace.find(type="arrive", object=server)] == list(
+        range(5, 5001, 5)
+    )
+
+
+def test_data_arrives_before_accept_and_a_fin_is_no_data(record):
+    with record() as recorder, socket.create_server(("0.0.0.0", 0), backlog=0) as listener:
+        with socket.create_connection(("127.0.0.1", listener.getsockname()[1])) as client:
+            port = client.getsockname()[1]
+            client.send(b"hello")
+        assert listener.accept()[0].recv(100, socket.MSG_WAITALL) == b"hello"
+    trace = recorder.trace
+    server = trace.sockets(port)[1]
+    (arrival,) = trace.find(type="arrive", object=server)
+    (accept,) = trace.find(type="exit", op="accept", object=server)
+    assert arrival["position"] == 5 and arrival["time"] < accept["time"]
+    assert trace.ranges("read", server) == [(0, 5)]
+
+
+def test_sockets_out_of_scope_have_no_arrivals(record):
+    idle = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+    with record("--pid", idle.pid) as recorder:
+        for _ in range(20):
+            exchange(*tcp_pair()[:2])
+    idle.communicate()
+    assert not recorder.trace.find(type="arrive")
+
+
+@pytest.mark.parametrize("fast_open", [False, True])
+def test_a_connect_that_does_not_block(record, fast_open):
+    def scenario():
+        with open("/proc/sys/net/ipv4/tcp_fastopen", "w") as setting:
+            setting.write(str(0x607))  # Both sides, with no cookie.
+        with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as client:
+            client.setblocking(False)
+            if fast_open:
+                client.sendto(bytes(5), socket.MSG_FASTOPEN, listener.getsockname())
+            else:
+                client.connect_ex(listener.getsockname())
+                select.select([], [client], [])
+                client.send(bytes(5))
+            client.setblocking(True)
+            server = listener.accept()[0]
+            server.recv(5)
+            server.send(bytes(10))
+            client.recv(10)
+            exchange(client, server)
+            return client.getsockname()[1]
+
+    with record() as recorder:
+        port = in_new_network(scenario)
+    client, server = recorder.trace.sockets(port)
+    assert_exchanges(recorder.trace, client, server, 2)
+    assert fast_open or recorder.trace.find(type="exit", op="connect", object=client)
+
+
+def test_an_ipv4_client_of_a_dual_stack_listener(record):
+    with record() as recorder:
+        listener = socket.create_server(("::", 0), family=socket.AF_INET6, dualstack_ipv6=True)
+        client, server, port = connect(listener)
+        exchange(client, server)
+    client, server = recorder.trace.sockets(port)
+    assert client["local"] == server["remote"] == f"127.0.0.1:{port}"
+    assert recorder.trace.find(type="arrive", object=server)
+
+
+def test_address_translation_and_twin_namespaces(record):
+    rules = """table ip nat {
+      chain output { type nat hook output priority -100; tcp dport 80 dnat to 127.0.0.2:8080; }
+      chain post { type nat hook postrouting priority 100; tcp dport 8080 snat to 127.0.0.9:5000; }
+    }"""
+
+    def scenario():
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        listener = socket.create_server(("127.0.0.2", 8080))
+        client = socket.create_connection(("127.0.0.1", 80), source_address=("127.0.0.1", 4000))
+        exchange(client, listener.accept()[0])
+
+    with record() as recorder:
+        in_new_network(scenario)
+        in_new_network(scenario)
+    used = [e["object"] for e in recorder.trace.find(type="exit", op="write")]
+    ends = [(o["key"], o["local"], o["remote"]) for o in used if o and o["kind"] == "tcp"]
+    first, second = ends[0][0], ends[2][0]
+    assert first != second
+    sides = [("127.0.0.1:4000", "127.0.0.1:80"), ("127.0.0.2:8080", "127.0.0.9:5000")]
+    assert ends == [(key, *side) for key in (first, second) for side in sides]
+
+
+def test_a_connection_older_than_two_collectors(record):
+    client, server, port = tcp_pair()
+    exchange(client, server)
+    with record() as early:
+        exchange(client, server)
+        with record() as late:
+            exchange(client, server)
+    early_end, late_end = early.trace.sockets(port)[0], late.trace.sockets(port)[1]
+    assert early_end["key"] == late_end["key"]
+    assert early.trace.ranges("write", early_end) == [(5, 5), (10, 5)]
+    assert late.trace.ranges("read", late_end) == [(10, 5)]
+
+
+def test_a_read_that_began_before_the_collector(record):
+    client, server, port = tcp_pair()
+    exchange(client, server)
+    reader = Task(server.recv, 100)
+    wait_blocked(reader.native_id, SYS_RECVFROM)
+    with record() as recorder:
+        client.send(bytes(7))
+        reader.result()
+    (read,) = recorder.trace.transfers("read", recorder.trace.sockets(port)[1])
+    assert (read["position"], read["value"]) == (5, 7)
+
+
+def receive_messages(receiver, sizes, flags):
+    buffer = ctypes.create_string_buffer(sum(sizes))
+    vectors = [(ctypes.c_size_t * 2)(ctypes.addressof(buffer), size) for size in sizes]
+    headers = b"".join(struct.pack("8Q", 0, 0, ctypes.addressof(v), 1, 0, 0, 0, 0) for v in vectors)
+    messages = ctypes.create_string_buffer(headers)
+    assert LIBC.recvmmsg(receiver.fileno(), messages, len(sizes), flags, None) == len(sizes)
+
+
+@pytest.mark.parametrize("kind", ["tcp", "unix"])
+def test_peeks_move_nothing(record, kind):
+    with record() as recorder:
+        client, server = tcp_pair()[:2] if kind == "tcp" else socket.socketpair()
+        client.send(bytes(100))
+        for flags in (socket.MSG_PEEK, 0):
+            server.recv(10, flags)
+            server.recvmsg(20, 0, flags)
+            receive_messages(server, [3, 4], flags)
+        server.recv(100)
+    peeks = recorder.trace.find(type="exit", op="peek")
+    assert [e["value"] for e in peeks] == [10, 20, 7]
+    assert recorder.trace.ranges("read", peeks[0]["object"]) == tiled([10, 20, 7, 63])
+
+
+def test_writev_sendfile_and_a_splice_relay(record):
+    with record() as recorder:
+        sender, relay_in, first = tcp_pair()
+        relay_out, receiver, second = tcp_pair()
+        body = os.memfd_create("body")
+        os.write(body, bytes(3000))
+        pipe = os.pipe()
+        os.writev(sender.fileno(), [b"x"] * 1000)
+        os.sendfile(sender.fileno(), body, 0, 3000)
+        moved = []
+        while sum(moved) < 4000:
+            moved.append(os.splice(relay_in.fileno(), pipe[1], 4000))
+            assert os.splice(pipe[0], relay_out.fileno(), moved[-1]) == moved[-1]
+        receiver.recv(4000, socket.MSG_WAITALL)
+        relay_out.send(b"next")
+    trace = recorder.trace
+    assert trace.ranges("write", trace.sockets(first)[0]) == tiled([1000, 3000])
+    assert trace.ranges("read", trace.sockets(first)[1]) == tiled(moved)
+    assert trace.ranges("write", trace.sockets(second)[0]) == tiled([*moved, 4])
+
+
+def test_short_writes_past_four_gigabytes(record):
+    total = 2**32 + 2**20
+    with record() as recorder:
+        client, server, port = tcp_pair()
+        zeros = os.memfd_create("zeros")
+        os.write(zeros, bytes(2**24))
+        client.setblocking(False)
+        sent, received, scratch = [], [], bytearray(2**24)
+        while sum(received) < total:
+            try:
+                sent.append(os.sendfile(client.fileno(), zeros, 0, 2**24))
+            except BlockingIOError:
+                received.append(server.recv_into(scratch, 0, socket.MSG_TRUNC))
+    client, server = recorder.trace.sockets(port)
+    assert min(sent) < 2**24
+    assert recorder.trace.ranges("write", client) == tiled(sent)
+    assert recorder.trace.ranges("read", server) == tiled(received)
+
+
+@pytest.mark.parametrize("kind", ["tcp", "unix", "pipe"])
+def test_racing_writers_are_right_or_unsure(record, kind):
+    with record() as recorder:
+        ends = {"tcp": tcp_pair, "unix": socket.socketpair, "pipe": os.pipe}[kind]()
+        source, sink = (end if kind == "pipe" else end.fileno() for end in ends[:2])
+        os.write(sink, bytes(4))
+
+        def write():
+            for _ in range(1500):
+                os.write(sink, struct.pack("i", os.getpid()))
+
+        writers = [in_child(write) for _ in range(4)]
+        stream = b""
+        while len(stream) < 4 + 4 * 4 * 1500:
+            stream += os.read(source, 2**16)
+        reap(*writers)
+    writes = [
+        e for e in recorder.trace.find(type="exit", op="write") if e["thread"]["pid"] in writers
+    ]
+    assert len(writes) == 6000
+    for write in writes:
+        if "unsure" not in write["flags"]:
+            assert struct.unpack_from("i", stream, write["position"])[0] == write["thread"]["pid"]
+
+
+def test_a_unix_connection_under_two_collectors(record):
+    path = f"\0stitch-test-{os.getpid()}"
+    gate = os.pipe()
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(path)
+
+    def serve():
+        os.read(gate[0], 1)
+        listener.listen()
+        os.read(gate[0], 1)
+        for _ in range(2):
+            listener.accept()[0].recv(100)
+
+    def call():
+        os.read(calls[0], 1)
+        for size in (5, 6):
+            with socket.socket(socket.AF_UNIX) as client:
+                client.connect(path)
+                client.send(bytes(size))
+
+    calls = os.pipe()
+    server, client = in_child(serve), in_child(call)
+    with record("--pid", server) as back, record("--pid", client) as front:
+        os.write(gate[1], b"1")
+        wait_until(lambda: listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN), "listen")
+        wait_blocked(server, SYS_READ)
+        os.write(calls[1], b"1")
+        reap(client)  # It is gone before the server accepts.
+        os.write(gate[1], b"1")
+        reap(server)
+
+    def transfers(trace, op):
+        events = [e for e in trace.find(type="exit", op=op) if e["object"]["kind"] == "unix"]
+        return [(e["object"]["key"], e["position"], e["value"], e["flags"]) for e in events]
+
+    writes = transfers(front.trace, "write")
+    assert writes == transfers(back.trace, "read")
+    assert len({key for key, *_ in writes} - {"0x0"}) == 2
+    arrivals = back.trace.find(type="arrive")
+    assert [(e["position"], e["object"]["accepted"]) for e in arrivals] == [(5, True), (6, True)]
+
+
+def test_a_socket_pair_and_one_older_than_the_collector(record):
+    old = socket.socketpair()
+    with record() as recorder:
+        exchange(*socket.socketpair())
+        exchange(*old, size=7)
+    trace = recorder.trace
+    writes = [e for e in trace.find(type="exit", op="write") if e["object"]["kind"] == "unix"]
+    one, other = (e["object"] for e in writes[:2])
+    assert one["key"] == other["key"] != writes[2]["object"]["key"] == writes[3]["object"]["key"]
+    assert one["paired"] and other["paired"]
+    assert_exchanges(trace, one, other, 1)
+    assert [e["flags"] for e in writes[2:]] == [["unsure"]] * 2
+
+
+def test_a_pipe_with_old_bytes_is_unsure_until_it_runs_empty(record):
+    source, sink = os.pipe()
+    os.write(sink, bytes(9))
+    with record() as recorder:
+        for _ in range(2):
+            os.write(sink, bytes(1001))
+            os.read(source, 2000)
+    writes = recorder.trace.find(type="exit", op="write", value=1001)
+    reads = recorder.trace.transfers("read", writes[0]["object"])
+    assert writes[0]["flags"] == reads[0]["flags"] == ["unsure"]
+    assert writes[1]["flags"] == reads[1]["flags"] == []
+    assert writes[1]["position"] == reads[1]["position"]
+
+
+@pytest.mark.parametrize("kind", ["tcp", "unix", "pipe", "eventfd"])
+def test_reused_descriptors_and_addresses_get_new_ids(record, kind):
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        make = {
+            "tcp": lambda: [end.detach() for end in connect(listener)[:2]],
+            "unix": lambda: [end.detach() for end in socket.socketpair()],
+            "pipe": os.pipe,
+            "eventfd": lambda: [fd := os.eventfd(0), os.dup(fd)],
+        }[kind]
+        slot = os.dup(0)
+        for _ in range(300):
+            source, sink = make()
+            os.dup2(sink, slot)  # Closes the last one with no call to close.
+            os.close(sink)
+            os.write(slot, b"1234567\0")
+            os.read(source, 8)
+            os.close(source)
+        os.close(slot)
+    writes, reads = (recorder.trace.find(type="exit", op=op, value=8) for op in ("write", "read"))
+    assert (
+        len({e["object"]["id"] for e in writes}) == len({e["object"]["id"] for e in reads}) == 300
+    )
+    for write, read in zip(writes, reads):
+        assert write["object"]["kind"] == kind and write["object"]["key"] == read["object"]["key"]
+        assert (write["position"], write["flags"]) == (read["position"], read["flags"]) == (0, [])

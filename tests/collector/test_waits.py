@@ -1,0 +1,238 @@
+"""Wakes, switches, futexes and file locks, as the kernel side reports them."""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from tracing import (
+    FUTEX_PRIVATE,
+    FUTEX_WAIT,
+    FUTEX_WAKE,
+    SYS_FUTEX,
+    Task,
+    futex,
+    in_child,
+    reap,
+    wait_blocked,
+)
+
+from lab.cluster import STITCH, wait_until
+
+CPU = str(max(os.sched_getaffinity(0)))
+SYS_READ, SYS_FCNTL, SYS_FLOCK, SYS_SIGTIMEDWAIT = 0, 72, 73, 128
+
+
+def address_of(memory):
+    return ctypes.addressof(ctypes.c_char.from_buffer(memory))
+
+
+def calls_at_wakes(trace):
+    """Each wake by a thread, with the entry of the call that the waker was in."""
+    calls = {}
+    for event in trace.events:
+        if event["type"] in ("enter", "exit"):
+            calls[event["thread"]["id"]] = event if event["type"] == "enter" else None
+        elif event["type"] == "wake" and event["thread"]:
+            yield event, calls.get(event["thread"]["id"])
+
+
+def test_a_bystander_is_never_a_waker(record, workload):
+    def scenario():
+        os.sched_setaffinity(0, {int(CPU)})
+        spinner = subprocess.Popen([workload, "spin", "60000"])
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            client = socket.create_connection(listener.getsockname())
+            server = listener.accept()[0]
+        reader = Task(lambda: [server.recv(1) for _ in range(300)])
+        for _ in range(300):
+            time.sleep(0.001)
+            client.send(b"x")
+        reader.result()
+        return spinner
+
+    with record() as recorder:
+        sleeper = Task(scenario)
+        spinner = sleeper.result()
+    spinner.kill()
+    spinner.wait()
+    trace = recorder.trace
+    assert len(trace.find(type="wake", thread=None, object=trace.thread(sleeper.native_id))) >= 250
+    for wake, call in calls_at_wakes(trace):
+        spinning = wake["thread"]["tid"] == spinner.pid and (not call or call["syscall"] == 228)
+        assert not spinning and not (
+            call and call["op"] == "write" and call["object"]["kind"] == "tcp"
+        )
+
+
+def test_every_blocked_wait_of_a_ping_pong_has_its_waker(record, workload):
+    trace = record("--", workload, "pingpong", "5000").finish()
+    woken, waits = set(), 0
+    wakes = {id(wake): call for wake, call in calls_at_wakes(trace)}
+    asleep = {}
+    for event in trace.events:
+        thread = event["thread"] and event["thread"]["id"]
+        if event["type"] == "wake":
+            call = wakes.get(id(event))
+            woken.add(
+                (
+                    event["object"]["id"],
+                    call and call["op"] == "futex_wake" and call["object"]["id"],
+                )
+            )
+        elif event["type"] == "switch_out" and event["off"] == "sleeping":
+            asleep[thread] = True
+        elif event["type"] == "exit":
+            if (
+                asleep.pop(thread, False)
+                and event["op"] == "futex_wait"
+                and event["object"]["label"] in ("turn", "")
+                and event["syscall"] == SYS_FUTEX
+                and not event["flags"]
+            ):
+                assert (thread, event["object"]["id"]) in woken
+                waits += 1
+            woken = {wake for wake in woken if wake[0] != thread}
+    assert waits > 100 and not trace.lost
+
+
+def test_two_thousand_blocked_threads(record, workload):
+    trace = record("--ring-size", "16M", "--", workload, "blocked", "2000").finish()
+    waits = [e for e in trace.find(type="exit", op="futex_wait") if not e["flags"]]
+    assert len({e["thread"]["id"] for e in waits}) == len(waits) == 2000
+    assert len({e["object"]["id"] for e in waits}) == 1
+    assert len(trace.find(type="fork")) == 2000 and len(trace.find(type="end")) == 2001
+
+
+@pytest.mark.parametrize("flag", [FUTEX_PRIVATE, 0])
+def test_one_address_in_two_processes_is_two_futexes(record, flag):
+    word = address_of(memory := mmap.mmap(-1, 4096, mmap.MAP_PRIVATE))
+    with record() as recorder:
+        reap(in_child(lambda: futex(word, FUTEX_WAKE | flag, 77)))
+        futex(word, FUTEX_WAKE | flag, 77)
+        futex(word, FUTEX_WAKE | FUTEX_PRIVATE, 77)
+    memory.close()
+    child, parent, again = (e["object"] for e in recorder.trace.find(type="enter", value=77))
+    assert child["key"] == parent["key"] == hex(word)
+    assert child["process"] != parent["process"] and parent == again
+
+
+def test_a_shared_futex_is_one_at_any_address(record):
+    file = os.memfd_create("shared")
+    os.ftruncate(file, 8192)
+    whole, second_page = mmap.mmap(file, 8192), mmap.mmap(file, 4096, offset=4096)
+    word = address_of(second_page) + 8
+    with record() as recorder:
+        waiter = in_child(lambda: futex(word, FUTEX_WAIT, 0))
+        wait_blocked(waiter, SYS_FUTEX, word)
+        assert futex(address_of(whole) + 8, FUTEX_WAKE, 77) == 0
+        assert futex(address_of(whole) + 4096 + 8, FUTEX_WAKE, 77) == 1
+        reap(waiter)
+    trace = recorder.trace
+    elsewhere, woken = (e["object"] for e in trace.find(type="enter", value=77))
+    assert woken != elsewhere
+    assert trace.find(type="exit", op="futex_wait", thread=trace.thread(waiter), object=woken)
+
+
+def test_a_lock_gets_its_symbol_or_call_site_and_its_owner(record, workload):
+    with record() as recorder:
+        program = subprocess.Popen(
+            [workload, "locks"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        named, unnamed = program.stdout.readline().split()
+
+        def labelled():
+            dump = [STITCH, "dump", "--no-events", recorder.path]
+            text = subprocess.run(dump, capture_output=True, text=True).stdout
+            return all(f'"{address}" label=' in text for address in (named, unnamed))
+
+        try:
+            wait_until(labelled, "labels")
+        finally:
+            program.communicate("\n")
+    trace = recorder.trace
+    locks = {o["key"]: o for o in trace.objects if o["kind"] == "futex"}
+    assert (locks[named]["label"], locks[unnamed]["label"]) == ("ledger_mutex", "in commit_entries")
+    waits = trace.find(type="enter", op="futex_wait", object=locks[named])
+    users = {e["thread"]["tid"] for e in trace.find(object=locks[named])}
+    assert set() < {e["position"] for e in waits} - {0} <= users
+
+
+@pytest.mark.parametrize("lock, syscall", [(fcntl.flock, SYS_FLOCK), (fcntl.lockf, SYS_FCNTL)])
+def test_a_file_lock_passes_between_processes(record, tmp_path, lock, syscall):
+    with record() as recorder, open(tmp_path / "rows.lock", "w") as file:
+        lock(file, fcntl.LOCK_EX)
+        waiter = in_child(lambda: lock(open(file.name, "w"), fcntl.LOCK_EX))
+        wait_blocked(waiter, syscall)
+        lock(file, fcntl.LOCK_UN)
+        reap(waiter)
+    trace = recorder.trace
+    (wait,) = trace.find(type="exit", op="file_lock", thread=trace.thread(waiter))
+    assert wait["object"]["label"] == "rows.lock"
+    causes = [call for wake, call in calls_at_wakes(trace) if wake["object"]["tid"] == waiter]
+    assert ("file_unlock", wait["object"]) in [
+        (call["op"], call["object"]) for call in causes if call
+    ]
+
+
+def test_a_signal_and_a_pipe_name_their_wakers(record):
+    source, sink = os.pipe()
+
+    def wait_for_both():
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1})
+        signal.sigwait({signal.SIGUSR1})
+        os.read(source, 1)
+
+    with record() as recorder:
+        child = in_child(wait_for_both)
+        wait_blocked(child, SYS_SIGTIMEDWAIT)
+        os.kill(child, signal.SIGUSR1)
+        wait_blocked(child, SYS_READ)
+        os.write(sink, b"x")
+        reap(child)
+    causes = [
+        call["op"]
+        for wake, call in calls_at_wakes(recorder.trace)
+        if call and wake["object"]["tid"] == child
+    ]
+    assert {"signal", "write"} <= set(causes)
+
+
+def test_the_neighbour_that_took_the_cpu_is_named(record, workload):
+    neighbour = subprocess.Popen(["taskset", "-c", CPU, workload, "spin", "60000"])
+    try:
+        trace = record("--", "taskset", "-c", CPU, workload, "spin", "100").finish()
+    finally:
+        neighbour.kill()
+        neighbour.wait()
+    takers = [e["object"] for e in trace.find(type="switch_out", off="preempted") if e["object"]]
+    assert (neighbour.pid, "workload", False) in {
+        (t["pid"], t["name"], t["traced"]) for t in takers
+    }
+    assert all(e["thread"]["traced"] for e in trace.find(type="enter"))
+
+
+def test_throttling(record, workload, cgroup):
+    unified = os.path.exists("/sys/fs/cgroup/cgroup.controllers")
+    group = cgroup("cgroup2" if unified else "cpu")
+    (group / ("cpu.max" if unified else "cpu.cfs_quota_us")).write_text("10000")
+    script = f"echo $$ > {group}/cgroup.procs; exec {workload} spin 50"
+    assert record("--", "sh", "-c", script).finish().find(type="switch_out", off="throttled")
+
+
+def test_a_sync_waits_for_the_disk(record):
+    # Beside the build, as /tmp may be in memory.
+    file = os.open(os.path.dirname(STITCH), os.O_TMPFILE | os.O_WRONLY)
+    with record() as recorder:
+        os.write(file, bytes(2**20))
+        os.fdatasync(file)
+    os.close(file)
+    enter, leave = recorder.trace.find(op="sync")
+    assert enter["object"]["kind"] == "file"
+    on_disk = recorder.trace.find(type="switch_out", off="disk", thread=enter["thread"])
+    assert any(enter["time"] <= e["time"] <= leave["time"] for e in on_disk)
