@@ -87,7 +87,7 @@ class HostReader:
 
 
 def _graph(root: Json) -> Json:
-    hops = [root | {"parent": None}]
+    hops: list[Json] = [root | {"parent": None}]
     for place, hop in enumerate(hops):
         hops += [callee | {"parent": place} for callee in hop["callees"]]
     blame = [row for hop in hops for row in hop["blame"]]

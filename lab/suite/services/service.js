@@ -64,7 +64,7 @@ async function answer(incoming, reply) {
   }
   const {remoteAddress, remotePort} = incoming.socket;
   log(request, hop, config.host, `${remoteAddress}:${remotePort}`, start);
-  reply.end('ok\n');
+  reply.writeHead(200, {'Content-Length': 3}).end('ok\n');
 }
 
 function makeTrouble() {
