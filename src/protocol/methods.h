@@ -20,6 +20,7 @@ inline constexpr std::string_view kDrainMethod = "peer.drain";
 
 inline constexpr size_t kMaxStreams = 4096;    // On the roster at once.
 inline constexpr size_t kMaxCredit = 3 << 20;  // No append is larger.
+inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;
 inline constexpr Nanos kMaxClockLead = 10 * kSecond;
 // A running owner answers an append within about this long, with RETRY if need be. So a collector
 // that has waited for twice as long, plus the time to send, should ask another node.

@@ -1,0 +1,211 @@
+#include "cluster/peers.h"
+
+#include <memory>
+
+#include "protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::string_view kBeatMethod = "peer.beat";
+constexpr Nanos kBeatInterval = 200 * kMillisecond;
+constexpr Nanos kSuspicion = kSecond;
+// Well past kSuspicion, so that a node that has died is never taken for a broken link.
+constexpr Nanos kDeafness = 2500 * kMillisecond;
+constexpr Nanos kGatherProposals = 10 * kMillisecond;
+
+}  // namespace
+
+Peers::Peers(Loop& loop, Network& network, Control& control, Hooks hooks)
+    : loop_(loop), network_(network), control_(control), hooks_(std::move(hooks)) {
+  control.OnState([this] { FollowState(); });
+  Serve<pb::Beat>(network, kBeatMethod, [this](pb::Beat beat, auto, auto respond) {
+    if (incarnation_ == 0 || control_.stopped()) return respond({});
+    Receive(std::move(beat));
+    respond(OwnBeat());
+  });
+}
+
+void Peers::Start(uint64_t incarnation) {
+  incarnation_ = incarnation;
+  BeatAll();
+  Tick();
+}
+
+void Peers::FollowState() {
+  const pb::ControlState& state = control_.state();
+  for (const pb::Member& member : state.members()) {
+    Peer& peer = peers_[member.id()];
+    // A node that has just registered gets the time to be heard.
+    if (peer.incarnation != member.incarnation()) {
+      peer = {member.incarnation(), loop_.Steady() - (member.live() ? 0 : kDeafness)};
+    }
+  }
+  std::erase_if(peers_, [&](const auto& peer) { return !FindById(state.members(), peer.first); });
+  std::erase_if(reports_, [&](const auto& entry) { return !FindById(state.roster(), entry.first); });
+}
+
+void Peers::Tick() {
+  if (control_.stopped()) return;
+  loop_.After(kBeatInterval, [this] { Tick(); });
+  // If this process stood still, the silence of the others means nothing.
+  const Nanos late = loop_.Steady() - std::exchange(ticked_at_, loop_.Steady()) - kBeatInterval;
+  if (late > kBeatInterval) {
+    for (auto& [id, peer] : peers_) peer.heard_at = std::min(peer.heard_at + late, ticked_at_);
+  }
+  const Message beat = OwnBeat();
+  for (const pb::Member& member : control_.state().members()) {
+    // The reply is a beat too, so one of each pair is enough.
+    if (member.id() > control_.self()) Exchange(member, beat, [](bool) {});
+  }
+}
+
+void Peers::BeatAll(Control::Done done) {
+  struct Round {
+    int waiting = 1;
+    bool complete = true;
+  };
+  const auto round = std::make_shared<Round>();
+  const auto answered = [round, done = std::move(done)](bool ok) {
+    round->complete &= ok;
+    if (--round->waiting == 0) done(round->complete);
+  };
+  const Message beat = OwnBeat();
+  for (const pb::Member& member : control_.state().members()) {
+    if (member.id() == control_.self() || !member.live()) continue;
+    ++round->waiting;
+    Exchange(member, beat, answered);
+  }
+  loop_.Post([answered] { answered(true); });
+}
+
+void Peers::TellPlanner() {
+  if (std::exchange(telling_, true)) return;
+  loop_.After(kGatherProposals, [this] {
+    telling_ = false;
+    const Message beat = OwnBeat();
+    const pb::Member* planner = FindById(control_.state().members(), Planner());
+    if (planner && planner->id() != control_.self()) Exchange(*planner, beat, [](bool) {});
+  });
+}
+
+void Peers::Exchange(const pb::Member& member, Message beat, Control::Done done) {
+  if (member.address().empty()) return done(false);
+  network_.Call(member.address(), Network::Lane::kControl, kBeatMethod, std::move(beat), kSuspicion,
+                [this, id = member.id(), done = std::move(done)](std::optional<Message> message) {
+                  std::optional<pb::Beat> reply = Unpack<pb::Beat>(message);
+                  done(reply && reply->node() == id && Receive(std::move(*reply)));
+                });
+}
+
+Message Peers::OwnBeat() {
+  pb::Beat beat;
+  beat.set_node(control_.self());
+  beat.set_incarnation(incarnation_);
+  beat.set_number(++beats_);
+  beat.set_meta_revision(control_.seen().meta_revision());
+  beat.set_state_version(control_.state().version());
+  beat.set_seal_number(control_.seal().number());
+  beat.set_meta_silence(control_.silence());
+  beat.set_planner(Planner());
+  for (const auto& [id, peer] : peers_) {
+    if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(id);
+  }
+  hooks_.describe(beat);
+  Message message = Pack(beat);
+  Receive(std::move(beat));
+  return message;
+}
+
+bool Peers::Receive(pb::Beat beat) {
+  if (beat.state_version() > control_.state().version() ||
+      beat.seal_number() > control_.seal().number()) {
+    control_.Sync();
+  }
+  const auto at = peers_.find(beat.node());
+  if (at == peers_.end() || at->second.incarnation != beat.incarnation()) return false;
+  Peer& peer = at->second;
+  if (beat.number() <= peer.beat.number()) return true;
+  control_.NoteRevision(beat.meta_revision());
+  for (const pb::Report& report : beat.reports()) Note(report);
+  beat.clear_reports();
+  peer.beat = std::move(beat);
+  peer.heard_at = loop_.Steady();
+  return true;
+}
+
+void Peers::Note(const pb::Report& report) {
+  const pb::Tenure* tenure = FindById(control_.state().roster(), report.tenure());
+  if (!tenure) return;
+  pb::Report& known = reports_[report.tenure()];
+  if (report.epoch() >= known.epoch()) {
+    known.set_epoch(report.epoch());
+    known.set_whole(report.whole());
+    known.set_active(report.active());
+    known.set_ending(report.ending());
+    if (report.load() != 0) known.set_load(report.load());
+    proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
+                  (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
+  }
+  // An ending is proposed at exactly its owner's mark.
+  if (report.acknowledged().next_sequence() >= known.acknowledged().next_sequence() ||
+      (report.epoch() == known.epoch() && report.ending() != pb::NOT_ENDED)) {
+    *known.mutable_acknowledged() = report.acknowledged();
+  }
+  known.set_data_before(std::max(known.data_before(), report.data_before()));
+  if (report.complete_before() > known.complete_before()) {
+    known.set_complete_before(report.complete_before());
+    hooks_.on_progress();
+  }
+}
+
+Nanos Peers::SilenceOf(NodeId node) const {
+  if (node == control_.self()) return 0;
+  const auto at = peers_.find(node);
+  if (at == peers_.end()) return kDeafness;
+  // Time in which this process stood still does not count, even before the next tick sees it.
+  return std::min(loop_.Steady(), ticked_at_ + 2 * kBeatInterval) - at->second.heard_at;
+}
+
+bool Peers::Hears(NodeId node) const { return SilenceOf(node) < kSuspicion; }
+
+NodeId Peers::Planner() const {
+  NodeId fallback = 0;
+  for (const pb::Member& member : control_.state().members()) {
+    if (!Hears(member.id()) || BeatOf(member.id()).meta_silence() > kDeafness) continue;
+    if (member.live()) return member.id();
+    if (fallback == 0) fallback = member.id();
+  }
+  return fallback;
+}
+
+const pb::Beat& Peers::BeatOf(NodeId node) const {
+  const auto at = peers_.find(node);
+  return at == peers_.end() ? pb::Beat::default_instance() : at->second.beat;
+}
+
+const pb::Report& Peers::ReportOf(TenureId tenure) const {
+  const auto at = reports_.find(tenure);
+  return at == reports_.end() ? pb::Report::default_instance() : at->second;
+}
+
+Progress Peers::ProgressOf(const pb::Tenure& tenure) const {
+  const pb::Report& report = ReportOf(tenure.id());
+  return {std::max(report.complete_before(), tenure.first_window()), report.data_before()};
+}
+
+const pb::Mark& Peers::AcknowledgedOf(const pb::Tenure& tenure) const {
+  if (tenure.ending() != pb::NOT_ENDED) return tenure.end();
+  const pb::Mark& reported = ReportOf(tenure.id()).acknowledged();
+  return reported.next_sequence() > tenure.start().next_sequence() ? reported : tenure.start();
+}
+
+IngestTotals Peers::Totals() const {
+  IngestTotals totals = DepartedTotals(control_.state());
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    AddToTotals(tenure, AcknowledgedOf(tenure), totals);
+  }
+  return totals;
+}
+
+}  // namespace stitch

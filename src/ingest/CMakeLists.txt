@@ -1,0 +1,1 @@
+stitch_library(ingest DEPS cluster slice)

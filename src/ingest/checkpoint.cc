@@ -1,0 +1,25 @@
+#include "ingest/checkpoint.h"
+
+#include "base/error.h"
+#include "base/wire.h"
+
+namespace stitch {
+
+Bytes EncodeCheckpoint(const Checkpoint& checkpoint) {
+  WireWriter out;
+  out.String(checkpoint.head.SerializeAsString());
+  out.Raw(checkpoint.slicer);
+  return Bytes(out.Take());
+}
+
+Checkpoint DecodeCheckpoint(std::string_view bytes) {
+  WireReader in(bytes);
+  const std::string_view head = in.String();
+  Checkpoint checkpoint{.slicer = in.rest()};
+  if (!checkpoint.head.ParseFromArray(head.data(), head.size())) {
+    throw Error("a checkpoint is damaged");
+  }
+  return checkpoint;
+}
+
+}  // namespace stitch

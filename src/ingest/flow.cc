@@ -1,0 +1,46 @@
+#include "ingest/flow.h"
+
+#include <algorithm>
+
+#include "protocol/methods.h"
+
+namespace stitch {
+namespace {
+
+// In windows past the oldest open one. The first leaves room for the skew and a step of the join.
+constexpr Window kUrgentLead = 8;
+constexpr Window kFarLead = 60;
+
+// What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
+uint64_t LimitOf(const Budget& budget, Budget::Account account) {
+  return std::min(budget.limit(account), budget.limit(Budget::kLogDisk) / 10);
+}
+
+}  // namespace
+
+uint64_t Flow::Allowance() const {
+  return std::clamp<uint64_t>(LimitOf(budget_, Budget::kBatchMemory) / copies_, 1, 2 * kMaxCredit);
+}
+
+uint64_t Flow::DiskAllowance() const {
+  return std::clamp<uint64_t>(budget_.limit(Budget::kLogDisk) / 5 / copies_, 1, 32 << 20);
+}
+
+uint64_t Flow::RecordLimit() const { return LimitOf(budget_, Budget::kRecordMemory); }
+
+Window Flow::LeadOf(const pb::Tenure& tenure) const {
+  return control_.Lead(peers_.ProgressOf(tenure).complete_before);
+}
+
+bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kUrgentLead; }
+
+bool Flow::FarAhead(const pb::Tenure& tenure) const {
+  const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
+  return LeadOf(tenure) >= (short_of_memory ? kUrgentLead : kFarLead);
+}
+
+pb::DiskLevel Flow::DiskFor(const pb::Tenure& tenure) const {
+  return std::max(storage_.level(), peers_.BeatOf(tenure.follower()).disk());
+}
+
+}  // namespace stitch

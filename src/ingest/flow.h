@@ -1,0 +1,42 @@
+// The node-wide side of flow control: what each stream may hold, and which must yield.
+#pragma once
+
+#include "cluster/control.h"
+#include "cluster/peers.h"
+#include "ingest/storage.h"
+#include "store/budget.h"
+
+namespace stitch {
+
+class Flow {
+ public:
+  Flow(const Control& control, const Peers& peers, const Storage& storage, const Budget& budget)
+      : control_(control), peers_(peers), storage_(storage), budget_(budget) {}
+
+  void set_copies(size_t copies) { copies_ = std::max<size_t>(copies, 1); }
+
+  // The batches that one stream may have in memory, and so the size of a transfer or a slicing job.
+  uint64_t Allowance() const;
+  // The batches that one stream may have on disk and not yet sliced, or not yet checkpointed.
+  uint64_t DiskAllowance() const;
+
+  // Whether sealing may depend on more from this tenure. It is then never refused for good.
+  bool Urgent(const pb::Tenure& tenure) const;
+  // Whether more from this tenure would only have to be spilled.
+  bool FarAhead(const pb::Tenure& tenure) const;
+  // The worse of the owner's and the follower's.
+  pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
+  bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
+
+ private:
+  uint64_t RecordLimit() const;
+  Window LeadOf(const pb::Tenure& tenure) const;
+
+  const Control& control_;
+  const Peers& peers_;
+  const Storage& storage_;
+  const Budget& budget_;
+  size_t copies_ = 1;
+};
+
+}  // namespace stitch

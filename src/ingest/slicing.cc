@@ -1,0 +1,204 @@
+#include "ingest/slicing.h"
+
+#include "base/compress.h"
+#include "base/error.h"
+#include "ingest/checkpoint.h"
+#include "slice/slicer.h"
+
+namespace stitch {
+namespace {
+
+// A new owner slices again from the last stored checkpoint, so these two bound its work.
+constexpr Nanos kSnapshotInterval = 5 * kSecond;
+constexpr Nanos kSealPatience = 4 * kSecond;
+constexpr Nanos kStoreRetry = 200 * kMillisecond;
+constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
+
+}  // namespace
+
+struct Slicing::Job {
+  std::shared_ptr<Slicer> slicer;
+  pb::CheckpointHead at;
+  bool restore = false;  // The first input is a checkpoint.
+  bool truncate = false;
+  bool snapshot = false;
+  std::vector<Bytes> inputs;
+
+  std::vector<SlicedWindow> windows;
+  std::string saved;
+  std::string error;
+
+  void Run() {
+    try {
+      if (restore) {
+        std::string bytes;
+        Decompress(DecodeCheckpoint(inputs.front().view()).slicer, kMaxSlicerBytes, bytes);
+        slicer = Slicer::Restore(bytes);
+      }
+      for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
+      if (truncate && !at.mark().last()) slicer->Truncate(windows);
+      at.set_finished(truncate || at.mark().last());
+      at.set_next_window(slicer->next_window());
+      if (!windows.empty()) at.set_data_before(windows.back().window + 1);
+      if (at.finished()) {
+        at.set_data_before(at.next_window());
+        slicer.reset();
+      } else if (snapshot) {
+        saved = Compress(slicer->Checkpoint());
+      }
+    } catch (const Error& failure) {
+      error = failure.what();
+    }
+    inputs.clear();
+  }
+};
+
+Slicing::Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed)
+    : context_(context),
+      tenure_(tenure),
+      copy_(copy),
+      changed_(std::move(changed)),
+      at_(copy.checkpoint()),
+      replay_before_(copy.received().next_sequence()),
+      // Streams that start together must not all save at once.
+      next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {}
+
+Progress Slicing::progress() const {
+  return {at_.finished() ? kEndOfTime : at_.next_window(), at_.data_before()};
+}
+
+uint64_t Slicing::memory_bytes() const {
+  return record_bytes_ + (snapshot_ ? snapshot_->slicer.size() : 0);
+}
+
+std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const {
+  std::map<Window, Blob> found;
+  const auto gather = [&](const auto& source, auto to_blob) {
+    size_t taken = 0;
+    for (auto at = source.lower_bound(windows.begin);
+         at != source.end() && at->first < windows.end && taken++ < most; ++at) {
+      found.try_emplace(at->first, to_blob(at->second));
+    }
+  };
+  gather(records_, [](const Bytes& bytes) { return Blob{bytes}; });
+  gather(copy_.windows(), [](const Location& location) { return Blob{.location = location}; });
+  while (found.size() > most) found.erase(std::prev(found.end()));
+  return found;
+}
+
+void Slicing::Forget(Window before) {
+  while (!records_.empty() && records_.begin()->first < before) {
+    record_bytes_ -= records_.extract(records_.begin()).mapped().size();
+  }
+}
+
+void Slicing::Advance(uint64_t limit, bool truncate) {
+  if (!running_ && RankOf(copy_.checkpoint()) > RankOf(at_)) {
+    // Another owner has been further.
+    slicer_.reset();
+    at_ = copy_.checkpoint();
+    replay_before_ = copy_.received().next_sequence();
+  }
+  if (snapshot_ && RankOf(snapshot_->head) <= copy_.holdings().checkpoint()) snapshot_.reset();
+  Forget(std::max(context_.control.seal().sealed_before(), copy_.holdings().windows_before()));
+  // New batches would wait too long behind a replay to be worth their memory.
+  copy_.CacheFrom(position() < replay_before_ ? UINT64_MAX : position());
+  StoreSnapshot();
+  if (!running_ && !at_.finished()) Slice(limit, truncate);
+}
+
+bool Slicing::Pressed() const {
+  return context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
+         (context_.flow.RecordsMustSpill() && !records_.empty());
+}
+
+bool Slicing::SnapshotDue() const {
+  const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
+  return !snapshot_ && uncovered > 0 &&
+         (context_.loop.Steady() >= next_snapshot_ || Pressed() ||
+          uncovered >= context_.flow.DiskAllowance() / 2);
+}
+
+void Slicing::Slice(uint64_t limit, bool truncate) {
+  std::vector<Blob> inputs = copy_.Batches(position(), limit, context_.flow.Allowance());
+  const uint64_t end = position() + inputs.size();
+  truncate &= end >= limit;
+  const bool snapshot = SnapshotDue();
+  if (inputs.empty() && !truncate && !snapshot) return;
+
+  running_ = true;
+  const auto job = std::make_shared<Job>(
+      Job{.slicer = std::move(slicer_), .at = at_, .truncate = truncate, .snapshot = snapshot});
+  *job->at.mutable_mark() = copy_.MarkAt(end);
+  if (!job->slicer && copy_.checkpoint_location().segment) {
+    job->restore = true;
+    inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
+  } else if (!job->slicer) {
+    job->slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
+  }
+  context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
+    job->inputs = std::move(loaded);
+    context_.loop.Offload(
+        Loop::Pool::kCompute, [job] { job->Run(); }, lifetime_.Guard([this, job] { Sliced(*job); }));
+  }));
+}
+
+void Slicing::Sliced(Job& job) {
+  if (!job.error.empty()) {
+    return context_.control.Stop(true, fmt::format("cannot restore a slicer: {}", job.error));
+  }
+  running_ = false;
+  slicer_ = std::move(job.slicer);
+  at_ = job.at;
+  for (SlicedWindow& sliced : job.windows) {
+    record_bytes_ += sliced.records.size();
+    records_[sliced.window] = std::move(sliced.records);
+  }
+  if (job.snapshot || at_.finished()) {
+    snapshot_ = {at_, std::move(job.saved), context_.loop.Steady()};
+    next_snapshot_ = context_.loop.Steady() + kSnapshotInterval;
+  }
+  changed_();
+}
+
+void Slicing::StoreSnapshot() {
+  const Nanos now = context_.loop.Steady();
+  if (!snapshot_ || storing_ || now < next_store_) return;
+  pb::CheckpointHead& head = snapshot_->head;
+  const auto open_end = records_.lower_bound(head.next_window());
+  const bool sealed = open_end == records_.begin();
+  const bool hopeless = now - snapshot_->taken_at >= kSealPatience ||
+                        (spilling_ && !context_.flow.Urgent(tenure_)) ||
+                        copy_.BytesFrom(0) >= 2 * context_.flow.DiskAllowance();
+  if (!sealed && !hopeless && !Pressed()) return;
+  spilling_ = !sealed;
+
+  pb::Chunk chunk;
+  chunk.set_sealed_before(context_.control.seal().sealed_before());
+  chunk.set_checkpoint(true);
+  std::vector<Bytes> parts;
+  for (auto at = records_.begin(); at != open_end; ++at) {
+    chunk.add_windows(at->first);
+    parts.push_back(at->second);
+    context_.counters.set_spilled_bytes(context_.counters.spilled_bytes() + at->second.size());
+  }
+  head.clear_spilled();
+  pb::CheckpointHead::Run* run = nullptr;
+  const auto list = [&](Window window) {
+    if (!run || run->end() != window) (run = head.add_spilled())->set_begin(window);
+    run->set_end(window + 1);
+  };
+  for (const auto& [window, location] : copy_.windows()) {
+    if (window < head.next_window()) list(window);
+  }
+  std::ranges::for_each(chunk.windows(), list);
+  parts.push_back(EncodeCheckpoint({head, snapshot_->slicer}));
+
+  storing_ = true;
+  copy_.Accept(chunk, std::move(parts), lifetime_.Guard([this, rank = RankOf(head)] {
+    storing_ = false;
+    if (copy_.holdings().checkpoint() < rank) next_store_ = context_.loop.Steady() + kStoreRetry;
+  }));
+}
+
+}  // namespace stitch

@@ -1,0 +1,1 @@
+stitch_library(node DEPS ingest results)
