@@ -93,11 +93,10 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   OpenHop* hop = host.hops.Find(socket.hop);
   const bool broken = arrived.skipped || (hop != nullptr && hop->last_read <= host.last_gap);
   if (hop != nullptr && hop->serving && host.now - hop->read > kLongestRequest &&
-      static_cast<uint32_t>(event.value) < kLargeRead && !HasCalled(host, *hop)) {
-    hop->set_up = false;
-    ++socket.unanswered;
+      static_cast<uint32_t>(event.value) < kLargeRead && !HasCalled(host, *hop) &&
+      ++socket.unanswered == kOneWayTurns) {
     hop->end = hop->start;
-    CloseHop(host, *hop);
+    return CloseHop(host, *hop);
   }
   if (hop != nullptr && hop->serving && !broken) {
     if (arrived.first > hop->last_read && HasCalled(host, *hop)) hop->flags |= kHopUnsplit;

@@ -28,5 +28,162 @@ TEST(Ownership, AThreadPerConnectionProvesItsCalls) {
   EXPECT_EQ(hop.calls[0].evidence, Evidence::kProven);
 }
 
+// The connections that the hop called.
+std::vector<uint64_t> Callees(const Hop& hop) {
+  std::vector<uint64_t> callees;
+  for (const Call& call : hop.calls) callees.push_back(call.link.connection);
+  return callees;
+}
+
+// A thread that takes two requests, and two servers to call for them.
+struct TwoRequests : testing::Test {
+  void ExpectEachHasItsCall(Evidence evidence) {
+    ASSERT_EQ(sliced.hops.size(), 2);
+    EXPECT_EQ(Callees(sliced.hops[0]), std::vector<uint64_t>{for_a});
+    EXPECT_EQ(Callees(sliced.hops[1]), std::vector<uint64_t>{for_b});
+    for (const Call& call : sliced.hops[1].calls) EXPECT_EQ(call.evidence, evidence);
+  }
+
+  Trace trace;
+  const Id front = trace.Thread("front");
+  const Id worker = trace.Thread("worker");
+  const Id a = trace.Inbound();
+  const Id b = trace.Inbound();
+  const Id for_a = trace.Outbound();
+  const Id for_b = trace.Outbound();
+  const Id queue = trace.Object(ObjectKind::kFutex);
+  Sliced sliced{{}};
+};
+
+TEST_F(TwoRequests, TheReplyOverrulesTheWake) {
+  const Id other = trace.Thread("other");
+  trace.Await(worker, queue).Await(other, queue);
+  trace.At(10).Receive(front, a).Signal(front, queue, worker);
+  trace.At(20).Receive(front, b).Signal(front, queue, other).Block(front, Op::kPoll);
+  trace.At(30).Write(worker, for_b).At(31).Write(other, for_a);
+  trace.At(50).Receive(worker, for_b).Write(worker, b);
+  trace.At(60).Receive(other, for_a).Write(other, a);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, ASaturatedPoolQueuesBehindItsWorker) {
+  trace.Await(worker, queue);
+  trace.At(10).Receive(front, a).Signal(front, queue, worker);
+  trace.At(20).Receive(front, b).Block(front, Op::kPoll);
+  trace.At(30).Write(worker, for_a).Block(worker, Op::kRead, for_a);
+  trace.At(500).Arrive(for_a).Unblock(worker, 100).At(510).Write(worker, a);
+  trace.At(530).Write(worker, for_b).Block(worker, Op::kRead, for_b);
+  trace.At(600).Arrive(for_b).Unblock(worker, 100).At(610).Write(worker, b);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+  EXPECT_EQ(Spent(sliced.hops[1], Kind::kQueue, "worker"), 490);
+  EXPECT_EQ(Longest(sliced.hops[1]).doing, Kind::kNetwork);
+  EXPECT_EQ(Spent(sliced.hops[1], Kind::kCpu), 30);
+}
+
+TEST_F(TwoRequests, AWorkerHandsItsRepliesBack) {
+  const Id done = trace.Object(ObjectKind::kEventFd);
+  trace.Read(front, done, 8).Await(worker, queue);
+  trace.At(10).Receive(front, a).Signal(front, queue, worker);
+  trace.At(20).Receive(front, b).Poll(front);
+  trace.At(30).Write(worker, for_a).At(50).Receive(worker, for_a).At(55).Write(worker, done, 8);
+  trace.At(60).Write(worker, for_b);
+  trace.At(65).Poll(front).Read(front, done, 8).Write(front, a).Poll(front);
+  trace.At(90).Receive(worker, for_b).At(95).Write(worker, done, 8);
+  trace.At(100).Poll(front).Read(front, done, 8).Write(front, b);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+  EXPECT_EQ(sliced.hops[1].workers, 2);
+}
+
+TEST_F(TwoRequests, ALoopThatReadsABatchForwardsItInOrder) {
+  trace.At(10).Poll(front).Receive(front, a).At(12).Receive(front, b);
+  trace.At(14).Write(front, for_a).At(16).Write(front, for_b).Block(front, Op::kPoll);
+  trace.At(50).Unblock(front).Receive(front, for_b).At(52).Receive(front, for_a);
+  trace.At(54).Write(front, b).At(56).Write(front, a);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, TheReplyThatFollowsAnAnswerMendsAWrongOrder) {
+  trace.At(10).Poll(front).Receive(front, a).At(12).Receive(front, b);
+  trace.At(14).Write(front, for_b).At(16).Write(front, for_a).Block(front, Op::kPoll);
+  trace.At(50).Unblock(front).Receive(front, for_b).At(52).Write(front, b).Block(front, Op::kPoll);
+  trace.At(90).Unblock(front).Receive(front, for_a).At(92).Write(front, a);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 74);
+}
+
+TEST_F(TwoRequests, AWaitingRequestGetsTheConnectionThatAnotherFrees) {
+  trace.At(10).Poll(front).Receive(front, a).Write(front, for_a).Poll(front);
+  trace.At(20).Receive(front, b).Block(front, Op::kPoll);
+  trace.At(500).Unblock(front).Receive(front, for_a).At(502).Write(front, for_a);
+  trace.At(504).Write(front, a).Block(front, Op::kPoll);
+  trace.At(900).Unblock(front).Receive(front, for_a).At(902).Write(front, b);
+  sliced = trace.Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  ASSERT_EQ(sliced.hops[0].calls.size(), 1);
+  ASSERT_EQ(sliced.hops[1].calls.size(), 1);
+  EXPECT_EQ(sliced.hops[1].calls[0].link.position, 100);
+  EXPECT_GE(Spent(sliced.hops[1], Kind::kQueue), 480);
+}
+
+TEST_F(TwoRequests, ASlowCommandQueuesWhatArrivesMeanwhile) {
+  trace.At(10).Poll(front).Receive(front, a).At(100).Arrive(b);
+  trace.At(50'000).Write(front, a).Poll(front).Read(front, b).At(50'010).Write(front, b);
+  sliced = trace.Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kCpu), 49'990);
+  EXPECT_EQ(Spent(sliced.hops[1], Kind::kQueue, "front"), 49'900);
+  EXPECT_EQ(Longest(sliced.hops[1]).doing, Kind::kCpu);
+}
+
+TEST_F(TwoRequests, OnlyTheSlowestOfParallelCallsIsOnThePath) {
+  trace.At(10).Receive(front, a).At(20).Write(front, for_a).At(30).Write(front, for_b);
+  trace.Block(front, Op::kPoll).At(100).Arrive(for_b).Unblock(front).Read(front, for_b);
+  trace.At(110).Block(front, Op::kPoll).At(400).Arrive(for_a).Unblock(front).Read(front, for_a);
+  sliced = trace.At(410).Write(front, a).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_EQ(sliced.hops[0].calls.size(), 2);
+  EXPECT_EQ(Longest(sliced.hops[0]).call, 0);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 380);
+}
+
+TEST_F(TwoRequests, AHelperMakesACallForTheThreadThatAwaitsIt) {
+  const Id future = trace.Object(ObjectKind::kFutex);
+  trace.Await(worker, queue).At(10).Receive(front, a).Signal(front, queue, worker);
+  trace.Await(front, future).At(20).Write(worker, for_a).Block(worker, Op::kRead, for_a);
+  trace.At(300).Arrive(for_a).Unblock(worker, 100).At(310).Signal(worker, future, front);
+  sliced = trace.At(320).Write(front, a).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_EQ(Callees(sliced.hops[0]), std::vector<uint64_t>{for_a});
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 280);
+}
+
+TEST_F(TwoRequests, AChildProcessWorksForItsParentsRequest) {
+  const Id child = trace.Thread("child", 2);
+  const Id output = trace.Object(ObjectKind::kPipe);
+  trace.At(10).Receive(front, a).Add({.thread = front, .object = child, .type = Type::kFork});
+  trace.Block(front, Op::kRead, output).At(20).Block(child, Op::kSync);
+  trace.At(900).Unblock(child, 0).Enter(child, Op::kWrite, output).Wake(front, child);
+  trace.Exit(child, 5).Add({.thread = child, .type = Type::kEnd}).On(front).Exit(front, 5);
+  sliced = trace.At(910).Write(front, a).Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  const Hop& hop = sliced.hops[0];
+  EXPECT_EQ(Spent(hop, Kind::kDisk), 880);
+  EXPECT_EQ(hop.actors[Longest(hop).actor].name, "child");
+}
+
+TEST_F(TwoRequests, ALoadGeneratorBesideTheServerMakesNoCalls) {
+  const Id load = trace.Thread("load", 2);
+  trace.At(10).Receive(front, a).At(20).Write(load, for_a).At(2'000'000).Write(front, a);
+  sliced = trace.Slice();
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_TRUE(sliced.hops[0].calls.empty());
+  EXPECT_TRUE(sliced.open_calls.empty());
+}
+
 }  // namespace
 }  // namespace stitch

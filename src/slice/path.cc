@@ -7,6 +7,8 @@ namespace {
 
 // Looking no further back than this keeps a hop of thousands of calls from costing their square.
 constexpr size_t kLookBack = 128;
+// A shorter wait for a CPU is the cost of a switch, and no fault of the thread that ran before.
+constexpr Nanos kShortestEviction = 50 * kMicrosecond;
 
 // Whether a thread in this state may have been waiting for the answer to a call.
 bool MayAwaitCall(State state) {
@@ -156,8 +158,9 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   switch (activity.state) {
     case State::kPreempted:
     case State::kWoken:
+      if (activity.other == 0 || end - begin < kShortestEviction) break;
       owner.holder = activity.other;
-      if (owner.holder != 0) owner.doing = Kind::kCpu;
+      owner.doing = Kind::kCpu;
       break;
     case State::kMutex:
       return AddHolders(begin, end, activity);

@@ -60,7 +60,11 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   }
   const BatchHeader& header = batch.header;
   filing.Follow(header);
-  if (header.begin > host.now && next_tick != 0) slice::NoteGap(host, header.begin);
+  if (next_tick == 0) {
+    filing.Begin(std::max(first, WindowOf(header.begin + header.clock_offset)));
+  } else if (header.begin > host.now) {
+    slice::NoteGap(host, header.begin);
+  }
   AdvanceTo(header.begin, out);
   BookLosses(header);
 

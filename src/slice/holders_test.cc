@@ -1,0 +1,136 @@
+#include <cerrno>
+
+#include "slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+// One request, whose thread is about to wait for something that others hold.
+struct Holders : testing::Test {
+  Holders() { trace.At(10).Receive(waiter, client); }
+  Hop Reply() {
+    sliced = trace.Write(waiter, client).Slice();
+    EXPECT_EQ(sliced.hops.size(), 1);
+    return sliced.hops.at(0);
+  }
+
+  Trace trace;
+  const Id waiter = trace.Thread("waiter");
+  const Id slow = trace.Thread("slow");
+  const Id quick = trace.Thread("quick");
+  const Id client = trace.Inbound();
+  const Id lock = trace.Object(ObjectKind::kFutex);
+  Sliced sliced{{}};
+};
+
+TEST_F(Holders, TheLongHolderIsBlamedRatherThanTheLastWaker) {
+  trace.Block(slow, Op::kSync).Lock(quick, lock).At(20).Lock(waiter, lock);
+  trace.At(5000).Unblock(slow, 0).Enter(slow, Op::kFutexWake, lock, 1).Wake(quick, slow).Exit(slow);
+  trace.At(5030).On(quick).Exit(quick).At(5080).Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 4980);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), 50);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 5060);  // The rest is hand-over.
+  EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
+  EXPECT_EQ(Longest(hop).syscall, static_cast<uint16_t>(Op::kSync));
+  EXPECT_EQ(hop.locks[Longest(hop).lock].address, lock * 64);
+}
+
+TEST_F(Holders, RepeatedSleepsAreOneWait) {
+  trace.Lock(waiter, lock).At(100).Signal(quick, lock, waiter).At(105).Lock(waiter, lock);
+  trace.At(300).Signal(slow, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), 90);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 200);
+}
+
+TEST_F(Holders, AHoldIsStillNamedAfterThousandsOfLaterOnes) {
+  trace.Lock(waiter, lock).At(100'010).Call(slow, Op::kFutexWake, lock);
+  const Id third = trace.Thread("third");
+  for (int i = 1; i <= 40'000; ++i) {
+    trace.At(100'010 + 10 * i).Call(i % 2 == 0 ? quick : third, Op::kFutexWake, lock);
+  }
+  trace.Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 100'000);
+  EXPECT_NEAR(Spent(hop, Kind::kLock, "quick"), 200'000, 2000);
+  EXPECT_LT(hop.segments.size(), 8);
+}
+
+TEST_F(Holders, AConditionVariableIsAWaitForItsWaker) {
+  trace.Await(quick, lock).Await(waiter, lock).At(900).Signal(slow, lock, quick);
+  trace.At(950).Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait, "slow"), 890);
+  EXPECT_EQ(Spent(hop, Kind::kWait, "quick"), 50);
+}
+
+TEST_F(Holders, TimeoutsBeforeTheWakeAreTheWakersToo) {
+  for (const Nanos time : {5000, 10'000}) {
+    trace.Await(waiter, lock).At(time).Unblock(waiter, -ETIMEDOUT);
+  }
+  trace.Await(waiter, lock).At(12'010).Signal(slow, lock, waiter);
+  EXPECT_EQ(Spent(Reply(), Kind::kWait, "slow"), 12'000);
+}
+
+TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
+  const Id own = trace.Object(ObjectKind::kFutex);
+  trace.Await(quick, lock).Await(waiter, own).At(900).Signal(slow, lock, quick);
+  trace.At(950).Signal(quick, own, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 890);
+  EXPECT_TRUE(hop.locks.empty());
+}
+
+TEST_F(Holders, APollThatASignalEndsIsALock) {
+  trace.Block(waiter, Op::kPoll).At(800).Enter(slow, Op::kSignal).Wake(waiter, slow).Exit(slow);
+  trace.On(waiter).Exit(waiter, 1);
+  EXPECT_EQ(Spent(Reply(), Kind::kLock, "slow"), 790);
+}
+
+TEST_F(Holders, AFileLockIsHeldByWhoeverUnlocksIt) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  trace.Block(waiter, Op::kFileLock, file).At(800).Enter(slow, Op::kFileUnlock, file);
+  trace.Wake(waiter, slow).Exit(slow).On(waiter).Exit(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790);
+  EXPECT_EQ(hop.locks.at(0).address, 0);
+}
+
+TEST_F(Holders, ALockThatIsNeverReleasedIsNamedWhileHeld) {
+  trace.Block(slow, Op::kSleep);
+  trace.Add({0, waiter, lock, slow, 2, Type::kEnter, Op::kFutexWait}).Off(waiter, Off::kSleeping);
+  sliced = trace.At(3'000'000).Slice();
+  ASSERT_GE(sliced.open_hops.size(), 4);
+  const Hop& hop = sliced.open_hops.back();
+  EXPECT_GT(Spent(hop, Kind::kLock, "slow"), 2'000'000);
+  EXPECT_EQ(hop.segments.back().kind, Kind::kLock);
+  EXPECT_EQ(hop.segments.back().doing, Kind::kSleep);
+}
+
+TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
+  trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);
+  trace.Off(waiter, Off::kThrottled).At(9010).On(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 3000);
+  EXPECT_EQ(Spent(hop, Kind::kThrottled), 6000);
+}
+
+TEST_F(Holders, AWakeThatComesBeforeTheSwitchStillNamesItsWaker) {
+  trace.Enter(waiter, Op::kFutexWait, lock, 0, kFutexBitset);
+  trace.Enter(slow, Op::kFutexWake, lock, 1).Wake(waiter, slow).Exit(slow, 1);
+  trace.Off(waiter, Off::kSleeping).At(30).On(waiter).Exit(waiter);
+  EXPECT_EQ(Spent(Reply(), Kind::kUnknown), 0);
+}
+
+TEST_F(Holders, ABystanderThatDeliversAPacketIsNoWaker) {
+  const Id socket = trace.Outbound();
+  trace.Await(waiter, lock).At(500).Enter(quick, Op::kWrite, socket).Wake(waiter, quick);
+  trace.Exit(quick, 10).On(waiter).Exit(waiter, -EINTR);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait), 490);
+  EXPECT_EQ(Longest(hop).holder, kNone);
+}
+
+}  // namespace
+}  // namespace stitch
