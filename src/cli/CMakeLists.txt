@@ -1,6 +1,7 @@
 stitch_program(stitch
   collector
   explain
+  http
   launch
   offline
   program

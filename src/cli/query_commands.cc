@@ -91,6 +91,7 @@ Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
   printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
+  printer->AddSlowerThan();
   command.footer(
       "Example:\n  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10");
   return Printing(printer, kRequestsHeading);

@@ -19,13 +19,19 @@ Source::Source(CLI::App& command, std::string question, From from)
 
 CLI::Option* Source::AddParameter(const std::string& name, const std::string& type,
                                   const std::string& help, bool positional) {
-  const auto set = [this, name](const std::string& value) { question_.parameters[name] = value; };
+  std::string key = name;
+  std::ranges::replace(key, '-', '_');
+  const auto set = [this, key](const std::string& value) { question_.parameters[key] = value; };
   return command_.add_option_function<std::string>(positional ? name : "--" + name, set, help)
       ->type_name(type);
 }
 
 void Source::AddRange() {
   AddParameter("range", "A..B", "Each end is RFC 3339, Unix seconds, now, or relative like -5m");
+}
+
+void Source::AddSlowerThan() {
+  AddParameter("slower-than", "TIME", "Only requests that took at least so long, such as 50ms");
 }
 
 Answerer& Source::Open() {

@@ -23,6 +23,7 @@ class Source {
   CLI::Option* AddParameter(const std::string& name, const std::string& type,
                             const std::string& help, bool positional = false);
   void AddRange();
+  void AddSlowerThan();
 
   // Connects, or stitches the recordings, at the first call.
   Answerer& Open();

@@ -13,6 +13,7 @@ class ClusterStatus;
 Page AnswerWhy(Results& results, const Question& question, Nanos now);
 Page AnswerRequests(Results& results, const Question& question, Nanos now);
 Page AnswerShow(Results& results, const Question& question, Nanos now);
+Page AnswerBlame(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now);
 Page AnswerAudit(Results& results, const Question& question, Nanos now);

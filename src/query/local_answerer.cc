@@ -9,7 +9,8 @@ namespace stitch {
 Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
       {"why", AnswerWhy},         {"requests", AnswerRequests}, {"show", AnswerShow},
-      {"windows", AnswerWindows}, {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit}};
+      {"windows", AnswerWindows}, {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},
+      {"blame", AnswerBlame}};
   if (const auto at = answers.find(question.name); at != answers.end()) {
     return at->second(results_, question, WallClock());
   }

@@ -77,6 +77,16 @@ std::optional<uint64_t> Parameters::Count(const std::string& name, uint64_t most
   return count;
 }
 
+std::optional<Nanos> Parameters::Duration(const std::string& name) const {
+  const auto text = Text(name);
+  if (!text) return std::nullopt;
+  absl::Duration duration;
+  if (!absl::ParseDuration(*text, &duration) || duration < absl::ZeroDuration()) {
+    throw UsageError("{}: \"{}\" is not a duration such as 50ms", name, Printable(*text));
+  }
+  return absl::ToInt64Nanoseconds(duration);
+}
+
 double Parameters::Percentile() const {
   const std::string text = Text("percentile").value_or("99");
   double percentile = 0;

@@ -17,6 +17,7 @@ class Parameters {
 
   std::optional<std::string> Text(const std::string& name) const;
   std::optional<uint64_t> Count(const std::string& name, uint64_t most) const;
+  std::optional<Nanos> Duration(const std::string& name) const;
   double Percentile() const;
   RequestId Id() const;
   // The windows that overlap A..B. An end that is left out is that of `all`.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kPageBytes = 4 << 20;
 constexpr size_t kPageRequests = 4096;
+constexpr Nanos kPageTime = 2 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
 
 std::string LineOf(const Request& request, bool final, bool detail = false) {
@@ -22,6 +23,10 @@ std::string LineOf(const Request& request, bool final, bool detail = false) {
   return line;
 }
 
+void ForEachIn(const std::vector<Bytes>& graphs, const std::function<void(const Request&)>& visit) {
+  for (const Bytes& part : graphs) ForEachRequest(part.view(), visit);
+}
+
 // Requests are listed in this order. A cursor is a place in it, not a count, so a provisional
 // window that changes between two pages repeats no request.
 using Place = std::tuple<Window, Nanos, uint64_t>;
@@ -29,7 +34,24 @@ Place PlaceOf(const Request& request) {
   return {request.id.window, request.start, request.id.hash};
 }
 
-Page ListAll(Results& results, WindowRange range, const std::optional<std::string>& after) {
+// Graphs that hold every request of the window from `least` on: the slow ones, if they will do.
+std::vector<Bytes> GraphsFrom(Results& results, const WindowInfo& info, Nanos least) {
+  const int bucket = Histogram::BucketOf(least);
+  const uint64_t wanted = info.head.latencies.CountFrom(bucket);
+  if (wanted == 0) return {};
+  if (wanted < info.head.requests) {
+    std::vector<Bytes> slow = results.Graphs(info.window, true);
+    uint64_t found = 0;
+    ForEachIn(slow, [&](const Request& request) {
+      found += Histogram::BucketOf(request.latency) >= bucket ? 1 : 0;
+    });
+    if (found >= wanted) return slow;
+  }
+  return results.Graphs(info.window, false);
+}
+
+Page ListAll(Results& results, WindowRange range, Nanos least,
+             const std::optional<std::string>& after) {
   Place last{INT64_MIN, 0, 0};
   if (after) {
     auto& [window, start, hash] = last;
@@ -40,23 +62,21 @@ Page ListAll(Results& results, WindowRange range, const std::optional<std::strin
     range = {window, std::min(range.end, results.GetExtent().windows.end)};
   }
   Page page;
+  const Nanos deadline = SteadyClock() + kPageTime;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
-    if (info.head.requests == 0) return true;
-    const std::vector<Bytes> graphs = results.Graphs(info.window, false);
-    const auto for_each = [&](const auto& visit) {
-      for (const Bytes& part : graphs) ForEachRequest(part.view(), visit);
-    };
+    const std::vector<Bytes> graphs = GraphsFrom(results, info, least);
     std::map<Place, std::string> lines;
-    for_each([&](const Request& request) {
-      if (PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
+    ForEachIn(graphs, [&](const Request& request) {
+      if (request.latency >= least && PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
       if (lines.size() > kPageRequests) lines.erase(std::prev(lines.end()));
     });
-    for_each([&](const Request& request) {
+    if (lines.empty()) return true;
+    ForEachIn(graphs, [&](const Request& request) {
       const auto at = lines.find(PlaceOf(request));
       if (at != lines.end()) at->second = LineOf(request, info.final);
     });
     for (const auto& [place, line] : lines) page.lines += line;
-    if (lines.empty() || (lines.size() < kPageRequests && page.lines.size() < kPageBytes))
+    if (lines.size() < kPageRequests && page.lines.size() < kPageBytes && SteadyClock() < deadline)
       return true;
     const auto& [window, start, hash] = lines.rbegin()->first;
     page.next =
@@ -67,10 +87,10 @@ Page ListAll(Results& results, WindowRange range, const std::optional<std::strin
 }
 
 // The windows' histograms say where the slowest are, so few graphs are read.
-Page ListSlowest(Results& results, WindowRange range, size_t count) {
+Page ListSlowest(Results& results, WindowRange range, Nanos floor, size_t count) {
   std::vector<WindowInfo> windows;
   Histogram all;
-  int least = 0;
+  int least = Histogram::BucketOf(floor);
   const auto none_slow = [&](const WindowInfo& info) {
     return info.head.latencies.CountFrom(least) == 0;
   };
@@ -82,24 +102,17 @@ Page ListSlowest(Results& results, WindowRange range, size_t count) {
     if (windows.size() % kMaxSlowest == 0) std::erase_if(windows, none_slow);
     return true;
   });
-  std::erase_if(windows, none_slow);
+  floor = std::max(floor, Histogram::LowerBound(least));
 
   std::map<std::pair<Nanos, RequestId>, std::string> slowest;
   for (const WindowInfo& info : windows) {
-    for (const bool slow_only : {true, false}) {
-      uint64_t found = 0;
-      for (const Bytes& part : results.Graphs(info.window, slow_only)) {
-        ForEachRequest(part.view(), [&](const Request& request) {
-          if (Histogram::BucketOf(request.latency) < least) return;
-          ++found;
-          const std::pair key(-request.latency, request.id);
-          if (slowest.size() == count && key > slowest.rbegin()->first) return;
-          slowest[key] = LineOf(request, info.final);
-          if (slowest.size() > count) slowest.erase(std::prev(slowest.end()));
-        });
-      }
-      if (found >= info.head.latencies.CountFrom(least)) break;
-    }
+    ForEachIn(GraphsFrom(results, info, floor), [&](const Request& request) {
+      const std::pair key(-request.latency, request.id);
+      if (request.latency < floor || (slowest.size() == count && key > slowest.rbegin()->first))
+        return;
+      slowest[key] = LineOf(request, info.final);
+      if (slowest.size() > count) slowest.erase(std::prev(slowest.end()));
+    });
   }
   Page page;
   for (const auto& [key, line] : slowest) page.lines += line;
@@ -109,8 +122,9 @@ Page ListSlowest(Results& results, WindowRange range, size_t count) {
 }  // namespace
 
 Page AnswerRequests(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "slowest", "after"}, now);
+  const Parameters parameters(question, {"range", "slowest", "slower_than", "after"}, now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
+  const Nanos least = parameters.Duration("slower_than").value_or(0);
   const Extent extent = results.GetExtent();
   std::string note;
   const WindowRange range =
@@ -119,8 +133,8 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(extent.graphs_from))));
   }
-  Page page = slowest ? ListSlowest(results, range, *slowest)
-                      : ListAll(results, range, parameters.Text("after"));
+  Page page = slowest ? ListSlowest(results, range, least, *slowest)
+                      : ListAll(results, range, least, parameters.Text("after"));
   page.note = note;
   return page;
 }

@@ -77,10 +77,12 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     Histogram latencies;
   };
   std::map<Window, Column> columns;
+  Histogram all;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
     Column& column = columns[info.window / step * step];
     column.final &= info.final;
     column.latencies += info.head.latencies;
+    all += info.head.latencies;
     return true;
   });
 
@@ -94,20 +96,21 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
         .Field("newest_ns", StartOf(extent.windows.end))
         .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
         .Field("live", extent.live)
-        .Optional("note", note)
-        .Objects("columns", columns, [&](const auto& entry) {
-          const auto& [first, column] = entry;
-          json.Field("start_ns", StartOf(first)).Field("final", column.final);
-          WriteLatencies(json, column.latencies);
-          std::map<int, uint64_t> bands;
-          for (const auto& [bucket, count] : column.latencies.counts()) bands[bucket / 4] += count;
-          json.Array("cells", bands, [&](const auto& band) {
-            const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
-                                               Histogram::LowerBound(4 * band.first + 4),
-                                               static_cast<Nanos>(band.second)};
-            json.Array(cell, [&](Nanos value) { json.Value(value); });
-          });
-        });
+        .Optional("note", note);
+    WriteLatencies(json, all);
+    json.Objects("columns", columns, [&](const auto& entry) {
+      const auto& [first, column] = entry;
+      json.Field("start_ns", StartOf(first)).Field("final", column.final);
+      WriteLatencies(json, column.latencies);
+      std::map<int, uint64_t> bands;
+      for (const auto& [bucket, count] : column.latencies.counts()) bands[bucket / 4] += count;
+      json.Array("cells", bands, [&](const auto& band) {
+        const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
+                                           Histogram::LowerBound(4 * band.first + 4),
+                                           static_cast<Nanos>(band.second)};
+        json.Array(cell, [&](Nanos value) { json.Value(value); });
+      });
+    });
   });
   return page;
 }

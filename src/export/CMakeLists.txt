@@ -1,0 +1,1 @@
+stitch_library(export DEPS query)

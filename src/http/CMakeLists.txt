@@ -1,0 +1,2 @@
+stitch_library(http DEPS export query)
+target_compile_definitions(http PRIVATE STITCH_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,157 @@
+#include "http/server.h"
+
+#include <boost/asio.hpp>
+#include <boost/beast.hpp>
+#include <thread>
+
+#include "http/routes.h"
+#include "system/security.h"
+
+namespace stitch {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+constexpr size_t kMaxConnections = 256;
+constexpr size_t kAnswerThreads = 4;
+constexpr auto kIdle = std::chrono::seconds(30);
+
+tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
+  auto [host, port] = SplitAddress(address);
+  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  if (host == "localhost") host = "127.0.0.1";
+  return *tcp::resolver(io).resolve(host, std::to_string(port)).begin();
+}
+
+http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version, bool keep_alive) {
+  http::response<http::empty_body> head(static_cast<http::status>(reply.status), version);
+  head.set(http::field::content_type, reply.type);
+  head.set(http::field::cache_control, "no-store");
+  head.set("X-Content-Type-Options", "nosniff");
+  head.set("Content-Security-Policy",
+           "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; "
+           "frame-ancestors 'none'");
+  if (reply.status == 401) head.set(http::field::www_authenticate, "Bearer");
+  if (reply.status == 405) head.set(http::field::allow, "GET, HEAD");
+  if (!reply.note.empty()) head.set("Stitch-Note", reply.note);
+  if (!reply.more) head.content_length(reply.body.size());
+  if (reply.more && version >= 11) head.chunked(true);
+  // HTTP/1.0 has no chunks, so there the end of the connection ends a list.
+  head.keep_alive(keep_alive && (!reply.more || version >= 11));
+  return head;
+}
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
+      : routes_(options, answerer, std::move(ready)) {
+    try {
+      acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
+    } catch (const boost::system::system_error& error) {
+      throw Error("cannot serve HTTP on {}: {}", options.address, error.code().message());
+    }
+    address_ =
+        fmt::format("{}:{}", SplitAddress(options.address).host, acceptor_.local_endpoint().port());
+    asio::co_spawn(io_, Accept(), asio::detached);
+    thread_ = std::thread([this] { io_.run(); });
+  }
+
+  ~Listener() {
+    io_.stop();
+    thread_.join();
+    for (asio::thread_pool* pool : {&answers_, &probes_}) {
+      pool->stop();
+      pool->join();
+    }
+  }
+
+  const std::string& address() const { return address_; }
+
+ private:
+  awaitable<void> Accept() {
+    while (true) {
+      auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple(use_awaitable));
+      if (error) {  // Out of descriptors, most likely.
+        co_await asio::steady_timer(io_, std::chrono::milliseconds(100)).async_wait(use_awaitable);
+      } else if (connections_ < kMaxConnections) {
+        ++connections_;
+        socket.set_option(tcp::no_delay(true), error);
+        // Whatever ends a connection is the client's doing, or has been told to it by the cut.
+        asio::co_spawn(io_, Serve(beast::tcp_stream(std::move(socket))),
+                       [this](const std::exception_ptr&) { --connections_; });
+      }
+    }
+  }
+
+  awaitable<void> Serve(beast::tcp_stream stream) {
+    beast::flat_buffer buffer;
+    for (bool open = true; open;) {
+      http::request_parser<http::string_body> parser;
+      parser.body_limit(1024);
+      stream.expires_after(kIdle);
+      co_await http::async_read(stream, buffer, parser, use_awaitable);
+      const auto& message = parser.get();
+      const HttpRequest request{message.method_string(), message.target(),
+                                message[http::field::host], message[http::field::authorization]};
+      std::optional<HttpReply> reply = routes_.AnswerAtOnce(request);
+      if (!reply) {
+        // Slow questions must not make the node look unready or unscraped.
+        asio::thread_pool& pool = request.target.starts_with("/api/") ? answers_ : probes_;
+        reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
+      }
+      const auto head = HeadOf(*reply, message.version(), message.keep_alive());
+      http::response_serializer<http::empty_body> serializer(head);
+      stream.expires_after(kIdle);
+      co_await http::async_write_header(stream, serializer, use_awaitable);
+      if (request.method != "HEAD") co_await WriteBody(stream, std::move(*reply), head.chunked());
+      open = head.keep_alive();
+    }
+  }
+
+  awaitable<void> WriteBody(beast::tcp_stream& stream, HttpReply reply, bool chunked) {
+    while (true) {
+      const auto body = asio::buffer(reply.body);
+      stream.expires_after(kIdle);
+      if (!chunked) {
+        co_await asio::async_write(stream, body, use_awaitable);
+      } else if (body.size() > 0) {
+        co_await asio::async_write(stream, http::make_chunk(body), use_awaitable);
+      }
+      if (!reply.more) break;
+      reply = co_await On(answers_, std::move(reply.more));
+    }
+    if (chunked) co_await asio::async_write(stream, http::make_chunk_last(), use_awaitable);
+  }
+
+  static awaitable<HttpReply> On(asio::thread_pool& pool, std::function<HttpReply()> work) {
+    const auto run = [](std::function<HttpReply()> task) -> awaitable<HttpReply> {
+      co_return task();
+    };
+    return asio::co_spawn(pool, run(std::move(work)), use_awaitable);
+  }
+
+  Routes routes_;
+  size_t connections_ = 0;
+  asio::io_context io_;
+  // After `io_`: their waiting jobs hold connections, which must end first.
+  asio::thread_pool answers_{kAnswerThreads};
+  asio::thread_pool probes_{2};
+  tcp::acceptor acceptor_{io_};
+  std::string address_;
+  std::thread thread_;
+};
+
+HttpServer::HttpServer(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
+    : listener_(std::make_unique<Listener>(options, answerer, std::move(ready))) {}
+HttpServer::~HttpServer() = default;
+
+std::string HttpServer::address() const { return listener_->address(); }
+
+}  // namespace stitch

@@ -1,0 +1,35 @@
+// The API, the metrics and the page. See docs/api.md.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "query/question.h"
+
+namespace stitch {
+
+struct HttpOptions {
+  std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
+  std::filesystem::path token_file;
+  bool insecure = false;  // Allows an address beyond loopback with no token.
+};
+
+// Serves on threads of its own from construction. The destructor waits for answers under way.
+class HttpServer {
+ public:
+  // `ready` and `answerer` are called from those threads. Throws UsageError for unsafe options, and
+  // Error if it cannot listen.
+  HttpServer(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready);
+  ~HttpServer();
+
+  // With the port filled in.
+  std::string address() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace stitch
