@@ -23,42 +23,53 @@ constexpr size_t kMaxTableBytes = 16 << 20;
 
 struct Thread {
   Id id;
-  uint32_t next;  // In the columns that are grouped by thread.
+  uint32_t next;  // In the column of forms.
   uint32_t end;
+  uint32_t last_listed;
 };
 
 // A Form, laid out for the inner loops.
 struct alignas(64) Recipe {
   Event event;
-  uint32_t any_object;
+  uint32_t object;
+  uint32_t varies;  // 1 or 0.
+  uint32_t track;
+  uint32_t other_object;  // This and the rest are masks.
   uint32_t listed_object;
   uint32_t listed_value;
+  uint32_t any_position;
   uint32_t listed_position;
-  uint8_t positioned;
-  uint8_t track;
-  uint8_t counted;
 };
 
-struct Row {
+// An event that is not a plain copy of its form.
+struct Varying {
+  uint32_t row;
   uint32_t form;
-  uint32_t object;
-  int32_t value;
+  uint32_t thread;
 };
 
-Recipe Prepare(Form form) {
+Recipe Prepare(const Form& form, std::span<const Id> objects) {
   if (form.type > Type::kGap || form.op > Op::kUring) throw Error("unknown type of event");
-  return {.event = {.value = form.value,
+  if (form.object >= objects.size()) Malformed();
+  const auto has = [&](uint8_t bits) { return Mask((form.varies & bits) != 0); };
+  return {.event = {.object = objects[form.object],
+                    .value = form.value,
                     .type = form.type,
                     .op = form.op,
                     .flags = form.flags,
-                    .syscall = form.syscall},
-          .any_object = Mask(form.object != ObjectIs::kNone),
-          .listed_object = Mask(form.object == ObjectIs::kListed),
-          .listed_value = Mask(form.value_is_listed != 0),
-          .listed_position = Mask(form.position == PositionIs::kListed),
-          .positioned = form.position != PositionIs::kZero,
-          .track = static_cast<uint8_t>(TrackOf(form.type, form.op)),
-          .counted = form.type != Type::kGap};
+                    .syscall = static_cast<uint16_t>(form.syscall)},
+          .object = form.object,
+          .varies = form.varies != 0,
+          .track = TrackOf(form.type, form.op),
+          .other_object = has(kObjectListed | kObjectRepeated),
+          .listed_object = has(kObjectListed),
+          .listed_value = has(kValueListed),
+          .any_position = has(kPositionListed | kPositionPredicted),
+          .listed_position = has(kPositionListed)};
+}
+
+constexpr uint32_t Select(uint32_t mask, uint32_t chosen, uint32_t otherwise) {
+  return otherwise ^ ((otherwise ^ chosen) & mask);
 }
 
 size_t ReadCount(WireReader& in) {
@@ -67,9 +78,8 @@ size_t ReadCount(WireReader& in) {
   return count;
 }
 
-// Adds a 0 at the end, which is loaded and masked out once a column is used up.
 void ReadVarints(std::string_view column, uint64_t bound, std::vector<uint32_t>& numbers) {
-  numbers.resize(column.size() + 1);
+  numbers.resize(column.size());
   uint32_t* out = numbers.data();
   uint64_t number = 0;
   uint32_t shift = 0;
@@ -84,27 +94,30 @@ void ReadVarints(std::string_view column, uint64_t bound, std::vector<uint32_t>&
     shift = (shift + 7) & more;
   }
   if (shift != 0 || greatest >= bound) Malformed();
-  *out++ = 0;
   numbers.resize(out - numbers.data());
 }
 
-template <typename Number>
-void Widen(std::string_view column, uint64_t bound, WireReader& overflows,
-           std::vector<Number>& numbers) {
-  const auto* bytes = reinterpret_cast<const uint8_t*>(column.data());
-  numbers.resize(column.size());
-  Number* __restrict const out = numbers.data();
-  uint8_t greatest = 0;
-  for (size_t i = 0; i < column.size(); ++i) greatest = bytes[i] > greatest ? bytes[i] : greatest;
-  for (size_t i = 0; i < column.size(); ++i) out[i] = bytes[i];
-  if (!column.empty() && greatest >= bound) Malformed();
-  constexpr auto kMark = static_cast<char>(kOverflow);
-  for (size_t at = column.find(kMark); at < column.size(); at = column.find(kMark, at + 1)) {
-    const uint64_t rest = overflows.Varint();
-    if (rest >= bound - kOverflow) Malformed();
-    numbers[at] += rest;
+// A column of a byte for each number, whose overflows come in order.
+class ByteColumn {
+ public:
+  ByteColumn(std::string_view bytes, WireReader& overflows)
+      : bytes_(bytes.data()), overflows_(&overflows) {}
+
+  uint64_t operator[](size_t i) const {
+    const auto byte = static_cast<uint8_t>(bytes_[i]);
+    if (byte == kOverflow) [[unlikely]]
+      return Overflow(*overflows_);
+    return byte;
   }
-}
+
+ private:
+  [[gnu::noinline]] static uint64_t Overflow(WireReader& in) {
+    return kOverflow + std::min(in.Varint(), uint64_t{1} << 54);
+  }
+
+  const char* bytes_;
+  WireReader* overflows_;
+};
 
 class Decoder {
  public:
@@ -120,18 +133,19 @@ class Decoder {
     ReadDefinitions(tables, batch);
     ReadTables(tables, rows);
     WireReader overflows(columns_[kOverflows]);
-    const BatchHeader& header = batch.header;
-    Widen(columns_[kTimes], (header.progress - header.begin) / kTick + 1, overflows, ticks_);
-    Widen(columns_[kThreads], threads_.size() + kRecentThreads, overflows, thread_codes_);
-    Widen(columns_[kForms], recipes_.size(), overflows, forms_);
+    WireReader long_gaps(overflows.String());
+    WireReader many_threads(overflows.String());
+    WireReader many_forms(overflows.String());
+    const ByteColumn ticks(columns_[kTimes], long_gaps);
+    const ByteColumn codes(columns_[kThreads], many_threads);
+    if (ReadForms({columns_[kForms], many_forms}, rows) != batch.header.events) {
+      throw Error("the batch's count of events is wrong");
+    }
     ReadVarints(columns_[kObjects], object_ids_.size(), objects_);
     ReadVarints(columns_[kValues], uint64_t{1} << 32, values_);
     ReadVarints(columns_[kPositions], uint64_t{1} << 32, positions_);
-    if (MakeRows() != header.events) throw Error("the batch's count of events is wrong");
     batch.events.resize(rows);
-    Interleave();
-    MakeEvents(header, batch.events.data());
-    SetPositions(batch.events.data());
+    Vary(CopyForms(ticks, codes, batch), batch.events.data());
   }
 
  private:
@@ -140,6 +154,7 @@ class Decoder {
     uint32_t next = 0;
     for (Thread& thread : threads_) {
       thread.id = in.Varint();
+      thread.last_listed = 0;
       thread.next = next;
       thread.end = next += std::min<uint64_t>(in.Varint(), rows + 1);
       if (next > rows) Malformed();
@@ -148,104 +163,98 @@ class Decoder {
     if (next != rows || object_ids_.empty()) Malformed();
     for (Id& id : object_ids_) id = in.Varint();
     recipes_.resize(ReadCount(in));
-    for (Recipe& recipe : recipes_) recipe = Prepare(in.Fixed<Form>());
+    for (Recipe& recipe : recipes_) recipe = Prepare(in.Fixed<Form>(), object_ids_);
   }
 
   // Returns how many of the rows are events.
-  uint32_t MakeRows() {
-    rows_.resize(forms_.size());
-    const std::span rows(rows_);
-    const std::span<const Recipe> recipes(recipes_);
-    const std::span<const uint32_t> forms(forms_);
-    const std::span<const uint32_t> objects(objects_);
-    const std::span<const uint32_t> values(values_);
-    uint32_t next_object = 0;
-    uint32_t next_value = 0;
-    uint32_t counted = 0;
-    for (const Thread thread : threads_) {
-      uint32_t last_object = 0;
-      for (size_t i = thread.next; i < thread.end; ++i) {
-        if (next_object >= objects.size() || next_value >= values.size()) Malformed();
-        const Recipe& recipe = recipes[forms[i]];
-        last_object ^= (last_object ^ objects[next_object]) & recipe.listed_object;
-        const uint32_t value = recipe.event.value + (values[next_value] & recipe.listed_value);
-        next_object -= recipe.listed_object;
-        next_value -= recipe.listed_value;
-        counted += recipe.counted;
-        rows[i] = {forms[i], last_object & recipe.any_object, static_cast<int32_t>(value)};
-      }
+  size_t ReadForms(ByteColumn column, size_t rows) {
+    // A thread that runs past its end stays within this room, and is found out afterwards.
+    forms_.resize(2 * rows);
+    uint32_t* __restrict const forms = forms_.data();
+    const std::string_view bytes = columns_[kForms];
+    std::copy_n(reinterpret_cast<const uint8_t*>(bytes.data()), rows, forms);
+    std::fill_n(forms + rows, rows, 0);
+    constexpr auto kMark = static_cast<char>(kOverflow);
+    for (size_t at = bytes.find(kMark); at < rows; at = bytes.find(kMark, at + 1)) {
+      forms[at] = std::min<uint64_t>(column[at], recipes_.size());
     }
-    return counted;
+    const uint32_t count = recipes_.size();
+    uint32_t unknown = 0;
+    for (size_t i = 0; i < rows; ++i) unknown |= Mask(forms[i] >= count);
+    if (unknown != 0) Malformed();
+    const auto is_gap = [](const Recipe& recipe) { return recipe.event.type == Type::kGap; };
+    if (std::ranges::none_of(recipes_, is_gap)) return rows;
+    return rows - std::count_if(forms, forms + rows,
+                                [&](uint32_t form) { return is_gap(recipes_[form]); });
   }
 
-  // Finds each event's row, and replaces its thread's code with the id.
-  void Interleave() {
-    order_.resize(rows_.size());
-    const std::span order(order_);
-    const std::span codes(thread_codes_);
+  [[gnu::noinline]] std::span<const Varying> CopyForms(ByteColumn ticks, ByteColumn codes,
+                                                       Batch& batch) {
+    varying_.resize(std::max(varying_.size(), batch.events.size()));
+    Varying* varying = varying_.data();
+    const std::span events(batch.events);
     const std::span threads(threads_);
-    uint32_t last = 0;
-    uint32_t other = 0;
-    for (size_t i = 0; i < order.size(); ++i) {
-      const uint32_t same = Mask(codes[i] == 0);
-      const uint32_t back = Mask(codes[i] == 1);
-      const uint32_t current =
-          (last & same) | (other & back) | ((codes[i] - kRecentThreads) & ~(same | back));
-      other = (other & same) | (last & ~same);
-      last = current;
-      codes[i] = threads[current].id;
-      order[i] = threads[current].next++;
+    const Recipe* const recipes = recipes_.data();
+    const uint32_t* const forms = forms_.data();
+    const Nanos progress = batch.header.progress;
+    uint64_t time = batch.header.begin;
+    uint64_t current = 0;
+    for (size_t i = 0; i < events.size(); ++i) {
+      time += ticks[i] * kTick;
+      const uint64_t code = codes[i];
+      current = __builtin_unpredictable(code == 0) ? current : code - 1;
+      if (time > static_cast<uint64_t>(progress) || current >= threads.size()) Malformed();
+      Thread& thread = threads[current];
+      const uint32_t form = forms[thread.next++];
+      const Id id = thread.id;
+      const Recipe& recipe = recipes[form];
+      *varying = {static_cast<uint32_t>(i), form, static_cast<uint32_t>(current)};
+      varying += recipe.varies;
+      std::memcpy(&events[i].thread, &recipe.event.thread, sizeof(Event) - sizeof(Nanos));
+      events[i].time = static_cast<Nanos>(time);
+      events[i].thread = id;
     }
     for (const Thread& thread : threads) {
       if (thread.next != thread.end) Malformed();
     }
+    return {varying_.data(), varying};
   }
 
-  void MakeEvents(const BatchHeader& header, Event* events) {
-    positioned_.resize(rows_.size());
-    const std::span positioned(positioned_);
-    const std::span<const Row> rows(rows_);
-    const std::span<const Recipe> recipes(recipes_);
-    const std::span<const uint64_t> ticks(ticks_);
-    const std::span<const uint32_t> order(order_);
-    const std::span<const Id> threads(thread_codes_);
-    const std::span<const Id> objects(object_ids_);
-    const Nanos progress = header.progress;
-    Nanos time = header.begin;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      time += static_cast<Nanos>(ticks[i]) * kTick;
-      if (time > progress) Malformed();
-      const Row row = rows[order[i]];
-      Event& event = events[i];
-      std::memcpy(&event, &recipes[row.form].event, sizeof event);
-      event.time = time;
-      event.thread = threads[i];
-      event.object = objects[row.object];
-      event.value = row.value;
-      positioned[i] = recipes[row.form].positioned;
-    }
-  }
-
-  void SetPositions(Event* events) {
-    uint32_t* const indexes = positioned_.data();
-    size_t count = 0;
-    for (size_t i = 0; i < rows_.size(); ++i) {
-      const uint32_t positioned = indexes[i];
-      indexes[count] = i;
-      count += positioned;
-    }
+  [[gnu::noinline]] void Vary(std::span<const Varying> all, Event* events) {
     predictions_.assign(object_ids_.size() * kTracks, 0);
-    uint32_t next = 0;
-    for (const uint32_t i : std::span(indexes, count)) {
-      if (next >= positions_.size()) Malformed();
-      const Row row = rows_[order_[i]];
-      const Recipe& recipe = recipes_[row.form];
-      uint32_t& prediction = predictions_[row.object * kTracks + recipe.track];
-      const uint32_t position = prediction + (positions_[next] & recipe.listed_position);
-      next -= recipe.listed_position;
-      events[i].position = position;
-      prediction = Predict(position, row.value);
+    uint32_t* const predictions = predictions_.data();
+    Thread* const threads = threads_.data();
+    const Recipe* const recipes = recipes_.data();
+    const Id* const ids = object_ids_.data();
+    // Each event takes at most one entry of each column, so with this room none is overrun.
+    const std::array sizes{objects_.size(), values_.size(), positions_.size()};
+    for (auto* column : {&objects_, &values_, &positions_}) column->resize(all.size());
+    const uint32_t* objects = objects_.data();
+    const uint32_t* values = values_.data();
+    const uint32_t* positions = positions_.data();
+    for (const Varying varying : all) {
+      const Recipe& recipe = recipes[varying.form];
+      uint32_t& last = threads[varying.thread].last_listed;
+      last = Select(recipe.listed_object, *objects, last);
+      const uint32_t object = Select(recipe.other_object, last, recipe.object);
+      const auto value =
+          static_cast<int32_t>(Select(recipe.listed_value, *values, recipe.event.value));
+      uint32_t& prediction = predictions[object * kTracks + recipe.track];
+      const uint32_t position =
+          (prediction + (*positions & recipe.listed_position)) & recipe.any_position;
+      objects += recipe.listed_object & 1;
+      values += recipe.listed_value & 1;
+      positions += recipe.listed_position & 1;
+      prediction = Select(recipe.any_position, Predict(position, value), prediction);
+      Event& event = events[varying.row];
+      event.object = ids[object];
+      event.position = position;
+      event.value = value;
     }
+    const std::array<size_t, 3> used{static_cast<size_t>(objects - objects_.data()),
+                                     static_cast<size_t>(values - values_.data()),
+                                     static_cast<size_t>(positions - positions_.data())};
+    if (used != sizes) Malformed();
   }
 
   std::array<std::string, kColumns> columns_;
@@ -253,15 +262,11 @@ class Decoder {
   std::vector<Id> object_ids_;
   std::vector<Recipe> recipes_;
   std::vector<uint32_t> predictions_;
-  std::vector<uint64_t> ticks_;
-  std::vector<uint32_t> thread_codes_;
   std::vector<uint32_t> forms_;
   std::vector<uint32_t> objects_;
   std::vector<uint32_t> values_;
   std::vector<uint32_t> positions_;
-  std::vector<Row> rows_;  // Grouped by thread.
-  std::vector<uint32_t> order_;
-  std::vector<uint32_t> positioned_;
+  std::vector<Varying> varying_;
 };
 
 }  // namespace

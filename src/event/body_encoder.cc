@@ -1,7 +1,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
-#include <bit>
 #include <numeric>
 
 #include "base/compress.h"
@@ -44,12 +43,29 @@ class Numbering {
   std::vector<uint64_t> keys_;
 };
 
-// An event's share of the columns that are grouped by thread.
-struct Row {
-  uint32_t form;
-  uint32_t object;
-  int32_t value;
+// Finds the value that over half of all votes have, if there is one (Boyer and Moore).
+struct Majority {
+  void Vote(uint32_t vote) {
+    value = lead == 0 ? vote : value;
+    lead += vote == value ? 1 : -1;
+  }
+
+  uint32_t value = 0;
+  int32_t lead = 0;
 };
+
+// Events that differ at most in object, position and a value that is not small.
+struct Family {
+  Majority object;
+  Majority value;
+  std::array<uint32_t, kVariations> forms{};  // By Form::varies: the form's number, plus 1.
+};
+
+uint64_t FamilyOf(const Event& event) {
+  const uint64_t small = event.value >= -4095 && event.value <= 2 ? event.value + 4096 : 0;
+  return small << 40 | uint64_t{event.syscall} << 24 | event.flags << 16 |
+         static_cast<int>(event.op) << 8 | static_cast<int>(event.type);
+}
 
 class Encoder {
  public:
@@ -58,13 +74,13 @@ class Encoder {
   std::string Encode() {
     EncodeTimes();
     EncodeThreads();
-    MakeRows();
-    WriteDefinitions(batch_, columns_[kTables]);
-    EncodeRows();
+    FindFamilies();
+    EncodeForms();
+    EncodeTables();
     WireWriter out;
     for (size_t column = 0; column < kColumns; ++column) {
       const std::string_view bytes = columns_[column].view();
-      out.String(column == kTimes ? CompressNoise(bytes) : Compress(bytes));
+      out.String(column == kTimes || column == kThreads ? CompressNoise(bytes) : Compress(bytes));
     }
     return out.Take();
   }
@@ -74,13 +90,15 @@ class Encoder {
   void PutAll(Column column, size_t count, Next next) {
     std::string bytes(count, '\0');
     char* const out = bytes.data();
+    WireWriter overflows;
     for (size_t i = 0; i < count; ++i) {
       const uint64_t number = next(i);
       out[i] = static_cast<char>(std::min<uint64_t>(number, kOverflow));
       if (number >= kOverflow) [[unlikely]]
-        columns_[kOverflows].Varint(number - kOverflow);
+        overflows.Varint(number - kOverflow);
     }
     columns_[column].Raw(bytes);
+    columns_[kOverflows].String(overflows.view());
   }
 
   void EncodeTimes() {
@@ -101,79 +119,93 @@ class Encoder {
     counts_.resize(threads_.keys().size());
     for (const uint32_t thread : thread_of_) ++counts_[thread];
     uint32_t last = 0;
-    uint32_t other = 0;
     PutAll(kThreads, thread_of_.size(), [&, threads = thread_of_.data()](size_t i) {
-      const uint32_t thread = threads[i];
-      const uint32_t same = Mask(thread == last);
-      const uint32_t back = Mask(thread == other);
-      other = (other & same) | (last & ~same);
-      last = thread;
-      return ((1 & back) | ((thread + kRecentThreads) & ~back)) & ~same;
+      return (threads[i] + 1) & Mask(threads[i] != std::exchange(last, threads[i]));
     });
   }
 
-  void MakeRows() {
-    std::vector<uint32_t> places(counts_.size());
-    std::exclusive_scan(counts_.begin(), counts_.end(), places.begin(), 0U);
-    std::vector<uint32_t> last_objects(counts_.size());
-    std::vector<uint32_t> predictions(kTracks);
-    rows_.resize(batch_.events.size());
-    for (size_t i = 0; i < rows_.size(); ++i) {
+  void FindFamilies() {
+    Numbering numbering;
+    family_of_.resize(batch_.events.size());
+    for (size_t i = 0; i < family_of_.size(); ++i) {
       const Event& event = batch_.events[i];
-      const uint32_t object = objects_.Of(event.object);
-      uint32_t& last_object = last_objects[thread_of_[i]];
-      if (object * kTracks == predictions.size()) predictions.resize(predictions.size() + kTracks);
-      uint32_t& prediction = predictions[object * kTracks + TrackOf(event.type, event.op)];
-      const bool small = event.value >= -4095 && event.value <= 2;
-      const Form form{.type = event.type,
-                      .op = event.op,
-                      .flags = event.flags,
-                      .object = object == 0             ? ObjectIs::kNone
-                                : object == last_object ? ObjectIs::kThreadsLast
-                                                        : ObjectIs::kListed,
-                      .position = event.position == 0            ? PositionIs::kZero
-                                  : event.position == prediction ? PositionIs::kPredicted
-                                                                 : PositionIs::kListed,
-                      .value_is_listed = !small,
-                      .syscall = event.syscall,
-                      .value = static_cast<int16_t>(small ? event.value : 0)};
-      if (form.position == PositionIs::kListed) {
-        columns_[kPositions].Varint(static_cast<uint32_t>(event.position - prediction));
-      }
-      prediction = event.position != 0 ? Predict(event.position, event.value) : prediction;
-      last_object = object != 0 ? object : last_object;
-      rows_[places[thread_of_[i]]++] = {forms_.Of(std::bit_cast<uint64_t>(form)), object,
-                                        event.value};
+      const uint32_t number = family_of_[i] = numbering.Of(FamilyOf(event));
+      Family& family = number == families_.size() ? families_.emplace_back() : families_[number];
+      family.object.Vote(event.object);
+      family.value.Vote(event.value);
     }
   }
 
-  void EncodeRows() {
+  void EncodeForms() {
+    std::vector<uint32_t> places(counts_.size());
+    std::exclusive_scan(counts_.begin(), counts_.end(), places.begin(), 0U);
+    last_listed_.resize(counts_.size());
+    std::vector<uint32_t> grouped(family_of_.size());
+    for (size_t i = 0; i < grouped.size(); ++i) {
+      const Event& event = batch_.events[i];
+      Family& family = families_[family_of_[i]];
+      const bool plain = ((event.object ^ family.object.value) |
+                          (event.value ^ family.value.value) | event.position) == 0;
+      const uint8_t varies = plain ? 0 : Vary(event, family, last_listed_[thread_of_[i]]);
+      if (family.forms[varies] == 0) [[unlikely]] {
+        forms_.push_back({event.type, event.op, event.flags, varies, event.syscall,
+                          objects_.Of(family.object.value),
+                          static_cast<int32_t>(family.value.value)});
+        family.forms[varies] = forms_.size();
+      }
+      grouped[places[thread_of_[i]]++] = family.forms[varies] - 1;
+    }
+    PutAll(kForms, grouped.size(), [forms = grouped.data()](size_t i) { return forms[i]; });
+  }
+
+  // Lists the fields that the family does not give, and returns Form::varies.
+  uint8_t Vary(const Event& event, const Family& family, Id& last_listed) {
+    uint8_t varies = 0;
+    const uint32_t object = objects_.Of(event.object);
+    if (event.object != family.object.value) {
+      varies |= event.object == last_listed ? kObjectRepeated : kObjectListed;
+      if (event.object != std::exchange(last_listed, event.object))
+        columns_[kObjects].Varint(object);
+    }
+    if (const uint32_t value = event.value; value != family.value.value) {
+      varies |= kValueListed;
+      columns_[kValues].Varint(value);
+    }
+    if (event.position != 0) {
+      if (predictions_.size() <= object * kTracks) predictions_.resize(2 * (object + 1) * kTracks);
+      uint32_t& prediction = predictions_[object * kTracks + TrackOf(event.type, event.op)];
+      varies |= event.position == prediction ? kPositionPredicted : kPositionListed;
+      if (event.position != prediction) columns_[kPositions].Varint(event.position - prediction);
+      prediction = Predict(event.position, event.value);
+    }
+    return varies;
+  }
+
+  void EncodeTables() {
     WireWriter& tables = columns_[kTables];
+    WriteDefinitions(batch_, tables);
     tables.Varint(counts_.size());
     for (size_t thread = 0; thread < counts_.size(); ++thread) {
       tables.Varint(threads_.keys()[thread]);
       tables.Varint(counts_[thread]);
     }
-    PutAll(kForms, rows_.size(), [rows = rows_.data()](size_t i) { return rows[i].form; });
-    for (const Row& row : rows_) {
-      const auto form = std::bit_cast<Form>(forms_.keys()[row.form]);
-      if (form.object == ObjectIs::kListed) columns_[kObjects].Varint(row.object);
-      if (form.value_is_listed != 0) columns_[kValues].Varint(static_cast<uint32_t>(row.value));
-    }
     tables.Varint(objects_.keys().size());
     for (const uint64_t id : objects_.keys()) tables.Varint(id);
-    tables.Varint(forms_.keys().size());
-    for (const uint64_t form : forms_.keys()) tables.Fixed(form);
+    tables.Varint(forms_.size());
+    for (const Form& form : forms_) tables.Fixed(form);
   }
 
   const Batch& batch_;
   std::array<WireWriter, kColumns> columns_;
   Numbering threads_;
   Numbering objects_;
-  Numbering forms_;
+  std::vector<Family> families_;
+  std::vector<Form> forms_;
   std::vector<uint32_t> thread_of_;  // By event.
-  std::vector<uint32_t> counts_;     // By thread.
-  std::vector<Row> rows_;
+  std::vector<uint32_t> family_of_;
+  std::vector<uint32_t> counts_;  // By thread.
+  std::vector<Id> last_listed_;
+  std::vector<uint32_t> predictions_;  // By object and track.
 };
 
 }  // namespace

@@ -15,29 +15,31 @@ enum Column : uint8_t {
   kThreads,    // A byte for each event.
   kForms,      // A byte for each event, grouped by thread.
   kOverflows,  // The rest of each number that did not fit its byte.
-  kObjects,    // Grouped by thread.
-  kValues,     // Grouped by thread.
+  kObjects,
+  kValues,
   kPositions,  // Differences from the prediction.
   kColumns,
 };
 
 inline constexpr uint8_t kOverflow = 255;
-// The first two thread codes stand for the previous event's thread and the one before that.
-inline constexpr uint32_t kRecentThreads = 2;
 
-enum class ObjectIs : uint8_t { kNone, kThreadsLast, kListed };
-enum class PositionIs : uint8_t { kZero, kPredicted, kListed };
+// Bits of Form::varies: the fields that are not as the form gives them.
+inline constexpr uint8_t kObjectListed = 1;
+inline constexpr uint8_t kObjectRepeated = 2;  // The one that was last listed for this thread.
+inline constexpr uint8_t kValueListed = 4;
+inline constexpr uint8_t kPositionListed = 8;
+inline constexpr uint8_t kPositionPredicted = 16;
+inline constexpr size_t kVariations = 32;
 
-// All of an event that tends to repeat, and where to find the rest.
+// An event less its time and thread. Most events are a plain copy of one.
 struct Form {
   Type type;
   Op op;
   uint8_t flags;
-  ObjectIs object : 2;
-  PositionIs position : 2;
-  uint8_t value_is_listed : 4;
-  uint16_t syscall;
-  int16_t value;
+  uint8_t varies;
+  uint32_t syscall;
+  uint32_t object;  // An index in the batch's objects.
+  int32_t value;
 };
 
 // Each object has this many running positions: read, written, arrived, and one for all else.
