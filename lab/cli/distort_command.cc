@@ -14,8 +14,6 @@ struct Distortion {
   Nanos shift = 0;
   double drift_ppm = 0;
   Nanos wall_error = 0;
-  Nanos step_at = 0;
-  Nanos step = 0;
   Nanos cut_at = 0;
   Nanos cut = 0;
 
@@ -49,7 +47,6 @@ int Run(const Distortion& distortion) {
     header.lost[static_cast<size_t>(Loss::kRingFull)] += removed;
     // The wall clock is off by `wall_error` at the start, and then drifts with the other.
     header.clock_offset += start - distortion.Warp(start) + distortion.wall_error;
-    if (header.begin >= distortion.step_at) header.clock_offset += distortion.step;
     header.begin = distortion.Warp(header.begin);
     header.progress = distortion.Warp(header.progress);
     for (Event& event : batch.events) event.time = distortion.Warp(event.time);
@@ -65,8 +62,6 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--shift-ns", options->shift, "Added to the monotonic clock");
   command.add_option("--drift-ppm", options->drift_ppm, "How much faster both clocks run");
   command.add_option("--wall-error-ns", options->wall_error, "Added to the wall clock");
-  command.add_option("--step-at-ns", options->step_at, "When the wall clock steps, in INPUT's time");
-  command.add_option("--step-ns", options->step, "How far it steps");
   command.add_option("--cut-at-ns", options->cut_at, "When events go missing, in INPUT's time");
   command.add_option("--cut-ns", options->cut, "For how long");
   return [options] { return Run(*options); };

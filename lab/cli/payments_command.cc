@@ -21,8 +21,7 @@ void AddIncidentFlags(CLI::App& app, IncidentOptions& incident) {
             "hold: a background thread holds the guard for long. Others: some requests do that",
             {{"hold", IncidentKind::kHold},
              {"cpu", IncidentKind::kCpu},
-             {"sleep", IncidentKind::kSleep},
-             {"sync", IncidentKind::kSync}});
+             {"sleep", IncidentKind::kSleep}});
   app.add_option("--incident-after", incident.after_seconds, "Seconds from the first request");
   app.add_option("--incident-for", incident.for_seconds, "Seconds that it lasts");
   app.add_option("--incident-ms", incident.length_ms, "Length of each hold or slowdown");

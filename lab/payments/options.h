@@ -8,7 +8,7 @@
 namespace stitch::payments {
 
 enum class GuardKind : uint8_t { kMutex, kReadWrite, kFile };
-enum class IncidentKind : uint8_t { kNone, kHold, kCpu, kSleep, kSync };
+enum class IncidentKind : uint8_t { kNone, kHold, kCpu, kSleep };
 enum class HolderWork : uint8_t { kDisk, kCpu, kSleep, kCall };
 enum class Feed : uint8_t { kCondition, kPipe };
 

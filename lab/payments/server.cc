@@ -133,9 +133,7 @@ void Server::AnnounceIncident(const std::string& keeper) {
     line["kind"] = "lock";
     line["holder"] = {{"host", options_.host}, {"thread", keeper}, {"tid", gettid()}};
   } else {
-    line["kind"] = incident.kind == IncidentKind::kCpu     ? "cpu"
-                   : incident.kind == IncidentKind::kSleep ? "sleep"
-                                                           : "disk";
+    line["kind"] = incident.kind == IncidentKind::kCpu ? "cpu" : "sleep";
   }
   truth_.Add(std::move(line));
 }
@@ -158,28 +156,17 @@ void Server::HoldLong() {
 }
 
 void Server::SlowDown(const Payment& payment) {
+  if (options_.incident.kind == IncidentKind::kHold) return;
   const Nanos start = SteadyClock();
-  switch (options_.incident.kind) {
-    case IncidentKind::kCpu:
-      Compute(length_);
-      break;
-    case IncidentKind::kSleep:
-      Sleep(length_);
-      break;
-    case IncidentKind::kSync:
-      SyncFor(length_);
-      break;
-    default:
-      return;
-  }
+  options_.incident.kind == IncidentKind::kCpu ? Compute(length_) : Sleep(length_);
   LogDelay(payment, SteadyClock() - start);
 }
 
 void Server::SyncFor(Nanos duration) const {
-  static const std::string block(16 << 10, 'x');
+  static const std::string block(1 << 20, 'x');
   const Descriptor file = ScratchFile();
   const Nanos end = SteadyClock() + duration;
-  while (SteadyClock() < end && write(file.get(), block.data(), block.size()) > 0) {
+  while (SteadyClock() < end && pwrite(file.get(), block.data(), block.size(), 0) > 0) {
     fdatasync(file.get());
   }
 }

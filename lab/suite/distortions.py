@@ -2,13 +2,14 @@
 
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 from typing import Callable
 
 from lab.cluster import STITCH_LAB
 from lab.grade.truth import append_lines, read_lines
-from lab.suite import payments
+from lab.suite import machine, payments
 from lab.suite.run import CALM_SECONDS, Run, flags
 from lab.suite.scenario import Purpose, Shape, scenario
 
@@ -32,7 +33,12 @@ def _warp_truth(path: Path, shift_ns: int, drift_ppm: int) -> None:
     append_lines(path, lines)
 
 
-def _with_bad_clocks(run: Run, wall_clock: Callable[[str], dict[str, int]]) -> None:
+def _tiers_with_incident(run: Run) -> list[str]:
+    culprit = f"ledger-{run.random.randint(1, 2)}"
+    return payments.tiers(run, {culprit: dict(incident="hold", holder_does="sleep")})
+
+
+def _with_bad_clocks(run: Run, wall_error: Callable[[str], int]) -> None:
     """Every host's monotonic clock gets an origin of its own, and drifts by 200 ppm."""
 
     def rewrite() -> None:
@@ -40,18 +46,17 @@ def _with_bad_clocks(run: Run, wall_clock: Callable[[str], dict[str, int]]) -> N
         for recording in sorted(run.folder.glob("*.stitch")):
             shutil.copy(recording, run.folder / TRUE_CLOCKS)
             shift, drift = run.random.randrange(10**13), run.random.choice([-200, 200])
-            _distort(recording, shift_ns=shift, drift_ppm=drift, **wall_clock(recording.stem))
+            error = wall_error(recording.stem)
+            _distort(recording, shift_ns=shift, drift_ppm=drift, wall_error_ns=error)
             _warp_truth(recording.with_suffix(".truth.jsonl"), shift, drift)
 
     run.callback(rewrite)
-    culprit = f"ledger-{run.random.randint(1, 2)}"
-    hold = {culprit: dict(incident="hold", holder_does="sleep")}
-    run.load_through_incident(*payments.tiers(run, hold))
+    run.load_through_incident(*_tiers_with_incident(run))
 
 
 def _apart(run: Run, milliseconds: int) -> None:
     half = milliseconds * MILLISECOND // 2
-    _with_bad_clocks(run, lambda host: {"wall_error_ns": half if "1" in host else -half})
+    _with_bad_clocks(run, lambda host: half if "1" in host else -half)
 
 
 @skewed
@@ -67,14 +72,19 @@ def clocks_500_ms_apart(run: Run) -> None:
 @skewed
 def clock_5_s_off(run: Run) -> None:
     error = run.random.choice([-5000, 5000]) * MILLISECOND
-    _with_bad_clocks(run, lambda host: {"wall_error_ns": error * (host == "order-1")})
+    _with_bad_clocks(run, lambda host: error * (host == "order-1"))
 
 
 @skewed
 def wall_clock_steps(run: Run) -> None:
-    when = time.monotonic_ns() + CALM_SECONDS * 10**9
-    steps = {"order-1": 3000 * MILLISECOND, "ledger-2": -3000 * MILLISECOND}
-    _with_bad_clocks(run, lambda host: {"step_at_ns": when, "step_ns": steps.get(host, 0)})
+    """Here the collectors themselves see their clocks step, just as the incident begins."""
+    steps = {"order-1": 3, "ledger-2": -3}
+    for host in steps:
+        machine.set_wall_clock(run, host, 0)
+    gateways = _tiers_with_incident(run)
+    for host, seconds in steps.items():
+        threading.Timer(CALM_SECONDS, machine.set_wall_clock, (run, host, seconds)).start()
+    run.load_through_incident(*gateways)
 
 
 @scenario(Purpose.PATTERN, Shape.UNSPLIT)

@@ -99,7 +99,9 @@ def file_lock(run: Run) -> None:
 
 @proxied
 def slow_syncs(run: Run) -> None:
-    _payments(run, "ledger", incident="sync", incident_ms=25)
+    gateways, host = payments.tiers(run, {"ledger": {"sync_one_in": 5}}), _one_of(run, "ledger")
+    limit = machine.disk_limiter(run, run.pid(host), 50)
+    _inject(run, gateways, {"host": host, "kind": "disk"}, limit)
 
 
 @proxied
@@ -120,7 +122,7 @@ def hot_lock(run: Run) -> None:
     hot = dict(guard_times=64, guard_us=4, work_us=500, log_locks=True)
     rare = dict(incident="hold", holder_does="sleep", incident_ms=40, incident_every_ms=500)
     options: Json = {"order": {"threads": 32, **hot, **rare}}
-    run.load_through_incident(*payments.tiers(run, options, ["ledger", "order"], 1), rate=1300)
+    run.load_through_incident(*payments.tiers(run, options, ["ledger", "order"], 1), rate=1150)
 
 
 @blocking
@@ -164,8 +166,8 @@ def neighbour_takes_the_cpu(run: Run) -> None:
 @proxied
 def cgroup_throttling(run: Run) -> None:
     gateways, host = payments.tiers(run, {"order": {"work_us": 1000}}), _one_of(run, "order")
-    limit = machine.cpu_limiter(run, run.pid(host))
-    _inject(run, gateways, {"host": host, "kind": "throttled"}, lambda: limit(22_000))
+    limit = machine.cpu_limiter(run, run.pid(host), 22_000)
+    _inject(run, gateways, {"host": host, "kind": "throttled"}, limit)
 
 
 @proxied

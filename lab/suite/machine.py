@@ -14,6 +14,8 @@ from typing import Callable
 from lab.suite.run import Run, port_of
 
 MIRROR = "10.9.0.2"  # A packet sent here comes back from here.
+CGROUPS = Path("/sys/fs/cgroup")
+UNIFIED = (CGROUPS / "cgroup.controllers").exists()
 
 
 def _beside(run: Run, body: Callable[[], None]) -> int:
@@ -93,15 +95,40 @@ def start_neighbour(run: Run, tids: list[int], active: Callable[[], bool], secon
     return _beside(run, burn)
 
 
-def cpu_limiter(run: Run, pid: int) -> Callable[[int], object]:
-    """Moves a process to a cgroup. Returns what sets its quota, in microseconds per 100 ms."""
-    root = Path("/sys/fs/cgroup")
-    unified = (root / "cgroup.controllers").exists()
-    parent = root if unified else root / "cpu"
+def _join_cgroup(run: Run, pid: int, controller: str) -> Path:
+    parent = CGROUPS if UNIFIED else CGROUPS / controller
     group = parent / run.scratch.name
     group.mkdir()
     run.callback(group.rmdir)
     (group / "cgroup.procs").write_text(str(pid))
     run.callback((parent / "cgroup.procs").write_text, str(pid))
-    quota = group / ("cpu.max" if unified else "cpu.cfs_quota_us")
-    return lambda microseconds: quota.write_text(str(microseconds))
+    return group
+
+
+def cpu_limiter(run: Run, pid: int, microseconds: int) -> Callable[[], object]:
+    """Returns what holds the process to so much CPU in each 100 ms."""
+    quota = _join_cgroup(run, pid, "cpu") / ("cpu.max" if UNIFIED else "cpu.cfs_quota_us")
+    return lambda: quota.write_text(str(microseconds))
+
+
+def disk_limiter(run: Run, pid: int, writes: int) -> Callable[[], object]:
+    """Returns what holds the process to so many writes a second on the scratch folder's disk."""
+    number = run.scratch.stat().st_dev
+    device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
+    disk = ((device.parent if (device / "partition").exists() else device) / "dev").read_text()
+    group = _join_cgroup(run, pid, "blkio")
+    limit = group / ("io.max" if UNIFIED else "blkio.throttle.write_iops_device")
+    return lambda: limit.write_text(f"{disk.strip()} {'wiops=' * UNIFIED}{writes}")
+
+
+def set_wall_clock(run: Run, host: str, seconds: float) -> None:
+    """Puts the wall clock of a host's collector off by so much. The first call precedes its start."""
+    offset = run.scratch / f"{host}.clock"
+    offset.with_suffix(".new").write_text(f"{seconds:+}\n")
+    offset.with_suffix(".new").replace(offset)
+    run.collector_environment[host] = {
+        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "FAKETIME_TIMESTAMP_FILE": str(offset),
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }

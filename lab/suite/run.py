@@ -65,6 +65,7 @@ class Run(ExitStack):
         self.random = random.Random(f"{folder.name}/{seed}")
         self.scratch = Path(self.enter_context(TemporaryDirectory(prefix="stitch-lab-")))
         self.scratch.chmod(0o1777)  # Some servers give up root.
+        self.collector_environment: dict[str, dict[str, str]] = {}  # By host.
         self._cluster = cluster
         self._hosts: dict[str, Process] = {}
 
@@ -86,11 +87,14 @@ class Run(ExitStack):
                 "collect",
                 *flags(cluster=self._cluster, spool=self.scratch / f"{host}.spool"),
             ]
-        return [STITCH, *target, *flags(host=host, tier=tier)]
+        settings = map("=".join, self.collector_environment.get(host, {}).items())
+        return ["env", *settings, STITCH, *target, *flags(host=host, tier=tier)]
 
     def serve(self, host: str, tier: Optional[str], address: str, *command: object) -> str:
         """Starts a server, traced unless it has no tier, and waits until it listens."""
         tracer = [*self.collector(host, tier), "--"] if tier else []
+        if host in self.collector_environment:
+            tracer += ["env", *(f"--unset={name}" for name in self.collector_environment[host])]
         process = self._hosts[host] = self.spawn(host, [*tracer, *command])
         wait_until(
             lambda: is_listening(address) or process.poll() is not None, f"listener of {host}"
