@@ -10,8 +10,8 @@
 
 namespace stitch {
 
-// A node less its results plane: the control and ingest planes, started in order and shown as one
-// ClusterView. Its lifetime is that of a Node.
+// A stitcher less its results plane: the control and ingest planes, started in order and shown as
+// one ClusterView. Its lifetime is that of a Stitcher.
 class Backbone : public ClusterView {
  public:
   // `ready` is called once the view is valid.

@@ -11,11 +11,11 @@ namespace stitch {
 // One stitcher: the control, ingest and results planes. The constructor registers every handler
 // and starts the work. Construct and use it on the loop, or before the loop runs. Destroy it only
 // when none of its tasks, jobs or handlers can run any more.
-class Node {
+class Stitcher {
  public:
   // `disk` is the data folder.
-  Node(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options);
-  ~Node();
+  Stitcher(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options);
+  ~Stitcher();
 
   bool ready() const;
   // The whole cluster, as this node last heard. Also served as "query.status".

@@ -1,11 +1,11 @@
-#include "node/node.h"
+#include "node/stitcher.h"
 
 #include "ingest/backbone.h"
 #include "results/plane.h"
 
 namespace stitch {
 
-struct Node::Planes {
+struct Stitcher::Planes {
   Planes(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions node_options)
       : loop(loop),
         options(std::move(node_options)),
@@ -30,13 +30,13 @@ struct Node::Planes {
   ResultsPlane results;
 };
 
-Node::Node(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options)
+Stitcher::Stitcher(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options)
     : planes_(std::make_unique<Planes>(loop, disk, network, meta, std::move(options))) {}
 
-Node::~Node() = default;
+Stitcher::~Stitcher() = default;
 
-bool Node::ready() const { return planes_->backbone.ready() && planes_->results.ready(); }
+bool Stitcher::ready() const { return planes_->backbone.ready() && planes_->results.ready(); }
 
-pb::ClusterStatus Node::Status() const { return planes_->backbone.Status(); }
+pb::ClusterStatus Stitcher::Status() const { return planes_->backbone.Status(); }
 
 }  // namespace stitch
