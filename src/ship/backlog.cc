@@ -15,8 +15,8 @@ Backlog::Extent Backlog::Through(const QueuedBatch& batch) {
   return {batch.header.first_event + batch.header.events, batch.header.last};
 }
 
-void Backlog::Adopt(std::deque<Segment> segments) {
-  for (const Segment& segment : segments) files_.push_back({segment});
+void Backlog::Adopt(std::deque<SpoolSegment> segments) {
+  for (const SpoolSegment& segment : segments) files_.push_back({segment});
   if (!segments.empty()) next_sequence_ = segments.front().first;
 }
 
@@ -65,7 +65,9 @@ void Backlog::Spill(Nanos before) {
   spool_->Write(batches, [this, before, extent = Through(batches.back())](auto segment) {
     spilling_ = false;
     if (!segment) return;
-    const auto written = [&] { return !fresh_.empty() && fresh_[0].header.sequence < segment->end; };
+    const auto written = [&] {
+      return !fresh_.empty() && fresh_[0].header.sequence < segment->end;
+    };
     if (written()) {
       files_.push_back({*segment, extent});
     } else {
@@ -86,7 +88,7 @@ const std::deque<QueuedBatch>* Backlog::Oldest() {
 
 void Backlog::Load() {
   loading_ = true;
-  const Segment segment = files_.front().segment;
+  const SpoolSegment segment = files_.front().segment;
   spool_->Read(segment, [this, first = segment.first](std::vector<QueuedBatch> batches) {
     loading_ = false;
     if (!files_.empty() && files_.front().segment.first == first) {

@@ -1,5 +1,5 @@
-// One stream's batches that the cluster has not acknowledged: the older on disk, the newer in memory.
-// A batch goes to disk only if it has to wait, so a healthy collector writes nothing.
+// One stream's batches that the cluster has not acknowledged: the older on disk, the newer in
+// memory. A batch goes to disk only if it has to wait, so a healthy collector writes nothing.
 #pragma once
 
 #include <deque>
@@ -15,7 +15,7 @@ class Backlog {
   Backlog(Spool* spool, uint64_t& memory_bytes, Task changed);
 
   // For a stream of an earlier process.
-  void Adopt(std::deque<Segment> segments);
+  void Adopt(std::deque<SpoolSegment> segments);
   void Add(QueuedBatch batch, Nanos now);
   // Drops the batches before `sequence`, and those added later too.
   void Acknowledge(uint64_t sequence);
@@ -41,7 +41,7 @@ class Backlog {
     bool last = false;
   };
   struct File {
-    Segment segment;
+    SpoolSegment segment;
     Extent extent;
   };
 

@@ -1,4 +1,5 @@
-// Measures the cluster's clock against this host's monotonic one. The host's wall clock plays no part.
+// Measures the cluster's clock against this host's monotonic one. The host's wall clock plays no
+// part.
 #pragma once
 
 #include <deque>

@@ -97,7 +97,8 @@ Uplink& Shipper::StartUplink(BatchHeader first) {
   EarlyOffset early{0, true};
   if (options_.live) {
     first.clock_offset = 0;
-    early = {clock_->offset().value_or(loop_.Wall() - loop_.Steady()), clock_->offset().has_value()};
+    early = {clock_->offset().value_or(loop_.Wall() - loop_.Steady()),
+             clock_->offset().has_value()};
   }
   return uplinks_.emplace_back(context_, first, early);
 }

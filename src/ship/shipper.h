@@ -11,7 +11,8 @@
 
 namespace stitch {
 
-// In events. sent = acknowledged + those that still wait. Streams of earlier processes do not count.
+// In events. sent = acknowledged + those that still wait. Streams of earlier processes do not
+// count.
 struct ShipCounts {
   uint64_t sent = 0;
   uint64_t acknowledged = 0;

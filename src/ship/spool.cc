@@ -14,9 +14,11 @@ constexpr uint8_t kVersion = 1;
 constexpr uint64_t kBlockBytes = 4096;
 constexpr Nanos kComplaintGap = 60 * kSecond;
 
-uint64_t Footprint(const Segment& segment) { return (segment.bytes / kBlockBytes + 1) * kBlockBytes; }
+uint64_t Footprint(const SpoolSegment& segment) {
+  return (segment.bytes / kBlockBytes + 1) * kBlockBytes;
+}
 
-std::string SegmentName(const Segment& segment) {
+std::string SegmentName(const SpoolSegment& segment) {
   return fmt::format("{:016x}-{:016x}-{:016x}.batches", segment.stream, segment.first, segment.end);
 }
 
@@ -54,7 +56,7 @@ std::optional<Nanos> DecodeNote(std::string_view file) {
 
 }  // namespace
 
-std::vector<QueuedBatch> DecodeSegment(const Segment& segment, const Bytes& file) {
+std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file) {
   std::vector<QueuedBatch> batches;
   WireReader reader(file.view());
   try {
@@ -85,7 +87,7 @@ Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes)
 // Files that are not ours are left alone.
 void Spool::Adopt(const Disk::Entry& file) {
   const StreamId stream = NameField(file.name, 0);
-  const Segment segment{stream, NameField(file.name, 1), NameField(file.name, 2), file.size};
+  const SpoolSegment segment{stream, NameField(file.name, 1), NameField(file.name, 2), file.size};
   const bool measured = file.name == NoteName(stream, true);
   if (file.name == SegmentName(segment)) {
     leftovers_[stream].segments.push_back(segment);
@@ -98,14 +100,15 @@ void Spool::Adopt(const Disk::Entry& file) {
 }
 
 void Spool::Note(StreamId stream, EarlyOffset early, Task done) {
-  Queue([=, this] { WriteFile(NoteName(stream, early.measured), {Bytes(EncodeNote(early.offset))}); },
-        [done = std::move(done)](bool) { done(); });
+  Queue(
+      [=, this] { WriteFile(NoteName(stream, early.measured), {Bytes(EncodeNote(early.offset))}); },
+      [done = std::move(done)](bool) { done(); });
 }
 
 void Spool::Write(const std::vector<QueuedBatch>& batches,
-                  std::function<void(std::optional<Segment>)> done) {
-  Segment segment{batches[0].header.stream, batches[0].header.sequence,
-                  batches.back().header.sequence + 1};
+                  std::function<void(std::optional<SpoolSegment>)> done) {
+  SpoolSegment segment{batches[0].header.stream, batches[0].header.sequence,
+                       batches.back().header.sequence + 1};
   std::vector<Bytes> parts;
   WireWriter framing = StartFile();
   for (const QueuedBatch& batch : batches) {
@@ -124,7 +127,7 @@ void Spool::Write(const std::vector<QueuedBatch>& batches,
       });
 }
 
-void Spool::Read(const Segment& segment, std::function<void(std::vector<QueuedBatch>)> done) {
+void Spool::Read(const SpoolSegment& segment, std::function<void(std::vector<QueuedBatch>)> done) {
   auto batches = std::make_shared<std::vector<QueuedBatch>>();
   Queue(
       [=, this] {
@@ -133,7 +136,7 @@ void Spool::Read(const Segment& segment, std::function<void(std::vector<QueuedBa
       [=](bool) { done(std::move(*batches)); });
 }
 
-void Spool::Remove(const Segment& segment) {
+void Spool::Remove(const SpoolSegment& segment) {
   bytes_ -= Footprint(segment);
   Queue([=, this] { disk_.Remove(SegmentName(segment)); }, [](bool) {});
 }

@@ -13,7 +13,7 @@
 namespace stitch {
 
 // One file: a run of one stream's batches, written once.
-struct Segment {
+struct SpoolSegment {
   StreamId stream = 0;
   uint64_t first = 0;  // Sequence numbers.
   uint64_t end = 0;
@@ -28,7 +28,7 @@ struct EarlyOffset {
 
 // What an earlier process left of one stream.
 struct Leftover {
-  std::deque<Segment> segments;
+  std::deque<SpoolSegment> segments;
   std::optional<EarlyOffset> early;
 };
 
@@ -38,7 +38,7 @@ struct QueuedBatch {
 };
 
 // The batches before the first damage.
-std::vector<QueuedBatch> DecodeSegment(const Segment& segment, const Bytes& file);
+std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file);
 
 // Does one thing at a time, in the order asked, and calls back on the loop.
 class Spool {
@@ -51,9 +51,9 @@ class Spool {
   // Also marks the stream as running, until Forget. `done` is called even if the disk fails.
   void Note(StreamId stream, EarlyOffset early, Task done);
   void Write(const std::vector<QueuedBatch>& batches,
-             std::function<void(std::optional<Segment>)> done);
-  void Read(const Segment& segment, std::function<void(std::vector<QueuedBatch>)> done);
-  void Remove(const Segment& segment);
+             std::function<void(std::optional<SpoolSegment>)> done);
+  void Read(const SpoolSegment& segment, std::function<void(std::vector<QueuedBatch>)> done);
+  void Remove(const SpoolSegment& segment);
   void Forget(StreamId stream);
 
   uint64_t bytes() const { return bytes_; }
