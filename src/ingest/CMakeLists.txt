@@ -1,1 +1,1 @@
-stitch_library(ingest DEPS cluster slice)
+stitch_library(ingest DEPS cluster slice TEST_DEPS sim ship)
