@@ -3,4 +3,5 @@ stitch_program(stitch-lab
   program
   fleet
   ship
+  trials
 )

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "protocol/rpc.h"
 #include "results/results.pb.h"
 #include "runtime/runtime.h"
 
@@ -47,10 +48,6 @@ struct Letter {
   Parts parts;
 };
 
-template <typename Head>
-Message Pack(const Head& head, Parts parts = {}) {
-  return {head.SerializeAsString(), std::move(parts)};
-}
 Message Failure(std::string_view error);
 
 // Replies with success or the error.

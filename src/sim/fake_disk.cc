@@ -89,15 +89,17 @@ void FakeDisk::LosePower() {
   for (auto& [name, file] : folder_) Tear(*file);
 }
 
-void FakeDisk::FlipBit(std::string_view prefix) {
-  std::vector<std::string*> candidates;
-  for (auto& [name, file] : folder_) {
-    if (name.starts_with(prefix) && !file->data.empty()) candidates.push_back(&file->data);
+std::string FakeDisk::FlipBit(std::string_view prefix) {
+  std::vector<std::string> candidates;
+  for (const auto& [name, file] : folder_) {
+    if (name.starts_with(prefix) && !file->data.empty()) candidates.push_back(name);
   }
-  if (candidates.empty()) return;
-  std::string& data = *candidates[scheduler_->Random() % candidates.size()];
+  if (candidates.empty()) return "";
+  const std::string& name = candidates[scheduler_->Random() % candidates.size()];
+  std::string& data = Find(name).data;
   char& byte = data[scheduler_->Random() % data.size()];
   byte = static_cast<char>(byte ^ (1 << scheduler_->Between(0, 7)));
+  return name;
 }
 
 uint64_t FakeDisk::UsedBytes() const {

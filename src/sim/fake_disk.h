@@ -38,8 +38,8 @@ class FakeDisk : public Disk {
 
   // Keeps a random part of what was not synced, perhaps with zeros in it.
   void LosePower();
-  // Flips a random bit in a random file whose name starts with `prefix`, if there is one.
-  void FlipBit(std::string_view prefix = "");
+  // Flips a random bit in a random file whose name starts with `prefix`, and returns its name.
+  std::string FlipBit(std::string_view prefix = "");
   uint64_t UsedBytes() const;
 
   Faults faults;

@@ -46,16 +46,20 @@ void Process::After(Nanos delay, Task task) {
   });
 }
 
+void Process::WakeAfter(Nanos delay) {
+  world_.After(delay, [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->RunKept();
+  });
+}
+
 void Process::RunKept() {
   while (alive_ && !due_.empty()) {
     if (const Nanos pause = machine_.paused_until_ - world_.now(); pause > 0) {
-      world_.After(pause, [weak = weak_from_this()] {
-        if (const auto self = weak.lock()) self->RunKept();
-      });
-      return;
+      return WakeAfter(pause);
     }
     const auto task = tasks_.extract(due_.front());
     due_.pop_front();
+    world_.running = address_;
     task.mapped()();
   }
 }

@@ -44,6 +44,7 @@ class Process : public Loop,
 
   // Tasks are kept here, not in the scheduler, so that they end with the process.
   uint64_t Keep(Task task);
+  void WakeAfter(Nanos delay);
   void RunKept();
   void Receive(const std::string& method, Message request, Respond respond);
   Respond ReplyPath(uint64_t call, const std::string& server);

@@ -47,6 +47,11 @@ void Machine::CutPowerAtWrite(int count) {
 
 void Machine::Pause(Nanos duration) { paused_until_ = world_.now() + duration; }
 
+void Machine::Resume() {
+  paused_until_ = 0;
+  if (process_) process_->WakeAfter(0);
+}
+
 void Machine::ReplaceDisk(const FakeDisk& contents) {
   auto disk = std::make_shared<FakeDisk>(contents);
   disk->faults = disk_->faults;

@@ -23,6 +23,7 @@ namespace stitch::sim {
 
 // The wall clock at the start of a simulation.
 inline constexpr Nanos kEpoch = 1'800'000'000 * kSecond;
+inline constexpr Nanos kForever = kEpoch;
 // Stands for the MetaStore in World::blocked.
 inline constexpr const char* kEtcd = "etcd";
 
@@ -44,7 +45,8 @@ class Machine {
   // Cuts the power just before the `count`th change to the disk from now.
   void CutPowerAtWrite(int count);
   // Nothing runs and nothing is lost, while time passes.
-  void Pause(Nanos duration);
+  void Pause(Nanos duration = kForever);
+  void Resume();
   // Ends the process and swaps its disk: for an empty one, or a copy made earlier.
   void ReplaceDisk(const FakeDisk& contents);
 
@@ -94,6 +96,7 @@ class World : public Scheduler {
   Faults faults;
   std::set<std::pair<std::string, std::string>> blocked;  // Nothing passes from first to second.
   MetaTable etcd;
+  std::string running;  // The machine whose task ran last, for logs.
   // These see, and may change, each request as it is sent and each transaction as it is applied.
   std::function<void(const std::string& from, const std::string& to, std::string_view method,
                      Message& request)>

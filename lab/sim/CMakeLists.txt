@@ -1,0 +1,1 @@
+stitch_library(trials DEPS sim node results ship slice fleet)

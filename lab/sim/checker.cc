@@ -1,0 +1,171 @@
+#include "lab/sim/checker.h"
+
+#include <numeric>
+#include <set>
+
+#include "base/error.h"
+#include "cluster/view.h"
+
+namespace stitch::trials {
+namespace {
+
+constexpr Nanos kLookPeriod = 700 * kMillisecond;
+constexpr WindowRange kAllTime{0, kEndOfTime};
+
+// Returns the window's events in graphs.
+Tally CheckGraphs(Results& results, const WindowInfo& info) {
+  std::set<RequestId> ids;
+  Tally events;
+  for (const Bytes& graphs : results.Graphs(info.window, false)) {
+    ForEachRequest(graphs.view(), [&](const Request& request) {
+      Require(ids.insert(request.id).second, "window {} has a request twice", info.window);
+      events += request.events;
+      Nanos blame = 0;
+      for (const Step& step : request.path) blame += step.duration;
+      Require(blame == request.latency, "blame is {} ns of a latency of {}", blame,
+              request.latency);
+    });
+  }
+  Require(ids.size() == info.head.requests && events == info.head.ledger.in_graphs,
+          "window {} has {} graphs, and its head says {}", info.window, ids.size(),
+          info.head.requests);
+  Require(ids.empty() || results.Graph(*ids.rbegin()), "a request cannot be found by its id");
+  return events;
+}
+
+uint64_t RequestsIn(const Summary& summary) {
+  uint64_t requests = 0;
+  for (const auto& [index, band] : summary.Read().bands) requests += band.requests;
+  return requests;
+}
+
+}  // namespace
+
+void Checker::Watch(Nanos duration) {
+  for (const Nanos end = rig_.now() + duration; rig_.now() < end;) {
+    rig_.world.RunFor(std::min(rig_.world.Between(0, 2 * kLookPeriod), end - rig_.now()));
+    CheckLimits();
+    const Rig::Server* home = rig_.AnyReady();
+    if (home == nullptr) continue;
+    try {
+      ClusterResults results = rig_.Reader(*home);
+      Look(results);
+    } catch (const Error&) {
+      continue;  // A fault may cost time.
+    }
+  }
+}
+
+void Checker::Look(Results& results) {
+  const Extent before = results.GetExtent();
+  CheckNothingIsFinalEarly(before.final_before);
+  const std::vector<WindowInfo> windows = results.Windows(kAllTime);
+  const Extent after = retention ? results.GetExtent() : before;
+  Require(retention || !after.expired, "results expired");
+  // A stitcher that is cut off from the rest may lag, so each answer speaks for itself.
+  WindowRange final{after.expired ? after.windows.begin : 0, 0};
+  for (const WindowInfo& info : windows) final.end = info.final ? info.window + 1 : final.end;
+  CheckNothingIsFinalEarly(final.end);
+  CheckFinalWindowsNeverChange(windows, final);
+  if (windows.empty()) return;
+  const WindowInfo& sample = windows[rig_.world.Random() % windows.size()];
+  if (sample.window < before.final_before && sample.final && !retention)
+    CheckGraphs(results, sample);
+}
+
+void Checker::CheckNothingIsFinalEarly(Window final_before) const {
+  Require(StartOf(final_before) <= rig_.now() + 10 * kMillisecond, "the future is final");
+  for (const Rig::Host& host : rig_.hosts) {
+    if (retirement || host.offered == host.batches.size()) continue;
+    const BatchHeader& unsent = host.batches[host.offered].header;
+    Require(StartOf(final_before) <= unsent.begin + unsent.clock_offset,
+            "window {} is final before {} has passed it", final_before - 1, host.name());
+  }
+}
+
+void Checker::CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows,
+                                           WindowRange final) {
+  std::map<Window, uint64_t> digests;
+  for (const WindowInfo& info : windows) {
+    if (!info.final || info.window < final.begin) continue;
+    digests[info.window] = info.head.digest;
+    const auto [seen, added] = digests_.try_emplace(info.window, info.head.digest);
+    Require(seen->second == info.head.digest, "final window {} changed", info.window);
+    Require(!added || info.window >= seen_before_, "window {} was final and empty", info.window);
+    const auto clean = rig_.workload.reference.find(info.window);
+    Require(retirement || (clean != rig_.workload.reference.end() &&
+                           clean->second.digest == info.head.digest),
+            "final window {} differs from a clean run's", info.window);
+  }
+  for (const auto& [window, digest] : digests_) {
+    Require(window < final.begin || window >= final.end || digests.contains(window),
+            "final window {} vanished", window);
+  }
+  seen_before_ = std::max(seen_before_, final.end);
+}
+
+void Checker::Conclude(Nanos limit) {
+  const Nanos deadline = rig_.now() + limit;
+  std::string summary;
+  for (size_t i = 0; i < rig_.servers.size();) {
+    const Rig::Server& server = rig_.servers[i];
+    try {
+      if (!server.gone) {
+        if (!rig_.Delivered()) throw Error("batches are not acknowledged");
+        ClusterResults results = rig_.Reader(server);
+        const Audit audit = results.GetAudit();
+        if (!audit.caught_up) throw Error("windows are not sealed");
+        Look(results);
+        CheckEventsAreCountedOnce(audit);
+        CheckEventsHaveOneOwner(results, audit);
+        const std::string own = results.Summarize(kAllTime).Encode();
+        Require(retention || summary.empty() || own == summary, "stitchers' summaries differ");
+        summary = own;
+      }
+      ++i;
+    } catch (const Error& error) {
+      Require(rig_.now() < deadline, "no recovery: {}", error.what());
+      Watch(kSecond);
+    }
+  }
+  Require(!summary.empty(), "no stitcher is left");
+}
+
+void Checker::CheckEventsAreCountedOnce(const Audit& audit) const {
+  uint64_t acknowledged = 0;
+  for (const Rig::Host& host : rig_.hosts) acknowledged += host.shipper().counts().acknowledged;
+  const Tally& sent = rig_.workload.events;
+  Require(acknowledged == sent.count && audit.acknowledged == sent.count,
+          "of {} events, collectors count {} as acknowledged and the cluster {}", sent.count,
+          acknowledged, audit.acknowledged);
+  Require(audit.settled.arrived == sent, "{} events were booked, which are not the {} sent",
+          audit.settled.arrived.count, sent.count);
+  Require(audit.lost == audit.settled.lost, "the ledger's losses are not the streams'");
+}
+
+void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) const {
+  Tally owned = audit.settled.in_graphs;
+  for (const Tally& unmatched : audit.settled.unmatched) owned += unmatched;
+  Require(owned == rig_.workload.events, "graphs and unmatched sets own {} events, not the {} sent",
+          owned.count, rig_.workload.events.count);
+  if (retention) return;
+  Tally in_graphs;
+  uint64_t requests = 0;
+  for (const WindowInfo& info : results.Windows(kAllTime)) {
+    Require(info.final, "window {} stays provisional", info.window);
+    in_graphs += CheckGraphs(results, info);
+    requests += info.head.requests;
+  }
+  Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
+  Require(RequestsIn(results.Summarize(kAllTime)) == requests, "the summary lacks requests");
+}
+
+void Checker::CheckLimits() const {
+  for (const Rig::Server& server : rig_.servers) {
+    const uint64_t used = server.machine.disk().UsedBytes();
+    Require(used <= rig_.options().node.disk, "{} uses {} bytes of disk, which is over its limit",
+            server.machine.address(), used);
+  }
+}
+
+}  // namespace stitch::trials

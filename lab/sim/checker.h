@@ -1,0 +1,39 @@
+// The promises, as a client can see them. Each check throws Violation.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/rig.h"
+
+namespace stitch::trials {
+
+class Checker {
+ public:
+  explicit Checker(Rig& rig) : rig_(rig) {}
+
+  // Runs the world for about so long, and keeps asking stitchers at random. They may fail to
+  // answer, but no answer may be wrong.
+  void Watch(Nanos duration);
+  // With all faults healed: watches until every stream is delivered and sealed, and then checks
+  // every promise on every stitcher.
+  void Conclude(Nanos limit = 120 * kSecond);
+
+  // A host was retired, so windows need not wait for it, nor equal the reference.
+  bool retirement = false;
+  // Results may expire.
+  bool retention = false;
+
+ private:
+  void Look(Results& results);
+  void CheckNothingIsFinalEarly(Window final_before) const;
+  void CheckFinalWindowsNeverChange(const std::vector<WindowInfo>& windows, WindowRange final);
+  void CheckEventsAreCountedOnce(const Audit& audit) const;
+  void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;
+  void CheckLimits() const;
+
+  Rig& rig_;
+  std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.
+  Window seen_before_ = 0;
+};
+
+}  // namespace stitch::trials

@@ -1,0 +1,242 @@
+#include "lab/sim/nemesis.h"
+
+#include "base/log.h"
+
+namespace stitch::trials {
+namespace {
+
+// Long enough for every stitcher to have heard of the last restart.
+constexpr Nanos kCalm = 1500 * kMillisecond;
+
+}  // namespace
+
+Nemesis::Nemesis(Rig& rig, Nanos duration)
+    : rig_(rig),
+      world_(rig.world),
+      end_(world_.now() + duration),
+      mean_gap_(world_.Between(500 * kMillisecond, 4 * kSecond)) {
+  std::vector<Fault> all = {&Nemesis::Kill,         &Nemesis::CutPower, &Nemesis::CutPowerAtWrite,
+                            &Nemesis::CutAllPower,  &Nemesis::Pause,    &Nemesis::Partition,
+                            &Nemesis::Isolate,      &Nemesis::LoseEtcd, &Nemesis::SlowDisk,
+                            &Nemesis::LoseMessages, &Nemesis::FailDisk, &Nemesis::FillDisk,
+                            &Nemesis::HoldHost,     &Nemesis::AddNode};
+  if (rig.servers.size() > 1) {
+    all.insert(all.end(), {&Nemesis::Wipe, &Nemesis::RollBack, &Nemesis::FlipBit});
+  }
+  if (rig.servers.size() > 2) all.push_back(&Nemesis::DrainNode);
+  for (int64_t left = world_.Between(1, 7); left > 0; --left) {
+    faults_.push_back(all[world_.Random() % all.size()]);
+  }
+  Strike();
+}
+
+void Nemesis::Strike() {
+  world_.After(world_.Between(0, 2 * mean_gap_), [this] {
+    if (world_.now() >= end_) return;
+    world_.running = "nemesis";
+    (this->*faults_[world_.Random() % faults_.size()])();
+    Strike();
+  });
+}
+
+void Nemesis::UndoLater(Task undo) {
+  ++active_;
+  const Nanos longest = world_.Chance(0.4) ? 300 * kMillisecond : 6 * kSecond;
+  world_.After(world_.Between(0, longest), [this, undo = std::move(undo)] {
+    world_.running = "nemesis";
+    undo();
+    --active_;
+    calm_since_ = world_.now();
+  });
+}
+
+// A stitcher may also have ended itself, as it does for a failing disk.
+void Nemesis::RestartLater(Rig::Server& server) {
+  UndoLater([&server] {
+    if (server.machine.up() || server.gone) return;
+    Log("restarts {}", server.machine.address());
+    server.machine.Restart();
+  });
+}
+
+void Nemesis::WhenWhole(Task destroy) {
+  const auto calm = [this] {
+    return active_ == 0 && !damaged_ && world_.now() >= calm_since_ + kCalm && world_.now() < end_;
+  };
+  if (!calm()) return;
+  rig_.CheckCopies([this, calm, destroy = std::move(destroy)](bool whole) {
+    world_.running = "nemesis";
+    if (whole && calm()) destroy();
+  });
+}
+
+Rig::Server& Nemesis::Victim() { return rig_.servers[world_.Random() % rig_.servers.size()]; }
+
+void Nemesis::Kill() {
+  Rig::Server& victim = Victim();
+  Log("kills {}", victim.machine.address());
+  victim.machine.Kill();
+  RestartLater(victim);
+}
+
+void Nemesis::CutPower() {
+  Rig::Server& victim = Victim();
+  Log("cuts the power of {}", victim.machine.address());
+  victim.machine.CutPower();
+  RestartLater(victim);
+}
+
+void Nemesis::CutPowerAtWrite() {
+  Rig::Server& victim = Victim();
+  Log("will cut the power of {} at a write", victim.machine.address());
+  victim.machine.CutPowerAtWrite(static_cast<int>(world_.Between(1, 40)));
+  UndoLater([this, &victim] {
+    victim.machine.disk().faults.before_write = nullptr;
+    RestartLater(victim);
+  });
+}
+
+void Nemesis::CutAllPower() {
+  Log("cuts all power");
+  for (Rig::Server& server : rig_.servers) {
+    server.machine.CutPower();
+    RestartLater(server);
+  }
+}
+
+void Nemesis::Pause() {
+  sim::Machine& machine = Victim().machine;
+  Log("pauses {}", machine.address());
+  machine.Pause();
+  UndoLater([&machine] {
+    Log("resumes {}", machine.address());
+    machine.Resume();
+  });
+}
+
+void Nemesis::Partition() {
+  const auto any = [&]() -> std::string {
+    if (world_.Chance(0.15)) return sim::kEtcd;
+    if (world_.Chance(0.15)) return rig_.hosts[world_.Random() % rig_.hosts.size()].name();
+    return Victim().machine.address();
+  };
+  const std::pair link{any(), any()};
+  Log("blocks {} to {}", link.first, link.second);
+  world_.blocked.insert(link);
+  UndoLater([this, link] {
+    Log("frees {} to {}", link.first, link.second);
+    world_.blocked.erase(link);
+  });
+}
+
+// Its links come back one by one.
+void Nemesis::Isolate() {
+  const std::string victim = Victim().machine.address();
+  Log("isolates {}", victim);
+  for (const Rig::Server& other : rig_.servers) {
+    const std::string& peer =
+        &other.machine == world_.Find(victim) ? std::string(sim::kEtcd) : other.machine.address();
+    for (const auto& link : {std::pair(victim, peer), std::pair(peer, victim)}) {
+      world_.blocked.insert(link);
+      UndoLater([this, link] { world_.blocked.erase(link); });
+    }
+  }
+}
+
+void Nemesis::LoseMessages() {
+  Log("loses messages");
+  sim::World::Faults& faults = world_.faults;
+  const double chance = world_.Chance(0.5) ? 0.01 : 0.15;
+  faults.lose_request = faults.lose_reply = faults.straggle = chance;
+  UndoLater([&faults] { faults.lose_request = faults.lose_reply = faults.straggle = 0; });
+}
+
+void Nemesis::LoseEtcd() {
+  Log("takes etcd away");
+  world_.faults.etcd_away = true;
+  UndoLater([this] { world_.faults.etcd_away = false; });
+}
+
+void Nemesis::SlowDisk() {
+  sim::Machine& machine = Victim().machine;
+  Log("slows the disk of {}", machine.address());
+  machine.disk_time = world_.Between(50 * kMillisecond, 2 * kSecond);
+  UndoLater([&machine] { machine.disk_time = 4 * kMillisecond; });
+}
+
+void Nemesis::FailDisk() {
+  Rig::Server& victim = Victim();
+  Log("makes the disk of {} fail", victim.machine.address());
+  victim.machine.disk().faults.error = world_.Chance(0.5) ? 0.05 : 0.5;
+  UndoLater([this, &victim] {
+    victim.machine.disk().faults.error = 0;
+    RestartLater(victim);
+  });
+}
+
+void Nemesis::FillDisk() {
+  Rig::Server& victim = Victim();
+  Log("fills the disk of {}", victim.machine.address());
+  sim::FakeDisk& disk = victim.machine.disk();
+  disk.faults.capacity = disk.UsedBytes() + world_.Between(0, 20'000);
+  UndoLater([this, &victim] {
+    victim.machine.disk().faults.capacity = sim::FakeDisk::Faults().capacity;
+    RestartLater(victim);
+  });
+}
+
+void Nemesis::HoldHost() {
+  Rig::Host& host = rig_.hosts[world_.Random() % rig_.hosts.size()];
+  Log("holds {} back", host.name());
+  host.lag = rig_.now();
+  UndoLater([&host] { host.lag = 0; });
+}
+
+void Nemesis::Wipe() {
+  WhenWhole([this] {
+    Rig::Server& victim = Victim();
+    Log("wipes {}", victim.machine.address());
+    victim.machine.ReplaceDisk(sim::FakeDisk(world_));
+    RestartLater(victim);
+  });
+}
+
+void Nemesis::RollBack() {
+  Rig::Server& victim = Victim();
+  const auto old = std::make_shared<sim::FakeDisk>(victim.machine.disk());
+  const Nanos age = world_.Between(100 * kMillisecond, 6 * kSecond);
+  world_.After(age, [this, &victim, old, age] {
+    WhenWhole([this, &victim, old, age] {
+      Log("rolls {} back by {} ms", victim.machine.address(), age / kMillisecond);
+      victim.machine.ReplaceDisk(*old);
+      RestartLater(victim);
+    });
+  });
+}
+
+void Nemesis::FlipBit() {
+  WhenWhole([this] {
+    Rig::Server& victim = Victim();
+    damaged_ = true;
+    for (int64_t left = world_.Between(1, 8); left > 0; --left) {
+      Log("flips a bit on {} in {}", victim.machine.address(), victim.machine.disk().FlipBit());
+    }
+    if (world_.Chance(0.5)) victim.machine.Kill();
+    RestartLater(victim);
+  });
+}
+
+void Nemesis::AddNode() {
+  if (rig_.servers.size() >= 6) return;
+  Log("adds {}", rig_.AddServer().machine.address());
+  calm_since_ = world_.now();
+}
+
+void Nemesis::DrainNode() {
+  if (std::exchange(drained_, true)) return;
+  const Rig::Server& victim = Victim();
+  Log("drains {}", victim.machine.address());
+  rig_.Drain(victim);
+}
+
+}  // namespace stitch::trials

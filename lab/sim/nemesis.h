@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+
+#include "lab/sim/rig.h"
+
+namespace stitch::trials {
+
+// Draws faults from the rig's seed. Any number may overlap, but a disk is destroyed, rolled back
+// or damaged only while everything has two copies: that is the limit of the promises.
+class Nemesis {
+ public:
+  // Starts at once. Each seed uses only some kinds of fault, so that rare ones get room to bite.
+  Nemesis(Rig& rig, Nanos duration);
+
+  // Every fault has been undone.
+  bool healed() const { return rig_.world.now() >= end_ && active_ == 0; }
+
+ private:
+  using Fault = void (Nemesis::*)();
+
+  void Strike();
+  // Counts a fault as active, and undoes it after a random time.
+  void UndoLater(Task undo);
+  void RestartLater(Rig::Server& server);
+  void WhenWhole(Task destroy);
+  Rig::Server& Victim();
+
+  void Kill();
+  void CutPower();
+  void CutPowerAtWrite();
+  void CutAllPower();
+  void Pause();
+  void Partition();
+  void Isolate();
+  void LoseMessages();
+  void LoseEtcd();
+  void SlowDisk();
+  void FailDisk();
+  void FillDisk();
+  void HoldHost();
+  void Wipe();
+  void RollBack();
+  void FlipBit();
+  void AddNode();
+  void DrainNode();
+
+  Rig& rig_;
+  sim::World& world_;
+  const Nanos end_;
+  const Nanos mean_gap_;
+  std::vector<Fault> faults_;
+  int active_ = 0;
+  Nanos calm_since_ = 0;
+  bool damaged_ = false;  // Perhaps unnoticed, so no other disk may be destroyed.
+  bool drained_ = false;
+};
+
+}  // namespace stitch::trials

@@ -1,0 +1,161 @@
+#include "lab/sim/rig.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "protocol/methods.h"
+#include "results/repairer.h"
+
+namespace stitch::trials {
+namespace {
+
+constexpr Nanos kYear = 365 * 24 * 3600 * kSecond;
+constexpr Nanos kStartLimit = 60 * kSecond;
+
+bool AllCopied(const pb::ClusterStatus& status) {
+  const auto copied = [&](const auto& host) { return host.copies() >= status.copies(); };
+  return std::ranges::all_of(status.nodes(), &pb::ClusterStatus::Node::live) &&
+         std::ranges::all_of(status.hosts(), copied);
+}
+
+}  // namespace
+
+Rig::Rig(const Options& options)
+    : world(options.seed),
+      workload(WorkloadOf(options.seed, options.duration)),
+      options_(options),
+      age_(options.replay ? kYear : 0),
+      client_(AddMachine("client")) {
+  RedirectLog([this](std::string_view line) {
+    log_ += fmt::format("{:8.3f} {}: {}\n", static_cast<double>(world.now()) / kSecond,
+                        world.running, line);
+  });
+  client_.Start();
+  for (int i = 0; i < options.nodes; ++i) AddServer();
+  // A lone first node would acknowledge with one copy.
+  const auto formed = [&](const Server& server) {
+    return server.ready() && server.node().Status().nodes_size() == options.nodes;
+  };
+  world.RunUntil([&] { return std::ranges::all_of(servers, formed); }, kStartLimit);
+  for (const auto& batches : workload.hosts) AddHost(batches);
+  const auto enrolled = [](const Host& host) { return host.shipper().enrolled(); };
+  world.RunUntil([&] { return std::ranges::all_of(hosts, enrolled); }, kStartLimit);
+  for (Host& host : hosts) world.After(0, [this, &host] { Feed(host); });
+}
+
+Rig::~Rig() { RedirectLog(nullptr); }
+
+sim::Machine& Rig::AddMachine(const std::string& address) {
+  sim::Machine& machine = world.AddMachine(address);
+  machine.clock_error = age_ + world.Between(-5 * kMillisecond, 5 * kMillisecond);
+  return machine;
+}
+
+Rig::Server& Rig::AddServer() {
+  Server& server = servers.emplace_back(AddMachine(fmt::format("node{}", servers.size())));
+  NodeOptions options = options_.node;
+  options.address = server.machine.address();
+  options.on_stop = [&server](bool failed, const std::string& message) {
+    Log("stops: {}", message);
+    server.gone = !failed;
+    if (failed) server.stopped = message;
+    server.machine.Kill();
+  };
+  options_.prepare(server.machine);
+  server.machine.Start([options](sim::Process& process) {
+    return std::make_shared<Stitcher>(process, process.disk(), process, process, options);
+  });
+  return server;
+}
+
+void Rig::AddHost(const std::vector<QueuedBatch>& batches) {
+  Shipper::Options options{.memory_bytes = 64 << 20};
+  for (const Server& server : servers) options.cluster.push_back(server.machine.address());
+  Host& host = hosts.emplace_back(AddMachine(batches[0].header.host), batches);
+  host.machine.Start([options](sim::Process& process) {
+    return std::make_shared<Shipper>(process, process, nullptr, options);
+  });
+  host.shipper().Enroll({batches[0].header});
+}
+
+void Rig::Feed(Host& host) {
+  for (; host.offered < host.batches.size(); ++host.offered) {
+    const QueuedBatch& batch = host.batches[host.offered];
+    const bool due = batch.header.progress + batch.header.clock_offset <= now() - host.lag;
+    if (!due || !host.shipper().HasRoom(batch)) {
+      return world.After(fleet::kBatchLength / 2, [this, &host] { Feed(host); });
+    }
+    host.shipper().Offer(batch);
+  }
+}
+
+ClusterResults Rig::Reader(const Server& home) {
+  const auto wait = [this](const std::function<bool(Nanos)>& ready) {
+    world.RunUntil([&] { return ready(0); }, 60 * kSecond);
+  };
+  return {client_.process(), client_.process(), home.machine.address(), wait};
+}
+
+void Rig::Drain(const Server& server) {
+  pb::DrainRequest request;
+  request.set_address(server.machine.address());
+  Administer(kDrainMethod, request.SerializeAsString());
+}
+
+void Rig::Retire(const Host& host) {
+  pb::RetireRequest request;
+  request.set_host(host.name());
+  Administer(kRetireMethod, request.SerializeAsString());
+}
+
+void Rig::Administer(std::string_view method, const std::string& request) {
+  const auto again = [=, this] {
+    world.After(kSecond / 2, [=, this] { Administer(method, request); });
+  };
+  const Server* server = AnyReady();
+  if (server == nullptr) return again();
+  client_.process().Call(server->machine.address(), Network::Lane::kControl, method, {request},
+                         2 * kSecond, [again](std::optional<Message> message) {
+                           pb::AdminReply reply;
+                           if (message) reply.ParseFromString(message->head);
+                           if (reply.status() == pb::AdminReply::RETRY) again();
+                         });
+}
+
+void Rig::CheckCopies(const std::function<void(bool whole)>& done) {
+  std::vector<std::string> addresses;
+  for (const Server& server : servers) {
+    if (server.gone) continue;
+    if (!server.ready() || !AllCopied(server.node().Status())) return done(false);
+    addresses.push_back(server.machine.address());
+  }
+  const auto survey = [=, this](std::function<void(results::Atlas)> next) {
+    results::TakeSurvey(client_.process(), addresses, {0, kEndOfTime}, kSecond, std::move(next));
+  };
+  survey([=](const results::Atlas& before) {
+    survey([=](const results::Atlas& atlas) {
+      const auto whole = [&](const std::string& address) {
+        const auto plan = PlanRepair(atlas, before.catalogs, addresses, address, 2);
+        return !plan.needed && plan.lost.empty();
+      };
+      done(before.silent.empty() && atlas.silent.empty() && std::ranges::all_of(addresses, whole));
+    });
+  });
+}
+
+Rig::Server* Rig::AnyReady() {
+  const size_t first = world.Random() % servers.size();
+  for (size_t i = 0; i < servers.size(); ++i) {
+    Server& server = servers[(first + i) % servers.size()];
+    if (server.ready()) return &server;
+  }
+  return nullptr;
+}
+
+bool Rig::Delivered() const {
+  return std::ranges::all_of(hosts, [](const Host& host) {
+    return host.offered == host.batches.size() && host.shipper().drained();
+  });
+}
+
+}  // namespace stitch::trials

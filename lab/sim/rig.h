@@ -1,0 +1,93 @@
+// Whole stitchers and real shippers in a simulated world.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "lab/sim/workload.h"
+#include "node/stitcher.h"
+#include "results/cluster_results.h"
+#include "ship/shipper.h"
+#include "sim/world.h"
+
+namespace stitch::trials {
+
+// A broken promise. It is no Error, so that nothing takes it for a query that failed.
+struct Violation : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
+template <typename... Args>
+void Require(bool holds, fmt::format_string<Args...> format, Args&&... args) {
+  if (!holds) throw Violation(fmt::format(format, std::forward<Args>(args)...));
+}
+
+class Rig {
+ public:
+  struct Options {
+    uint64_t seed = 1;
+    int nodes = 3;
+    Nanos duration = 15 * kSecond;
+    bool replay = false;  // The streams are a year old, and are sent as fast as they are taken.
+    NodeOptions node;
+    std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
+  };
+  struct Server {
+    Stitcher& node() const { return machine.program<Stitcher>(); }
+    bool ready() const { return machine.up() && node().ready(); }
+
+    sim::Machine& machine;
+    bool gone = false;    // It left the cluster.
+    std::string stopped;  // Why it last ended itself with a failure.
+  };
+  struct Host {
+    Shipper& shipper() const { return machine.program<Shipper>(); }
+    const std::string& name() const { return batches[0].header.host; }
+
+    sim::Machine& machine;
+    const std::vector<QueuedBatch>& batches;
+    Nanos lag = 0;  // It sends only batches that are so old.
+    size_t offered = 0;
+  };
+
+  // Returns once every host is on the roster. This thread's log is kept, while the rig lives.
+  explicit Rig(const Options& options);
+  ~Rig();
+
+  Server& AddServer();
+  // Reads through a stitcher, from a machine that never fails. Calls run the world.
+  ClusterResults Reader(const Server& home);
+  // These ask some stitcher, again and again, until the thing is done.
+  void Drain(const Server& server);
+  void Retire(const Host& host);
+  // Calls `done` with whether everything has all its copies, so that a disk can be destroyed.
+  void CheckCopies(const std::function<void(bool whole)>& done);
+
+  // Null if none is ready.
+  Server* AnyReady();
+  bool Delivered() const;
+  Nanos now() const { return sim::kEpoch + age_ + world.now(); }
+  const std::string& log() const { return log_; }
+  const Options& options() const { return options_; }
+
+  sim::World world;
+  const Workload& workload;
+  std::deque<Server> servers;
+  std::deque<Host> hosts;
+
+ private:
+  sim::Machine& AddMachine(const std::string& address);
+  void AddHost(const std::vector<QueuedBatch>& batches);
+  void Feed(Host& host);
+  void Administer(std::string_view method, const std::string& request);
+
+  const Options options_;
+  const Nanos age_;
+  sim::Machine& client_;
+  std::string log_;
+};
+
+}  // namespace stitch::trials

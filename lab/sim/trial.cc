@@ -1,0 +1,61 @@
+#include "lab/sim/trial.h"
+
+#include <atomic>
+#include <thread>
+
+#include "lab/sim/nemesis.h"
+
+namespace stitch::trials {
+
+Verdict RunTrial(const Rig::Options& options, const Scenario& scenario) {
+  Rig rig(options);
+  Checker checker(rig);
+  Verdict verdict{options.seed};
+  try {
+    scenario(rig, checker);
+  } catch (const std::exception& violation) {
+    verdict.violation = violation.what();
+  }
+  verdict.log = rig.log();
+  return verdict;
+}
+
+Rig::Options DrawOptions(uint64_t seed) {
+  sim::Scheduler dice(~seed);
+  constexpr std::array kNodes = {1, 2, 3, 3, 3, 3, 4, 5};
+  Rig::Options options{.seed = seed, .nodes = kNodes[dice.Random() % kNodes.size()]};
+  options.replay = dice.Chance(0.15);
+  // Little memory makes records spill, and steps short.
+  if (dice.Chance(0.3)) options.node.memory = 1 << 20;
+  if (dice.Chance(0.3)) options.node.raw_retention = 0;
+  options.prepare = [replay = options.replay](sim::Machine& machine) {
+    // Or a replay would be over before the first fault.
+    if (replay) machine.compute_time = 100 * kMillisecond;
+  };
+  return options;
+}
+
+void RandomFaults(Rig& rig, Checker& checker) {
+  Nemesis nemesis(rig, rig.options().duration + 8 * kSecond);
+  while (!nemesis.healed()) checker.Watch(kSecond);
+  checker.Conclude();
+}
+
+std::vector<Verdict> RunTrials(size_t count, int threads,
+                               const std::function<Verdict(size_t index)>& trial) {
+  std::vector<Verdict> verdicts(count);
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers(threads);
+  for (std::jthread& worker : workers) {
+    worker = std::jthread([&] {
+      for (size_t index = next++; index < count; index = next++) {
+        if (Verdict verdict = trial(index); !verdict.violation.empty()) verdicts[index] = verdict;
+      }
+    });
+  }
+  workers.clear();
+  std::erase_if(verdicts, [](const Verdict& verdict) { return verdict.violation.empty(); });
+  return verdicts;
+}
+
+}  // namespace stitch::trials

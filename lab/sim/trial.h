@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "lab/sim/checker.h"
+
+namespace stitch::trials {
+
+struct Verdict {
+  uint64_t seed = 0;
+  std::string violation;  // Empty if every promise held.
+  std::string log;
+};
+
+using Scenario = std::function<void(Rig&, Checker&)>;
+
+Verdict RunTrial(const Rig::Options& options, const Scenario& scenario);
+
+// A cluster of one to five stitchers, live or replayed into, as the seed has it.
+Rig::Options DrawOptions(uint64_t seed);
+// Random faults for as long as the streams last, and then every check.
+void RandomFaults(Rig& rig, Checker& checker);
+
+// The verdicts of those of `count` trials that found a violation, in order.
+std::vector<Verdict> RunTrials(size_t count, int threads,
+                               const std::function<Verdict(size_t index)>& trial);
+
+}  // namespace stitch::trials

@@ -1,0 +1,73 @@
+#include "lab/sim/workload.h"
+
+#include <mutex>
+
+#include "join/local_join.h"
+#include "sim/world.h"
+#include "slice/slicer.h"
+
+namespace stitch::trials {
+namespace {
+
+constexpr uint64_t kVariants = 8;
+
+fleet::Options OptionsOf(uint64_t variant, Nanos duration) {
+  const bool deep = variant % 4 == 3;
+  return {.hosts = 4 + static_cast<int>(variant % 3),
+          .duration = duration,
+          .seed = variant + 1,
+          .shape = deep ? fleet::Shape::kFleet : fleet::Shape::kLean,
+          .events_per_second = deep ? 1500.0 : 300.0,
+          // Stalled requests span windows, so that seals leave a residue.
+          .incident = variant % 2 == 0 ? fleet::Incident::kStall : fleet::Incident::kLock,
+          .incident_from = 0.2,
+          .start = sim::kEpoch + 5 * kSecond,
+          .skew = variant < kVariants / 2 ? 5 * kMillisecond : 400 * kMillisecond};
+}
+
+void StitchDirectly(Workload& workload) {
+  const Window first = WindowOf(workload.start);
+  Window end = first;
+  LocalJoin join(1, kSkewWindows);
+  for (const auto& batches : workload.hosts) {
+    Slicer slicer(WindowOf(batches[0].header.begin + batches[0].header.clock_offset));
+    std::vector<SlicedWindow> sliced;
+    for (const QueuedBatch& batch : batches) slicer.Push(batch.bytes.view(), sliced);
+    for (const SlicedWindow& one : sliced) join.AddRecords(one.window, {&one.records, 1});
+    end = std::max(end, slicer.next_window());
+  }
+  for (const Piece& piece : join.Settle({first, end}, true)) {
+    workload.reference[piece.window] += piece.head;
+  }
+}
+
+Workload Make(const fleet::Options& options) {
+  Workload workload{.hosts = std::vector<std::vector<QueuedBatch>>(options.hosts),
+                    .start = INT64_MAX};
+  fleet::Simulate(options, nullptr, [&](std::vector<std::string> batches, Nanos) {
+    for (size_t host = 0; host < batches.size(); ++host) {
+      const BatchHeader header = ReadBatchHeader(batches[host]);
+      for (uint64_t i = 0; i < header.events; ++i) {
+        workload.events += {1, EventChecksum(header.stream, header.first_event + i)};
+      }
+      workload.start = std::min(workload.start, header.begin + header.clock_offset);
+      workload.end = std::max(workload.end, header.progress + header.clock_offset);
+      workload.hosts[host].push_back({header, Bytes(std::move(batches[host]))});
+    }
+  });
+  StitchDirectly(workload);
+  return workload;
+}
+
+}  // namespace
+
+const Workload& WorkloadOf(uint64_t variant, Nanos duration) {
+  static std::mutex mutex;
+  static std::map<std::pair<uint64_t, Nanos>, Workload> made;
+  const std::lock_guard lock(mutex);
+  const auto [at, added] = made.try_emplace({variant % kVariants, duration});
+  if (added) at->second = Make(OptionsOf(variant % kVariants, duration));
+  return at->second;
+}
+
+}  // namespace stitch::trials

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "join/piece.h"
+#include "lab/fleet/fleet.h"
+#include "ship/spool.h"
+
+namespace stitch::trials {
+
+// Small streams, and what they must come to.
+struct Workload {
+  std::vector<std::vector<QueuedBatch>> hosts;
+  Tally events;  // From the batches' headers alone.
+  // From one slicer for each host and one partition, with no cluster.
+  std::map<Window, PieceHead> reference;
+  Nanos start = 0;  // Cluster time.
+  Nanos end = 0;
+};
+
+// Variants differ in hosts, shape, clock skew and the length of requests. Each is made once.
+const Workload& WorkloadOf(uint64_t variant, Nanos duration);
+
+}  // namespace stitch::trials
