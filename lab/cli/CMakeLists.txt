@@ -2,6 +2,7 @@ stitch_program(stitch-lab
   payments
   program
   fleet
+  offline
   ship
   trials
 )

@@ -1,20 +1,15 @@
 #include "offline/inputs.h"
 
-#include <sys/resource.h>
-
 #include <map>
 
 #include "base/error.h"
 #include "event/recording.h"
+#include "program/process.h"
 
 namespace stitch {
 
 std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::string>& paths) {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-
+  RaiseOpenFileLimit();
   std::vector<std::filesystem::path> distinct;
   std::map<StreamId, std::filesystem::path> by_stream;
   for (const std::filesystem::path& path : FindRecordings(paths)) {

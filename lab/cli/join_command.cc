@@ -1,0 +1,120 @@
+// Times the join alone, on records that were sliced beforehand.
+#include <ctime>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "event/recording.h"
+#include "graph/host_window.h"
+#include "graph/packed_hop.h"
+#include "join/local_join.h"
+#include "offline/inputs.h"
+#include "program/program.h"
+#include "slice/slicer.h"
+
+namespace stitch {
+namespace {
+
+struct Flags {
+  std::vector<std::string> paths;
+  size_t partitions = 8;
+  Window lookahead = kSkewWindows;
+  int repeats = 5;
+};
+
+using Records = std::map<Window, std::vector<Bytes>>;
+
+Records Slice(const std::vector<std::string>& paths) {
+  std::vector<SlicedWindow> windows;
+  for (const auto& path : DistinctRecordings(paths)) {
+    RecordingReader reader(path);
+    std::optional<Bytes> batch = reader.Next();
+    Slicer slicer(WindowOf(reader.header().begin + reader.header().clock_offset));
+    for (; batch; batch = reader.Next()) slicer.Push(batch->view(), windows);
+  }
+  Records records;
+  for (const SlicedWindow& sliced : windows) records[sliced.window].push_back(sliced.records);
+  return records;
+}
+
+struct Cost {
+  double cpu_ns = 0;
+  double rounds = 0;
+  double moved_bytes = 0;
+  double stored_bytes = 0;
+  double residue_bytes = 0;
+  PieceHead head;
+};
+
+double CpuNanos() { return static_cast<double>(std::clock()) * kSecond / CLOCKS_PER_SEC; }
+
+// One window at a time on one thread, with a residue after each, as a cluster that keeps up does.
+Cost Join(const Records& records, const Flags& flags) {
+  Cost cost;
+  const double before = CpuNanos();
+  LocalJoin join(flags.partitions, flags.lookahead);
+  const Window last = records.rbegin()->first;
+  auto next = records.begin();
+  for (Window window = next->first; window <= last; ++window) {
+    for (; next != records.end() && next->first <= window + flags.lookahead; ++next) {
+      join.AddRecords(next->first, next->second);
+    }
+    for (const Piece& piece : join.Settle({window, window + 1}, window == last)) {
+      cost.head += piece.head;
+      cost.stored_bytes +=
+          piece.summary.size() + piece.slow_graphs.size() + piece.other_graphs.size();
+    }
+    if (flags.lookahead == 0) continue;
+    for (const Bytes& residue : join.Residues()) cost.residue_bytes += residue.size();
+  }
+  cost.cpu_ns = CpuNanos() - before;
+  cost.rounds = static_cast<double>(join.rounds()) / (last + 1 - records.begin()->first);
+  cost.moved_bytes = join.bytes();
+  return cost;
+}
+
+int Run(const Flags& flags) {
+  const Records records = Slice(flags.paths);
+  double hops = 0;
+  double bytes = 0;
+  for (const auto& [window, hosts] : records) {
+    for (const Bytes& host : hosts) {
+      bytes += host.size();
+      for (WireReader in(HostWindow::Decode(host.view()).hops); !in.done(); ++hops) {
+        PackedHop::Read(in);
+      }
+    }
+  }
+  if (hops == 0) throw Error("these recordings have no requests");
+  Cost best = Join(records, flags);
+  for (int i = 1; i < flags.repeats; ++i) {
+    best.cpu_ns = std::min(best.cpu_ns, Join(records, flags).cpu_ns);
+  }
+  const auto per_hop = [&](double total) { return std::llround(total / hops); };
+  const nlohmann::ordered_json report = {{"hops", std::llround(hops)},
+                                         {"requests", best.head.requests},
+                                         {"ns_per_hop", per_hop(best.cpu_ns)},
+                                         {"record_bytes_per_hop", per_hop(bytes)},
+                                         {"moved_bytes_per_hop", per_hop(best.moved_bytes)},
+                                         {"stored_bytes_per_hop", per_hop(best.stored_bytes)},
+                                         {"residue_bytes_per_hop", per_hop(best.residue_bytes)},
+                                         {"rounds_per_window", std::round(best.rounds * 10) / 10},
+                                         {"digest", fmt::format("{:016x}", best.head.digest)}};
+  fmt::print("{}\n", report.dump());
+  return 0;
+}
+
+Command::Run Declare(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("PATH", flags->paths, "Recordings, or folders of them")->required();
+  command.add_option("--partitions", flags->partitions, "Of the join")->check(CLI::Range(1, 1024));
+  command.add_option("--lookahead", flags->lookahead, "2 for final results, 0 for provisional")
+      ->check(CLI::Range(Window{0}, kSkewWindows));
+  command.add_option("--repeats", flags->repeats, "The fastest counts")->check(CLI::PositiveNumber);
+  return [flags] { return Run(*flags); };
+}
+
+const Command kJoin(40, "join", "Measure the join's CPU time and bytes per hop", Declare);
+
+}  // namespace
+}  // namespace stitch

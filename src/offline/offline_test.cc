@@ -1,0 +1,132 @@
+#include "offline/offline.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+#include <span>
+
+#include "base/error.h"
+#include "event/recording.h"
+#include "lab/fleet/fleet.h"
+#include "offline/inputs.h"
+
+namespace stitch {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class OfflineTest : public ::testing::Test {
+ protected:
+  OfflineTest() {
+    std::string pattern = ::testing::TempDir() + "offline-XXXXXX";
+    root_ = mkdtemp(pattern.data());
+    options_.duration = 3 * kSecond;
+    options_.events_per_second = 30'000;
+  }
+  ~OfflineTest() override { fs::remove_all(root_); }
+
+  // Simulates a fleet into a new folder. The first host's clock is ahead by `ahead`.
+  fs::path Record(const std::string& name, Nanos ahead = 0) {
+    fs::path folder = root_ / name;
+    fs::create_directory(folder);
+    std::deque<RecordingWriter> files;
+    totals_ = fleet::Simulate(options_, nullptr, [&](std::vector<std::string> batches, Nanos) {
+      BatchHeader header = ReadBatchHeader(batches[0]);
+      header.clock_offset += ahead;
+      batches[0] = ReplaceBatchHeader(batches[0], header);
+      for (size_t i = 0; i < batches.size(); ++i) {
+        if (i == files.size()) files.emplace_back(folder / fmt::format("{}.stitch", i));
+        files[i].Append(batches[i]);
+      }
+    });
+    return folder;
+  }
+
+  static PieceHead Sum(Results& results) {
+    PieceHead sum;
+    for (const WindowInfo& info : results.Windows(results.GetExtent().windows)) sum += info.head;
+    return sum;
+  }
+
+  // Each request by its events, which do not depend on any clock.
+  static std::set<uint64_t> Graphs(Results& results) {
+    std::set<uint64_t> graphs;
+    for (const WindowInfo& info : results.Windows(results.GetExtent().windows)) {
+      for (const Bytes& bytes : results.Graphs(info.window, false)) {
+        ForEachRequest(bytes.view(), [&](const Request& request) {
+          graphs.insert(request.events.checksum);
+          EXPECT_TRUE(results.Graph(request.id));
+        });
+      }
+    }
+    return graphs;
+  }
+
+  fs::path root_;
+  fleet::Options options_;
+  fleet::Totals totals_;
+};
+
+TEST_F(OfflineTest, FindsEveryRequestAndAccountsForEveryEvent) {
+  const auto results = StitchRecordings({Record("a")});
+  EXPECT_EQ(Graphs(*results).size(), totals_.requests);
+  const Audit audit = results->GetAudit();
+  EXPECT_EQ(audit.acknowledged, totals_.events);
+  Tally settled = audit.settled.in_graphs;
+  for (const Tally& tally : audit.settled.unmatched) settled += tally;
+  EXPECT_EQ(settled, audit.settled.arrived);
+  EXPECT_EQ(settled.count, totals_.events);
+}
+
+TEST_F(OfflineTest, CountsARecordingOnceHoweverItIsGiven) {
+  const fs::path folder = Record("a");
+  fs::copy(folder, root_ / "copy");
+  EXPECT_EQ(Sum(*StitchRecordings({folder / "3.stitch", root_ / "copy", folder})).digest,
+            Sum(*StitchRecordings({folder})).digest);
+}
+
+TEST_F(OfflineTest, TakesRecordingsOfTheSameHostsFromYearsApart) {
+  const fs::path first = Record("a");
+  const uint64_t requests = totals_.requests;
+  options_.start -= 100'000'000 * kSecond;
+  options_.seed = 2;
+  const auto results = StitchRecordings({first, Record("b")});
+  EXPECT_EQ(Sum(*results).requests, requests + totals_.requests);
+}
+
+TEST_F(OfflineTest, LeavesCloseClocksAlone) {
+  const fs::path skewed = Record("skewed", 900 * kMillisecond);
+  EXPECT_THAT(AlignRecordings(DistinctRecordings({skewed})), Each(0));
+  EXPECT_EQ(Graphs(*StitchRecordings({skewed})), Graphs(*StitchRecordings({Record("a")})));
+}
+
+TEST_F(OfflineTest, MovesAClockThatIsFarOff) {
+  const auto expected = Graphs(*StitchRecordings({Record("a")}));
+  for (const Nanos ahead : {5 * kSecond, -86'400 * kSecond}) {
+    const fs::path skewed = Record(std::to_string(ahead), ahead);
+    const std::vector<Nanos> moves = AlignRecordings(DistinctRecordings({skewed}));
+    EXPECT_NEAR(moves[0], -ahead, 10 * kMillisecond);
+    EXPECT_THAT(std::span(moves).subspan(1), Each(0));
+    EXPECT_EQ(Graphs(*StitchRecordings({skewed})), expected);
+  }
+}
+
+TEST_F(OfflineTest, NamesTheFileAndPlaceOfDamage) {
+  const fs::path folder = Record("a");
+  fs::copy(folder / "2.stitch", root_ / "whole.stitch");
+  fs::resize_file(folder / "2.stitch", fs::file_size(folder / "2.stitch") * 2 / 3);
+  EXPECT_THAT([&] { StitchRecordings({folder}); },
+              ThrowsMessage<Error>(AllOf(HasSubstr("2.stitch"), HasSubstr("byte"))));
+  const std::vector<std::string> both = {folder, root_ / "whole.stitch"};
+  EXPECT_THAT([&] { StitchRecordings(both); },
+              ThrowsMessage<Error>(AllOf(HasSubstr("2.stitch"), HasSubstr("whole.stitch"))));
+}
+
+}  // namespace
+}  // namespace stitch

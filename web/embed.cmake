@@ -1,0 +1,10 @@
+# Writes each of FILES to OUTPUT as a C++ initialiser of its name and its bytes.
+set(table "")
+foreach(path ${FILES})
+  cmake_path(GET path FILENAME name)
+  file(SIZE ${path} size)
+  file(READ ${path} bytes HEX)
+  string(REGEX REPLACE ".." "\\\\x\\0" bytes "${bytes}")
+  string(APPEND table "{\"${name}\", {\"${bytes}\", ${size}}},\n")
+endforeach()
+file(WRITE ${OUTPUT} "${table}")
