@@ -14,7 +14,8 @@ add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializer
 add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
 if(STITCH_SANITIZE)
-  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all
+                      -fsanitize-coverage=inline-8bit-counters,pc-table)  # It guides lab/fuzz.
   add_link_options(-fsanitize=address,undefined)
 endif()
 include_directories(src ${CMAKE_SOURCE_DIR})

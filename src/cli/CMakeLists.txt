@@ -3,6 +3,7 @@ stitch_program(stitch
   explain
   http
   launch
+  node
   offline
   program
   report

@@ -15,6 +15,7 @@
 #include "program/process.h"
 #include "protocol/admin.pb.h"
 #include "protocol/methods.h"
+#include "protocol/rpc.h"
 #include "system/system.h"
 
 namespace stitch {
@@ -70,9 +71,9 @@ class LocalCluster {
     const Json etcd = StartEtcd();
     const auto healthy = [&](auto& member) { return EtcdHasQuorum(member, SecurityOf(kEtcdRole)); };
     if (!Await("etcd", [&] { return std::ranges::all_of(EtcdAddresses(), healthy); })) return;
-    Publish(kLayoutFile, {{"nodes", options_.nodes},
-                          {"port", ports_.first()},
-                          {"tls", !options_.certs.empty()}});
+    Publish(
+        kLayoutFile,
+        {{"nodes", options_.nodes}, {"port", ports_.first()}, {"tls", !options_.certs.empty()}});
     const Json nodes = StartNodes();
     const std::vector<std::string> addresses = Addresses(0, options_.nodes);
     const auto ready = [&](const std::string& node) { return SeesEveryNode(node); };
@@ -145,11 +146,10 @@ class LocalCluster {
       network_->Call(address, Network::Lane::kControl, kStatusMethod, {}, kSecond,
                      [&](std::optional<Message> message) { reply.set_value(std::move(message)); });
     });
-    const std::optional<Message> message = reply.get_future().get();
+    const auto status = Unpack<pb::ClusterStatus>(reply.get_future().get());
     loop_->Await([] {});  // The loop is done with `reply`.
-    pb::ClusterStatus status;
-    return message && status.ParseFromString(message->head) &&
-           std::ranges::count_if(status.nodes(), &pb::ClusterStatus::Node::live) >= options_.nodes;
+    return status &&
+           std::ranges::count_if(status->nodes(), &pb::ClusterStatus::Node::live) >= options_.nodes;
   }
 
   // Returns false if a stop is requested first.

@@ -1,6 +1,7 @@
 #include "ship/cluster_clock.h"
 
 #include "protocol/methods.h"
+#include "protocol/rpc.h"
 
 namespace stitch {
 namespace {
@@ -36,9 +37,8 @@ void ClusterClock::Measure() {
   for (const std::string& address : addresses) {
     network_.Call(address, Network::Lane::kControl, kClockMethod, {}, kTimeout,
                   [this, round, address](std::optional<Message> message) {
-                    pb::ClockReply reply;
-                    if (message && reply.ParseFromString(message->head)) {
-                      round->samples.push_back(reply.now() - loop_.Steady());
+                    if (const auto reply = Unpack<pb::ClockReply>(message)) {
+                      round->samples.push_back(reply->now() - loop_.Steady());
                     } else {
                       directory_.NoteSilence(address);
                     }

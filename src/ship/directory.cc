@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "protocol/methods.h"
+#include "protocol/rpc.h"
 
 namespace stitch {
 namespace {
@@ -74,12 +75,11 @@ void Directory::Call() {
   busy_ = !questions_.empty();
   if (!busy_) return;
   const std::string address = Pick(1)[0];
-  network_.Call(address, Network::Lane::kControl, kOpenMethod, {request.SerializeAsString()},
-                kTimeout, [this, address, request](std::optional<Message> message) {
-                  pb::OpenReply reply;
+  network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
+                [this, address, request](std::optional<Message> message) {
+                  const auto reply = Unpack<pb::OpenReply>(message);
                   if (!message) NoteSilence(address);
-                  const bool answered =
-                      message && reply.ParseFromString(message->head) && Take(request, reply);
+                  const bool answered = reply && Take(request, *reply);
                   backoff_ = answered ? kLeastPause : std::min(backoff_ * 3 / 2, kMostPause);
                   Schedule(Jitter(loop_, backoff_));
                 });

@@ -56,25 +56,29 @@ std::optional<Nanos> DecodeNote(std::string_view file) {
 
 }  // namespace
 
-std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file) {
-  std::vector<QueuedBatch> batches;
-  WireReader reader(file.view());
-  try {
-    const WireWriter start = StartFile();
-    if (reader.Raw(start.size()) != start.view()) throw Error("it is not of this version");
-    for (uint64_t sequence = segment.first; sequence < segment.end; ++sequence) {
-      const Bytes bytes = file.Share(reader.String());
-      BatchHeader header = ReadBatchHeader(bytes.view());
-      if (header.stream != segment.stream || header.sequence != sequence) {
-        throw Error("the batch belongs elsewhere");
-      }
-      batches.push_back({std::move(header), bytes});
-    }
-  } catch (const Error& error) {
-    Log("spool file {}, batch {}: {}", SegmentName(segment), segment.first + batches.size(),
-        error.what());
+std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches) {
+  std::vector<Bytes> parts;
+  WireWriter framing = StartFile();
+  for (const QueuedBatch& batch : batches) {
+    framing.Varint(batch.bytes.size());
+    parts.insert(parts.end(), {Bytes(framing.Take()), batch.bytes});
   }
-  return batches;
+  return parts;
+}
+
+void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
+                     std::vector<QueuedBatch>& batches) {
+  WireReader reader(file.view());
+  const WireWriter start = StartFile();
+  if (reader.Raw(start.size()) != start.view()) throw Error("it is not of this version");
+  for (uint64_t sequence = segment.first; sequence < segment.end; ++sequence) {
+    const Bytes bytes = file.Share(reader.String());
+    BatchHeader header = ReadBatchHeader(bytes.view());
+    if (header.stream != segment.stream || header.sequence != sequence) {
+      throw Error("the batch belongs elsewhere");
+    }
+    batches.push_back({std::move(header), bytes});
+  }
 }
 
 Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes)
@@ -108,14 +112,9 @@ void Spool::Note(StreamId stream, EarlyOffset early, Task done) {
 void Spool::Write(const std::vector<QueuedBatch>& batches,
                   std::function<void(std::optional<SpoolSegment>)> done) {
   SpoolSegment segment{batches[0].header.stream, batches[0].header.sequence,
-                       batches.back().header.sequence + 1};
-  std::vector<Bytes> parts;
-  WireWriter framing = StartFile();
-  for (const QueuedBatch& batch : batches) {
-    framing.Varint(batch.bytes.size());
-    segment.bytes += framing.size() + batch.bytes.size();
-    parts.insert(parts.end(), {Bytes(framing.Take()), batch.bytes});
-  }
+                    batches.back().header.sequence + 1};
+  const std::vector<Bytes> parts = EncodeSegment(batches);
+  for (const Bytes& part : parts) segment.bytes += part.size();
   Queue(
       [=, this] {
         if (disk_.FreeBytes() < reserve_bytes_ + segment.bytes) throw Error("the disk is too full");
@@ -131,7 +130,12 @@ void Spool::Read(const SpoolSegment& segment, std::function<void(std::vector<Que
   auto batches = std::make_shared<std::vector<QueuedBatch>>();
   Queue(
       [=, this] {
-        *batches = DecodeSegment(segment, disk_.Read(SegmentName(segment), 0, segment.bytes));
+        try {
+          DecodeSegment(segment, disk_.Read(SegmentName(segment), 0, segment.bytes), *batches);
+        } catch (const Error& error) {
+          Log("spool file {}, batch {}: {}", SegmentName(segment), segment.first + batches->size(),
+              error.what());
+        }
       },
       [=](bool) { done(std::move(*batches)); });
 }

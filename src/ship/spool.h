@@ -37,8 +37,10 @@ struct QueuedBatch {
   Bytes bytes;
 };
 
-// The batches before the first damage.
-std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file);
+std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches);
+// Throws Error at the first damage, with the batches before it in `batches`.
+void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
+                     std::vector<QueuedBatch>& batches);
 
 // Does one thing at a time, in the order asked, and calls back on the loop.
 class Spool {

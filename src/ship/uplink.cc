@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "protocol/methods.h"
+#include "protocol/rpc.h"
 
 namespace stitch {
 namespace {
@@ -127,7 +128,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(certainly_dead_);
-  Message message{request.SerializeAsString()};
+  Message message = Pack(request);
   uint64_t size = 0;
   for (const auto& [header, bytes] : oldest) {
     Bytes part = bytes;
@@ -149,8 +150,8 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
                           if (call != calls_) return;
                           ++calls_;
                           busy_ = false;
-                          pb::AppendReply reply;
-                          if (answer && reply.ParseFromString(answer->head)) return Take(reply);
+                          if (const auto reply = Unpack<pb::AppendReply>(answer))
+                            return Take(*reply);
                           context_.directory.NoteSilence(std::exchange(owner_, {}));
                           Pause(kRetryPause);
                         });

@@ -17,6 +17,12 @@ class SystemLoop : public Loop {
   // Runs `task` on the loop and waits for it. Its exception is thrown here. Not for the loop
   // itself.
   virtual void Await(const Task& task) = 0;
+  template <typename Function>
+  auto Get(Function function) {
+    decltype(function()) result{};
+    Await([&] { result = function(); });
+    return result;
+  }
   // Waits for the tasks and jobs that are running, and drops all others, now and later.
   virtual void Stop() = 0;
 };

@@ -1,0 +1,31 @@
+// A damaged spool file gives some of its true batches, from the first on, and nothing else.
+#include "base/error.h"
+#include "lab/fuzz/arbitrary.h"
+#include "ship/spool.h"
+
+namespace stitch::fuzz {
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  std::vector<QueuedBatch> batches;
+  for (const Batch& batch : ArbitraryStream(input, 3, 3)) {
+    batches.push_back({batch.header, Bytes(EncodeBatch(batch))});
+  }
+  std::string file;
+  for (const Bytes& part : EncodeSegment(batches)) file += part.view();
+  const std::string sound = file;
+  Damage(input, file);
+  std::vector<QueuedBatch> read;
+  try {
+    DecodeSegment({batches[0].header.stream, 0, batches.size()}, Bytes(file), read);
+    STITCH_CHECK(read.size() == batches.size());
+  } catch (const Error&) {
+    STITCH_CHECK(file != sound);
+  }
+  for (size_t i = 0; i < read.size(); ++i) {
+    STITCH_CHECK(read[i].bytes.view() == batches.at(i).bytes.view());
+  }
+  return 0;
+}
+
+}  // namespace stitch::fuzz

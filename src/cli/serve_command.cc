@@ -1,0 +1,109 @@
+#include <atomic>
+#include <optional>
+
+#include "base/error.h"
+#include "base/log.h"
+#include "cli/http_flags.h"
+#include "launch/ports.h"
+#include "node/stitcher.h"
+#include "program/flags.h"
+#include "program/process.h"
+#include "program/program.h"
+#include "query/local_answerer.h"
+#include "query/remote.h"
+#include "results/cluster_results.h"
+#include "system/system.h"
+
+namespace stitch {
+namespace {
+
+struct Flags {
+  std::filesystem::path data;
+  std::string listen = fmt::format("127.0.0.1:{}", kDefaultPort);
+  std::string advertise;
+  HttpOptions http;
+  std::vector<std::string> etcd;
+  Security security;
+  NodeOptions node;
+};
+
+std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
+  if (flags.etcd.empty()) {
+    Log("running alone, without --etcd: there is one copy of everything");
+    return OpenLocalMetaStore(loop, flags.data / "alone");
+  }
+  Security security = flags.security;
+  if (!security.certs.empty()) security.certs /= kEtcdRole;
+  return OpenEtcd(loop, {flags.etcd, security});
+}
+
+int RunStitcher(Flags flags) {
+  CheckAddress(flags.listen, flags.security);
+  if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
+  flags.http.insecure = flags.security.insecure;
+  std::atomic<bool> failed = false;
+  flags.node.on_ready = [&] { Log("ready at {}", flags.node.address); };
+  flags.node.on_stop = [&](bool failure, const std::string& message) {
+    Log("stopping: {}", message);
+    failed = failure;
+    RequestStop();
+  };
+  RaiseOpenFileLimit();
+  CatchStopSignals();
+
+  const auto disk = OpenDisk(flags.data);
+  const auto loop = StartLoop();
+  const auto network = OpenNetwork(*loop, flags.security);
+  const auto meta = OpenMetaStore(*loop, flags);
+  std::optional<Stitcher> node;
+  const StopsLoop stops_loop(*loop);
+  loop->Await([&] {
+    flags.node.address = network->Listen(flags.listen, flags.advertise);
+    node.emplace(*loop, *disk, *network, *meta, flags.node);
+  });
+
+  ClusterResults results(*loop, *network, flags.node.address);
+  LocalAnswerer answerer(results, [&] { return loop->Get([&] { return node->Status(); }); });
+  std::optional<QueryService> queries;
+  loop->Await([&] { queries.emplace(*loop, *network, answerer); });
+  const HttpServer http(flags.http, answerer,
+                        [&] { return loop->Get([&] { return node->ready(); }); });
+  Log("the page is at http://{}", http.address());
+  while (!WaitForStop(3600 * kSecond)) continue;
+  // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
+  // not go on should not wait for the answers that are under way.
+  std::_Exit(failed ? 1 : 0);
+}
+
+Command::Run Declare(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("--data", flags->data, "This stitcher's folder")->type_name("DIR")->required();
+  command.add_option("--listen", flags->listen, "For collectors, queries and other stitchers")
+      ->type_name("ADDR")
+      ->capture_default_str();
+  command.add_option("--advertise", flags->advertise, "Where they reach it, if not at --listen")
+      ->type_name("ADDR");
+  AddHttpFlags(command, flags->http);
+  AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone");
+  AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
+  AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
+  AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
+                  "Retire a silent host that has held up the windows for this long");
+  AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
+                  "Keep raw events this long, for the deep audit");
+  AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,
+                  "Keep every request this long");
+  AddDurationFlag(command, "--keep-summaries", flags->node.keep_summaries,
+                  "Keep slow requests and sums of blame this long");
+  AddSecurityFlags(command, flags->security);
+  command.footer(
+      "Examples:\n  stitch serve --data /var/lib/stitch/data\n"
+      "  stitch serve --data /var/lib/stitch/data --listen 0.0.0.0:7400 --certs certs/stitcher \\\n"
+      "    --etcd a:2379,b:2379,c:2379");
+  return [flags] { return RunStitcher(*flags); };
+}
+
+const Command kServe(21, "serve", "Run one stitcher", Declare);
+
+}  // namespace
+}  // namespace stitch
