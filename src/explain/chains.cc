@@ -17,31 +17,41 @@ constexpr double kPlainExcess = 0.75;
 constexpr double kNoticeableLoad = 1.25;
 constexpr double kNegligible = 0.001;
 
+bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
+
 // A wait can be caused only by what comes later in this order, so chains end.
 auto Order(const Owner& owner) {
-  const int rank = owner.kind == Kind::kQueue  ? 0
-                   : owner.kind == Kind::kWait ? 1
-                   : owner.kind == Kind::kLock ? 2
-                                               : 3;
+  const int rank = owner.kind == Kind::kQueue ? 0
+                   : !IsSync(owner.kind)      ? 3
+                   : IsSync(owner.doing)      ? 1
+                                              : 2;
   return std::pair(std::ranges::count(owner.route, kRouteEnd), rank);
 }
 
 bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
 
+// A thread's own wait on the network is for its client, as in an open transaction, not for a call.
 bool IsDownstream(const Owner& wait, const Owner& other) {
-  return other.route.starts_with(wait.route) && (other.route != wait.route || IsRemote(other.kind));
+  const bool call =
+      IsRemote(other.kind) && other.thread.empty() && other.syscall == Segment::kNoSyscall;
+  return other.route.starts_with(wait.route) && (other.route != wait.route || call);
 }
 
 bool IsLocal(const Owner& wait, const Owner& other) {
   return other.route == wait.route && !IsRemote(other.kind) && Order(other) > Order(wait);
 }
 
+// A worker that waits for another thread may be waiting for anything that the other does.
+bool IsVague(const Owner& wait) {
+  return wait.doing == Kind::kUnknown || (wait.kind == Kind::kQueue && wait.doing == Kind::kWait);
+}
+
 // Whether `other` is what the occupants were doing, as far as the wait itself says.
 bool MayCause(const Owner& wait, const Owner& other) {
-  if (IsRemote(wait.doing)) return IsDownstream(wait, other);
-  const bool here = IsLocal(wait, other) && (wait.host.empty() || other.host == wait.host);
-  if (wait.doing != Kind::kUnknown) return here && other.kind == wait.doing;
-  return here || IsDownstream(wait, other);
+  if (other.kind == Kind::kUnknown) return false;
+  if (IsDownstream(wait, other)) return IsRemote(wait.doing) || IsVague(wait);
+  return IsLocal(wait, other) && (wait.host.empty() || other.host == wait.host) &&
+         (other.kind == wait.doing || (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown));
 }
 
 uint64_t Requests(const Profile& profile) { return profile.series.Total().Count(); }
@@ -100,7 +110,7 @@ class Chains {
 
   bool CanPassOn(const Owner& wait) const {
     if (wait.route.empty() || Order(wait).second == 3) return false;
-    if (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown) return true;
+    if (wait.kind == Kind::kQueue && IsVague(wait)) return true;
     // What a background thread does is in no request, so nothing in the excess can stand for it.
     const bool background =
         wait.holder_tid != 0 && !workers_.contains({wait.host, wait.holder_tid});
@@ -108,7 +118,7 @@ class Chains {
     if (background) return false;
     // What a thread chooses to do under a lock is the lock's problem; a slow peer or machine is
     // not.
-    return IsRemote(wait.doing) || wait.doing == Kind::kRunqueue ||
+    return IsRemote(wait.doing) || IsSync(wait.doing) || wait.doing == Kind::kRunqueue ||
            wait.doing == Kind::kThrottled || (wait.doing == Kind::kDisk && WasUsual(wait));
   }
 
@@ -121,7 +131,7 @@ class Chains {
 
   // The part of a wait that the occupants' slowness explains, and more load does not.
   double Explained(const Owner& wait, double excess) const {
-    const bool local = !IsRemote(wait.doing) && wait.doing != Kind::kUnknown;
+    const bool local = !IsRemote(wait.doing) && !IsVague(wait);
     double work = 0;
     for (const auto& [owner, amount] : ordinary_) {
       if (IsLocal(wait, owner) || (!local && IsDownstream(wait, owner))) work += amount.ns;

@@ -44,14 +44,19 @@ bool IsUsual(const OpenWait& wait, const Period& range, const Period& baseline) 
   return alike(range) <= 2 * alike(baseline);
 }
 
-std::vector<OpenWait> StuckWaits(const Period& range, const Period& baseline, Nanos usual) {
-  const Nanos slowest = range.profile.series.Total().Percentile(100);
+std::vector<OpenWait> StuckWaits(const Period& range, const Period& baseline,
+                                 const Verdict& finished) {
+  int slowest = -1;  // The band of the slowest request that was complete.
+  for (const auto& [index, band] : range.profile.bands) {
+    if (band.requests > band.incomplete) slowest = index;
+  }
   std::vector<OpenWait> stuck;
   for (const OpenWait& wait : range.profile.open) {
-    // A wait that has ended is told better by its request, if that was ever answered.
+    // A wait is told better by finished requests that waited as long, if they name a cause or it
+    // has ended.
     const bool open = wait.window >= range.windows.end - kOpenWindows;
-    if ((open || wait.longest > slowest) &&
-        wait.longest >= std::max(kLeastHang, kTimesUsual * usual) &&
+    if (((open && finished.causes.empty()) || BandOf(wait.longest) > slowest) &&
+        wait.longest >= std::max(kLeastHang, kTimesUsual * finished.baseline.latency) &&
         !IsUsual(wait, range, baseline)) {
       stuck.push_back(wait);
     }
@@ -68,24 +73,30 @@ bool Covers(const Owner& cause, const Owner& owner) {
 }  // namespace
 
 std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
-                             Nanos usual, const TierHosts& hosts) {
-  const std::vector<OpenWait> stuck = StuckWaits(range, baseline, usual);
+                             const Verdict& finished, const TierHosts& hosts) {
+  const std::vector<OpenWait> stuck = StuckWaits(range, baseline, finished);
   if (stuck.empty()) return {};
   const int root = Rank(std::ranges::min(stuck, {}, [](auto& w) { return Rank(w.owner); }).owner);
+  // A backlog that still moves has a cause, which only finished requests show.
+  if (root >= Rank({.kind = Kind::kQueue}) && !finished.causes.empty()) return {};
+  auto entries = range.profile.entries;
+  entries.insert(baseline.profile.entries.begin(), baseline.profile.entries.end());
   Amounts roots;
   Amounts others;
   uint64_t hops = 0;
   bool lock = false;
+  bool felt = false;
   for (const OpenWait& wait : stuck) {
     const bool is_root = Rank(wait.owner) == root;
     (is_root ? roots : others)[wait.owner].ns += static_cast<double>(wait.ns);
     hops += wait.hops;
     lock |= is_root && wait.owner.kind == Kind::kLock;
+    felt |= entries.contains(LastTier(wait.owner.route));
   }
-  // A lock that is held for seconds is always news. Other waits must be enough to move the
-  // percentile, had they ended.
-  const auto finished = static_cast<double>(range.profile.series.Total().Count());
-  if (!lock && hops < finished * (1 - percentile / 100)) return {};
+  // A lock that is held for seconds is always news. Other waits must reach an entry tier, where
+  // someone waits for a reply, and be enough to move the percentile.
+
+  if (!lock && (!felt || hops < finished.range.requests * (1 - percentile / 100))) return {};
 
   std::vector<Cause> causes = Narrow(roots, hosts);
   const double all = Total(roots) + Total(others);

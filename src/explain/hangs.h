@@ -6,8 +6,8 @@
 namespace stitch {
 
 // What the range's open hops are stuck on, largest first, with shares that add up to at most 1.
-// Empty if their waits are short, few or usual. `usual` is the baseline's percentile.
+// Empty if their waits are short, few or usual, or tell no more than the `finished` requests do.
 std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
-                             Nanos usual, const TierHosts& hosts);
+                             const Verdict& finished, const TierHosts& hosts);
 
 }  // namespace stitch

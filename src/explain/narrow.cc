@@ -56,6 +56,16 @@ Items Adopt(Items items, Field field, double part, Owner& owner) {
   return Extract(items, field, ranked[0].first);
 }
 
+// Time that lost its name in a summary most likely belongs to the one name that there is.
+template <typename Field, typename Value>
+Items ExtractWithNameless(Items& items, Field field, const Value& value) {
+  Items taken = Extract(items, field, value);
+  if (Sum(items) > (1 - kNearlyAll) * (Sum(items) + Sum(taken))) return taken;
+  const Items nameless = Extract(items, field, Value{});
+  taken.insert(taken.end(), nameless.begin(), nameless.end());
+  return taken;
+}
+
 void DescribeHolder(const Items& items, Owner& owner) {
   // A long hold leaves a convoy of short ones behind, so its holder may have under half.
   const auto holders = Ranked(items, &Owner::holder);
@@ -143,7 +153,7 @@ class Narrower {
       for (size_t i = 0; i < count; ++i) {
         Owner host = tier;
         host.host = ranked[i].first;
-        SplitLocks(Extract(items, &Owner::host, host.host), host);
+        SplitLocks(ExtractWithNameless(items, &Owner::host, host.host), host);
       }
       hosts -= std::min(hosts, count);
     }
@@ -159,7 +169,7 @@ class Narrower {
         if (ns < kOwnLock * total) break;
         Owner lock = place;
         lock.lock = address;
-        Emit(Extract(items, &Owner::lock, address), lock);
+        Emit(ExtractWithNameless(items, &Owner::lock, address), lock);
       }
     }
     if (!items.empty()) Emit(items, place);

@@ -1,7 +1,8 @@
 // Slow requests come in bursts, so they are not independent trials. The test is a quasi-binomial
 // likelihood ratio on the share of requests over a threshold: it is divided by how much burstier
 // than chance the baseline was, and the range's worst second is left out, because even a calm
-// system has a worst second.
+// system has a worst second. One great burst in the baseline would blind that test, so the same is
+// also asked of whole spans of time, in which a burst counts once.
 #include "explain/noise.h"
 
 #include <algorithm>
@@ -17,6 +18,10 @@ struct Bar {
 };
 constexpr Bar kChosen{.z = 3.5, .factor = 1.2};
 constexpr Bar kSearched{.z = 4.5, .factor = 1.5};
+
+// A range that was searched for must be long or steep: its seconds after the first, times the log
+// of the percentile's growth, come to this. So 3 s at 2.7 times will do, or 2 s at 7.4 times.
+constexpr double kLeastArea = 2;
 
 constexpr Nanos kLeastRise = 200 * kMicrosecond;
 constexpr double kLeastDispersion = 1.5;
@@ -54,21 +59,20 @@ Count Sum(const std::vector<Count>& counts) {
   return sum;
 }
 
-// Pearson's estimate. Slow spells outlast a block, so runs of blocks are tried as well.
+// The mean deviance. Slow spells outlast a block, so runs of blocks are tried as well.
 double Dispersion(const std::vector<Count>& counts) {
-  const double rate = Sum(counts).rate();
+  const Count total = Sum(counts);
   double most = kLeastDispersion;
-  if (rate <= 0 || rate >= 1) return most;
   for (size_t run = 1; counts.size() / run >= 4; run *= 2) {
     const size_t runs = counts.size() / run;
-    double squares = 0;
+    double deviance = 0;
     for (size_t i = 0; i < runs; ++i) {
       Count sum;
       for (size_t j = 0; j < run; ++j) sum += counts[i * run + j];
-      const double expected = sum.all * rate;
-      if (expected > 0) squares += std::pow(sum.slow - expected, 2) / (expected * (1 - rate));
+      deviance +=
+          2 * LikelihoodRatio(sum.slow, sum.all, total.slow - sum.slow, total.all - sum.all);
     }
-    most = std::max(most, squares / static_cast<double>(runs - 1));
+    most = std::max(most, deviance / static_cast<double>(runs));
   }
   return most;
 }
@@ -87,11 +91,20 @@ Count WithoutWorstSecond(const Series& series, double threshold) {
   return total;
 }
 
-double Z(const Count& range, const std::vector<Count>& baseline) {
-  const Count before = Sum(baseline);
-  if (range.rate() <= before.rate()) return 0;
-  return std::sqrt(2 * LikelihoodRatio(range.slow, range.all, before.slow, before.all) /
-                   Dispersion(baseline));
+double Z(const Count& range, const Count& baseline, double dispersion) {
+  if (range.rate() <= baseline.rate()) return 0;
+  return std::sqrt(2 * LikelihoodRatio(range.slow, range.all, baseline.slow, baseline.all) /
+                   dispersion);
+}
+
+// Spans of time, not requests: how many had their own percentile over the threshold.
+Count SlowSpans(const Series& series, Window length, double threshold, double percentile) {
+  std::map<Window, Histogram> spans;
+  for (const auto& [first, block] : series.blocks) spans[first / length] += block;
+  Count count;
+  for (const auto& [index, span] : spans)
+    count += {span.Percentile(percentile) > threshold ? 1.0 : 0, 1};
+  return count;
 }
 
 bool IsStall(Nanos latency, const Series& baseline, double percentile) {
@@ -125,15 +138,23 @@ RiseTest TestRise(const Series& range, const Series& baseline, double percentile
       range.blocks.rbegin()->first + range.block_windows - range.blocks.begin()->first;
   const bool whole =
       (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile);
+  const double area =
+      (1.0 * length / kBurstWindows - 1) * std::log(now / std::max(1.0 * before, 1.0));
   const auto count = [&](double threshold) {
     return whole ? Sum(CountBlocks(range, threshold)) : WithoutWorstSecond(range, threshold);
   };
   RiseTest test;
   // The low threshold sees many requests that are a little slower, the high one few by a lot.
   for (const double threshold : {least, std::max(least, std::sqrt(1.0 * before * now))}) {
-    test.z = std::max(test.z, Z(count(threshold), CountBlocks(baseline, threshold)));
+    const std::vector<Count> usual = CountBlocks(baseline, threshold);
+    const Window span = std::max(range.block_windows, baseline.block_windows);
+    test.z = std::max({test.z, Z(count(threshold), Sum(usual), Dispersion(usual)),
+                       Z(SlowSpans(range, span, threshold, percentile),
+                         SlowSpans(baseline, span, threshold, percentile), kLeastDispersion)});
   }
-  test.beyond_noise = test.z >= bar.z && (whole || count(least).rate() >= 1 - percentile / 100);
+  const bool lasts =
+      count(least).rate() >= 1 - percentile / 100 && (!searched || area >= kLeastArea);
+  test.beyond_noise = test.z >= bar.z && (whole || lasts);
   return test;
 }
 

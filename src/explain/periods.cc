@@ -17,6 +17,8 @@ constexpr uint64_t kLeastBlockRequests = 20;
 constexpr Window kBaselineWindows = 60 * kSecond / kWindowLength;
 constexpr size_t kLeastCalmBlocks = 2;
 constexpr double kLadderStep = 1.3;
+constexpr double kIncidentFactor = 2;
+constexpr double kFoothillFactor = 5;
 constexpr size_t kCandidatesTested = 4;
 
 struct Block {
@@ -105,6 +107,11 @@ std::vector<Stretch> SlowStretches(const std::vector<Block>& blocks, size_t calm
     if (stretch.slow == 0) continue;
     stretch.factor = factor;
     stretch.score *= std::log(factor);
+    // A backlog grows and drains slowly, and its foothills are no baseline.
+    const double foothill = calm * std::clamp(std::sqrt(factor), kIncidentFactor, kFoothillFactor);
+    while (stretch.begin > calm_before && blocks[stretch.begin - 1].latency > foothill)
+      --stretch.begin;
+    while (stretch.end < blocks.size() && blocks[stretch.end].latency > foothill) ++stretch.end;
     if (!found.empty() && found.back().begin == stretch.begin && found.back().end == stretch.end) {
       if (stretch.score > found.back().score) found.back() = stretch;
     } else {
@@ -115,25 +122,22 @@ std::vector<Stretch> SlowStretches(const std::vector<Block>& blocks, size_t calm
   return found;
 }
 
-// Only a plain incident is cut out. Cutting ordinary bursts would make the next one look a rise.
+// Cuts out a start-up or an earlier incident, if that is what sets the percentile. At most one
+// stretch goes: with every ordinary burst cut out, the next one would look like a rise.
 WindowRange WithoutIncident(const Timeline& timeline, WindowRange range, double percentile) {
+  const auto latency = [&](WindowRange part) {
+    return static_cast<double>(Pool(timeline, part).Total().Percentile(percentile));
+  };
   const std::vector<Block> blocks = Blocks(timeline, range, percentile);
-  if (blocks.empty()) return range;
-  const double calm = CalmLevel(blocks);
-  size_t begin = 0;
-  while (begin < blocks.size() / 2 && blocks[begin].latency > 2 * calm) ++begin;
-  size_t end = blocks.size();
   const std::vector<Stretch> stretches = SlowStretches(blocks, 0);
-  if (!stretches.empty() && stretches[0].factor >= 3 && stretches[0].slow >= 4) {
-    const Stretch& incident = stretches[0];
-    if (incident.begin > begin && incident.begin - begin > end - incident.end) {
-      end = incident.begin;
-    } else if (incident.end < end) {
-      begin = std::max(begin, incident.end);
-    }
-  }
-  return {blocks[begin].windows.begin,
-          end == blocks.size() ? range.end : blocks[end].windows.begin};
+  if (stretches.empty()) return range;
+  const size_t before = stretches[0].begin;
+  const size_t after = blocks.size() - stretches[0].end;
+  if (std::max(before, after) < kLeastCalmBlocks) return range;
+  const WindowRange rest = before > after
+                               ? WindowRange{range.begin, blocks[before].windows.begin}
+                               : WindowRange{blocks[stretches[0].end].windows.begin, range.end};
+  return latency(range) >= kIncidentFactor * latency(rest) ? rest : range;
 }
 
 // The baseline for a rise that begins at `start`.

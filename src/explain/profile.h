@@ -62,7 +62,7 @@ struct Profile {
     std::vector<BasicRow<std::string_view>> rows;  // They add up to the requests' latencies.
   };
 
-  std::vector<std::string_view> entries;  // All of the summary's, whichever was asked for.
+  std::map<std::string_view, uint64_t> entries;  // Requests by entry, whichever was asked for.
   std::map<int, Band> bands;
   Series series;
   std::vector<OpenWait> open;  // Each owner's latest, whatever the entry.

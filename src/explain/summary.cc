@@ -34,6 +34,21 @@ void VisitNodes(const Request& request, SummaryTables& tables) {
   }
 }
 
+// A request that queued for seconds and then spent 20 ms on a slow disk holds the root cause in
+// those 20 ms. So each kind is weighed without the kinds of wait that it may be the cause of.
+TimeByKind HeavyFrom(const Request& request) {
+  TimeByKind time{};
+  for (const Step& step : request.path) time[Index(step.kind)] += step.duration;
+  TimeByKind heavy{};
+  Nanos rest = request.latency;
+  for (const Kind kind : {Kind::kQueue, Kind::kWait, Kind::kLock}) {
+    heavy[Index(kind)] = rest / kHeavyPart + 1;
+    rest -= time[Index(kind)];
+  }
+  std::ranges::replace(heavy, 0, rest / kHeavyPart + 1);
+  return heavy;
+}
+
 // Sums the steps of one request that have one owner, as far as a short look back finds them.
 class RowWriter {
  public:
@@ -129,10 +144,10 @@ void Summary::Add(const Request& request) {
 
   VisitNodes(request, tables);
   RowWriter rows(band.rows, request.id);
-  const Nanos heavy = request.latency / kHeavyPart;
+  const TimeByKind heavy = HeavyFrom(request);
   for (const Step& step : request.path) {
     auto& visit = tables.visits[step.node];
-    if (tables.visits[visit.first_on_host].time[Index(step.kind)] >= heavy) {
+    if (tables.visits[visit.first_on_host].time[Index(step.kind)] >= heavy[Index(step.kind)]) {
       AddHeavyStep(request, step, tables, rows);
     } else {
       visit.light[Index(step.kind)] += step.duration;
@@ -175,7 +190,7 @@ Profile Summary::Read(std::optional<std::string_view> entry) const {
   Profile profile;
   profile.series.block_windows = Window{1} << tables_->block_shift;
   for (const auto& [tier, table] : tables_->entries) {
-    profile.entries.push_back(tier);
+    for (const auto& [index, band] : table.bands) profile.entries[tier] += band.requests;
     if (entry && *entry != tier) continue;
     for (const auto& [first, block] : table.blocks) profile.series.blocks[first] += block;
     for (const auto& [index, from] : table.bands) {

@@ -146,7 +146,7 @@ Verdict Explain(const Period& range, const Period& baseline, double percentile, 
       for (Cause& via : cause.via) via.share = via.ns / gains;
     }
   }
-  if (auto hangs = FindHangs(range, baseline, percentile, before, hosts); !hangs.empty()) {
+  if (auto hangs = FindHangs(range, baseline, percentile, verdict, hosts); !hangs.empty()) {
     verdict.rise = std::max(verdict.rise, hangs[0].open_ns - before);
     if (verdict.range.requests == 0) verdict.coverage = hangs[0].owner.kind != Kind::kUnknown;
     verdict.causes = Combine(std::move(hangs), std::move(verdict.causes),

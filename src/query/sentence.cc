@@ -28,7 +28,9 @@ std::string Who(const Owner& owner) {
   if (!owner.thread.empty()) {
     text += fmt::format(" {} {}", owner.tid != 0 ? "thread" : "threads named", owner.thread);
   }
-  if (!owner.host.empty()) return fmt::format("{} on {}", text, owner.host);
+  if (!owner.host.empty()) {
+    return fmt::format("{}{} on {}", text, owner.thread.empty() ? " threads" : "", owner.host);
+  }
   return owner.thread.empty() && !owner.route.empty() ? fmt::format("the {} tier", text) : text;
 }
 

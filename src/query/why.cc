@@ -19,15 +19,25 @@ constexpr Window kLookBack = 10 * kMinute;      // For the calm before a range.
 constexpr Window kLongestScan = 120 * kMinute;  // Of windows that are read one by one.
 constexpr size_t kLeastHistory = kMinute / 6;   // Before the latest minute.
 
+// Other entry tiers are looked at only as a part of all requests.
+constexpr double kMainEntry = 0.1;
+
 // A verdict, with the summaries that its names are views into.
 struct Finding {
   Periods periods;
   std::string note;  // How the periods were chosen, if that needs saying.
   Summary range;
   Summary baseline;
-  std::vector<std::string_view> entries;
+  Summary waits;
+  std::vector<std::string_view> entries;  // The busiest first.
+  std::optional<std::string_view> entry;
   Verdict verdict;
 };
+
+// How well a verdict answers: not at all, with time that nothing explains, or with a cause.
+int Worth(const Verdict& verdict) {
+  return verdict.causes.empty() ? 0 : verdict.causes[0].owner.kind == Kind::kUnknown ? 1 : 2;
+}
 
 class Inquiry {
  public:
@@ -75,11 +85,61 @@ class Inquiry {
   Finding Compare(Periods periods, bool searched, std::string note = "") const {
     Finding finding{periods, std::move(note), results_.Summarize(periods.range),
                     results_.Summarize(periods.baseline)};
-    const Period range{periods.range, finding.range.Read(entry_)};
-    finding.entries = range.profile.entries;
-    finding.verdict =
-        Explain(range, {periods.baseline, finding.baseline.Read(entry_)}, percentile_, searched);
+    Period range{periods.range, finding.range.Read()};
+    Period baseline{periods.baseline, finding.baseline.Read()};
+    AddEarlierWaits(finding.waits, range, baseline);
+    bool first = true;
+    for (const auto& entry : ChooseEntries(range, baseline, finding.entries)) {
+      const auto only = [&](const Period& all, const Summary& summary) {
+        if (!entry || finding.entries.size() == 1) return all;
+        Period period{all.windows, summary.Read(entry)};
+        period.profile.open = all.profile.open;
+        return period;
+      };
+      Verdict verdict = Explain(only(range, finding.range), only(baseline, finding.baseline),
+                                percentile_, searched);
+      if (std::exchange(first, false) || Worth(verdict) > Worth(finding.verdict)) {
+        finding.entry = entry;
+        finding.verdict = std::move(verdict);
+      }
+      if (Worth(finding.verdict) == 2) break;
+    }
     return finding;
+  }
+
+  // Requests that were cut off after seconds are in the range, but the hang that they were in was
+  // reported before it.
+  void AddEarlierWaits(Summary& waits, Period& range, Period& baseline) const {
+    const Nanos slowest = range.profile.series.Total().Percentile(100);
+    if (slowest < kSecond) return;
+    const Window begin = std::max(extent_.windows.begin, range.windows.begin - WindowOf(slowest));
+    waits = results_.Summarize({begin, range.windows.end});
+    range.profile.open = waits.Read().open;
+    std::erase_if(baseline.profile.open, [&](const OpenWait& wait) {
+      return wait.window >= begin && wait.window < range.windows.end;
+    });
+  }
+
+  // Percentiles of unlike entry tiers do not mix: a batch job's slow calls to the last tier would
+  // stand beside the users' requests that they delay. Nothing stands for all entries together.
+  std::vector<std::optional<std::string_view>> ChooseEntries(
+      const Period& range, const Period& baseline, std::vector<std::string_view>& entries) const {
+    auto counts = range.profile.entries;
+    for (const auto& [name, count] : baseline.profile.entries) counts[name] += count;
+    std::multimap<uint64_t, std::string_view, std::greater<>> busiest;
+    double total = 0;
+    for (const auto& [name, count] : counts) {
+      busiest.emplace(count, name);
+      total += static_cast<double>(count);
+    }
+    std::vector<std::optional<std::string_view>> chosen;
+    for (const auto& [count, name] : busiest) {
+      entries.push_back(name);
+      if (count >= kMainEntry * total) chosen.emplace_back(name);
+    }
+    if (entry_) return {*entry_};
+    if (entries.size() != 1) chosen.emplace_back();
+    return chosen;
   }
 
   Finding OfRange(WindowRange range) {
@@ -165,9 +225,7 @@ class Inquiry {
     const Verdict& verdict = finding.verdict;
     json.Field("verdict", Sentence(verdict, percentile_))
         .Field("percentile", percentile_)
-        .Optional("entry", entry_                        ? *entry_
-                           : finding.entries.size() == 1 ? finding.entries[0]
-                                                         : "")
+        .Optional("entry", finding.entry.value_or(""))
         .Values("entries", finding.entries)
         .Field("final", range.begin < range.end && !ReachesPastFinal(finding))
         .Field("coverage", Rounded(verdict.coverage))

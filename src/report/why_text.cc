@@ -47,8 +47,9 @@ std::string WhyText(std::string_view line) {
   facts.Add({"range", Side(why, "range")});
   facts.Add({"baseline", Side(why, "baseline")});
   if (why["entries"].size() > 1) {
-    facts.Add({"entry", why["entry"].is_null() ? NameList(why["entries"]) + " (choose with --entry)"
-                                               : Cell(why["entry"])});
+    facts.Add({"entry", fmt::format("{} of {} (choose with --entry)",
+                                    why["entry"].is_null() ? "all" : Cell(why["entry"]),
+                                    NameList(why["entries"]))});
   }
   if (why["range"]["requests"] > 0) facts.Add({"coverage", Coverage(why)});
   const Json& late = why["waiting_for"];
