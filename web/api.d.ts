@@ -1,0 +1,174 @@
+// The parts of docs/api.md that the page reads.
+
+// Debian ships d3 without its types.
+declare const d3: any;
+
+type Counts = Record<string, number>;
+
+interface Holder {
+  host: string|null;
+  thread: string|null;
+  tid: number|null;
+  pid: number|null;
+  doing: string;
+  syscall?: string;
+}
+
+interface Owner {
+  tier: string|null;
+  host: string|null;
+  thread: string|null;
+  tid: number|null;
+  kind: string;
+  lock: string|null;
+  lock_name?: string;
+  peer?: string;
+  syscall?: string;
+  holder: Holder|null;
+  ns: number;
+}
+
+interface Effect extends Owner {
+  share: number;
+  text: string;
+}
+
+interface Cause extends Effect {
+  examples: string[];
+  via: Effect[];
+  open_hops?: number;
+  open_ns?: number;
+}
+
+interface Period {
+  from_ns: number;
+  to_ns: number;
+}
+
+interface Side extends Period {
+  requests: number;
+  incomplete: number;
+  latency_ns: number;
+}
+
+interface Why {
+  verdict: string;
+  percentile: number;
+  entries: string[];
+  final: boolean;
+  coverage: number;
+  rise_ns: number;
+  range: Side;
+  baseline: Side;
+  causes: Cause[];
+  lost_events: number|null;
+  waiting_for: string[];
+  note: string|null;
+}
+
+interface Column {
+  start_ns: number;
+  final: boolean;
+  requests: number;
+  p50_ns: number|null;
+  p90_ns: number|null;
+  p99_ns: number|null;
+  cells: [number, number, number][];  // From, to and count.
+}
+
+interface Heatmap extends Period {
+  step_ns: number;
+  final_before_ns: number;
+  live: boolean;
+  columns: Column[];
+}
+
+interface ByteRange {
+  connection: string;
+  position: number;
+  bytes: number;
+}
+
+interface Stretch extends Owner {
+  offset_ns: number;
+}
+
+interface Hop {
+  host: string;
+  tier: string;
+  parent: number|null;
+  call: number|null;
+  evidence: string;
+  client: string|null;
+  server: string|null;
+  start_mono_ns: number;
+  end_mono_ns: number;
+  offset_ns: number;
+  flags: string[];
+  link: ByteRange;
+  threads: {thread: string, tid: number}[];
+  calls: (ByteRange&{answered: boolean})[];
+  segments: (Stretch&{call: number | null})[];
+}
+
+interface Step extends Stretch {
+  hop: number;
+  segment: number;
+}
+
+interface Graph {
+  id: string;
+  start_ns: number;
+  latency_ns: number;
+  complete: boolean;
+  final: boolean;
+  events: number;
+  tiers: Counts;
+  hops: Hop[];
+  blame: Owner[];
+  path: Step[];
+}
+
+interface Audit {
+  acknowledged: number;
+  in_graphs: number;
+  unmatched: Counts;
+  open: number;
+  lost: Counts;
+  balanced: boolean;
+}
+
+interface Stitcher {
+  address: string;
+  live: boolean;
+  draining: boolean;
+  disk_full: boolean;
+  owned: number;
+  followed: number;
+  events: number;
+  memory_bytes: number;
+  memory_limit: number;
+  disk_bytes: number;
+  disk_limit: number;
+}
+
+interface Host {
+  host: string;
+  state: string;
+  owner: string|null;
+  copies: number;
+  lag_ns: number|null;
+  holds_up: boolean;
+  acknowledged: number;
+  bytes_per_second: number;
+  lost: Counts;
+}
+
+interface Status {
+  now_ns: number;
+  copies: number;
+  meta_store_reachable: boolean;
+  final_before_ns: number|null;
+  nodes: Stitcher[];
+  hosts: Host[];
+}

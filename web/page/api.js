@@ -1,0 +1,63 @@
+import {query} from './route.js';
+
+const TOKEN = 'stitch-token';
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status 0 if there was no reply.
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/**
+ * Kept until the tab is closed.
+ * @param {string} token
+ */
+export function useToken(token) {
+  sessionStorage.setItem(TOKEN, token);
+}
+
+/**
+ * Asks one question of docs/api.md.
+ * @param {string} question
+ * @param {import('./route.js').Route} parameters
+ * @param {AbortSignal} [signal]
+ */
+async function call(question, parameters, signal) {
+  const token = sessionStorage.getItem(TOKEN);
+  /** @type {Record<string, string>} */
+  const headers = token ? {Authorization: `Bearer ${token}`} : {};
+  const reply =
+      await fetch(`api/v1/${question}?${query(parameters)}`, {headers, signal}).catch(() => {
+        throw new ApiError(0, 'This stitcher does not answer. What is shown may be out of date.');
+      });
+  if (reply.ok) return reply;
+  const body = await reply.json().catch(() => ({error: reply.statusText}));
+  throw new ApiError(reply.status, body.error);
+}
+
+/** @type {(...args: Parameters<typeof call>) => Promise<any>} */
+export const ask = async (...args) => (await call(...args)).json();
+
+/**
+ * For an answer of one object a line.
+ * @type {(...args: Parameters<typeof call>) => Promise<any[]>}
+ */
+export async function askLines(...args) {
+  const text = await (await call(...args)).text();
+  return text.split('\n').filter(line => line).map(line => JSON.parse(line));
+}
+
+/**
+ * A plain link could not carry the token.
+ * @type {(question: string, file: string) => Promise<void>}
+ */
+export async function download(question, file) {
+  const href = URL.createObjectURL(await (await call(question, {})).blob());
+  Object.assign(document.createElement('a'), {href, download: file}).click();
+  URL.revokeObjectURL(href);
+}

@@ -1,0 +1,58 @@
+// Numbers and names as people read them. Times are UTC, as on the command line.
+
+/** @type {(value: number) => string} */
+const short = (value) => String(Number(value.toPrecision(3)));
+
+/** @param {number} ns */
+export function duration(ns) {
+  /** @type {[number, string][]} */
+  const units = [[3600e9, 'h'], [60e9, 'min'], [1e9, 's'], [1e6, 'ms'], [1e3, 'µs']];
+  const [size, unit] = units.find(([size]) => Math.abs(ns) >= size) ?? [1, 'ns'];
+  return `${short(ns / size)} ${unit}`;
+}
+
+/** @type {(value: number) => string} */
+export const count = (value) => Math.round(value).toLocaleString('en-US');
+
+/** @type {(value: number, noun: string) => string} */
+export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? '' : 's'}`;
+
+/** @type {(value: number, unit: string) => string} */
+export const scaled = (value, unit) =>
+    d3.format('.3~s')(value < 1 ? 0 : value).replace(/[a-z]?$/i, ' $&') + unit;
+
+/**
+ * Never rounds to none or all.
+ * @type {(part: number) => string}
+ */
+export const percent = (part) => {
+  if (part > 0 && part < 0.01) return '<1%';
+  return `${part < 1 ? Math.min(Math.round(100 * part), 99) : 100}%`;
+};
+
+/** @type {(ns: number) => string} */
+const iso = (ns) => new Date(Math.round(ns / 1e6)).toISOString();
+
+/** @type {(ns: number) => string} */
+export const clock = (ns) => iso(ns).slice(11, 23).replace(/\.?0*$/, (zeros, at) => {
+  return at < 8 ? zeros : '';
+});
+
+/** @type {(ns: number) => string} */
+export const day = (ns) => iso(ns).slice(0, 10);
+
+/** @type {(period: Period) => string} */
+export const during = (period) => `${clock(period.from_ns)} – ${clock(period.to_ns)}`;
+
+/**
+ * A period as the API and the command line take it.
+ * @type {(period: Period) => string}
+ */
+export const rangeText =
+    (period) => [period.from_ns, period.to_ns].map(ns => Math.round(ns / 1e6) / 1e3).join('..');
+
+/** @type {(name: string) => string} */
+export const words = (name) => name.replaceAll('_', ' ');
+
+/** @type {(counts: Counts) => number} */
+export const total = (counts) => d3.sum(Object.values(counts));

@@ -1,0 +1,115 @@
+// The first view: did latency rise, and why?
+import {ask, askLines} from './api.js';
+import {card, el, link, menu, slot, table} from './dom.js';
+import {clock, day, duration, percent, rangeText} from './format.js';
+import {HeatmapChart, heatmapKey} from './heatmap.js';
+import {kindLabel, tierBar, tierLabel} from './owners.js';
+import {changed, go} from './route.js';
+import {causes, verdict} from './verdict.js';
+
+const SLOWEST = 8;
+const SPANS = [
+  ['', 'Latest'], ['-1m..', '1 minute'], ['-5m..', '5 minutes'], ['-1h..', '1 hour'],
+  ['-6h..', '6 hours'], ['-23h59m..', '24 hours']
+];
+const PERCENTILES = [['50', 'p50'], ['90', 'p90'], ['', 'p99'], ['99.9', 'p99.9']];
+
+/** @type {(options: string[][], value: string, text: string) => string[][]} */
+const including = (options, value, text) =>
+    options.some(([known]) => known === value) ? options : [...options, [value, text]];
+
+/**
+ * @type {(route: import('./route.js').Route, live: boolean, entries: string[]) => HTMLElement[]}
+ */
+function menus({span = '', percentile = '', entry = ''}, live, entries) {
+  const tiers = [['', 'All tiers'], ...entries.filter(Boolean).map(name => [name, name])];
+  return [
+    menu('Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span, span => go({span})),
+    menu(
+        'Explain', including(PERCENTILES, percentile, `p${percentile}`), percentile,
+        percentile => go({percentile})),
+    menu('Entering at', including(tiers, entry, entry), entry, entry => go({entry})),
+  ];
+}
+
+/** @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => HTMLElement[]} */
+function actions(route, map, {range, baseline}) {
+  if (range.requests === 0) return route.range ? [link('#', 'a.button', 'Clear selection')] : [];
+  const margin = range.to_ns - range.from_ns;
+  const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
+  const fixed = {range: rangeText(range), baseline: baseline.requests ? rangeText(baseline) : ''};
+  const links = [
+    link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'),
+    link(changed({...fixed, span: rangeText(map)}), 'a.button', 'Permalink'),
+  ];
+  const clear = link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
+  return route.range || route.baseline ? [clear, ...links] : links;
+}
+
+/** @param {Graph[]} requests */
+function slowest(requests) {
+  if (requests.length === 0) return el('p.muted', 'No request ended in the range.');
+  const tiers = [...new Set(requests.flatMap(request => Object.keys(request.tiers)))];
+  const rows = table(requests, {
+    'Start': request => link(changed({request: request.id}), 'a', clock(request.start_ns)),
+    '>Latency': request => duration(request.latency_ns),
+    'By tier': request => tierBar(request, requests[0].latency_ns),
+    'Mostly': ({blame: [top], latency_ns}) => top &&
+        [
+          kindLabel(top.kind), ` ${top.host ?? ''} `, el('span.muted', percent(top.ns / latency_ns))
+        ],
+  });
+  return [rows, el('div.keys', tiers.map(tier => tierLabel(tier)))];
+}
+
+/**
+ * @param {import('./route.js').Route} route
+ * @returns {import('./main.js').View}
+ */
+export function latencyView(route) {
+  const chart =
+      new HeatmapChart((period, shift) => go({[shift ? 'baseline' : 'range']: rangeText(period)}));
+  const opened = new Map();
+  const slots = {
+    verdict: slot(el('div'), verdict),
+    date: slot(el('span.muted'), (/** @type {string} */ text) => text),
+    menus:
+        slot(el('div.actions'), (/** @type {Parameters<typeof menus>} */ args) => menus(...args)),
+    actions: slot(
+        el('div.actions'), (/** @type {Parameters<typeof actions>} */ args) => actions(...args)),
+    causes: slot(el('div'), (/** @type {Why} */ why) => causes(why, opened)),
+    slowest: slot(el('div'), slowest),
+  };
+  const hint = el('span.muted', 'Drag to explain a range. Shift-drag to set the baseline.');
+  const element =
+      el('div.view', slots.verdict.element,
+         el('section.card',
+            el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
+            chart.element, el('div.bar', heatmapKey(), hint, slots.actions.element)),
+         el('div.columns', card('Causes of the rise', slots.causes.element),
+            card('Slowest requests in the range', slots.slowest.element)));
+
+  /** @param {AbortSignal} signal */
+  async function refresh(signal) {
+    const {span, range, baseline, percentile, entry} = route;
+    const mapped = ask('heatmap', {range: span}, signal);
+    const explained = ask('why', {range, baseline, percentile, entry}, signal);
+    // The map is drawn even if the verdict is refused, so that another range can be dragged.
+    await Promise.allSettled([mapped, explained]);
+    /** @type {Heatmap} */
+    const map = await mapped;
+    chart.show(map, {});
+    /** @type {Why} */
+    const why = await explained;
+    chart.show(map, {baseline: why.baseline, range: why.range});
+    slots.verdict.show(why);
+    slots.date.show(map.columns.length ? `${day(map.to_ns)} UTC${map.live ? ', live' : ''}` : '');
+    slots.menus.show([route, map.live, why.entries]);
+    slots.actions.show([route, {...map, columns: []}, why]);
+    slots.causes.show(why);
+    const slow = {range: rangeText(why.range), slowest: String(SLOWEST)};
+    slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);
+    return true;
+  }
+  return {title: 'Latency', element, refresh};
+}

@@ -1,0 +1,91 @@
+// Who a stretch of time is blamed on, in words and colours.
+import {cssPercent, el, fact, set, styled} from './dom.js';
+import {duration, percent} from './format.js';
+
+/** @type {Record<string, string>} */
+const DOING = {
+  cpu: 'running on a CPU',
+  runqueue: 'waiting for a CPU',
+  throttled: 'throttled by its cgroup',
+  lock: 'waiting on a lock',
+  wait: 'waiting for another thread',
+  queue: 'queued for a worker',
+  disk: 'waiting for the disk',
+  sleep: 'asleep',
+  ipc: 'waiting for another process',
+  network: 'on the network',
+  external: 'waiting for an untraced peer',
+  unknown: 'unexplained',
+};
+
+/** @type {(owner: Owner) => string} */
+export const doing = (owner) =>
+    (DOING[owner.kind] ?? owner.kind) + (owner.syscall ? ` (${owner.syscall})` : '');
+
+/** @param {Holder} holder */
+export function holderDoing({doing, syscall}) {
+  if (doing === 'unknown') return syscall ? `in ${syscall}` : '';
+  const text = doing === 'network' ? 'waiting for a call' : DOING[doing] ?? doing;
+  return syscall ? `${text} (${syscall})` : text;
+}
+
+/** @type {(owner: Owner) => string} */
+export const holderRole = (owner) =>
+    ({lock: 'Held by', runqueue: 'CPU taken by', queue: 'Busy worker'})[owner.kind] ??
+    'Waiting for';
+
+/** @type {(who: {thread: string|null, tid: number|null}) => string} */
+export const threadName = ({thread, tid}) => [thread, tid && `(${tid})`].filter(Boolean).join(' ');
+
+/** @type {(owner: Owner) => string} */
+export const lockName = (owner) => [owner.lock_name, owner.lock].filter(Boolean).join(' at ');
+
+/** @type {(kind: string) => string} */
+export const kindClass = (kind) => `kind-${kind in DOING ? kind : 'unknown'}`;
+
+/** @type {(kind: string) => HTMLElement} */
+export const kindLabel = (kind) => el('span.key', el(`i.${kindClass(kind)}`), kind);
+
+/**
+ * From the tier down to whoever is guilty.
+ * @param {Owner} owner
+ * @param {string} absent What stands for a field that is null.
+ */
+export function chain(owner, absent) {
+  const {holder, peer} = owner;
+  const remote = owner.kind === 'network' || owner.kind === 'external';
+  const named = lockName(owner);
+  const links = [
+    fact('Tier', owner.tier ?? absent),
+    fact('Host', owner.host ?? absent),
+    peer && fact('Peer', peer),
+    !remote && fact('Thread', owner.thread ?? absent, owner.tid && `tid ${owner.tid}`),
+    named ? fact('Lock', owner.lock_name ?? owner.lock, owner.lock_name && owner.lock) :
+            fact('State', doing(owner)),
+    holder && fact(holderRole(owner), threadName(holder) || absent, holderDoing(holder)),
+  ];
+  return el('div.chain', links);
+}
+
+const tierColours = d3.scaleOrdinal(d3.schemeTableau10);
+
+/** @type {(tier: string) => string} */
+export const tierColour = (tier) =>
+    tier === 'network' || tier === 'external' ? `var(--${tier})` : tierColours(tier);
+
+/** @type {(tier: string, ...rest: string[]) => HTMLElement} */
+export const tierLabel = (tier, ...rest) =>
+    el('span.key', styled(el('i'), {background: tierColour(tier)}), tier, rest);
+
+/**
+ * A request's latency by tier.
+ * @param {Graph} request
+ * @param {number} longest The latency that fills the bar.
+ */
+export function tierBar(request, longest) {
+  return el('span.stack', Object.entries(request.tiers).map(([tier, ns]) => {
+    const title = `${tier}: ${duration(ns)}, ${percent(ns / request.latency_ns)}`;
+    const styles = {width: cssPercent(ns / longest), background: tierColour(tier)};
+    return set(styled(el('i'), styles), {title});
+  }));
+}

@@ -1,0 +1,33 @@
+// All that a view shows is named in the address, after the #, so any view can be shared.
+
+/** @typedef {Record<string, string|undefined>} Route */
+
+/** @returns {Route} */
+export function currentRoute() {
+  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+}
+
+/** @type {(route: Route) => string} */
+export function query(route) {
+  const fields = Object.entries(route).filter(([, value]) => value);
+  return fields.map(field => field.map(text => encodeURIComponent(text ?? '')).join('=')).join('&');
+}
+
+/**
+ * The present address, with some fields changed.
+ * @type {(changes: Route) => string}
+ */
+export const changed = (changes) => `#${query({...currentRoute(), ...changes})}`;
+
+/** @param {Route} changes */
+export function go(changes) {
+  location.hash = changed(changes);
+}
+
+/**
+ * Changes the address without a new view or a step in the history.
+ * @param {Route} changes
+ */
+export function remember(changes) {
+  history.replaceState(null, '', changed(changes));
+}
