@@ -90,7 +90,7 @@ class Storm {
   }
 
   void Strike(sim::Machine& node) {
-    switch (world_.Random() % 14) {
+    switch (world_.Random() % 16) {
       case 0:
         Note(node, "is killed");
         return node.Kill();
@@ -128,6 +128,17 @@ class Storm {
         rig_.Ask<pb::AdminReply>(node, "peer.retire", request);
         return;
       }
+      case 11:
+        return Note(rig_.AddNode(), "is added");
+      case 12: {
+        // With fewer the cluster would keep one copy, which the faults here could destroy.
+        if (rig_.nodes() < 4 || std::exchange(drained_, true)) return;
+        pb::DrainRequest request;
+        request.set_address(node.address());
+        Note(node, "drains");
+        rig_.Ask<pb::AdminReply>(node, "peer.drain", request);
+        return;
+      }
       default:
         Note(node, "is backed up, and all heals");
         backups_.erase(&node);
@@ -139,6 +150,7 @@ class Storm {
   Rig rig_;
   sim::World& world_ = rig_.world;
   std::map<const sim::Machine*, sim::FakeDisk> backups_;
+  bool drained_ = false;
   std::string history_;
 };
 

@@ -131,7 +131,9 @@ bool Rig::Whole() const {
   }
   return std::ranges::all_of(state_.members(), &pb::Member::live) &&
          std::ranges::all_of(state_.roster(), [&](const pb::Tenure& tenure) {
-           return tenure.whole_epoch() == tenure.epoch();
+           const auto trusted = std::ranges::count_if(
+               tenure.holders(), [&](const auto& holder) { return TrustedMember(state_, holder); });
+           return tenure.whole_epoch() == tenure.epoch() && trusted == CopiesOf(state_);
          });
 }
 
