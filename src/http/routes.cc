@@ -11,6 +11,7 @@
 #include "http/metrics.h"
 #include "query/json_writer.h"
 #include "system/security.h"
+#include "web/assets.h"
 
 namespace stitch {
 namespace {
@@ -104,7 +105,9 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) const 
                       "use localhost or an IP address as the host, or serve with --token-file");
   }
   if (path != "/metrics" && !path.starts_with(kApi)) {
-    return ErrorReply(404, "there is no such page");
+    const std::optional<web::Asset> asset = web::FindAsset(path);
+    if (!asset) return ErrorReply(404, "there is no such page");
+    return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
   }
   const std::string expected = "Bearer " + token_;
   if (!token_.empty() &&
