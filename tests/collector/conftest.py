@@ -5,17 +5,10 @@ from pathlib import Path
 import pytest
 from tracing import Recorder
 
-from lab.cluster import STITCH
-
 
 @pytest.fixture(scope="session", autouse=True)
-def tracing_works():
-    doctor = subprocess.run([STITCH, "doctor"], capture_output=True, text=True)
-    if doctor.returncode != 0:
-        stop = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        stop(
-            f"THE COLLECTOR IS NOT TESTED: BPF cannot be loaded here.\n{doctor.stdout}{doctor.stderr}"
-        )
+def always_tracing(tracing_works):
+    pass
 
 
 @pytest.fixture
