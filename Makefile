@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all demo suite test unit sanitize e2e lint format test-deps clean
+.PHONY: all overhead demo suite test unit sanitize e2e lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -23,6 +23,10 @@ demo: all
 suite: all
 	tools/install-packages demo suite
 	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
+
+overhead: all
+	tools/install-packages overhead
+	/usr/bin/python3 -m lab.overhead $(OVERHEAD)
 
 test: test-deps
 	$(MAKE) unit lint sanitize e2e

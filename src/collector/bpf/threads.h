@@ -50,7 +50,9 @@ static __noinline u32 task_number(u64 task, bool own) {
   u64 numbers = pid + OFFSET(pid, numbers);
   if (own)
     return BPF_CORE_READ((struct upid*)(numbers + deepest * bpf_core_type_size(struct upid)), nr);
-  for (u32 level = 0; level <= deepest && level < 8; level++) {
+  for (u32 level = 0; level < 8; level++) {
+    barrier_var(deepest);  // Or the compiler merges the two bounds into one that 6.1 cannot follow.
+    if (level > deepest) break;
     struct upid* number = (void*)(numbers + level * bpf_core_type_size(struct upid));
     if (BPF_CORE_READ(number, ns, ns.inum) == pid_namespace) return BPF_CORE_READ(number, nr);
   }

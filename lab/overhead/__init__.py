@@ -1,0 +1,1 @@
+"""Measures what tracing costs, beside `perf record` in the same run."""

@@ -1,0 +1,92 @@
+"""Tracers that attach to running processes for one round, and what processes cost."""
+
+import json
+import re
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from lab.cluster import STITCH
+
+PERF_EVENTS = "raw_syscalls:sys_enter,raw_syscalls:sys_exit,sched:sched_switch,sched:sched_waking"
+
+
+def threads(pid: int) -> list[Path]:
+    return list(Path(f"/proc/{pid}/task").iterdir())
+
+
+def family(pid: int) -> list[int]:
+    """The process and its descendants."""
+    children = [
+        int(c) for thread in threads(pid) for c in (thread / "children").read_text().split()
+    ]
+    return [pid, *(member for child in children for member in family(child))]
+
+
+def cpu_ns(pids: Sequence[int]) -> int:
+    """User and system time of the threads that are alive."""
+    return sum(int((t / "schedstat").read_text().split()[0]) for pid in pids for t in threads(pid))
+
+
+class Tracer:
+    """Traces nothing."""
+
+    def __init__(self, root: int, scratch: Path) -> None:
+        self.pids: list[int] = []
+
+    def stop(self) -> dict[str, float]:
+        return {}
+
+
+class Stitch(Tracer):
+    def __init__(self, root: int, scratch: Path) -> None:
+        self.file = scratch / "round.stitch"
+        command = [STITCH, "record", "--output", str(self.file), "--pid", str(root)]
+        self.process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        assert self.process.stderr
+        if "tracing as" not in (first := self.process.stderr.readline()):
+            raise RuntimeError(first + self.process.stderr.read())
+        self.pids = [self.process.pid]
+
+    def stop(self) -> dict[str, float]:
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        own_kb = sum(map(int, re.findall(r"Rss(?:Anon|File):\s+(\d+)", status)))
+        # The rings are mapped, twice; the tables are only the kernel's.
+        infos = [path.read_text() for path in Path(f"/proc/{self.process.pid}/fdinfo").iterdir()]
+        maps = [info for info in infos if "map_type" in info and "map_type:\t27" not in info]
+        tables = sum(int(size) for info in maps for size in re.findall(r"memlock:\s+(\d+)", info))
+        self.process.terminate()
+        self.process.communicate()
+        dump = [STITCH, "dump", "--json", "--no-events", str(self.file)]
+        lines = map(json.loads, subprocess.check_output(dump).splitlines())
+        batches = [line for line in lines if line["type"] == "batch"]
+        return {
+            "events": sum(batch["events"] for batch in batches),
+            "lost": sum(batches[-1]["lost"].values()),
+            "bytes": self.file.stat().st_size,
+            "memory_mb": (own_kb * 1024 + tables) / 2**20,
+        }
+
+
+class Perf(Tracer):
+    def __init__(self, root: int, scratch: Path) -> None:
+        self.file = scratch / "perf.data"
+        self.file.unlink(missing_ok=True)
+        command = ["perf", "record", "-B", "-e", PERF_EVENTS, "-m", "8M", "-o", str(self.file)]
+        command += ["-p", ",".join(map(str, family(root))), "--control", "fd:0,1"]
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0)
+        assert self.process.stdin and self.process.stdout
+        self.process.stdin.write(b"ping\n")
+        if not self.process.stdout.readline():
+            raise RuntimeError(f"perf did not start: {self.process.communicate()[1].decode()}")
+        self.pids = [self.process.pid]
+
+    def stop(self) -> dict[str, float]:
+        assert self.process.stdin
+        self.process.stdin.write(b"stop\n")
+        if self.process.wait() != 0:
+            raise RuntimeError(f"perf failed: {self.process.communicate()[1].decode()}")
+        report = ["perf", "report", "--stats", "-i", str(self.file)]
+        samples = re.findall(rb"SAMPLE events:\s+(\d+)", subprocess.check_output(report))
+        return {"events": int(samples[0]), "bytes": self.file.stat().st_size}
