@@ -4,13 +4,11 @@
 #include <set>
 
 #include "base/error.h"
-#include "cluster/view.h"
 
 namespace stitch::trials {
 namespace {
 
 constexpr Nanos kLookPeriod = 700 * kMillisecond;
-constexpr WindowRange kAllTime{0, kEndOfTime};
 
 // Returns the window's events in graphs.
 Tally CheckGraphs(Results& results, const WindowInfo& info) {
@@ -33,13 +31,19 @@ Tally CheckGraphs(Results& results, const WindowInfo& info) {
   return events;
 }
 
+}  // namespace
+
 uint64_t RequestsIn(const Summary& summary) {
   uint64_t requests = 0;
   for (const auto& [index, band] : summary.Read().bands) requests += band.requests;
   return requests;
 }
 
-}  // namespace
+uint64_t RequestsIn(const std::vector<WindowInfo>& windows) {
+  uint64_t requests = 0;
+  for (const WindowInfo& info : windows) requests += info.head.requests;
+  return requests;
+}
 
 void Checker::Watch(Nanos duration) {
   for (const Nanos end = rig_.now() + duration; rig_.now() < end;) {
@@ -150,11 +154,11 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
           owned.count, rig_.workload.events.count);
   if (retention) return;
   Tally in_graphs;
-  uint64_t requests = 0;
-  for (const WindowInfo& info : results.Windows(kAllTime)) {
+  const std::vector<WindowInfo> windows = results.Windows(kAllTime);
+  const uint64_t requests = RequestsIn(windows);
+  for (const WindowInfo& info : windows) {
     Require(info.final, "window {} stays provisional", info.window);
     in_graphs += CheckGraphs(results, info);
-    requests += info.head.requests;
   }
   Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
   Require(RequestsIn(results.Summarize(kAllTime)) == requests, "the summary lacks requests");

@@ -3,9 +3,15 @@
 
 #include <map>
 
+#include "cluster/view.h"
 #include "lab/sim/rig.h"
 
 namespace stitch::trials {
+
+inline constexpr WindowRange kAllTime{0, kEndOfTime};
+
+uint64_t RequestsIn(const Summary& summary);
+uint64_t RequestsIn(const std::vector<WindowInfo>& windows);
 
 class Checker {
  public:

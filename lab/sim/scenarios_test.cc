@@ -1,0 +1,218 @@
+// Scripted faults, for what must happen while they last. Times are simulated, so none is flaky.
+#include <gmock/gmock.h>
+
+#include "lab/sim/trial.h"
+
+namespace stitch::trials {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+void Play(const Rig::Options& options, const Scenario& scenario) {
+  const Verdict verdict = RunTrial(options, scenario);
+  EXPECT_EQ(verdict.violation, "");
+  if (::testing::Test::HasFailure()) fmt::print(stderr, "{}", verdict.log);
+}
+
+Extent ExtentOf(Rig& rig) { return rig.Reader(*rig.AnyReady()).GetExtent(); }
+
+struct Ages {
+  Nanos answer = 0;  // Of the oldest instant that no answer covers,
+  Nanos final = 0;   // and that no final one does.
+};
+
+Ages WorstAges(Rig& rig, Nanos duration) {
+  Ages worst;
+  for (const Nanos end = rig.now() + duration; rig.now() < end; rig.world.RunFor(kSecond / 20)) {
+    const Extent extent = ExtentOf(rig);
+    worst.answer = std::max(worst.answer, rig.now() - StartOf(extent.windows.end));
+    worst.final = std::max(worst.final, rig.now() - StartOf(extent.final_before));
+  }
+  return worst;
+}
+
+TEST(Scenario, AnswersAreFreshAndSoonFinal) {
+  Play({.nodes = 5}, [](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    const Ages ages = WorstAges(rig, 10 * kSecond);
+    EXPECT_LT(ages.answer, 2 * kSecond);
+    EXPECT_LT(ages.final, 5 * kSecond);
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, AnswersAreFreshFiveSecondsAfterAnyStitcherDies) {
+  for (size_t victim = 0; victim < 3; ++victim) {
+    Play({.duration = 20 * kSecond}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(10 * kSecond);
+      rig.servers[victim].machine.CutPower();
+      rig.servers[victim].gone = true;
+      rig.world.RunFor(5 * kSecond);
+      const Ages ages = WorstAges(rig, 5 * kSecond);
+      EXPECT_LT(ages.answer, 2 * kSecond);
+      EXPECT_LT(ages.final, 5 * kSecond);
+      checker.Conclude();
+    });
+  }
+}
+
+TEST(Scenario, ALateHostIsNamedAndHoldsUpOnlyTheSeal) {
+  Play({.duration = 60 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(10 * kSecond);
+    Rig::Host& late = rig.hosts.back();
+    late.lag = 1000 * kSecond;
+    checker.Watch(3 * kSecond);
+    EXPECT_LT(WorstAges(rig, 40 * kSecond).answer, 2 * kSecond);
+
+    const Extent extent = ExtentOf(rig);
+    const WindowRange open{extent.final_before, extent.windows.end};
+    const std::vector<WindowInfo> windows = rig.Reader(rig.servers[1]).Windows(open);
+    EXPECT_EQ(windows.size(), open.end - open.begin);
+    EXPECT_GT(windows.size(), 80);
+    EXPECT_THAT(windows[40].waiting_for, ElementsAre(late.name()));
+    EXPECT_GT(RequestsIn(windows), 0);
+    EXPECT_EQ(RequestsIn(rig.Reader(rig.servers[2]).Summarize(open)), RequestsIn(windows));
+
+    late.lag = 0;
+    checker.Watch(43 * kSecond / 5);
+    EXPECT_LT(WorstAges(rig, kSecond).final, 5 * kSecond);
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, ALateHostAndAFullDiskDoNotDeadlock) {
+  for (const int nodes : {1, 3}) {
+    const Rig::Options options{
+        .nodes = nodes, .duration = 240 * kSecond, .node = {.memory = 1 << 20, .disk = 2 << 20}};
+    Play(options, [](Rig& rig, Checker& checker) {
+      checker.retention = true;
+      checker.Watch(8 * kSecond);
+      rig.hosts[0].lag = 1000 * kSecond;
+      checker.Watch(240 * kSecond);
+      EXPECT_FALSE(rig.hosts[1].shipper().drained());
+      EXPECT_GT(RequestsIn(rig.Reader(rig.servers[0]).Windows(kAllTime)), 0);
+      rig.hosts[0].lag = 0;
+      checker.Conclude();
+      EXPECT_TRUE(ExtentOf(rig).expired);
+    });
+  }
+}
+
+TEST(Scenario, WithoutEtcdAnswersStayFreshAndProvisional) {
+  Play({.duration = 30 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(10 * kSecond);
+    rig.world.faults.etcd_away = true;
+    const Ages ages = WorstAges(rig, 20 * kSecond);
+    EXPECT_LT(ages.answer, 2 * kSecond);
+    EXPECT_GT(ages.final, 20 * kSecond);
+    rig.world.faults.etcd_away = false;
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, ARolledBackEtcdStopsEveryStitcher) {
+  Play({}, [](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    const sim::MetaTable old = rig.world.etcd;
+    checker.Watch(8 * kSecond);
+    rig.world.etcd = old;
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      checker.Watch(5 * kSecond);
+      for (Rig::Server& server : rig.servers) {
+        EXPECT_FALSE(server.machine.up());
+        EXPECT_NE(std::exchange(server.stopped, ""), "");
+        server.machine.Restart();
+      }
+    }
+  });
+}
+
+TEST(Scenario, ARetiredHostReturnsAndItsOldEventsAreLate) {
+  Play({.duration = 30 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.retirement = true;
+    checker.Watch(10 * kSecond);
+    rig.hosts[0].lag = 1000 * kSecond;
+    checker.Watch(5 * kSecond);
+    rig.Retire(rig.hosts[0]);
+    checker.Watch(5 * kSecond);
+    EXPECT_LT(WorstAges(rig, kSecond).final, 5 * kSecond);
+    rig.hosts[0].lag = 0;
+    checker.Conclude();
+    const Ledger ledger = rig.Reader(rig.servers[0]).GetAudit().settled;
+    EXPECT_GT(ledger.unmatched[static_cast<size_t>(Unmatched::kLate)].count, 0);
+  });
+}
+
+TEST(Scenario, EveryStitcherIsReplacedByDrainingOrWiping) {
+  Play({.duration = 40 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    for (size_t i = 0; i < 3; ++i) {
+      rig.AddServer();
+      checker.Watch(kSecond);
+      rig.Drain(rig.servers[i]);
+      checker.Watch(7 * kSecond);
+      EXPECT_TRUE(rig.servers[i].gone);
+    }
+    for (size_t i = 3; i < 6; ++i) {
+      rig.servers[i].machine.ReplaceDisk(sim::FakeDisk(rig.world));
+      rig.servers[i].machine.Restart();
+      checker.Watch(7 * kSecond);
+    }
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, WithOneCopyWipedAndTheOtherAwayTheAnswerIsUnknown) {
+  Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    rig.servers[1].machine.Kill();
+    rig.servers[0].machine.ReplaceDisk(sim::FakeDisk(rig.world));
+    rig.servers[0].machine.Restart();
+    checker.Watch(5 * kSecond);
+    EXPECT_THAT([&] { rig.Reader(rig.servers[0]).Summarize(kAllTime); },
+                ::testing::ThrowsMessage<Error>(HasSubstr("unknown")));
+    rig.servers[1].machine.Restart();
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, ScrubbingRepairsDamageBeforeTheOtherCopyIsLost) {
+  Play({.nodes = 2, .duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    for (int i = 0; i < 10; ++i) rig.servers[0].machine.disk().FlipBit("result-graphs");
+    rig.world.RunFor(30 * kSecond);
+    rig.servers[1].machine.ReplaceDisk(sim::FakeDisk(rig.world));
+    rig.servers[1].machine.Restart();
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, ResultsExpireInStepsAndTheLedgerStays) {
+  const NodeOptions node{.keep_graphs = 100 * kSecond, .keep_summaries = 200 * kSecond};
+  Play({.duration = 5 * kSecond, .replay = true, .node = node}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    ClusterResults results = rig.Reader(rig.servers[0]);
+    const uint64_t requests = RequestsIn(results.Windows(kAllTime));
+    rig.world.RunFor(110 * kSecond);
+    const Extent extent = results.GetExtent();
+    EXPECT_FALSE(extent.expired);
+    EXPECT_EQ(extent.graphs_from, extent.windows.end);
+    EXPECT_EQ(RequestsIn(results.Summarize(kAllTime)), requests);
+    rig.world.RunFor(100 * kSecond);
+    EXPECT_TRUE(results.GetExtent().expired);
+    EXPECT_TRUE(results.Windows(kAllTime).empty());
+    EXPECT_EQ(results.GetAudit().settled.arrived, rig.workload.events);
+    for (const Disk::Entry& file : rig.servers[0].machine.disk().List()) {
+      EXPECT_THAT(file.name, ::testing::Not(::testing::ContainsRegex("result-(kept|graphs|prov)")));
+    }
+  });
+}
+
+TEST(Scenario, ThirtyTwoStitchersAgreeWithOne) {
+  Play({.seed = 3, .nodes = 32, .duration = 3 * kSecond},
+       [](Rig&, Checker& checker) { checker.Conclude(); });
+}
+
+}  // namespace
+}  // namespace stitch::trials

@@ -1,0 +1,80 @@
+#include "results/schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace stitch::results {
+namespace {
+
+constexpr Window kNow = 1000;
+
+wire::Catalog SealedBefore(Window end, bool drained = false) {
+  wire::Catalog catalog;
+  Extend(catalog, {.era = 1, .partitions = 1, .windows = {0, end}});
+  catalog.set_drained(drained);
+  return catalog;
+}
+
+Front Open(std::vector<Window> passed) { return {passed, passed.back()}; }
+
+TEST(FinalGoal, WaitsUntilTheSlowestHostHasPassedTheLookahead) {
+  EXPECT_FALSE(FinalGoal(Open({102, 500}), SealedBefore(100), 102, kNow));
+  const auto goal = FinalGoal(Open({103, 500}), SealedBefore(100), 102, kNow);
+  EXPECT_EQ(goal->reach, 103);
+  EXPECT_FALSE(goal->everything);
+}
+
+TEST(FinalGoal, SealsNothingForHostsThatHaveOnlyEnrolled) {
+  EXPECT_FALSE(FinalGoal({.passed = {500}}, {}, 0, kNow));
+}
+
+TEST(FinalGoal, NeverPassesTheClock) {
+  EXPECT_EQ(FinalGoal(Open({5000}), SealedBefore(100), 102, kNow)->reach, kNow + kSkewWindows);
+  EXPECT_FALSE(FinalGoal({.lead = kNow + 1}, SealedBefore(100), 102, kNow)->everything);
+}
+
+TEST(FinalGoal, SettlesEverythingOnceWhenAllStreamsHaveEnded) {
+  const auto goal = FinalGoal({.lead = 110}, SealedBefore(100), 102, kNow);
+  EXPECT_EQ(goal->reach, 110);
+  EXPECT_TRUE(goal->everything);
+  EXPECT_FALSE(FinalGoal({.lead = 110}, SealedBefore(110, true), 110, kNow));
+  // The last host left with no data, and hops may still be open.
+  EXPECT_TRUE(FinalGoal({}, SealedBefore(100), 102, kNow)->everything);
+}
+
+class PacerTest : public ::testing::Test {
+ protected:
+  Window DueAfter(Nanos duration, const Front& front, Window from, Window clock) {
+    for (const Nanos end = now_ + duration; now_ <= end; now_ += 100 * kMillisecond) {
+      pacer_.Observe(front, 0, now_);
+    }
+    return pacer_.Due(front, from, clock);
+  }
+
+  Pacer pacer_;
+  Nanos now_ = 0;
+};
+
+TEST_F(PacerTest, WaitsBrieflyForAHostThatHadKeptUpAndThenNotAtAll) {
+  EXPECT_EQ(DueAfter(200 * kMillisecond, Open({990, 991, 991}), 990, kNow), 990);
+  EXPECT_EQ(DueAfter(400 * kMillisecond, Open({990, 991, 991}), 990, kNow), 991);
+  EXPECT_EQ(DueAfter(0, Open({990, 992, 992}), 991, kNow), 992);
+}
+
+TEST_F(PacerTest, LeavesAFastReplayToTheFinalChainUntilItStalls) {
+  Window passed = 100;
+  for (; passed < 400; passed += 5) {
+    EXPECT_EQ(DueAfter(0, Open({passed, passed + 9}), 90, kNow), 90);
+  }
+  EXPECT_EQ(DueAfter(3 * kSecond, Open({passed, passed + 9}), 90, kNow), passed + 9);
+}
+
+TEST_F(PacerTest, FollowsOldDataThatComesInRealTime) {
+  Window due = 0;
+  for (Window passed = 100; passed <= 120; ++passed) {
+    due = DueAfter(400 * kMillisecond, Open({passed - 60, passed}), passed - 1, kNow);
+  }
+  EXPECT_EQ(due, 120);
+}
+
+}  // namespace
+}  // namespace stitch::results
