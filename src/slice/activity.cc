@@ -7,8 +7,9 @@ namespace {
 
 // A thread that runs for longer than this between two sleeps did more than try again.
 constexpr Nanos kLongestRetry = 200 * kMicrosecond;
+constexpr Nanos kLongHold = 500 * kMicrosecond;
 constexpr size_t kMaxSpansPerRetry = 8;
-constexpr ptrdiff_t kMaxSpansPerHold = 256;
+constexpr ptrdiff_t kMaxSpansPerHold = 4096;
 
 void Become(Thread& thread, Nanos time, const Activity& activity) {
   thread.state = activity.state;
@@ -60,8 +61,8 @@ bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
   const ptrdiff_t index = thread.timeline.Before(thread.retry_since + 1);
   if (index < 0 || thread.timeline.size() - index > kMaxSpansPerRetry) return false;
   Activity& earlier = thread.timeline[index].activity;
-  if (earlier.state != sleep.state || earlier.object != sleep.object) return false;
-  earlier.other = 0;
+  if (earlier.object != sleep.object || !Asleep(earlier.state)) return false;
+  earlier = sleep;
   thread.timeline.Truncate(index + 1);
   thread.state = sleep.state;
   return true;
@@ -108,6 +109,30 @@ bool LooksLikeLock(const Event& event) {
   return event.value == 2 || event.value < 0;
 }
 
+// The whole of a call that waits for a lock is part of the wait, even if it never slept. Only a
+// long wait for a CPU is left as that.
+void CountCallAsWait(Thread& thread, Nanos time) {
+  Timeline& timeline = thread.timeline;
+  const Activity wait = {0, thread.object, thread.syscall, State::kMutex};
+  size_t kept = timeline.size();
+  for (Nanos end = time; kept > 0; end = timeline[--kept].start) {
+    const Span& span = timeline[kept - 1];
+    if (span.activity.state != State::kMutex && end - span.start > kLongestRetry &&
+        span.activity.state != State::kRunning) {
+      return;
+    }
+    if (span.start <= thread.entered) break;
+  }
+  if (kept == 0) return;
+  const Activity running = timeline.back().activity;
+  timeline.Truncate(kept);
+  if (timeline.back().activity.state != State::kMutex) timeline.Append(thread.entered, wait);
+  thread.retry_since = timeline.back().start;
+  thread.dispatched = time;
+  thread.slept = true;
+  timeline.Append(time, running);
+}
+
 // Gives the stretch since the last release to `holder`, less the part in which it was itself still
 // waiting: the lock was then free and being handed over.
 void RecordHold(Object& lock, const Thread& holder, Nanos time) {
@@ -136,12 +161,16 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
     futex.holders.Append(begin, {.other = holder.id});
     first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
   }
-  for (; first <= last; ++first) {
-    const Activity& doing = history[first].activity;
-    futex.holders.Append(std::max(begin, history[first].start),
-                         {holder.id, 0, doing.syscall, doing.state});
-  }
-  futex.holders.Append(time, {});
+  const auto record = [&](Timeline& holders) {
+    for (ptrdiff_t index = first; index <= last; ++index) {
+      const Activity& doing = history[index].activity;
+      holders.Append(std::max(begin, history[index].start),
+                     {holder.id, 0, doing.syscall, doing.state});
+    }
+    holders.Append(time, {});
+  };
+  record(futex.holders);
+  if (time - begin >= kLongHold) record(futex.long_holders);
 }
 
 }  // namespace
@@ -149,6 +178,12 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
 void NoteRunning(Thread& thread, Nanos time) {
   if (!thread.timeline.empty()) thread.timeline.back().activity = {};
   Become(thread, time, {.state = State::kRunning});
+}
+
+void NoteBirth(Thread& child, const Thread& parent, Nanos time) {
+  if (!child.timeline.empty()) return;
+  Become(child, 0, {.other = parent.id, .state = State::kUnborn});
+  Become(child, time, {.state = State::kWoken});
 }
 
 void SwitchOut(Host& host, Thread& thread, const Event& event) {
@@ -160,7 +195,7 @@ void SwitchOut(Host& host, Thread& thread, const Event& event) {
     case Off::kThrottled:
       return Become(thread, event.time, {.state = State::kThrottled});
     default:
-      return Become(thread, event.time, {.other = event.object, .state = State::kPreempted});
+      return Become(thread, event.time, {.object = event.object, .state = State::kPreempted});
   }
 }
 
@@ -168,12 +203,14 @@ void SwitchIn(Thread& thread, const Event& event) {
   if (thread.state == State::kWoken) {
     thread.timeline.back().activity.other = event.object;
     thread.dispatched = event.time;
+  } else if (thread.state == State::kPreempted) {
+    thread.timeline.back().activity.other = event.object;
   } else if (Asleep(thread.state)) {
     thread.timeline.back().activity.other = thread.early_waker;
     thread.woken = thread.dispatched = event.time;
   }
   thread.early_waker = 0;
-  Become(thread, event.time, {.state = State::kRunning});
+  Become(thread, event.time, {.object = event.object, .state = State::kRunning});
 }
 
 bool Wake(Host& host, Thread* waker, Thread& thread) {
@@ -195,7 +232,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
 
 void Reclassify(Thread& thread, State from, State to) {
   const ptrdiff_t index = thread.timeline.Before(thread.retry_since + 1);
-  if (index < 0 || thread.retry_since < thread.entered) return;
+  if (index < 0 || !thread.slept) return;
   State& state = thread.timeline[index].activity.state;
   if (state == from) state = to;
 }
@@ -213,14 +250,18 @@ void EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   // next.
   if (event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
   if (futex.acquirer == thread.id) futex.acquirer = 0;
-  if (futex.waiters++ == 0 && thread.retry != object.id) futex.released = event.time;
+  if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
 }
 
 void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
   if (thread.wants_lock) {
     Futex& futex = host.objects[thread.object].futex;
     futex.waiters -= futex.waiters > 0;
+    futex.left = event.time;
     if (event.value == 0) futex.acquirer = thread.id;
+    CountCallAsWait(thread, event.time);
+  } else if (event.value == -ETIMEDOUT && !host.objects[thread.object].futex.shared) {
+    Reclassify(thread, State::kWait, State::kTimer);
   }
   if (thread.slept && (thread.wants_lock || event.value == -ETIMEDOUT))
     thread.retry = thread.object;
@@ -232,7 +273,7 @@ void EnterFutexWake(Host& host, Thread& thread, const Event& event) {
   object.seen = event.time;
   Futex& futex = object.futex;
   if (thread.retry == object.id) thread.retry = 0;
-  if (futex.waiters > 0) {
+  if (futex.waiters > 0 || event.time - futex.left < kLongestRetry) {
     RecordHold(object, thread, event.time);
     if (event.value > 1 && futex.offset == 0) futex.offset = 8;
   }

@@ -3,16 +3,14 @@
 #include <algorithm>
 
 #include "slice/activity.h"
-#include "slice/jobs.h"
+#include "slice/helpers.h"
+#include "slice/inputs.h"
 #include "slice/ownership.h"
 
 namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxMessages = 1024;
-
-// A thread that neither takes requests nor answers them works on behalf of one that does.
-bool IsHelper(const Thread& thread) { return !thread.reads_requests && !thread.replies; }
 
 void Post(Channel& channel, const Thread& writer, const Job& job, bool finished) {
   if (channel.messages.size() == kMaxMessages) {
@@ -25,7 +23,7 @@ void Post(Channel& channel, const Thread& writer, const Job& job, bool finished)
 Job* Finish(Host& host, Thread& helper) {
   Job* job = LiveJob(host, helper.job);
   if (job == nullptr) {
-    if (host.processes[helper.info.process].serving == 0) return nullptr;
+    if (host.processes[helper.info.process].serving.empty()) return nullptr;
     job = &AddJob(host, helper, nullptr);
   }
   MarkOutput(host, helper, *job);
@@ -33,6 +31,23 @@ Job* Finish(Host& host, Thread& helper) {
   job->ticket = 0;
   if (!helper.forked) helper.job = {};
   return job;
+}
+
+// The order in which jobs come back says more about whose they are than any wake did.
+void HandBack(Host& host, Thread& worker, Job& job) {
+  if (job.parent && host.jobs.Find(job.parent)->hop) Reparent(host, job, nullptr);
+  job.began = std::exchange(worker.began, host.now);
+  job.finished = host.now;
+}
+
+// The thread has done a task for the one that it now wakes.
+void ReturnTask(Host& host, Thread& helper, Thread& thread) {
+  const Job* done = LiveJob(host, helper.job);
+  if (done == nullptr || (done->calls.empty() && !done->parent)) return;
+  Job& task = *Finish(host, helper);
+  helper.tasked = host.now;
+  if (Job* owner = LiveJob(host, thread.job)) return ConfirmTask(host, task, *owner);
+  if (thread.reads_requests || !task.parent) AddInput(host, thread, task);
 }
 
 void Deliver(Host& host, Thread& thread, Object& channel, const Message& message) {
@@ -43,6 +58,7 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   } else {
     job = &AddJob(host, thread, job);
     job->sure = !thread.reads_requests;
+    thread.began = host.now;
   }
   MarkInput(host, thread, *job, thread.entered);
   job->thread = message.finished ? message.writer : thread.id;
@@ -61,6 +77,7 @@ void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
   if (finished && (carries_work || (reader != nullptr && reader->reads_requests))) {
     job = Finish(host, thread);
     thread.posts = true;
+    if (job != nullptr && !thread.forked) HandBack(host, thread, *job);
   } else if (carries_work && thread.reads_requests) {
     job = ChooseJob(host, thread).job;
     if (job != nullptr) MarkOutput(host, thread, *job);
@@ -114,29 +131,35 @@ void CheckInbox(Host& host, Thread& thread) {
   });
 }
 
+void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
+  futex.by_owners |= thread.serving > 0;
+  if (futex.by_helpers || !IsHelper(thread)) return;
+  const Job* job = host.jobs.Find(thread.job);
+  futex.by_helpers = job != nullptr && job->waiting > 0;
+}
+
 void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
-  Job* job = LiveJob(host, thread.job);
+  // What threads sleep on in the middle of their own work, such as an interpreter's lock, carries
+  // none.
+  const Futex& futex = host.objects[thread.object].futex;
+  if (futex.by_helpers) return;
   if (IsHelper(waker) && !IsHelper(thread)) {
-    // A result comes back. With no call in it, it is enough to know who the waker was.
-    const Job* done = LiveJob(host, waker.job);
-    if (done == nullptr || (done->calls.empty() && !done->parent)) return;
-    Job& result = *Finish(host, waker);
-    if (job == nullptr && !thread.reads_requests && result.parent) return;
-    if (job == nullptr) return AddInput(host, thread, result);
-    if (&RootOf(host, result) != &RootOf(host, *job)) Reparent(host, result, job);
-    result.confirmed = true;
+    if (TakesTasks(host, waker)) ReturnTask(host, waker, thread);
     return;
   }
-  const bool fed =
-      !thread.reads_requests && (waker.reads_requests || (waker.replies && !thread.replies));
-  if (!fed || (job != nullptr && (thread.replies ? !job->calls.empty() : job->waiting > 0))) return;
+  const bool fed = waker.reads_requests || (waker.replies && !thread.replies);
+  if (!fed || thread.reads_requests || futex.by_owners) return;
+  const Job* job = LiveJob(host, thread.job);
+  if (job != nullptr && (thread.replies ? !job->calls.empty() : job->waiting > 0)) return;
   MarkPause(host, thread, thread.entered);
   MarkResume(thread, host.now);
   Reclassify(thread, State::kWait, State::kIdle);
   thread.job = {};
   thread.forked = false;
+  thread.began = 0;
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
-  if (thread.replies) return;
+  if (thread.replies || thread.posts) return;
+  thread.tasked = host.now;
   if (Job* parent = ChooseJob(host, waker).job) {
     MarkInput(host, thread, AddJob(host, thread, parent), host.now);
   }
@@ -148,6 +171,7 @@ void Fork(Host& host, Thread& parent, Thread& child) {
   if (job == nullptr || parent.resumed != 0) return;
   MarkInput(host, child, AddJob(host, child, job), host.now);
   child.forked = true;
+  child.tasked = host.now;
 }
 
 }  // namespace stitch::slice

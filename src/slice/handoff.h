@@ -13,6 +13,8 @@ void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& e
 // Takes finished work that was posted to the thread, which may act on it before it reads of it.
 void CheckInbox(Host& host, Thread& thread);
 
+// The thread is about to sleep on a futex that is no lock.
+void NoteSleeper(Host& host, Thread& thread, Futex& futex);
 // `waker` ended the thread's wait on a futex that is no lock.
 void HandOffByWake(Host& host, Thread& waker, Thread& thread);
 

@@ -6,12 +6,13 @@
 namespace stitch::slice {
 namespace {
 
-// One wait costs at most this many steps, however many threads queue for the lock.
-constexpr int kMaxSteps = 1024;
+// One wait is followed through this many spans at most, however many threads queue for the lock.
+// Further back, only long holds are named.
+constexpr int kMaxSteps = 2048;
 
 // Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
-  if (earlier.state != wait.state) return false;
+  if (earlier.state != wait.state || earlier.other == 0) return false;
   if (earlier.object == wait.object) return true;
   const Object* one = host.objects.Find(wait.object);
   const Object* other = host.objects.Find(earlier.object);
@@ -64,16 +65,52 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     }
     end = released;
   }
+  int steps = 0;
   lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
+    add(from, to, hold.other, hold);
+    end = from;
+    return ++steps < kMaxSteps;
+  });
+  lock->futex.long_holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
     add(from, to, hold.other, hold);
     return true;
   });
 }
 
+// Follows the CPU back from thread to thread. One that is not traced has no history, and gets the
+// rest.
+void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
+  Owner owner = {.actor = thread_, .kind = Kind::kRunqueue};
+  Id last = wait.other;
+  for (int steps = 0; end - begin >= kShortestEviction && steps < kMaxSteps; ++steps) {
+    const Thread* holder = host_.threads.Find(last);
+    if (holder == nullptr || last == thread_) break;
+    Span run = {begin};
+    if (const ptrdiff_t index = holder->timeline.Before(end); index >= 0) {
+      run = holder->timeline[index];
+      if (run.activity.state != State::kRunning) break;
+    } else if (const Thread* first = host_.threads.Find(wait.object);
+               first != nullptr && !first->info.traced) {
+      last = first->id;
+    }
+    const Nanos from = std::max(begin, run.start);
+    Add(from, end,
+        {.actor = thread_, .holder = last, .kind = Kind::kRunqueue, .doing = Kind::kCpu});
+    end = from;
+    last = run.activity.object;
+  }
+  if (end - begin >= kShortestEviction && wait.object != 0) {
+    owner.holder = wait.object;
+    owner.doing = Kind::kCpu;
+  }
+  Add(begin, end, owner);
+}
+
 // Blames the waker for as long as it was not itself waiting for the same thing, then its waker.
 void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   Owner owner = {.actor = thread_, .lock = wait.object, .syscall = wait.syscall};
-  owner.kind = wait.state == State::kPoll ? Kind::kWait : KindOf(wait.state);
+  owner.kind =
+      wait.state == State::kPoll || wait.state == State::kSocket ? Kind::kWait : KindOf(wait.state);
   const Object* object = host_.objects.Find(wait.object);
   if (wait.state == State::kWait && object != nullptr && !object->futex.shared) {
     owner.lock = 0;

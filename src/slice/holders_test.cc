@@ -53,7 +53,8 @@ TEST_F(Holders, AHoldIsStillNamedAfterThousandsOfLaterOnes) {
   trace.Signal(quick, lock, waiter);
   const Hop hop = Reply();
   EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 100'000);
-  EXPECT_NEAR(Spent(hop, Kind::kLock, "quick"), 200'000, 2000);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 500'000);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), Spent(hop, Kind::kLock, "third"));
   EXPECT_LT(hop.segments.size(), 8);
 }
 

@@ -8,7 +8,7 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxWorkers = 64;
-constexpr size_t kMaxHolders = 64;
+constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxLocks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
 constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
@@ -41,7 +41,10 @@ Hop* HopBuilder::Take(OpenHop& open) {
   const bool unanswered = open.flags & kHopNoReply;
   const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
   Hop* hop = open.set_up || (unanswered && trivial) ? nullptr : &hop_;
-  if (hop != nullptr) Describe(open);
+  if (hop != nullptr) {
+    Describe(open);
+    LearnHabits(open);
+  }
   hop_.events = {};
   for (auto job = tree_.rbegin(); job != tree_.rend(); ++job)
     hop_.events += RemoveJob(host_, **job);
@@ -50,6 +53,14 @@ Hop* HopBuilder::Take(OpenHop& open) {
   }
   host_.hops.Remove(open);
   return hop;
+}
+
+void HopBuilder::LearnHabits(const OpenHop& open) {
+  size_t by_helpers = 0;
+  for (const Job* job : tree_) by_helpers += job->task ? job->calls.size() : 0;
+  Habits& habits = host_.processes[open.process].habits;
+  habits.calls.Add(calls_.size());
+  habits.helper_calls.Add(by_helpers);
 }
 
 Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {

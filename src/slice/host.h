@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "graph/ledger.h"
+#include "slice/habits.h"
 #include "slice/pool.h"
 #include "slice/timeline.h"
 #include "slice/work.h"
@@ -54,7 +55,11 @@ struct Thread {
   uint64_t round = 0;  // Inputs with a later ticket came since it last looked for work.
   Id inbox = 0;        // The channel on which it was last handed finished work.
 
+  Ref<Job> last_handed_back;
+  Nanos began = 0;  // As a worker: when it last came to a new job.
+
   // What it has been seen to do.
+  Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
   bool replies = false;
@@ -88,14 +93,18 @@ struct Socket {
 
 struct Futex {
   Timeline holders;  // While it had waiters: who held it, as `other`, and what that thread did.
+  Timeline long_holders;  // The same, with the short holds left unknown.
   Nanos released = 0;
+  Nanos left = 0;  // When a waiter last returned, perhaps to try again.
   uint32_t waiters = 0;
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id sleeper = 0;
-  bool shared = false;   // More than one thread has slept on it.
-  bool counter = false;  // It has had values that no lock's word has.
-  bool relay = false;    // Its sleeper has been one of a convoy.
-  uint8_t offset = 0;    // From the start of the lock to this word.
+  bool shared = false;      // More than one thread has slept on it.
+  bool counter = false;     // It has had values that no lock's word has.
+  bool relay = false;       // Its sleeper has been one of a convoy.
+  bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
+  bool by_helpers = false;  // A helper has slept on it in the middle of a call.
+  uint8_t offset = 0;       // From the start of the lock to this word.
 };
 
 struct Message {
@@ -124,7 +133,9 @@ struct Object {
 
 struct Process {
   Id id = 0;
-  uint32_t serving = 0;   // Hops with no reply.
+  Nanos seen = 0;
+  std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
+  Habits habits;
   bool migrates = false;  // Its work moves between threads unseen, or does I/O unseen.
   Nanos pause = 0;        // The longest seen within a reply.
   Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "slice/claim.h"
 #include "slice/handoff.h"
-#include "slice/jobs.h"
-#include "slice/ownership.h"
+#include "slice/inputs.h"
 #include "slice/socket.h"
 
 namespace stitch::slice {
@@ -29,9 +29,7 @@ OpenHop& OpenNewHop(Host& host, Thread& thread, Object& object, const Event& eve
   hop.server = object.info.local;
   hop.start = arrival;
   hop.read = host.now;
-  ++thread.serving;
-  ++host.processes[hop.process].serving;
-  thread.reads_requests = true;
+  StartServing(host, thread, hop);
   object.socket.hop = hop.self;
   return hop;
 }

@@ -29,6 +29,11 @@ inline Job* LiveJob(const Host& host, Ref<Job> ref) {
   return hop == nullptr || hop->serving ? job : nullptr;
 }
 
+// Whether the job's calls, or with none its last step, came after the request was read.
+inline bool BeganAfter(const Host& host, const Job& job, const OpenHop& hop) {
+  return (job.calls.empty() ? job.last : host.calls.Find(job.calls[0])->call.start) >= hop.read;
+}
+
 // Replaces `tree` with the job and all that are under it.
 void CollectTree(const Host& host, Job& root, std::vector<Job*>& tree);
 

@@ -67,7 +67,9 @@ void Enter(Host& host, Thread& thread, const Event& event) {
       host.processes[thread.info.process].migrates = true;
       return;
     case Op::kFutexWait:
-      return EnterFutexWait(host, thread, event);
+      EnterFutexWait(host, thread, event);
+      if (!thread.wants_lock) NoteSleeper(host, thread, host.objects[event.object].futex);
+      return;
     case Op::kFutexWake:
       return EnterFutexWake(host, thread, event);
     default:
@@ -102,6 +104,7 @@ void Exit(Host& host, Thread& thread, const Event& event) {
       }
       return MarkResume(thread, std::max(thread.entered, thread.woken));
     case Op::kFutexWait:
+      if (thread.began == 0) thread.began = event.time;
       return ExitFutexWait(host, thread, event);
     default:
       return;
@@ -177,8 +180,9 @@ void Apply(Host& host, const Event& event, const Tally& tally) {
     case Type::kWake:
       return ApplyWake(host, &thread, event, tally);
     case Type::kFork:
-      if (event.object != thread.id) Fork(host, thread, host.threads[event.object]);
-      return;
+      if (event.object == thread.id) return;
+      NoteBirth(host.threads[event.object], thread, event.time);
+      return Fork(host, thread, host.threads[event.object]);
     case Type::kEnd:
       return End(host, thread);
     default:

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "slice/jobs.h"
+#include "slice/inputs.h"
 #include "slice/ownership.h"
 #include "slice/socket.h"
 
@@ -141,6 +141,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
   Socket& socket = object.socket;
   const Arrived arrived = Consume(socket, thread, event);
   socket.unanswered = 0;
+  if (thread.slept) thread.round = host.tickets;
   Job* oldest = nullptr;
   // Which of several calls an answer is for cannot be seen, so it may be for any made before it.
   for (const Ref<OpenCall> ref : socket.calls) {

@@ -7,8 +7,8 @@ namespace {
 
 // Looking no further back than this keeps a hop of thousands of calls from costing their square.
 constexpr size_t kLookBack = 128;
-// A shorter wait for a CPU is the cost of a switch, and no fault of the thread that ran before.
-constexpr Nanos kShortestEviction = 50 * kMicrosecond;
+// From the arrival of data to the wake of its reader.
+constexpr Nanos kLongestWake = 50 * kMicrosecond;
 
 // Whether a thread in this state may have been waiting for the answer to a call.
 bool MayAwaitCall(State state) {
@@ -158,16 +158,16 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   switch (activity.state) {
     case State::kPreempted:
     case State::kWoken:
-      if (activity.other == 0 || end - begin < kShortestEviction) break;
-      owner.holder = activity.other;
-      owner.doing = Kind::kCpu;
-      break;
+      return AddEvictors(begin, end, activity);
     case State::kMutex:
       return AddHolders(begin, end, activity);
+    case State::kUnborn:
     case State::kIdle:
       return AddQueued(begin, end, activity);
     case State::kPoll:
+    case State::kSocket:
       if (activity.other != 0) return AddWakers(begin, end, activity);
+      if (end - begin < kLongestWake) owner = {.actor = thread_, .kind = Kind::kRunqueue};
       break;
     case State::kBlocked:
     case State::kWait:
@@ -185,6 +185,8 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
     case State::kUnknown:
       owner = {};
       break;
+    case State::kUnborn:
+      return AddQueuedOn(activity.other, begin, end);
     case State::kIdle:
       break;
     case State::kPreempted:
@@ -193,6 +195,10 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
     case State::kTimer:
       // Nothing that the thread was doing is to blame for these.
       return AddOwn(begin, end, activity);
+    case State::kPoll:
+    case State::kSocket:
+      if (end - begin < kLongestWake) return AddOwn(begin, end, activity);
+      [[fallthrough]];
     default:
       owner.holder = thread_;
       owner.doing = KindOf(activity.state);
@@ -200,6 +206,18 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
       if (owner.doing == Kind::kLock) owner.lock = activity.object;
   }
   Add(begin, end, owner);
+}
+
+// The thread that was to serve the hop had yet to be started by `parent`.
+void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
+  const Thread* thread = host_.threads.Find(parent);
+  if (thread == nullptr) return Add(begin, end, {});
+  const Id child = std::exchange(thread_, parent);
+  thread->timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& activity) {
+    AddQueued(from, to, activity.state == State::kUnborn ? Activity() : activity);
+    return true;
+  });
+  thread_ = child;
 }
 
 void PathFinder::Add(Nanos begin, Nanos end, const Owner& owner) {

@@ -42,6 +42,9 @@ struct Work {
   std::vector<Id> call_threads;  // Who began each.
 };
 
+// A shorter wait for a CPU is the cost of a switch, and no fault of the thread that ran before.
+inline constexpr Nanos kShortestEviction = 100 * kMicrosecond;
+
 class PathFinder {
  public:
   explicit PathFinder(Host& host) : host_(host) {}
@@ -59,6 +62,8 @@ class PathFinder {
 
   void AddOwn(Nanos begin, Nanos end, const Activity& activity);
   void AddQueued(Nanos begin, Nanos end, const Activity& activity);
+  void AddQueuedOn(Id parent, Nanos begin, Nanos end);
+  void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
   void Add(Nanos begin, Nanos end, const Owner& owner);

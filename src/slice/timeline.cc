@@ -33,6 +33,7 @@ Kind KindOf(State state) {
     case State::kPipe:
       return Kind::kIpc;
     case State::kUnknown:
+    case State::kUnborn:
       break;
   }
   return Kind::kUnknown;
@@ -52,10 +53,10 @@ void Timeline::Forget(Nanos time) {
 
 void Timeline::Coarsen() {
   const size_t old = spans_.size() * 3 / 4;
-  if (old < 16) return;
-  // At most one span in 16 is long, and one in 16 closes a run of short ones for its age.
-  const Nanos length = (spans_[old].start - spans_[0].start) / (old / 16) + 1;
-  constexpr size_t kKept = 3;
+  if (old < 32) return;
+  // At most one span in 32 is long, and one in 32 closes a run of short ones for its age.
+  const Nanos length = (spans_[old].start - spans_[0].start) / (old / 32) + 1;
+  constexpr size_t kKept = 7;
 
   std::vector<Span> coarse;
   Sums<Activity> sums;
@@ -64,18 +65,14 @@ void Timeline::Coarsen() {
   const auto flush = [&](Nanos until) {
     sums.Drain([&](const Activity& activity, Nanos sum) { run.emplace_back(sum, activity); });
     std::ranges::sort(run, std::greater());
-    run.resize(std::min(run.size(), kKept));
-    Nanos kept = 0;
-    for (const auto& [sum, activity] : run) kept += sum;
-    // The lightest are too many to keep, so the heaviest stand for them in proportion.
-    const Nanos begin = written;
-    Nanos before = 0;
+    if (run.size() > kKept) {
+      // The lightest are too many to keep. They go as one span that names nobody.
+      run.resize(kKept + 1);
+      run.back().second = {.state = run.back().second.state};
+    }
     for (const auto& [sum, activity] : run) {
-      const auto offset = static_cast<Nanos>(__int128{until - begin} * before / kept);
-      const Nanos start = begin + offset / kTick * kTick;
-      if (!coarse.empty() && coarse.back().start == start) coarse.pop_back();
-      coarse.push_back({start, activity});
-      before += sum;
+      coarse.push_back({written, activity});
+      written += sum;
     }
     run.clear();
     written = until;
@@ -83,7 +80,9 @@ void Timeline::Coarsen() {
   for (size_t i = 0; i < old; ++i) {
     const Nanos end = spans_[i + 1].start;
     if (end - spans_[i].start >= length) flush(spans_[i].start);
-    sums.Add(spans_[i].activity, end - spans_[i].start);
+    Activity activity = spans_[i].activity;
+    if (activity.state == State::kRunning) activity.object = 0;
+    sums.Add(activity, end - spans_[i].start);
     if (end - written >= length || i + 1 == old) flush(end);
   }
   coarse.insert(coarse.end(), spans_.begin() + old, spans_.end());

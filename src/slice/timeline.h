@@ -11,8 +11,9 @@ namespace stitch::slice {
 
 enum class State : uint8_t {
   kUnknown,
-  kRunning,
-  kPreempted,  // `other` took the CPU.
+  kUnborn,     // `other` had not yet started it.
+  kRunning,    // `object` had the CPU before.
+  kPreempted,  // `object` took the CPU, and `other` had it last.
   kWoken,      // Runnable after a sleep. `other` had the CPU last.
   kThrottled,
   // In the rest the thread sleeps, on `object` if there is one, and `other` woke it.
@@ -22,7 +23,7 @@ enum class State : uint8_t {
   kBlocked,  // On a lock with no address: a file's, or one whose release sends a signal.
   kWait,     // On any other futex.
   kPoll,
-  kTimer,   // In a poll that timed out.
+  kTimer,   // In a poll, or on a futex of its own, until the timeout.
   kSocket,  // For the peer of a connection.
   kPipe,    // For a pipe or a child process.
   kIdle,    // For work.

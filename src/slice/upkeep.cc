@@ -11,8 +11,8 @@ constexpr size_t kMaxThreads = 1 << 15;
 constexpr size_t kMaxObjects = 1 << 16;
 // Beyond this many objects, closed ones go at once rather than when their definitions lapse.
 constexpr size_t kManyObjects = 1 << 11;
-constexpr size_t kMaxSpans = 1 << 17;
-constexpr size_t kMaxSpansPerTimeline = 1 << 13;
+constexpr size_t kMaxSpans = 3 << 16;
+constexpr size_t kMaxSpansPerTimeline = 1 << 15;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
@@ -120,9 +120,10 @@ void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
       Unmatch(host, Unmatched::kBackground, object.socket.events);
       return true;
     }
-    if (object.futex.holders.size() > 1) {
-      object.futex.holders.Forget(horizon);
-      timelines.push_back(&object.futex.holders);
+    for (Timeline* holders : {&object.futex.holders, &object.futex.long_holders}) {
+      if (holders->size() < 2) continue;
+      holders->Forget(horizon);
+      timelines.push_back(holders);
     }
     return false;
   });
@@ -132,7 +133,7 @@ void LimitHistory(const std::vector<Timeline*>& timelines) {
   size_t total = 0;
   for (const Timeline* timeline : timelines) total += timeline->size();
   const size_t limit = total <= kMaxSpans ? kMaxSpansPerTimeline
-                                          : std::clamp<size_t>(kMaxSpans / timelines.size(), 32,
+                                          : std::clamp<size_t>(kMaxSpans / timelines.size(), 48,
                                                                kMaxSpansPerTimeline);
   for (Timeline* timeline : timelines) {
     while (timeline->size() > limit) timeline->Coarsen();
@@ -150,7 +151,7 @@ void Tidy(Host& host) {
   LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {
-    return process.serving == 0 && (crowded || (!process.migrates && process.pause == 0));
+    return process.serving.empty() && host.now - process.seen > (crowded ? 0 : 30 * kLapse);
   });
 }
 

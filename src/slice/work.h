@@ -38,9 +38,12 @@ struct Job {
   uint32_t waiting = 0;    // Calls with no answer yet.
   bool sure = false;       // Nothing so far was chosen among several.
   bool confirmed = false;  // A reply followed from it.
+  bool task = false;       // A helper did it.
   uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
   Nanos start = 0;
   Nanos last = 0;
+  Nanos began = 0;  // When a worker took it, and when that handed it back, if it did.
+  Nanos finished = 0;
   Tally events;
   absl::InlinedVector<Ref<Job>, 2> children;
   absl::InlinedVector<Slice, 3> slices;

@@ -1,0 +1,141 @@
+#include "slice/claim.h"
+
+#include <algorithm>
+
+#include "slice/helpers.h"
+#include "slice/inputs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxServing = 4096;
+
+// Whether the job can be taken for `hop`. One that is thought to be another's must fit it whole.
+bool MayTake(const Host& host, const Job& job, const OpenHop& hop) {
+  if (job.hop || job.last < hop.read) return false;
+  return !job.parent || (hop.serving && BeganAfter(host, job, hop));
+}
+
+// By how much the job's first call is longer than the request.
+int32_t Growth(const Host& host, const Job& job, const OpenHop& hop) {
+  return job.calls.empty() ? 0 : Ahead(host.calls.Find(job.calls[0])->call.size, hop.request_size);
+}
+
+// The input of this round that the reply follows from.
+Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
+  const Habits& habits = host.processes[hop.process].habits;
+  const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
+  if (thread.serving > 1 && habits.KnowsGrowth()) {
+    const auto fits = [&](Job& job) {
+      return !job.calls.empty() && Growth(host, job, hop) == habits.growth &&
+             MayTake(host, job, hop);
+    };
+    if (Job* job = FindInput(host, thread, thread.round, fits)) return job;
+  }
+  return FindInput(host, thread, thread.round, own);
+}
+
+Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
+  const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
+  const auto free = [&](Job& job) { return MayTake(host, job, hop); };
+  // Work that a pool handed back is replied to in order, and may wait over several rounds.
+  const auto handed_back = [&](Job& job) { return job.finished != 0 && (own(job) || free(job)); };
+  if (hop.serving) {
+    if (Job* job = thread.inbox != 0 ? FindInput(host, thread, 0, handed_back) : nullptr)
+      return job;
+    if (Job* job = FindAnswer(host, thread, hop)) return job;
+  }
+  Job* current = thread.marked > host.last_gap ? host.jobs.Find(thread.job) : nullptr;
+  if (current != nullptr && own(*current) && thread.resumed == 0) return current;
+  if (Job* job = hop.serving ? FindInput(host, thread, thread.round, free) : nullptr) return job;
+  current = CurrentJob(host, thread);
+  const bool elsewhere = thread.resumed != 0 && thread.reads_requests;
+  return current != nullptr && (own(*current) || (!elsewhere && free(*current))) ? current
+                                                                                 : nullptr;
+}
+
+// `job` is the hop's after all. What was taken for the hop's in its place goes where `job` was.
+void Swap(Host& host, Job& job, OpenHop& hop) {
+  Job& first = *host.jobs.Find(hop.job);
+  OpenHop* other = HopOf(host, job);
+  Job* other_first = other != nullptr ? host.jobs.Find(other->job) : nullptr;
+  const auto guesses = first.children;
+  for (const Ref<Job> ref : guesses) {
+    Job& guess = *host.jobs.Find(ref);
+    const Thread* worker = host.threads.Find(guess.thread);
+    const bool busy = guess.waiting > 0 || guess.ticket != 0 ||
+                      (worker != nullptr && worker->job == ref && worker->attached);
+    if (guess.confirmed || (!busy && guess.last <= job.start)) continue;
+    const bool fits = other != nullptr && BeganAfter(host, guess, *other);
+    guess.sure = false;
+    Reparent(host, guess, fits ? other_first : nullptr);
+  }
+  if (job.parent) job.sure = false;
+  Reparent(host, job, &first);
+  if (other != nullptr && other_first->children.empty()) {
+    if (Thread* reader = host.threads.Find(other->reader))
+      RestoreInput(host, *reader, *other_first);
+  }
+}
+
+// Two workers that finish at about the same time may post in either order. A pool takes requests
+// in the order that they were read, so whichever of the two orders has the wider margin decides.
+void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
+  Job* earlier = host.jobs.Find(std::exchange(thread.last_handed_back, job.self));
+  OpenHop* other = earlier != nullptr ? HopOf(host, *earlier) : nullptr;
+  if (other == nullptr || other == &hop || earlier->hop || earlier->thread == job.thread) return;
+  if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
+  if (job.last > other->end + kMillisecond) return;
+  const Nanos lead = (job.began - earlier->began) * (hop.read < other->read ? 1 : -1);
+  if (BeganAfter(host, job, hop) && BeganAfter(host, *earlier, *other) &&
+      lead <= job.finished - earlier->finished) {
+    return;
+  }
+  Reparent(host, job, host.jobs.Find(other->job));
+  Reparent(host, *earlier, host.jobs.Find(hop.job));
+  thread.last_handed_back = earlier->self;
+}
+
+}  // namespace
+
+void StartServing(Host& host, Thread& reader, OpenHop& hop) {
+  ++reader.serving;
+  reader.reads_requests = true;
+  Process& process = host.processes[hop.process];
+  process.seen = host.now;
+  if (process.serving.size() < kMaxServing) process.serving.push_back(hop.self);
+}
+
+void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
+  Job* job = FindReplyJob(host, thread, hop);
+  if (job == nullptr) {
+    job = host.jobs.Find(hop.job);
+  } else if (HopOf(host, *job) != &hop) {
+    Swap(host, *job, hop);
+  }
+  job->sure &= job->thread == thread.id && thread.serving <= 1;
+  job->confirmed = true;
+  job->ticket = 0;
+  thread.replies = true;
+  thread.forked = false;
+  if (hop.serving) {
+    if (!job->calls.empty()) host.processes[hop.process].habits.NoteGrowth(Growth(host, *job, hop));
+    ReleaseBusyHelpers(host, hop);
+    if (job->finished != 0) {
+      CheckOrderOfStarts(host, thread, *job, hop);
+      job = host.jobs.Find(hop.job);
+    }
+  }
+  MarkOutput(host, thread, *job);
+}
+
+void StopServing(Host& host, OpenHop& hop) {
+  if (!std::exchange(hop.serving, false)) return;
+  if (Thread* reader = host.threads.Find(hop.reader)) reader->serving -= reader->serving > 0;
+  std::vector<Ref<OpenHop>>& serving = host.processes[hop.process].serving;
+  if (const auto found = std::ranges::find(serving, hop.self); found != serving.end()) {
+    serving.erase(found);
+  }
+}
+
+}  // namespace stitch::slice

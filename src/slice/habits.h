@@ -1,0 +1,41 @@
+// What a process usually does for a request. It breaks ties between requests that could each have
+// caused the same call, and never proves a link.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace stitch::slice {
+
+// The mean of about the last 32 counts. Giving a call to the wrong request does not change it.
+struct RecentMean {
+  static constexpr int32_t kOne = 1024;
+
+  void Add(size_t count) {
+    samples = std::min(samples + 1, 32);
+    mean += (static_cast<int32_t>(std::min<size_t>(count, 1000)) * kOne - mean) / samples;
+  }
+  size_t Rounded() const { return (mean + kOne / 2) / kOne; }
+
+  int32_t mean = 0;
+  int32_t samples = 0;
+};
+
+struct Habits {
+  // It makes one call for a request at most, as a proxy does.
+  bool Forwards() const { return calls.mean <= RecentMean::kOne * 9 / 8; }
+
+  // `growth` is by how much a request's first call was longer than the request.
+  void NoteGrowth(int32_t bytes) {
+    agreement = std::clamp(agreement + (bytes == growth ? 1 : -3), 0, 32);
+    if (agreement == 0) growth = bytes;
+  }
+  bool KnowsGrowth() const { return agreement >= 8; }
+
+  RecentMean calls;
+  RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
+  int32_t growth = 0;
+  int32_t agreement = 0;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,111 @@
+#include "slice/helpers.h"
+
+#include <span>
+
+#include "slice/inputs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr Nanos kRoleLasts = 10 * kSecond;
+constexpr size_t kMaxCandidates = 64;
+
+size_t CountHelperCalls(const Host& host, const Job& job) {
+  size_t count = job.task ? job.calls.size() : 0;
+  for (const Ref<Job> child : job.children) count += CountHelperCalls(host, *host.jobs.Find(child));
+  return count;
+}
+
+// The latest of the tasks under `job` that no wake has confirmed and that passes `test`.
+template <typename Test>
+Job* FindTask(const Host& host, const Job& job, const Test& test) {
+  for (auto ref = job.children.rbegin(); ref != job.children.rend(); ++ref) {
+    Job& child = *host.jobs.Find(*ref);
+    if (child.task && !child.confirmed && !child.calls.empty() && test(child)) return &child;
+    if (Job* task = FindTask(host, child, test)) return task;
+  }
+  return nullptr;
+}
+
+std::span<const Ref<OpenHop>> Candidates(const Process& process) {
+  return std::span(process.serving).first(std::min(process.serving.size(), kMaxCandidates));
+}
+
+// The first job of the oldest request that has had fewer calls from helpers than is usual.
+Job* OldestOwed(Host& host, const Process& process, size_t usual) {
+  for (const Ref<OpenHop> ref : Candidates(process)) {
+    const OpenHop& hop = *host.hops.Find(ref);
+    const Thread* reader = host.threads.Find(hop.reader);
+    Job& first = *host.jobs.Find(hop.job);
+    if (reader != nullptr && reader->serving == 1 && CountHelperCalls(host, first) < usual) {
+      return &first;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+bool TakesTasks(const Host& host, const Thread& thread) {
+  return IsHelper(thread) && !thread.posts && thread.tasked != 0 &&
+         host.now - thread.tasked < kRoleLasts;
+}
+
+Job* JobForHelper(Host& host, Thread& thread) {
+  if (!TakesTasks(host, thread)) return nullptr;
+  const Process& process = host.processes[thread.info.process];
+  const size_t usual = process.habits.helper_calls.Rounded();
+  Job* current = CurrentJob(host, thread);
+  if (current != nullptr) current->task = true;
+  if (usual == 0) return current;
+  Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
+  if (current != nullptr && current->waiting > 0) return current;
+  if (parent == nullptr || CountHelperCalls(host, *parent) >= usual) {
+    if (Job* owed = OldestOwed(host, process, usual)) parent = owed;
+  }
+  if (parent == nullptr || parent == current) return current;
+  // Nothing shows where one task ends and the next begins, so each call can be moved by itself.
+  Job& task =
+      current != nullptr && current->calls.empty() ? *current : AddJob(host, thread, nullptr);
+  if (&RootOf(host, task) != parent) Reparent(host, task, parent);
+  task.task = true;
+  return &task;
+}
+
+void ConfirmTask(Host& host, Job& task, Job& owner) {
+  Job& root = RootOf(host, owner);
+  Job& former = RootOf(host, task);
+  task.confirmed = true;
+  if (&former == &root) return;
+  Reparent(host, task, &root);
+  const OpenHop* other = host.hops.Find(former.hop);
+  const size_t usual = host.processes[task.process].habits.helper_calls.Rounded();
+  if (other == nullptr || CountHelperCalls(host, root) <= usual) return;
+  const auto fits = [&](const Job& job) { return BeganAfter(host, job, *other); };
+  if (Job* surplus = FindTask(host, root, fits)) Reparent(host, *surplus, &former);
+}
+
+void ReleaseBusyHelpers(Host& host, OpenHop& hop) {
+  const Process& process = host.processes[hop.process];
+  if (process.habits.helper_calls.Rounded() == 0) return;
+  Job& first = *host.jobs.Find(hop.job);
+  for (const Ref<OpenHop> ref : Candidates(process)) {
+    const OpenHop& other = *host.hops.Find(ref);
+    if (&other == &hop) continue;
+    Job& other_first = *host.jobs.Find(other.job);
+    for (size_t moves = 0; moves < kMaxCandidates; ++moves) {
+      Job* busy = FindTask(host, first, [&](const Job& job) {
+        return job.waiting > 0 && BeganAfter(host, job, other);
+      });
+      if (busy == nullptr) break;
+      Job* done = FindTask(host, other_first, [&](const Job& job) {
+        return job.waiting == 0 && BeganAfter(host, job, hop);
+      });
+      if (done == nullptr) break;
+      Reparent(host, *busy, &other_first);
+      Reparent(host, *done, &first);
+    }
+  }
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,23 @@
+// Threads that make calls for a request that another thread is serving, as an executor's do. They
+// write no reply, so only wakes, order and the process's habits say whom they work for.
+#pragma once
+
+#include "slice/host.h"
+
+namespace stitch::slice {
+
+inline bool IsHelper(const Thread& thread) { return !thread.reads_requests && !thread.replies; }
+
+// Whether a request's thread has lately given this one work, which a background thread never gets.
+bool TakesTasks(const Host& host, const Thread& thread);
+
+// The job for a call that the thread now begins, if it takes tasks and a request is owed one.
+Job* JobForHelper(Host& host, Thread& thread);
+
+// The helper's `task` has woken the thread that works on `owner`, and so is part of that.
+void ConfirmTask(Host& host, Job& task, Job& owner);
+
+// The hop is being answered, so a task that is still under way was probably another request's.
+void ReleaseBusyHelpers(Host& host, OpenHop& hop);
+
+}  // namespace stitch::slice
