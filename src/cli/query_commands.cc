@@ -18,7 +18,7 @@ class Printer : public Source {
   using Render = std::string (*)(std::string_view line);
 
   Printer(CLI::App& command, Render render, From from = From::kEither)
-      : Source(command, command.get_name(), from), render_(render) {
+      : Source(command, from), render_(render) {
     command.add_flag("--json", json_, "Print JSON, one object a line");
   }
 
@@ -33,7 +33,7 @@ class Printer : public Source {
       }
       last = line;
     });
-    if (std::fflush(stdout) != 0) throw Error("cannot write the answer to standard output");
+    FlushOutput();
     return last;
   }
 
@@ -71,7 +71,7 @@ Command::Run DeclareWhy(CLI::App& command) {
   printer->AddRange();
   printer->AddParameter("baseline", "A..B", "What to compare with; by default the calm before");
   printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
-  printer->AddParameter("entry", "TIER", "Only requests that entered at this tier");
+  printer->AddEntry();
   auto* watch =
       command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
   command.footer(
@@ -99,7 +99,7 @@ Command::Run DeclareRequests(CLI::App& command) {
 
 Command::Run DeclareShow(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, ShowText);
-  printer->AddParameter("id", "ID", "A request's id, from why or requests", true)->required();
+  printer->AddId();
   command.footer("Example:\n  stitch show --input recordings/ d679b6609c41e07a5b3d2f68");
   return Printing(printer);
 }

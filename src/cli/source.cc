@@ -7,8 +7,7 @@
 
 namespace stitch {
 
-Source::Source(CLI::App& command, std::string question, From from)
-    : command_(command), question_{std::move(question)} {
+Source::Source(CLI::App& command, From from) : command_(command), question_{command.get_name()} {
   AddClusterFlags(command, cluster_)->required(from == From::kCluster);
   if (from == From::kCluster) return;
   command.add_option("--input", inputs_, "A recording or a folder of them, instead of a cluster")
@@ -24,6 +23,14 @@ CLI::Option* Source::AddParameter(const std::string& name, const std::string& ty
   const auto set = [this, key](const std::string& value) { question_.parameters[key] = value; };
   return command_.add_option_function<std::string>(positional ? name : "--" + name, set, help)
       ->type_name(type);
+}
+
+void Source::AddId() {
+  AddParameter("id", "ID", "A request's id, from why or requests", true)->required();
+}
+
+void Source::AddEntry() {
+  AddParameter("entry", "TIER", "Only requests that entered at this tier");
 }
 
 void Source::AddRange() {
@@ -45,6 +52,10 @@ Answerer& Source::Open() {
     throw UsageError("{} needs --cluster ADDR or --input PATH", command_.get_name());
   }
   return *answerer_;
+}
+
+void FlushOutput() {
+  if (std::fflush(stdout) != 0) throw Error("cannot write the answer to standard output");
 }
 
 }  // namespace stitch

@@ -16,13 +16,15 @@ class Source {
  public:
   enum class From : uint8_t { kEither, kCluster };
 
-  // Adds --cluster and --input.
-  Source(CLI::App& command, std::string question, From from = From::kEither);
+  // Adds --cluster and --input. The question has the command's name.
+  explicit Source(CLI::App& command, From from = From::kEither);
 
   // Adds --NAME, or with `positional` NAME, as a parameter of the question.
   CLI::Option* AddParameter(const std::string& name, const std::string& type,
                             const std::string& help, bool positional = false);
+  void AddId();
   void AddRange();
+  void AddEntry();
   void AddSlowerThan();
 
   // Connects, or stitches the recordings, at the first call.
@@ -37,5 +39,8 @@ class Source {
   std::unique_ptr<Results> results_;
   std::unique_ptr<Answerer> answerer_;
 };
+
+// Throws Error if standard output could not be written.
+void FlushOutput();
 
 }  // namespace stitch

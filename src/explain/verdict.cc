@@ -74,6 +74,31 @@ double Rate(const Period& period, const Verdict::Side& side) {
   return static_cast<double>(side.requests) / static_cast<double>(std::max<Window>(end - begin, 1));
 }
 
+// When a stall ends, all that it held up runs at once and contends with itself. So a small rise in
+// the wait for a CPU or a worker on the stalled host, behind no one thread, belongs to the stall.
+void AbsorbAftermath(std::vector<Cause>& causes) {
+  if (causes.empty()) return;
+  Cause& stall = causes[0];
+  const Kind kind = stall.owner.kind;
+  if (stall.owner.host.empty() ||
+      (kind != Kind::kLock && kind != Kind::kWait && kind != Kind::kThrottled))
+    return;
+  const double most = stall.ns / 4;
+  const Owner stalled = stall.owner;
+  const auto rest = std::ranges::stable_partition(causes, [&](const Cause& cause) {
+    const Owner& owner = cause.owner;
+    return (owner.kind != Kind::kRunqueue && owner.kind != Kind::kQueue) || cause.ns > most ||
+           owner.host != stalled.host || owner.holder_tid != 0 ||
+           (owner.holder_pid != 0 && owner.holder_pid != stalled.pid);
+  });
+  for (const Cause& aftermath : rest) {
+    stall.ns += aftermath.ns;
+    stall.via.push_back({.owner = aftermath.owner, .ns = aftermath.ns});
+  }
+  causes.erase(rest.begin(), rest.end());
+  std::ranges::stable_sort(stall.via, std::greater(), &Cause::ns);
+}
+
 void Scale(Cause& cause, double factor) {
   cause.share *= factor;
   for (Cause& via : cause.via) via.share *= factor;
@@ -141,6 +166,7 @@ Verdict Explain(const Period& range, const Period& baseline, double percentile, 
     // What got faster leaves the gains larger than the rise, so they share it in proportion.
     const double gains = Total(rise);
     verdict.causes = Narrow(rise, hosts);
+    AbsorbAftermath(verdict.causes);
     for (Cause& cause : verdict.causes) {
       cause.share = std::min(cause.ns / gains, 1.0);
       for (Cause& via : cause.via) via.share = via.ns / gains;

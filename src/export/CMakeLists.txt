@@ -1,1 +1,2 @@
-stitch_library(export DEPS query)
+# OpenSSL comes with gRPC.
+stitch_library(export DEPS query ext_grpc)

@@ -15,6 +15,7 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now);
 Page AnswerShow(Results& results, const Question& question, Nanos now);
 Page AnswerBlame(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);
+Page AnswerExtent(Results& results, const Question& question, Nanos now);
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now);
 Page AnswerAudit(Results& results, const Question& question, Nanos now);
 Page AnswerStatus(const pb::ClusterStatus& status, const Question& question);

@@ -10,7 +10,7 @@ Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
       {"why", AnswerWhy},         {"requests", AnswerRequests}, {"show", AnswerShow},
       {"windows", AnswerWindows}, {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},
-      {"blame", AnswerBlame}};
+      {"extent", AnswerExtent},   {"blame", AnswerBlame}};
   if (const auto at = answers.find(question.name); at != answers.end()) {
     return at->second(results_, question, WallClock());
   }

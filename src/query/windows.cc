@@ -23,6 +23,17 @@ void WriteLatencies(JsonWriter& json, const Histogram& latencies) {
       .Optional("p99_ns", latencies.Percentile(99));
 }
 
+void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
+                 const std::string& note) {
+  json.Field("from_ns", StartOf(range.begin))
+      .Field("to_ns", StartOf(range.end))
+      .Field("oldest_ns", StartOf(extent.windows.begin))
+      .Field("newest_ns", StartOf(extent.windows.end))
+      .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
+      .Field("live", extent.live)
+      .Optional("note", note);
+}
+
 WindowRange DefaultHeatmap(const Extent& extent) {
   const Window length = extent.live ? kDefaultHeatmap : 8 * kDefaultHeatmap;
   return {std::max(extent.windows.begin, extent.windows.end - length), extent.windows.end};
@@ -60,6 +71,18 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
   return page;
 }
 
+Page AnswerExtent(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range"}, now);
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range =
+      Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] { WriteExtent(json, range, extent, note); });
+  return page;
+}
+
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(question, {"range", "columns"}, now);
   const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
@@ -89,14 +112,8 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   Page page;
   JsonWriter json(page.lines);
   json.Line([&] {
-    json.Field("from_ns", StartOf(range.begin))
-        .Field("to_ns", StartOf(range.end))
-        .Field("step_ns", StartOf(step))
-        .Field("oldest_ns", StartOf(extent.windows.begin))
-        .Field("newest_ns", StartOf(extent.windows.end))
-        .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
-        .Field("live", extent.live)
-        .Optional("note", note);
+    WriteExtent(json, range, extent, note);
+    json.Field("step_ns", StartOf(step));
     WriteLatencies(json, all);
     json.Objects("columns", columns, [&](const auto& entry) {
       const auto& [first, column] = entry;

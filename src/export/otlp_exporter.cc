@@ -1,0 +1,129 @@
+#include "export/otlp_exporter.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/log.h"
+#include "export/spans.h"
+#include "query/words.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kBatchSpans = 4096;
+constexpr Nanos kFirstBackoff = 250 * kMillisecond;
+constexpr Nanos kLongestBackoff = 30 * kSecond;
+
+struct Stopped {};
+
+// As the OTLP specification lists them. Any other failure would only repeat.
+bool MayRetry(unsigned status) {
+  return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
+}
+
+class Exporter {
+ public:
+  Exporter(Answerer& answerer, const Receiver& receiver, Nanos patience, const Pause& pause)
+      : answerer_(answerer), receiver_(receiver), patience_(patience), pause_(pause) {}
+
+  // A span cannot be taken back, so only final windows go.
+  void Send(Question question, WindowRange range) {
+    if (range.begin >= range.end) return;
+    question.parameters["range"] = RangeText(range);
+    SpanBatch batch;
+    ForEachLine(answerer_, question, [&](std::string_view line) {
+      batch.Add(line);
+      if (batch.spans() < kBatchSpans) return;
+      Deliver(batch);
+      batch = {};
+    });
+    if (batch.spans() > 0) Deliver(batch);
+  }
+
+  const ExportCounts& counts() const { return counts_; }
+
+ private:
+  void Deliver(const SpanBatch& batch) {
+    const std::string body = batch.Encode();
+    const Nanos start = SteadyClock();
+    for (Nanos backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
+      if (pause_(0)) throw Stopped();
+      const PostReply reply = PostProtobuf(receiver_, body);
+      if (!MayRetry(reply.status)) return Count(reply, batch.spans());
+      const std::string why =
+          reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
+      const Nanos wait =
+          std::max(reply.retry_after, std::uniform_int_distribution(backoff / 2, backoff)(random_));
+      if (wait > patience_ - (SteadyClock() - start))
+        throw Error("{} takes no spans: {}", receiver_.url, why);
+      Log("{}: {}; trying again in {}", receiver_.url, why, DurationText(wait));
+      if (pause_(wait)) throw Stopped();
+    }
+  }
+
+  void Count(const PostReply& reply, uint64_t spans) {
+    otlp::ExportResponse response;
+    uint64_t rejected = spans;
+    if (reply.status / 100 == 2) {
+      const bool parsed = response.ParseFromString(reply.body);
+      rejected =
+          parsed ? std::min<uint64_t>(response.partial_success().rejected_spans(), spans) : 0;
+    }
+    if (rejected > 0) {
+      Log("{} rejected {} spans with status {} {}", receiver_.url, rejected, reply.status,
+          Printable(response.partial_success().error_message()));
+    }
+    counts_.sent += spans - rejected;
+    counts_.rejected += rejected;
+  }
+
+  Answerer& answerer_;
+  const Receiver& receiver_;
+  Nanos patience_;
+  const Pause& pause_;
+  std::minstd_rand random_{std::random_device()()};
+  ExportCounts counts_;
+};
+
+// The final part of the question's range.
+WindowRange FinalPart(Answerer& answerer, const Question& question) {
+  Question extent{"extent"};
+  if (question.parameters.contains("range"))
+    extent.parameters["range"] = question.parameters.at("range");
+  const auto answer = nlohmann::json::parse(answerer.Ask(extent).lines);
+  if (!answer["note"].is_null()) LogLine(answer["note"].get<std::string>());
+  return {WindowOf(answer["from_ns"]),
+          std::min(WindowOf(answer["to_ns"]), WindowOf(answer["final_before_ns"]))};
+}
+
+}  // namespace
+
+ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
+                        bool follow, Nanos patience, const Pause& pause) {
+  question.name = "requests";
+  Exporter exporter(answerer, receiver, follow ? INT64_MAX : patience, pause);
+  WindowRange range = FinalPart(answerer, question);
+  if (follow && !question.parameters.contains("range")) range.begin = range.end;
+  try {
+    exporter.Send(question, range);
+    for (Window next = range.end; follow && !pause(kSecond);) {
+      try {
+        range = FinalPart(answerer, {});
+        // Left to the cluster, which says so if a part has expired while the receiver was away.
+        exporter.Send(question, {next, range.end});
+        next = std::max(next, range.end);
+      } catch (const NotFound& error) {
+        LogLine(error.what());
+        next = std::max(next, range.begin);
+      } catch (const Error& error) {
+        LogLine(error.what());
+      }
+    }
+  } catch (const Stopped&) {
+    Log("stopped with spans unsent");
+  }
+  return exporter.counts();
+}
+
+}  // namespace stitch
