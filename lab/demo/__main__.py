@@ -52,7 +52,8 @@ def save_recording(folder: Path, options: argparse.Namespace) -> None:
 def can_trace() -> bool:
     doctor = subprocess.run([STITCH, "doctor"], capture_output=True, text=True)
     if doctor.returncode != 0:
-        say(f"BPF may not be loaded here (try as root):\n{doctor.stdout}{doctor.stderr}")
+        missing = [line for line in doctor.stdout.splitlines() if not line.startswith("ok")]
+        say("\n".join(["BPF may not be loaded here (try as root):", *missing, doctor.stderr]))
     return doctor.returncode == 0
 
 

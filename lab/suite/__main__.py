@@ -2,54 +2,14 @@
 
 import argparse
 import re
-import shutil
 import sys
-from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 from subprocess import TimeoutExpired
-from typing import Union
 
-from lab.grade.product import Source
-from lab.grade.report import Report, grade
-from lab.grade.truth import Truth
-from lab.suite.distortions import TRUE_CLOCKS
-from lab.suite.record import DONE, record
+from lab.suite.job import Job
 from lab.suite.scenario import SCENARIOS, Purpose
 from lab.suite.table import Results, format_table, target_rows
-
-
-def outlines(source: Source) -> Counter[str]:
-    """The graphs, with ids and times left aside."""
-    fields = "host", "client", "tids", "parent", "evidence"
-    return Counter(
-        str([[hop[name] for name in fields] for hop in graph["hops"]])
-        for graph in source.lines("requests")
-    )
-
-
-@dataclass(frozen=True)
-class Job:
-    name: str
-    seed: int
-    folder: Path
-
-    def run(self) -> Union[Report, str]:
-        """The report, or why there is none."""
-        try:
-            if not (self.folder / DONE).exists():
-                shutil.rmtree(self.folder, ignore_errors=True)
-                record(self.name, self.seed, self.folder)
-            source = Source("--input", str(self.folder))
-            report = grade(Truth.load(self.folder), source)
-            if (self.folder / TRUE_CLOCKS).exists():
-                before = outlines(Source("--input", str(self.folder / TRUE_CLOCKS)))
-                changed = (before - outlines(source)).total()
-                report.counts.update(skewed=before.total(), changed_by_clocks=changed)
-            return report
-        except (RuntimeError, TimeoutExpired) as error:
-            return str(error)
 
 
 def parse_options() -> argparse.Namespace:
@@ -72,7 +32,7 @@ def plan(options: argparse.Namespace) -> list[Job]:
         if re.search(options.only, name)
         or options.only in (scenario.purpose.value, scenario.shape.name.lower())
     ]
-    return [job for job in jobs if not options.regrade or (job.folder / DONE).exists()]
+    return [job for job in jobs if not options.regrade or job.recorded()]
 
 
 def main() -> int:
@@ -80,9 +40,11 @@ def main() -> int:
     jobs = plan(options)
     results: Results = []
     with ProcessPoolExecutor(options.jobs) as pool:
-        for job, report in zip(jobs, pool.map(Job.run, jobs)):
-            if isinstance(report, str):
-                print(f"{job.folder.name}: FAILED: {report}", flush=True)
+        for job, future in [(job, pool.submit(job.run)) for job in jobs]:
+            try:
+                report = future.result()
+            except (RuntimeError, TimeoutExpired) as error:
+                print(f"{job.folder.name}: FAILED: {error}", flush=True)
                 continue
             scenario = SCENARIOS[job.name]
             results.append((scenario, report))

@@ -122,7 +122,7 @@ def disk_limiter(run: Run, pid: int, writes: int) -> Callable[[], object]:
 
 
 def set_wall_clock(run: Run, host: str, seconds: float) -> None:
-    """Puts the wall clock of a host's collector off by so much. The first call precedes its start."""
+    """Puts the wall clock of a host's collector off by so much. Call it first before the start."""
     offset = run.scratch / f"{host}.clock"
     offset.with_suffix(".new").write_text(f"{seconds:+}\n")
     offset.with_suffix(".new").replace(offset)

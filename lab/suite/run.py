@@ -62,7 +62,7 @@ class Run(ExitStack):
         folder.mkdir(parents=True, exist_ok=True)
         self.folder = folder.resolve()
         self.seed = seed
-        self.random = random.Random(f"{folder.name}/{seed}")
+        self.random = random.Random(f"{folder.name}/{seed}")  # Each scenario draws apart.
         self.scratch = Path(self.enter_context(TemporaryDirectory(prefix="stitch-lab-")))
         self.scratch.chmod(0o1777)  # Some servers give up root.
         self.collector_environment: dict[str, dict[str, str]] = {}  # By host.

@@ -29,7 +29,8 @@ function openRedis(backend) {
   const socket = net.connect({host, port, noDelay: true});
   socket.waiting = [];
   socket.on('data', (data) => {
-    for (const byte of data) if (byte === 10) socket.waiting.shift()();
+    for (const byte of data)
+      if (byte === 10) socket.waiting.shift()();
   });
   return socket;
 }
@@ -73,7 +74,9 @@ function makeTrouble() {
 }
 
 const [host, port] = config.listen.split(':');
-(config.http2 ? http2 : http).createServer({keepAliveTimeout: 60000, noDelay: true}, answer).listen(port, host);
+(config.http2 ? http2 : http)
+    .createServer({keepAliveTimeout: 60000, noDelay: true}, answer)
+    .listen(port, host);
 setInterval(flush, 200);
 if (config.trouble) setInterval(makeTrouble, 300);
 process.on('SIGTERM', () => {

@@ -1,0 +1,33 @@
+"""`make demo`, from the kernel and from the recording that ships."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+def verdict(*flags):
+    """The demonstration itself fails unless the application's log bears its verdict out."""
+    done = subprocess.run(
+        [sys.executable, "-m", "lab.demo", *flags],
+        cwd=Path(__file__).parents[1],
+        capture_output=True,
+        text=True,
+        timeout=600,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert ("Replaying" in done.stderr) == ("--replay" in flags)
+    return done.stdout.splitlines()[0]
+
+
+@pytest.mark.parametrize(
+    "seed, host, holder", [(2, "ledger-2", "compactor"), (3, "order-1", "rates-refresh")]
+)
+def test_live(tracing_works, seed, host, holder):
+    sentence = verdict(f"--seed={seed}", f"--culprit={host}")
+    assert host in sentence and holder in sentence and "lock" in sentence
+
+
+def test_replayed():
+    assert "compactor" in verdict("--replay")
