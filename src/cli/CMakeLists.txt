@@ -1,4 +1,5 @@
 stitch_program(stitch
+  admin
   collector
   explain
   http

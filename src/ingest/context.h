@@ -15,6 +15,7 @@ struct IngestContext {
   Peers& peers;
   Storage& storage;
   Flow& flow;
+  Budget& budget;
   const NodeOptions& options;
   pb::NodeCounters& counters;
   uint64_t incarnation = 0;

@@ -14,11 +14,10 @@ constexpr Nanos kTickInterval = 50 * kMillisecond;
 
 IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& control, Peers& peers,
                          Budget& budget, const NodeOptions& options, Task on_progress)
-    : budget_(budget),
-      on_progress_(std::move(on_progress)),
+    : on_progress_(std::move(on_progress)),
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
-      context_{loop, network, control, peers, storage_, flow_, options, counters_},
+      context_{loop, network, control, peers, storage_, flow_, budget, options, counters_},
       replicas_(context_) {
   control.OnState([this] { FollowState(); });
   control.OnSeal([this] { replicas_.FollowSeal(); });
@@ -65,8 +64,8 @@ void IngestPlane::Tick() {
     owner->Advance();
     record_bytes += owner->slicing().memory_bytes();
   }
-  budget_.Set(Budget::kRecordMemory, record_bytes);
-  budget_.Set(Budget::kBatchMemory, replicas_.cached_bytes());
+  context_.budget.Set(Budget::kRecordMemory, record_bytes);
+  context_.budget.Set(Budget::kBatchMemory, replicas_.cached_bytes());
 }
 
 void IngestPlane::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,

@@ -37,7 +37,6 @@ class IngestPlane {
   void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
               Network::Respond respond, bool synced);
 
-  Budget& budget_;
   Task on_progress_;
   pb::NodeCounters counters_;
   Storage storage_;

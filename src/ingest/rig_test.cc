@@ -1,5 +1,6 @@
 #include "ingest/rig_test.h"
 
+#include "protocol/methods.h"
 #include "slice/trace_test.h"
 
 namespace stitch {
@@ -46,16 +47,8 @@ Rig::Rig(Options options)
     : world(options.seed), options_(std::move(options)), client_(world.AddMachine("client")) {
   client_.Start([](sim::Process&) { return nullptr; });
   for (int i = 0; i < options_.nodes; ++i) AddNode();
-  world.on_transaction = [this](MetaStore::Transaction& transaction) {
-    // Each seal is looked at before the next can replace it.
-    if (transaction.writes.empty()) return;
-    const auto entry = world.etcd.entries.find("stitch/control/head/seal");
-    if (entry == world.etcd.entries.end()) return;
-    seal_.ParseFromString(entry->second.value);
-    for (const TenureWindow& found : std::exchange(proposals_[seal_.payload()], {})) {
-      sealed[found.tenure][found.window] = found.records;
-    }
-  };
+  // Each seal is looked at before the next can replace it.
+  world.on_transaction = [this](MetaStore::Transaction&) { ObserveSeal(); };
   Tick();
   world.RunUntil([&] { return Whole(); }, 10 * kSecond);
   start_ = world.now();
@@ -105,9 +98,38 @@ Backbone* Rig::BackboneOf(const sim::Machine& machine) const {
 
 sim::Machine& Rig::MachineOf(NodeId id) { return *world.Find(AddressOf(state_, id)); }
 
-sim::Machine& Rig::BystanderOf(int host) {
-  return **std::ranges::find_if(
-      nodes_, [&](auto* node) { return node != &OwnerOf(host) && node != &FollowerOf(host); });
+pb::OpenRequest Rig::OpenRequestOf(int host) const {
+  const BatchHeader first = ReadBatchHeader(hosts[host].batches[0].view());
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  pb::OpenRequest::Stream& stream = *request.add_streams();
+  stream.set_stream(first.stream);
+  stream.set_host(first.host);
+  stream.set_begin(first.begin + first.clock_offset);
+  return request;
+}
+
+pb::AppendRequest Rig::AppendRequestOf(int host) const {
+  pb::AppendRequest request;
+  request.set_version(kIngestVersion);
+  request.set_stream(hosts[host].stream);
+  return request;
+}
+
+void Rig::Retire(int host) {
+  pb::RetireRequest request;
+  request.set_host(hosts[host].name);
+  EXPECT_EQ(Ask<pb::AdminReply>(node(0), kRetireMethod, request).status(), pb::AdminReply::STARTED);
+  EXPECT_TRUE(world.RunUntil([&] { return TenureOf(host).ending() == pb::RETIRED; }, 2 * kSecond));
+}
+
+void Rig::Isolate(const sim::Machine& machine) {
+  world.blocked.insert({machine.address(), sim::kEtcd});
+  for (const sim::Machine* other : nodes_) {
+    if (other == &machine) continue;
+    world.blocked.insert({machine.address(), other->address()});
+    world.blocked.insert({other->address(), machine.address()});
+  }
 }
 
 const pb::Tenure& Rig::TenureOf(int host) const {
@@ -117,7 +139,8 @@ const pb::Tenure& Rig::TenureOf(int host) const {
       ->second;
 }
 
-pb::NodeCounters Rig::Counters(const sim::Machine& machine) const {
+pb::NodeCounters Rig::Counters(const sim::Machine& machine) {
+  world.RunFor(250 * kMillisecond);  // For the next beat.
   const pb::ClusterStatus status = BackboneOf(machine)->Status();
   return std::ranges::find(status.nodes(), status.answered_by(), &pb::ClusterStatus::Node::id)
       ->counters();
@@ -143,8 +166,18 @@ void Rig::Observe(const Backbone& backbone) {
   for (const pb::Tenure& tenure : state_.roster()) tenures[tenure.id()] = tenure;
 }
 
+void Rig::ObserveSeal() {
+  const auto entry = world.etcd.entries.find("stitch/control/head/seal");
+  if (entry == world.etcd.entries.end()) return;
+  seal_.ParseFromString(entry->second.value);
+  for (const TenureWindow& found : std::exchange(proposals_[seal_.payload()], {})) {
+    sealed[found.tenure][found.window] = found.records;
+  }
+}
+
 void Rig::Tick() {
   world.After(kTickInterval, [this] { Tick(); });
+  ObserveSeal();
   for (sim::Machine* node : nodes_) {
     peak_disk = std::max(peak_disk, node->disk().UsedBytes());
     if (const Backbone* backbone = BackboneOf(*node)) {
@@ -206,11 +239,11 @@ void Rig::TrySeal() {
   }
 }
 
-Nanos Rig::TimeToResume() {
+Nanos Rig::TimeToResume(size_t first_host) {
   const Nanos from = world.now();
   std::vector<uint64_t> sent;
   for (const Host& host : hosts) sent.push_back(host.shipper->counts().sent);
-  for (size_t i = 0; i < hosts.size(); ++i) {
+  for (size_t i = first_host; i < hosts.size(); ++i) {
     world.RunUntil([&] { return hosts[i].acknowledged() > sent[i]; }, 60 * kSecond);
   }
   return world.now() - from;

@@ -54,10 +54,8 @@ class Rig {
   const pb::Tenure& TenureOf(int host) const;
   sim::Machine& OwnerOf(int host) { return MachineOf(TenureOf(host).owner()); }
   sim::Machine& FollowerOf(int host) { return MachineOf(TenureOf(host).follower()); }
-  // A node that is neither.
-  sim::Machine& BystanderOf(int host);
   Window sealed_before() const { return seal_.sealed_before(); }
-  pb::NodeCounters Counters(const sim::Machine& machine) const;
+  pb::NodeCounters Counters(const sim::Machine& machine);
   // Every node runs, and every tenure has two whole copies on nodes that have not restarted since.
   bool Whole() const;
 
@@ -73,7 +71,14 @@ class Rig {
     return *reply;
   }
   // How long it takes until each host has had more acknowledged than it has sent by now.
-  Nanos TimeToResume();
+  Nanos TimeToResume(size_t first_host = 0);
+  // Requests as the host's collector would first send them.
+  pb::OpenRequest OpenRequestOf(int host) const;
+  pb::AppendRequest AppendRequestOf(int host) const;
+  // Runs until the host's tenure has ended.
+  void Retire(int host);
+  // Cuts every link of the node.
+  void Isolate(const sim::Machine& machine);
   // Runs until all is sent, sealed and off the roster. Then checks that each batch was in exactly
   // one tenure, that the sealed records are those of a run without faults, and that the totals
   // agree.
@@ -94,6 +99,7 @@ class Rig {
   void AddHost();
   void Tick();
   void Observe(const Backbone& backbone);
+  void ObserveSeal();
   void TrySeal();
   ::testing::AssertionResult Check(const Host& host) const;
 

@@ -104,7 +104,10 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   // New batches would wait too long behind a replay to be worth their memory.
   copy_.CacheFrom(position() < replay_before_ ? UINT64_MAX : position());
   StoreSnapshot();
-  if (!running_ && !at_.finished()) Slice(limit, truncate);
+  if (running_ || at_.finished()) return;
+  const bool yields = context_.flow.RecordsMustSpill() && !context_.flow.Urgent(tenure_) &&
+                      position() >= replay_before_;
+  yields ? Slice(position(), false) : Slice(limit, truncate);
 }
 
 bool Slicing::Pressed() const {
@@ -139,7 +142,8 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
     context_.loop.Offload(
-        Loop::Pool::kCompute, [job] { job->Run(); }, lifetime_.Guard([this, job] { Sliced(*job); }));
+        Loop::Pool::kCompute, [job] { job->Run(); },
+        lifetime_.Guard([this, job] { Sliced(*job); }));
   }));
 }
 
@@ -152,6 +156,7 @@ void Slicing::Sliced(Job& job) {
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
     record_bytes_ += sliced.records.size();
+    context_.budget.Add(Budget::kRecordMemory, sliced.records.size());
     records_[sliced.window] = std::move(sliced.records);
   }
   if (job.snapshot || at_.finished()) {

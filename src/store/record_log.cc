@@ -32,6 +32,22 @@ std::optional<std::string> Try(const Task& work) {
   }
 }
 
+// Makes a segment durable whose last write may be in the page cache alone. A sync will not do: if
+// an earlier one failed, the pages count as clean.
+void Rewrite(Disk& disk, const LogSegment& segment, const Bytes& contents) {
+  const std::string draft = segment.stem + ".new";
+  Try([&] { disk.Remove(draft); });
+  const auto error = Try([&] {
+    disk.Append(draft, {contents});
+    disk.Sync(draft);
+    disk.Rename(draft, LiveName(segment));
+  });
+  if (!error) return;
+  // A full disk must not keep the node from starting.
+  Try([&] { disk.Remove(draft); });
+  disk.Sync(LiveName(segment));
+}
+
 }  // namespace
 
 std::optional<Bytes> ReadRecord(Disk& disk, const Location& location) {
@@ -75,7 +91,7 @@ int RecordLog::Recover(uint64_t salt, const std::function<void(const Record&, Lo
   salt_ = salt;
   std::multimap<uint64_t, Disk::Entry> files;
   for (const Disk::Entry& entry : disk_.List()) {
-    if (!entry.name.starts_with(name_ + "-")) continue;
+    if (!entry.name.starts_with(name_ + "-") || entry.name.ends_with(".new")) continue;
     uint64_t number = 0;
     std::from_chars(entry.name.data() + name_.size() + 1, entry.name.data() + entry.name.size(),
                     number);
@@ -83,7 +99,7 @@ int RecordLog::Recover(uint64_t salt, const std::function<void(const Record&, Lo
   }
   int unsound = 0;
   for (const auto& [number, entry] : files) {
-    next_number_ = number + 1;
+    next_number_ = number + 2;
     const File file{SegmentOf(number), entry.size};
     if (entry.name == RetiredName(*file.segment)) {
       retired_.push_back(file);
@@ -91,13 +107,8 @@ int RecordLog::Recover(uint64_t salt, const std::function<void(const Record&, Lo
     } else if (entry.name == LiveName(*file.segment)) {
       live_.push_back(file);
       live_bytes_ += file.size;
-      Bytes bytes;
-      // What a killed process wrote last may be only in the page cache.
-      const auto error = Try([&] {
-        disk_.Sync(LiveName(*file.segment));
-        bytes = disk_.Read(LiveName(*file.segment), 0, file.size);
-      });
-      unsound += error.has_value();
+      const Bytes bytes = disk_.Read(entry.name, 0, file.size);
+      if (!files.contains(number + 1)) Rewrite(disk_, *file.segment, bytes);
       unsound += ScanRecords(bytes.view(), file.segment->salt, [&](const Record& record) {
         visit(record, {file.segment, record.offset, static_cast<uint32_t>(record.payload.size())});
       });
@@ -146,8 +157,9 @@ void RecordLog::Commit() {
 void RecordLog::Committed(Group& group) {
   if (group.error) {
     // After a failed sync the kernel may have dropped the pages, and a second sync would succeed
-    // without them. So this file is never written again.
+    // without them. So this file is never written again, and the gap in the numbers marks it.
     open_ = false;
+    ++next_number_;
     ++errors_;
     if (!failing_since_) {
       Log("cannot write the log: {}", *group.error);

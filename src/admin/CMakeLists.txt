@@ -1,0 +1,1 @@
+stitch_library(admin DEPS protocol system)

@@ -1,0 +1,43 @@
+#include "admin/client.h"
+
+#include <future>
+
+#include "base/error.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kTimeout = 10 * kSecond;
+
+}  // namespace
+
+ClusterClient::ClusterClient(const ClusterAccess& cluster)
+    : addresses_(cluster.addresses), network_(OpenNetwork(*loop_, cluster.security)) {}
+
+ClusterClient::~ClusterClient() { loop_->Stop(); }
+
+Message ClusterClient::Call(const std::string& address, std::string_view method,
+                            const Message& request) {
+  const auto done = std::make_shared<std::promise<std::optional<Message>>>();
+  loop_->Await([&] {
+    network_->Call(address, Network::Lane::kBulk, method, request, kTimeout,
+                   [done](std::optional<Message> reply) { done->set_value(std::move(reply)); });
+  });
+  std::optional<Message> reply = done->get_future().get();
+  if (!reply) loop_->Await([&] { throw Error("{}: {}", address, network_->Trouble(address)); });
+  return std::move(*reply);
+}
+
+Message ClusterClient::CallAny(std::string_view method, const Message& request) {
+  std::string troubles;
+  for (size_t i = 0; i < addresses_.size(); ++i) {
+    try {
+      return Call(addresses_[turn_++ % addresses_.size()], method, request);
+    } catch (const Error& error) {
+      troubles += fmt::format("\n  {}", error.what());
+    }
+  }
+  throw Error("no stitcher answered{}", troubles);
+}
+
+}  // namespace stitch
