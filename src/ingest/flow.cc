@@ -26,7 +26,10 @@ uint64_t Flow::DiskAllowance() const {
   return std::clamp<uint64_t>(budget_.limit(Budget::kLogDisk) / 5 / copies_, 1, 32 << 20);
 }
 
-uint64_t Flow::RecordLimit() const { return LimitOf(budget_, Budget::kRecordMemory); }
+uint64_t Flow::RecordLimit() const {
+  // The rest is for the jobs and the writes that are under way.
+  return LimitOf(budget_, Budget::kRecordMemory) / 4 * 3;
+}
 
 Window Flow::LeadOf(const pb::Tenure& tenure) const {
   return control_.Lead(peers_.ProgressOf(tenure).complete_before);

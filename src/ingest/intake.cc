@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "base/log.h"
 #include "protocol/methods.h"
 #include "protocol/rpc.h"
 
@@ -60,11 +59,8 @@ pb::Ending Intake::Proposal() const {
   return replicator_.active() && settled ? Closing() : pb::NOT_ENDED;
 }
 
-void Intake::Close(pb::Ending ending, std::string_view why) {
-  if (Closing() != pb::NOT_ENDED) return;
-  closing_ = ending;
-  Log("ending stream {:016x} of host {:?} before batch {}: {}", tenure_.stream(), tenure_.host(),
-      copy_.received().next_sequence(), why);
+void Intake::Close(pb::Ending ending) {
+  if (Closing() == pb::NOT_ENDED) closing_ = ending;
 }
 
 uint64_t Intake::load() const {
@@ -91,9 +87,10 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
     return;
   }
   if (request.first_sequence() > copy_.received().next_sequence()) {
-    Close(pb::COPIES_LOST, "its collector has had later ones acknowledged, which no disk has now");
+    // Or this node is no longer the owner, in which case its proposal is void.
+    Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
-    Close(pb::UNCLEAN_END, "its collector died");
+    Close(pb::UNCLEAN_END);
   }
   if (!batches.empty() && Closing() == pb::NOT_ENDED) Take(batches, call_->reply);
   call_->wants_committed = copy_.received().next_sequence();
@@ -101,7 +98,9 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
 
 void Intake::Take(const std::vector<Bytes>& batches, Reply& reply) {
   pb::NodeCounters& counters = context_.counters;
-  int64_t credit = std::max(std::exchange(granted_, 0), Credit());
+  // The allowance shrinks when streams are added, and then an earlier grant does too.
+  int64_t credit =
+      std::max(std::min(std::exchange(granted_, 0), context_.flow.Allowance()), Credit());
   size_t taken = 0;
   reply.set_status(Reply::OK);
   try {
@@ -111,8 +110,8 @@ void Intake::Take(const std::vector<Bytes>& batches, Reply& reply) {
     }
   } catch (const Error& error) {
     reply.set_status(Reply::MALFORMED);
-    reply.set_error(fmt::format("batch {} is malformed: {}", copy_.received().next_sequence(),
-                                error.what()));
+    reply.set_error(
+        fmt::format("batch {} is malformed: {}", copy_.received().next_sequence(), error.what()));
     counters.set_refused_malformed(counters.refused_malformed() + 1);
   }
   const size_t refused = batches.size() - taken;
@@ -133,7 +132,8 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   }
   if (header.sequence > tail.next_sequence()) return Reply::RETRY;
   if (tail.last()) throw Error("it follows the stream's last batch");
-  if (header.sequence != tenure_.start().next_sequence() && header.first_event != tail.next_event()) {
+  if (header.sequence != tenure_.start().next_sequence() &&
+      header.first_event != tail.next_event()) {
     throw Error("its events are numbered from {}, not {}", header.first_event, tail.next_event());
   }
   const Nanos lead = ClusterTimeOf(header) - context_.loop.Wall();
@@ -166,9 +166,7 @@ void Intake::Advance() {
   const uint64_t credit = flowing ? Credit() : 0;
   // Time in which the host could not have sent, or kept nobody waiting, is not silence.
   if (credit == 0 || !context_.flow.Urgent(tenure_)) quiet_since_ = now;
-  if (now - quiet_since_ >= context_.options.silence_limit) {
-    Close(pb::SILENT, "it has held up the oldest window in silence for too long");
-  }
+  if (now - quiet_since_ >= context_.options.silence_limit) Close(pb::SILENT);
 
   if (!call_) return;
   if (Proposal() == pb::CLOSED) return Answer(Reply::ENDED, 0);

@@ -45,7 +45,7 @@ class Intake {
   };
 
   pb::Ending Closing() const;
-  void Close(pb::Ending ending, std::string_view why);
+  void Close(pb::Ending ending);
   uint64_t Credit() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);

@@ -1,5 +1,7 @@
 #include "ingest/owner.h"
 
+#include "base/log.h"
+
 namespace stitch {
 
 Owner::Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
@@ -21,6 +23,10 @@ Owner::~Owner() {
 }
 
 void Owner::Follow(const pb::Tenure& tenure) {
+  if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
+    Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
+        tenure.end().next_sequence(), EndingName(tenure.ending()));
+  }
   if (std::exchange(tenure_, tenure).epoch() != tenure.epoch()) {
     replicator_.BeginEpoch();
     intake_.BeginEpoch();

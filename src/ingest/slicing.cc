@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos kSnapshotInterval = 5 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
+// A job's records are counted against the budget only when it ends.
+constexpr uint64_t kJobBatches = 16;
 constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
 
 }  // namespace
@@ -86,9 +88,14 @@ std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const 
   return found;
 }
 
+void Slicing::Charge(int64_t bytes) {
+  record_bytes_ += bytes;
+  context_.budget.Add(Budget::kRecordMemory, bytes);
+}
+
 void Slicing::Forget(Window before) {
   while (!records_.empty() && records_.begin()->first < before) {
-    record_bytes_ -= records_.extract(records_.begin()).mapped().size();
+    Charge(-std::ssize(records_.extract(records_.begin()).mapped()));
   }
 }
 
@@ -123,7 +130,8 @@ bool Slicing::SnapshotDue() const {
 }
 
 void Slicing::Slice(uint64_t limit, bool truncate) {
-  std::vector<Blob> inputs = copy_.Batches(position(), limit, context_.flow.Allowance());
+  std::vector<Blob> inputs = copy_.Batches(position(), std::min(limit, position() + kJobBatches),
+                                           context_.flow.Allowance());
   const uint64_t end = position() + inputs.size();
   truncate &= end >= limit;
   const bool snapshot = SnapshotDue();
@@ -155,8 +163,7 @@ void Slicing::Sliced(Job& job) {
   slicer_ = std::move(job.slicer);
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
-    record_bytes_ += sliced.records.size();
-    context_.budget.Add(Budget::kRecordMemory, sliced.records.size());
+    Charge(std::ssize(sliced.records));
     records_[sliced.window] = std::move(sliced.records);
   }
   if (job.snapshot || at_.finished()) {

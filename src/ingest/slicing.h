@@ -39,6 +39,7 @@ class Slicing {
     Nanos taken_at = 0;
   };
 
+  void Charge(int64_t bytes);
   void Forget(Window before);
   bool Pressed() const;
   bool SnapshotDue() const;
