@@ -59,15 +59,10 @@ void Nemesis::RestartLater(Rig::Server& server) {
   });
 }
 
-void Nemesis::WhenWhole(Task destroy) {
-  const auto calm = [this] {
-    return active_ == 0 && !damaged_ && world_.now() >= calm_since_ + kCalm && world_.now() < end_;
-  };
-  if (!calm()) return;
-  rig_.CheckCopies([this, calm, destroy = std::move(destroy)](bool whole) {
-    world_.running = "nemesis";
-    if (whole && calm()) destroy();
-  });
+void Nemesis::WhenWhole(const Task& destroy) {
+  world_.running = "nemesis";
+  const bool calm = active_ == 0 && !damaged_ && world_.now() >= calm_since_ + kCalm;
+  if (calm && world_.now() < end_ && rig_.Whole()) destroy();
 }
 
 Rig::Server& Nemesis::Victim() { return rig_.servers[world_.Random() % rig_.servers.size()]; }

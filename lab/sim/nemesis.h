@@ -23,7 +23,7 @@ class Nemesis {
   // Counts a fault as active, and undoes it after a random time.
   void UndoLater(Task undo);
   void RestartLater(Rig::Server& server);
-  void WhenWhole(Task destroy);
+  void WhenWhole(const Task& destroy);
   Rig::Server& Victim();
 
   void Kill();

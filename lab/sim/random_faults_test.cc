@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "lab/sim/trial.h"
+#include "results/calls.h"
 
 namespace stitch::trials {
 namespace {
@@ -78,6 +79,8 @@ TEST_P(PowerCuts, AtEveryWriteBreakNoPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, PowerCuts, ::testing::Values(1, 3));
 
+constexpr size_t kPlantedSeeds = 7;
+
 // The bugs are planted around the product, which has no switch for them.
 std::string Violations(const std::function<void(Rig::Options&)>& plant, const Scenario& scenario) {
   std::string violations;
@@ -86,7 +89,7 @@ std::string Violations(const std::function<void(Rig::Options&)>& plant, const Sc
     plant(options);
     return RunTrial(options, scenario);
   };
-  for (const Verdict& verdict : RunTrials(4, kThreads, trial))
+  for (const Verdict& verdict : RunTrials(kPlantedSeeds, kThreads, trial))
     violations += verdict.violation + "\n";
   return violations;
 }
@@ -111,6 +114,19 @@ TEST(PlantedBugs, ASkippedSyncIsCaught) {
   EXPECT_NE(Violations(SkipSyncOf("batches-"), CutAllPowerMidway), "");
   EXPECT_THAT(Violations(SkipSyncOf("result-graphs"), CutAllPowerMidway), ContainsRegex("unknown"));
   EXPECT_NE(Violations(SkipSyncOf("result-residue"), CutAllPowerMidway), "");
+}
+
+TEST(PlantedBugs, AResidueThatIsNotLoadedIsCaught) {
+  const auto forget_residues = [](Rig& rig, Checker& checker) {
+    rig.world.on_call = [](auto&, auto&, std::string_view method, Message& request) {
+      if (method != results::kLoad.name) return;
+      auto load = *Unpack<results::wire::LoadRequest>(request);
+      load.clear_residues();
+      request = Pack(load);
+    };
+    CutAllPowerMidway(rig, checker);
+  };
+  EXPECT_NE(Violations([](auto&) {}, forget_residues), "");
 }
 
 TEST(PlantedBugs, AnEarlySealIsCaught) {

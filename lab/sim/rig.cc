@@ -4,19 +4,12 @@
 
 #include "base/log.h"
 #include "protocol/methods.h"
-#include "results/repairer.h"
 
 namespace stitch::trials {
 namespace {
 
 constexpr Nanos kYear = 365 * 24 * 3600 * kSecond;
 constexpr Nanos kStartLimit = 60 * kSecond;
-
-bool AllCopied(const pb::ClusterStatus& status) {
-  const auto copied = [&](const auto& host) { return host.copies() >= status.copies(); };
-  return std::ranges::all_of(status.nodes(), &pb::ClusterStatus::Node::live) &&
-         std::ranges::all_of(status.hosts(), copied);
-}
 
 }  // namespace
 
@@ -122,24 +115,9 @@ void Rig::Administer(std::string_view method, const std::string& request) {
                          });
 }
 
-void Rig::CheckCopies(const std::function<void(bool whole)>& done) {
-  std::vector<std::string> addresses;
-  for (const Server& server : servers) {
-    if (server.gone) continue;
-    if (!server.ready() || !AllCopied(server.node().Status())) return done(false);
-    addresses.push_back(server.machine.address());
-  }
-  const auto survey = [=, this](std::function<void(results::Atlas)> next) {
-    results::TakeSurvey(client_.process(), addresses, {0, kEndOfTime}, kSecond, std::move(next));
-  };
-  survey([=](const results::Atlas& before) {
-    survey([=](const results::Atlas& atlas) {
-      const auto whole = [&](const std::string& address) {
-        const auto plan = PlanRepair(atlas, before.catalogs, addresses, address, 2);
-        return !plan.needed && plan.lost.empty();
-      };
-      done(before.silent.empty() && atlas.silent.empty() && std::ranges::all_of(addresses, whole));
-    });
+bool Rig::Whole() const {
+  return std::ranges::all_of(servers, [](const Server& server) {
+    return server.gone || (server.ready() && !server.node().Status().repairing());
   });
 }
 

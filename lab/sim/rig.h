@@ -63,9 +63,9 @@ class Rig {
   // These ask some stitcher, again and again, until the thing is done.
   void Drain(const Server& server);
   void Retire(const Host& host);
-  // Calls `done` with whether everything has all its copies, so that a disk can be destroyed.
-  void CheckCopies(const std::function<void(bool whole)>& done);
 
+  // Every stitcher says that everything has all its copies, so that a disk can be destroyed.
+  bool Whole() const;
   // Null if none is ready.
   Server* AnyReady();
   bool Delivered() const;

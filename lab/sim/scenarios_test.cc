@@ -177,6 +177,25 @@ TEST(Scenario, WithOneCopyWipedAndTheOtherAwayTheAnswerIsUnknown) {
   });
 }
 
+TEST(Scenario, WithEveryCopyOfTheResidueGoneSealingGoesOnAndTheAuditShowsIt) {
+  Play({.seed = 2, .nodes = 1}, [](Rig& rig, Checker& checker) {
+    checker.Watch(13 * kSecond);
+    sim::Machine& machine = rig.servers[0].machine;
+    machine.Kill();
+    for (const Disk::Entry& file : machine.disk().List()) {
+      if (file.name.starts_with("result-residue")) machine.disk().Remove(file.name);
+    }
+    machine.Restart();
+    rig.world.RunFor(60 * kSecond);
+    const Audit audit = rig.Reader(rig.servers[0]).GetAudit();
+    EXPECT_TRUE(audit.caught_up);
+    Tally owned = audit.settled.in_graphs;
+    for (const Tally& unmatched : audit.settled.unmatched) owned += unmatched;
+    EXPECT_NE(owned, audit.settled.arrived);
+    EXPECT_THAT(rig.log(), HasSubstr("the audit will not balance"));
+  });
+}
+
 TEST(Scenario, ScrubbingRepairsDamageBeforeTheOtherCopyIsLost) {
   Play({.nodes = 2, .duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Conclude();

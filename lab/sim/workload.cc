@@ -18,11 +18,11 @@ fleet::Options OptionsOf(uint64_t variant, Nanos duration) {
           .seed = variant + 1,
           .shape = deep ? fleet::Shape::kFleet : fleet::Shape::kLean,
           .events_per_second = deep ? 1500.0 : 300.0,
-          // Stalled requests span windows, so that seals leave a residue.
           .incident = variant % 2 == 0 ? fleet::Incident::kStall : fleet::Incident::kLock,
           .incident_from = 0.2,
           .start = sim::kEpoch + 5 * kSecond,
-          .skew = variant < kVariants / 2 ? 5 * kMillisecond : 400 * kMillisecond};
+          // Hops of one request then fall in different windows, and seals leave a residue.
+          .skew = variant == 0 ? 5 * kMillisecond : 900 * kMillisecond};
 }
 
 void StitchDirectly(Workload& workload) {

@@ -77,6 +77,8 @@ class ClusterView {
 
   // A live node that drains stays a member while this is true. It is false at first.
   virtual void SetHoldsResults(bool holds) = 0;
+  // For the status: the epoch in which every final result was last seen with all its copies.
+  virtual void SetResultsWholeIn(std::optional<uint64_t> epoch) = 0;
 };
 
 // How many disks hold whatever is acknowledged or sealed.

@@ -76,6 +76,8 @@ void Cluster(const Json& status, Exposition& out) {
   out.Sample("state", "down", status["nodes"].size() - live);
   out.Family("meta_store_reachable", "1 if this stitcher reaches etcd, or needs none.")
       .Sample(status["meta_store_reachable"] == true);
+  out.Family("repairing", "1 while some batch or final result may lack a copy.")
+      .Sample(status["repairing"] == true);
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
   out.Family("events_acknowledged_total", "Events acknowledged by the cluster.")

@@ -71,7 +71,11 @@ void Backbone::Boot(Disk& disk, Task ready) {
 }
 
 pb::ClusterStatus Backbone::Status() const {
-  return DescribeCluster(control_, peers_, loop_.Wall());
+  pb::ClusterStatus status = DescribeCluster(control_, peers_, loop_.Wall());
+  const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
+  status.set_repairing(results_whole_in_ != status.epoch() ||
+                       std::ranges::any_of(status.hosts(), lacks_a_copy));
+  return status;
 }
 
 void Backbone::Describe(pb::Beat& beat) const {

@@ -42,6 +42,7 @@ class Backbone : public ClusterView {
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
   void SetHoldsResults(bool holds) override { holds_results_ = holds; }
+  void SetResultsWholeIn(std::optional<uint64_t> epoch) override { results_whole_in_ = epoch; }
 
  private:
   void Boot(Disk& disk, Task ready);
@@ -60,6 +61,7 @@ class Backbone : public ClusterView {
   bool ready_ = false;
   bool notifying_ = false;
   bool holds_results_ = false;
+  std::optional<uint64_t> results_whole_in_;
 };
 
 }  // namespace stitch

@@ -41,6 +41,7 @@ void BlockStore::RetryUnread() {
       return true;
     } catch (const Error& error) {
       Log("cannot read stored results: {}", error.what());
+      ++read_errors_;
       return false;
     }
   });
@@ -86,7 +87,7 @@ BlockStore::Write BlockStore::Reserve(const Block& block, uint64_t seal) {
   auto& segments = rows_[block.series].segments;
   const auto after = segments.lower_bound(block.windows.begin);
   SegmentPtr segment = after == segments.begin() ? nullptr : std::prev(after)->second;
-  if (!segment || segment->writing || segment->room == 0 || !segment->damaged.empty() ||
+  if (!segment || segment->writing || segment->room == 0 || !segment->unusable.empty() ||
       segment->info.windows.end != block.windows.begin || segment->info.bytes >= segment_bytes_) {
     segment = std::make_shared<Segment>(
         Segment{.name = fmt::format("{}{:016x}", NamePrefix(block.series), next_name_++),
@@ -144,7 +145,8 @@ std::optional<BlockStore::Segment> BlockStore::Locate(const Series& series, Wind
   const auto& segments = row->second.segments;
   for (auto at = std::reverse_iterator(segments.upper_bound(window)); at != segments.rend(); ++at) {
     Segment segment = *at->second;
-    const Window end = Reach(WindowSet(AsInterval(segment.info.windows)) - segment.damaged, window);
+    const Window end =
+        Reach(WindowSet(AsInterval(segment.info.windows)) - segment.unusable, window);
     if (end == window) continue;
     segment.info.windows.end = end;
     return segment;
@@ -172,7 +174,7 @@ bool BlockStore::ReadSegment(const Segment& segment, Window end, const ReadOptio
       bytes += content.size();
       block.entries.push_back({row.window, row.field, std::move(content)});
     } catch (const Error& error) {
-      MarkDamaged(segment, {row.window, row.window + 1}, error.what());
+      MarkUnusable(segment, {row.window, row.window + 1}, error);
       std::erase_if(block.entries, [&](const Entry& entry) { return entry.window == row.window; });
       end = row.window;
     }
@@ -197,7 +199,7 @@ std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) 
       index.ScanBlock(disk_, segment.name, segment.info.series);
     }
   } catch (const Error& error) {
-    MarkDamaged(segment, {index.end, segment.info.windows.end}, error.what());
+    MarkUnusable(segment, {index.end, segment.info.windows.end}, error);
   }
   const std::lock_guard lock(mutex_);
   indexes_.remove_if(named);
@@ -206,14 +208,17 @@ std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) 
   return indexes_.front().second;
 }
 
-void BlockStore::MarkDamaged(const Segment& segment, WindowRange windows, std::string_view reason) {
+void BlockStore::MarkUnusable(const Segment& segment, WindowRange windows, const Error& error) {
+  const bool damaged = dynamic_cast<const Damage*>(&error) != nullptr;
+  read_errors_ += !damaged;
   const std::lock_guard lock(mutex_);
   const auto row = rows_.find(segment.info.series);
   if (row == rows_.end()) return;
   for (auto& [begin, stored] : row->second.segments) {
     if (stored->name != segment.name) continue;
-    Log("{} is damaged, and will be read from another copy: {}", segment.name, reason);
-    stored->damaged += AsInterval(windows);
+    Log("a part of {} is unusable ({})", segment.name, error.what());
+    if (damaged) stored->damaged += AsInterval(windows);
+    stored->unusable += AsInterval(windows);
   }
   Recount(row->second);
 }
@@ -252,18 +257,18 @@ std::vector<SegmentInfo> BlockStore::Segments() const {
   return infos;
 }
 
-void BlockStore::ForgetDamage(const Series& series) {
+void BlockStore::ForgetReadErrors(const Series& series) {
   const std::lock_guard lock(mutex_);
   const auto row = rows_.find(series);
   if (row == rows_.end()) return;
-  for (auto& [begin, segment] : row->second.segments) segment->damaged.clear();
+  for (auto& [begin, segment] : row->second.segments) segment->unusable = segment->damaged;
   Recount(row->second);
 }
 
 void BlockStore::Recount(Row& row) {
   row.held.clear();
   for (const auto& [begin, segment] : row.segments) {
-    row.held += WindowSet(AsInterval(segment->info.windows)) - segment->damaged;
+    row.held += WindowSet(AsInterval(segment->info.windows)) - segment->unusable;
   }
 }
 

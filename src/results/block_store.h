@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -45,13 +46,15 @@ class BlockStore {
   // These do not touch the disk.
   Holdings Held() const;
   std::vector<SegmentInfo> Segments() const;
-  // Holds the damaged windows again, in case the error has passed.
-  void ForgetDamage(const Series& series);
+  // Holds the windows again that the disk failed to read, in case that has passed.
+  void ForgetReadErrors(const Series& series);
+  uint64_t read_errors() const { return read_errors_; }
 
  private:
   struct Segment {
     std::string name;
     SegmentInfo info;
+    WindowSet unusable;  // Damaged, or the disk failed to read them.
     WindowSet damaged;
     size_t room = 0;  // For this many more entries. None after a restart or a failed write.
     bool writing = false;
@@ -77,12 +80,13 @@ class BlockStore {
   bool ReadSegment(const Segment& segment, Window end, const ReadOptions& options, size_t& bytes,
                    Block& block);
   std::shared_ptr<const SegmentIndex> IndexOf(const Segment& segment);
-  void MarkDamaged(const Segment& segment, WindowRange windows, std::string_view reason);
+  void MarkUnusable(const Segment& segment, WindowRange windows, const Error& error);
   static void Recount(Row& row);
 
   Disk& disk_;
   const uint64_t segment_bytes_;
   std::vector<Disk::Entry> unread_;
+  std::atomic<uint64_t> read_errors_ = 0;
   mutable std::mutex mutex_;  // Never held while the disk works.
   uint64_t next_name_;
   std::map<Series, Row> rows_;

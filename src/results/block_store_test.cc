@@ -131,7 +131,7 @@ TEST_F(BlockStoreTest, AReadErrorThatPassesLosesNothing) {
   disk_.faults.error = 1;
   EXPECT_TRUE(Readable(3).empty());
   disk_.faults.error = 0;
-  store_->ForgetDamage(kSeries);
+  store_->ForgetReadErrors(kSeries);
   EXPECT_EQ(Readable(3), Set(0, 3));
 }
 

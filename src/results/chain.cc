@@ -11,6 +11,7 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr int kMostFailedLoads = 3;
+constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
 // and about this many bytes of them for each node.
@@ -128,20 +129,36 @@ void Chain::FindResidues() {
   const WindowRange last{next_ - 1, next_};
   const auto choose = [this, last,
                        spans = site_.catalogs.Spans(Shelf::kResidue, last)](const Atlas& atlas) {
-    if (spans.empty() && next_ > 0) return Fail("another node has moved the seal");
+    if (EndOf(atlas.catalogs.sealed) != next_) return Fail("another node has moved the seal");
     std::map<std::string, std::vector<Series>> residues;
+    size_t missing = 0;
     for (const Span& span : spans) {
       for (uint32_t partition = 0; partition < span.partitions; ++partition) {
         const Series series = span.Of(partition, Shelf::kResidue);
         const Atlas::Source source = atlas.Find(series, last, site_.loop.Random());
-        if (source.node == nullptr) return Fail("no live node holds a part of the sealed state");
-        residues[source.node->address].push_back(series);
+        source.node ? residues[source.node->address].push_back(series) : void(++missing);
       }
     }
+    if (missing == 0) return Load(residues);
+    if (!LostForGood(atlas)) return Fail("no live node holds a part of the seal's residue");
+    Log("every copy of {} parts of the seal's residue is gone: the requests that were open at {} s "
+        "will be incomplete, and the audit will not balance",
+        missing, StartOf(next_) / kSecond);
     Load(residues);
   };
   TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, patience_,
              IfAlive(choose));
+}
+
+// Waiting is right while any disk may yet turn up. After that it would stop the cluster for ever.
+bool Chain::LostForGood(const Atlas& atlas) {
+  const Nanos now = site_.loop.Steady();
+  auto& [seal, since] = site_.residue_missing;
+  const bool all_heard = std::ssize(atlas.nodes) == site_.view.state().members_size() &&
+                         std::ranges::none_of(atlas.nodes, &Atlas::Node::unwilling);
+  if (!all_heard || seal != std::pair(next_, epoch_))
+    site_.residue_missing = {{next_, epoch_}, now};
+  return now - since >= kLostAfter;
 }
 
 void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {

@@ -61,6 +61,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
   void Plan(Goal goal, const Replies<wire::MeasureReply>& sizes);
   void Open();
   void FindResidues();
+  bool LostForGood(const Atlas& atlas);
   void Load(const std::map<std::string, std::vector<Series>>& residues);
   void Round(bool first);
   void Finish();

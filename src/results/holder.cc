@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "join/piece.h"
-#include "results/retention.h"
 #include "results/rollup.h"
 
 namespace stitch::results {
@@ -33,7 +32,7 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
 
 }  // namespace
 
-Holder::Holder(Site& site) : site_(site) {
+Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::kResultDisk)) {
   Serve(site.network, kPublish, [this](const auto& request, const auto& respond) {
     if (site_.open) site_.catalogs.Learn(request.head.sealed(), request.head.provisional());
     respond({});
@@ -62,15 +61,11 @@ void Holder::Put(Parts parts, uint64_t seal, Finished done) {
   Change([this, parts = std::move(parts), seal] { site_.store.Append(DecodeBlocks(parts), seal); },
          [this, done = std::move(done)](const std::string& error) {
            if (!error.empty()) {
-             if (site_.loop.Steady() >= failing_until_) Log("cannot store results: {}", error);
+             if (!Failing()) Log("cannot store results: {}", error);
              failing_until_ = site_.loop.Steady() + kShunAfterFailure;
            }
            done(error);
          });
-}
-
-bool Holder::Unwilling() const {
-  return site_.loop.Steady() < failing_until_ || site_.budget.Full(Budget::kResultDisk);
 }
 
 void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
@@ -86,7 +81,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   *survey.mutable_sealed() = site_.catalogs.sealed;
   *survey.mutable_provisional() = site_.catalogs.provisional;
   *survey.mutable_wanted() = usage_.wanted;
-  survey.set_unwilling(Unwilling());
+  survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
   if (request.with_hosts()) {
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
       survey.add_live_addresses(address);
@@ -121,24 +116,27 @@ void Holder::Read(const wire::ReadRequest& request, const Network::Respond& resp
 void Holder::Change(Task work, Finished done) {
   const auto usage = std::make_shared<std::optional<Usage>>();
   const auto change = [this, work = std::move(work), usage, catalogs = site_.catalogs,
-                       limit = site_.budget.limit(Budget::kResultDisk), now = site_.loop.Wall()] {
+                       limit = allowance_.limit(), now = site_.loop.Wall()] {
     work();
     const std::vector<SegmentInfo> segments = site_.store.Segments();
-    *usage = Usage{.wanted = WantedFloors(segments, catalogs, limit, site_.options, now)};
+    *usage = Usage{.free = site_.disk.FreeBytes(),
+                   .wanted = WantedFloors(segments, catalogs, limit, site_.options, now)};
     for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
   Attempt(site_.loop, Loop::Pool::kDisk, change,
           [this, usage, done = std::move(done)](const std::string& error) {
-            if (*usage) usage_ = **usage;
-            site_.budget.Set(Budget::kResultDisk, usage_.bytes);
+            if (*usage) {
+              usage_ = **usage;
+              allowance_.Observe(usage_.bytes, usage_.free, site_.loop.Steady());
+              site_.budget.Set(Budget::kResultDisk, usage_.bytes);
+            }
             done(error);
           });
 }
 
 void Holder::Upkeep() {
   const auto work = [this, settled = std::exchange(settled_, site_.catalogs),
-                     catalogs = site_.catalogs, limit = site_.budget.limit(Budget::kResultDisk),
-                     failing = site_.loop.Steady() < failing_until_] {
+                     catalogs = site_.catalogs, limit = allowance_.limit(), failing = Failing()] {
     Sweep(site_.store, settled, limit);
     site_.store.RetryUnread();
     const Holdings held = site_.store.Held();
@@ -149,8 +147,9 @@ void Holder::Upkeep() {
     }
   };
   Change(work, [this](const std::string& error) {
-    if (!error.empty()) {
-      Log("cannot look after stored results: {}", error);
+    if (!error.empty()) Log("cannot look after stored results: {}", error);
+    const uint64_t read_errors = site_.store.read_errors();
+    if (std::exchange(read_errors_, read_errors) != read_errors || !error.empty()) {
       failing_until_ = site_.loop.Steady() + kShunAfterFailure;
     }
     site_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });

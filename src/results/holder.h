@@ -1,6 +1,7 @@
 #pragma once
 
 #include "results/calls.h"
+#include "results/retention.h"
 #include "results/site.h"
 
 namespace stitch::results {
@@ -14,12 +15,13 @@ class Holder {
   void Start();
   // Syncs the blocks that `parts` encode, for seal number `seal`.
   void Put(Parts parts, uint64_t seal, Finished done);
-  // Whether this node should be given no copies that others could take.
-  bool Unwilling() const;
+  // The disk has given an error lately.
+  bool Failing() const { return site_.loop.Steady() < failing_until_; }
 
  private:
   struct Usage {
     uint64_t bytes = 0;
+    uint64_t free = 0;
     wire::Floors wanted;
   };
 
@@ -31,8 +33,10 @@ class Holder {
   void Scrub(const Holdings& held, const Catalogs& catalogs);
 
   Site& site_;
+  Allowance allowance_;
   Usage usage_;
   Nanos failing_until_ = 0;
+  uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
   std::pair<Series, Window> scrubbed_;
 };

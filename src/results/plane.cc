@@ -34,7 +34,13 @@ class ResultsPlane::Plane {
  public:
   Plane(Loop& loop, Disk& disk, Network& network, ClusterView& view, Budget& budget,
         const NodeOptions& options)
-      : site_{loop, network, view, budget, options, {disk, loop.Random(), SegmentBytes(budget)}} {
+      : site_{loop,
+              disk,
+              network,
+              view,
+              budget,
+              options,
+              {disk, loop.Random(), SegmentBytes(budget)}} {
     Serve(network, kAudit, [this](const auto&, const auto& respond) { Audit(respond); });
   }
 

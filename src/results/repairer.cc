@@ -37,6 +37,7 @@ class Planner {
     }
     WindowSet lacking = WindowSet(AsInterval(needed)) - (copies_ > 1 ? twice : once);
     if (lacking.empty()) return;
+    plan.whole = false;
     plan.needed |= intersects(lacking, self_->Held(series));
 
     WindowSet lost = lacking;
@@ -108,7 +109,10 @@ void Repairer::Survey() {
     surveyed_(atlas.wanted);
     site_.catalogs.Learn(atlas.catalogs.sealed, atlas.catalogs.provisional);
     // A node that did not answer may well have its copies.
-    if (!atlas.silent.empty()) return SurveyAfter(kSurveyPeriod);
+    if (!atlas.silent.empty()) {
+      site_.view.SetResultsWholeIn(std::nullopt);
+      return SurveyAfter(kSurveyPeriod);
+    }
     const auto plan = std::make_shared<RepairPlan>();
     site_.loop.Offload(
         Loop::Pool::kCompute,
@@ -121,12 +125,14 @@ void Repairer::Survey() {
 }
 
 void Repairer::Follow(RepairPlan plan, bool draining) {
-  site_.view.SetHoldsResults(!draining || plan.needed || !plan.lost.empty());
+  // A failing disk may hold more than it can show just now.
+  site_.view.SetHoldsResults(!draining || plan.needed || (!plan.lost.empty() && holder_.Failing()));
+  site_.view.SetResultsWholeIn(plan.whole ? std::optional(epoch_) : std::nullopt);
   if (!plan.lost.empty() && !warned_) {
     Log("no live node holds a part of {} series of final results", plan.lost.size());
   }
   warned_ = !plan.lost.empty();
-  for (const Series& series : plan.lost) site_.store.ForgetDamage(series);
+  for (const Series& series : plan.lost) site_.store.ForgetReadErrors(series);
   if (plan.copies.empty()) return SurveyAfter(kSurveyPeriod);
   copies_ = std::move(plan.copies);
   expires_ = site_.loop.Steady() + kPlanLife;

@@ -18,6 +18,7 @@ struct RepairPlan {
 
   std::deque<Copy> copies;   // To fetch, the most needed first.
   std::vector<Series> lost;  // No node that answered holds some of their windows.
+  bool whole = true;         // Everything has all its copies on `staying`.
   bool needed = false;       // This node holds something that has too few copies on `staying`.
 };
 

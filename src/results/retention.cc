@@ -10,6 +10,10 @@ constexpr double kFinalShare = 0.75;
 constexpr double kKeptShare = 0.45;  // A part of the final share.
 constexpr double kProvisionalShare = 0.125;
 
+constexpr Nanos kRoomPeriod = 120 * kSecond;
+// Deleting below this would free too little to let ingest go on.
+constexpr uint64_t kLeastAllowance = 512 << 20;
+
 using Filter = std::function<bool(const SegmentInfo&)>;
 
 struct Cut {
@@ -39,6 +43,21 @@ bool Counts(const SegmentInfo& info, const Catalogs& catalogs) {
 }
 
 }  // namespace
+
+void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady) {
+  if (!period_began_ || steady - *period_began_ >= kRoomPeriod) {
+    room_before_ = std::exchange(room_, 0);
+    period_began_ = steady;
+  }
+  room_ = std::max(room_, used + free);
+}
+
+uint64_t Allowance::limit() const {
+  if (!period_began_) return configured_;
+  // The log needs the rest.
+  const uint64_t share = std::max(room_, room_before_) / 5 * 3;
+  return std::min(configured_, std::max(share, kLeastAllowance));
+}
 
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
                           uint64_t limit, const NodeOptions& options, Nanos now) {

@@ -93,5 +93,19 @@ TEST_F(RetentionTest, ProvisionalResultsGoOnceFinalOrOverTheirShare) {
   EXPECT_GT(FirstHeld(kept.On(Shelf::kGraphs)), 110);
 }
 
+TEST(Allowance, FitsASmallFileSystemButIgnoresAPassingShortage) {
+  constexpr uint64_t kGiB = 1 << 30;
+  Allowance allowance(12 * kGiB);
+  allowance.Observe(0, 10 * kGiB, 0);
+  EXPECT_EQ(allowance.limit(), 6 * kGiB);
+  Nanos now = 0;
+  for (; now < 100 * kSecond; now += kSecond) allowance.Observe(5 * kGiB, 0, now);
+  EXPECT_EQ(allowance.limit(), 6 * kGiB);
+  for (; now < 300 * kSecond; now += kSecond) allowance.Observe(5 * kGiB, 0, now);
+  EXPECT_EQ(allowance.limit(), 3 * kGiB);
+  allowance.Observe(kGiB, 100 * kGiB, now);
+  EXPECT_EQ(allowance.limit(), 12 * kGiB);
+}
+
 }  // namespace
 }  // namespace stitch::results

@@ -11,13 +11,15 @@
 
 namespace stitch::results {
 
-// What the parts of one node's results plane share. Only `store` may be used off the loop.
+// What the parts of one node's results plane share. Only `disk` and `store` may be used off the
+// loop.
 struct Site {
   void RequireOpen() const {
     if (!open) throw Error("this stitcher is still starting");
   }
 
   Loop& loop;
+  Disk& disk;
   Network& network;
   ClusterView& view;
   Budget& budget;
@@ -25,6 +27,8 @@ struct Site {
   BlockStore store;
   Catalogs catalogs;  // The newest that this node has heard of.
   bool open = false;  // The view is valid, and the store has been opened.
+  // At this frontier and epoch, no member has had all of the residue since this steady time.
+  std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;
 };
 
 // The addresses of live members: all, or only those that do not drain. The first of the latter
