@@ -78,6 +78,7 @@ interface Column {
 
 interface Heatmap extends Period {
   step_ns: number;
+  newest_ns: number;
   final_before_ns: number;
   live: boolean;
   columns: Column[];
@@ -158,7 +159,7 @@ interface Host {
   owner: string|null;
   copies: number;
   lag_ns: number|null;
-  holds_up: boolean;
+
   acknowledged: number;
   bytes_per_second: number;
   lost: Counts;

@@ -1,7 +1,6 @@
 // Fills in the periods that a question leaves open, and writes the verdict.
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "explain/periods.h"
 #include "explain/verdict.h"
@@ -254,13 +253,12 @@ class Inquiry {
     const auto within = [&](Window window) { return window >= range.begin && window < range.end; };
     uint64_t lost = 0;
     for (const auto& [window, events] : lost_) lost += within(window) ? events : 0;
-    std::set<std::string_view> late;
-    for (const auto& [window, hosts] : waiting_) {
-      if (within(window)) late.insert(hosts.begin(), hosts.end());
-    }
+    // The newest window waits for every host. The oldest waits only for those that are late.
+    const auto oldest = waiting_.lower_bound(range.begin);
+    const bool waits = oldest != waiting_.end() && within(oldest->first);
     range.end <= scanned_.end ? json.Field("lost_events", lost)
                               : json.Field("lost_events", nullptr);
-    json.Values("waiting_for", late);
+    json.Values("waiting_for", waits ? oldest->second : std::vector<std::string>());
   }
 
   Results& results_;

@@ -36,6 +36,10 @@ async function call(question, parameters, signal) {
         throw new ApiError(0, 'This stitcher does not answer. What is shown may be out of date.');
       });
   if (reply.ok) return reply;
+  if (reply.status === 401) {
+    throw new ApiError(
+        401, token ? 'That token was refused.' : 'It is in the file given to --token-file.');
+  }
   const body = await reply.json().catch(() => ({error: reply.statusText}));
   throw new ApiError(reply.status, body.error);
 }

@@ -97,16 +97,16 @@ export function menu(label, options, chosen, choose) {
 /**
  * A place that is drawn again only when its data has changed, so that a refresh does not take away
  * a selection, the focus or an open menu.
- * @template T
+ * @template {unknown[]} T
  * @param {HTMLElement} element
- * @param {(data: T) => Child} draw
+ * @param {(...data: T) => Child} draw
  */
 export function slot(element, draw) {
   let drawn = '';
   /** @param {T} data */
-  const show = (data) => {
+  const show = (...data) => {
     const key = JSON.stringify(data);
-    if (key !== drawn) fill(element, draw(data));
+    if (key !== drawn) fill(element, draw(...data));
     drawn = key;
   };
   return {element, show};

@@ -5,16 +5,18 @@ import {count, counted, duration, percent, scaled, total, words} from './format.
 import {remember} from './route.js';
 import {someOf} from './verdict.js';
 
-const MOST_HOSTS = 25;
-const BEHIND_NS = 2e9;
+const MOST_HOSTS = 10;
+const BEHIND_NS = 3e9;
 const FAR_BEHIND_NS = 10e9;
 const TONES = ['plain', 'good', 'warn', 'bad'];
 
+/** @type {(host: Host) => boolean} */
+const isBehind = (host) => (host.lag_ns ?? 0) > BEHIND_NS;
+
 /** @type {(host: Host, copies: number) => 'plain'|'good'|'warn'|'bad'} */
 function tone(host, copies) {
-  const lag = host.lag_ns ?? 0;
-  if (lag > FAR_BEHIND_NS || host.state === 'copies_lost') return 'bad';
-  if (lag > BEHIND_NS || total(host.lost) > 0) return 'warn';
+  if ((host.lag_ns ?? 0) > FAR_BEHIND_NS || host.state === 'copies_lost') return 'bad';
+  if (isBehind(host) || total(host.lost) > 0) return 'warn';
   if (host.state === 'closed' || host.state === 'retired') return 'plain';
   return host.state === 'open' && host.copies >= copies ? 'good' : 'warn';
 }
@@ -28,7 +30,7 @@ const losses = (lost) => Object.entries(lost)
 /** @type {(status: Status, rates: Counts) => HTMLElement} */
 function overview({hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable}, rates) {
   const streaming = hosts.filter(host => host.lag_ns !== null);
-  const late = streaming.filter(host => host.holds_up && (host.lag_ns ?? 0) > BEHIND_NS);
+  const late = streaming.filter(isBehind).sort((a, b) => (b.lag_ns ?? 0) - (a.lag_ns ?? 0));
   const known = Object.keys(rates).length > 0;
   return el(
       'div.view',
@@ -94,7 +96,8 @@ function hostList({hosts, copies}, filter, pick) {
       TONES.indexOf(tone(host, copies)) * 1e6 + Math.floor((host.lag_ns ?? 0) / BEHIND_NS);
   const rows = table(matching.sort((a, b) => trouble(b) - trouble(a)).slice(0, MOST_HOSTS), {
     'Host': host => host.host,
-    'State': host => chip(tone(host, copies), words(host.state)),
+    'State': host => chip(
+        tone(host, copies), host.state === 'open' && isBehind(host) ? 'behind' : words(host.state)),
     '>Lag': host => host.lag_ns !== null && duration(host.lag_ns),
     'Lost': host => losses(host.lost) || el('span.muted', 'none'),
     '>Acknowledged': host => count(host.acknowledged),

@@ -34,9 +34,10 @@ export const percent = (part) => {
 const iso = (ns) => new Date(Math.round(ns / 1e6)).toISOString();
 
 /** @type {(ns: number) => string} */
-export const clock = (ns) => iso(ns).slice(11, 23).replace(/\.?0*$/, (zeros, at) => {
-  return at < 8 ? zeros : '';
-});
+export const instant = (ns) => iso(ns).slice(11, 23);
+
+/** @type {(ns: number) => string} */
+export const clock = (ns) => instant(ns).replace(/\.000$|00$/, '');
 
 /** @type {(ns: number) => string} */
 export const day = (ns) => iso(ns).slice(0, 10);

@@ -5,7 +5,7 @@ import {clock, counted, duration} from './format.js';
 const HEIGHT = 280;
 const MARGIN = {
   top: 22,
-  right: 10,
+  right: 30,
   bottom: 24,
   left: 56
 };

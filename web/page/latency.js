@@ -1,13 +1,14 @@
 // The first view: did latency rise, and why?
 import {ask, askLines} from './api.js';
 import {card, el, link, menu, slot, table} from './dom.js';
-import {clock, day, duration, percent, rangeText} from './format.js';
+import {day, duration, instant, percent, rangeText} from './format.js';
 import {HeatmapChart, heatmapKey} from './heatmap.js';
 import {kindLabel, tierBar, tierLabel} from './owners.js';
 import {changed, go} from './route.js';
 import {causes, verdict} from './verdict.js';
 
 const SLOWEST = 8;
+const HELD_UP_NS = 3e9;
 const SPANS = [
   ['', 'Latest'], ['-1m..', '1 minute'], ['-5m..', '5 minutes'], ['-1h..', '1 hour'],
   ['-6h..', '6 hours'], ['-23h59m..', '24 hours']
@@ -32,15 +33,15 @@ function menus({span = '', percentile = '', entry = ''}, live, entries) {
   ];
 }
 
-/** @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => HTMLElement[]} */
-function actions(route, map, {range, baseline}) {
+/** @type {(route: import('./route.js').Route, span: string, why: Why) => HTMLElement[]} */
+function actions(route, span, {range, baseline}) {
   if (range.requests === 0) return route.range ? [link('#', 'a.button', 'Clear selection')] : [];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
   const fixed = {range: rangeText(range), baseline: baseline.requests ? rangeText(baseline) : ''};
   const links = [
     link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'),
-    link(changed({...fixed, span: rangeText(map)}), 'a.button', 'Permalink'),
+    link(changed({...fixed, span}), 'a.button', 'Permalink'),
   ];
   const clear = link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
   return route.range || route.baseline ? [clear, ...links] : links;
@@ -51,7 +52,7 @@ function slowest(requests) {
   if (requests.length === 0) return el('p.muted', 'No request ended in the range.');
   const tiers = [...new Set(requests.flatMap(request => Object.keys(request.tiers)))];
   const rows = table(requests, {
-    'Start': request => link(changed({request: request.id}), 'a', clock(request.start_ns)),
+    'Start': request => link(changed({request: request.id}), 'a', instant(request.start_ns)),
     '>Latency': request => duration(request.latency_ns),
     'By tier': request => tierBar(request, requests[0].latency_ns),
     'Mostly': ({blame: [top], latency_ns}) => top &&
@@ -73,10 +74,8 @@ export function latencyView(route) {
   const slots = {
     verdict: slot(el('div'), verdict),
     date: slot(el('span.muted'), (/** @type {string} */ text) => text),
-    menus:
-        slot(el('div.actions'), (/** @type {Parameters<typeof menus>} */ args) => menus(...args)),
-    actions: slot(
-        el('div.actions'), (/** @type {Parameters<typeof actions>} */ args) => actions(...args)),
+    menus: slot(el('div.actions'), menus),
+    actions: slot(el('div.actions'), actions),
     causes: slot(el('div'), (/** @type {Why} */ why) => causes(why, opened)),
     slowest: slot(el('div'), slowest),
   };
@@ -102,10 +101,10 @@ export function latencyView(route) {
     /** @type {Why} */
     const why = await explained;
     chart.show(map, {baseline: why.baseline, range: why.range});
-    slots.verdict.show(why);
+    slots.verdict.show(why, map.newest_ns - map.final_before_ns > HELD_UP_NS);
     slots.date.show(map.columns.length ? `${day(map.to_ns)} UTC${map.live ? ', live' : ''}` : '');
-    slots.menus.show([route, map.live, why.entries]);
-    slots.actions.show([route, {...map, columns: []}, why]);
+    slots.menus.show(route, map.live, why.entries);
+    slots.actions.show(route, rangeText(map), why);
     slots.causes.show(why);
     const slow = {range: rangeText(why.range), slowest: String(SLOWEST)};
     slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);

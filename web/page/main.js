@@ -21,7 +21,13 @@ let showing = new AbortController();
 /** @param {string} refusal */
 function tokenForm(refusal) {
   const input = document.createElement('input');
-  set(input, {type: 'password', required: true, autofocus: true, pattern: '[ -~]+'});
+  set(input, {
+    type: 'password',
+    autocomplete: 'current-password',
+    required: true,
+    autofocus: true,
+    pattern: '[ -~]+'
+  });
   const form =
       el('form.card.token', el('h2', 'This stitcher needs a token'), el('p.muted', refusal),
          el('label', 'Token', input), el('button', 'Open'));
@@ -64,7 +70,7 @@ async function keepFresh(view, signal) {
 function showTabs(name) {
   /** @type {(text: string, view: string) => HTMLElement} */
   const tab = (text, view) => {
-    const href = changed({view, request: '', step: '', hosts: ''});
+    const href = changed({view, request: '', kind: '', step: '', hosts: ''});
     return link(href, name === view ? 'a.current' : 'a', text);
   };
   fill(

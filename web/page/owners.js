@@ -67,7 +67,9 @@ export function chain(owner, absent) {
   return el('div.chain', links);
 }
 
-const tierColours = d3.scaleOrdinal(d3.schemeTableau10);
+// Cool and pale, so that a tier is not mistaken for a kind of wait.
+const tierColours = d3.scaleOrdinal(
+    ['#8fc1ea', '#3b5bb5', '#5cc8bd', '#b9a6e8', '#20707d', '#d9c58b', '#e3a8c4', '#a3cf8e']);
 
 /** @type {(tier: string) => string} */
 export const tierColour = (tier) =>

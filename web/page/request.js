@@ -1,7 +1,7 @@
 // One request: where its time went, who it waited for, and the evidence for each link.
 import {ask, download} from './api.js';
-import {button, card, chip, el, fact, fill, meter, set, table} from './dom.js';
-import {clock, count, counted, day, duration, percent} from './format.js';
+import {button, card, chip, el, fact, fill, meter, set, slot, table} from './dom.js';
+import {count, counted, day, duration, instant, percent} from './format.js';
 import {doing, holderDoing, holderRole, kindClass, kindLabel, lockName, threadName, tierBar, tierLabel} from './owners.js';
 import {currentRoute, remember} from './route.js';
 import {finalChip} from './verdict.js';
@@ -18,7 +18,7 @@ function heading(request) {
       request.complete ? chip('plain', 'Complete') :
                          chip('warn', 'Incomplete', 'A part is missing or was still running.'),
       chip('plain', counted(hops.length, 'hop')), chip('plain', counted(request.events, 'event')),
-      el('span.muted', `${day(request.start_ns)} ${clock(request.start_ns)} UTC`),
+      el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
       el('code.muted', request.id));
   const trace = button(
       'Download for Perfetto',
@@ -68,7 +68,7 @@ function evidence(request, hop) {
           (call.answered ? '' : ' The caller got no reply.') :
       `${hop.host} read ${bytes(hop.link)} of ${
           connection}. No traced request wrote them, so the request starts here.`;
-  return el('p.evidence', mark, ' ', text);
+  return el('p.evidence', `How the request reached ${hop.host}: `, mark, ' ', text);
 }
 
 /** @param {Graph} request */
@@ -88,6 +88,16 @@ function blame({blame, latency_ns: latency}) {
   const others =
       `and ${count(rest.length)} more, ${duration(d3.sum(rest.map(row => row.ns)))} in all`;
   return card('Blame', rows, rest.length > 0 && el('p.muted', others));
+}
+
+/**
+ * The step that the address names, or else the longest, preferably of the kind that it names.
+ * @param {Graph} request
+ */
+function firstStep({path, latency_ns: latency}) {
+  const {step, kind} = currentRoute();
+  if (path[Number(step) - 1]) return Number(step) - 1;
+  return d3.scan(path.map(one => -one.ns - (one.kind === kind ? latency : 0))) ?? -1;
 }
 
 /**
@@ -114,8 +124,7 @@ function path(request) {
         step >= 0 && parties(steps[step]), evidence(request, request.hops[hop]));
   }
   const waterfall = new Waterfall(request, choose);
-  const named = Number(currentRoute().step) - 1;
-  const step = steps[named] ? named : d3.scan(steps.map(({ns}) => -ns)) ?? -1;
+  const step = firstStep(request);
   choose({hop: steps[step]?.hop ?? 0, step});
 
   const kinds = [...new Set(steps.map(({kind}) => kind))];
@@ -131,12 +140,14 @@ function path(request) {
  * @returns {import('./main.js').View}
  */
 export function requestView(route) {
-  const element = el('div.view');
+  const {element, show} = slot(
+      el('div.view'),
+      (/** @type {Graph} */ request) => [heading(request), path(request), blame(request)]);
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     /** @type {Graph} */
     const request = await ask(`requests/${encodeURIComponent(route.request ?? '')}`, {}, signal);
-    fill(element, heading(request), path(request), blame(request));
+    show(request);
     return !request.final;
   }
   return {title: 'Request', element, refresh};

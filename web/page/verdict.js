@@ -15,19 +15,19 @@ export const finalChip = (final) => final ?
 export const someOf = (names) => names.slice(0, MOST_NAMED).join(', ') +
     (names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : '');
 
-/** @param {Why} why */
-function trust(why) {
+/** @type {(why: Why, heldUp: boolean) => HTMLElement} */
+function trust(why, heldUp) {
   const {lost_events: lost, waiting_for: late, range: {incomplete, requests}} = why;
-  const unexplained = 1 - why.coverage;
+
   return el('div.chips', [
     finalChip(why.final),
-    late.length > 0 &&
+    heldUp && late.length > 0 &&
         link(changed({view: 'fleet'}), 'a', chip('warn', `Waiting for ${someOf(late)}`)),
     requests > 0 &&
         chip(
-            unexplained > 0.05 ? 'warn' : 'plain',
-            `${percent(why.coverage)} covered, ${percent(unexplained)} unexplained`,
-            'Of the time of the requests around this percentile.'),
+            why.coverage < 0.95 ? 'warn' : 'plain',
+            `${percent(why.coverage)} of the time explained`,
+            'In the requests around this percentile. The rest is of unknown kind.'),
     lost !== null &&
         chip(lost ? 'bad' : 'plain', `${lost ? counted(lost, 'event') : 'No events'} lost`),
     incomplete > 0 &&
@@ -37,25 +37,28 @@ function trust(why) {
   ]);
 }
 
-/** @param {Why} why */
-export function verdict(why) {
+/**
+ * @param {Why} why
+ * @param {boolean} heldUp Results are staying provisional for longer than usual.
+ */
+export function verdict(why, heldUp) {
   /** @type {(name: string, side: Side) => HTMLElement} */
   const side = (name, side) => fact(
       `${name} p${why.percentile}`, side.requests ? duration(side.latency_ns) : '–',
       side.requests > 0 && [el('div', during(side)), counted(side.requests, 'request')]);
   return el(
       why.causes.length ? 'section.card.verdict.rise' : 'section.card.verdict',
-      el('div', el('h1', why.verdict), trust(why), why.note && el('p.muted', why.note)),
+      el('div', el('h1', why.verdict), trust(why, heldUp), why.note && el('p.muted', why.note)),
       el('div.sides', side('Baseline', why.baseline), side('Range', why.range)));
 }
 
 /** @param {Cause} cause */
-function causeBody({via, examples, open_hops, open_ns}) {
+function causeBody({kind, via, examples, open_hops, open_ns}) {
   const effects = via.map(effect => el('li', el('b', percent(effect.share)), ' ', effect.text));
   const links = examples.map(
       (request, i) => link(
-          changed({request}), i ? 'a.button' : 'a.button.primary',
-          i ? `${i + 1}` : 'Open a request that it slowed'));
+          changed({request, kind}), i ? 'a.button' : 'a.button.primary',
+          i ? `Example ${i + 1}` : 'Open a request that it slowed'));
   return [
     open_hops &&
         el('p.banner.warn',
@@ -79,9 +82,10 @@ export function causes(why, opened) {
         'Drag over the heat map to ask about another time.');
   }
   return why.causes.map((cause, rank) => {
-    const summary = el(
-        'summary', el('b.share', percent(cause.share)), meter(cause.share, kindClass(cause.kind)),
-        el('span', cause.text), el('span.muted.number', `+${duration(cause.ns)}`));
+    const summary =
+        el('summary', el('b.share', d3.format('.0%')(cause.share)),
+           meter(cause.share, kindClass(cause.kind)), el('span', cause.text),
+           el('span.muted.number', `+${duration(cause.ns)}`));
     const details = el('details.cause', summary, chain(cause, 'several'), causeBody(cause));
     summary.onclick = () => opened.set(cause.text, !details.hasAttribute('open'));
     return set(details, {open: opened.get(cause.text) ?? rank === 0});
