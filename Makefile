@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all overhead demo suite test unit sanitize e2e lint format test-deps clean
+.PHONY: all faults overhead demo suite test unit sanitize e2e lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -27,6 +27,10 @@ suite: all
 overhead: all
 	tools/install-packages overhead
 	/usr/bin/python3 -m lab.overhead $(OVERHEAD)
+
+# FAULTS holds flags, such as FAULTS="--seed 100 --faults 500". The namespace lets it fill disks.
+faults: all
+	unshare --mount --map-root-user /usr/bin/python3 -m lab.faults --fill $(FAULTS)
 
 test: test-deps
 	$(MAKE) unit lint sanitize e2e

@@ -76,6 +76,10 @@ class Member:
     def resident_bytes(self) -> int:
         return sum(map(int, self._stat()[21:22])) * os.sysconf("SC_PAGE_SIZE")
 
+    def peak_resident_bytes(self) -> int:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
 
 class Cluster:
     """`stitch up` on free ports. Leaving the `with` block ends every member."""
@@ -85,10 +89,10 @@ class Cluster:
         self.client_flags: list[str] = []
         self.nodes: list[Member] = []
         self.etcd: list[Member] = []
-        self._up = subprocess.Popen([STITCH, "up", f"--nodes={nodes}", f"--data={data}", *flags])
+        self.up = subprocess.Popen([STITCH, "up", f"--nodes={nodes}", f"--data={data}", *flags])
         try:
             file = data / "cluster.json"
-            wait_until(lambda: file.exists() or self._up.poll() is not None, "stitch up")
+            wait_until(lambda: file.exists() or self.up.poll() is not None, "stitch up")
             description = json.loads(file.read_text())
         except BaseException:
             self.close()
@@ -104,8 +108,8 @@ class Cluster:
         self.close()
 
     def close(self) -> None:
-        self._up.terminate()
-        self._up.wait()
+        self.up.terminate()
+        self.up.wait()
         for member in self.nodes + self.etcd:
             member.kill()
 

@@ -8,16 +8,12 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <thread>
 #include <utility>
 
 #include "base/error.h"
-#include "base/time.h"
 
 namespace stitch {
 namespace {
-
-constexpr Nanos kGrace = 3 * kSecond;
 
 std::vector<char*> Arguments(const std::vector<std::string>& command) {
   std::vector<char*> arguments(command.size() + 1);
@@ -52,18 +48,9 @@ Child::Child(const std::vector<std::string>& command, std::filesystem::path log)
 }
 
 Child::~Child() {
-  Stop();
-  const Nanos deadline = SteadyClock() + kGrace;
-  while (Running()) {
-    if (SteadyClock() > deadline) kill(pid_, SIGKILL);
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
-
-void Child::Stop() {
-  if (!Running() || std::exchange(stopping_, true)) return;
-  kill(pid_, SIGTERM);
-  kill(pid_, SIGCONT);
+  if (!Running()) return;
+  kill(pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
 }
 
 bool Child::Running() {

@@ -17,11 +17,9 @@ class Child {
   // Its output is added to `log`. Throws Error.
   Child(const std::vector<std::string>& command, std::filesystem::path log);
   Child(const Child&) = delete;
-  // Stops it, and kills it if that takes more than a few seconds.
+  // Kills it. Stitchers and etcd are safe against that, and a polite etcd waits for its peers.
   ~Child();
 
-  // Asks it to stop, without waiting.
-  void Stop();
   bool Running();
   pid_t pid() const { return pid_; }
   const std::filesystem::path& log() const { return log_; }
@@ -31,7 +29,6 @@ class Child {
   const std::filesystem::path log_;
   pid_t pid_ = 0;
   bool reaped_ = false;
-  bool stopping_ = false;
 };
 
 }  // namespace stitch

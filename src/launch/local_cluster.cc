@@ -64,7 +64,7 @@ class LocalCluster {
     loop_->Stop();
     std::error_code ignored;
     fs::remove(options_.data / kClusterFile, ignored);
-    for (Child& child : children_) child.Stop();
+    while (!children_.empty()) children_.pop_back();  // The stitchers before their etcd.
   }
 
   void Run() {

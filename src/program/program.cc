@@ -39,6 +39,13 @@ int RunProgram(const char* name, const char* description, int argc, char** argv)
     app.parse(argc, argv);
     return runs.at(app.get_subcommands().front())();
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && app.get_subcommands().empty()) {
+      fmt::print(stderr, "{}",
+                 argc > 1
+                     ? fmt::format("{0}: '{1}' is not a command. See {0} --help\n", name, argv[1])
+                     : app.help());
+      return 2;
+    }
     return app.exit(error) == 0 ? 0 : 2;
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}: {}\n", name, error.what());

@@ -1,0 +1,55 @@
+"""A short form of `make faults`."""
+
+import pytest
+
+from lab.cluster import Cluster, wait_until
+from lab.faults.harm import empty
+from lab.faults.load import Fleet, differences
+from lab.faults.observe import Witness
+from lab.faults.rounds import Round, play
+
+SCRIPTS = {
+    "stitchers": ["kill: a stitcher", "pause: a stitcher", "roll back: a stitcher"],
+    "disks": ["wipe: a stitcher", "wipe: an etcd member", "kill everything"],
+}
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_faults_under_load_change_no_answer(tmp_path, script):
+    plan = Round(tmp_path, seed=1, seconds=12, hosts=6, rate=30_000, script=SCRIPTS[script])
+    outcome = play(plan)
+    assert outcome.violations == []
+    assert outcome.faults == SCRIPTS[script]
+    assert outcome.final_windows >= 24
+
+
+def test_the_checks_notice_a_missing_host_and_a_changed_or_missing_window(tmp_path):
+    recordings = tmp_path / "recordings"
+    Fleet(hosts=3, seconds=2, seed=1, rate=30_000, start=1767225600).record(recordings)
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        cluster.run("replay", "--speed=max", *map(str, sorted(recordings.glob("*.stitch"))[1:]))
+        cluster.settle()
+        assert len(differences(cluster, recordings)) == 3
+        witness = Witness(cluster)
+        witness.stop()
+        first, *rest = windows = cluster.lines("windows")
+    for answer, violations in (windows, 0), (rest, 1), ([first | {"digest": "0"}, *rest], 2):
+        witness.note("a node", answer)
+        assert len(witness.violations) == violations
+
+
+def test_stitchers_stop_when_all_of_etcd_has_lost_its_state(tmp_path):
+    recordings = tmp_path / "recordings"
+    Fleet(hosts=3, seconds=2, seed=1, rate=30_000, start=1767225600).record(recordings)
+    with Cluster(tmp_path / "cluster", 2) as cluster:
+        cluster.run("replay", "--speed=max", str(recordings))
+        cluster.settle()
+        for member in cluster.etcd:
+            member.kill()
+            empty(member.data)
+        for member in cluster.etcd:
+            member.command.append("--bootstrap")
+            member.start()
+        wait_until(lambda: not any(node.alive() for node in cluster.nodes), "the stitchers to stop")
+        for node in cluster.nodes:
+            assert "gone back" in node.log.read_text().partition("stopping: ")[2]
