@@ -110,6 +110,18 @@ def slow_code_fills_pool(run: Run) -> None:
 
 
 @proxied
+def slow_computation(run: Run) -> None:
+    _payments(run, "ledger", incident="cpu", incident_ms=20)
+
+
+@blocking
+def untraced_peer_slows(run: Run) -> None:
+    slow = dict(incident="sleep", incident_ms=run.random.randint(20, 40))
+    outside = payments.host(run, "ledger-1", options=slow, traced=False)
+    _inject(run, [payments.host(run, "order-1", [outside])], {"kind": "external"})
+
+
+@proxied
 def two_causes(run: Run) -> None:
     sleep = dict(incident="sleep", incident_ms=run.random.randint(15, 30), incident_one_in=1)
     hold = dict(incident="hold", holder_does="sleep", incident_ms=run.random.randint(50, 80))
@@ -234,6 +246,18 @@ def python_interpreter_lock(run: Run) -> None:
     _inject(run, [middle.python(run, [stores.redis(run)], trouble="gil")], _in_service("python"))
 
 
+@proxied
+def python_lock(run: Run) -> None:
+    front = proxies.nginx(run, [middle.python(run, [stores.redis(run)], trouble="lock")], 1, False)
+    _inject(run, [front], _in_service("python"), front=FRONT)
+
+
+@blocking
+def python_request_holds_lock(run: Run) -> None:
+    service = middle.python(run, [stores.redis(run)], trouble="request")
+    _inject(run, [service], {"host": "python", "kind": [*WAITING, "sleep"]})
+
+
 @blocking
 def python_connections_exhausted(run: Run) -> None:
     service = middle.python(run, [stores.postgres(run) | {"pool": 4}], trouble="connections")
@@ -249,6 +273,11 @@ def _java(run: Run, trouble: str, truth: Json) -> None:
 @blocking
 def java_monitor(run: Run) -> None:
     _java(run, "monitor", _in_service("java"))
+
+
+@blocking
+def java_reentrant_lock(run: Run) -> None:
+    _java(run, "lock", _in_service("java"))
 
 
 @blocking
@@ -277,6 +306,12 @@ def _ledger_with_lock_incident(run: Run) -> Json:
 def lock_behind_go(run: Run) -> None:
     stage = [_ledger_with_lock_incident(run), http(payments.host(run, "ledger-2"))]
     run.load_through_incident(middle.go(run, stage))
+
+
+@unsplit
+def go_mutex(run: Run) -> None:
+    service = middle.go(run, [http(payments.host(run, "ledger-1"))])
+    _inject(run, [service], {"host": "go", "kind": [*WAITING, "queue", "sleep", "unknown"]})
 
 
 @unsplit

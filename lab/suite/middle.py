@@ -49,6 +49,11 @@ def python(run: Run, *stages: list[Json], host: str = "python", **settings: obje
     return _start(run, host, list(stages), settings, *command)
 
 
+def asyncio(run: Run, *stages: list[Json]) -> str:
+    command = sys.executable, "-m", "lab.suite.services.asyncio_service"
+    return _start(run, "asyncio", list(stages), {}, *command)
+
+
 def node(run: Run, *stages: list[Json], **settings: object) -> str:
     return _start(run, "node", list(stages), settings, "node", SERVICES / "service.js")
 

@@ -195,6 +195,29 @@ def connections_older_than_the_collector(run: Run) -> None:
 
 
 @blocking
+def request_in_parts(run: Run) -> None:
+    back = middle.python(run, [stores.redis(run)], host="python-2")
+    run.load(middle.python(run, [http(back, in_parts=True)], host="python-1"), rate=300)
+
+
+@blocking
+def connection_per_call(run: Run) -> None:
+    back = middle.python(run, [http(_ledgers(run)[0], reconnect=True)], host="python-2")
+    run.load(middle.python(run, [http(back, reconnect=True)], host="python-1"), rate=300)
+
+
+@blocking
+def traced_load_generator(run: Run) -> None:
+    run.load(*payments.tiers(run, roles=BACK_TIERS), traced=True)
+
+
+@blocking
+def python_threads_saturated(run: Run) -> None:
+    service = middle.python(run, [stores.redis(run)], [http(_ledgers(run)[0])])
+    run.load(service, rate=8000, in_flight=16, seconds=2, failures=True)
+
+
+@blocking
 def java_pool(run: Run) -> None:
     run.load(middle.java(run, [stores.postgres(run)], workers=8))
 
@@ -281,6 +304,27 @@ def node_fan_out(run: Run) -> None:
 def nginx_node_redis(run: Run) -> None:
     back = middle.node(run, [stores.redis(run)])
     run.load(proxies.nginx(run, [back]), front=FRONT, rate=1000)
+
+
+@on_node
+def node_thread_pool(run: Run) -> None:
+    run.load(middle.node(run, [http(_ledgers(run)[0])], hashes=True), rate=600)
+
+
+@on_node
+def five_tiers(run: Run) -> None:
+    back = middle.python(run, [stores.postgres(run)], [stores.memcached(run)])
+    run.load(proxies.haproxy(run, [middle.node(run, [http(back)])]), front=FRONT)
+
+
+@on_node
+def asyncio_sequential(run: Run) -> None:
+    run.load(middle.asyncio(run, *([http(ledger)] for ledger in _ledgers(run))), rate=600)
+
+
+@on_node
+def asyncio_fan_out(run: Run) -> None:
+    run.load(middle.asyncio(run, [*map(http, _ledgers(run))]), rate=600)
 
 
 @unsplit

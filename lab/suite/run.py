@@ -120,8 +120,12 @@ class Run(ExitStack):
         return {int(task.name): (task / "comm").read_text().strip() for task in tasks}
 
     def start_load(self, peers: Sequence[str], host: str = "load", **options: object) -> Process:
+        """`options` are the generator's flags, and `traced`."""
+        tracer = [*self.collector(host, "load"), "--"] if options.pop("traced", False) else []
         common = flags(peers=",".join(peers), host=host, truth=self.folder, seed=self.seed)
-        return self.spawn(host, [STITCH_LAB, "payments", "load", *common, *flags(**options)])
+        return self.spawn(
+            host, [*tracer, STITCH_LAB, "payments", "load", *common, *flags(**options)]
+        )
 
     def load(self, *peers: str, failures: bool = False, **options: object) -> None:
         process = self.start_load(peers, "load", **({"seconds": 4, "rate": 400} | options))

@@ -1,6 +1,6 @@
 // A middle tier in Java: the JDK's HTTP server with a pool of `workers`, over PostgreSQL by JDBC.
-// `trouble`: monitor (a report holds the rates' monitor), connections (it takes every pooled
-// connection) or gc (it asks for full collections of a large heap).
+// `trouble`: monitor (a report holds the rates' monitor), lock (a ReentrantLock), connections (it
+// takes every pooled connection) or gc (it asks for full collections of a large heap).
 
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReentrantLock;
 
 public class Service {
   record Backend(String host, String address, int pool) {}
@@ -31,8 +32,10 @@ public class Service {
   final BlockingQueue<Pooled> idle;
   final FileOutputStream truth;
   final Object rates = new Object();
+  final ReentrantLock limits = new ReentrantLock();
   final List<long[]> ballast = new ArrayList<>();
   long conversions;
+  long checks;
 
   Service(JsonObject config) throws IOException, SQLException {
     this.config = config;
@@ -85,6 +88,9 @@ public class Service {
     synchronized (rates) {
       conversions++;
     }
+    limits.lock();
+    checks++;
+    limits.unlock();
     try (exchange) {
       String lines = update(request, hop * HOP_BASE + 1, path[4]);
       String client = exchange.getRemoteAddress().toString().substring(1);
@@ -103,6 +109,11 @@ public class Service {
         synchronized (rates) {
           Thread.sleep(milliseconds);
         }
+      }
+      case "lock" -> {
+        limits.lock();
+        Thread.sleep(milliseconds);
+        limits.unlock();
       }
       default -> {
         var taken = new ArrayList<Pooled>();

@@ -1,7 +1,8 @@
 """The Python service's pooled clients, which log the hops of servers that log nothing.
 
 A back end may have `transaction` (several exchanges per call), `reconnect` (a connection per call),
-`tls`, and `timeout_ms` (after which the call is tried again on a new connection).
+`in_parts` (two writes per call), `tls`, and `timeout_ms` (after which the call is tried
+again on another connection).
 """
 
 import itertools
@@ -36,6 +37,10 @@ class Request:
 
     def next_hop(self) -> int:
         return self.hop * HOP_BASE + next(self._places)
+
+    def next_call(self) -> str:
+        path = f"/commit/{self.id}/{self.next_hop()}/{self.account}"
+        return f"GET {path} HTTP/1.1\r\nHost: lab\r\n\r\n"
 
     def log(self, hop: int, host: str, client: Any, start: int, **more: object) -> None:
         """`client` is a socket's address."""
@@ -94,9 +99,12 @@ class Connection:
     def call(self, request: Request) -> None:
         kind, account = self.backend["kind"], request.account
         if kind == "http":
-            path = f"/commit/{request.id}/{request.next_hop()}/{account}"
-            self._exchange(f"GET {path} HTTP/1.1\r\nHost: lab\r\n\r\n", b"ok\n")
-            return
+            message = request.next_call()
+            if self.backend.get("in_parts"):
+                self.socket.sendall(message[:20].encode())
+                time.sleep(0.001)
+                message = message[20:]
+            return self._exchange(message, b"ok\n")
         statements = {
             "redis": [f"INCR account:{account}\r\n"],
             "memcached": [f"get account:{account}\r\n"],

@@ -5,8 +5,8 @@ pool (a poller hands readable connections to `workers` threads).
 `reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
 have many sizes, or the one in `size`.
 `child`: a command to run per request. `tls`: a file with a key and certificate.
-`trouble`: gil (a long call into C), connections (a report takes every pooled connection) or poll
-(it makes calls of its own).
+`trouble`: a report thread calls into C for long (gil), holds a lock (lock), takes every pooled
+connection (connections) or makes calls of its own (poll); or rare requests hold the lock (request).
 """
 
 import json
@@ -35,6 +35,7 @@ class Service:
         self.config = config
         self.truth = os.open(config["truth"], os.O_WRONLY | os.O_APPEND)
         self.stages = [[Pool(backend) for backend in stage] for stage in config["stages"]]
+        self.rates = threading.Lock()
         self.helpers = ThreadPoolExecutor(8)
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         if "tls" in config:
@@ -54,9 +55,11 @@ class Service:
         """Serves one request. Returns whether another may follow."""
         if self.reply == "peek":
             connection.recv(16, socket.MSG_PEEK)
-        head = connection.recv(4096)
-        if not head:
-            return False
+        head = b""
+        while not head.endswith(b"\r\n\r\n"):
+            if not (part := connection.recv(4096)):
+                return False
+            head += part
         start = time.monotonic_ns()
         request = Request.parse(head)
         self.work(request)
@@ -70,6 +73,9 @@ class Service:
     def work(self, request: Request) -> None:
         if "child" in self.config:
             subprocess.run(self.config["child"], input=b"payment\n", stdout=subprocess.PIPE)
+        with self.rates:
+            if self.config["trouble"] == "request" and request.id % 150 == 0 and self.in_trouble():
+                time.sleep(self.config["trouble_ms"] / 1000)
         for first, *others in self.stages:
             calls = [self.helpers.submit(pool.call, request) for pool in others]
             first.call(request)
@@ -94,13 +100,16 @@ class Service:
             connection.sendall(bytes(size))
         return b"ok\n"
 
+    def in_trouble(self) -> bool:
+        return os.path.exists(self.config["trouble_file"])
+
     def make_trouble(self) -> None:
         Path("/proc/thread-self/comm").write_text("report")
         trouble, milliseconds = self.config["trouble"], self.config["trouble_ms"]
         pool = self.stages[0][0]
         while True:
             time.sleep(0.005 if trouble == "poll" else 0.25)
-            if not os.path.exists(self.config["trouble_file"]):
+            if not self.in_trouble():
                 continue
             if trouble == "gil":
                 sum(range(milliseconds * 60_000))
@@ -108,7 +117,10 @@ class Service:
                 request = Request(NO_REQUEST, 0, 0)
                 pool.call(request)
                 self.write_truth(request)
-            else:
+            elif trouble == "lock":
+                with self.rates:
+                    time.sleep(milliseconds / 1000)
+            elif trouble == "connections":
                 with ExitStack() as borrowed:
                     for _ in range(pool.backend["pool"]):
                         borrowed.enter_context(pool.borrow())

@@ -1,4 +1,4 @@
-// A middle tier in Go, over HTTP back ends.
+// A middle tier in Go, over HTTP back ends. Its trouble is a goroutine that holds a mutex.
 package main
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -17,10 +18,13 @@ const hopBase = 16
 
 var config struct {
 	Host, Listen, Truth string
+	TroubleFile         string `json:"trouble_file"`
+	TroubleMs           int    `json:"trouble_ms"`
 	Stages              [][]struct{ Address string }
 }
 var client = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 var truth *os.File
+var rates sync.RWMutex
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -32,15 +36,17 @@ func must[T any](value T, err error) T {
 // Package time does not reveal the monotonic clock's own reading.
 func now() int64 {
 	const clockMonotonic = 1
-	var time syscall.Timespec
-	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clockMonotonic, uintptr(unsafe.Pointer(&time)), 0)
-	return time.Nano()
+	var spec syscall.Timespec
+	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clockMonotonic, uintptr(unsafe.Pointer(&spec)), 0)
+	return spec.Nano()
 }
 
 func answer(reply http.ResponseWriter, incoming *http.Request) {
 	start := now()
 	var request, hop, account int64
 	must(fmt.Sscanf(incoming.URL.Path, "/pay/%d/%d/%d", &request, &hop, &account))
+	rates.RLock()
+	rates.RUnlock()
 	child := hop * hopBase
 	for _, stage := range config.Stages {
 		var calls sync.WaitGroup
@@ -66,8 +72,19 @@ func answer(reply http.ResponseWriter, incoming *http.Request) {
 	io.WriteString(reply, "ok\n")
 }
 
+func makeTrouble() {
+	for range time.Tick(300 * time.Millisecond) {
+		if _, err := os.Stat(config.TroubleFile); err == nil {
+			rates.Lock()
+			time.Sleep(time.Duration(config.TroubleMs) * time.Millisecond)
+			rates.Unlock()
+		}
+	}
+}
+
 func main() {
 	must(0, json.Unmarshal([]byte(os.Args[1]), &config))
 	truth = must(os.OpenFile(config.Truth, os.O_WRONLY|os.O_APPEND, 0))
+	go makeTrouble()
 	log.Fatal(http.ListenAndServe(config.Listen, http.HandlerFunc(answer)))
 }

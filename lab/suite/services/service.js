@@ -1,7 +1,9 @@
 // A middle tier in Node.js, over HTTP and Redis back ends.
+// `hashes`: each request first has libuv's pool of threads hash a password.
 // `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
 'use strict';
+const crypto = require('crypto');
 const fs = require('fs');
 const http = require('http');
 const http2 = require('http2');
@@ -56,6 +58,7 @@ function callHttp(backend, request, hop, account) {
 async function answer(incoming, reply) {
   const start = now();
   const [request, hop, account] = incoming.url.split('/').slice(2).map(Number);
+  if (config.hashes) await new Promise((done) => crypto.pbkdf2('a', 'b', 1000, 32, 'sha256', done));
   let child = hop * HOP_BASE;
   for (const stage of config.stages) {
     await Promise.all(stage.map((backend) => {
