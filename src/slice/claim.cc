@@ -99,7 +99,8 @@ void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
 }  // namespace
 
 void StartServing(Host& host, Thread& reader, OpenHop& hop) {
-  ++reader.serving;
+  // Whatever else a thread with no request had taken in, it has put aside.
+  if (reader.serving++ == 0) reader.round = host.tickets;
   reader.reads_requests = true;
   Process& process = host.processes[hop.process];
   process.seen = host.now;
@@ -116,8 +117,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   job->sure &= job->thread == thread.id && thread.serving <= 1;
   job->confirmed = true;
   job->ticket = 0;
-  thread.replies = true;
-  thread.forked = false;
+
   if (hop.serving) {
     if (!job->calls.empty()) host.processes[hop.process].habits.NoteGrowth(Growth(host, *job, hop));
     ReleaseBusyHelpers(host, hop);
@@ -127,6 +127,16 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
     }
   }
   MarkOutput(host, thread, *job);
+  NoteReply(host, thread, hop);
+}
+
+void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
+  thread.replies = true;
+  thread.forked = false;
+  hop.writer = thread.id;
+  // The peer may have the bytes, and be running on this very CPU, long before the write returns.
+  hop.end = host.now;
+  StopServing(host, hop);
 }
 
 void StopServing(Host& host, OpenHop& hop) {

@@ -10,6 +10,9 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop);
 // The thread is about to write to `hop`'s client.
 void ClaimForReply(Host& host, Thread& thread, OpenHop& hop);
 
+// The same, where the hop is known to have its work already.
+void NoteReply(Host& host, Thread& thread, OpenHop& hop);
+
 // The hop has a reply, or will get none.
 void StopServing(Host& host, OpenHop& hop);
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "slice/inbound.h"
 #include "slice/jobs.h"
+#include "slice/lifetime.h"
 #include "slice/stuck.h"
 
 namespace stitch::slice {

@@ -40,16 +40,16 @@ Hop* HopBuilder::Take(OpenHop& open) {
 
   const bool unanswered = open.flags & kHopNoReply;
   const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
-  Hop* hop = open.set_up || (unanswered && trivial) ? nullptr : &hop_;
+  Hop* hop = unanswered && trivial ? nullptr : &hop_;
   if (hop != nullptr) {
     Describe(open);
-    LearnHabits(open);
+    if (!(open.flags & kHopSetUp)) LearnHabits(open);
   }
   hop_.events = {};
   for (auto job = tree_.rbegin(); job != tree_.rend(); ++job)
     hop_.events += RemoveJob(host_, **job);
   if (hop == nullptr) {
-    Unmatch(host_, open.set_up ? Unmatched::kSetUp : Unmatched::kNoReply, hop_.events);
+    Unmatch(host_, open.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kNoReply, hop_.events);
   }
   host_.hops.Remove(open);
   return hop;

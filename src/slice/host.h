@@ -80,13 +80,16 @@ struct Socket {
   absl::InlinedVector<Arrival, 2> arrivals;  // Not yet read in full.
   Tally events;                              // Their events.
   uint32_t read = 0;                         // Where the next read is expected.
+  uint32_t arrived = 0;                      // The end of the last arrival that was read in full.
+  uint32_t written = 0;
   bool has_read = false;
   bool listed = false;     // In Host::unread.
-  bool overlaps = false;   // It has carried several exchanges at once.
+  Nanos overlapped = 0;    // When it was last seen to carry several exchanges at once.
   uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
   Tls tls = Tls::kNo;
-  uint32_t handshake_end = 0;  // The position of the client's first byte after it.
+  uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
   Ref<OpenHop> hop;
+  std::vector<Ref<OpenHop>> waiting;            // If it is multiplexed: its hops with no reply.
   Nanos replied = 0;                            // The end of its last hop.
   absl::InlinedVector<Ref<OpenCall>, 1> calls;  // That may get more of an answer, oldest first.
 };
@@ -137,7 +140,7 @@ struct Process {
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Habits habits;
   bool migrates = false;  // Its work moves between threads unseen, or does I/O unseen.
-  Nanos pause = 0;        // The longest seen within a reply.
+  Nanos quiet_time = 0;   // Longer than the pauses seen within its replies.
   Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.
 };
 

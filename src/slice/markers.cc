@@ -163,6 +163,7 @@ void Apply(Host& host, const Event& event, const Tally& tally) {
   if (event.type == Type::kEnter || (event.type == Type::kExit && thread.op != event.op)) {
     BeginCall(thread, event);
     thread.wants_lock = false;
+    if (event.type == Type::kExit && event.op == Op::kWrite) Enter(host, thread, event);
   }
   thread.events += tally;
   switch (event.type) {

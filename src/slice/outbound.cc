@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "slice/handshake.h"
 #include "slice/inputs.h"
 #include "slice/ownership.h"
 #include "slice/socket.h"
@@ -26,7 +27,7 @@ void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start
   call.socket = object.id;
   call.thread = thread.id;
   call.call = {.start = start, .answered = false, .server = object.info.remote};
-  call.shared = object.socket.overlaps;
+  call.shared = Multiplexed(host, object.socket);
   job.calls.push_back(call.self);
   ++job.waiting;
   object.socket.calls.push_back(call.self);
@@ -37,14 +38,11 @@ void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start
 bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
   if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
   if (last.call.size == 0) return true;
-  if (socket.tls != Tls::kNo && Ahead(last.call.size, socket.handshake_end) <= 0 &&
-      last.call.link.position == 0) {
-    return socket.tls == Tls::kYes;
-  }
+
   if (last.call.end != 0) return false;
   // With nothing else taken in since, the writer is still at the same message.
   return thread.job == last.job ||
-         (!thread.attached && !socket.overlaps && !thread.inputs.empty() &&
+         (!thread.attached && !Multiplexed(host, socket) && !thread.inputs.empty() &&
           thread.inputs.back().ticket <= thread.round);
 }
 
@@ -56,17 +54,20 @@ void EndEarlierCalls(Host& host, Socket& socket) {
     const Job* job = LiveJob(host, call->job);
     if (job == nullptr || call->call.start <= host.last_gap) return true;
     if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
-    if (socket.has_read) call->shared = socket.overlaps = true;
+    if (socket.has_read) {
+      call->shared = true;
+      socket.overlapped = host.now;
+    }
     return socket.calls.size() >= kMaxCallsPerSocket;
   };
   socket.calls.erase(std::remove_if(socket.calls.begin(), socket.calls.end(), over),
                      socket.calls.end());
 }
 
-// The second flight of a TLS handshake was taken for a call of its own. It is part of the first.
-void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
+// The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
+// the start of the call that the next write makes.
+void MergeHandshake(Host& host, OpenCall& finished) {
   Job& job = *host.jobs.Find(finished.job);
-  socket.handshake_end = finished.call.link.position + finished.call.size;
   for (Job* owner : {&job, host.jobs.Find(job.parent)}) {
     if (owner == nullptr) continue;
     const auto hello = std::ranges::find_if(owner->calls, [&](Ref<OpenCall> ref) {
@@ -80,8 +81,7 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
     host.calls.Remove(first);
     break;
   }
-  finished.call.link.position = 0;
-  finished.call.size = socket.handshake_end;
+  finished.call.size = 0;
 }
 
 }  // namespace
@@ -107,11 +107,9 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
   }
   if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
   EndEarlierCalls(host, socket);
-  if (Job* job = JobForCall(host, thread)) {
-    BeginCall(host, thread, object, *job, host.now);
-  } else {
-    socket.calls.clear();
-  }
+  Job* job = JobForCall(host, thread);
+  if (job == nullptr) return socket.calls.clear();
+  BeginCall(host, thread, object, *job, host.now);
 }
 
 void ExitCall(Host& host, Object& object, const Event& event) {
@@ -127,10 +125,11 @@ void ExitCall(Host& host, Object& object, const Event& event) {
   if (event.flags & kPositionUnsure) call.evidence = Evidence::kInferred;
 
   if (event.position == 0) {
-    if (MayBeClientHello(event.value) && !socket.has_read) socket.tls = Tls::kPossible;
-  } else if (socket.tls == Tls::kPossible && call.size != 6) {
-    socket.tls = MayBeClientFinished(call.size) && socket.has_read ? Tls::kYes : Tls::kNo;
-    if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
+    if (!socket.has_read) socket.tls = Tls::kPossible;
+  } else if (socket.tls == Tls::kPossible && socket.has_read &&
+             call.size != kChangeCipherSpecSize) {
+    socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
+    if (socket.tls == Tls::kYes) MergeHandshake(host, *open);
   } else if (socket.tls == Tls::kYes && MayBeTlsAlert(call.size)) {
     call.size = 0;
     EndWait(host, *open, call.start);

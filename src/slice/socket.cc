@@ -5,7 +5,7 @@
 namespace stitch::slice {
 namespace {
 
-constexpr size_t kMaxArrivals = 16;
+constexpr size_t kMaxArrivals = 128;
 
 }  // namespace
 
@@ -36,22 +36,12 @@ Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {
     if (Ahead(arrival->end, end) == 0) ++arrival;
     if (arrival == socket.arrivals.end() || Ahead(arrival->end, end) > 0) break;
   }
+  if (arrival != socket.arrivals.begin()) socket.arrived = arrival[-1].end;
   socket.arrivals.erase(socket.arrivals.begin(), arrival);
   if (arrived.first < 0) arrived.first = assumed;
   socket.read = end;
   socket.has_read = true;
   return arrived;
 }
-
-bool MayBeClientHello(uint32_t size) { return size >= 180 && size <= 2500; }
-
-bool MayBeClientFinished(uint32_t size) {
-  // TLS 1.3 with either hash, with and without the record that mimics 1.2 and with Java's padding;
-  // then 1.2 with either curve.
-  constexpr std::array<uint32_t, 8> kSizes = {58, 64, 74, 80, 90, 96, 93, 126};
-  return std::ranges::find(kSizes, size) != kSizes.end();
-}
-
-bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
 
 }  // namespace stitch::slice

@@ -16,10 +16,13 @@ struct Arrived {
 // Moves the socket's position past the read.
 Arrived Consume(Socket& socket, const Thread& thread, const Event& read);
 
-// A TLS handshake is told by the sizes of the client's two flights, since no payload is read.
-bool MayBeClientHello(uint32_t size);
-bool MayBeClientFinished(uint32_t size);
-bool MayBeTlsAlert(uint32_t size);
+inline bool Multiplexed(const Host& host, const Socket& socket) {
+  constexpr Nanos kRemembered = 30 * kSecond;
+  return socket.overlapped != 0 && host.now - socket.overlapped < kRemembered;
+}
+
+// A larger read is probably a part of something long.
+inline constexpr int32_t kSmallMessage = 1024;
 
 // After so many turns with no answer, a connection is taken for a one-way stream.
 inline constexpr uint8_t kOneWayTurns = 3;

@@ -61,9 +61,11 @@ TEST_F(Turns, AHandshakeAndItsTicketsAreNoRequest) {
   trace.At(120).Write(thread, callee).Block(thread, Op::kPoll);
   trace.At(300).Arrive(callee).Unblock(thread).Read(thread, callee).Write(thread, client);
   const Sliced sliced = trace.Slice();
-  ASSERT_EQ(sliced.hops.size(), 1);
-  EXPECT_EQ(sliced.hops[0].link.position, 597);
-  EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 180);
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[0].flags, kHopSetUp);
+  EXPECT_EQ(sliced.hops[1].flags, 0);
+  EXPECT_EQ(sliced.hops[1].link.position, 597);
+  EXPECT_EQ(Spent(sliced.hops[1], Kind::kNetwork), 180);
 }
 
 TEST_F(Turns, AClientsHandshakeIsPartOfItsFirstCall) {
@@ -73,7 +75,7 @@ TEST_F(Turns, AClientsHandshakeIsPartOfItsFirstCall) {
   trace.At(200).Arrive(callee).Unblock(thread).Read(thread, callee).Write(thread, callee, 24);
   const Sliced sliced = trace.At(210).Write(thread, client).Slice();
   ASSERT_EQ(sliced.hops.at(0).calls.size(), 1);
-  EXPECT_EQ(sliced.hops[0].calls[0].size, 717);
+  EXPECT_EQ(sliced.hops[0].calls[0].link.position, 597);
   EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 180);
 }
 

@@ -29,7 +29,8 @@ bool LooksIdle(const Thread& thread, const Job* job) {
 std::vector<Stuck> FindStuckHops(Host& host) {
   std::vector<Stuck> stuck;
   host.hops.ForEach([&](OpenHop& hop) {
-    if (hop.serving && !hop.set_up && host.now - hop.start >= kStuckAfter) stuck.push_back({&hop});
+    if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter)
+      stuck.push_back({&hop});
   });
   if (stuck.empty()) return stuck;
   std::ranges::sort(stuck, {}, [](const Stuck& entry) { return entry.hop->self.serial; });

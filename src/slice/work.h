@@ -63,7 +63,7 @@ struct OpenHop {
   uint8_t flags = 0;
   bool serving = true;  // It has no reply and is not closed.
   bool closed = false;  // It takes no more bytes, and is reported at the next tick.
-  bool set_up = false;
+
   Endpoint client;
   Endpoint server;
   Nanos start = 0;

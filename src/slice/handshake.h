@@ -1,0 +1,34 @@
+// Tells a TLS handshake by the sizes of its first three flights, since no payload is read. Both
+// ends of a connection apply the same test.
+#pragma once
+
+#include <cstdint>
+
+namespace stitch::slice {
+
+// The record that mimics TLS 1.2, which some clients write by itself before the rest of a flight.
+inline constexpr uint32_t kChangeCipherSpecSize = 6;
+
+inline bool MayBeHandshake(uint32_t client_hello, uint32_t server_flight,
+                           uint32_t client_finished) {
+  // A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
+  const bool hellos = client_hello >= 180 && client_hello <= 2500 && server_flight >= 130 &&
+                      client_hello + server_flight >= 700;
+  switch (client_finished) {
+    case 58:  // TLS 1.3 with SHA-256, then with the mimic record.
+    case 64:
+    case 74:  // With SHA-384.
+    case 80:
+    case 96:  // With Java's padding.
+      return hellos;
+    case 93:  // TLS 1.2 with X25519, then with P-256.
+    case 126:
+      return hellos && server_flight >= 700;
+    default:
+      return false;
+  }
+}
+
+inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
+
+}  // namespace stitch::slice

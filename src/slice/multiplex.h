@@ -1,0 +1,16 @@
+// The server's end of a connection that carries several exchanges at once, by pipelining or by
+// streams. Turns say nothing there, so each arrival is taken for a request and each write for the
+// replies that are due. The hops are flagged, and none of this is proven.
+#pragma once
+
+#include "slice/host.h"
+
+namespace stitch::slice {
+
+// Does nothing, and returns false, unless the connection is multiplexed or this read shows it to
+// be.
+bool ReadMultiplexed(Host& host, Thread& thread, Object& object, const Event& event);
+
+void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket);
+
+}  // namespace stitch::slice
