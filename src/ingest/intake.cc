@@ -98,14 +98,14 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
 
 void Intake::Take(const std::vector<Bytes>& batches, Reply& reply) {
   pb::NodeCounters& counters = context_.counters;
-  // The allowance shrinks when streams are added, and then an earlier grant does too.
-  int64_t credit =
-      std::max(std::min(std::exchange(granted_, 0), context_.flow.Allowance()), Credit());
+  int64_t credit = std::max(std::exchange(granted_, 0), Credit());
   size_t taken = 0;
   reply.set_status(Reply::OK);
   try {
     while (taken < batches.size() && reply.status() == Reply::OK) {
-      reply.set_status(credit > 0 ? TakeOne(batches[taken]) : Reply::OVERLOADED);
+      // Streams that came first may still hold more than the allowance has since become.
+      const bool room = taken == 0 || !context_.budget.Full(Budget::kBatchMemory);
+      reply.set_status(credit > 0 && room ? TakeOne(batches[taken]) : Reply::OVERLOADED);
       if (reply.status() == Reply::OK) credit -= batches[taken++].size();
     }
   } catch (const Error& error) {
@@ -140,6 +140,7 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   if (lead > kMaxClockLead) return Reply::TOO_EARLY;
 
   copy_.AddBatch(batch, header);
+  context_.budget.Add(Budget::kBatchMemory, batch.size());
   pb::NodeCounters& counters = context_.counters;
   counters.set_batches(counters.batches() + 1);
   counters.set_events(counters.events() + header.events);

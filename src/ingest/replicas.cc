@@ -35,17 +35,18 @@ uint64_t Replicas::cached_bytes() const {
 }
 
 void Replicas::Handle(std::string_view method, Handler handler) {
-  Serve<pb::CopyRequest>(context_.network, method, [=, this](auto request, auto parts, auto respond) {
-    if (request.incarnation() != context_.incarnation || context_.incarnation == 0) {
-      return respond({});
-    }
-    if (Admit(request)) return (this->*handler)(request, std::move(parts), std::move(respond));
-    // The caller may have seen the new placement first.
-    context_.control.Sync([=, this](bool) {
-      if (!Admit(request)) return respond({});
-      (this->*handler)(request, parts, respond);
-    });
-  });
+  Serve<pb::CopyRequest>(
+      context_.network, method, [=, this](auto request, auto parts, auto respond) {
+        if (request.incarnation() != context_.incarnation || context_.incarnation == 0) {
+          return respond({});
+        }
+        if (Admit(request)) return (this->*handler)(request, std::move(parts), std::move(respond));
+        // The caller may have seen the new placement first.
+        context_.control.Sync([=, this](bool) {
+          if (!Admit(request)) return respond({});
+          (this->*handler)(request, parts, respond);
+        });
+      });
 }
 
 std::shared_ptr<Copy> Replicas::Admit(const pb::CopyRequest& request) const {
@@ -65,6 +66,13 @@ void Replicas::Store(const pb::CopyRequest& request, std::vector<Bytes> parts,
   if (context_.storage.level() >= pb::DISK_EXHAUSTED && tenure.whole_epoch() != tenure.epoch() &&
       !parts.empty() && !context_.flow.Urgent(tenure)) {
     return respond({});
+  }
+  if (request.chunk().windows().empty()) {
+    size_t taken = 0;
+    while (taken < parts.size() && (taken == 0 || !context_.budget.Full(Budget::kBatchMemory))) {
+      context_.budget.Add(Budget::kBatchMemory, parts[taken++].size());
+    }
+    parts.resize(taken);
   }
   Admit(request)->Accept(request.chunk(), std::move(parts), [=, this] {
     pb::CopyReply reply;
