@@ -1,3 +1,4 @@
+#include "base/error.h"
 #include "collector/probe.h"
 #include "collector/requirements.h"
 #include "collector/self_check.h"

@@ -12,3 +12,5 @@ add_custom_command(
   COMMAND ${BPFTOOL} gen skeleton ${object} name trace_bpf > ${skeleton}
   DEPENDS ${kernel_side})
 stitch_library(collector DEPS event ext_absl ext_bpf SOURCES ${skeleton})
+# Clang 19 warns about the inside of libstdc++ 12's stable_sort.
+target_compile_options(collector PRIVATE -Wno-deprecated-declarations)

@@ -7,7 +7,7 @@ namespace {
 
 // Even with the longest names and events that do not compress, these fit in kMaxBatchBytes.
 constexpr size_t kFullEvents = 1 << 16;
-constexpr size_t kFullDefinitions = 3000;
+constexpr size_t kFullDefinitions = 2000;
 
 }  // namespace
 
@@ -17,7 +17,8 @@ Batcher::Batcher(const BatchHeader& first, Catalog& catalog, BatchSink sink)
 }
 
 void Batcher::CountLoss(const LossCounts& lost) {
-  for (size_t reason = 0; reason < lost.size(); ++reason) batch_.header.lost[reason] += lost[reason];
+  for (size_t reason = 0; reason < lost.size(); ++reason)
+    batch_.header.lost[reason] += lost[reason];
 }
 
 void Batcher::OpenHole(Nanos begin, Nanos end, Loss reason) {
@@ -47,8 +48,11 @@ void Batcher::Add(std::span<const Event> events, Nanos progress) {
 
 void Batcher::CloseHole() { Append({.time = std::exchange(hole_end_, 0), .type = Type::kGap}); }
 
-void Batcher::Append(Event event) {
-  if (batch_.events.size() >= kFullEvents || batch_.threads.size() + batch_.objects.size() >= kFullDefinitions) Cut();
+void Batcher::Append(const Event& next) {
+  if (batch_.events.size() >= kFullEvents ||
+      batch_.threads.size() + batch_.objects.size() >= kFullDefinitions)
+    Cut();
+  Event& event = batch_.events.emplace_back(next);
   // Clocks of two CPUs may disagree by a hair.
   event.time = batch_.header.progress = std::max(event.time, batch_.header.progress);
   if (event.time >= period_end_ || event.type == Type::kGap) {
@@ -57,7 +61,6 @@ void Batcher::Append(Event event) {
   }
   gaps_ += event.type == Type::kGap ? 1 : 0;
   catalog_.Introduce(event, batch_);
-  batch_.events.push_back(event);
 }
 
 void Batcher::Close() {
@@ -66,7 +69,7 @@ void Batcher::Close() {
 }
 
 void Batcher::Cut() {
-  catalog_.AddChanges(batch_);
+  catalog_.AddChanges(kFullDefinitions, batch_);
   if (!sink_(EncodeBatch(batch_))) catalog_.ForgetWhatWasSent();
   BatchHeader& header = batch_.header;
   ++header.sequence;

@@ -36,7 +36,7 @@ class Batcher {
   const BatchHeader& header() const { return batch_.header; }
 
  private:
-  void Append(Event event);
+  void Append(const Event& next);
   void CloseHole();
   void Cut();
 

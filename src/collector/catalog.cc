@@ -40,6 +40,7 @@ void Catalog::Store(Entry<Info>& entry, Info info) {
   entry.epoch = epoch_;
   if (entry.info == info) return;
   if (entry.era != 0) changed_.push_back(info.id);
+  told_[info.id % told_.size()] = 0;
   entry.info = std::move(info);
   entry.era = 0;
 }
@@ -47,6 +48,7 @@ void Catalog::Store(Entry<Info>& entry, Info info) {
 template <typename Info>
 void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
   if (std::exchange(entry.era, era_) != era_) definitions.push_back(entry.info);
+  if (!entry.on_ruled_port) told_[entry.info.id % told_.size()] = entry.info.id;
 }
 
 // A short-lived process may be gone from /proc, but one in the same cgroups has usually been seen.
@@ -132,7 +134,7 @@ void Catalog::IntroduceThread(Id id, Batch& batch) {
     Tell(found->second, batch.threads);
 }
 
-void Catalog::Introduce(Event& event, Batch& batch) {
+void Catalog::IntroduceSlowly(Event& event, Batch& batch) {
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
   } else if (event.object != 0) {
@@ -151,13 +153,18 @@ void Catalog::Introduce(Event& event, Batch& batch) {
   }
 }
 
-void Catalog::AddChanges(Batch& batch) {
-  for (const Id id : changed_) {
+void Catalog::AddChanges(size_t most, Batch& batch) {
+  for (size_t count = 0; count < most && !changed_.empty(); ++count, changed_.pop_back()) {
+    const Id id = changed_.back();
     IntroduceThread(id, batch);
     if (const auto found = objects_.find(id); found != objects_.end())
       Tell(found->second, batch.objects);
   }
-  changed_.clear();
+}
+
+void Catalog::ForgetWhatWasSent() {
+  ++era_;
+  told_.fill(0);
 }
 
 void Catalog::NextEpoch() {

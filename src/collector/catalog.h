@@ -25,13 +25,16 @@ class Catalog {
   bool HasLabel(Id object) const { return labels_.contains(object); }
 
   // Adds to `batch` the definitions that `event` needs. Clears an owner's tid that is none.
-  void Introduce(Event& event, Batch& batch);
+  void Introduce(Event& event, Batch& batch) {
+    const bool hinted = event.op == Op::kFutexWait && event.position != 0;
+    if (!Told(event.thread) || !Told(event.object) || hinted) IntroduceSlowly(event, batch);
+  }
 
-  // Adds those that changed after the reader was told.
-  void AddChanges(Batch& batch);
+  // Adds up to `most` of those that changed after the reader was told.
+  void AddChanges(size_t most, Batch& batch);
 
   // The reader may have missed any definition.
-  void ForgetWhatWasSent() { ++era_; }
+  void ForgetWhatWasSent();
 
   // Drops what the kernel did not define in the last few epochs. Events that were stamped before
   // the previous call must have been introduced.
@@ -59,6 +62,8 @@ class Catalog {
   void Store(Entry<Info>& entry, Info info);
   template <typename Info>
   void Tell(Entry<Info>& entry, std::vector<Info>& definitions);
+  bool Told(Id id) const { return id == 0 || told_[id % told_.size()] == id; }
+  void IntroduceSlowly(Event& event, Batch& batch);
   void IntroduceThread(Id id, Batch& batch);
   void NoteServing(Id thread, uint16_t port);
   std::vector<std::string> CgroupsOf(const thread_record& record);
@@ -72,6 +77,7 @@ class Catalog {
   absl::flat_hash_map<uint64_t, Note<std::vector<std::string>>> cgroups_;
   // From a process and a tid in its own PID namespace, to that in ours.
   absl::flat_hash_map<std::pair<Id, uint32_t>, Note<uint32_t>> tids_;
+  std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables.
   std::vector<Id> changed_;
   uint32_t epoch_ = 0;
   uint32_t era_ = 1;  // A stretch of the stream in which a definition is sent once.

@@ -1,53 +1,55 @@
 #include "collector/merger.h"
 
 #include <algorithm>
+#include <bit>
+
+#include <utility>
 
 namespace stitch {
 namespace {
 
-// What is left of one lane's share.
-struct Run {
-  Nanos time;
-  const Event* next;
-  const Event* end;
-};
+// Above this a bucket is a burst, for which insertion would be slow.
+constexpr uint32_t kCrowded = 32;
 
-// Restores a heap with the earliest run first, after that run has changed.
-void Sink(std::vector<Run>& heap) {
-  const Run run = heap[0];
-  size_t at = 0;
-  for (size_t child = 1; child < heap.size(); child = 2 * at + 1) {
-    child += static_cast<size_t>(child + 1 < heap.size() && heap[child + 1].time < heap[child].time);
-    if (heap[child].time >= run.time) break;
-    heap[at] = heap[child];
-    at = child;
+void InsertionSort(std::span<Event> events) {
+  for (size_t next = 1; next < events.size(); ++next) {
+    if (events[next - 1].time <= events[next].time) continue;
+    const Event event = events[next];
+    size_t at = next;
+    for (; at > 0 && events[at - 1].time > event.time; --at) events[at] = events[at - 1];
+    events[at] = event;
   }
-  heap[at] = run;
 }
 
 }  // namespace
 
-void Merger::Release(Nanos until, std::vector<Event>& out) {
-  const auto due_end = [until](std::vector<Event>& lane) { return std::ranges::lower_bound(lane, until, {}, &Event::time); };
-  std::vector<Run> heap;
-  for (std::vector<Event>& lane : lanes_) {
-    const auto due = due_end(lane) - lane.begin();
-    if (due > 0) heap.push_back({lane[0].time, lane.data(), lane.data() + due});
+// A counting sort into a few buckets per event leaves nearly nothing out of order, and unlike a
+// heap of the CPUs' runs it has no branches that the processor cannot foresee.
+std::span<const Event> Merger::Release(Nanos until) {
+  if (pending_.empty()) return {};
+  Nanos first = pending_[0].time, last = first;
+  for (const Event& event : pending_) {
+    first = std::min(first, event.time);
+    last = std::max(last, event.time);
   }
-  std::ranges::sort(heap, {}, &Run::time);
-  while (!heap.empty()) {
-    Run& first = heap[0];
-    out.push_back(*first.next++);
-    if (first.next != first.end) {
-      first.time = first.next->time;
-    } else {
-      first = heap.back();
-      heap.pop_back();
-      if (heap.empty()) break;
-    }
-    Sink(heap);
+  const int shift = std::bit_width((last - first) / (4 * pending_.size()));
+  buckets_.assign(((last - first) >> shift) + 1, 0);
+  for (const Event& event : pending_) ++buckets_[(event.time - first) >> shift];
+  std::vector<std::span<Event>> crowded;
+  if (sorted_.size() < pending_.size()) sorted_.resize(pending_.size());
+  const std::span<Event> all(sorted_.data(), pending_.size());
+  uint32_t start = 0;
+  for (uint32_t& bucket : buckets_) {
+    if (bucket > kCrowded) crowded.push_back(all.subspan(start, bucket));
+    const uint32_t size = std::exchange(bucket, start);
+    start += size;
   }
-  for (std::vector<Event>& lane : lanes_) lane.erase(lane.begin(), due_end(lane));
+  for (const Event& event : pending_) all[buckets_[(event.time - first) >> shift]++] = event;
+  for (const std::span<Event> burst : crowded) std::ranges::stable_sort(burst, {}, &Event::time);
+  InsertionSort(all);
+  const auto due_end = std::ranges::lower_bound(all, until, {}, &Event::time);
+  pending_.assign(due_end, all.end());
+  return {all.begin(), due_end};
 }
 
 }  // namespace stitch

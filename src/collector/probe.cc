@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "collector/descriptor.h"
 #include "collector/requirements.h"
 #include "collector/syscalls.h"
 // The skeleton uses the types of records.h, and these of the kernel side.
@@ -23,8 +24,7 @@ namespace {
 
 // The kernel's fast clock may lag a little behind ours while it is being adjusted.
 constexpr Nanos kClockSlack = 20 * kMicrosecond;
-// To the kernel side, 0 means never defined, and the epoch before the present one, look again.
-constexpr uint32_t kFirstEpoch = 2;
+
 constexpr int kSitesPerEpoch = 256;
 
 std::string& LibraryMessages() {
@@ -73,20 +73,16 @@ bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
 Probe::Probe(size_t ring_bytes)
     : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
       clock_shift_(TimeNamespaceShift()),
-      programs_(nullptr, trace_bpf__destroy),
-      merger_(cpus_),
-      drained_at_(cpus_) {
+      programs_(nullptr, trace_bpf__destroy) {
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
-  for (size_t cpu = 0; cpu < cpus_; ++cpu)
-    rings_.emplace_back(std::bit_ceil(std::max(ring_bytes, Ring::kPage)));
-  Load();
+  Load(std::bit_ceil(ring_bytes));
   Attach();
 }
 
 Probe::~Probe() = default;
 
-void Probe::Load() {
+void Probe::Load(size_t ring_bytes) {
   programs_.reset(trace_bpf__open());
   if (!programs_) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
   struct stat pid_namespace{};
@@ -98,25 +94,18 @@ void Probe::Load() {
   programs_->rodata->can_cast = features.casts;
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
   bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
-  programs_->bss->epoch = kFirstEpoch;
-  bpf_map__set_max_entries(programs_->maps.rings, cpus_);
-  bpf_map__set_max_entries(programs_->maps.losses, cpus_);
+  NextEpoch();
+  const int bits = std::countr_zero(ring_bytes / sizeof(event_record));
+  programs_->rodata->ring_bits = bits;
+  const auto& maps = programs_->maps;
+  bpf_map__set_max_entries(maps.events, cpus_ << bits);
+  bpf_map__set_max_entries(maps.cpus, cpus_);
+  bpf_map__set_max_entries(maps.definitions, 2 * ring_bytes);
   if (trace_bpf__load(programs_.get()) != 0) {
     throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
   }
-  losses_ = std::make_unique<Mapping>(bpf_map__fd(programs_->maps.losses), 0,
-                                      cpus_ * sizeof(cpu_loss), true);
-  std::vector<uint32_t> cpus;
-  std::vector<int> fds;
-  for (const Ring& ring : rings_) {
-    cpus.push_back(cpus.size());
-    fds.push_back(ring.fd());
-  }
-  // One call, since each waits for an RCU grace period.
-  uint32_t count = cpus_;
-  Must(bpf_map_update_batch(bpf_map__fd(programs_->maps.rings), cpus.data(), fds.data(), &count,
-                            nullptr),
-       "install the rings");
+  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, bits);
+  definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
 }
 
 void Probe::Attach() {
@@ -154,45 +143,30 @@ void Probe::Poll(Harvest& harvest) {
   harvest.threads.clear();
   harvest.objects.clear();
   harvest.sites.clear();
-  harvest.events.clear();
+
   const Nanos previous_progress = progress_;
   DrainRings(harvest);
   CountLosses(previous_progress, harvest);
-  merger_.Release(progress_, harvest.events);
+  harvest.events = merger_.Release(progress_);
   harvest.progress = progress_;
 }
 
 void Probe::DrainRings(Harvest& harvest) {
   const Nanos before = SteadyClock() - kClockSlack;
-  Nanos reached = before;
-  for (size_t cpu = 0; cpu < cpus_; ++cpu) {
-    const auto take = [&](std::span<const std::byte> bytes) {
-      if (bytes.size() == sizeof(Event)) {
-        Event event;
-        std::memcpy(&event, bytes.data(), sizeof(event));
-        event.time += clock_shift_;
-        merger_.Add(cpu, event);
-      } else {
-        STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
-                     TakeIf(bytes, harvest.sites));
-      }
-    };
-    // A record is open for nanoseconds, unless its CPU is held up. Then so is our progress.
-    const uint64_t reserved = rings_[cpu].reserved();
-    bool whole = false;
-    for (int tries = 0; tries < 100 && !whole; ++tries) whole = rings_[cpu].Drain(reserved, take);
-    if (whole) drained_at_[cpu] = before;
-    reached = std::min(reached, drained_at_[cpu]);
-  }
-  progress_ = reached;
+  const bool all_events = events_->Drain(clock_shift_, merger_.pending());
+  const bool all_definitions = definitions_->Drain([&](std::span<const std::byte> bytes) {
+    STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
+                 TakeIf(bytes, harvest.sites));
+  });
+  if (all_events && all_definitions) progress_ = before;
 }
 
 void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   Counters now;
   Nanos since = std::numeric_limits<Nanos>::max();
-  for (cpu_loss& loss : std::span(losses_->as<cpu_loss>(), cpus_)) {
-    if (std::atomic_ref(loss.since) != 0) {
-      since = std::min<Nanos>(since, std::atomic_ref(loss.since).exchange(0) + clock_shift_);
+  for (cpu_state& loss : events_->states()) {
+    if (std::atomic_ref(loss.lost_since) != 0) {
+      since = std::min<Nanos>(since, std::atomic_ref(loss.lost_since).exchange(0) + clock_shift_);
     }
     now.ring_full += std::atomic_ref(loss.ring_full);
     now.table_full += std::atomic_ref(loss.table_full);

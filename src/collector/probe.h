@@ -1,10 +1,9 @@
 // The kernel programs, loaded and attached, and the rings that they fill.
 #pragma once
 
-#include <array>
-#include <deque>
 #include <memory>
-#include <string>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "collector/bpf/records.h"
@@ -22,9 +21,9 @@ struct Harvest {
   std::vector<thread_record> threads;
   std::vector<object_record> objects;
   std::vector<site_record> sites;
-  std::vector<Event> events;  // In time order, and all before `progress`.
-  Nanos progress = 0;         // No CPU can still deliver an earlier event.
-  LossCounts lost{};          // Since the last poll.
+  std::span<const Event> events;  // In time order, and all before `progress`.
+  Nanos progress = 0;             // No CPU can still deliver an earlier event.
+  LossCounts lost{};              // Since the last poll.
   // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
   Nanos hole_begin = 0;
   Nanos hole_end = 0;
@@ -40,7 +39,7 @@ class Probe {
   // Threads that were in an earlier scope stay traced.
   void Trace(Scope scope);
 
-  // Replaces the contents of `harvest`.
+  // Replaces the contents of `harvest`, whose events are valid until the next call.
   void Poll(Harvest& harvest);
 
   // The kernel defines each id again before its next use.
@@ -60,18 +59,19 @@ class Probe {
     uint64_t missed_arrivals = 0;
   };
 
-  void Load();
+  void Load(size_t ring_bytes);
   void Attach();
   void DrainRings(Harvest& harvest);
   void CountLosses(Nanos previous_progress, Harvest& harvest);
 
   const size_t cpus_;
   const Nanos clock_shift_;
-  std::deque<Ring> rings_;
+
   std::unique_ptr<trace_bpf, void (*)(trace_bpf*)> programs_;
-  std::unique_ptr<Mapping> losses_;
+  std::optional<EventRings> events_;
+  std::optional<RecordRing> definitions_;
   Merger merger_;
-  std::vector<Nanos> drained_at_;  // By CPU: it can deliver nothing earlier.
+
   Counters counted_;
   Nanos progress_ = 0;
 };

@@ -6,10 +6,15 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
-#include "collector/descriptor.h"
+#include "collector/bpf/records.h"
+#include "event/event.h"
 
 namespace stitch {
+
+// A record is open for nanoseconds, so a reader looks this often before it gives up for now.
+inline constexpr int kLooksAtOpenRecord = 2000;
 
 // A shared mapping of a BPF map.
 class Mapping {
@@ -19,38 +24,38 @@ class Mapping {
   ~Mapping();
 
   template <typename T>
-  T* as() const { return static_cast<T*>(address_); }
+  T* as() const {
+    return static_cast<T*>(address_);
+  }
 
  private:
   void* address_;
   size_t size_;
 };
 
-// One CPU's BPF ring buffer. libbpf's reader would do, but it does not tell an empty ring from one
-// that stops at a record still being written, and safe progress depends on that.
-class Ring {
+// A BPF ring buffer. libbpf's reader would do, but it does not tell an empty ring from one that
+// stops at a record still being written, and safe progress depends on that.
+class RecordRing {
  public:
   static constexpr size_t kPage = 4096;
 
-  // `size` is a power of two, and a page or more.
-  explicit Ring(size_t size);
+  RecordRing(int fd, size_t size);
 
-  int fd() const { return map_.get(); }
-
-  // The position after all records that have been begun.
-  uint64_t reserved() const { return std::atomic_ref(*producer_.as<uint64_t>()).load(std::memory_order_acquire); }
-
-  // Passes on the records before `end`. Returns false if it stopped at one that is not finished.
+  // Passes on all records that were begun before the call. Returns false if one is not finished.
   template <typename Visit>
-  bool Drain(uint64_t end, Visit visit) {
+  bool Drain(Visit visit) {
+    const uint64_t end = std::atomic_ref(*producer_.as<uint64_t>()).load(std::memory_order_acquire);
     const std::atomic_ref consumed(*consumer_.as<uint64_t>());
     uint64_t at = consumed.load(std::memory_order_relaxed);
-    if (at == end) return true;
-    while (at < end) {
+    for (int looks = 0; at < end && looks < kLooksAtOpenRecord;) {
       // The data is mapped twice in a row, so a record never wraps.
       std::byte* record = producer_.as<std::byte>() + kPage + (at & (size_ - 1));
-      const uint32_t length = std::atomic_ref(*reinterpret_cast<uint32_t*>(record)).load(std::memory_order_acquire);
-      if ((length & BPF_RINGBUF_BUSY_BIT) != 0) break;
+      const uint32_t length =
+          std::atomic_ref(*reinterpret_cast<uint32_t*>(record)).load(std::memory_order_acquire);
+      if ((length & BPF_RINGBUF_BUSY_BIT) != 0) {
+        ++looks;
+        continue;
+      }
       visit(std::span<const std::byte>(record + BPF_RINGBUF_HDR_SZ, length));
       at += (length + BPF_RINGBUF_HDR_SZ + 7) & ~7U;
     }
@@ -60,9 +65,27 @@ class Ring {
 
  private:
   size_t size_;
-  Descriptor map_;
+
   Mapping consumer_;
   Mapping producer_;
+};
+
+// The rings of events, one for each CPU. bpf/output.h has the writing side.
+class EventRings {
+ public:
+  EventRings(int events_fd, int states_fd, size_t cpus, int bits);
+
+  std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
+
+  // Appends all events whose slots were taken before the call, with `shift` added to their times.
+  // Returns false if a CPU was held up in the middle of one.
+  bool Drain(Nanos shift, std::vector<Event>& out);
+
+ private:
+  size_t cpus_;
+  int bits_;
+  Mapping events_;
+  Mapping states_;
 };
 
 }  // namespace stitch

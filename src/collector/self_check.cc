@@ -8,6 +8,8 @@
 #include <future>
 #include <thread>
 
+#include "collector/descriptor.h"
+
 namespace stitch {
 namespace {
 

@@ -16,7 +16,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kMaxFrames = 10;
-constexpr size_t kMaxFunctions = 4096;
+
 constexpr int kFramePointer = 6;  // DWARF's numbers for rbp and rsp.
 constexpr int kStackPointer = 7;
 
@@ -31,15 +31,6 @@ std::string Readable(const char* symbol) {
   for (size_t at = 0; (at = name.find(kUnnamed)) != std::string::npos;)
     name.erase(at, kUnnamed.size());
   return name.substr(0, name.find_first_of("(@"));
-}
-
-// The symbol that covers the address, if any.
-const char* SymbolAt(Dwfl_Module* module, uint64_t address, GElf_Off& offset) {
-  GElf_Sym symbol{};
-  const char* name = module == nullptr ? nullptr
-                                       : dwfl_module_addrinfo(module, address, &offset, &symbol,
-                                                              nullptr, nullptr, nullptr);
-  return offset < symbol.st_size ? name : nullptr;
 }
 
 // Names that the language keeps for its own library, which a program may have linked statically.
@@ -128,20 +119,28 @@ std::string ProcessSymbols::Variable(uint64_t address) {
     return DWARF_CB_OK;
   };
   dwfl_getmodules(modules_.get(), consider, &search, 0);
-  GElf_Off offset = 0;
-  const char* symbol = SymbolAt(search.module, address, offset);
+  const Symbol* symbol = SymbolAt(search.module, address);
   if (symbol == nullptr) return "";
-  return offset == 0 ? Readable(symbol) : fmt::format("{}+{:#x}", Readable(symbol), offset);
+  const uint64_t offset = address - symbol->start;
+  return Readable(symbol->name) + (offset == 0 ? "" : fmt::format("+{:#x}", offset));
 }
 
-const std::string& ProcessSymbols::Function(uint64_t address) {
-  if (functions_.size() >= kMaxFunctions) functions_.clear();
-  const auto [entry, added] = functions_.try_emplace(address);
-  GElf_Off offset = 0;
-  const char* symbol =
-      added ? SymbolAt(dwfl_addrmodule(modules_.get(), address), address, offset) : nullptr;
-  if (symbol != nullptr) entry->second = Readable(symbol);
-  return entry->second;
+const ProcessSymbols::Symbol* ProcessSymbols::SymbolAt(Dwfl_Module* module, uint64_t address) {
+  const auto [entry, added] = symbols_.try_emplace(module);
+  std::vector<Symbol>& symbols = entry->second;
+  if (added) {
+    for (int index = dwfl_module_getsymtab(module) - 1; index > 0; --index) {
+      GElf_Sym symbol{};
+      GElf_Addr start = 0;
+      const char* name =
+          dwfl_module_getsym_info(module, index, &symbol, &start, nullptr, nullptr, nullptr);
+      if (name != nullptr && symbol.st_size != 0) symbols.push_back({start, symbol.st_size, name});
+    }
+    std::ranges::sort(symbols, {}, &Symbol::start);
+  }
+  const auto after = std::ranges::upper_bound(symbols, address, {}, &Symbol::start);
+  if (after == symbols.begin()) return nullptr;
+  return address - after[-1].start < after[-1].size ? &after[-1] : nullptr;
 }
 
 std::string ProcessSymbols::Caller(const site_record& site) {
@@ -162,8 +161,10 @@ std::string ProcessSymbols::Caller(const site_record& site) {
   const bool linked_statically = std::ranges::all_of(frames, in_library);
   for (const uint64_t pc : frames) {
     if (!linked_statically && in_library(pc)) continue;
-    const std::string& function = Function(pc);
-    if (!IsStandard(function)) return function.empty() ? "" : "in " + function;
+    const Symbol* symbol = SymbolAt(dwfl_addrmodule(modules_.get(), pc), pc);
+    if (symbol == nullptr) break;
+    if (const std::string function = Readable(symbol->name); !IsStandard(function))
+      return "in " + function;
   }
   return "";
 }

@@ -5,10 +5,12 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "collector/bpf/records.h"
 
 struct Dwfl;
+struct Dwfl_Module;
 
 namespace stitch {
 
@@ -25,14 +27,21 @@ class ProcessSymbols {
 
  private:
   struct Callbacks;
+  struct Symbol {
+    uint64_t start;
+    uint64_t size;
+    const char* name;
+  };
+
+  const Symbol* SymbolAt(Dwfl_Module* module, uint64_t address);
 
   std::string Variable(uint64_t address);
   std::string Caller(const site_record& site);
-  const std::string& Function(uint64_t address);
 
   std::filesystem::path proc_folder_;
   std::unique_ptr<Dwfl, void (*)(Dwfl*)> modules_;
-  absl::flat_hash_map<uint64_t, std::string> functions_;
+  // By start. libdw would read a whole table for each address.
+  absl::flat_hash_map<Dwfl_Module*, std::vector<Symbol>> symbols_;
   const site_record* unwinding_ = nullptr;
 };
 

@@ -47,10 +47,11 @@ __noinline int send_object(u64 address, struct object* object, u64 file) {
 // Notes the object in `target`, with its definition sent if the ring has room.
 static __always_inline void aim(struct target* target, struct object* object, u64 file) {
   if (!is_settled(object)) settle_socket(target->address, object);
-  if (object->epoch != epoch) send_object(target->address, object, file);
+  u32 now = epoch;
   target->id = object->id;
   target->kind = object->kind;
-  target->epoch = object->epoch;
+  target->defined = object->epoch == now || send_object(target->address, object, file);
+  target->epoch = target->defined && is_settled(object) ? now : 0;
   target->base = object->bytes[target->direction & 1];
 }
 
@@ -107,10 +108,31 @@ static __always_inline void note_use(struct object* object, u32 use) {
   if (born && object->kind == KIND_UNIX) object->exact = true;
 }
 
+// The address of the operations that all sockets' files share, once one has been seen.
+u64 socket_operations;
+
+static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 use) {
+  if (READ_ADDRESS(file, file, f_op) != socket_operations) return false;
+  u64 sk = READ_ADDRESS(socket, READ(file, file, private_data), sk);
+  if (READ(sock, sk, sk_protocol) != IPPROTO_TCP) return false;
+  u64 tag = tcp_tag(sk);
+  target->epoch = epoch;
+  bool accepted;
+  target->id = take_shortcut(tag, target->epoch, &accepted);
+  if (!target->id) return false;
+  target->address = sk;
+  target->kind = KIND_TCP;
+  target->direction = use == USE_OUT;
+  target->base = use == USE_IN ? tag : (tag >> 32) + !accepted;
+  target->start = tcp_sequence(target) - target->base;
+  target->moves = target->defined = true;
+  return true;
+}
+
 __noinline int open_target(struct target* target, u32 fd, u32 use) {
   if (!target) return 0;
   u64 file = file_of(fd);
-  if (!file) return 0;
+  if (!file || ((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use))) return 0;
   struct object* object = file_object(file, target);
   if (!object) return 0;
   // A socket that was disconnected can be connected anew.
@@ -123,10 +145,12 @@ __noinline int open_target(struct target* target, u32 fd, u32 use) {
   target->direction = use == USE_OUT;
   aim(target, object, file);
   target->moves = (use == USE_IN || use == USE_OUT) && object->kind <= KIND_EVENTFD;
-  if (!is_settled(object)) target->epoch = object->epoch == epoch ? epoch - 1 : 0;
+
   if (!target->moves) return 0;
   if (object->kind == KIND_TCP) {
     target->start = object->key ? tcp_sequence(target) - target->base : 0;
+    if (!socket_operations) socket_operations = READ_ADDRESS(file, file, f_op);
+    leave_tcp_shortcut(object);
   } else {
     __sync_fetch_and_add(&object->calls[use == USE_OUT], 1);
     target->start = object->bytes[use == USE_OUT];
@@ -186,7 +210,8 @@ __noinline int close_target(struct target* target, u32 bytes, struct event_recor
   if (counted || target->epoch != epoch) {
     struct object* object = find_object(target->address, target->within);
     if (!object || object->id != target->id) {
-      // Another thread closed it meanwhile, or the table overflowed.
+      // The table overflowed meanwhile.
+      if (target->moves) count_loss(false);
       target->id = 0;
       return true;
     }
@@ -194,36 +219,5 @@ __noinline int close_target(struct target* target, u32 bytes, struct event_recor
     if (counted) count_bytes(target, object, bytes, event);
   }
   if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
-  return target->epoch != 0;
-}
-
-// `end` is the TCP sequence number after the data.
-__noinline int note_arrival(u64 sk, u32 kind, u32 end) {
-  if (READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return 0;
-  struct object* object = find_object(sk, 0);
-  if (!object && READ(sock, sk, sk_socket)) return 0;
-  if (READ(sock, sk, __sk_common.skc_flags) & SOCK_DEAD_BIT) return 0;
-  u64 inode = socket_inode(sk);
-  if (!object || !is_entry_of(object, sk, inode)) {
-    if (inode != 0 || !has_traced_listener(sk, kind)) return 0;
-    forget_object(sk);
-    object = add_object(sk, 0, 0, kind);
-    if (!object) return 0;
-    note_use(object, USE_ACCEPTED);
-  }
-  if (!is_settled(object)) settle_socket(sk, object);
-  if (kind == KIND_TCP) {
-    // A FIN takes a sequence number, but is no data.
-    end -= object->bytes[IN] + (READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN);
-    if (object->key == 0 || end == object->arrived) return 0;
-  } else {
-    u32 queued = READ(sock, sk, sk_receive_queue.qlen);
-    if (queued == 0) return 0;
-    end = (queued == 1 ? object->bytes[IN] : object->arrived) +
-          READ(sk_buff, READ(sock, sk, sk_receive_queue.prev), len);
-  }
-  object->arrived = end;
-  struct event_record event = {.object = object->id, .position = end, .type = EV_ARRIVE};
-  emit(&event, object->epoch == epoch || send_object(sk, object, 0));
-  return 0;
+  return target->defined;
 }

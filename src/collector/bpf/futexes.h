@@ -75,18 +75,28 @@ static __always_inline void send_site(const struct thread* thread, struct object
 }
 
 // A futex is described at its first wait, within an allowance since many are used only once, and
-// again at its 16th, 256th and so on, in case user space was too busy.
+// again ever more rarely, in case user space was too busy.
 static __always_inline bool wants_site(struct object* object) {
   u32 waits = ++object->waits;
-  if (waits > 1) return (waits & (waits - 1)) == 0 && (waits & 0x11111110);
+  if (waits > 1) return (waits & (waits - 1)) == 0;
   return site_allowance > 0 && __sync_fetch_and_add(&site_allowance, -1) > 0;
 }
 
 __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   if (!thread) return 0;
+  struct target* target = &thread->target;
+  // Waits have a tag of their own, so that one in each epoch gets as far as `wants_site`.
+  u64 tag = address + spread(thread->process) + (thread->op == OP_FUTEX_WAIT);
+  target->epoch = epoch;
+  if (is_private && (target->id = take_shortcut(tag, target->epoch, 0))) {
+    target->address = address;
+    target->within = thread->process;
+    target->kind = KIND_FUTEX;
+    target->defined = true;
+    return 0;
+  }
   struct backing backing = {address};
   if (!is_private) find_backing(thread->process, &backing);
-  struct target* target = &thread->target;
   // The odd address keeps a shared futex apart from its file.
   target->address = backing.inode ? backing.inode + 1 : address;
   target->within = backing.inode ? backing.offset : thread->process;
@@ -98,6 +108,7 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
     object->key = address;
   }
   aim(target, object, 0);
+  if (is_private) leave_shortcut(tag, object);
   if (thread->op == OP_FUTEX_WAIT && wants_site(object)) send_site(thread, object, address);
   return 0;
 }

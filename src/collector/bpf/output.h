@@ -7,6 +7,7 @@
 const volatile struct syscall_rule rules[SYSCALL_SLOTS];
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
+const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.
 struct scope scope __attribute__((aligned(64)));
@@ -14,53 +15,73 @@ u32 epoch;  // Never 0.
 u64 last_id __attribute__((aligned(64)));
 s32 site_allowance;  // For this epoch.
 
+// User space sets the sizes of these three.
 struct {
-  __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+} definitions SEC(".maps");
+
+// A ring for each CPU, one after the other. Unlike a BPF ring buffer it takes no lock and no
+// helper call, and nothing waits for a record's cache line to arrive.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
   __type(key, u32);
-  __array(
-      values, struct {
-        __uint(type, BPF_MAP_TYPE_RINGBUF);
-        __uint(max_entries, 4096);
-      });
-} rings SEC(".maps");
+  __type(value, struct event_record);
+} events SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
   __type(key, u32);
-  __type(value, struct cpu_loss);
-} losses SEC(".maps");
+  __type(value, struct cpu_state);
+} cpus SEC(".maps");
 
 // User space ends the stream long before this wraps.
 static __always_inline u32 new_id(void) { return __sync_fetch_and_add(&last_id, 1) + 1; }
 
 static __noinline void count_loss(bool ring_full) {
   u32 cpu = bpf_get_smp_processor_id();
-  struct cpu_loss* loss = bpf_map_lookup_elem(&losses, &cpu);
-  if (!loss) return;
-  __sync_fetch_and_add(ring_full ? &loss->ring_full : &loss->table_full, 1);
-  __sync_val_compare_and_swap(&loss->since, 0, bpf_ktime_get_ns());
+  struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
+  if (!state) return;
+  __sync_fetch_and_add(ring_full ? &state->ring_full : &state->table_full, 1);
+  __sync_val_compare_and_swap(&state->lost_since, 0, bpf_ktime_get_ns());
 }
 
 static __always_inline void* reserve(u64 size) {
-  u32 cpu = bpf_get_smp_processor_id();
-  void* ring = bpf_map_lookup_elem(&rings, &cpu);
-  return ring ? bpf_ringbuf_reserve(ring, size, 0) : 0;
+  return bpf_ringbuf_reserve(&definitions, size, 0);
 }
 
 // User space polls, which spares the application an interrupt.
 static __always_inline void submit(void* record) { bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP); }
 
+// More than there are programs that can break in between the test for room and the taking of it.
+enum { SPARE_SLOTS = 16 };
+
 // An event whose ids could not be `defined` is lost like one that found no room itself.
 static __always_inline void emit(const struct event_record* event, bool defined) {
-  struct event_record* record = defined ? reserve(sizeof(*record)) : 0;
-  if (!record) {
+  u32 cpu = bpf_get_smp_processor_id();
+  u32 bits = ring_bits;
+  u32 slots = 1 << bits;
+  struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
+  if (!state || !defined || state->head - state->tail > slots - SPARE_SLOTS) {
     count_loss(true);
     return;
   }
-  *record = *event;
-  // Stamped after the reservation: a reader that finds a ring empty at some time then knows that
+  u64 position = __sync_fetch_and_add(&state->head, 1);
+  u32 index = cpu << bits | (position & (slots - 1));
+  struct event_record* record = bpf_map_lookup_elem(&events, &index);
+  if (!record) return;
+  // Stamped after the slot is taken: a reader that finds a ring empty at some time then knows that
   // nothing earlier can come.
   record->time = bpf_ktime_get_ns();
-  submit(record);
+  record->thread = event->thread;
+  record->object = event->object;
+  record->position = event->position;
+  record->value = event->value;
+  record->type = event->type;
+  record->op = event->op;
+  record->flags = event->flags;
+  record->syscall = event->syscall;
+  barrier();  // x86-64 keeps stores in order.
+  record->lap = (position >> bits) + 1;
 }

@@ -76,15 +76,24 @@ struct scope {
   __u32 hierarchy;  // 0 for cgroup v2.
 };
 
-// One per CPU. Events that found no room, and the time of the first since user space cleared it.
-struct cpu_loss {
+// The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
+struct cpu_state {
+  __u64 head;  // Slots handed out. Only this CPU writes it.
+  __u64 tail;  // Slots read. Only user space writes it.
   __u64 ring_full;
   __u64 table_full;
-  __u64 since;
-  __u64 padding[5];
+  __u64 lost_since;  // The time of the first loss since user space cleared this.
+  __u64 padding[11];
 };
 
-// A ring holds four kinds of record, which differ in size. This one is laid out as stitch::Event.
+// Says that the object with this tag has this id, and is defined in this epoch. It is written once
+// an epoch and takes no lock: the halves of two writes that raced would give a wrong epoch.
+struct shortcut {
+  __u64 tag;
+  __u64 scrambled;  // tag ^ (id << 32 | epoch << 1 | accepted)
+};
+
+// Laid out as stitch::Event, with `lap` in its padding.
 struct event_record {
   __u64 time;
   __u32 thread;
@@ -95,8 +104,11 @@ struct event_record {
   __u8 op;
   __u8 flags;
   __u16 syscall;
+  __u16 lap;  // Written last: 1 + the number of times that the ring has wrapped.
 };
 
+// The other records share one ring, and differ in size.
+//
 // An id is defined before its first use in each epoch, so user space only keeps a cache.
 struct thread_record {
   __u32 id;
@@ -130,7 +142,7 @@ struct site_record {
   __u32 pid;
   __u32 process;
   __u32 stack_bytes;
-  __u32 waits;  // On this futex so far.
+  __u32 waits;  // On this futex so far. A private one counts about one an epoch.
   __u64 address;
   __u64 ip;
   __u64 sp;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "objects.h"
+#include "shortcuts.h"
 
 // Where a traced thread listens. A new connection is ours from its first byte, before any accept.
 struct listener_key {
@@ -27,7 +28,8 @@ static __always_inline u8 socket_kind(u64 sk) {
   u16 type = READ(sock, sk, sk_type);
   if (family == AF_UNIX) return type == SOCK_DGRAM ? KIND_OTHER : KIND_UNIX;
   bool internet = family == AF_INET || family == AF_INET6;
-  return internet && type == SOCK_STREAM && READ(sock, sk, sk_protocol) == IPPROTO_TCP ? KIND_TCP : KIND_OTHER;
+  return internet && type == SOCK_STREAM && READ(sock, sk, sk_protocol) == IPPROTO_TCP ? KIND_TCP
+                                                                                       : KIND_OTHER;
 }
 
 // 0 before accept and after close.
@@ -46,9 +48,12 @@ static __always_inline u32 last_address_bytes(u64 sk) {
 }
 
 static __always_inline struct listener_key listener_key(u64 sk, u8 kind) {
-  if (kind == KIND_UNIX) return (struct listener_key){(u64)BPF_CORE_READ((struct unix_sock*)sk, addr)};
-  struct listener_key key = {0, BPF_CORE_READ((struct sock*)sk, __sk_common.skc_num), last_address_bytes(sk)};
-  if (bpf_core_field_exists(possible_net_t, net)) key.space = (u64)BPF_CORE_READ((struct sock*)sk, __sk_common.skc_net.net);
+  if (kind == KIND_UNIX)
+    return (struct listener_key){(u64)BPF_CORE_READ((struct unix_sock*)sk, addr)};
+  struct listener_key key = {0, BPF_CORE_READ((struct sock*)sk, __sk_common.skc_num),
+                             last_address_bytes(sk)};
+  if (bpf_core_field_exists(possible_net_t, net))
+    key.space = (u64)BPF_CORE_READ((struct sock*)sk, __sk_common.skc_net.net);
   return key;
 }
 
@@ -80,6 +85,20 @@ __noinline u64 tcp_key(u64 sk, u32 accepted) {
   u32 out = READ(tcp_sock, sk, snd_una) - acked + !accepted;
   u32 in = READ(tcp_sock, sk, rcv_nxt) - READ(tcp_sock, sk, bytes_received);
   return accepted ? (u64)in << 32 | out : (u64)out << 32 | in;
+}
+
+// The sequence number of the first byte in, in the low half, and about that of the first byte out.
+// It is random and fixed for a connection's life, and made of fields that the kernel is about to
+// use.
+static __always_inline u64 tcp_tag(u64 sk) {
+  u32 in = READ(tcp_sock, sk, rcv_nxt) - READ(tcp_sock, sk, bytes_received);
+  u32 out = READ(tcp_sock, sk, snd_una) - READ(tcp_sock, sk, bytes_acked);
+  return (u64)out << 32 | in;
+}
+
+static __always_inline void leave_tcp_shortcut(const struct object* object) {
+  if (object->exact)
+    leave_shortcut((u64)(object->bytes[OUT] - !object->accepted) << 32 | object->bytes[IN], object);
 }
 
 // The socket is not locked, so a reading can tear. It is trusted once two events agree on it.
@@ -125,7 +144,9 @@ static __always_inline bool is_settled(const struct object* object) {
 // An entry that was made before accept has no inode to go by, only its key.
 static __always_inline bool is_entry_of(struct object* object, u64 sk, u64 inode) {
   if (object->token != 0) return object->token == inode;
-  u64 key = object->kind == KIND_TCP ? tcp_key(sk, true) : socket_inode((u64)BPF_CORE_READ((struct unix_sock*)sk, peer));
+  u64 key = object->kind == KIND_TCP
+                ? tcp_key(sk, true)
+                : socket_inode((u64)BPF_CORE_READ((struct unix_sock*)sk, peer));
   if (object->kind == KIND_TCP && key != object->key) key = tcp_key(sk, true);
   if (key != object->key && !(object->kind == KIND_UNIX && key == 0)) return false;
   object->token = inode;
@@ -137,7 +158,8 @@ static __always_inline void describe_tcp(u64 address, struct object_record* reco
   // Unlike skc_num, this outlives the connection.
   record->local_port = bpf_ntohs(BPF_CORE_READ((struct inet_sock*)sk, inet_sport));
   record->remote_port = bpf_ntohs(BPF_CORE_READ(sk, __sk_common.skc_dport));
-  if (bpf_core_field_exists(struct sock_common, skc_v6_daddr) && BPF_CORE_READ(sk, __sk_common.skc_family) == AF_INET6) {
+  if (bpf_core_field_exists(struct sock_common, skc_v6_daddr) &&
+      BPF_CORE_READ(sk, __sk_common.skc_family) == AF_INET6) {
     BPF_CORE_READ_INTO(&record->local, sk, __sk_common.skc_v6_rcv_saddr);
     BPF_CORE_READ_INTO(&record->remote, sk, __sk_common.skc_v6_daddr);
     return;

@@ -175,7 +175,7 @@ static __always_inline void enter_call(struct task_struct* task, struct thread* 
   struct event_record event = {.type = EV_ENTER};
   bool defined = define_thread(task, thread);
   begin_call(task, thread, regs, false, &event);
-  emit_call(thread, &event, defined && (thread->target.id == 0 || thread->target.epoch != 0));
+  emit_call(thread, &event, defined && (thread->target.id == 0 || thread->target.defined));
 }
 
 static __always_inline void exit_call(struct task_struct* task, struct thread* thread,

@@ -14,7 +14,8 @@ struct target {
   u8 kind;
   u8 direction;
   bool moves;  // The call transfers bytes.
-  bool late;   // Its entry was not seen.
+  bool defined;
+  bool late;  // Its entry was not seen.
 };
 
 struct thread {

@@ -1,4 +1,5 @@
 // The kernel side of the collector. Every program hangs on a tracepoint and only observes.
+#include "arrivals.h"
 #include "syscalls.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
@@ -73,8 +74,9 @@ int on_sched_waking(u64* arguments) {
   if (!woken) return 0;
   struct event_record event = {.object = woken->id, .type = EV_WAKE};
   struct task_struct* waker = bpf_get_current_task_btf();
-  if (is_own_doing(waker, arguments)) event.thread = party_id(waker, find_thread(waker));
-  emit(&event, define_thread(task, woken));
+  bool named = is_own_doing(waker, arguments);
+  if (named) event.thread = party_id(waker, find_thread(waker));
+  emit(&event, define_thread(task, woken) && (event.thread || !named));
   return 0;
 }
 
@@ -116,8 +118,9 @@ SEC("tp_btf/sk_data_ready")
 int on_data_ready(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
   u8 kind = socket_kind(sk);
-  if (kind != KIND_OTHER)
-    note_arrival(sk, kind, kind == KIND_TCP ? READ(tcp_sock, sk, rcv_nxt) : 0);
+  if (kind == KIND_UNIX) note_unix_arrival(sk);
+  if (kind != KIND_TCP || READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return 0;
+  note_tcp_arrival(sk, READ(tcp_sock, sk, rcv_nxt), READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN);
   return 0;
 }
 
@@ -130,6 +133,6 @@ int on_tcp_segment(u64* arguments) {
   u32 first = BPF_CORE_READ(control, seq);
   u32 end = BPF_CORE_READ(control, end_seq);
   if (BPF_CORE_READ(control, tcp_flags) & TCP_FIN) end--;
-  if (first != end && first == READ(tcp_sock, sk, rcv_nxt)) note_arrival(sk, KIND_TCP, end);
+  if (first != end && first == READ(tcp_sock, sk, rcv_nxt)) note_tcp_arrival(sk, end, false);
   return 0;
 }

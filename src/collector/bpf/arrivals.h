@@ -1,0 +1,55 @@
+// Data that reaches a socket. This runs in whichever task an interrupt landed on, so the socket or
+// its listener decides whether it is in scope.
+#pragma once
+
+#include "files.h"
+
+static __always_inline void emit_arrival(u32 id, u32 end, bool defined) {
+  struct event_record event = {.object = id, .position = end, .type = EV_ARRIVE};
+  emit(&event, defined);
+}
+
+static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
+  struct object* object = find_object(sk, 0);
+  if (!object && READ(sock, sk, sk_socket)) return 0;
+  if (READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return 0;
+  if (READ(sock, sk, __sk_common.skc_flags) & SOCK_DEAD_BIT) return 0;
+  u64 inode = socket_inode(sk);
+  if (!object || !is_entry_of(object, sk, inode)) {
+    if (inode != 0 || !has_traced_listener(sk, kind)) return 0;
+    forget_object(sk);
+    object = add_object(sk, 0, 0, kind);
+    if (!object) return 0;
+    note_use(object, USE_ACCEPTED);
+  }
+  if (!is_settled(object)) settle_socket(sk, object);
+  return object;
+}
+
+static __always_inline bool define_socket(u64 sk, struct object* object) {
+  return object->epoch == epoch || send_object(sk, object, 0);
+}
+
+// `end` is the sequence number after the data, and after a FIN if one has come. A FIN is no data:
+// it is an arrival only with bytes that are unread, which then may have been reported before.
+static __always_inline void note_tcp_arrival(u64 sk, u32 end, bool fin) {
+  end -= fin;
+  if (fin && (s32)(end - READ(tcp_sock, sk, copied_seq)) <= 0) return;
+  u64 tag = tcp_tag(sk);
+  u32 id = take_shortcut(tag, epoch, 0);
+  if (id) return emit_arrival(id, end - (u32)tag, true);
+  struct object* object = arrival_object(sk, KIND_TCP);
+  if (!object || !object->key || end - object->bytes[IN] == object->arrived) return;
+  object->arrived = end - object->bytes[IN];
+  emit_arrival(object->id, object->arrived, define_socket(sk, object));
+}
+
+// The queue is no longer locked, so a fast reader can make this position too low.
+static __always_inline void note_unix_arrival(u64 sk) {
+  u32 queued = READ(sock, sk, sk_receive_queue.qlen);
+  struct object* object = queued ? arrival_object(sk, KIND_UNIX) : 0;
+  if (!object) return;
+  u32 bytes = READ(sk_buff, READ(sock, sk, sk_receive_queue.prev), len);
+  object->arrived = (queued == 1 ? object->bytes[IN] : object->arrived) + bytes;
+  emit_arrival(object->id, object->arrived, define_socket(sk, object));
+}
