@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from lab.grade.product import STITCH_LAB
+from lab.cluster import STITCH_LAB
 from lab.suite import payments, proxies
 from lab.suite.run import Run, flags
 
