@@ -21,7 +21,7 @@ demo: all
 	/usr/bin/python3 -m lab.demo $(DEMO)
 
 suite: all
-	tools/install-packages demo suite
+	tools/install-packages demo servers suite
 	/usr/bin/python3 -m lab.suite build/suite $(SUITE)
 
 overhead: all
@@ -36,7 +36,7 @@ test: test-deps
 	$(MAKE) unit lint sanitize e2e
 
 test-deps:
-	tools/install-packages build test demo suite
+	tools/install-packages build test demo servers
 
 unit: build/build.ninja
 	ninja -C build -j$(JOBS)

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from lab.grade.truth import Json, append_lines
-from lab.suite.run import Run, free_address, port_of
+from lab.suite.run import Run, flags, free_address, port_of
 
 SERVICES = Path(__file__).parent / "services"
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
@@ -27,10 +27,10 @@ def trouble_file(run: Run) -> Path:
     return run.scratch / "trouble"
 
 
-def _start(run: Run, host: str, stages: list[list[Json]], settings: Json, *command: object) -> str:
+def _configure(run: Run, host: str, stages: list[list[Json]], settings: Json) -> Json:
     truth = run.folder / f"{host}.truth.jsonl"
     append_lines(truth, [])
-    config: Json = {
+    return {
         "host": host,
         "listen": free_address(),
         "truth": str(truth),
@@ -40,8 +40,19 @@ def _start(run: Run, host: str, stages: list[list[Json]], settings: Json, *comma
         "trouble_file": str(trouble_file(run)),
         **settings,
     }
-    tier = host.partition("-")[0]
-    return run.serve(host, tier, config["listen"], *command, json.dumps(config))
+
+
+def _start(run: Run, host: str, stages: list[list[Json]], settings: Json, *command: object) -> str:
+    config = _configure(run, host, stages, settings)
+    return run.serve(host, host.partition("-")[0], config["listen"], *command, json.dumps(config))
+
+
+def gunicorn(run: Run, worker_class: str, *stages: list[Json]) -> str:
+    config = _configure(run, "gunicorn", list(stages), {})
+    application = f"lab.suite.services.wsgi_service:application({json.dumps(config)!r})"
+    options = flags(bind=config["listen"], workers=2, worker_class=worker_class, keep_alive=60)
+    command = sys.executable, "-m", "gunicorn", *options, "--threads=4", application
+    return run.serve("gunicorn", "gunicorn", config["listen"], *command)
 
 
 def python(run: Run, *stages: list[Json], host: str = "python", **settings: object) -> str:

@@ -286,6 +286,17 @@ def haproxy_splice(run: Run) -> None:
 
 
 @proxied
+def nginx_gunicorn_threads(run: Run) -> None:
+    back = middle.gunicorn(run, "gthread", [stores.postgres(run)], [http(_ledgers(run)[0])])
+    run.load(proxies.nginx(run, [back]), front=FRONT, rate=600)
+
+
+@proxied
+def varnish_fetch_threads(run: Run) -> None:
+    run.load(proxies.varnish(run, _ledgers(run)[0]), front=FRONT, rate=1000)
+
+
+@proxied
 def apache_event(run: Run) -> None:
     run.load(proxies.apache(run, _ledgers(run)), front=FRONT, rate=1000)
 
@@ -309,6 +320,16 @@ def nginx_node_redis(run: Run) -> None:
 @on_node
 def node_thread_pool(run: Run) -> None:
     run.load(middle.node(run, [http(_ledgers(run)[0])], hashes=True), rate=600)
+
+
+@on_node
+def node_timers(run: Run) -> None:
+    run.load(middle.node(run, [http(_ledgers(run)[0])], timers=True), rate=600)
+
+
+@on_node
+def gunicorn_greenlets(run: Run) -> None:
+    run.load(middle.gunicorn(run, "gevent", [stores.redis(run)], [http(_ledgers(run)[0])]))
 
 
 @on_node

@@ -2,6 +2,7 @@
 
 from typing import Sequence
 
+from lab.cluster import wait_until
 from lab.suite.run import Run, free_address
 
 FRONT = "front"
@@ -90,3 +91,15 @@ def apache(run: Run, upstreams: Sequence[str]) -> str:
         "ProxyPass / balancer://back/",
     ]
     return _start(run, address, "\n".join(lines), "/usr/sbin/apache2", "-DFOREGROUND", "-f")
+
+
+def varnish(run: Run, upstream: str) -> str:
+    """It caches nothing here. One thread serves the client while another fetches."""
+    address = free_address()
+    config = f"""vcl 4.1;
+        backend back {{ .host = "{upstream}"; }}
+        sub vcl_recv {{ return (pass); }}"""
+    options = "-F", "-j", "none", "-T", "none", "-n", str(run.scratch / "varnish"), "-a", address
+    _start(run, address, config, "/usr/sbin/varnishd", *options, "-f")
+    wait_until(lambda: "Child starts" in (run.folder / f"{FRONT}.log").read_text(), "Varnish")
+    return address

@@ -14,7 +14,7 @@ class Shape(Enum):
 
     BLOCKING = "blocking threads and pools"
     PROXY = "event-loop proxies"
-    NODE = "Node.js and asyncio"
+    NODE = "Node.js, asyncio and gevent"
     UNSPLIT = "goroutines, pipelining, HTTP/2, io_uring and lost events"
 
 

@@ -207,4 +207,5 @@ def main() -> None:
     models[service.config.get("model", "thread")](service, listen(service.config["listen"]))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -1,5 +1,6 @@
 // A middle tier in Node.js, over HTTP and Redis back ends.
 // `hashes`: each request first has libuv's pool of threads hash a password.
+// `timers`: each request first waits for a timer.
 // `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
 'use strict';
@@ -59,6 +60,7 @@ async function answer(incoming, reply) {
   const start = now();
   const [request, hop, account] = incoming.url.split('/').slice(2).map(Number);
   if (config.hashes) await new Promise((done) => crypto.pbkdf2('a', 'b', 1000, 32, 'sha256', done));
+  if (config.timers) await new Promise((done) => setTimeout(done, 2));
   let child = hop * HOP_BASE;
   for (const stage of config.stages) {
     await Promise.all(stage.map((backend) => {
