@@ -229,7 +229,7 @@ void Nemesis::AddNode() {
 
 void Nemesis::DrainNode() {
   if (std::exchange(drained_, true)) return;
-  const Rig::Server& victim = Victim();
+  Rig::Server& victim = Victim();
   Log("drains {}", victim.machine.address());
   rig_.Drain(victim);
 }

@@ -50,7 +50,8 @@ Rig::Server& Rig::AddServer() {
   options.address = server.machine.address();
   options.on_stop = [&server](bool failed, const std::string& message) {
     Log("stops: {}", message);
-    server.gone = !failed;
+    // One that was cut off while it drained learns only that it is no member.
+    server.gone = !failed || (server.draining && message.find("removed") != std::string::npos);
     if (failed) server.stopped = message;
     server.machine.Kill();
   };
@@ -89,7 +90,8 @@ ClusterResults Rig::Reader(const Server& home) {
   return {client_.process(), client_.process(), home.machine.address(), wait};
 }
 
-void Rig::Drain(const Server& server) {
+void Rig::Drain(Server& server) {
+  server.draining = true;
   pb::DrainRequest request;
   request.set_address(server.machine.address());
   Administer(kDrainMethod, request.SerializeAsString());

@@ -40,6 +40,7 @@ class Rig {
     bool ready() const { return machine.up() && node().ready(); }
 
     sim::Machine& machine;
+    bool draining = false;
     bool gone = false;    // It left the cluster.
     std::string stopped;  // Why it last ended itself with a failure.
   };
@@ -61,7 +62,7 @@ class Rig {
   // Reads through a stitcher, from a machine that never fails. Calls run the world.
   ClusterResults Reader(const Server& home);
   // These ask some stitcher, again and again, until the thing is done.
-  void Drain(const Server& server);
+  void Drain(Server& server);
   void Retire(const Host& host);
 
   // Every stitcher says that everything has all its copies, so that a disk can be destroyed.

@@ -67,6 +67,7 @@ void BlockStore::Append(std::span<const Block> blocks, uint64_t seal) {
       parts.push_back(EncodeTrailer(write.after));
       for (const Bytes& part : parts) write.after.bytes += part.size();
       disk_.Append(write.segment->name, parts);
+      write.appended = true;
     }
     bool created = false;
     for (const Write& write : writes) {
@@ -108,7 +109,9 @@ void BlockStore::Retract(Write& write) {
   try {
     // After a failed sync the block reads well but may never reach the disk. The older trailer
     // keeps a later run from counting it as a copy.
-    disk_.Append(write.segment->name, {EncodeTrailer(write.before)});
+    if (write.appended && write.after.series.durable()) {
+      disk_.Append(write.segment->name, {EncodeTrailer(write.before)});
+    }
   } catch (const Error& error) {
     Log("cannot withdraw an unsynced block of results: {}", error.what());
   }

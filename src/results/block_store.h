@@ -68,6 +68,7 @@ class BlockStore {
     SegmentPtr segment;
     SegmentInfo before;
     SegmentInfo after;
+    bool appended = false;
   };
 
   void Adopt(const Disk::Entry& file);
