@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <tuple>
 
 namespace stitch {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr double kNoiseExcess = 0.25;
 constexpr double kPlainExcess = 0.75;
 constexpr double kNoticeableLoad = 1.25;
+constexpr double kMostWaiters = 64;
 constexpr double kNegligible = 0.001;
 
 bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
@@ -109,17 +111,28 @@ class Chains {
   }
 
   bool CanPassOn(const Owner& wait) const {
-    if (wait.route.empty() || Order(wait).second == 3) return false;
-    if (wait.kind == Kind::kQueue && IsVague(wait)) return true;
+    if (wait.route.empty() || (wait.kind != Kind::kQueue && !IsSync(wait.kind))) return false;
+    if (wait.kind != Kind::kLock && (IsVague(wait) || IsRemote(wait.doing))) return true;
     // What a background thread does is in no request, so nothing in the excess can stand for it.
-    const bool background =
-        wait.holder_tid != 0 && !workers_.contains({wait.host, wait.holder_tid});
-    if (wait.kind != Kind::kLock) return !background || IsRemote(wait.doing);
-    if (background) return false;
-    // What a thread chooses to do under a lock is the lock's problem; a slow peer or machine is
-    // not.
-    return IsRemote(wait.doing) || IsSync(wait.doing) || wait.doing == Kind::kRunqueue ||
-           wait.doing == Kind::kThrottled || (wait.doing == Kind::kDisk && WasUsual(wait));
+    if (wait.holder_tid != 0 && !workers_.contains({wait.host, wait.holder_tid})) return false;
+    // What a thread chooses to do while others wait for it is told best by that wait, which names
+    // it. A slow peer or machine is not its choice.
+    return wait.kind == Kind::kQueue || IsRemote(wait.doing) || IsSync(wait.doing) ||
+           wait.doing == Kind::kRunqueue || wait.doing == Kind::kThrottled ||
+           (wait.doing == Kind::kDisk && WasUsual(wait));
+  }
+
+  // Only threads wait for a lock, so its wait is at most so many times what its holders lost.
+  bool Accounts(const Owner& wait, double excess) const {
+    if (wait.kind == Kind::kQueue || (wait.kind == Kind::kWait && IsRemote(wait.doing)))
+      return true;
+    double waited = 0;
+    for (const auto& [owner, amount] : excess_) {
+      const bool alike = std::tie(owner.route, owner.host, owner.kind, owner.doing) ==
+                         std::tie(wait.route, wait.host, wait.kind, wait.doing);
+      waited += alike ? amount.ns : 0;
+    }
+    return waited <= kMostWaiters * excess;
   }
 
   bool WasUsual(const Owner& wait) const {
@@ -147,7 +160,7 @@ class Chains {
     double excess = 0;
     for (const auto& [owner, amount] : excess_) excess += MayCause(wait, owner) ? amount.ns : 0;
     const double part = Explained(wait, excess);
-    if (part == 0) return;
+    if (part == 0 || !Accounts(wait, excess)) return;
     const Amount moved = Take(wait, part, rise);
     for (const auto& [owner, amount] : excess_) {
       if (!MayCause(wait, owner)) continue;

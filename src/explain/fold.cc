@@ -31,9 +31,14 @@ void ForgetHost(Key& key) {
   key.lock = 0;
 }
 
+// Field by field: hashing the bytes of a key that was just changed stalls on the stores.
 uint64_t HashOf(const Key& key) {
-  static_assert(std::has_unique_object_representations_v<Key>);
-  return HashBytes({reinterpret_cast<const char*>(&key), sizeof key});
+  const auto pair = [](uint64_t high, uint64_t low) { return high << 32 | low; };
+  const uint64_t kinds =
+      key.syscall | static_cast<uint64_t>(key.kind) << 16 | static_cast<uint64_t>(key.doing) << 24;
+  const uint64_t place = Mix(pair(key.route, key.host), key.lock) + pair(key.label, key.thread);
+  const uint64_t who = Mix(pair(key.tid, key.pid), pair(key.holder, key.holder_tid));
+  return Mix(place, who + pair(key.holder_pid, kinds));
 }
 
 void Absorb(Row& row, const Row& other) {
@@ -54,6 +59,11 @@ void Absorb(OpenRow& row, const OpenRow& other) {
 template <typename R>
 class Grouper {
  public:
+  explicit Grouper(size_t expected) {
+    index_.reserve(expected);
+    rows_.reserve(expected);
+  }
+
   void Add(const R& row) {
     const auto [at, added] = index_.try_emplace(HashOf(row.owner), rows_.size());
     added ? rows_.push_back(row) : Absorb(rows_[at->second], row);
@@ -67,7 +77,7 @@ class Grouper {
 
 template <typename R, typename Light>
 std::vector<R> ForgetIf(const std::vector<R>& rows, Forget forget, Light light) {
-  Grouper<R> grouper;
+  Grouper<R> grouper(std::min<size_t>(rows.size(), 1024));
   for (R row : rows) {
     if (light(row)) forget(row.owner);
     grouper.Add(row);

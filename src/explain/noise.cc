@@ -12,17 +12,10 @@
 namespace stitch {
 namespace {
 
-struct Bar {
-  double z;
-  double factor;  // Of the baseline's percentile. With many requests any drift is significant.
-};
-constexpr Bar kChosen{.z = 3.5, .factor = 1.2};
-constexpr Bar kSearched{.z = 4.5, .factor = 1.5};
-
-// A range that was searched for must be long or steep: its seconds after the first, times the log
-// of the percentile's growth, come to this. So 3 s at 2.7 times will do, or 2 s at 7.4 times.
-constexpr double kLeastArea = 2;
-
+constexpr double kLeastZ = 3.5;
+constexpr double kLeastSearchedZ = 4.5;
+// With many requests any drift is significant, so a rise must also be large enough to matter.
+constexpr double kLeastFactor = 1.2;
 constexpr Nanos kLeastRise = 200 * kMicrosecond;
 constexpr double kLeastDispersion = 1.5;
 constexpr Window kBurstWindows = kSecond / kWindowLength;
@@ -107,6 +100,23 @@ Count SlowSpans(const Series& series, Window length, double threshold, double pe
   return count;
 }
 
+// From the first block whose percentile reaches the threshold to the last.
+Window SlowLength(const Series& series, double threshold, double percentile) {
+  std::vector<Window> slow;
+  for (const auto& [first, block] : series.blocks) {
+    if (block.Percentile(percentile) >= threshold) slow.push_back(first);
+  }
+  return slow.empty() ? 0 : slow.back() + series.block_windows - slow.front();
+}
+
+// A busy moment of the scheduler is neither. Enough are 3 s at 2.7 times the baseline or 5 ms over
+// it, and 2 s at 7.4 times or 10 ms over.
+bool IsLongOrSteep(Window length, Nanos now, Nanos before) {
+  const double seconds = 1.0 * length / kBurstWindows - 1;
+  return seconds * std::log(now / std::max(1.0 * before, 1.0)) >= 2 ||
+         seconds * (now - before) >= 10 * kMillisecond;
+}
+
 bool IsStall(Nanos latency, const Series& baseline, double percentile) {
   Nanos worst = 0;
   for (const auto& [first, block] : baseline.blocks) {
@@ -127,34 +137,32 @@ double LikelihoodRatio(double hits, double trials, double other_hits, double oth
 
 RiseTest TestRise(const Series& range, const Series& baseline, double percentile, bool searched) {
   if (range.blocks.empty() || baseline.blocks.empty()) return {};
-  const Bar bar = searched ? kSearched : kChosen;
+
   const Nanos now = range.Total().Percentile(percentile);
   const Nanos before = baseline.Total().Percentile(percentile);
-  const double least = std::max<double>(before * bar.factor, before + kLeastRise);
+  const double least = std::max<double>(before * kLeastFactor, before + kLeastRise);
   if (now < least) return {};
 
   // Whoever chooses a range of a second or two asks about that very burst.
-  const Window length =
-      range.blocks.rbegin()->first + range.block_windows - range.blocks.begin()->first;
+  const Window length = SlowLength(range, 0, percentile);
+  const double high = std::max(least, std::sqrt(1.0 * before * now));
   const bool whole =
       (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile);
-  const double area =
-      (1.0 * length / kBurstWindows - 1) * std::log(now / std::max(1.0 * before, 1.0));
   const auto count = [&](double threshold) {
     return whole ? Sum(CountBlocks(range, threshold)) : WithoutWorstSecond(range, threshold);
   };
   RiseTest test;
   // The low threshold sees many requests that are a little slower, the high one few by a lot.
-  for (const double threshold : {least, std::max(least, std::sqrt(1.0 * before * now))}) {
+  for (const double threshold : {least, high}) {
     const std::vector<Count> usual = CountBlocks(baseline, threshold);
     const Window span = std::max(range.block_windows, baseline.block_windows);
     test.z = std::max({test.z, Z(count(threshold), Sum(usual), Dispersion(usual)),
                        Z(SlowSpans(range, span, threshold, percentile),
                          SlowSpans(baseline, span, threshold, percentile), kLeastDispersion)});
   }
-  const bool lasts =
-      count(least).rate() >= 1 - percentile / 100 && (!searched || area >= kLeastArea);
-  test.beyond_noise = test.z >= bar.z && (whole || lasts);
+  const bool lasts = count(least).rate() >= 1 - percentile / 100 &&
+                     (!searched || IsLongOrSteep(SlowLength(range, high, percentile), now, before));
+  test.beyond_noise = test.z >= (searched ? kLeastSearchedZ : kLeastZ) && (whole || lasts);
   return test;
 }
 

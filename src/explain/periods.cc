@@ -17,6 +17,7 @@ constexpr uint64_t kLeastBlockRequests = 20;
 constexpr Window kBaselineWindows = 60 * kSecond / kWindowLength;
 constexpr size_t kLeastCalmBlocks = 2;
 constexpr double kLadderStep = 1.3;
+constexpr double kLeastEvidence = 6;
 constexpr double kIncidentFactor = 2;
 constexpr double kFoothillFactor = 5;
 constexpr size_t kCandidatesTested = 4;
@@ -29,8 +30,8 @@ struct Block {
 struct Stretch {
   size_t begin = 0;  // Blocks.
   size_t end = 0;
-  size_t slow = 0;
-  double factor = 0;  // Its slow blocks are at least this many times the calm level.
+
+  double evidence = 0;  // The log likelihood ratio of its density of slow blocks.
   double score = 0;
 };
 
@@ -88,8 +89,8 @@ Stretch Densest(const std::vector<Block>& blocks, double threshold, size_t calm_
       const auto hits = static_cast<double>(j - i + 1);
       const auto length = static_cast<double>(slow[j] - slow[i] + 1);
       if (hits * all <= slow.size() * length) continue;
-      const double score = LikelihoodRatio(hits, length, slow.size() - hits, all - length);
-      if (score > best.score) best = {slow[i], slow[j] + 1, j - i + 1, 0, score};
+      const double evidence = LikelihoodRatio(hits, length, slow.size() - hits, all - length);
+      if (evidence > best.evidence) best = {slow[i], slow[j] + 1, evidence};
     }
   }
   return best;
@@ -104,9 +105,8 @@ std::vector<Stretch> SlowStretches(const std::vector<Block>& blocks, size_t calm
     const double factor = std::pow(kLadderStep, step);
     if (calm * factor >= std::ranges::max(blocks, {}, &Block::latency).latency) break;
     Stretch stretch = Densest(blocks, calm * factor, calm_before);
-    if (stretch.slow == 0) continue;
-    stretch.factor = factor;
-    stretch.score *= std::log(factor);
+    if (stretch.evidence == 0) continue;
+    stretch.score = stretch.evidence * std::log(factor);
     // A backlog grows and drains slowly, and its foothills are no baseline.
     const double foothill = calm * std::clamp(std::sqrt(factor), kIncidentFactor, kFoothillFactor);
     while (stretch.begin > calm_before && blocks[stretch.begin - 1].latency > foothill)
@@ -120,6 +120,20 @@ std::vector<Stretch> SlowStretches(const std::vector<Block>& blocks, size_t calm
   }
   std::ranges::stable_sort(found, std::greater(), &Stretch::score);
   return found;
+}
+
+// In a system that always has bursts, some stretch has the most. To be an incident it must be
+// denser than any of the many that were tried would be by chance. The more it towers over the
+// bursts elsewhere, the less density it needs.
+bool StandsOut(const std::vector<Block>& blocks, const Stretch& stretch) {
+  std::vector<Block> outside(blocks.begin(), blocks.begin() + stretch.begin);
+  outside.insert(outside.end(), blocks.begin() + stretch.end, blocks.end());
+  if (outside.size() < kLeastCalmBlocks) return false;
+  // Not the very slowest outside, which may be a start-up.
+  std::ranges::nth_element(outside, outside.begin() + 1, std::greater(), &Block::latency);
+  const double peak = Quantile({blocks.begin() + stretch.begin, blocks.begin() + stretch.end}, 1);
+  return stretch.evidence * std::max(1.0, std::log(peak / outside[1].latency)) >=
+         kLeastEvidence + std::log(blocks.size());
 }
 
 // Cuts out a start-up or an earlier incident, if that is what sets the percentile. At most one
@@ -159,7 +173,7 @@ std::optional<WindowRange> CalmBefore(const Timeline& timeline, WindowRange rang
       Blocks(timeline, {timeline.begin()->first, range.end}, percentile);
   const std::vector<Stretch> stretches = SlowStretches(blocks, kLeastCalmBlocks);
   Window start = range.begin;
-  if (!stretches.empty() && stretches[0].factor >= 1.5 &&
+  if (!stretches.empty() && StandsOut(blocks, stretches[0]) &&
       blocks[stretches[0].end - 1].windows.end > range.begin) {
     start = std::min(start, blocks[stretches[0].begin].windows.begin);
   }
@@ -174,7 +188,7 @@ std::optional<Periods> FindRise(const Timeline& timeline, Window since, double p
   for (const Stretch& stretch : SlowStretches(blocks, kLeastCalmBlocks)) {
     const WindowRange range{blocks[stretch.begin].windows.begin,
                             blocks[stretch.end - 1].windows.end};
-    if (range.end <= since) continue;
+    if (range.end <= since || !StandsOut(blocks, stretch)) continue;
     if (++tested > kCandidatesTested) break;
     const auto baseline = CalmUntil(timeline, range.begin, range.end - range.begin, percentile);
     if (baseline &&

@@ -61,6 +61,8 @@ class Inquiry {
                      Printable(fmt::to_string(fmt::join(finding.entries, ", "))));
     }
     if (!finding.note.empty()) AddNote(note_, finding.note);
+    if (finding.verdict.causes.empty())
+      HintAtTail(extent_.live || range_ ? finding.periods.range.begin : 0);
     if (finding.verdict.range.requests == 0 && extent_.windows.begin < extent_.windows.end) {
       AddNote(note_, fmt::format("There are results for {}.", RangeText(extent_.windows)));
     }
@@ -79,6 +81,14 @@ class Inquiry {
       if (!info.waiting_for.empty()) waiting_[info.window] = info.waiting_for;
       return true;
     });
+  }
+
+  // One host of a thousand has too few of the requests to move p99.
+  void HintAtTail(Window since) {
+    constexpr double kTail = 99.9;
+    if (percentile_ < kTail && FindRise(timeline_, since, kTail)) {
+      AddNote(note_, fmt::format("p{0} did rise: ask with --percentile {0}.", kTail));
+    }
   }
 
   Finding Compare(Periods periods, bool searched, std::string note = "") const {
