@@ -19,8 +19,6 @@ constexpr double kNoticeableLoad = 1.25;
 constexpr double kMostWaiters = 64;
 constexpr double kNegligible = 0.001;
 
-bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
-
 // A wait can be caused only by what comes later in this order, so chains end.
 auto Order(const Owner& owner) {
   const int rank = owner.kind == Kind::kQueue ? 0
@@ -29,8 +27,6 @@ auto Order(const Owner& owner) {
                                               : 2;
   return std::pair(std::ranges::count(owner.route, kRouteEnd), rank);
 }
-
-bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
 
 // A thread's own wait on the network is for its client, as in an open transaction, not for a call.
 bool IsDownstream(const Owner& wait, const Owner& other) {

@@ -27,8 +27,7 @@ std::string_view LastTier(std::string_view route) {
 }
 
 std::string_view TierOf(const Owner& owner) {
-  const bool between = owner.kind == Kind::kNetwork || owner.kind == Kind::kExternal;
-  return between ? kKindNames[static_cast<size_t>(owner.kind)] : LastTier(owner.route);
+  return IsRemote(owner.kind) ? kKindNames[static_cast<size_t>(owner.kind)] : LastTier(owner.route);
 }
 
 uint32_t CalleeOf(const Request& request, const Step& step) {

@@ -43,6 +43,9 @@ std::string_view LastTier(std::string_view route);
 // The name under which time is shown: its tier's, or "network" or "external" between tiers.
 std::string_view TierOf(const Owner& owner);
 
+constexpr bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
+constexpr bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
+
 inline bool HasHolder(const Owner& owner) {
   return !owner.holder.empty() || owner.holder_tid != 0 || owner.doing != Kind::kUnknown;
 }

@@ -76,27 +76,37 @@ double Rate(const Period& period, const Verdict::Side& side) {
 
 // When a stall ends, all that it held up runs at once and contends with itself. So a small rise in
 // the wait for a CPU or a worker on the stalled host, behind no one thread, belongs to the stall.
-void AbsorbAftermath(std::vector<Cause>& causes) {
-  if (causes.empty()) return;
-  Cause& stall = causes[0];
-  const Kind kind = stall.owner.kind;
-  if (stall.owner.host.empty() ||
-      (kind != Kind::kLock && kind != Kind::kWait && kind != Kind::kThrottled))
-    return;
-  const double most = stall.ns / 4;
-  const Owner stalled = stall.owner;
-  const auto rest = std::ranges::stable_partition(causes, [&](const Cause& cause) {
-    const Owner& owner = cause.owner;
-    return (owner.kind != Kind::kRunqueue && owner.kind != Kind::kQueue) || cause.ns > most ||
-           owner.host != stalled.host || owner.holder_tid != 0 ||
-           (owner.holder_pid != 0 && owner.holder_pid != stalled.pid);
-  });
-  for (const Cause& aftermath : rest) {
-    stall.ns += aftermath.ns;
-    stall.via.push_back({.owner = aftermath.owner, .ns = aftermath.ns});
+bool IsAftermath(const Cause& cause, const Cause& stall) {
+  const Owner& owner = cause.owner;
+  return (IsSync(stall.owner.kind) || stall.owner.kind == Kind::kThrottled) &&
+         (owner.kind == Kind::kRunqueue || owner.kind == Kind::kQueue) &&
+         cause.ns <= stall.ns / 4 && owner.holder_tid == 0 &&
+         (owner.holder_pid == 0 || owner.holder_pid == stall.owner.pid);
+}
+
+// A request that holds a lock for long is slow itself, for the same reason as those that wait.
+bool IsHolderOf(const Owner& work, const Owner& wait) {
+  return IsSync(wait.kind) && wait.doing == work.kind && work.kind != Kind::kUnknown &&
+         wait.holder_tid == work.tid && wait.holder == work.thread;
+}
+
+// Folds into the first cause those on its host that are the same trouble, seen from another side.
+void AbsorbSideEffects(std::vector<Cause>& causes) {
+  if (causes.empty() || causes[0].owner.host.empty()) return;
+  Cause first = causes[0];
+  const auto absorbed =
+      std::stable_partition(causes.begin() + 1, causes.end(), [&](const Cause& cause) {
+        return cause.owner.host != first.owner.host ||
+               !(IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
+                 IsHolderOf(first.owner, cause.owner));
+      });
+  for (auto cause = absorbed; cause != causes.end(); ++cause) {
+    first.ns += cause->ns;
+    first.via.push_back({.owner = cause->owner, .ns = cause->ns});
   }
-  causes.erase(rest.begin(), rest.end());
-  std::ranges::stable_sort(stall.via, std::greater(), &Cause::ns);
+  std::ranges::stable_sort(first.via, std::greater(), &Cause::ns);
+  causes.erase(absorbed, causes.end());
+  causes[0] = std::move(first);
 }
 
 void Scale(Cause& cause, double factor) {
@@ -166,7 +176,7 @@ Verdict Explain(const Period& range, const Period& baseline, double percentile, 
     // What got faster leaves the gains larger than the rise, so they share it in proportion.
     const double gains = Total(rise);
     verdict.causes = Narrow(rise, hosts);
-    AbsorbAftermath(verdict.causes);
+    AbsorbSideEffects(verdict.causes);
     for (Cause& cause : verdict.causes) {
       cause.share = std::min(cause.ns / gains, 1.0);
       for (Cause& via : cause.via) via.share = via.ns / gains;

@@ -158,8 +158,7 @@ void WriteOwner(JsonWriter& json, const Owner& owner) {
       .Optional("tid", owner.tid)
       .Field("kind", Name(owner.kind))
       .Optional("lock", owner.lock == 0 ? "" : fmt::format("{:#x}", owner.lock));
-  const bool remote = owner.kind == Kind::kNetwork || owner.kind == Kind::kExternal;
-  if (!owner.label.empty()) json.Field(remote ? "peer" : "lock_name", owner.label);
+  if (!owner.label.empty()) json.Field(IsRemote(owner.kind) ? "peer" : "lock_name", owner.label);
   const auto syscall = [&] {
     if (owner.syscall != Segment::kNoSyscall) json.Field("syscall", SyscallName(owner.syscall));
   };
