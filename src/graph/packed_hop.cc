@@ -181,7 +181,7 @@ void PackedHop::Encode(const Hop& hop, WireWriter& out) {
   out.Patch<uint32_t>(begin, out.size() - begin);
 }
 
-PackedHop::Outline PackedHop::outline() const {
+[[gnu::flatten]] PackedHop::Outline PackedHop::outline() const {
   WireReader in(body());
   const Opening opening(in);
   return {{opening.events, checksum()},
@@ -190,7 +190,8 @@ PackedHop::Outline PackedHop::outline() const {
           in.Fixed<uint8_t>()};
 }
 
-void PackedHop::Decode(Hop& hop) const {
+// Flattened, so that the reader stays in registers.
+[[gnu::flatten]] void PackedHop::Decode(Hop& hop) const {
   WireReader in(body());
   const Opening opening(in);
   hop.link = link();

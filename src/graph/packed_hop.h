@@ -46,7 +46,10 @@ class PackedHop {
   }
 
   std::string_view bytes() const { return {data_, size()}; }
-  const char* data() const { return data_; }
+  // Most hops are within this many bytes.
+  void Prefetch() const {
+    for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(data_ + offset);
+  }
   uint32_t calls() const { return Field<uint32_t>(4); }
   Link link() const { return {Field<uint64_t>(8), Field<uint32_t>(16)}; }
   uint64_t checksum() const { return Field<uint64_t>(20); }

@@ -18,6 +18,8 @@ struct Entry {
   uint64_t hash = 0;
   Nanos latency = 0;
   uint32_t root = 0;
+  PackedHop hop;
+  Window hop_window = 0;
 };
 
 std::vector<Entry> InIdOrder(const std::vector<Root>& roots) {
@@ -26,13 +28,12 @@ std::vector<Entry> InIdOrder(const std::vector<Root>& roots) {
   for (uint32_t index = 0; const Root& root : roots) {
     const Link link = root.hop.link();
     entries.push_back({root.window, Mix(Mix(link.connection, link.position), root.hop.checksum()),
-                       root.hop.outline().duration, index++});
+                       root.hop.outline().duration, index++, root.hop, root.hop_window});
   }
-  std::ranges::sort(entries, [&](const Entry& a, const Entry& b) {
+  std::ranges::sort(entries, [](const Entry& a, const Entry& b) {
     if (a.window != b.window) return a.window < b.window;
     if (a.hash != b.hash) return a.hash < b.hash;
-    return std::pair(roots[a.root].hop.bytes(), roots[a.root].hop_window) <
-           std::pair(roots[b.root].hop.bytes(), roots[b.root].hop_window);
+    return std::pair(a.hop.bytes(), a.hop_window) < std::pair(b.hop.bytes(), b.hop_window);
   });
   return entries;
 }
@@ -47,13 +48,21 @@ std::pair<Nanos, uint64_t> SlowThreshold(std::span<const Entry> entries) {
   return *fastest;
 }
 
+// Requests are taken in the order of their hashes, so each one's hops are far from the last one's.
+void Prefetch(std::span<const Entry> next, const Buckets<Callee>& callees) {
+  if (next.size() < 3) return;
+  callees.PrefetchIndex(next[2].root);
+  callees.PrefetchItems(next[1].root);
+  next[0].hop.Prefetch();
+  for (const Callee& callee : callees[next[0].root]) callee.hop.Prefetch();
+}
+
 class Assembler {
  public:
   Assembler(const Run& run, const TracedServers& servers) : run_(run), servers_(servers) {}
 
-  void Add(const Root& root, uint64_t hash, std::span<Callee> callees, bool keep_long,
-           PieceBuilder& piece) {
-    tree_.hash = hash;
+  void Add(const Entry& root, std::span<Callee> callees, bool keep_long, PieceBuilder& piece) {
+    tree_.hash = root.hash;
     Link(root, callees);
     for (const Callee& callee : callees) {
       if (callee.root != kNone && !callee.open) piece.Book(callee.hop, Unmatched::kOverLimit);
@@ -69,7 +78,7 @@ class Assembler {
   };
 
   // Sets `root` to kNone in each callee that the tree takes.
-  void Link(const Root& root, std::span<Callee> callees) {
+  void Link(const Entry& root, std::span<Callee> callees) {
     std::ranges::sort(callees, {}, &Callee::call);
     tree_.branches.assign(1, {root.hop});
     tree_.lost.clear();
@@ -145,7 +154,8 @@ void AssembleRequests(const Puller& puller, const TracedServers& servers, PieceB
     const auto slow = SlowThreshold(window);
     for (size_t rank = 0; const Entry& entry : window) {
       const bool keep_long = rank++ < kTypical || std::pair(entry.latency, entry.hash) >= slow;
-      assembler.Add(roots[entry.root], entry.hash, callees[entry.root], keep_long, piece);
+      Prefetch(window.subspan(rank), callees);
+      assembler.Add(entry, callees[entry.root], keep_long, piece);
     }
     begin = end;
   }

@@ -29,6 +29,10 @@ class Buckets {
   std::span<T> operator[](uint64_t key) { return Cut(std::span(items_), key); }
   std::span<const T> operator[](uint64_t key) const { return Cut(std::span(items_), key); }
 
+  // For a later look-up: first the one, and some time after it the other.
+  void PrefetchIndex(uint64_t key) const { __builtin_prefetch(&starts_[key & mask_]); }
+  void PrefetchItems(uint64_t key) const { __builtin_prefetch((*this)[key].data()); }
+
   // Lets `edit` rewrite each bucket of several items. It returns how many of the first to keep.
   template <typename Edit>
   void EditEach(Edit edit) {

@@ -171,7 +171,7 @@ Buckets<Matcher::Child> Matcher::Children() {
   std::vector<Child> children;
   for (Shelf& shelf : shelves_) {
     for (HeldHop& held : shelf.hops) {
-      if (held.fate.state == Fate::kChild) children.push_back({held.fate.parent, &held});
+      if (held.fate.state == Fate::kChild) children.push_back({held.fate.parent, &held, held.hop});
     }
   }
   return {children, children.size(), [](const Child& child) { return child.parent; }};
@@ -183,7 +183,8 @@ std::optional<PackedHop> Matcher::FindOpenHop(const CallRange& call, Window wind
   // The second try is for a call whose positions wrap.
   for (const uint32_t from : {call.link.position, uint32_t{0}}) {
     const auto found = std::ranges::lower_bound(
-        shelf->open_hops, std::tuple(call.link.connection, from, std::string_view()), {}, LinkOrder);
+        shelf->open_hops, std::tuple(call.link.connection, from, std::string_view()), {},
+        LinkOrder);
     if (found != shelf->open_hops.end() && found->link().connection == call.link.connection &&
         found->link().position - call.link.position < call.size) {
       return *found;

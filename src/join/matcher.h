@@ -42,6 +42,7 @@ class Matcher {
   struct Child {
     CallId parent = 0;
     HeldHop* held = nullptr;
+    PackedHop hop;  // A copy, to be prefetched without `held`.
   };
   Buckets<Child> Children();
   std::optional<PackedHop> FindOpenHop(const CallRange& call, Window window) const;

@@ -8,6 +8,7 @@ namespace stitch::join {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+constexpr size_t kBatch = 16;
 
 // A pull's purpose on the wire. Higher values are reasons why its callees are unmatched.
 enum Purpose : uint8_t { kClaim, kOpenOnly, kFirstReason };
@@ -96,7 +97,7 @@ void Puller::Deliver(const Callee& callee, uint32_t home) {
   out.Fixed<uint8_t>(callee.open);
 }
 
-void Puller::Receive(const Bytes& message) {
+[[gnu::flatten]] void Puller::Receive(const Bytes& message) {
   WireReader in(message.view());
   ExpectVersion(in, kVersion, "a message between join partitions");
   for (WireReader pulls(in.String()); !pulls.done();) {
@@ -123,17 +124,34 @@ void Puller::Receive(const Bytes& message) {
   }
 }
 
-void Puller::Serve(const Pull& pull) {
-  const CallId call = IdOf(pull.call, pull.call_window);
-  if (!pull.errand.open_only && ClaimChildren(pull, call)) return;
-  if (!pull.errand.unmatched) FollowOpenHop(pull, call);
+// A pull costs three cache misses, one after the other. A batch of pulls has them side by side.
+void Puller::Serve(std::span<const Pull> pulls) {
+  std::array<CallId, kBatch> ids{};
+  const std::span<CallId> calls(ids.data(), pulls.size());
+  for (size_t i = 0; i < pulls.size(); ++i) {
+    calls[i] = IdOf(pulls[i].call, pulls[i].call_window);
+    children_.PrefetchIndex(calls[i]);
+  }
+  for (const CallId call : calls) children_.PrefetchItems(call);
+  for (const CallId call : calls) {
+    for (const Matcher::Child& child : children_[call]) {
+      if (child.parent != call) continue;
+      __builtin_prefetch(child.held);
+      child.hop.Prefetch();
+    }
+  }
+  for (size_t i = 0; i < pulls.size(); ++i) {
+    const Errand& errand = pulls[i].errand;
+    if (!errand.open_only && ClaimChildren(pulls[i], calls[i])) continue;
+    if (!errand.unmatched) FollowOpenHop(pulls[i], calls[i]);
+  }
 }
 
 bool Puller::ClaimChildren(const Pull& pull, CallId call) {
   const Errand& errand = pull.errand;
   matcher_.Spend({pull.call.range.link.connection, call, pull.call_window});
   bool claimed = false;
-  for (const auto [parent, held] : children_[call]) {
+  for (const auto& [parent, held, hop] : children_[call]) {
     if (parent != call || held->fate.state != Fate::kChild) continue;
     if (errand.window > held->window + kHorizonWindows) continue;
     const bool visible = held->window <= run_.Visible(errand.window);
@@ -141,13 +159,13 @@ bool Puller::ClaimChildren(const Pull& pull, CallId call) {
     if (visible) {
       claimed = true;
       if (errand.unmatched) {
-        pieces_[errand.window].Book(held->hop, *errand.unmatched);
+        pieces_[errand.window].Book(hop, *errand.unmatched);
       } else {
-        Deliver({held->hop, call, held->window, errand.root}, errand.home);
+        Deliver({hop, call, held->window, errand.root}, errand.home);
       }
-      PullCalls(held->hop, held->window, errand);
+      PullCalls(hop, held->window, errand);
     } else if (run_.Reaches(held->window)) {
-      Start({held->hop, held->window, run_.Booking(held->window), Unmatched::kUnclaimed});
+      Start({hop, held->window, run_.Booking(held->window), Unmatched::kUnclaimed});
     }
   }
   return claimed;
@@ -172,7 +190,9 @@ void Puller::FollowOpenHop(const Pull& pull, CallId call) {
 std::vector<Bytes> Puller::EndRound() {
   for (std::vector<Pull> pulls; !queue_.empty(); pulls.clear()) {
     pulls.swap(queue_);
-    for (const Pull& pull : pulls) Serve(pull);
+    for (size_t i = 0; i < pulls.size(); i += kBatch) {
+      Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
+    }
   }
   std::vector<Bytes> messages(outbox_.size());
   for (size_t to = 0; to < outbox_.size(); ++to) {

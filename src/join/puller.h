@@ -58,7 +58,7 @@ class Puller {
   void Start(const Root& root);
   void PullCalls(PackedHop hop, Window window, Errand errand);
   void Send(const Pull& pull);
-  void Serve(const Pull& pull);
+  void Serve(std::span<const Pull> pulls);
   bool ClaimChildren(const Pull& pull, CallId call);
   void FollowOpenHop(const Pull& pull, CallId call);
   void Deliver(const Callee& callee, uint32_t home);
