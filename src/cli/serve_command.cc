@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <atomic>
 #include <optional>
 
@@ -17,6 +19,9 @@
 namespace stitch {
 namespace {
 
+// A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
+constexpr uint64_t kMemoryPerThread = 128 << 20;
+
 struct Flags {
   std::filesystem::path data;
   std::string listen = fmt::format("127.0.0.1:{}", kDefaultPort);
@@ -26,6 +31,14 @@ struct Flags {
   Security security;
   NodeOptions node;
 };
+
+// By default each thread hoards what it frees, and large buffers go back to the kernel only to be
+// faulted in again.
+void TuneAllocator(int threads) {
+  mallopt(M_ARENA_MAX, 1 + threads / 4);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+}
 
 std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   if (flags.etcd.empty()) {
@@ -48,11 +61,13 @@ int RunStitcher(Flags flags) {
     failed = failure;
     RequestStop();
   };
+  const int threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
+  TuneAllocator(threads);
   RaiseOpenFileLimit();
   CatchStopSignals();
 
   const auto disk = OpenDisk(flags.data);
-  const auto loop = StartLoop();
+  const auto loop = StartLoop(threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);
   std::optional<Stitcher> node;

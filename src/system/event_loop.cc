@@ -1,9 +1,8 @@
 #include "system/event_loop.h"
 
+#include <absl/synchronization/mutex.h>
 #include <sched.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <fstream>
 #include <future>
 
@@ -37,11 +36,17 @@ int UsableCores() {
   return std::max(cores, 1);
 }
 
-std::unique_ptr<SystemLoop> StartLoop() { return std::make_unique<EventLoop>(); }
+std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
+  // Debian builds Abseil with this check on, and it takes a global lock for each of gRPC's own.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  return std::make_unique<EventLoop>(compute_threads);
+}
 
-EventLoop::EventLoop()
+EventLoop::EventLoop(int compute_threads)
     : queue_(server_builder_.AddCompletionQueue()),
       random_(SeededGenerator()),
+      compute_pool_(std::in_place, "stitch-compute", compute_threads),
+      disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
       thread_([this] { Run(); }) {}
 
 EventLoop::~EventLoop() {
@@ -69,16 +74,13 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
 }
 
 void EventLoop::Offload(Pool pool, Task work, Task done) {
-  auto& threads = pools_.at(static_cast<size_t>(pool));
-  if (!threads) {
-    threads = std::make_unique<boost::asio::thread_pool>(pool == Pool::kDisk ? kDiskThreads
-                                                                             : UsableCores());
-  }
-  boost::asio::post(*threads, [this, work = std::move(work), done = std::move(done)]() mutable {
-    work();
-    // `work` goes back too, so that what it holds is destroyed on the loop.
-    Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
-  });
+  (pool == Pool::kDisk ? disk_pool_ : compute_pool_)
+      ->Run([this, work = std::move(work), done = std::move(done)]() mutable {
+        work();
+        // `work` goes back too, so that what it holds is destroyed on the loop.
+        Post(
+            [work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
+      });
 }
 
 void EventLoop::Await(const Task& task) {
@@ -93,7 +95,8 @@ void EventLoop::Stop() {
   stopping_ = true;
   Post([] {});
   thread_.join();
-  for (auto& pool : pools_) pool.reset();
+  compute_pool_.reset();
+  disk_pool_.reset();
 }
 
 void EventLoop::Run() {

@@ -5,7 +5,6 @@
 #include <grpcpp/alarm.h>
 #include <grpcpp/server_builder.h>
 
-#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -13,10 +12,7 @@
 #include <thread>
 
 #include "system/system.h"
-
-namespace boost::asio {
-class thread_pool;
-}
+#include "system/thread_pool.h"
 
 namespace stitch {
 
@@ -28,7 +24,7 @@ class EventLoop final : public SystemLoop {
   // The tag for one gRPC operation on `queue()`. `completion` runs on the loop.
   static void* Tag(Completion completion) { return new Completion(std::move(completion)); }
 
-  EventLoop();
+  explicit EventLoop(int compute_threads);
   ~EventLoop() override;
 
   Nanos Wall() override { return WallClock(); }
@@ -58,7 +54,8 @@ class EventLoop final : public SystemLoop {
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
-  std::array<std::unique_ptr<boost::asio::thread_pool>, 2> pools_;  // Started on first use.
+  std::optional<ThreadPool> compute_pool_;
+  std::optional<ThreadPool> disk_pool_;
   std::atomic<bool> stopping_ = false;
 
   std::mutex mutex_;  // Guards the next four.

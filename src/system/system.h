@@ -27,7 +27,7 @@ class SystemLoop : public Loop {
   virtual void Stop() = 0;
 };
 
-std::unique_ptr<SystemLoop> StartLoop();
+std::unique_ptr<SystemLoop> StartLoop(int compute_threads = 1);
 
 // Declared after what the loop's tasks use, this stops the loop before that is destroyed.
 class StopsLoop {

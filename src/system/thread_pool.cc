@@ -1,0 +1,50 @@
+#include "system/thread_pool.h"
+
+namespace stitch {
+
+ThreadPool::~ThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  for (Worker& worker : workers_) {
+    worker.wake.notify_one();
+    worker.thread.join();
+  }
+}
+
+void ThreadPool::Run(Task job) {
+  std::unique_lock lock(mutex_);
+  if (!idle_.empty()) {
+    Worker& worker = *idle_.back();
+    idle_.pop_back();
+    worker.job = std::move(job);
+    lock.unlock();
+    worker.wake.notify_one();
+  } else if (workers_.size() < most_threads_) {
+    Worker& worker = workers_.emplace_back();
+    worker.job = std::move(job);
+    worker.thread = std::thread([this, &worker] { Work(worker); });
+  } else {
+    waiting_.push_back(std::move(job));
+  }
+}
+
+void ThreadPool::Work(Worker& worker) {
+  pthread_setname_np(pthread_self(), name_);
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    lock.unlock();
+    std::exchange(worker.job, nullptr)();
+    lock.lock();
+    if (waiting_.empty()) {
+      idle_.push_back(&worker);
+      worker.wake.wait(lock, [&] { return worker.job || stopping_; });
+    } else {
+      worker.job = std::move(waiting_.front());
+      waiting_.pop_front();
+    }
+  }
+}
+
+}  // namespace stitch

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "runtime/runtime.h"
+
+namespace stitch {
+
+// Gives each job to the thread that was busy last, and starts a thread only when none is idle. So a
+// light load keeps few threads' buffers in memory, and those in the cache.
+class ThreadPool {
+ public:
+  ThreadPool(const char* name, size_t most_threads) : name_(name), most_threads_(most_threads) {}
+  // Waits for the jobs that are running, and drops the rest.
+  ~ThreadPool();
+
+  void Run(Task job);
+
+ private:
+  struct Worker {
+    std::condition_variable wake;
+    Task job;
+    std::thread thread;
+  };
+
+  void Work(Worker& worker);
+
+  const char* const name_;
+  const size_t most_threads_;
+  std::mutex mutex_;
+  std::deque<Worker> workers_;
+  std::vector<Worker*> idle_;
+  std::deque<Task> waiting_;
+  bool stopping_ = false;
+};
+
+}  // namespace stitch
