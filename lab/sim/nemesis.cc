@@ -19,7 +19,7 @@ Nemesis::Nemesis(Rig& rig, Nanos duration)
                             &Nemesis::CutAllPower,  &Nemesis::Pause,    &Nemesis::Partition,
                             &Nemesis::Isolate,      &Nemesis::LoseEtcd, &Nemesis::SlowDisk,
                             &Nemesis::LoseMessages, &Nemesis::FailDisk, &Nemesis::FillDisk,
-                            &Nemesis::HoldHost,     &Nemesis::AddNode};
+                            &Nemesis::HoldHost,     &Nemesis::AddNode,  &Nemesis::SlowLink};
   if (rig.servers.size() > 1) {
     all.insert(all.end(), {&Nemesis::Wipe, &Nemesis::RollBack, &Nemesis::FlipBit});
   }
@@ -150,6 +150,13 @@ void Nemesis::LoseEtcd() {
   Log("takes etcd away");
   world_.faults.etcd_away = true;
   UndoLater([this] { world_.faults.etcd_away = false; });
+}
+
+void Nemesis::SlowLink() {
+  sim::Machine& machine = Victim().machine;
+  Log("slows the link of {}", machine.address());
+  machine.link_rate = world_.Between(5'000, 100'000);
+  UndoLater([&machine] { machine.link_rate = 0; });
 }
 
 void Nemesis::SlowDisk() {

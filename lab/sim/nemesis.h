@@ -35,6 +35,7 @@ class Nemesis {
   void Isolate();
   void LoseMessages();
   void LoseEtcd();
+  void SlowLink();
   void SlowDisk();
   void FailDisk();
   void FillDisk();

@@ -84,7 +84,7 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
   After(timeout, fail);
   if (Lost(address_, address, world_.faults.lose_request)) return;
 
-  Nanos delay = Delay();
+  Nanos delay = Delay() + world_.Transmit(address_, address, request);
   if (address != address_ && world_.Chance(world_.faults.straggle)) {
     After(delay, fail);
     delay += world_.Between(0, kLongestStraggle);
@@ -109,7 +109,8 @@ Network::Respond Process::ReplyPath(uint64_t call, const std::string& server) {
   return [weak = weak_from_this(), call, server](Message reply) {
     const auto self = weak.lock();
     if (!self || self->Lost(server, self->address_, self->world_.faults.lose_reply)) return;
-    self->After(self->Delay(), [caller = self.get(), call, reply = std::move(reply)]() mutable {
+    const Nanos delay = self->Delay() + self->world_.Transmit(server, self->address_, reply);
+    self->After(delay, [caller = self.get(), call, reply = std::move(reply)]() mutable {
       caller->Complete(call, std::move(reply));
     });
   };

@@ -65,6 +65,20 @@ Machine& World::AddMachine(const std::string& address) {
   return at->second;
 }
 
+Nanos World::Transmit(const std::string& from, const std::string& to, const Message& message) {
+  int64_t bytes = 0;
+  for (const Bytes& part : message.parts) bytes += std::ssize(part);
+  Machine* receiver = Find(to);
+  if (bytes == 0 || from == to || receiver == nullptr) return 0;
+  const auto occupy = [&](Nanos& until, int64_t rate) {
+    return rate == 0 ? now() : until = std::max(until, now()) + bytes * kSecond / rate;
+  };
+  Machine& sender = *Find(from);
+  return std::max(occupy(sender.sending_until_, sender.link_rate),
+                  occupy(receiver->receiving_until_, receiver->link_rate)) -
+         now();
+}
+
 Machine* World::Find(const std::string& address) {
   const auto found = machines_.find(address);
   return found == machines_.end() ? nullptr : &found->second;

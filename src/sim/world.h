@@ -63,9 +63,11 @@ class Machine {
   Nanos clock_error = 0;                  // Added to the wall clock.
   Nanos disk_time = 4 * kMillisecond;     // The longest that an offloaded disk job takes,
   Nanos compute_time = 1 * kMillisecond;  // and any other.
+  int64_t link_rate = 0;  // Bytes a second each way, for messages' parts. 0: no limit.
 
  private:
   friend class Process;
+  friend class World;
 
   World& world_;
   std::string address_;
@@ -74,6 +76,8 @@ class Machine {
   std::shared_ptr<Process> process_;
   bool powered_ = true;
   Nanos paused_until_ = 0;
+  Nanos sending_until_ = 0;
+  Nanos receiving_until_ = 0;
 };
 
 class World : public Scheduler {
@@ -92,6 +96,8 @@ class World : public Scheduler {
 
   Machine& AddMachine(const std::string& address);
   Machine* Find(const std::string& address);
+  // Queues a message on both machines' links, and returns how long it takes to get through them.
+  Nanos Transmit(const std::string& from, const std::string& to, const Message& message);
 
   Faults faults;
   std::set<std::pair<std::string, std::string>> blocked;  // Nothing passes from first to second.
