@@ -109,6 +109,27 @@ bool LooksLikeLock(const Event& event) {
   return event.value == 2 || event.value < 0;
 }
 
+// The futex that the call is about. A condition variable alternates between two adjacent words,
+// which count as one from the time that a thread uses one after the other.
+Object& FutexOf(Host& host, Thread& thread, const Event& event) {
+  Object* object = &host.objects[event.object];
+  object->seen = event.time;
+  if (object->futex.counter && object->futex.twin == 0 && thread.last_counter != object->id) {
+    Object* last = host.objects.Find(thread.last_counter);
+    if (last != nullptr && (last->info.key ^ object->info.key) == 4 && last->futex.twin == 0 &&
+        last->info.process == object->info.process) {
+      object->futex.twin = last->futex.twin = std::min(object->id, last->id);
+    }
+  }
+  if (object->futex.counter) thread.last_counter = object->id;
+  if (Object* twin = object->futex.twin != 0 ? host.objects.Find(object->futex.twin) : nullptr) {
+    object = twin;
+    object->seen = event.time;
+  }
+  thread.object = object->id;
+  return *object;
+}
+
 // The whole of a call that waits for a lock is part of the wait, even if it never slept. Only a
 // long wait for a CPU is left as that.
 void CountCallAsWait(Thread& thread, Nanos time) {
@@ -143,7 +164,7 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
   bool handed_over = false;
   for (; first >= 0 && last - first < kMaxSpansPerHold; --first) {
     const Activity& activity = history[first].activity;
-    handed_over = activity.state == State::kMutex && activity.object == lock.id;
+    handed_over = activity.object == lock.id;
     if (handed_over || history[first].start <= futex.released) break;
   }
   Nanos begin = futex.released;
@@ -237,30 +258,31 @@ void Reclassify(Thread& thread, State from, State to) {
   if (state == from) state = to;
 }
 
-void EnterFutexWait(Host& host, Thread& thread, const Event& event) {
-  Object& object = host.objects[event.object];
-  object.seen = event.time;
+Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
+  Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
   if (futex.sleeper != thread.id) futex.shared |= std::exchange(futex.sleeper, thread.id) != 0;
   futex.counter |= (event.flags & kFutexBitset) != 0 && !LooksLikeLock(event);
   thread.wants_lock = LooksLikeLock(event) && !futex.counter;
   thread.owner_hint = event.position;
-  if (!thread.wants_lock) return;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.
-  if (event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
+  if (thread.wants_lock && event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
   if (futex.acquirer == thread.id) futex.acquirer = 0;
   if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
+  thread.queued = true;
+  return futex;
 }
 
 void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
+  if (!std::exchange(thread.queued, false)) return;
+  Futex& futex = host.objects[thread.object].futex;
+  futex.waiters -= futex.waiters > 0;
+  futex.left = event.time;
   if (thread.wants_lock) {
-    Futex& futex = host.objects[thread.object].futex;
-    futex.waiters -= futex.waiters > 0;
-    futex.left = event.time;
     if (event.value == 0) futex.acquirer = thread.id;
     CountCallAsWait(thread, event.time);
-  } else if (event.value == -ETIMEDOUT && !host.objects[thread.object].futex.shared) {
+  } else if (event.value == -ETIMEDOUT && !futex.shared) {
     Reclassify(thread, State::kWait, State::kTimer);
   }
   if (thread.slept && (thread.wants_lock || event.value == -ETIMEDOUT))
@@ -269,11 +291,11 @@ void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
 }
 
 void EnterFutexWake(Host& host, Thread& thread, const Event& event) {
-  Object& object = host.objects[event.object];
-  object.seen = event.time;
+  Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
   if (thread.retry == object.id) thread.retry = 0;
-  if (futex.waiters > 0 || event.time - futex.left < kLongestRetry) {
+  const bool wanted = futex.waiters > 0 || event.time - futex.left < kLongestRetry;
+  if (wanted && (!futex.counter || HasHolders(futex))) {
     RecordHold(object, thread, event.time);
     if (event.value > 1 && futex.offset == 0) futex.offset = 8;
   }

@@ -18,7 +18,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread);
 // The sleep that has just ended turned out to be of another kind.
 void Reclassify(Thread& thread, State from, State to);
 
-void EnterFutexWait(Host& host, Thread& thread, const Event& event);
+Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event);
 void ExitFutexWait(Host& host, Thread& thread, const Event& event);
 void EnterFutexWake(Host& host, Thread& thread, const Event& event);
 

@@ -141,7 +141,8 @@ void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
 void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // What threads sleep on in the middle of their own work, such as an interpreter's lock, carries
   // none.
-  const Futex& futex = host.objects[thread.object].futex;
+  Futex& futex = host.objects[thread.object].futex;
+  futex.feed = false;
   if (futex.by_helpers) return;
   if (IsHelper(waker) && !IsHelper(thread)) {
     if (TakesTasks(host, waker)) ReturnTask(host, waker, thread);
@@ -151,6 +152,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   if (!fed || thread.reads_requests || futex.by_owners) return;
   const Job* job = LiveJob(host, thread.job);
   if (job != nullptr && (thread.replies ? !job->calls.empty() : job->waiting > 0)) return;
+  futex.feed = true;
   MarkPause(host, thread, thread.entered);
   MarkResume(thread, host.now);
   Reclassify(thread, State::kWait, State::kIdle);

@@ -17,8 +17,7 @@ bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
   const Object* one = host.objects.Find(wait.object);
   const Object* other = host.objects.Find(earlier.object);
   if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
-  // A condition variable alternates between two words.
-  return (one->info.key ^ other->info.key) == 4 || (!one->futex.shared && !other->futex.shared);
+  return !one->futex.shared && !other->futex.shared;
 }
 
 }  // namespace
@@ -42,7 +41,7 @@ Id PathFinder::PresentHolder(const Object& lock) {
 }
 
 void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
-  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = Kind::kLock};
+  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = KindOf(wait.state)};
   const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
     Owner owner = unnamed;
     owner.holder = holder == thread_ ? 0 : holder;
@@ -112,6 +111,10 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   owner.kind =
       wait.state == State::kPoll || wait.state == State::kSocket ? Kind::kWait : KindOf(wait.state);
   const Object* object = host_.objects.Find(wait.object);
+  if (wait.state == State::kWait && object != nullptr && HasHolders(object->futex) &&
+      !object->futex.holders.empty() && object->futex.holders[0].start <= begin) {
+    return AddHolders(begin, end, wait);
+  }
   if (wait.state == State::kWait && object != nullptr && !object->futex.shared) {
     owner.lock = 0;
     if (object->futex.relay) owner.kind = Kind::kLock;

@@ -20,14 +20,22 @@ struct Input {
   uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
 };
 
+// A run of system calls that mark nothing.
+struct PlainCalls {
+  uint64_t checksum = 0;
+  uint32_t count = 0;
+  uint16_t syscall = 0;  // The one that the run ends in.
+};
+
 struct Thread {
   Id id = 0;
   State state = State::kUnknown;
   // The system call that it is in.
   Op op = Op::kOther;
   uint16_t syscall = Segment::kNoSyscall;
+  PlainCalls plain;  // Since its last marker.
   Nanos seen = 0;
-  Tally events;  // Of the open slice.
+  Tally events;  // Of the open slice, less those.
 
   // Of the last system call other than Op::kOther.
   Nanos entered = 0;
@@ -35,6 +43,7 @@ struct Thread {
   Id early_waker = 0;       // Woke it before it had left its CPU.
   uint32_t owner_hint = 0;  // The tid in the lock that it waits for.
   bool wants_lock = false;
+  bool queued = false;  // It is counted among the futex's waiters.
   bool slept = false;
   Tally before_call;  // `events` on entry.
 
@@ -42,7 +51,8 @@ struct Thread {
   Nanos dispatched = 0;  // When it last got a CPU after a sleep.
   Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
   Nanos retry_since = 0;
-  Id relay = 0;  // The futex of its own that it was last woken from.
+  Id last_counter = 0;  // The last futex that it used of those that are no lock.
+  Id relay = 0;         // The futex of its own that it was last woken from.
   Timeline timeline;
 
   // The open slice.
@@ -102,13 +112,19 @@ struct Futex {
   uint32_t waiters = 0;
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id sleeper = 0;
+  Id twin = 0;  // Of two words that are one condition variable, the one that stands for both.
   bool shared = false;      // More than one thread has slept on it.
   bool counter = false;     // It has had values that no lock's word has.
   bool relay = false;       // Its sleeper has been one of a convoy.
   bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
   bool by_helpers = false;  // A helper has slept on it in the middle of a call.
+  bool feed = false;        // The last thread that it woke was waiting for work.
   uint8_t offset = 0;       // From the start of the lock to this word.
 };
+
+// Whether a futex that is no lock still stands for something that threads take in turn, such as a
+// pool of connections. It then has a timeline of holders too.
+inline bool HasHolders(const Futex& futex) { return futex.counter && futex.shared && !futex.feed; }
 
 struct Message {
   Ref<Job> job;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "slice/activity.h"
 #include "slice/handoff.h"
 #include "slice/inbound.h"
 #include "slice/jobs.h"
@@ -15,7 +16,7 @@ namespace {
 constexpr size_t kMaxGaps = 16;
 
 Object* Touch(Host& host, Id id) {
-  Object* object = id != 0 ? host.objects.Find(id) : nullptr;
+  Object* object = host.objects.Find(id);
   if (object != nullptr) object->seen = host.now;
   return object;
 }
@@ -33,6 +34,7 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
 }
 
 void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
+  object.closed = false;
   if (IsChannel(object.info)) return ExitChannelRead(host, thread, object, event);
   if (!IsConnection(object.info)) return;
   object.info.accepted ? ReadRequest(host, thread, object, event)
@@ -45,85 +47,123 @@ void Close(Host& host, Thread& thread, Object& object) {
   object.info.accepted ? CloseInbound(host, thread, object) : CloseOutbound(host, thread, object);
 }
 
-void BeginCall(Thread& thread, const Event& event) {
+void BeginCall(Thread& thread, const Event& event, const Tally& before) {
   thread.op = event.op;
   thread.syscall = event.syscall;
   thread.object = event.object;
   thread.entered = event.time;
-  thread.before_call = thread.events;
+  thread.before_call = before;
   thread.slept = false;
+  thread.wants_lock = thread.queued = false;
   thread.early_waker = 0;
 }
 
-void Enter(Host& host, Thread& thread, const Event& event) {
-  switch (event.op) {
-    case Op::kWrite:
-      thread.retry = 0;
-      if (Object* object = Touch(host, event.object)) EnterWrite(host, thread, *object);
-      return;
-    case Op::kPoll:
-      return MarkPause(host, thread, event.time);
-    case Op::kUring:
-      host.processes[thread.info.process].migrates = true;
-      return;
-    case Op::kFutexWait:
-      EnterFutexWait(host, thread, event);
-      if (!thread.wants_lock) NoteSleeper(host, thread, host.objects[event.object].futex);
-      return;
-    case Op::kFutexWake:
-      return EnterFutexWake(host, thread, event);
-    default:
-      return;
+template <Op op>
+void Enter(Host& host, Thread& thread, const Event& event, const Tally& own) {
+  BeginCall(thread, event, thread.events);
+  thread.events += own;
+  if constexpr (op == Op::kWrite) {
+    thread.retry = 0;
+    if (Object* object = Touch(host, event.object)) EnterWrite(host, thread, *object);
+  } else if constexpr (op == Op::kPoll) {
+    MarkPause(host, thread, event.time);
+  } else if constexpr (op == Op::kUring) {
+    Process& process = host.processes[thread.info.process];
+    process.migrates = true;
+    process.seen = event.time;
+  } else if constexpr (op == Op::kFutexWait) {
+    Futex& futex = EnterFutexWait(host, thread, event);
+    if (!thread.wants_lock) NoteSleeper(host, thread, futex);
+  } else if constexpr (op == Op::kFutexWake) {
+    EnterFutexWake(host, thread, event);
   }
 }
 
-void Exit(Host& host, Thread& thread, const Event& event) {
-  Object* object = Touch(host, event.object);
-  switch (event.op) {
-    case Op::kRead:
-      if (object == nullptr || event.value <= 0) return;
-      object->closed = false;
-      return ExitRead(host, thread, *object, event);
-    case Op::kWrite:
-      if (object != nullptr) ExitWrite(host, thread, *object, event);
-      return;
-    case Op::kConnect:
-      if (object == nullptr || !IsConnection(object->info)) return;
-      if (event.value == 0 || event.value == -EINPROGRESS) Connect(host, thread, *object);
-      return;
-    case Op::kClose:
-      if (object != nullptr) Close(host, thread, *object);
-      return;
-    case Op::kAccept:
-      if (!thread.slept) return;
+void ExitPoll(Thread& thread, const Event& event) {
+  if (event.value == 0) Reclassify(thread, State::kPoll, State::kTimer);
+  MarkResume(thread, std::max(thread.entered, thread.woken));
+}
+
+template <Op op>
+void Exit(Host& host, Thread& thread, const Event& event, const Tally& own) {
+  // A call that was entered before the stream began, or in a gap, is taken to have been instant.
+  if (thread.op != op) [[unlikely]] {
+    Enter<op == Op::kWrite ? op : Op::kOther>(host, thread, event, {});
+  }
+  thread.events += own;
+  if constexpr (op == Op::kRead) {
+    Object* object = event.value > 0 ? Touch(host, event.object) : nullptr;
+    if (object != nullptr) ExitRead(host, thread, *object, event);
+  } else if constexpr (op == Op::kWrite) {
+    if (Object* object = Touch(host, event.object)) ExitWrite(host, thread, *object, event);
+  } else if constexpr (op == Op::kConnect) {
+    Object* object = Touch(host, event.object);
+    const bool begun = event.value == 0 || event.value == -EINPROGRESS;
+    if (begun && object != nullptr && IsConnection(object->info)) Connect(host, thread, *object);
+  } else if constexpr (op == Op::kClose) {
+    if (Object* object = Touch(host, event.object)) Close(host, thread, *object);
+  } else if constexpr (op == Op::kAccept) {
+    if (thread.slept) {
       MarkPause(host, thread, thread.entered);
-      [[fallthrough]];
-    case Op::kPoll:
-      if (thread.slept && event.value == 0 && event.op == Op::kPoll) {
-        Reclassify(thread, State::kPoll, State::kTimer);
-      }
-      return MarkResume(thread, std::max(thread.entered, thread.woken));
-    case Op::kFutexWait:
-      if (thread.began == 0) thread.began = event.time;
-      return ExitFutexWait(host, thread, event);
-    default:
-      return;
+      MarkResume(thread, thread.woken);
+    }
+  } else if constexpr (op == Op::kPoll) {
+    ExitPoll(thread, event);
+  } else if constexpr (op == Op::kFutexWait) {
+    if (thread.began == 0) thread.began = event.time;
+    ExitFutexWait(host, thread, event);
   }
+  thread.op = Op::kOther;
+  thread.syscall = Segment::kNoSyscall;
 }
 
-void ApplyWake(Host& host, Thread* waker, const Event& event, const Tally& tally) {
+void ApplyWake(Host& host, Thread& waker, const Event& event, const Tally& own) {
   Thread& thread = host.threads[event.object];
-  if (waker == nullptr) thread.events += tally;
-  if (Wake(host, waker, thread) && thread.op == Op::kFutexWait && !thread.wants_lock) {
-    HandOffByWake(host, *waker, thread);
+  (event.thread == 0 ? thread : waker).events += own;
+  if (Wake(host, event.thread == 0 ? nullptr : &waker, thread) && thread.op == Op::kFutexWait &&
+      !thread.wants_lock) {
+    HandOffByWake(host, waker, thread);
   }
 }
 
-void End(Host& host, Thread& thread) {
-  CloseSlice(host, thread);
-  thread.job = {};
-  thread.ended = true;
+template <Type type>
+void ApplyOther(Host& host, Thread& thread, const Event& event, const Tally& own) {
+  if constexpr (type == Type::kWake) return ApplyWake(host, thread, event, own);
+  if constexpr (type == Type::kArrive) {
+    return Arrive(host, host.objects[event.object], event.position, own);
+  }
+  thread.events += own;
+  if constexpr (type == Type::kSwitchOut) {
+    SwitchOut(host, thread, event);
+  } else if constexpr (type == Type::kSwitchIn) {
+    SwitchIn(thread, event);
+  } else if constexpr (type == Type::kFork) {
+    if (event.object == thread.id) return;
+    NoteBirth(host.threads[event.object], thread, event.time);
+    Fork(host, thread, host.threads[event.object]);
+  } else if constexpr (type == Type::kEnd) {
+    CloseSlice(host, thread);
+    thread.job = {};
+    thread.ended = true;
+  }
 }
+
+// One jump by type and operation together costs one mispredicted branch instead of two or three.
+using Rule = void (*)(Host&, Thread&, const Event&, const Tally&);
+constexpr size_t kOps = static_cast<size_t>(Op::kUring) + 1;
+constexpr size_t kTypes = static_cast<size_t>(Type::kGap);
+
+template <size_t index>
+constexpr Rule RuleAt() {
+  constexpr auto type = static_cast<Type>(index / kOps);
+  constexpr auto op = static_cast<Op>(index % kOps);
+  if constexpr (type == Type::kEnter) return Enter<op>;
+  if constexpr (type == Type::kExit) return Exit<op>;
+  return ApplyOther<type>;
+}
+constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
+  return std::array{RuleAt<index>()...};
+}(std::make_index_sequence<kTypes * kOps>());
 
 }  // namespace
 
@@ -149,46 +189,40 @@ void NoteGap(Host& host, Nanos time) {
   host.last_gap = time;
 }
 
-void Apply(Host& host, const Event& event, const Tally& tally) {
-  if (event.type == Type::kArrive)
-    return Arrive(host, host.objects[event.object], event.position, tally);
-  if (event.type == Type::kWake && event.thread == 0) return ApplyWake(host, nullptr, event, tally);
+std::span<const Marker> Sift(Host& host, std::span<const Event> events, StreamId stream,
+                             uint64_t& index, Marker* room) {
+  Marker* next = room;
+  uint64_t identity = index;
+  for (const Event& event : events) {
+    Thread& thread = host.threads[event.thread];
+    const uint64_t checksum = EventChecksum(stream, identity);
+    identity += event.type != Type::kGap;
+    const PlainCalls before = thread.plain;
+    *next = {&event, &thread, checksum, before};
+    const uint64_t plain = (event.op == Op::kOther) & (event.type <= Type::kExit);
+    // An exit, whose type is 1, leaves kNoSyscall.
+    thread.plain = {(before.checksum + checksum) & -plain,
+                    (before.count + 1) & -static_cast<uint32_t>(plain),
+                    static_cast<uint16_t>(event.syscall | -static_cast<int>(event.type))};
+    next += 1 - plain;
+  }
+  index = identity;
+  return {room, next};
+}
 
-  Thread& thread = host.threads[event.thread];
+void Apply(Host& host, const Marker& marker) {
+  const Event& event = *marker.event;
+  Thread& thread = *marker.thread;
   thread.seen = event.time;
-  if (thread.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
+  thread.events += {marker.before.count, marker.before.checksum};
+  const bool was_plain = marker.before.count > 0;
+  thread.op = was_plain ? Op::kOther : thread.op;
+  thread.syscall = was_plain ? marker.before.syscall : thread.syscall;
+  if ((thread.state != State::kRunning) & (event.type != Type::kSwitchIn)) [[unlikely]] {
     NoteRunning(thread, event.time);
   }
-  // A call that was entered before the stream began, or in a gap, is taken to have been instant.
-  if (event.type == Type::kEnter || (event.type == Type::kExit && thread.op != event.op)) {
-    BeginCall(thread, event);
-    thread.wants_lock = false;
-    if (event.type == Type::kExit && event.op == Op::kWrite) Enter(host, thread, event);
-  }
-  thread.events += tally;
-  switch (event.type) {
-    case Type::kEnter:
-      return Enter(host, thread, event);
-    case Type::kExit:
-      Exit(host, thread, event);
-      thread.op = Op::kOther;
-      thread.syscall = Segment::kNoSyscall;
-      return;
-    case Type::kSwitchOut:
-      return SwitchOut(host, thread, event);
-    case Type::kSwitchIn:
-      return SwitchIn(thread, event);
-    case Type::kWake:
-      return ApplyWake(host, &thread, event, tally);
-    case Type::kFork:
-      if (event.object == thread.id) return;
-      NoteBirth(host.threads[event.object], thread, event.time);
-      return Fork(host, thread, host.threads[event.object]);
-    case Type::kEnd:
-      return End(host, thread);
-    default:
-      return;
-  }
+  kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](
+      host, thread, event, {1, marker.checksum});
 }
 
 }  // namespace stitch::slice

@@ -77,17 +77,11 @@ class IdTable {
   IdTable() = default;
   IdTable(IdTable&&) = default;
 
-  T* Find(Id id) {
-    T*& cached = cache_[id % cache_.size()];
-    if (cached != nullptr && cached->id == id) [[likely]] {
-      return cached;
-    }
-    const auto found = index_.find(id);
-    return found == index_.end() ? nullptr : cached = found->second;
-  }
+  // Id 0 finds nothing, even if it has an entry.
+  T* Find(Id id) { return id != 0 ? LookUp(id) : nullptr; }
   // Adds the entry if it is missing.
   T& operator[](Id id) {
-    T* entry = Find(id);
+    T* entry = LookUp(id);
     return entry != nullptr ? *entry : Add(id);
   }
   template <typename Visit>
@@ -112,6 +106,17 @@ class IdTable {
   }
 
  private:
+  T* LookUp(Id id) {
+    T* cached = cache_[id % cache_.size()];
+    if (cached != nullptr && cached->id == id) [[likely]] {
+      return cached;
+    }
+    return FindInIndex(id);
+  }
+  [[gnu::noinline]] T* FindInIndex(Id id) {
+    const auto found = index_.find(id);
+    return found == index_.end() ? nullptr : cache_[id % cache_.size()] = found->second;
+  }
   [[gnu::noinline]] T& Add(Id id) {
     T& entry = *entries_.emplace_back(std::make_unique<T>());
     entry.id = id;

@@ -17,6 +17,7 @@ constexpr uint8_t kCheckpointVersion = 1;
 constexpr Nanos kTickPeriod = 50 * kMillisecond;
 // Nothing that was open lasts through a longer stretch with no batch and no event.
 constexpr Nanos kLongestSilence = 90 * kSecond;
+constexpr size_t kEventsPerSift = 256;
 
 Tally TallyOf(const BatchHeader& header) {
   Tally tally = {.count = header.events};
@@ -31,6 +32,7 @@ Tally TallyOf(const BatchHeader& header) {
 struct Slicer::State {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
   void Consume(const Batch& batch, std::vector<SlicedWindow>& out);
+  void Take(const slice::Marker& marker, std::vector<SlicedWindow>& out);
   void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
   void BookLosses(const BatchHeader& header);
   void Finish(std::vector<SlicedWindow>& out);
@@ -84,27 +86,40 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
 void Slicer::State::Consume(const Batch& batch, std::vector<SlicedWindow>& out) {
   const BatchHeader& header = batch.header;
   slice::Define(host, batch);
-  const Nanos late_before = StartOf(first) - header.clock_offset;
   uint64_t index = header.first_event;
-  for (const Event& event : batch.events) {
-    if (event.type == Type::kGap) [[unlikely]] {
-      slice::NoteGap(host, event.time);
-      AdvanceTo(event.time, out);
-      continue;
-    }
-    if (event.time >= next_tick) [[unlikely]] {
-      AdvanceTo(event.time, out);
-    }
-    host.now = event.time;
-    Tally tally = {1, EventChecksum(header.stream, index++)};
-    if (event.time < late_before) [[unlikely]] {
-      slice::Unmatch(host, Unmatched::kLate, tally);
-    } else if (!slice::ApplyPlain(host, event, tally.checksum)) {
-      slice::Apply(host, event, tally);
-      if (slice::Overflowing(host)) [[unlikely]] {
-        filing.FileEverything(Unmatched::kOverLimit);
+  std::span<const Event> events = batch.events;
+  for (; !events.empty() && events[0].time + header.clock_offset < StartOf(first);
+       events = events.subspan(1)) {
+    if (events[0].type == Type::kGap) continue;
+    Tally late = {1, EventChecksum(header.stream, index++)};
+    slice::Unmatch(host, Unmatched::kLate, late);
+  }
+  std::array<slice::Marker, kEventsPerSift> room;
+  while (!events.empty()) {
+    const auto part = events.first(std::min(events.size(), room.size()));
+    events = events.subspan(part.size());
+    for (const slice::Marker& marker : Sift(host, part, header.stream, index, room.data())) {
+      // Plain events leave the time as it is, so a gap finds its start here.
+      if (marker.event->type == Type::kGap) [[unlikely]] {
+        if (marker.event != batch.events.data()) AdvanceTo(marker.event[-1].time, out);
+        marker.thread->events += {marker.before.count, marker.before.checksum};
+        slice::NoteGap(host, marker.event->time);
+        AdvanceTo(marker.event->time, out);
+      } else {
+        Take(marker, out);
       }
     }
+  }
+}
+
+void Slicer::State::Take(const slice::Marker& marker, std::vector<SlicedWindow>& out) {
+  if (marker.event->time >= next_tick) [[unlikely]] {
+    AdvanceTo(marker.event->time, out);
+  }
+  host.now = marker.event->time;
+  slice::Apply(host, marker);
+  if (slice::Overflowing(host)) [[unlikely]] {
+    filing.FileEverything(Unmatched::kOverLimit);
   }
 }
 

@@ -18,6 +18,12 @@ constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 constexpr Nanos kLooseFor = kSecond;
 
 void Loosen(Host& host, Thread& thread) {
+  thread.events += {thread.plain.count, thread.plain.checksum};
+  if (std::exchange(thread.plain.count, 0) > 0) {
+    thread.op = Op::kOther;
+    thread.syscall = thread.plain.syscall;
+  }
+  thread.plain.checksum = 0;
   Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
   if (job != nullptr) job->events += std::exchange(thread.events, {});
   Unmatch(host, Unmatched::kBackground, thread.events);
