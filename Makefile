@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all faults overhead demo suite test unit sanitize e2e lint format test-deps clean
+.PHONY: all package faults overhead demo suite test unit sanitize e2e lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -31,6 +31,9 @@ overhead: all
 # FAULTS holds flags, such as FAULTS="--seed 100 --faults 500". The namespace lets it fill disks.
 faults: all
 	unshare --mount --map-root-user /usr/bin/python3 -m lab.faults --fill $(FAULTS)
+
+package: all
+	tools/package build/bin/stitch dist
 
 test: test-deps
 	$(MAKE) unit lint sanitize e2e

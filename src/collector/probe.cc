@@ -18,6 +18,7 @@ using s32 = int32_t;
 using u32 = uint32_t;
 using u64 = uint64_t;
 #include "trace.skel.h"
+#include "trace_without_casts.skel.h"
 
 namespace stitch {
 namespace {
@@ -83,17 +84,23 @@ Probe::Probe(size_t ring_bytes)
 Probe::~Probe() = default;
 
 void Probe::Load(size_t ring_bytes) {
-  programs_.reset(trace_bpf__open());
+  const KernelFeatures features = ReadKernelFeatures();
+  // Both builds have the same programs, maps and variables, so one skeleton describes either.
+  programs_.reset(features.casts ? trace_bpf__open()
+                                 : reinterpret_cast<trace_bpf*>(trace_without_casts_bpf__open()));
   if (!programs_) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
   struct stat pid_namespace{};
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
   FillSyscallRules(programs_->rodata->rules);
-  const KernelFeatures features = ReadKernelFeatures();
-  programs_->rodata->can_cast = features.casts;
+
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
   bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
+  for (bpf_program* program : {programs_->progs.on_send, programs_->progs.on_receive}) {
+    bpf_program__set_autoload(program, features.transfers);
+    bpf_program__set_autoattach(program, false);
+  }
   NextEpoch();
   const int bits = std::countr_zero(ring_bytes / sizeof(event_record));
   programs_->rodata->ring_bits = bits;
@@ -112,6 +119,16 @@ void Probe::Attach() {
   if (trace_bpf__attach(programs_.get()) != 0) {
     throw Error("cannot attach to a tracepoint:\n{}", LibraryMessages());
   }
+}
+
+void Probe::AttachForUring() {
+  const auto attach = [](bpf_program* program, bpf_link*& link) {
+    if (link != nullptr || !bpf_program__autoload(program)) return;
+    link = bpf_program__attach(program);
+    if (link == nullptr) throw Error("cannot attach to {}", bpf_program__section_name(program));
+  };
+  attach(programs_->progs.on_send, programs_->links.on_send);
+  attach(programs_->progs.on_receive, programs_->links.on_receive);
 }
 
 void Probe::Trace(Scope scope) {
@@ -144,6 +161,7 @@ void Probe::Poll(Harvest& harvest) {
   harvest.objects.clear();
   harvest.sites.clear();
 
+  if (std::atomic_ref(programs_->bss->uring_in_use) != 0) AttachForUring();
   const Nanos previous_progress = progress_;
   DrainRings(harvest);
   CountLosses(previous_progress, harvest);

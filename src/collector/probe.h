@@ -61,6 +61,7 @@ class Probe {
 
   void Load(size_t ring_bytes);
   void Attach();
+  void AttachForUring();
   void DrainRings(Harvest& harvest);
   void CountLosses(Nanos previous_progress, Harvest& harvest);
 

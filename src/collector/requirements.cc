@@ -17,7 +17,9 @@ namespace {
 class KernelTypes {
  public:
   bool found() const { return types_ != nullptr; }
-  bool HasTracepoint(const std::string& name) const { return Has("btf_trace_" + name, BTF_KIND_TYPEDEF); }
+  bool HasTracepoint(const std::string& name) const {
+    return Has("btf_trace_" + name, BTF_KIND_TYPEDEF);
+  }
   bool HasFunction(const std::string& name) const { return Has(name, BTF_KIND_FUNC); }
 
  private:
@@ -37,7 +39,7 @@ bool HasCapability(int capability) {
 
 bool InFirstUserNamespace() {
   constexpr ino_t kFirst = 0xEFFFFFFD;  // Fixed by the kernel.
-  struct stat own {};
+  struct stat own{};
   return stat("/proc/self/ns/user", &own) != 0 || own.st_ino == kFirst;
 }
 
@@ -50,19 +52,29 @@ std::vector<Requirement> CheckRequirements() {
   std::vector<Requirement> all = {
       {"CAP_BPF", admin || HasCapability(CAP_BPF), false, grant},
       {"CAP_PERFMON", admin || HasCapability(CAP_PERFMON), false, grant},
-      {"CAP_SYS_PTRACE", HasCapability(CAP_SYS_PTRACE), true, "locks of other users' processes get no symbol or call site"},
-      {"the host's user namespace", InFirstUserNamespace(), false, "capabilities inside another one do not allow tracing"},
-      {"/sys/kernel/btf/vmlinux", kernel.found(), false, "use a kernel built with CONFIG_DEBUG_INFO_BTF, and mount /sys"},
+      {"CAP_SYS_PTRACE", HasCapability(CAP_SYS_PTRACE), true,
+       "locks of other users' processes get no symbol or call site"},
+      {"the host's user namespace", InFirstUserNamespace(), false,
+       "capabilities inside another one do not allow tracing"},
+      {"/sys/kernel/btf/vmlinux", kernel.found(), false,
+       "use a kernel built with CONFIG_DEBUG_INFO_BTF, and mount /sys"},
   };
   if (!kernel.found()) return all;
-  for (const std::string name : {"sys_enter", "sys_exit", "sched_switch", "sched_waking", "sched_process_fork", "sched_process_exec", "task_rename", "tcp_probe"}) {
-    all.push_back({"tracepoint " + name, kernel.HasTracepoint(name), false, "use a kernel built with CONFIG_BPF_EVENTS"});
+  for (const std::string name :
+       {"sys_enter", "sys_exit", "sched_switch", "sched_waking", "sched_process_fork",
+        "sched_process_exec", "task_rename", "tcp_probe"}) {
+    all.push_back({"tracepoint " + name, kernel.HasTracepoint(name), false,
+                   "use a kernel built with CONFIG_BPF_EVENTS"});
   }
   for (const std::string name : {"bpf_loop", "bpf_find_vma"}) {
     all.push_back({"helper " + name, kernel.HasFunction(name), false, "use Linux 6.1 or later"});
   }
-  all.push_back({"tracepoint sk_data_ready", kernel.HasTracepoint("sk_data_ready"), true, "requests on Unix sockets start when they are read (Linux 6.3 has it)"});
-  all.push_back({"function bpf_rdonly_cast", kernel.HasFunction("bpf_rdonly_cast"), true, "reads and writes cost more to trace (Linux 6.2 has it)"});
+  all.push_back({"tracepoint sk_data_ready", kernel.HasTracepoint("sk_data_ready"), true,
+                 "requests on Unix sockets start when they are read (Linux 6.3 has it)"});
+  all.push_back({"tracepoint sock_send_length", kernel.HasTracepoint("sock_send_length"), true,
+                 "what io_uring sends and receives is not seen (Linux 6.3 has it)"});
+  all.push_back({"function bpf_rdonly_cast", kernel.HasFunction("bpf_rdonly_cast"), true,
+                 "reads and writes cost more to trace (Linux 6.2 has it)"});
   return all;
 }
 
@@ -76,7 +88,8 @@ void RequireKernelAndRights() {
 
 KernelFeatures ReadKernelFeatures() {
   const KernelTypes kernel;
-  return {kernel.HasFunction("bpf_rdonly_cast"), kernel.HasTracepoint("sk_data_ready")};
+  return {kernel.HasFunction("bpf_rdonly_cast"), kernel.HasTracepoint("sock_send_length"),
+          kernel.HasTracepoint("sk_data_ready")};
 }
 
 }  // namespace stitch

@@ -22,6 +22,7 @@ void RequireKernelAndRights();
 // Where kernels differ in a way that chooses between programs.
 struct KernelFeatures {
   bool casts = false;       // bpf_rdonly_cast
+  bool transfers = false;   // The tracepoints sock_send_length and sock_recv_length.
   bool data_ready = false;  // The tracepoint sk_data_ready.
 };
 

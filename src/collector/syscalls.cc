@@ -14,7 +14,9 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_recvfrom}, {OP_READ, SHAPE_RECEIVE, 3});
   set({SYS_recvmsg}, {OP_READ, SHAPE_RECEIVE, 2});
   set({SYS_recvmmsg}, {OP_READ, SHAPE_MESSAGES, 3});
-  set({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendto, SYS_sendmsg, SYS_vmsplice}, {OP_WRITE, SHAPE_FD});
+  set({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendto, SYS_sendmsg,
+       SYS_vmsplice},
+      {OP_WRITE, SHAPE_FD});
   set({SYS_sendmmsg}, {OP_WRITE, SHAPE_MESSAGES});
   set({SYS_splice, SYS_copy_file_range}, {OP_WRITE, SHAPE_SPLICE});
   set({SYS_sendfile}, {OP_WRITE, SHAPE_SENDFILE});
@@ -41,9 +43,12 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_sched_yield}, {OP_YIELD});
   set({SYS_fsync, SYS_fdatasync, SYS_sync_file_range, SYS_syncfs}, {OP_SYNC, SHAPE_FD});
   set({SYS_sync, SYS_msync}, {OP_SYNC});
-  set({SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_pidfd_send_signal}, {OP_SIGNAL});
+  set({SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
+       SYS_pidfd_send_signal},
+      {OP_SIGNAL});
   set({SYS_wait4, SYS_waitid}, {OP_WAIT_CHILD});
-  set({SYS_io_uring_enter}, {OP_URING});
+  set({SYS_io_uring_enter}, {OP_URING, SHAPE_URING});
+  set({SYS_io_uring_setup}, {OP_OTHER, SHAPE_URING});
 }
 
 }  // namespace stitch

@@ -11,9 +11,14 @@ import subprocess
 import pytest
 from tracing import LIBC, Task, in_child, in_new_network, reap, wait_blocked
 
-from lab.cluster import wait_until
+from lab.cluster import STITCH, wait_until
 
 SYS_READ, SYS_RECVFROM = 0, 45
+
+
+def needs(tracepoint):
+    if f"without  tracepoint {tracepoint}" in subprocess.getoutput(f"{STITCH} doctor"):
+        pytest.skip(f"this kernel has no {tracepoint}")
 
 
 def connect(listener, host="127.0.0.1"):
@@ -209,6 +214,30 @@ def test_writev_sendfile_and_a_splice_relay(record):
     assert trace.ranges("write", trace.sockets(second)[0]) == tiled([*moved, 4])
 
 
+def test_io_uring_transfers_are_placed_but_unsure(record, workload):
+    needs("sock_send_length")
+    with record() as recorder:
+        client, server, port = tcp_pair()
+        echo = subprocess.Popen([workload, "uring"], stdin=server)
+        sent = 0
+
+        def seen():
+            nonlocal sent
+            sent += client.send(bytes(7))
+            client.recv(7)
+            dump = subprocess.run([STITCH, "dump", recorder.path], capture_output=True, text=True)
+            return 'op="read" syscall=426' in dump.stdout
+
+        try:
+            wait_until(seen, "a transfer by io_uring", 30)
+        finally:
+            client.close()
+            echo.wait()
+    for op in ("read", "write"):
+        last = recorder.trace.transfers(op, recorder.trace.sockets(port)[1])[-1]
+        assert (last["position"], last["value"], last["flags"]) == (sent - 7, 7, ["unsure"])
+
+
 def test_short_writes_past_four_gigabytes(record):
     total = 2**32 + 2**20
     with record() as recorder:
@@ -254,6 +283,7 @@ def test_racing_writers_are_right_or_unsure(record, kind):
 
 
 def test_a_unix_connection_under_two_collectors(record):
+    needs("sk_data_ready")
     path = f"\0stitch-test-{os.getpid()}"
     gate = os.pipe()
     listener = socket.socket(socket.AF_UNIX)

@@ -1,11 +1,13 @@
-// usage: workload locks | calls N | pingpong N | blocked N | spin MILLISECONDS
+// usage: workload locks | uring | calls N | pingpong N | blocked N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
+#include <linux/io_uring.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -57,6 +59,26 @@ static void blocked(void) {
   for (int i = 0; i < count; i++) pthread_join(threads[i], 0);
 }
 
+// Echoes standard input, which is a socket, with no call but io_uring_enter.
+static void uring(void) {
+  struct io_uring_params params = {0};
+  const int ring = syscall(SYS_io_uring_setup, 1, &params);
+  char* queues = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+  struct io_uring_sqe* request =
+      mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
+  const struct io_uring_cqe* results = (void*)(queues + params.cq_off.cqes);
+  char bytes[100];
+  for (int step = 0, size = 1; size > 0; step++) {
+    *request = (struct io_uring_sqe){.opcode = step % 2 ? IORING_OP_SEND : IORING_OP_RECV,
+                                     .addr = (long)bytes,
+                                     .len = step % 2 ? size : sizeof(bytes)};
+    ++*(atomic_uint*)(queues + params.sq_off.tail);
+    syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, 0, 0);
+    size = results[step % params.cq_entries].res;
+    ++*(atomic_uint*)(queues + params.cq_off.head);
+  }
+}
+
 // Mostly in user code, and sometimes in the kernel.
 static void spin(void) {
   while (clock() < count * (CLOCKS_PER_SEC / 1000)) {
@@ -69,6 +91,7 @@ int main(int argc, char** argv) {
   count = argc > 2 ? atoi(argv[2]) : 0;
   if (strcmp(argv[1], "locks") == 0) locks();
   if (strcmp(argv[1], "blocked") == 0) blocked();
+  if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "spin") == 0) spin();
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);
   if (strcmp(argv[1], "pingpong") == 0) {

@@ -129,10 +129,9 @@ static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 
   return true;
 }
 
-__noinline int open_target(struct target* target, u32 fd, u32 use) {
-  if (!target) return 0;
-  u64 file = file_of(fd);
-  if (!file || ((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use))) return 0;
+__noinline int open_file(struct target* target, u64 file, u32 use) {
+  if (!target || !file || ((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use)))
+    return 0;
   struct object* object = file_object(file, target);
   if (!object) return 0;
   // A socket that was disconnected can be connected anew.
@@ -156,6 +155,10 @@ __noinline int open_target(struct target* target, u32 fd, u32 use) {
     target->start = object->bytes[use == USE_OUT];
   }
   return 0;
+}
+
+static __always_inline void open_target(struct target* target, u32 fd, u32 use) {
+  open_file(target, file_of(fd), use);
 }
 
 // A pipe that is empty, with no other call in progress, has been read as far as it was written.

@@ -26,6 +26,7 @@ enum {
   SOCK_DEAD_BIT = 1
 };
 enum { MSG_OOB = 1, MSG_PEEK = 2, MSG_ERRQUEUE = 0x2000 };
+enum { MSG_NOT_CONSUMING = MSG_OOB | MSG_PEEK | MSG_ERRQUEUE };
 enum {
   S_IFMT = 0170000,
   S_IFSOCK = 0140000,
@@ -187,6 +188,7 @@ struct sock {
   struct socket* sk_socket;
 };
 struct socket {
+  struct file* file;
   struct sock* sk;
 };
 struct socket_alloc {
@@ -219,10 +221,6 @@ struct unix_sock {
 
 #pragma clang attribute pop
 
-// From Linux 6.2 a pointer can be given a type, which turns a helper call into a plain load.
-const volatile u32 can_cast;
-extern void* bpf_rdonly_cast(const void* pointer, u32 type) __ksym __weak;
-
 // The verifier allows no arithmetic on a typed pointer, but takes a negated one for a plain number.
 static __always_inline u64 address_of(const void* pointer) {
   u64 address = (u64)pointer;
@@ -230,13 +228,20 @@ static __always_inline u64 address_of(const void* pointer) {
   return address;
 }
 
-// `pointer->field` of a `struct type` at any kernel address. A bad address reads as 0.
-#define READ(type, pointer, field)                                                                \
-  ({                                                                                              \
-    struct type* base = (struct type*)(pointer);                                                  \
-    can_cast ? ((struct type*)bpf_rdonly_cast(base, bpf_core_type_id_kernel(struct type)))->field \
-             : BPF_CORE_READ(base, field);                                                        \
+// READ gives `pointer->field` of a `struct type` at any kernel address; a bad one reads as 0. From
+// Linux 6.2 a pointer can be given a type, which turns a helper call into a plain load. Older
+// kernels get a build of their own, as libbpf needs CAP_SYS_ADMIN to search for a missing function.
+#ifdef WITHOUT_CASTS
+#define READ(type, pointer, field)               \
+  ({                                             \
+    struct type* base = (struct type*)(pointer); \
+    BPF_CORE_READ(base, field);                  \
   })
+#else
+extern void* bpf_rdonly_cast(const void* pointer, u32 type) __ksym;
+#define READ(type, pointer, field) \
+  (((struct type*)bpf_rdonly_cast((void*)(pointer), bpf_core_type_id_kernel(struct type)))->field)
+#endif
 #define READ_ADDRESS(type, pointer, field) address_of(READ(type, pointer, field))
 
 #define OFFSET(type, field) bpf_core_field_offset(((struct type*)0)->field)

@@ -11,7 +11,8 @@ const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.
 struct scope scope __attribute__((aligned(64)));
-u32 epoch;  // Never 0.
+u32 epoch;         // Never 0.
+u32 uring_in_use;  // By a traced thread, ever.
 u64 last_id __attribute__((aligned(64)));
 s32 site_allowance;  // For this epoch.
 

@@ -50,6 +50,7 @@ enum {
   SHAPE_LISTEN,    // The first is a listener: listen and accept.
   SHAPE_PAIR,      // socketpair.
   SHAPE_NEW_FD,    // Returns a new descriptor that has no inode of its own.
+  SHAPE_URING,
   SHAPE_FUTEX,
   SHAPE_FLOCK,
   SHAPE_FCNTL,

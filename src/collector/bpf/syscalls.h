@@ -5,6 +5,8 @@
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
+enum { SYS_IO_URING_ENTER = 426 };
+
 // The layouts of struct flock and struct mmsghdr.
 struct user_flock {
   short type;
@@ -77,8 +79,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
   switch (rule.shape) {
     case SHAPE_RECEIVE:
     case SHAPE_MESSAGES:
-      if (rule.op == OP_READ &&
-          (argument(regs, rule.argument) & (MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)))
+      if (rule.op == OP_READ && (argument(regs, rule.argument) & MSG_NOT_CONSUMING))
         thread->op = OP_PEEK;
       __attribute__((fallthrough));
     case SHAPE_FD:
@@ -92,6 +93,9 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       break;
     case SHAPE_LISTEN:
       if (rule.op == OP_ACCEPT) add_listener(socket_of(file_of(regs->di)));
+      break;
+    case SHAPE_URING:
+      if (!uring_in_use) uring_in_use = true;
       break;
     case SHAPE_FUTEX:
       begin_futex(thread, regs, event);
@@ -199,4 +203,25 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   if (thread->target.id && thread->op != OP_CLOSE)
     defined &= close_target(&thread->target, bytes, &event);
   emit_call(thread, &event, defined);
+}
+
+// io_uring moves a socket's bytes with no call of their own, so a call is made up for them.
+static __always_inline void note_uring_transfer(u64 sk, int result, u8 op) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct thread* thread = result < 0 ? 0 : current_thread(task);
+  if (!thread || (thread->in_call && thread->op != OP_URING)) return;
+  struct target target = {.late = true};
+  open_file(&target, READ_ADDRESS(socket, READ(sock, sk, sk_socket), file), use_of(op));
+  if (!target.id) return;
+  struct event_record event = {.thread = thread->id,
+                               .object = target.id,
+                               .type = EV_ENTER,
+                               .op = op,
+                               .syscall = SYS_IO_URING_ENTER};
+  bool defined = define_thread(task, thread) && target.defined;
+  emit(&event, defined);
+  close_target(&target, result, &event);
+  event.type = EV_EXIT;
+  event.value = result;
+  emit(&event, defined);
 }

@@ -136,3 +136,17 @@ int on_tcp_segment(u64* arguments) {
   if (first != end && first == READ(tcp_sock, sk, rcv_nxt)) note_tcp_arrival(sk, end, false);
   return 0;
 }
+
+// These two would slow every read and write, and are attached only once io_uring is in use.
+SEC("tp_btf/sock_send_length")
+int on_send(u64* arguments) {
+  note_uring_transfer(address_of((void*)arguments[0]), arguments[1], OP_WRITE);
+  return 0;
+}
+
+SEC("tp_btf/sock_recv_length")
+int on_receive(u64* arguments) {
+  note_uring_transfer(address_of((void*)arguments[0]), arguments[1],
+                      arguments[2] & MSG_NOT_CONSUMING ? OP_PEEK : OP_READ);
+  return 0;
+}
