@@ -20,4 +20,6 @@ def record_real(folder: Path, seed: int, seconds: int) -> None:
     """Traces Debian's nginx in front of the payments application, under an uneven load."""
     with Run(folder, seed) as run:
         orders = payments.tiers(run, roles=("ledger", "order"))
-        run.load(proxies.nginx(run, orders, workers=2), rate=8000, seconds=seconds)
+        run.load(
+            proxies.nginx(run, orders, workers=2), front=proxies.FRONT, rate=8000, seconds=seconds
+        )
