@@ -1,0 +1,35 @@
+# Prometheus alert rules for stitch. Every stitcher reports the whole cluster, hence the `max`.
+groups:
+  - name: stitch
+    rules:
+      - alert: StitchLatencyRose
+        expr: |
+          max by (job) (stitch_latency_p99_seconds)
+            > 1.5 * max by (job) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "p99 is {{ $value | humanizeDuration }}, over 1.5 times its usual; run `stitch why`"
+      - alert: StitchHostLags
+        expr: max by (job, host) (stitch_host_lag_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} is {{ $value | humanizeDuration }} behind, and no later window can become final"
+      - alert: StitchLosesEvents
+        expr: max by (job, reason) (increase(stitch_events_lost_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Collectors lost events ({{ $labels.reason }}); `stitch status` says where"
+      - alert: StitchShortOfCopies
+        expr: max by (job) (stitch_streams_short_of_copies) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} streams have one copy only"
+      - alert: StitchAuditFails
+        expr: min by (job) (stitch_audit_balanced) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Acknowledged events are missing or counted twice; run `stitch audit`"

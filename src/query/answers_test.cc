@@ -1,0 +1,161 @@
+#include "query/answers.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "explain/workload_test.h"
+#include "query/parameters.h"
+#include "query/words.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::Workload;
+using Json = nlohmann::json;
+
+const Workload kCalm{.rate = 300};
+const Workload kLocked{.rate = 300, .hold = 150 * kMillisecond};
+
+// Heads and summaries, and no graphs.
+class FakeResults : public Results {
+ public:
+  FakeResults& Add(const Workload& workload, double from, double to) {
+    workload.Run(from, to, [&](const Request& request) {
+      auto& [head, summary] = windows_[request.id.window];
+      ++head.requests;
+      head.latencies.Add(request.latency);
+      summary.Add(request);
+    });
+    extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
+    extent.final_before = extent.windows.end - 4;
+    return *this;
+  }
+  Json Why(std::map<std::string, std::string> parameters = {}) {
+    return Json::parse(
+        AnswerWhy(*this, {"why", std::move(parameters)}, StartOf(extent.windows.end)).lines);
+  }
+
+  Extent GetExtent() override { return extent; }
+  std::vector<WindowInfo> Windows(WindowRange range) override {
+    std::vector<WindowInfo> infos;
+    for (const auto& [window, stored] : windows_) {
+      if (window >= range.begin && window < range.end)
+        infos.push_back({window, true, stored.first});
+    }
+    return infos;
+  }
+  Summary Summarize(WindowRange range) override {
+    Summary merged;
+    for (const WindowInfo& info : Windows(range))
+      merged.Merge(windows_[info.window].second.Encode());
+    return merged;
+  }
+  std::vector<Bytes> Graphs(Window, bool) override { return {}; }
+  std::optional<Bytes> Graph(RequestId) override { return std::nullopt; }
+  Audit GetAudit() override { return audit; }
+
+  Extent extent{.live = true};
+  Audit audit;
+
+ private:
+  std::map<Window, std::pair<PieceHead, Summary>> windows_;
+};
+
+double Seconds(const Json& time) { return 1.0 * (time.get<Nanos>() - Workload::kStart) / kSecond; }
+
+TEST(Why, ComparesALiveClustersLatestMinuteWithTheCalmBeforeTheIncident) {
+  const Json why = FakeResults().Add(kCalm, 0, 70).Add(kLocked, 70, 160).Why();
+  EXPECT_EQ(why["range"]["to_ns"].get<Nanos>() - why["range"]["from_ns"].get<Nanos>(),
+            60 * kSecond);
+  EXPECT_EQ(Seconds(why["baseline"]["to_ns"]), 70);
+  EXPECT_EQ(why["final"], false);
+  EXPECT_THAT(why["verdict"],
+              HasSubstr("on ledger-0 waiting on lock 0x7f3a, held by compactor (in fdatasync)"));
+}
+
+TEST(Why, FindsARiseThatIsTooNewToMoveTheMinute) {
+  const Json why = FakeResults().Add(kCalm, 0, 100).Add(kLocked, 100, 104).Why();
+  EXPECT_EQ(Seconds(why["range"]["from_ns"]), 100);
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  EXPECT_THAT(why["note"], HasSubstr("as a whole did not rise"));
+}
+
+TEST(Why, MakesDoWithAShortHistory) {
+  FakeResults results;
+  results.Add(kCalm, 0, 8).Add(kLocked, 8, 16);
+  EXPECT_THAT(results.Why()["note"], HasSubstr("too little history"));
+  for (const Json& why : {results.Why(), results.Why({{"range", "-1m..now"}})}) {
+    EXPECT_EQ(why["causes"][0]["kind"], "lock");
+    EXPECT_EQ(Seconds(why["baseline"]["to_ns"]), 8);
+  }
+}
+
+TEST(Why, ForgetsAnIncidentThatEndedOverAMinuteAgo) {
+  const Json why = FakeResults().Add(kCalm, 0, 20).Add(kLocked, 20, 30).Add(kCalm, 30, 120).Why();
+  EXPECT_EQ(why["causes"], Json::array());
+}
+
+TEST(Why, AnswersWithNoResultsAtAll) {
+  EXPECT_EQ(FakeResults().Why()["verdict"], "No request finished in this range");
+}
+
+TEST(Answers, SayWhatHasExpired) {
+  FakeResults results;
+  results.Add(kCalm, 0, 10).extent.expired = true;
+  const auto expired = ::testing::ThrowsMessage<NotFound>(HasSubstr("has expired"));
+  EXPECT_THAT([&] { results.Why({{"range", "-2h..-1h"}}); }, expired);
+  EXPECT_THAT([&] { AnswerShow(results, {"show", {{"id", IdText({5, 5})}}}, 0); }, expired);
+  EXPECT_THAT(results.Why({{"range", "-2h..now"}})["note"], HasSubstr("have expired"));
+  results.extent.graphs_from = results.extent.windows.end;
+  EXPECT_THAT(AnswerRequests(results, {"requests"}, 0).note, HasSubstr("all but the slow ones"));
+}
+
+TEST(Audit, BalancesOnlyIfCountsAndChecksumsAgree) {
+  const auto balanced = [](uint64_t acknowledged, Tally in_graphs, bool caught_up) {
+    FakeResults results;
+    results.audit = {acknowledged, {.arrived = {10, 77}, .in_graphs = in_graphs}, {}, caught_up};
+    return Json::parse(AnswerAudit(results, {"audit"}, 0).lines)["balanced"].get<bool>();
+  };
+  EXPECT_TRUE(balanced(10, {10, 77}, true));
+  EXPECT_FALSE(balanced(10, {10, 78}, true)) << "one lost and one doubled";
+  EXPECT_FALSE(balanced(11, {10, 77}, true));
+  EXPECT_TRUE(balanced(15, {6, 1}, false));
+  EXPECT_FALSE(balanced(15, {11, 1}, false));
+  EXPECT_FALSE(balanced(9, {6, 1}, false));
+}
+
+TEST(Parameters, ReadEveryFormOfTime) {
+  const auto range = [](const std::string& text) {
+    const Question question{"why", {{"range", text}}};
+    return *Parameters(question, {"range"}, 100'000 * kSecond).Range("range", {4, 400'000});
+  };
+  using ::testing::FieldsAre;
+  EXPECT_THAT(range("-5m..now"), FieldsAre(199'400, 200'000));
+  EXPECT_THAT(range("-1d..-1h30m"), FieldsAre(27'200, 189'200));
+  EXPECT_THAT(range("10.499999999..11.000000001"), FieldsAre(20, 23));
+  EXPECT_THAT(range("1970-01-01T01:00:10+01:00..1970-01-01T00:00:11.5Z"), FieldsAre(20, 23));
+  EXPECT_THAT(range(".."), FieldsAre(4, 400'000));
+  for (const char* bad : {"", "now", "5..4", "1e3..now", "-5..now", "1..99999999999999999999",
+                          "1..infinite-future"}) {
+    EXPECT_THROW(range(bad), UsageError) << bad;
+  }
+}
+
+TEST(Words, KeepTextAndEscapeAllElse) {
+  EXPECT_EQ(Printable("wörker-日本"), "wörker-日本");
+  EXPECT_EQ(Printable("a\n\x1b[m"), "a\\x0a\\x1b[m");
+  EXPECT_EQ(Printable("cut\xe6\x97"), "cut\\xe6\\x97");
+  EXPECT_EQ(Printable("\xc0\xaf\xc2\x9b\xed\xa0\x80"), "\\xc0\\xaf\\xc2\\x9b\\xed\\xa0\\x80");
+}
+
+TEST(Words, RoundDurationsToThreeDigits) {
+  EXPECT_EQ(DurationText(39'849'000), "39.8 ms");
+  EXPECT_EQ(DurationText(999'600), "1 ms");
+  EXPECT_EQ(DurationText(-1500), "-1.5 us");
+  EXPECT_EQ(DurationText(7200 * kSecond), "7200 s");
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,21 @@
+# For `promtool test rules`: each alert is quiet at first and fires once its trouble has begun.
+rule_files: [../packaging/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_latency_p99_seconds{job="s"}', values: 0.01x40 0.05x10}
+      - {series: 'stitch_host_lag_seconds{job="s", host="h"}', values: 1x40 45x10}
+      - {series: 'stitch_events_lost_total{job="s", reason="ring_full"}', values: 0x40 0+7x10}
+      - {series: 'stitch_streams_short_of_copies{job="s"}', values: 0x40 3x10}
+      - {series: 'stitch_audit_balanced{job="s"}', values: 1x40 0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 39m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 48m
+        exp_samples:
+          - {labels: '{alertname="StitchLatencyRose"}', value: 1}
+          - {labels: '{alertname="StitchHostLags"}', value: 1}
+          - {labels: '{alertname="StitchLosesEvents"}', value: 1}
+          - {labels: '{alertname="StitchShortOfCopies"}', value: 1}
+          - {labels: '{alertname="StitchAuditFails"}', value: 1}
