@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kLeastPause = 100 * kMillisecond;
 constexpr Nanos kMostPause = 500 * kMillisecond;
 constexpr Nanos kTimeout = 1500 * kMillisecond;
+constexpr Nanos kRefreshPeriod = 10 * kSecond;
 constexpr Nanos kShunTime = 5 * kSecond;
 
 }  // namespace
@@ -85,13 +86,29 @@ void Directory::Call() {
                 });
 }
 
+// A stream that never moves asks nothing, while every stitcher that we know of may be replaced.
+void Directory::RefreshLater() {
+  loop_.After(Jitter(loop_, kRefreshPeriod), [this] {
+    pb::OpenRequest request;
+    request.set_version(kIngestVersion);
+    network_.Call(Pick(1)[0], Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
+                  [this](const std::optional<Message>& message) {
+                    if (const auto reply = Unpack<pb::OpenReply>(message)) Learn(*reply);
+                    RefreshLater();
+                  });
+  });
+}
+
+void Directory::Learn(const pb::OpenReply& reply) {
+  if (reply.nodes().empty()) return;
+  std::set<std::string> all(seeds_.begin(), seeds_.end());
+  all.insert(reply.nodes().begin(), reply.nodes().end());
+  nodes_.assign(all.begin(), all.end());
+}
+
 bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply) {
-  ever_answered_ = true;
-  if (!reply.nodes().empty()) {
-    std::set<std::string> all(seeds_.begin(), seeds_.end());
-    all.insert(reply.nodes().begin(), reply.nodes().end());
-    nodes_.assign(all.begin(), all.end());
-  }
+  if (!std::exchange(ever_answered_, true)) RefreshLater();
+  Learn(reply);
   if (reply.status() == pb::OpenReply::REFUSED) listener_.refused(reply.error());
   if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {
     return false;

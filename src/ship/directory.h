@@ -44,6 +44,8 @@ class Directory {
  private:
   void Schedule(Nanos delay);
   void Call();
+  void RefreshLater();
+  void Learn(const pb::OpenReply& reply);
   bool Take(const pb::OpenRequest& request, const pb::OpenReply& reply);
 
   Loop& loop_;
