@@ -9,7 +9,7 @@ from subprocess import TimeoutExpired
 
 from lab.suite.job import Job
 from lab.suite.scenario import SCENARIOS, Purpose
-from lab.suite.table import Results, format_table, target_rows
+from lab.suite.table import Results, format_table, target_rows, weak_scenarios
 
 
 def parse_options() -> argparse.Namespace:
@@ -53,6 +53,7 @@ def main() -> int:
             print(f"{job.folder.name}: {report.graph_line()}", *notes, sep="\n    ", flush=True)
     rows = target_rows(results)
     print(f"\n{len(results)} of {len(jobs)} runs were graded.\n\n{format_table(rows)}")
+    print(f"\nUnder their target for exact graphs: {', '.join(weak_scenarios(results)) or 'none'}")
     return 0 if 0 < len(results) == len(jobs) and all(row.met for row in rows) else 1
 
 

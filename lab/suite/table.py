@@ -1,6 +1,6 @@
 """Adds up the reports of many runs, and holds them against the targets."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from lab.grade.report import Report, percent
@@ -91,6 +91,18 @@ def _verdict_rows(results: Results) -> list[Row]:
 
 def target_rows(results: Results) -> list[Row]:
     return [row for row in _graph_rows(results) + _verdict_rows(results) if row.sample]
+
+
+def weak_scenarios(results: Results) -> list[str]:
+    """Those that miss their shape's target on their own, which its total may hide."""
+    totals: defaultdict[Scenario, Counter[str]] = defaultdict(Counter)
+    for scenario, report in results:
+        totals[scenario] += report.counts
+    return [
+        f"{scenario.script.__name__} {percent(n['exact'], n['requests'])}"
+        for scenario, n in totals.items()
+        if n["exact"] * 100 < EXACT_TARGETS[scenario.shape] * n["requests"]
+    ]
 
 
 def format_table(rows: list[Row]) -> str:
