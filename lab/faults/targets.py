@@ -133,6 +133,8 @@ def late_host_full_disk(folder: Path, hosts: int, seconds: int = 40, disk_mb: in
 def overload(folder: Path, hosts: int) -> Row:
     """All stitchers share one core. Halfway, they restart, so every collector reconnects at once."""
     memory_mb, seconds = 512, 60
+    # With a large disk, the log would swallow the whole burst and nobody would be slowed.
+    limits = [f"--memory={memory_mb}M", "--disk=400M"]
     recordings = folder / "recordings"
     fleet = Fleet(hosts=hosts, seconds=seconds, seed=1, start=1767225600, shape="lean", threads=4)
     events = fleet.record(recordings)["events"]
@@ -145,18 +147,18 @@ def overload(folder: Path, hosts: int) -> Row:
             )
             node.command = ["taskset", "-c", core, *node.command]
 
-    with Cluster(folder / "capacity", flags=[f"--memory={memory_mb}M"]) as cluster:
+    with Cluster(folder / "capacity", flags=limits) as cluster:
         confine(cluster)
         begun = time.time()
         cluster.run("replay", "--speed=max", str(recordings))
         cluster.settle(600)
         speed = 3 * seconds / (time.time() - begun)
-    with Cluster(folder / "cluster", flags=[f"--memory={memory_mb}M"]) as cluster:
+    with Cluster(folder / "cluster", flags=limits) as cluster:
         confine(cluster)
         flags = [
             f"--speed={speed}",
             f"--spool={folder}/spools",
-            "--spool-size=16M",
+            "--spool-size=4M",
             str(recordings),
         ]
         command = [STITCH_LAB, "flood", f"--cluster={cluster.address}", *flags]

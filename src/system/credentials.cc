@@ -11,9 +11,8 @@ namespace stitch {
 namespace {
 
 constexpr std::pair<const char*, int> kTransportSettings[] = {
-    // Left to itself, the window grows to tens of megabytes for each sender.
-    {GRPC_ARG_HTTP2_BDP_PROBE, 0},
-    {GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 2 << 20},
+    // The windows are left to grow. Fixing them also fixes the connection's at 64 KiB, which costs
+    // each batch a round trip. Credits bound what is sent, and we read all that arrives.
     {GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20},
     // A silent connection is replaced, rather than left to TCP's ever longer retries.
     {GRPC_ARG_KEEPALIVE_TIME_MS, 6000},
