@@ -112,15 +112,10 @@ void Membership::FollowState() {
   if (!joined_) return;
   const auto& members = control_.state().members();
   const pb::Member* self = FindById(members, control_.self());
-  if (!self) {
-    const pb::Member* was = FindById(known_.members(), control_.self());
-    const bool drained = was && was->draining();
-    return control_.Stop(!drained, drained ? "drained: this node has left the cluster"
-                                           : "this node was removed from the cluster");
-  }
+  if (!self) return control_.Stop(false, "drained: this node has left the cluster");
   if (self->incarnation() != incarnation_) {
-    return control_.Stop(true, fmt::format("the node at {} runs on a copy of this data folder",
-                                           self->address()));
+    return control_.Stop(
+        true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
   }
   for (const pb::Member& member : members) {
     const pb::Member* was = FindById(known_.members(), member.id());

@@ -42,7 +42,8 @@ void Peers::FollowState() {
     }
   }
   std::erase_if(peers_, [&](const auto& peer) { return !FindById(state.members(), peer.first); });
-  std::erase_if(reports_, [&](const auto& entry) { return !FindById(state.roster(), entry.first); });
+  std::erase_if(reports_,
+                [&](const auto& entry) { return !FindById(state.roster(), entry.first); });
 }
 
 void Peers::Tick() {
@@ -109,7 +110,7 @@ Message Peers::OwnBeat() {
   beat.set_meta_silence(control_.silence());
   beat.set_planner(Planner());
   for (const auto& [id, peer] : peers_) {
-    if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(id);
+    if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(peer.incarnation);
   }
   hooks_.describe(beat);
   Message message = Pack(beat);

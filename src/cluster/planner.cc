@@ -59,7 +59,9 @@ bool Planner::Chosen() const {
 std::set<NodeId> Planner::Living() const {
   std::set<NodeId> living = {control_.self()};
   const auto deaf = [&](NodeId from, NodeId to) {
-    return std::ranges::count(peers_.BeatOf(from).deaf_to(), to) > 0;
+    const auto& unheard = peers_.BeatOf(from).deaf_to();
+    return !unheard.empty() &&
+           std::ranges::count(unheard, FindById(control_.state().members(), to)->incarnation()) > 0;
   };
   // Of two nodes with a broken link between them only one can stay, and a live one is preferred.
   for (const bool was_live : {true, false}) {

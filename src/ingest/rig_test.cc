@@ -50,10 +50,17 @@ Rig::Rig(Options options)
   // Each seal is looked at before the next can replace it.
   world.on_transaction = [this](MetaStore::Transaction&) { ObserveSeal(); };
   Tick();
-  world.RunUntil([&] { return Whole(); }, 10 * kSecond);
+  RunUntil([&] { return Whole(); }, 10 * kSecond);
   start_ = world.now();
   for (int i = 0; i < options_.hosts; ++i) AddHost();
-  world.RunUntil([&] { return state_.roster_size() == options_.hosts && Whole(); }, 10 * kSecond);
+  RunUntil([&] { return state_.roster_size() == options_.hosts && Whole(); }, 10 * kSecond);
+}
+
+bool Rig::RunUntil(const std::function<bool()>& condition, Nanos limit) {
+  for (Nanos waited = 0; waited < limit && !condition(); waited += kTickInterval) {
+    world.RunFor(kTickInterval);
+  }
+  return condition();
 }
 
 sim::Machine& Rig::AddNode() {
@@ -205,7 +212,9 @@ void Rig::TrySeal() {
   sim::Machine& machine = *nodes_[world.Random() % nodes_.size()];
   Backbone* sealer = BackboneOf(machine);
   if (!sealer || sealer->state().roster().empty()) return;
-  const pb::ControlState state = sealer->state();
+  const pb::ControlState& state = sealer->state();
+  const uint64_t epoch = state.epoch();
+  const uint64_t roster_revision = state.roster_revision();
   Window begin = kEndOfTime;
   Window complete = kEndOfTime;
   Window data = 0;
@@ -233,7 +242,7 @@ void Rig::TrySeal() {
       if (!found) return;
       std::ranges::copy(*found, std::back_inserter(proposals_[next.payload()]));
       if (Backbone* still = BackboneOf(machine); still && --*missing == 0) {
-        still->MoveSeal(next, state.epoch(), state.roster_revision(), [](bool) {});
+        still->MoveSeal(next, epoch, roster_revision, [](bool) {});
       }
     });
   }
@@ -255,7 +264,7 @@ AssertionResult Rig::Finish(Nanos limit) {
              return host.offered == host.batches.size() && host.shipper->drained();
            });
   };
-  if (!world.RunUntil(done, limit)) {
+  if (!RunUntil(done, limit)) {
     AssertionResult failure = AssertionFailure() << "stuck at " << state_.DebugString();
     for (const sim::Machine* node : nodes_) {
       if (const Backbone* backbone = BackboneOf(*node))

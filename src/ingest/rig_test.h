@@ -96,6 +96,8 @@ class Rig {
   struct Program;
 
   sim::Machine& MachineOf(NodeId id);
+  // Looks less often than the world's, for conditions that take long to test.
+  bool RunUntil(const std::function<bool()>& condition, Nanos limit);
   void AddHost();
   void Tick();
   void Observe(const Backbone& backbone);

@@ -14,6 +14,7 @@ constexpr Nanos kTickInterval = 200 * kMillisecond;
 // A disk whose writes have failed for so long is avoided for a while, and then tried again.
 constexpr Nanos kFailingAfter = kSecond;
 constexpr Nanos kAvoidFor = 10 * kSecond;
+constexpr int kReadAttempts = 3;
 
 // Space comes back a segment at a time, so a segment is small beside the reserve.
 uint64_t SegmentBytes(const Budget& budget) {
@@ -68,7 +69,9 @@ void Storage::Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes
       Loop::Pool::kDisk,
       [=, this] {
         for (Blob& blob : *shared) {
-          if (missing(blob)) blob.cached = ReadRecord(disk_, blob.location).value_or(Bytes());
+          for (int attempt = 0; attempt < kReadAttempts && missing(blob); ++attempt) {
+            blob.cached = ReadRecord(disk_, blob.location).value_or(Bytes());
+          }
         }
       },
       finish);
@@ -91,7 +94,8 @@ void Storage::Tick() {
   const Nanos now = loop_.Steady();
   if (std::exchange(errors_seen_, errors()) != errors()) {
     for (const RecordLog* log : {&batches, &windows, &checkpoints}) {
-      if (now - log->failing_since().value_or(now) >= kFailingAfter) failing_until_ = now + kAvoidFor;
+      if (now - log->failing_since().value_or(now) >= kFailingAfter)
+        failing_until_ = now + kAvoidFor;
     }
   }
   windows.Sweep(0, 0);
