@@ -133,7 +133,8 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options) {
     command.push_back(fmt::format("--{}client-cert-auth", side));
     for (const auto& [flag, file] :
          {std::pair("trusted-ca", "ca.pem"), {"cert", "cert.pem"}, {"key", "key.pem"}}) {
-      command.push_back(fmt::format("--{}{}-file={}", side, flag, (security.certs / file).string()));
+      command.push_back(
+          fmt::format("--{}{}-file={}", side, flag, (security.certs / file).string()));
     }
   }
   return command;
@@ -153,6 +154,7 @@ void BecomeEtcdMember(const EtcdMemberOptions& options) {
     throw UsageError("--listen {} must be among --members, once", options.listen);
   }
   for (const std::string& member : members) CheckAddress(member, security);
+  PrepareGrpc();
   OpenDisk(options.data);  // Creates the folder, and fails if a member runs on it.
   // etcd inherits this lock, so that a second start cannot replace a running member.
   if (flock(open(options.data.c_str(), O_RDONLY), LOCK_EX | LOCK_NB) != 0) {

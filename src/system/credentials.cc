@@ -1,8 +1,10 @@
 #include "system/credentials.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security_constants.h>
 
 #include <fstream>
+#include <mutex>
 #include <sstream>
 
 #include "base/error.h"
@@ -44,6 +46,16 @@ std::string ReadPem(const Security& security, const char* name) {
 }
 
 }  // namespace
+
+void PrepareGrpc() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    // The C library's resolver. gRPC's own waits for a name server even for a name in /etc/hosts.
+    setenv("GRPC_DNS_RESOLVER", "native", 0);
+    // Debian builds Abseil with this check on, and it takes a global lock for each of gRPC's own.
+    absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  });
+}
 
 Dialer::Dialer(const Security& security, const char* server_role)
     : security_(security),

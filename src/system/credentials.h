@@ -10,6 +10,9 @@
 
 namespace stitch {
 
+// Must come before the first use of gRPC in a process. It changes the environment.
+void PrepareGrpc();
+
 // Makes channels to servers of one role. Throws Error if the certificates cannot be used.
 class Dialer {
  public:

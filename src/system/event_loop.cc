@@ -1,12 +1,12 @@
 #include "system/event_loop.h"
 
-#include <absl/synchronization/mutex.h>
 #include <sched.h>
 
 #include <fstream>
 #include <future>
 
 #include "base/log.h"
+#include "system/credentials.h"
 
 namespace stitch {
 namespace {
@@ -37,8 +37,7 @@ int UsableCores() {
 }
 
 std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
-  // Debian builds Abseil with this check on, and it takes a global lock for each of gRPC's own.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  PrepareGrpc();
   return std::make_unique<EventLoop>(compute_threads);
 }
 
