@@ -48,13 +48,22 @@ class Stitch(Tracer):
             raise RuntimeError(first + self.process.stderr.read())
         self.pids = [self.process.pid]
 
+    def memory(self) -> int:
+        """Its resident pages and the kernel's tables, without the rings."""
+        folder = Path(f"/proc/{self.process.pid}")
+        areas = re.findall(
+            r"^\w+-\w+ (.*)\n(?:.*\n)*?Rss:\s+(\d+)", (folder / "smaps").read_text(), re.M
+        )
+        own = sum(1024 * int(size) for name, size in areas if "bpf-map" not in name)
+        infos = [path.read_text() for path in (folder / "fdinfo").iterdir()]
+        rings = "map_type:\t27\n|map_type:\t2\nkey_size:\t4\nvalue_size:\t32\n"
+        tables = "".join(
+            info for info in infos if "map_type" in info and not re.search(rings, info)
+        )
+        return own + sum(map(int, re.findall(r"memlock:\s+(\d+)", tables)))
+
     def stop(self) -> dict[str, float]:
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        own_kb = sum(map(int, re.findall(r"Rss(?:Anon|File):\s+(\d+)", status)))
-        # The rings are mapped, twice; the tables are only the kernel's.
-        infos = [path.read_text() for path in Path(f"/proc/{self.process.pid}/fdinfo").iterdir()]
-        maps = [info for info in infos if "map_type" in info and "map_type:\t27" not in info]
-        tables = sum(int(size) for info in maps for size in re.findall(r"memlock:\s+(\d+)", info))
+        memory = self.memory()
         self.process.terminate()
         self.process.communicate()
         dump = [STITCH, "dump", "--json", "--no-events", str(self.file)]
@@ -64,7 +73,7 @@ class Stitch(Tracer):
             "events": sum(batch["events"] for batch in batches),
             "lost": sum(batches[-1]["lost"].values()),
             "bytes": self.file.stat().st_size,
-            "memory_mb": (own_kb * 1024 + tables) / 2**20,
+            "memory_mb": memory / 2**20,
         }
 
 

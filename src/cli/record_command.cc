@@ -21,13 +21,15 @@ int Record(const Options& options) {
   });
 }
 
-const Command kRecord(31, "record", "Trace this host into a file", [](CLI::App& command) -> Command::Run {
-  auto options = std::make_shared<Options>();
-  command.add_option("--output", options->output, "The recording to write")->required();
-  AddCollectorFlags(command, options->collector);
-  command.footer("Example:\n  stitch record --output web-1.stitch --tier web -- nginx -g 'daemon off;'");
-  return [options] { return Record(*options); };
-});
+const Command kRecord(
+    31, "record", "Trace this host into a file", [](CLI::App& command) -> Command::Run {
+      auto options = std::make_shared<Options>();
+      command.add_option("--output", options->output, "The recording to write")->required();
+      AddCollectorFlags(command, options->collector);
+      command.footer(
+          "Example:\n  stitch record --output web-1.stitch --tier web -- nginx -g 'daemon off;'");
+      return [options] { return Record(*options); };
+    });
 
 }  // namespace
 }  // namespace stitch

@@ -96,6 +96,7 @@ void Probe::Load(size_t ring_bytes) {
   FillSyscallRules(programs_->rodata->rules);
 
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
+  bpf_program__set_autoload(programs_->progs.after_data_ready, features.data_ready);
   bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
   for (bpf_program* program : {programs_->progs.on_send, programs_->progs.on_receive}) {
     bpf_program__set_autoload(program, features.transfers);
@@ -179,33 +180,49 @@ void Probe::DrainRings(Harvest& harvest) {
   if (all_events && all_definitions) progress_ = before;
 }
 
+// The kernel counts how often it skipped each program, but not when.
+uint64_t Probe::SkippedRuns() const {
+  const auto& all = programs_->progs;
+  uint64_t skipped = 0;
+  for (const bpf_program* program : {all.on_sys_enter, all.on_sys_exit, all.on_sched_switch,
+                                     all.on_sched_waking, all.on_fork, all.on_exec}) {
+    skipped += Describe(program).recursion_misses;
+  }
+  return skipped;
+}
+
+// These leave no hole: the read that follows an arrival tells the same, only later.
+uint64_t Probe::MissedTransfers() {
+  int64_t missed = skipped_transfers_;  // As of the last poll, so that any rescue has been counted.
+  for (cpu_state& cpu : events_->states()) missed -= std::atomic_ref(cpu.rescued);
+  const auto& all = programs_->progs;
+  skipped_transfers_ = 0;
+  for (const bpf_program* program :
+       {all.on_data_ready, all.on_tcp_segment, all.on_send, all.on_receive}) {
+    skipped_transfers_ += Describe(program).recursion_misses;
+  }
+  return std::max<int64_t>(missed, counted_.missed_transfers);
+}
+
 void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
-  Counters now;
-  Nanos since = std::numeric_limits<Nanos>::max();
-  for (cpu_state& loss : events_->states()) {
-    if (std::atomic_ref(loss.lost_since) != 0) {
-      since = std::min<Nanos>(since, std::atomic_ref(loss.lost_since).exchange(0) + clock_shift_);
+  constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+  Counters now{.skipped = SkippedRuns(), .missed_transfers = MissedTransfers()};
+  Nanos since = now.skipped == counted_.skipped ? kNever : previous_progress;
+  for (cpu_state& cpu : events_->states()) {
+    if (const std::atomic_ref first(cpu.lost_since); first != 0) {
+      since = std::min<Nanos>(since, first.exchange(0) + clock_shift_);
     }
-    now.ring_full += std::atomic_ref(loss.ring_full);
-    now.table_full += std::atomic_ref(loss.table_full);
+    now.ring_full += std::atomic_ref(cpu.ring_full);
+    now.table_full += std::atomic_ref(cpu.table_full);
   }
-  bpf_program* program = nullptr;
-  bpf_object__for_each_program(program, programs_->obj) {
-    const bool arrivals =
-        program == programs_->progs.on_data_ready || program == programs_->progs.on_tcp_segment;
-    (arrivals ? now.missed_arrivals : now.recursion) += Describe(program).recursion_misses;
-  }
-  // The kernel does not say when it skipped a program. A missed arrival leaves no hole: the read
-  // that follows tells the same, only later.
-  if (now.recursion != counted_.recursion) since = previous_progress;
   harvest.lost = {};
   harvest.lost[static_cast<size_t>(Loss::kRingFull)] = now.ring_full - counted_.ring_full;
   harvest.lost[static_cast<size_t>(Loss::kTableFull)] = now.table_full - counted_.table_full;
   harvest.lost[static_cast<size_t>(Loss::kRecursion)] =
-      now.recursion + now.missed_arrivals - counted_.recursion - counted_.missed_arrivals;
+      now.skipped - counted_.skipped + now.missed_transfers - counted_.missed_transfers;
   counted_ = now;
   harvest.hole_begin = since;
-  harvest.hole_end = since == std::numeric_limits<Nanos>::max() ? 0 : SteadyClock();
+  harvest.hole_end = since == kNever ? 0 : SteadyClock();
 }
 
 }  // namespace stitch

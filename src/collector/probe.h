@@ -55,14 +55,16 @@ class Probe {
   struct Counters {
     uint64_t ring_full = 0;
     uint64_t table_full = 0;
-    uint64_t recursion = 0;
-    uint64_t missed_arrivals = 0;
+    uint64_t skipped = 0;
+    uint64_t missed_transfers = 0;
   };
 
   void Load(size_t ring_bytes);
   void Attach();
   void AttachForUring();
   void DrainRings(Harvest& harvest);
+  uint64_t SkippedRuns() const;
+  uint64_t MissedTransfers();
   void CountLosses(Nanos previous_progress, Harvest& harvest);
 
   const size_t cpus_;
@@ -74,6 +76,7 @@ class Probe {
   Merger merger_;
 
   Counters counted_;
+  uint64_t skipped_transfers_ = 0;
   Nanos progress_ = 0;
 };
 

@@ -46,12 +46,14 @@ Scope NamespaceScope() { return {.kind = SCOPE_NAMESPACE}; }
 
 Scope ProcessScope(int pid) {
   if (kill(pid, 0) != 0 && errno == ESRCH) throw Error("there is no process {}", pid);
-  return {.kind = SCOPE_PROCESS, .pid = static_cast<uint32_t>(pid), .started = static_cast<uint64_t>(SteadyClock())};
+  return {.kind = SCOPE_PROCESS,
+          .pid = static_cast<uint32_t>(pid),
+          .started = static_cast<uint64_t>(SteadyClock())};
 }
 
 Scope CgroupScope(const std::filesystem::path& path) {
-  struct stat folder {};
-  struct statfs system {};
+  struct stat folder{};
+  struct statfs system{};
   const std::string action = fmt::format("read the cgroup {}", path.string());
   Must(stat(path.c_str(), &folder), action);
   Must(statfs(path.c_str(), &system), action);
@@ -59,7 +61,9 @@ Scope CgroupScope(const std::filesystem::path& path) {
   if (!S_ISDIR(folder.st_mode) || (!v1 && system.f_type != CGROUP2_SUPER_MAGIC)) {
     throw UsageError("{} is not a cgroup: give a folder under /sys/fs/cgroup", path.string());
   }
-  return {.kind = SCOPE_CGROUP, .cgroup = folder.st_ino, .hierarchy = v1 ? V1Hierarchy(path, folder.st_dev) : 0};
+  return {.kind = SCOPE_CGROUP,
+          .cgroup = folder.st_ino,
+          .hierarchy = v1 ? V1Hierarchy(path, folder.st_dev) : 0};
 }
 
 }  // namespace stitch

@@ -34,6 +34,7 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_epoll_wait, SYS_epoll_pwait}, {OP_POLL, SHAPE_POLL_MILLIS, 3, NO_ARGUMENT});
   set({SYS_epoll_pwait2}, {OP_POLL, SHAPE_POLL_POINTER, 3, NO_ARGUMENT});
   set({SYS_rt_sigtimedwait}, {OP_POLL, SHAPE_POLL_POINTER, 2, NO_ARGUMENT});
+  set({SYS_futex_waitv}, {OP_POLL, SHAPE_POLL_POINTER, 3, NO_ARGUMENT});
   set({SYS_pause, SYS_rt_sigsuspend}, {OP_POLL});
 
   set({SYS_futex}, {OP_OTHER, SHAPE_FUTEX});

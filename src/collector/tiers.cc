@@ -13,14 +13,16 @@ namespace stitch {
 
 TierRules::TierRules(const std::vector<std::string>& rules, std::string fallback)
     : fallback_(std::move(fallback)) {
-  if (fallback_.size() > kMaxNameBytes) throw UsageError("a tier's name may have {} bytes at most", kMaxNameBytes);
+  if (fallback_.size() > kMaxNameBytes)
+    throw UsageError("a tier's name may have {} bytes at most", kMaxNameBytes);
   for (const std::string& text : rules) rules_.push_back(Parse(text));
 }
 
 TierRules::Rule TierRules::Parse(const std::string& text) {
   const size_t equals = text.find('=');
   const size_t colon = text.find(':', equals);
-  if (equals != 0 && equals <= kMaxNameBytes && colon != std::string::npos && colon + 1 < text.size()) {
+  if (equals != 0 && equals <= kMaxNameBytes && colon != std::string::npos &&
+      colon + 1 < text.size()) {
     Rule rule{.tier = text.substr(0, equals), .pattern = text.substr(colon + 1)};
     const std::string by = text.substr(equals + 1, colon - equals - 1);
     if (by == "program") return rule;
@@ -28,14 +30,18 @@ TierRules::Rule TierRules::Parse(const std::string& text) {
     if (by == "cgroup") return rule;
     rule.by = By::kPort;
     const char* end = text.data() + text.size();
-    if (by == "port" && std::from_chars(&text[colon + 1], end, rule.port).ptr == end && rule.port != 0) return rule;
+    if (by == "port" && std::from_chars(&text[colon + 1], end, rule.port).ptr == end &&
+        rule.port != 0)
+      return rule;
   }
-  throw UsageError("the tier rule '{}' is not TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER", text);
+  throw UsageError(
+      "the tier rule '{}' is not TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER", text);
 }
 
 bool TierRules::Matches(const Rule& rule, const ProcessFacts& process) {
   if (rule.by == By::kPort) return std::ranges::count(process.ports, rule.port) != 0;
-  if (rule.by == By::kProgram) return fnmatch(rule.pattern.c_str(), process.program.c_str(), 0) == 0;
+  if (rule.by == By::kProgram)
+    return fnmatch(rule.pattern.c_str(), process.program.c_str(), 0) == 0;
   return std::ranges::any_of(process.cgroups, [&](const std::string& path) {
     return fnmatch(rule.pattern.c_str(), path.c_str(), FNM_LEADING_DIR) == 0;
   });
@@ -48,9 +54,13 @@ std::string TierRules::TierOf(const ProcessFacts& process) const {
   return fallback_.empty() ? process.program : fallback_;
 }
 
-bool TierRules::uses_cgroups() const { return std::ranges::count(rules_, By::kCgroup, &Rule::by) != 0; }
+bool TierRules::uses_cgroups() const {
+  return std::ranges::count(rules_, By::kCgroup, &Rule::by) != 0;
+}
 
-bool TierRules::UsesPort(uint16_t port) const { return port != 0 && std::ranges::count(rules_, port, &Rule::port) != 0; }
+bool TierRules::UsesPort(uint16_t port) const {
+  return port != 0 && std::ranges::count(rules_, port, &Rule::port) != 0;
+}
 
 std::vector<std::string> ParseCgroupPaths(std::istream& text) {
   std::vector<std::string> paths;

@@ -181,9 +181,22 @@ def test_a_renamed_thread(record):
 
 def test_a_frozen_collector_counts_what_it_loses(record, workload):
     calls = 50000
-    script = f"kill -STOP $PPID; {workload} calls {calls}; kill -CONT $PPID; sleep 0.3; {workload} calls 3"
-    recorder = record("--ring-size", "64K", "--", "sh", "-c", script)
-    trace = recorder.finish()
+    pipe = subprocess.PIPE
+    shell = subprocess.Popen(["sh"], stdin=pipe, stdout=pipe, text=True, bufsize=1)
+
+    def call(count):
+        shell.stdin.write(f"{workload} calls {count}; echo\n")
+        shell.stdout.readline()
+
+    with record("--ring-size", "64K", "--pid", shell.pid) as recorder:
+        recorder.process.send_signal(signal.SIGSTOP)
+        os.waitpid(recorder.process.pid, os.WUNTRACED)
+        call(calls)
+        recorder.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: "\ngap" in stitch("dump", recorder.path).stdout, "the gap")
+        call(3)
+    shell.communicate()
+    trace = recorder.trace
     delivered = trace.find(syscall=SYS_GETPPID)
     lost = trace.lost["ring_full"]
     # The programs' starts and the scheduler make some hundreds of other events.
@@ -237,7 +250,8 @@ listener = socket.create_server(("127.0.0.1", 0))
 ends = [socket.create_connection(listener.getsockname()), listener.accept()[0]]
 pair = socket.socketpair()
 file = os.open("{tmp_path}/" + sys.argv[1], os.O_CREAT | os.O_RDWR)
-for source, sink in [[s.fileno() for s in ends], [s.fileno() for s in pair], os.pipe(), (file, file)]:
+sockets = [[end.fileno() for end in both] for both in (ends, pair)]
+for source, sink in [*sockets, os.pipe(), (file, file)]:
     os.write(sink, secret)
     os.read(source, 100)
 # A futex with the secret where a mutex has its owner.

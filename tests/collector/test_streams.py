@@ -75,6 +75,37 @@ def test_data_arrives_before_accept_and_a_fin_is_no_data(record):
     assert trace.ranges("read", server) == [(0, 5)]
 
 
+def test_packets_that_interrupt_unix_writes_are_not_lost(record, workload):
+    needs("sk_data_ready")
+    cpus = sorted(os.sched_getaffinity(0))[:2]
+
+    def scenario():
+        # Packets are steered to the CPU of the Unix writer, and reach it by interrupt.
+        mask = ",".join(
+            f"{1 << cpus[0] >> shift & 0xFFFFFFFF:x}"
+            for shift in range(cpus[0] // 32 * 32, -1, -32)
+        )
+        steer = f"mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/lo/queues/rx-0/rps_cpus"
+        subprocess.run(["unshare", "--mount", "sh", "-c", steer], check=True)
+        os.sched_setaffinity(0, cpus[-1:])
+        client, server, _ = tcp_pair()
+        for _ in range(3000):
+            exchange(client, server)
+
+    writer = subprocess.Popen(["taskset", "-c", str(cpus[0]), workload, "unix"])
+    gate = os.pipe()
+    child = in_child(lambda: (os.read(gate[0], 1), in_new_network(scenario)))
+    try:
+        with record("--pid", child) as recorder:
+            os.write(gate[1], b"1")
+            reap(child)
+    finally:
+        writer.kill()
+        writer.wait()
+    arrivals = {(e["object"]["id"], e["position"]) for e in recorder.trace.find(type="arrive")}
+    assert len(arrivals) == 6000 and not recorder.trace.lost
+
+
 def test_sockets_out_of_scope_have_no_arrivals(record):
     idle = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
     with record("--pid", idle.pid) as recorder:

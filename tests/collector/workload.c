@@ -1,4 +1,4 @@
-// usage: workload locks | uring | calls N | pingpong N | blocked N | spin MILLISECONDS
+// usage: workload locks | uring | unix | calls N | pingpong N | blocked N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -79,6 +80,13 @@ static void uring(void) {
   }
 }
 
+static void unix_writes(void) {
+  int ends[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  for (char byte = 0; write(ends[0], &byte, 1) == 1 && read(ends[1], &byte, 1) == 1;) {
+  }
+}
+
 // Mostly in user code, and sometimes in the kernel.
 static void spin(void) {
   while (clock() < count * (CLOCKS_PER_SEC / 1000)) {
@@ -92,6 +100,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "locks") == 0) locks();
   if (strcmp(argv[1], "blocked") == 0) blocked();
   if (strcmp(argv[1], "uring") == 0) uring();
+  if (strcmp(argv[1], "unix") == 0) unix_writes();
   if (strcmp(argv[1], "spin") == 0) spin();
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);
   if (strcmp(argv[1], "pingpong") == 0) {

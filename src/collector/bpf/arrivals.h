@@ -53,3 +53,10 @@ static __always_inline void note_unix_arrival(u64 sk) {
   object->arrived = (queued == 1 ? object->bytes[IN] : object->arrived) + bytes;
   emit_arrival(object->id, object->arrived, define_socket(sk, object));
 }
+
+static __always_inline void note_arrival(u64 sk) {
+  u8 kind = socket_kind(sk);
+  if (kind == KIND_UNIX) note_unix_arrival(sk);
+  if (kind != KIND_TCP || READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return;
+  note_tcp_arrival(sk, READ(tcp_sock, sk, rcv_nxt), READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN);
+}

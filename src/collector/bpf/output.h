@@ -40,9 +40,13 @@ struct {
 // User space ends the stream long before this wraps.
 static __always_inline u32 new_id(void) { return __sync_fetch_and_add(&last_id, 1) + 1; }
 
-static __noinline void count_loss(bool ring_full) {
+static __always_inline struct cpu_state* this_cpu(void) {
   u32 cpu = bpf_get_smp_processor_id();
-  struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
+  return bpf_map_lookup_elem(&cpus, &cpu);
+}
+
+static __noinline void count_loss(bool ring_full) {
+  struct cpu_state* state = this_cpu();
   if (!state) return;
   __sync_fetch_and_add(ring_full ? &state->ring_full : &state->table_full, 1);
   __sync_val_compare_and_swap(&state->lost_since, 0, bpf_ktime_get_ns());

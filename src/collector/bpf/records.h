@@ -83,8 +83,10 @@ struct cpu_state {
   __u64 tail;  // Slots read. Only user space writes it.
   __u64 ring_full;
   __u64 table_full;
-  __u64 lost_since;  // The time of the first loss since user space cleared this.
-  __u64 padding[11];
+  __u64 lost_since;    // The time of the first loss since user space cleared this.
+  __u64 last_arrival;  // The socket that was just handled.
+  __u64 rescued;       // Arrivals that the first program missed and the second did not.
+  __u64 padding[9];
 };
 
 // Says that the object with this tag has this id, and is defined in this epoch. It is written once

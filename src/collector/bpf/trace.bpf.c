@@ -117,10 +117,24 @@ int on_rename(u64* arguments) {
 SEC("tp_btf/sk_data_ready")
 int on_data_ready(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
-  u8 kind = socket_kind(sk);
-  if (kind == KIND_UNIX) note_unix_arrival(sk);
-  if (kind != KIND_TCP || READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return 0;
-  note_tcp_arrival(sk, READ(tcp_sock, sk, rcv_nxt), READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN);
+  note_arrival(sk);
+  struct cpu_state* state = this_cpu();
+  if (state) state->last_arrival = sk;
+  return 0;
+}
+
+// The kernel skips a program that is already running on the CPU, as the one above is when a packet
+// interrupts a write to a Unix socket. This one runs next and does what that one missed.
+SEC("tp_btf/sk_data_ready")
+int after_data_ready(u64* arguments) {
+  u64 sk = address_of((void*)arguments[0]);
+  struct cpu_state* state = this_cpu();
+  if (!state) return 0;
+  if (state->last_arrival != sk) {
+    state->rescued++;
+    note_arrival(sk);
+  }
+  state->last_arrival = 0;
   return 0;
 }
 
