@@ -82,7 +82,7 @@ class HttpServer::Listener {
         co_await asio::steady_timer(io_, std::chrono::milliseconds(100)).async_wait(use_awaitable);
       } else if (connections_ < kMaxConnections) {
         ++connections_;
-        socket.set_option(tcp::no_delay(true), error);
+
         // Whatever ends a connection is the client's doing, or has been told to it by the cut.
         asio::co_spawn(io_, Serve(beast::tcp_stream(std::move(socket))),
                        [this](const std::exception_ptr&) { --connections_; });
@@ -91,6 +91,7 @@ class HttpServer::Listener {
   }
 
   awaitable<void> Serve(beast::tcp_stream stream) {
+    stream.socket().set_option(tcp::no_delay(true));
     beast::flat_buffer buffer;
     for (bool open = true; open;) {
       http::request_parser<http::string_body> parser;

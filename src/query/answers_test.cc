@@ -154,7 +154,7 @@ TEST(Words, RoundDurationsToThreeDigits) {
   EXPECT_EQ(DurationText(39'849'000), "39.8 ms");
   EXPECT_EQ(DurationText(999'600), "1 ms");
   EXPECT_EQ(DurationText(-1500), "-1.5 us");
-  EXPECT_EQ(DurationText(7200 * kSecond), "7200 s");
+  EXPECT_EQ(DurationText(7200 * kSecond), "120 min");
 }
 
 }  // namespace

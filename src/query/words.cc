@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <charconv>
 #include <cmath>
@@ -11,6 +12,9 @@
 
 namespace stitch {
 namespace {
+
+constexpr std::array<std::pair<const char*, int>, 6> kUnits = {
+    {{"us", 1000}, {"ms", 1000}, {"s", 1000}, {"min", 60}, {"h", 60}, {"d", 24}}};
 
 // The length of the character that `text` begins with, or 0 if it is malformed or a control.
 size_t PrintableLength(std::string_view text) {
@@ -55,13 +59,12 @@ std::string Printable(std::string_view name) {
 std::string DurationText(Nanos duration) {
   auto value = static_cast<double>(duration);
   const char* unit = "ns";
-  for (const char* larger : {"us", "ms", "s"}) {
+  for (const auto& [larger, factor] : kUnits) {
     if (std::abs(value) < 999.5) break;
-    value /= 1000;
+    value /= factor;
     unit = larger;
   }
-  return std::abs(value) < 999.5 ? fmt::format("{:.3g} {}", value, unit)
-                                 : fmt::format("{:.0f} {}", value, unit);
+  return fmt::format("{:.{}g} {}", value, std::abs(value) < 999.5 ? 3 : 6, unit);
 }
 
 std::string TimeText(Nanos time) {
