@@ -21,29 +21,46 @@ int32_t Growth(const Host& host, const Job& job, const OpenHop& hop) {
   return job.calls.empty() ? 0 : Ahead(host.calls.Find(job.calls[0])->call.size, hop.request_size);
 }
 
-// The input of this round that the reply follows from.
+// The input that the reply follows from: the hop's own, unless another suits it better in pace or
+// in size.
 Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
-  const Habits& habits = host.processes[hop.process].habits;
-  const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
-  if (thread.serving > 1 && habits.KnowsGrowth()) {
-    const auto fits = [&](Job& job) {
-      return !job.calls.empty() && Growth(host, job, hop) == habits.growth &&
-             MayTake(host, job, hop);
-    };
-    if (Job* job = FindInput(host, thread, thread.round, fits)) return job;
+  Habits& habits = host.processes[hop.process].habits;
+  Job* best = nullptr;
+  int best_rank = 0;
+  size_t candidates = 0;
+  FindInput(host, thread, thread.serving > 0 ? 0 : thread.round, [&](Job& job) {
+    if (job.worker != 0) return false;
+    ++candidates;
+    const bool own = HopOf(host, job) == &hop;
+    if (!own && !MayTake(host, job, hop)) return false;
+    const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
+    const bool fits =
+        habits.KnowsGrowth() && !job.calls.empty() && Growth(host, job, hop) == habits.growth;
+    int rank = (due ? 8 : 0) + (fits ? 4 : 0) + (own && !habits.KnowsGrowth() ? 2 : 0);
+    if (own) rank = job.alone ? 16 : std::max(rank, 1);
+    if (own && job.hop && !due) rank = thread.inbox == 0 ? 1 : 0;
+    if (!own && !due && job.ticket <= thread.round) rank = 0;
+    if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    return false;
+  });
+  if (best != nullptr && candidates == 1 && HopOf(host, *best) == &hop) {
+    habits.rhythm.Note(Output::kReply, PaceOf(thread, *best));
   }
-  return FindInput(host, thread, thread.round, own);
+  return best;
 }
 
 Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
   const auto free = [&](Job& job) { return MayTake(host, job, hop); };
-  // Work that a pool handed back is replied to in order, and may wait over several rounds.
-  const auto handed_back = [&](Job& job) { return job.finished != 0 && (own(job) || free(job)); };
   if (hop.serving) {
-    if (Job* job = thread.inbox != 0 ? FindInput(host, thread, 0, handed_back) : nullptr)
-      return job;
-    if (Job* job = FindAnswer(host, thread, hop)) return job;
+    Job* answer = FindAnswer(host, thread, hop);
+    if (answer != nullptr && !answer->hop) return answer;
+    // Work that a pool handed back is replied to in order, and may wait over several rounds.
+    Job* handed_back = FindInput(host, thread, thread.inbox != 0 ? 0 : thread.round, [&](Job& job) {
+      return job.worker != 0 && (own(job) || free(job));
+    });
+    if (handed_back != nullptr || answer != nullptr)
+      return handed_back != nullptr ? handed_back : answer;
   }
   Job* current = thread.marked > host.last_gap ? host.jobs.Find(thread.job) : nullptr;
   if (current != nullptr && own(*current) && thread.resumed == 0) return current;
@@ -83,7 +100,7 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
 void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   Job* earlier = host.jobs.Find(std::exchange(thread.last_handed_back, job.self));
   OpenHop* other = earlier != nullptr ? HopOf(host, *earlier) : nullptr;
-  if (other == nullptr || other == &hop || earlier->hop || earlier->thread == job.thread) return;
+  if (other == nullptr || other == &hop || earlier->hop || earlier->worker == job.worker) return;
   if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
   if (job.last > other->end + kMillisecond) return;
   const Nanos lead = (job.began - earlier->began) * (hop.read < other->read ? 1 : -1);
@@ -100,8 +117,9 @@ void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
 
 void StartServing(Host& host, Thread& reader, OpenHop& hop) {
   // Whatever else a thread with no request had taken in, it has put aside.
-  if (reader.serving++ == 0) reader.round = host.tickets;
+  if (reader.serving++ == 0) reader.inputs.clear();
   reader.reads_requests = true;
+  reader.lent = false;
   Process& process = host.processes[hop.process];
   process.seen = host.now;
   if (process.serving.size() < kMaxServing) process.serving.push_back(hop.self);
@@ -116,12 +134,14 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   }
   job->sure &= job->thread == thread.id && thread.serving <= 1;
   job->confirmed = true;
+  job->task &= job->thread != thread.id;
   job->ticket = 0;
 
   if (hop.serving) {
     if (!job->calls.empty()) host.processes[hop.process].habits.NoteGrowth(Growth(host, *job, hop));
     ReleaseBusyHelpers(host, hop);
-    if (job->finished != 0) {
+    AdoptErrand(host, thread, *job);
+    if (job->worker != 0) {
       CheckOrderOfStarts(host, thread, *job, hop);
       job = host.jobs.Find(hop.job);
     }

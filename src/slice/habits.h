@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "slice/rhythm.h"
+
 namespace stitch::slice {
 
 // The mean of about the last 32 counts. Giving a call to the wrong request does not change it.
@@ -22,9 +24,6 @@ struct RecentMean {
 };
 
 struct Habits {
-  // It makes one call for a request at most, as a proxy does.
-  bool Forwards() const { return calls.mean <= RecentMean::kOne * 9 / 8; }
-
   // `growth` is by how much a request's first call was longer than the request.
   void NoteGrowth(int32_t bytes) {
     agreement = std::clamp(agreement + (bytes == growth ? 1 : -3), 0, 32);
@@ -32,6 +31,7 @@ struct Habits {
   }
   bool KnowsGrowth() const { return agreement >= 8; }
 
+  Rhythm rhythm;
   RecentMean calls;
   RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
   int32_t growth = 0;

@@ -38,15 +38,21 @@ void HandBack(Host& host, Thread& worker, Job& job) {
   if (job.parent && host.jobs.Find(job.parent)->hop) Reparent(host, job, nullptr);
   job.began = std::exchange(worker.began, host.now);
   job.finished = host.now;
+  job.worker = worker.id;
 }
 
 // The thread has done a task for the one that it now wakes.
 void ReturnTask(Host& host, Thread& helper, Thread& thread) {
-  const Job* done = LiveJob(host, helper.job);
+  Job* done = LiveJob(host, helper.job);
   if (done == nullptr || (done->calls.empty() && !done->parent)) return;
+  Job* owner = LiveJob(host, thread.job);
+  // It may only be saying that it has begun.
+  if (owner != nullptr && (done->calls.empty() || done->waiting > 0)) {
+    return ConfirmTask(host, *done, *owner);
+  }
   Job& task = *Finish(host, helper);
   helper.tasked = host.now;
-  if (Job* owner = LiveJob(host, thread.job)) return ConfirmTask(host, task, *owner);
+  if (owner != nullptr) return ConfirmTask(host, task, *owner);
   if (thread.reads_requests || !task.parent) AddInput(host, thread, task);
 }
 
@@ -143,13 +149,16 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // none.
   Futex& futex = host.objects[thread.object].futex;
   futex.feed = false;
-  if (futex.by_helpers) return;
-  if (IsHelper(waker) && !IsHelper(thread)) {
-    if (TakesTasks(host, waker)) ReturnTask(host, waker, thread);
+  if (futex.by_helpers && futex.shared) return;
+  if (IsHelper(waker)) {
+    if (!IsHelper(thread) && TakesTasks(host, waker)) ReturnTask(host, waker, thread);
     return;
   }
   const bool fed = waker.reads_requests || (waker.replies && !thread.replies);
-  if (!fed || thread.reads_requests || futex.by_owners) return;
+  if (!fed || futex.by_owners) return;
+  // In a pool whose threads take turns at both roles, the waker is in the middle of a request.
+  if (thread.reads_requests && (waker.serving != 1 || waker.resumed != 0)) return;
+  thread.lent = thread.reads_requests;
   const Job* job = LiveJob(host, thread.job);
   if (job != nullptr && (thread.replies ? !job->calls.empty() : job->waiting > 0)) return;
   futex.feed = true;
@@ -160,7 +169,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   thread.forked = false;
   thread.began = 0;
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
-  if (thread.replies || thread.posts) return;
+  if (!IsHelper(thread) || thread.posts) return;
   thread.tasked = host.now;
   if (Job* parent = ChooseJob(host, waker).job) {
     MarkInput(host, thread, AddJob(host, thread, parent), host.now);

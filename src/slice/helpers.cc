@@ -37,7 +37,8 @@ Job* OldestOwed(Host& host, const Process& process, size_t usual) {
     const OpenHop& hop = *host.hops.Find(ref);
     const Thread* reader = host.threads.Find(hop.reader);
     Job& first = *host.jobs.Find(hop.job);
-    if (reader != nullptr && reader->serving == 1 && CountHelperCalls(host, first) < usual) {
+    if (reader != nullptr && reader->serving == 1 && (reader->replies || reader->resumed == 0) &&
+        CountHelperCalls(host, first) < usual) {
       return &first;
     }
   }

@@ -6,7 +6,9 @@
 
 namespace stitch::slice {
 
-inline bool IsHelper(const Thread& thread) { return !thread.reads_requests && !thread.replies; }
+inline bool IsHelper(const Thread& thread) {
+  return thread.lent || (!thread.reads_requests && !thread.replies);
+}
 
 // Whether a request's thread has lately given this one work, which a background thread never gets.
 bool TakesTasks(const Host& host, const Thread& thread);

@@ -63,6 +63,7 @@ struct Thread {
   Tally idle_events;      // Those before `resumed`.
   std::vector<Input> inputs;
   uint64_t round = 0;  // Inputs with a later ticket came since it last looked for work.
+  uint32_t turn = 0;   // How often it has looked for work.
   Id inbox = 0;        // The channel on which it was last handed finished work.
 
   Ref<Job> last_handed_back;
@@ -74,6 +75,7 @@ struct Thread {
   bool reads_requests = false;
   bool replies = false;
   bool posts = false;   // Hands work on through a pipe.
+  bool lent = false;    // It serves requests too, but was last woken to help with another's.
   bool forked = false;  // It has had one job since birth.
   bool ended = false;
   ThreadInfo info;
@@ -98,6 +100,7 @@ struct Socket {
   uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
   Tls tls = Tls::kNo;
   uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
+  Ref<OpenCall> first_call;
   Ref<OpenHop> hop;
   std::vector<Ref<OpenHop>> waiting;            // If it is multiplexed: its hops with no reply.
   Nanos replied = 0;                            // The end of its last hop.

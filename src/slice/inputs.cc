@@ -30,7 +30,18 @@ void AddInput(Host& host, Thread& thread, Job& job) {
   job.ticket = 0;
   DropVoidInputs(host, thread.inputs);
   job.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
+  job.turn = thread.turn;
   thread.inputs.push_back({job.self, job.ticket});
+}
+
+void AdoptErrand(Host& host, Thread& thread, Job& job) {
+  if (thread.inbox == 0 || IsErrand(job)) return;
+  Job* errand = FindInput(host, thread, thread.round, [&](const Job& other) {
+    return IsErrand(other) && !other.parent && other.began >= job.last;
+  });
+  if (errand == nullptr) return;
+  errand->ticket = 0;
+  Reparent(host, *errand, &job);
 }
 
 void RestoreInput(Host& host, Thread& thread, Job& job) {

@@ -28,6 +28,15 @@ Job* FindInput(const Host& host, const Thread& thread, uint64_t ticket, Test tes
   return nullptr;
 }
 
+inline Pace PaceOf(const Thread& thread, const Job& input) {
+  return {input.calls.size(), thread.turn - input.turn};
+}
+
+// Work with no calls that a pool did for a loop, such as reading a file.
+inline bool IsErrand(const Job& job) { return job.worker != 0 && job.calls.empty(); }
+// The loop is acting for `job`. An errand that has come back since the job's last step was its.
+void AdoptErrand(Host& host, Thread& thread, Job& job);
+
 // The job that the thread last worked on, unless that is over or events were lost since.
 inline Job* CurrentJob(const Host& host, const Thread& thread) {
   return thread.marked > host.last_gap ? LiveJob(host, thread.job) : nullptr;

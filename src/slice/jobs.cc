@@ -140,6 +140,7 @@ void MarkOutput(Host& host, Thread& thread, Job& job) {
 
 void MarkPause(Host& host, Thread& thread, Nanos since) {
   thread.round = host.tickets;
+  ++thread.turn;
   if (thread.resumed != 0) return;
   since = std::max(since, thread.marked);
   Cut(host, thread, since);

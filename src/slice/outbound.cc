@@ -26,6 +26,8 @@ void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start
   call.job = job.self;
   call.socket = object.id;
   call.thread = thread.id;
+  call.turn = thread.turn;
+  job.worker = 0;
   call.call = {.start = start, .answered = false, .server = object.info.remote};
   call.shared = Multiplexed(host, object.socket);
   job.calls.push_back(call.self);
@@ -66,22 +68,15 @@ void EndEarlierCalls(Host& host, Socket& socket) {
 
 // The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
 // the start of the call that the next write makes.
-void MergeHandshake(Host& host, OpenCall& finished) {
-  Job& job = *host.jobs.Find(finished.job);
-  for (Job* owner : {&job, host.jobs.Find(job.parent)}) {
-    if (owner == nullptr) continue;
-    const auto hello = std::ranges::find_if(owner->calls, [&](Ref<OpenCall> ref) {
-      return ref != finished.self && host.calls.Find(ref)->socket == finished.socket;
-    });
-    if (hello == owner->calls.end()) continue;
-    OpenCall& first = *host.calls.Find(*hello);
-    EndWait(host, first, host.now);
-    finished.call.start = first.call.start;
-    owner->calls.erase(hello);
-    host.calls.Remove(first);
-    break;
-  }
+void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
   finished.call.size = 0;
+  OpenCall* hello = host.calls.Find(socket.first_call);
+  if (hello == nullptr || hello == &finished) return;
+  if (hello->job == finished.job) finished.call.start = hello->call.start;
+  EndWait(host, *hello, host.now);
+  auto& calls = host.jobs.Find(hello->job)->calls;
+  calls.erase(std::ranges::find(calls, hello->self));
+  host.calls.Remove(*hello);
 }
 
 }  // namespace
@@ -126,10 +121,11 @@ void ExitCall(Host& host, Object& object, const Event& event) {
 
   if (event.position == 0) {
     if (!socket.has_read) socket.tls = Tls::kPossible;
+    socket.first_call = open->self;
   } else if (socket.tls == Tls::kPossible && socket.has_read &&
              call.size != kChangeCipherSpecSize) {
     socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
-    if (socket.tls == Tls::kYes) MergeHandshake(host, *open);
+    if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
   } else if (socket.tls == Tls::kYes && MayBeTlsAlert(call.size)) {
     call.size = 0;
     EndWait(host, *open, call.start);

@@ -7,25 +7,54 @@ namespace stitch::slice {
 namespace {
 
 bool Any(const Job&) { return true; }
-bool Unforwarded(const Job& job) { return job.hop && job.children.empty(); }
+
+// As ChooseJob, for a thread that reads requests and may have several in hand.
+Choice ChooseOnLoop(Host& host, Thread& thread) {
+  Rhythm& rhythm = host.processes[thread.info.process].habits.rhythm;
+  Job* const current = CurrentJob(host, thread);
+  const bool fanning = current != nullptr && current->waiting > 0 && thread.resumed == 0;
+  const Odds fan_out = fanning ? rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
+
+  size_t candidates = 0;
+  Job* best = nullptr;
+  int best_rank = -1;
+  FindInput(host, thread, 0, [&](Job& job) {
+    if (IsErrand(job)) return false;
+    ++candidates;
+    const Pace pace = PaceOf(thread, job);
+    // An answer that was read with no poll since its call belongs to code that never yielded.
+    const bool unbroken = &job == current && !job.calls.empty() &&
+                          host.calls.Find(job.calls.back())->turn == thread.turn &&
+                          rhythm.CallsAgain(pace.calls);
+    const int rank = (unbroken ? 8 : 0) + 2 * static_cast<int>(rhythm.OddsOf(Output::kCall, pace)) +
+                     (rhythm.CallsAgain(pace.calls) ? 1 : 0);
+    if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    return false;
+  });
+  const bool rivalled = best_rank >= 2 * static_cast<int>(Odds::kPossible);
+  const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
+                                     (fan_out == Odds::kPossible && !rivalled));
+  if (continues) {
+    if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
+    best = current;
+  } else if (best == nullptr) {
+    return ChooseJob(host, thread);
+  } else if (--candidates == 0 && fan_out != Odds::kPossible) {
+    rhythm.Note(Output::kCall, PaceOf(thread, *best));
+  }
+  if (candidates == 0) rhythm.NoteCall(best->calls.size() + 1);
+  const bool direct = best == current && (continues || best->ticket > thread.round);
+  best->ticket = 0;
+  return {best, direct && thread.serving <= 1, candidates == 0};
+}
 
 }  // namespace
 
 Choice ChooseJob(Host& host, Thread& thread) {
   Job* const current = CurrentJob(host, thread);
-  Job* job = nullptr;
-  bool direct = false;
-  // A proxy's answers lead to replies, so its calls are for requests, however long those have
-  // waited.
-  if (thread.serving > 1 && host.processes[thread.info.process].habits.Forwards()) {
-    job = FindInput(host, thread, thread.round, Unforwarded);
-    if (job == nullptr) job = FindInput(host, thread, 0, Unforwarded);
-  }
-  if (job == nullptr) {
-    job = FindInput(host, thread, thread.round, Any);
-    if (job == nullptr && thread.resumed == 0) job = current;
-    direct = job != nullptr;
-  }
+  Job* job = FindInput(host, thread, thread.round, Any);
+  if (job == nullptr && thread.resumed == 0) job = current;
+  const bool direct = job != nullptr;
   if (job == nullptr) job = FindInput(host, thread, 0, Any);
   if (job == nullptr) job = current;
   if (job == nullptr) return {};
@@ -35,7 +64,9 @@ Choice ChooseJob(Host& host, Thread& thread) {
 
 Job* JobForCall(Host& host, Thread& thread) {
   if (Job* job = JobForHelper(host, thread)) return job;
-  const auto [job, sure] = ChooseJob(host, thread);
+  const auto [job, sure, alone] =
+      thread.serving > 0 ? ChooseOnLoop(host, thread) : ChooseJob(host, thread);
+  if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     job->sure &= sure && job->thread == thread.id;
     return job;
@@ -43,6 +74,7 @@ Job* JobForCall(Host& host, Thread& thread) {
   if (job != nullptr) {
     Job& child = AddJob(host, thread, job);
     child.sure = sure && thread.serving == 1;
+    child.alone = alone;
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.

@@ -11,6 +11,7 @@ namespace stitch::slice {
 struct Choice {
   Job* job = nullptr;
   bool sure = false;
+  bool alone = false;  // No other input was waiting to be acted on.
 };
 Choice ChooseJob(Host& host, Thread& thread);
 

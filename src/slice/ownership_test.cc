@@ -117,17 +117,24 @@ TEST_F(TwoRequests, TheReplyThatFollowsAnAnswerMendsAWrongOrder) {
 }
 
 TEST_F(TwoRequests, AWaitingRequestGetsTheConnectionThatAnotherFrees) {
+  // A request by itself shows that one call is all that this process makes.
+  trace.At(1)
+      .Receive(front, a)
+      .Write(front, for_a)
+      .Poll(front)
+      .Receive(front, for_a)
+      .Write(front, a);
   trace.At(10).Poll(front).Receive(front, a).Write(front, for_a).Poll(front);
   trace.At(20).Receive(front, b).Block(front, Op::kPoll);
   trace.At(500).Unblock(front).Receive(front, for_a).At(502).Write(front, for_a);
   trace.At(504).Write(front, a).Block(front, Op::kPoll);
   trace.At(900).Unblock(front).Receive(front, for_a).At(902).Write(front, b);
   sliced = trace.Slice();
-  ASSERT_EQ(sliced.hops.size(), 2);
-  ASSERT_EQ(sliced.hops[0].calls.size(), 1);
+  ASSERT_EQ(sliced.hops.size(), 3);
   ASSERT_EQ(sliced.hops[1].calls.size(), 1);
-  EXPECT_EQ(sliced.hops[1].calls[0].link.position, 100);
-  EXPECT_GE(Spent(sliced.hops[1], Kind::kQueue), 480);
+  ASSERT_EQ(sliced.hops[2].calls.size(), 1);
+  EXPECT_EQ(sliced.hops[2].calls[0].link.position, 200);
+  EXPECT_GE(Spent(sliced.hops[2], Kind::kQueue), 480);
 }
 
 TEST_F(TwoRequests, ASlowCommandQueuesWhatArrivesMeanwhile) {

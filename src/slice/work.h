@@ -24,6 +24,7 @@ struct OpenCall {
   Id socket = 0;
   Id thread = 0;        // The one that began it.
   Call call;            // Its end is 0 while the caller still waits.
+  uint32_t turn = 0;    // That thread's.
   bool shared = false;  // It overlapped another call on its connection.
 };
 
@@ -37,13 +38,16 @@ struct Job {
   Id thread = 0;           // The last to work on it.
   uint32_t waiting = 0;    // Calls with no answer yet.
   bool sure = false;       // Nothing so far was chosen among several.
+  bool alone = false;      // Its first call had one input to follow from.
   bool confirmed = false;  // A reply followed from it.
   bool task = false;       // A helper did it.
   uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
+  uint32_t turn = 0;       // That thread's, when the entry was made.
   Nanos start = 0;
   Nanos last = 0;
   Nanos began = 0;  // When a worker took it, and when that handed it back, if it did.
   Nanos finished = 0;
+  Id worker = 0;  // Who did, until a loop goes on with it.
   Tally events;
   absl::InlinedVector<Ref<Job>, 2> children;
   absl::InlinedVector<Slice, 3> slices;
