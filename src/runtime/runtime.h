@@ -55,6 +55,8 @@ class Disk {
   virtual void Remove(const std::string& name) = 0;
   virtual void SyncFolder() = 0;
   virtual uint64_t FreeBytes() = 0;
+  // A hint that the file will not be read soon, so that its memory can serve the next writes.
+  virtual void Uncache(const std::string& /*name*/) {}
 };
 
 struct Message {

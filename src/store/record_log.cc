@@ -196,8 +196,10 @@ void RecordLog::Sweep(Nanos keep_for, uint64_t keep_bytes) {
     } else {
       retired_.push_back({file.segment, file.size, now});
       retired_bytes_ += file.size;
-      changes.emplace_back(
-          [this, file] { disk_.Rename(LiveName(*file.segment), RetiredName(*file.segment)); });
+      changes.emplace_back([this, file] {
+        disk_.Rename(LiveName(*file.segment), RetiredName(*file.segment));
+        disk_.Uncache(RetiredName(*file.segment));
+      });
     }
     return true;
   });

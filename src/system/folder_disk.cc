@@ -158,6 +158,10 @@ class FolderDisk final : public Disk {
 
   void SyncFolder() override { folder_.Sync(); }
 
+  void Uncache(const std::string& name) override {
+    posix_fadvise(Open(name, 0)->fd, 0, 0, POSIX_FADV_DONTNEED);
+  }
+
   uint64_t FreeBytes() override {
     std::error_code error;
     const fs::space_info space = fs::space(folder_.path, error);
