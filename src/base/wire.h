@@ -81,8 +81,9 @@ class WireReader {
     std::memcpy(&value, Raw(sizeof value).data(), sizeof value);
     return value;
   }
-  uint64_t Varint() {
+  [[gnu::always_inline]] uint64_t Varint() {
     uint64_t value = 0;
+#pragma nounroll
     for (int shift = 0; shift < 64 && at_ != end_; shift += 7) {
       const auto byte = static_cast<uint8_t>(*at_++);
       value |= static_cast<uint64_t>(byte & 0x7f) << shift;

@@ -64,14 +64,14 @@ class Grouper {
     rows_.reserve(expected);
   }
 
-  void Add(const R& row) {
+  [[gnu::always_inline]] void Add(const R& row) {
     const auto [at, added] = index_.try_emplace(HashOf(row.owner), rows_.size());
     added ? rows_.push_back(row) : Absorb(rows_[at->second], row);
   }
   std::vector<R> Take() { return std::move(rows_); }
 
  private:
-  absl::flat_hash_map<uint64_t, uint32_t> index_;
+  ByHash<uint32_t> index_;
   std::vector<R> rows_;
 };
 
@@ -124,7 +124,7 @@ std::vector<Row> Fold(const BandTable& band) {
   std::ranges::sort(plain, {}, &Row::owner);
 
   Scale scale;
-  absl::flat_hash_map<uint64_t, Nanos> by_host;
+  ByHash<Nanos> by_host;
   by_host.reserve(std::min<size_t>(band.rows.size(), 4096));
   for (const Row& row : plain) scale.Add(row);
   for (const Row& row : band.rows) {

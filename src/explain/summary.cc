@@ -54,14 +54,16 @@ class RowWriter {
  public:
   RowWriter(std::vector<Row>& rows, RequestId id) : rows_(rows), first_(rows.size()), id_(id) {}
 
-  void Add(const BasicOwner<NameId>& owner, Nanos ns) {
+  // Inlined, so that `owner` goes from registers straight into its row.
+  [[gnu::always_inline]] void Add(const BasicOwner<NameId>& owner, Nanos ns) {
     for (size_t i = rows_.size(); i > first_ && i + 6 > rows_.size(); --i) {
       if (Row& row = rows_[i - 1]; row.owner == owner) {
         row.example.ns = row.ns += ns;
         return;
       }
     }
-    rows_.push_back({owner, ns, {ns, id_}});
+    rows_.emplace_back() = {owner, ns, {ns, id_}};
+    __builtin_prefetch(reinterpret_cast<const char*>(&rows_.back()) + 512, 1);
   }
   size_t added() const { return rows_.size() - first_; }
 

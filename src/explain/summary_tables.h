@@ -25,6 +25,10 @@ using TimeByKind = std::array<Nanos, kKindNames.size()>;
 // band, however few of all requests it touches.
 inline constexpr Nanos kHeavyPart = 32;
 
+// For keys that are hashes already.
+template <typename Value>
+using ByHash = absl::flat_hash_map<uint64_t, Value, std::identity>;
+
 class Names {
  public:
   NameId Intern(std::string_view name) {
@@ -37,7 +41,7 @@ class Names {
   size_t size() const { return names_.size(); }
 
  private:
-  absl::flat_hash_map<uint64_t, NameId> ids_;
+  ByHash<NameId> ids_;
   std::deque<std::string> names_{1};
 };
 
@@ -92,7 +96,7 @@ struct SummaryTables {
   int block_shift = 0;
   std::vector<OpenRow> open;
   size_t unfolded = 0;  // Rows appended since all were last folded.
-  absl::flat_hash_map<uint64_t, NameId> routes;
+  ByHash<NameId> routes;
   std::vector<Visit> visits;
 };
 

@@ -68,7 +68,8 @@ void PutSegment(const Segment& segment, const Hop& hop, int shift, WireWriter& o
   if (head & kHasSyscall) out.Fixed(segment.syscall);
 }
 
-Segment GetSegment(WireReader& in, const Hop& hop, int shift) {
+// These three are inlined so that the reader stays in registers.
+[[gnu::always_inline]] Segment GetSegment(WireReader& in, const Hop& hop, int shift) {
   const auto head = in.Fixed<uint8_t>();
   Segment segment;
   segment.kind = ToKind(head % kHasCall);
@@ -103,7 +104,7 @@ void PutNames(const Hop& hop, WireWriter& out) {
   }
 }
 
-void GetNames(WireReader& in, Hop& hop) {
+[[gnu::always_inline]] void GetNames(WireReader& in, Hop& hop) {
   hop.host = in.String();
   hop.tier = in.String();
   hop.client = DecodeEndpoint(in);
@@ -116,7 +117,7 @@ void GetNames(WireReader& in, Hop& hop) {
   for (LockName& lock : hop.locks) lock = {in.Fixed<uint64_t>(), in.String()};
 }
 
-void GetSegments(WireReader& in, int shift, Nanos left, Hop& hop) {
+[[gnu::always_inline]] void GetSegments(WireReader& in, int shift, Nanos left, Hop& hop) {
   hop.segments.resize(in.Count());
   for (Segment& segment : hop.segments) {
     segment = GetSegment(in, hop, shift);
@@ -181,7 +182,7 @@ void PackedHop::Encode(const Hop& hop, WireWriter& out) {
   out.Patch<uint32_t>(begin, out.size() - begin);
 }
 
-[[gnu::flatten]] PackedHop::Outline PackedHop::outline() const {
+PackedHop::Outline PackedHop::outline() const {
   WireReader in(body());
   const Opening opening(in);
   return {{opening.events, checksum()},
@@ -190,8 +191,7 @@ void PackedHop::Encode(const Hop& hop, WireWriter& out) {
           in.Fixed<uint8_t>()};
 }
 
-// Flattened, so that the reader stays in registers.
-[[gnu::flatten]] void PackedHop::Decode(Hop& hop) const {
+void PackedHop::Decode(Hop& hop) const {
   WireReader in(body());
   const Opening opening(in);
   hop.link = link();

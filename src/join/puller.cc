@@ -97,7 +97,7 @@ void Puller::Deliver(const Callee& callee, uint32_t home) {
   out.Fixed<uint8_t>(callee.open);
 }
 
-[[gnu::flatten]] void Puller::Receive(const Bytes& message) {
+void Puller::Receive(const Bytes& message) {
   WireReader in(message.view());
   ExpectVersion(in, kVersion, "a message between join partitions");
   for (WireReader pulls(in.String()); !pulls.done();) {
