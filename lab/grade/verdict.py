@@ -94,7 +94,8 @@ def judge(truth: Truth, why: Json) -> Verdict:
         return Verdict(False, False, f"wrong {wrong}: {_brief(causes[0])}; wanted {_brief(main)}")
     right, details = True, [_brief(causes[0])]
     for share, incident in shares:
-        got = next((c["share"] for c in causes if not _differences(incident, c)), 0)
+        fitting = [cause["share"] for cause in causes if not _differences(incident, cause)]
+        got = sum(fitting[:1] if "kind" in incident else fitting)
         right &= abs(got - share) <= SHARE_TOLERANCE
         details.append(f"share {got:.2f}, truly {share:.2f}")
     if not right:

@@ -311,7 +311,7 @@ def lock_behind_go(run: Run) -> None:
 @unsplit
 def go_mutex(run: Run) -> None:
     service = middle.go(run, [http(payments.host(run, "ledger-1"))])
-    _inject(run, [service], {"host": "go", "kind": [*WAITING, "queue", "sleep", "unknown"]})
+    _inject(run, [service], {"host": "go"})
 
 
 @unsplit
@@ -329,7 +329,7 @@ def slow_redis_pipelined(run: Run) -> None:
 @unsplit
 def slow_uring_server(run: Run) -> None:
     service = middle.python(run, [middle.uring_cache(run)])
-    _inject(run, [service], {"host": "uring", "kind": ["sleep", "queue", "unknown"]})
+    _inject(run, [service], {"host": "uring"})
 
 
 @scenario(Purpose.CALM, Shape.PROXY, runs=5)

@@ -1,6 +1,7 @@
 """Records and grades one run. As a program, it is the part that runs in the new namespaces."""
 
 import importlib
+import os
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
+NICENESS = -15
 
 for _module in "patterns", "incidents":
     importlib.import_module(f"lab.suite.{_module}")
@@ -52,8 +54,7 @@ class Job:
     def _record(self) -> None:
         """When the first process of the PID namespace ends, the kernel ends whatever is left."""
         shutil.rmtree(self.folder, ignore_errors=True)
-        # The priority keeps other work on the machine from becoming a second incident.
-        isolate = "nice -n -15 unshare --net --pid --mount-proc --kill-child".split()
+        isolate = "setsid unshare --net --pid --mount-proc --kill-child".split()
         inner = sys.executable, "-m", "lab.suite.job", self.name, str(self.seed), str(self.folder)
         done = subprocess.run(
             [*isolate, *inner], cwd=ROOT, capture_output=True, text=True, timeout=600
@@ -63,7 +64,16 @@ class Job:
         (self.folder / "recorded").touch()
 
 
+def _raise_priority() -> None:
+    """Keeps other work on the machine from becoming a second incident."""
+    os.nice(NICENESS)
+    session = Path("/proc/self/autogroup")  # Where it exists, CPUs are shared out by session first.
+    if session.exists():
+        session.write_text(str(NICENESS))
+
+
 if __name__ == "__main__":
+    _raise_priority()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with Run(Path(sys.argv[3]), int(sys.argv[2])) as run:
         SCENARIOS[sys.argv[1]].script(run)
