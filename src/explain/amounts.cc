@@ -1,6 +1,6 @@
 #include "explain/amounts.h"
 
-#include <utility>
+#include <algorithm>
 
 namespace stitch {
 
@@ -23,14 +23,14 @@ void KeepGains(Amounts& amounts) {
     double net = 0;
     double gained = 0;
   };
-  std::map<std::pair<std::string_view, Kind>, Sums> groups;
+  std::map<Group, Sums> groups;
   for (const auto& [owner, amount] : amounts) {
-    Sums& sums = groups[{TierOf(owner), owner.kind}];
+    Sums& sums = groups[GroupOf(owner)];
     sums.net += amount.ns;
     sums.gained += std::max(amount.ns, 0.0);
   }
   for (auto at = amounts.begin(); at != amounts.end();) {
-    const Sums& sums = groups[{TierOf(at->first), at->first.kind}];
+    const Sums& sums = groups[GroupOf(at->first)];
     if (at->second.ns <= 0 || sums.net <= 0) {
       at = amounts.erase(at);
     } else {

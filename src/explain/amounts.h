@@ -15,6 +15,10 @@ struct Amount {
 };
 using Amounts = std::map<Owner, Amount>;
 
+// A tier and a kind: the level at which a summary's sums are exact.
+using Group = std::pair<std::string_view, Kind>;
+inline Group GroupOf(const Owner& owner) { return {TierOf(owner), owner.kind}; }
+
 // Adds `weight` times the band's rows. Only added time brings examples.
 void AddBand(const Profile::Band& band, double weight, Amounts& amounts);
 

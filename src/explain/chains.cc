@@ -16,6 +16,7 @@ namespace {
 constexpr double kNoiseExcess = 0.25;
 constexpr double kPlainExcess = 0.75;
 constexpr double kNoticeableLoad = 1.25;
+constexpr double kLeading = 0.3;
 constexpr double kMostWaiters = 64;
 constexpr double kNegligible = 0.001;
 
@@ -152,17 +153,33 @@ class Chains {
     return part * std::log1p(ratio) / (std::log1p(ratio) + std::log(comparison_.load_ratio));
   }
 
+  // A queue multiplies whatever it is handed. The release of a backlog slows everything a little,
+  // so only the tiers and kinds that lead the excess take part.
+  std::vector<const Amounts::value_type*> Occupants(const Owner& wait) const {
+    std::vector<const Amounts::value_type*> occupants;
+    std::map<Group, double> groups;
+    double largest = 0;
+    for (const auto& entry : excess_) {
+      if (!MayCause(wait, entry.first)) continue;
+      occupants.push_back(&entry);
+      largest = std::max(largest, groups[GroupOf(entry.first)] += entry.second.ns);
+    }
+    std::erase_if(occupants,
+                  [&](auto* entry) { return groups[GroupOf(entry->first)] < kLeading * largest; });
+    return occupants;
+  }
+
   void PassOn(const Owner& wait, Amounts& rise) const {
+    const auto occupants = Occupants(wait);
     double excess = 0;
-    for (const auto& [owner, amount] : excess_) excess += MayCause(wait, owner) ? amount.ns : 0;
+    for (const auto* occupant : occupants) excess += occupant->second.ns;
     const double part = Explained(wait, excess);
     if (part == 0 || !Accounts(wait, excess)) return;
     const Amount moved = Take(wait, part, rise);
-    for (const auto& [owner, amount] : excess_) {
-      if (!MayCause(wait, owner)) continue;
-      Amount& cause = rise[owner];
-      if (cause.examples.empty()) cause.examples = amount.examples;
-      Give(moved, amount.ns / excess, cause);
+    for (const auto* occupant : occupants) {
+      Amount& cause = rise[occupant->first];
+      if (cause.examples.empty()) cause.examples = occupant->second.examples;
+      Give(moved, occupant->second.ns / excess, cause);
     }
   }
 

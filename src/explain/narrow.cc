@@ -99,9 +99,9 @@ class Narrower {
   explicit Narrower(const TierHosts& hosts) : hosts_(hosts) {}
 
   std::vector<Cause> Run(const Amounts& amounts) {
-    std::map<std::pair<std::string_view, Kind>, Items> groups;
+    std::map<Group, Items> groups;
     for (const auto& entry : amounts) {
-      if (entry.second.ns > 0) groups[{TierOf(entry.first), entry.first.kind}].push_back(&entry);
+      if (entry.second.ns > 0) groups[GroupOf(entry.first)].push_back(&entry);
     }
     for (auto& [key, items] : groups) {
       const Owner owner{.route = key.first, .kind = key.second};

@@ -7,13 +7,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <vector>
 
 namespace stitch {
 namespace {
 
 constexpr double kLeastZ = 3.5;
-constexpr double kLeastSearchedZ = 4.5;
 // With many requests any drift is significant, so a rise must also be large enough to matter.
 constexpr double kLeastFactor = 1.2;
 constexpr Nanos kLeastRise = 200 * kMicrosecond;
@@ -46,7 +46,7 @@ std::vector<Count> CountBlocks(const Series& series, double threshold) {
   return counts;
 }
 
-Count Sum(const std::vector<Count>& counts) {
+Count Sum(std::span<const Count> counts) {
   Count sum;
   for (const Count& count : counts) sum += count;
   return sum;
@@ -60,8 +60,7 @@ double Dispersion(const std::vector<Count>& counts) {
     const size_t runs = counts.size() / run;
     double deviance = 0;
     for (size_t i = 0; i < runs; ++i) {
-      Count sum;
-      for (size_t j = 0; j < run; ++j) sum += counts[i * run + j];
+      const Count sum = Sum(std::span(counts).subspan(i * run, run));
       deviance +=
           2 * LikelihoodRatio(sum.slow, sum.all, total.slow - sum.slow, total.all - sum.all);
     }
@@ -70,18 +69,17 @@ double Dispersion(const std::vector<Count>& counts) {
   return most;
 }
 
+// A burst may straddle two long blocks, of which it can fill only a second's worth.
 Count WithoutWorstSecond(const Series& series, double threshold) {
   const std::vector<Count> counts = CountBlocks(series, threshold);
-  Count total = Sum(counts);
+  const size_t run = std::max<Window>(kBurstWindows / series.block_windows, 2);
   double worst = 0;
   for (size_t i = 0; i < counts.size(); ++i) {
-    Count pair = counts[i];
-    if (i + 1 < counts.size()) pair += counts[i + 1];
-    const double one_second = pair.all * kBurstWindows / (2.0 * series.block_windows);
-    worst = std::max(worst, std::min(pair.slow, one_second));
+    const Count burst = Sum(std::span(counts).subspan(i, std::min(run, counts.size() - i)));
+    const double one_second = burst.all * kBurstWindows / (1.0 * run * series.block_windows);
+    worst = std::max(worst, std::min(burst.slow, one_second));
   }
-  total += {-worst, -worst};
-  return total;
+  return Sum(counts) += {-worst, -worst};
 }
 
 double Z(const Count& range, const Count& baseline, double dispersion) {
@@ -155,14 +153,14 @@ RiseTest TestRise(const Series& range, const Series& baseline, double percentile
   // The low threshold sees many requests that are a little slower, the high one few by a lot.
   for (const double threshold : {least, high}) {
     const std::vector<Count> usual = CountBlocks(baseline, threshold);
-    const Window span = std::max(range.block_windows, baseline.block_windows);
+    const Window span = std::max({range.block_windows, baseline.block_windows, kLeastBlockWindows});
     test.z = std::max({test.z, Z(count(threshold), Sum(usual), Dispersion(usual)),
                        Z(SlowSpans(range, span, threshold, percentile),
                          SlowSpans(baseline, span, threshold, percentile), kLeastDispersion)});
   }
   const bool lasts = count(least).rate() >= 1 - percentile / 100 &&
                      (!searched || IsLongOrSteep(SlowLength(range, high, percentile), now, before));
-  test.beyond_noise = test.z >= (searched ? kLeastSearchedZ : kLeastZ) && (whole || lasts);
+  test.beyond_noise = test.z >= kLeastZ && (whole || lasts);
   return test;
 }
 

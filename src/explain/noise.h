@@ -5,6 +5,9 @@
 
 namespace stitch {
 
+// Shorter blocks would count one burst as several.
+inline constexpr Window kLeastBlockWindows = 500 * kMillisecond / kWindowLength;
+
 struct RiseTest {
   bool beyond_noise = false;
   double z = 0;  // In standard deviations, after allowing for bursts.

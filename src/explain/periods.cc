@@ -44,7 +44,7 @@ Series Pool(const Timeline& timeline, WindowRange range) {
   Series series;
   if (requests == 0) return series;
   series.block_windows =
-      std::max<Window>({1, windows / Window{kMaxBlocks} + 1,
+      std::max<Window>({kLeastBlockWindows, windows / Window{kMaxBlocks} + 1,
                         std::min<Window>(windows * kLeastBlockRequests / requests, windows / 8)});
   for (auto at = begin; at != end; ++at) {
     series.blocks[at->first - (at->first - begin->first) % series.block_windows] += at->second;

@@ -40,7 +40,7 @@ struct BasicOpenWait {
 using OpenWait = BasicOpenWait<std::string_view>;
 
 // Hosts report at different times, so a wait from so few windows ago may well be open still.
-inline constexpr Window kOpenWindows = 4;
+inline constexpr Window kOpenWindows = 2 * kSecond / kWindowLength;
 
 // Latencies over time, in blocks of equal length.
 struct Series {

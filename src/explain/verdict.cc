@@ -78,10 +78,10 @@ double Rate(const Period& period, const Verdict::Side& side) {
 // the wait for a CPU or a worker on the stalled host, behind no one thread, belongs to the stall.
 bool IsAftermath(const Cause& cause, const Cause& stall) {
   const Owner& owner = cause.owner;
-  return (IsSync(stall.owner.kind) || stall.owner.kind == Kind::kThrottled) &&
-         (owner.kind == Kind::kRunqueue || owner.kind == Kind::kQueue) &&
-         cause.ns <= stall.ns / 4 && owner.holder_tid == 0 &&
-         (owner.holder_pid == 0 || owner.holder_pid == stall.owner.pid);
+  const bool peers = owner.holder.empty() || (owner.holder_tid == 0 && owner.holder_pid != 0 &&
+                                              owner.holder_pid == stall.owner.pid);
+  return (owner.kind == Kind::kRunqueue || owner.kind == Kind::kQueue) &&
+         owner.kind != stall.owner.kind && peers && cause.ns <= stall.ns / 4;
 }
 
 // A request that holds a lock for long is slow itself, for the same reason as those that wait.

@@ -62,7 +62,7 @@ class Inquiry {
     }
     if (!finding.note.empty()) AddNote(note_, finding.note);
     if (finding.verdict.causes.empty())
-      HintAtTail(extent_.live || range_ ? finding.periods.range.begin : 0);
+      HintAtRise(extent_.live || range_ ? finding.periods.range.begin : 0);
     if (finding.verdict.range.requests == 0 && extent_.windows.begin < extent_.windows.end) {
       AddNote(note_, fmt::format("There are results for {}.", RangeText(extent_.windows)));
     }
@@ -83,10 +83,14 @@ class Inquiry {
     });
   }
 
-  // One host of a thousand has too few of the requests to move p99.
-  void HintAtTail(Window since) {
+  // A short incident is lost in a long range, and one host of a thousand has too few of the
+  // requests to move p99.
+  void HintAtRise(Window since) {
     constexpr double kTail = 99.9;
-    if (percentile_ < kTail && FindRise(timeline_, since, kTail)) {
+    if (const auto part = range_ ? FindRise(timeline_, since, percentile_) : std::nullopt) {
+      AddNote(note_,
+              fmt::format("The clearest rise here is at --range {}.", RangeText(part->range)));
+    } else if (percentile_ < kTail && FindRise(timeline_, since, kTail)) {
       AddNote(note_, fmt::format("p{0} did rise: ask with --percentile {0}.", kTail));
     }
   }
