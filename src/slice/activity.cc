@@ -7,6 +7,8 @@ namespace {
 
 // A thread that runs for longer than this between two sleeps did more than try again.
 constexpr Nanos kLongestRetry = 200 * kMicrosecond;
+// A woken waiter that gets no CPU for longer than this is held up by that, not by the lock.
+constexpr Nanos kLongestHandOver = kMillisecond;
 constexpr Nanos kLongHold = 500 * kMicrosecond;
 constexpr size_t kMaxSpansPerRetry = 8;
 constexpr ptrdiff_t kMaxSpansPerHold = 4096;
@@ -138,7 +140,7 @@ void CountCallAsWait(Thread& thread, Nanos time) {
   size_t kept = timeline.size();
   for (Nanos end = time; kept > 0; end = timeline[--kept].start) {
     const Span& span = timeline[kept - 1];
-    if (span.activity.state != State::kMutex && end - span.start > kLongestRetry &&
+    if (span.activity.state != State::kMutex && end - span.start > kLongestHandOver &&
         span.activity.state != State::kRunning) {
       return;
     }

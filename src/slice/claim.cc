@@ -139,7 +139,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
 
   if (hop.serving) {
     if (!job->calls.empty()) host.processes[hop.process].habits.NoteGrowth(Growth(host, *job, hop));
-    ReleaseBusyHelpers(host, hop);
+    SettleHelpers(host, hop);
     AdoptErrand(host, thread, *job);
     if (job->worker != 0) {
       CheckOrderOfStarts(host, thread, *job, hop);

@@ -171,7 +171,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
   if (!IsHelper(thread) || thread.posts) return;
   thread.tasked = host.now;
-  if (Job* parent = ChooseJob(host, waker).job) {
+  if (Job* parent = waker.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
     MarkInput(host, thread, AddJob(host, thread, parent), host.now);
   }
 }

@@ -9,11 +9,15 @@ namespace stitch::slice {
 // The record that mimics TLS 1.2, which some clients write by itself before the rest of a flight.
 inline constexpr uint32_t kChangeCipherSpecSize = 6;
 
+// A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
+inline bool MayBeHellos(uint32_t client_hello, uint32_t server_flight) {
+  return client_hello >= 180 && client_hello <= 2500 && server_flight >= 130 &&
+         client_hello + server_flight >= 700;
+}
+
 inline bool MayBeHandshake(uint32_t client_hello, uint32_t server_flight,
                            uint32_t client_finished) {
-  // A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
-  const bool hellos = client_hello >= 180 && client_hello <= 2500 && server_flight >= 130 &&
-                      client_hello + server_flight >= 700;
+  const bool hellos = MayBeHellos(client_hello, server_flight);
   switch (client_finished) {
     case 58:  // TLS 1.3 with SHA-256, then with the mimic record.
     case 64:

@@ -31,18 +31,22 @@ std::span<const Ref<OpenHop>> Candidates(const Process& process) {
   return std::span(process.serving).first(std::min(process.serving.size(), kMaxCandidates));
 }
 
-// The first job of the oldest request that has had fewer calls from helpers than is usual.
-Job* OldestOwed(Host& host, const Process& process, size_t usual) {
+// The first job of the oldest request that has had fewer calls from helpers than is usual, or else
+// of the one that has had the fewest. Only a request whose thread waits for it counts.
+Job* MostOwed(Host& host, const Process& process, size_t usual) {
+  Job* best = nullptr;
+  size_t fewest = SIZE_MAX;
   for (const Ref<OpenHop> ref : Candidates(process)) {
     const OpenHop& hop = *host.hops.Find(ref);
     const Thread* reader = host.threads.Find(hop.reader);
+    if (reader == nullptr || reader->serving != 1 || (!reader->replies && reader->resumed != 0))
+      continue;
     Job& first = *host.jobs.Find(hop.job);
-    if (reader != nullptr && reader->serving == 1 && (reader->replies || reader->resumed == 0) &&
-        CountHelperCalls(host, first) < usual) {
-      return &first;
-    }
+    const size_t count = CountHelperCalls(host, first);
+    if (count < usual) return &first;
+    if (count < fewest) std::tie(best, fewest) = std::pair(&first, count);
   }
-  return nullptr;
+  return best;
 }
 
 }  // namespace
@@ -54,7 +58,8 @@ bool TakesTasks(const Host& host, const Thread& thread) {
 
 Job* JobForHelper(Host& host, Thread& thread) {
   if (!TakesTasks(host, thread)) return nullptr;
-  const Process& process = host.processes[thread.info.process];
+  Process& process = host.processes[thread.info.process];
+  process.has_helpers = true;
   const size_t usual = process.habits.helper_calls.Rounded();
   Job* current = CurrentJob(host, thread);
   if (current != nullptr) current->task = true;
@@ -62,7 +67,9 @@ Job* JobForHelper(Host& host, Thread& thread) {
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
   if (current != nullptr && current->waiting > 0) return current;
   if (parent == nullptr || CountHelperCalls(host, *parent) >= usual) {
-    if (Job* owed = OldestOwed(host, process, usual)) parent = owed;
+    Job* owed = MostOwed(host, process, usual);
+    if (parent == nullptr || (owed != nullptr && CountHelperCalls(host, *owed) < usual))
+      parent = owed;
   }
   if (parent == nullptr || parent == current) return current;
   // Nothing shows where one task ends and the next begins, so each call can be moved by itself.
@@ -86,10 +93,13 @@ void ConfirmTask(Host& host, Job& task, Job& owner) {
   if (Job* surplus = FindTask(host, root, fits)) Reparent(host, *surplus, &former);
 }
 
-void ReleaseBusyHelpers(Host& host, OpenHop& hop) {
-  const Process& process = host.processes[hop.process];
-  if (process.habits.helper_calls.Rounded() == 0) return;
+void SettleHelpers(Host& host, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  if (!process.has_helpers) return;
   Job& first = *host.jobs.Find(hop.job);
+  const size_t count = CountHelperCalls(host, first);
+  process.habits.helper_calls.Add(count);
+  if (count == 0) return;
   for (const Ref<OpenHop> ref : Candidates(process)) {
     const OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop) continue;

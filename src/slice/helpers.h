@@ -20,6 +20,6 @@ Job* JobForHelper(Host& host, Thread& thread);
 void ConfirmTask(Host& host, Job& task, Job& owner);
 
 // The hop is being answered, so a task that is still under way was probably another request's.
-void ReleaseBusyHelpers(Host& host, OpenHop& hop);
+void SettleHelpers(Host& host, OpenHop& hop);
 
 }  // namespace stitch::slice

@@ -43,7 +43,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
   Hop* hop = unanswered && trivial ? nullptr : &hop_;
   if (hop != nullptr) {
     Describe(open);
-    if (!(open.flags & kHopSetUp)) LearnHabits(open);
+    if (!(open.flags & kHopSetUp)) host_.processes[open.process].habits.calls.Add(calls_.size());
   }
   hop_.events = {};
   for (auto job = tree_.rbegin(); job != tree_.rend(); ++job)
@@ -53,14 +53,6 @@ Hop* HopBuilder::Take(OpenHop& open) {
   }
   host_.hops.Remove(open);
   return hop;
-}
-
-void HopBuilder::LearnHabits(const OpenHop& open) {
-  size_t by_helpers = 0;
-  for (const Job* job : tree_) by_helpers += job->task ? job->calls.size() : 0;
-  Habits& habits = host_.processes[open.process].habits;
-  habits.calls.Add(calls_.size());
-  habits.helper_calls.Add(by_helpers);
 }
 
 Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {

@@ -23,7 +23,7 @@ class HopBuilder {
  private:
   void Gather(const OpenHop& open, Job& root);
   void Describe(const OpenHop& open);
-  void LearnHabits(const OpenHop& open);
+
   void KeepHeaviestHolders(std::vector<Share>& shares);
   uint32_t ActorIndex(Id thread);
   uint32_t LockIndex(Id object);

@@ -158,6 +158,7 @@ struct Process {
   Nanos seen = 0;
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Habits habits;
+  bool has_helpers = false;
   bool migrates = false;  // Its work moves between threads unseen, or does I/O unseen.
   Nanos quiet_time = 0;   // Longer than the pauses seen within its replies.
   Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.

@@ -48,6 +48,16 @@ bool Continues(Host& host, const Thread& thread, const Socket& socket, const Ope
           thread.inputs.back().ticket <= thread.round);
 }
 
+// A connection in the middle of a handshake is of no use to another request.
+Job* JobInHandshake(Host& host, const Socket& socket, const OpenCall& hello) {
+  if (socket.tls != Tls::kPossible || !MayBeHellos(hello.call.size, socket.read)) return nullptr;
+  Job* job = LiveJob(host, hello.job);
+  if (job == nullptr || job->ticket == 0) return nullptr;
+  job->ticket = 0;
+  job->sure = false;
+  return job;
+}
+
 // Forgets the calls that a new one ends. One that still awaits its answer stays.
 void EndEarlierCalls(Host& host, Socket& socket) {
   const auto over = [&](Ref<OpenCall> ref) {
@@ -101,8 +111,9 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     return MarkOutput(host, thread, job);
   }
   if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
+  Job* job = last != nullptr ? JobInHandshake(host, socket, *last) : nullptr;
   EndEarlierCalls(host, socket);
-  Job* job = JobForCall(host, thread);
+  if (job == nullptr) job = JobForCall(host, thread);
   if (job == nullptr) return socket.calls.clear();
   BeginCall(host, thread, object, *job, host.now);
 }

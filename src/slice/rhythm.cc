@@ -29,7 +29,7 @@ Odds Rhythm::OddsOf(Output output, Pace pace) const {
   const auto& counts = stage.counts[kind];
   const int total = stage.totals[kind];
   const int all = stage.totals[0] + stage.totals[1];
-  if (all == 0) return lag == 0 ? Odds::kPossible : Odds::kRemote;
+  if (all == 0) return lag == 0 ? Odds::kLikely : Odds::kPossible;
   if (total * kRare < all) return Odds::kRemote;
 
   int count = counts[lag];
