@@ -3,6 +3,9 @@
 #include <future>
 
 #include "base/error.h"
+#include "protocol/admin.pb.h"
+#include "protocol/methods.h"
+#include "protocol/rpc.h"
 
 namespace stitch {
 namespace {
@@ -38,6 +41,17 @@ Message ClusterClient::CallAny(std::string_view method, const Message& request) 
     }
   }
   throw Error("no stitcher answered{}", troubles);
+}
+
+std::vector<std::string> ClusterClient::LiveNodes() {
+  std::vector<std::string> nodes;
+  const auto status =
+      Unpack<pb::ClusterStatus>(CallAny(kStatusMethod, {})).value_or(pb::ClusterStatus());
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live()) nodes.push_back(node.address());
+  }
+  if (nodes.empty()) throw Error("the cluster is not ready");
+  return nodes;
 }
 
 }  // namespace stitch

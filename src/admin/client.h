@@ -17,6 +17,11 @@ class ClusterClient {
   Message Call(const std::string& address, std::string_view method, const Message& request);
   // Tries the cluster's addresses, beginning with another one each time.
   Message CallAny(std::string_view method, const Message& request);
+  // Their addresses. There is at least one.
+  std::vector<std::string> LiveNodes();
+
+  Loop& loop() { return *loop_; }
+  Network& network() { return *network_; }
 
  private:
   std::vector<std::string> addresses_;

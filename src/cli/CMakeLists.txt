@@ -1,5 +1,6 @@
 stitch_program(stitch
   admin
+  audit
   collector
   explain
   http

@@ -9,15 +9,36 @@
 
 namespace stitch {
 
+// Sees the tally arithmetic of one thread, which is how the deep audit learns what is in a tally.
+class TallyWatcher {
+ public:
+  virtual ~TallyWatcher() = default;
+  virtual void Added(uint64_t first_checksum, uint64_t second_checksum) = 0;
+  virtual void Subtracted(uint64_t whole_checksum, uint64_t part_checksum) = 0;
+
+  static inline constinit thread_local TallyWatcher* current = nullptr;
+
+  // The callers are hot, and need not save registers for this.
+  [[gnu::cold, gnu::noinline, clang::preserve_most]] static void Add(uint64_t a, uint64_t b) {
+    current->Added(a, b);
+  }
+};
+
 // A set of events: how many, and the sum of their EventChecksum.
 struct Tally {
   uint64_t count = 0;
   uint64_t checksum = 0;
 
   Tally& operator+=(const Tally& other) {
+    if (TallyWatcher::current) [[unlikely]] TallyWatcher::Add(checksum, other.checksum);
     count += other.count;
     checksum += other.checksum;
     return *this;
+  }
+  // What has been added since this tally was `earlier`.
+  Tally Since(const Tally& earlier) const {
+    if (TallyWatcher::current) [[unlikely]] TallyWatcher::current->Subtracted(checksum, earlier.checksum);
+    return {count - earlier.count, checksum - earlier.checksum};
   }
   bool operator==(const Tally&) const = default;
 };

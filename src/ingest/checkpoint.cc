@@ -1,5 +1,6 @@
 #include "ingest/checkpoint.h"
 
+#include "base/compress.h"
 #include "base/error.h"
 #include "base/wire.h"
 
@@ -20,6 +21,13 @@ Checkpoint DecodeCheckpoint(std::string_view bytes) {
     throw Error("a checkpoint is damaged");
   }
   return checkpoint;
+}
+
+std::unique_ptr<Slicer> RestoreSlicer(const Checkpoint& checkpoint) {
+  constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
+  std::string bytes;
+  Decompress(checkpoint.slicer, kMaxSlicerBytes, bytes);
+  return Slicer::Restore(bytes);
 }
 
 }  // namespace stitch

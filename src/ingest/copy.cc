@@ -76,6 +76,7 @@ void Copy::Push(Blob blob, const BatchHeader& header) {
   batch.after.set_events(received().events() + header.events);
   batch.after.mutable_lost()->Assign(header.lost.begin(), header.lost.end());
   batch.after.set_last(header.last);
+  batch.after.set_progress(header.progress + header.clock_offset);
   if (!batches_.empty()) batch.bytes_before = batches_.back().bytes_before + batches_.back().blob.size();
   cached_bytes_ += batch.blob.cached.size();
   batches_.push_back(std::move(batch));

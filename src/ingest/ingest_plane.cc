@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ingest/raw.h"
 #include "protocol/methods.h"
 #include "protocol/rpc.h"
 
@@ -21,6 +22,9 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
       replicas_(context_) {
   control.OnState([this] { FollowState(); });
   control.OnSeal([this] { replicas_.FollowSeal(); });
+  Serve<pb::RawRequest>(network, kRawMethod, [this, &disk](auto request, auto, auto respond) {
+    started() ? ServeRaw(context_.loop, disk, storage_, request, respond) : respond({});
+  });
   Serve<pb::ClockRequest>(network, kClockMethod, [&loop](auto, auto, auto respond) {
     pb::ClockReply reply;
     reply.set_now(loop.Wall());

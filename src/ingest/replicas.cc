@@ -16,6 +16,7 @@ void Replicas::FollowState(const std::map<uint64_t, Remains>& remains) {
     if (!Involves(tenure, control.self())) continue;
     std::shared_ptr<Copy>& copy = kept[tenure.id()] = copies_[tenure.id()];
     if (copy) continue;
+    context_.storage.Note(tenure);
     const auto found = remains.find(RecordOwner(tenure));
     copy = std::make_shared<Copy>(context_.storage, tenure,
                                   found == remains.end() ? Remains() : found->second,

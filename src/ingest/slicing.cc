@@ -14,7 +14,6 @@ constexpr Nanos kSealPatience = 4 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
-constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
 
 }  // namespace
 
@@ -32,11 +31,7 @@ struct Slicing::Job {
 
   void Run() {
     try {
-      if (restore) {
-        std::string bytes;
-        Decompress(DecodeCheckpoint(inputs.front().view()).slicer, kMaxSlicerBytes, bytes);
-        slicer = Slicer::Restore(bytes);
-      }
+      if (restore) slicer = RestoreSlicer(DecodeCheckpoint(inputs.front().view()));
       for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
       if (truncate && !at.mark().last()) slicer->Truncate(windows);
       at.set_finished(truncate || at.mark().last());

@@ -42,6 +42,7 @@ std::map<uint64_t, Remains> Storage::Recover(NodeId self) {
     found[record.key.owner].windows[record.key.index] = location;
   });
   damaged_ += checkpoints.Recover(self, [&](const Record& record, Location location) {
+    if (record.key.index == kTenureNote) return;
     found[record.key.owner].checkpoints[record.key.index] = {DecodeCheckpoint(record.payload).head,
                                                              location};
   });
@@ -77,6 +78,10 @@ void Storage::Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes
       finish);
 }
 
+void Storage::Note(const pb::Tenure& tenure) {
+  checkpoints.Append({RecordOwner(tenure), kTenureNote}, Bytes(tenure.SerializeAsString()), [](auto) {});
+}
+
 uint64_t Storage::reserve() const {
   return std::min<uint64_t>(budget_.limit(Budget::kLogDisk) / 4, 256 << 20);
 }
@@ -98,10 +103,12 @@ void Storage::Tick() {
         failing_until_ = now + kAvoidFor;
     }
   }
-  windows.Sweep(0, 0);
-  checkpoints.Sweep(0, 0);
-  const uint64_t sliced = windows.bytes() + checkpoints.bytes();
   const uint64_t room = free_bytes_ < 2 * reserve() ? 0 : budget_.limit(Budget::kLogDisk) / 2;
+  windows.Sweep(0, 0);
+  const uint64_t left = room - std::min(room, windows.bytes() + batches.live_bytes());
+  // A checkpoint is retired before the batches that follow it, and they are useless without it.
+  checkpoints.Sweep(2 * raw_retention_, left / 4);
+  const uint64_t sliced = windows.bytes() + checkpoints.bytes();
   batches.Sweep(raw_retention_, room - std::min(room, sliced));
   budget_.Set(Budget::kLogDisk, sliced + batches.bytes());
 

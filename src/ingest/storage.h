@@ -35,6 +35,9 @@ struct Remains {
 // Names a tenure's records. With the stream in it, those of another cluster's tenure never match.
 inline uint64_t RecordOwner(const pb::Tenure& tenure) { return Mix(tenure.id(), tenure.stream()); }
 
+// In the checkpoint log, the index of a pb::Tenure, which is there for the deep audit alone.
+inline constexpr int64_t kTenureNote = -1;
+
 class Storage {
  public:
   Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention);
@@ -46,6 +49,8 @@ class Storage {
   // Calls `done` at once if all is in memory. Damage stops the node: its next start finds the
   // damage, trusts nothing and takes what is missing from the other copy.
   void Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes>)> done);
+
+  void Note(const pb::Tenure& tenure);
 
   pb::DiskLevel level() const;
   void Count(pb::NodeCounters& counters) const;

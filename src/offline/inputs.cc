@@ -26,4 +26,12 @@ std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::str
   return distinct;
 }
 
+std::optional<Bytes> NextBatch(RecordingReader& reader, Nanos move) {
+  std::optional<Bytes> batch = reader.Next();
+  if (!batch || move == 0) return batch;
+  BatchHeader moved = reader.header();
+  moved.clock_offset += move;
+  return Bytes(ReplaceBatchHeader(batch->view(), moved));
+}
+
 }  // namespace stitch

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "event/recording.h"
 
 namespace stitch {
 
@@ -18,5 +19,8 @@ std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::str
 // the time. All is 0 while they are within the join's skew bound of each other. Otherwise the hosts
 // that differ from the majority are moved, and each move is logged. Throws Error.
 std::vector<Nanos> AlignRecordings(const std::vector<std::filesystem::path>& recordings);
+
+// The reader's next batch, with `move` added to its `clock_offset`.
+std::optional<Bytes> NextBatch(RecordingReader& reader, Nanos move);
 
 }  // namespace stitch

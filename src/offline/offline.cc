@@ -26,7 +26,7 @@ constexpr Window kWindowsPerStep = 2;
 class Stream {
  public:
   Stream(const std::filesystem::path& path, Nanos move)
-      : reader_(path), move_(move), next_(NextBatch()), slicer_(FirstWindow()) {}
+      : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
 
   // Slices until every window before `end` is complete.
   std::vector<SlicedWindow> SliceUntil(Window end) {
@@ -34,7 +34,7 @@ class Stream {
     while (next_ && slicer_.next_window() < end) {
       slicer_.Push(next_->view(), windows);
       bytes_ += next_->size();
-      next_ = NextBatch();
+      next_ = NextBatch(reader_, move_);
     }
     return windows;
   }
@@ -46,14 +46,6 @@ class Stream {
 
  private:
   Window FirstWindow() const { return WindowOf(header().begin + header().clock_offset + move_); }
-
-  std::optional<Bytes> NextBatch() {
-    std::optional<Bytes> batch = reader_.Next();
-    if (!batch || move_ == 0) return batch;
-    BatchHeader moved = header();
-    moved.clock_offset += move_;
-    return Bytes(ReplaceBatchHeader(batch->view(), moved));
-  }
 
   RecordingReader reader_;
   Nanos move_;

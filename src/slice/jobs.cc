@@ -57,8 +57,7 @@ void Open(Thread& thread, Nanos start) {
 
 // Ends the open slice at `end`. The events of the system call in progress stay for the next.
 void Cut(Host& host, Thread& thread, Nanos end) {
-  const Tally in_call = {thread.events.count - thread.before_call.count,
-                         thread.events.checksum - thread.before_call.checksum};
+  const Tally in_call = thread.events.Since(thread.before_call);
   thread.events = thread.before_call;
   Job* job = thread.resumed == 0 ? host.jobs.Find(thread.job) : nullptr;
   if (job != nullptr) {

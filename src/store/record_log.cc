@@ -61,6 +61,16 @@ std::optional<Bytes> ReadRecord(Disk& disk, const Location& location) {
   return bytes.Share(record->payload);
 }
 
+void ScanSegment(Disk& disk, const LogSegment& segment,
+                 const std::function<void(RecordKey, Bytes payload)>& visit) {
+  Bytes bytes;
+  for (const std::string& name : {LiveName(segment), RetiredName(segment)}) {
+    if (!Try([&] { bytes = disk.Read(name, 0, UINT32_MAX); })) break;
+  }
+  ScanRecords(bytes.view(), segment.salt,
+              [&](const Record& record) { visit(record.key, bytes.Share(record.payload)); });
+}
+
 struct RecordLog::Group {
   std::shared_ptr<const LogSegment> segment;
   std::vector<Waiting> records;
@@ -116,6 +126,16 @@ int RecordLog::Recover(uint64_t salt, const std::function<void(const Record&, Lo
   }
   disk_.SyncFolder();
   return unsound;
+}
+
+std::shared_ptr<const LogSegment> RecordLog::SegmentAfter(const std::string& stem) const {
+  std::shared_ptr<const LogSegment> first;
+  const auto consider = [&](const File& file) {
+    if (file.segment->stem > stem && (!first || file.segment->stem < first->stem)) first = file.segment;
+  };
+  std::ranges::for_each(live_, consider);
+  std::ranges::for_each(retired_, consider);
+  return first;
 }
 
 void RecordLog::Append(RecordKey key, Bytes payload, Stored stored) {

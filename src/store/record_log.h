@@ -31,6 +31,10 @@ struct Location {
 // Blocks. Nothing if the record is unreadable or damaged.
 std::optional<Bytes> ReadRecord(Disk& disk, const Location& location);
 
+// Blocks. Visits a segment's sound records, if it still exists.
+void ScanSegment(Disk& disk, const LogSegment& segment,
+                 const std::function<void(RecordKey, Bytes payload)>& visit);
+
 class RecordLog {
  public:
   // Nothing means that the record may not be on the disk.
@@ -50,6 +54,9 @@ class RecordLog {
   // Retires the segments that nothing points into, and deletes retired ones that are older than
   // `keep_for` or take the whole log beyond `keep_bytes`.
   void Sweep(Nanos keep_for, uint64_t keep_bytes);
+
+  // The first segment, live or retired, whose stem sorts after this one. Null if there is none.
+  std::shared_ptr<const LogSegment> SegmentAfter(const std::string& stem) const;
 
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t bytes() const { return live_bytes_ + retired_bytes_; }

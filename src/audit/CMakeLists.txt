@@ -1,0 +1,1 @@
+stitch_library(audit DEPS admin ingest offline query results)

@@ -1,0 +1,123 @@
+#include "audit/deep_audit.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "audit/provenance.h"
+#include "event/recording.h"
+#include "offline/offline.h"
+#include "slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+// Two threads serve requests in turn, with calls of no interest and idle time between.
+std::vector<std::string> Serve(int requests) {
+  Trace trace;
+  const Id threads[] = {trace.Thread("a"), trace.Thread("b")};
+  const Id sockets[] = {trace.Inbound(), trace.Inbound()};
+  for (int i = 0; i < requests; ++i) {
+    const Id thread = threads[i % 2];
+    trace.At(i * 100'000).Receive(thread, sockets[i % 2]).Call(thread, Op::kOther);
+    trace.At(i * 100'000 + 150'000).Write(thread, sockets[i % 2]).Poll(thread);
+  }
+  return trace.Encode(1'700'000'000 * kSecond);
+}
+
+// Passes on other results, with each window's graphs as often as it is told.
+class Tampered : public Results {
+ public:
+  Tampered(Results& results, int copies) : results_(results), copies_(copies) {}
+
+  Extent GetExtent() override { return results_.GetExtent(); }
+  std::vector<WindowInfo> Windows(WindowRange range) override { return results_.Windows(range); }
+  Summary Summarize(WindowRange range) override { return results_.Summarize(range); }
+  std::optional<Bytes> Graph(RequestId id) override { return results_.Graph(id); }
+  Audit GetAudit() override { return results_.GetAudit(); }
+  std::vector<Bytes> Graphs(Window window, bool slow_only) override {
+    std::vector<Bytes> graphs;
+    for (int i = 0; i < copies_; ++i) {
+      std::ranges::copy(results_.Graphs(window, slow_only), std::back_inserter(graphs));
+    }
+    return graphs;
+  }
+
+ private:
+  Results& results_;
+  int copies_;
+};
+
+class DeepAuditTest : public ::testing::Test {
+ protected:
+  ~DeepAuditTest() override { std::filesystem::remove_all(folder_); }
+
+  std::string Record(const std::string& name, const std::vector<std::string>& batches) {
+    std::filesystem::create_directories(folder_);
+    RecordingWriter writer(folder_ / name);
+    for (const std::string& batch : batches) writer.Append(batch);
+    return folder_ / name;
+  }
+
+  DeepAudit Run(Results& results, const std::string& raw) {
+    return RunDeepAudit(results, RecordingsSource({raw}), results.GetExtent().windows, {},
+                        [&](const OwnedEvents& events) {
+                          if (events.request) listed_[*events.request] += events.count;
+                        });
+  }
+
+  const std::filesystem::path folder_ = ::testing::TempDir() + "deep-" + std::to_string(getpid());
+  const std::string path_ = Record("a.stitch", Serve(40));
+  const std::unique_ptr<Results> results_ = StitchRecordings({path_});
+  std::map<RequestId, uint64_t> listed_;
+};
+
+TEST_F(DeepAuditTest, ListsForEachRequestTheEventsThatItsGraphCounts) {
+  const DeepAudit audit = Run(*results_, path_);
+  EXPECT_TRUE(audit.passed());
+  EXPECT_EQ(audit.events, results_->GetAudit().acknowledged);
+  EXPECT_EQ(audit.in_graphs, results_->GetAudit().settled.in_graphs.count);
+  ASSERT_EQ(listed_.size(), 40);
+  for (const auto& [id, events] : listed_) {
+    ForEachRequest(results_->Graph(id)->view(),
+                   [&](const Request& request) { EXPECT_EQ(request.events.count, events); });
+  }
+}
+
+TEST_F(DeepAuditTest, CatchesEventsThatAreInTwoGraphs) {
+  Tampered twice(*results_, 2);
+  EXPECT_EQ(Run(twice, path_).with_several_owners, results_->GetAudit().settled.in_graphs.count);
+}
+
+TEST_F(DeepAuditTest, CatchesGraphsThatAreMissing) {
+  Tampered none(*results_, 0);
+  EXPECT_FALSE(Run(none, path_).passed());
+}
+
+TEST_F(DeepAuditTest, CatchesOtherEventsOfTheSameNumber) {
+  std::vector<std::string> others = Serve(40);
+  for (std::string& batch : others) {
+    BatchHeader header = ReadBatchHeader(batch);
+    header.stream += 1000;
+    batch = ReplaceBatchHeader(batch, header);
+  }
+  const DeepAudit audit = Run(*results_, Record("b.stitch", others));
+  EXPECT_EQ(audit.events, results_->GetAudit().acknowledged);
+  EXPECT_GT(audit.hops_not_in_log, 0);
+  EXPECT_GT(audit.windows_differing, 0);
+}
+
+TEST(Provenance, TellsOfEventsWithNoOwnerOrTwo) {
+  Batch batch{.header = {.stream = 5, .host = "h"},
+              .events = {{.thread = 1}, {.thread = 2}, {.thread = 3}}};
+  const auto event = [](uint64_t index) { return Tally{1, EventChecksum(5, index)}; };
+  Provenance provenance;
+  provenance.AddBatch(EncodeBatch(batch));
+  std::vector<Tally> owners = {event(0), event(1)};
+  owners[0] += event(1);
+  EXPECT_EQ(provenance.Resolve(owners),
+            (std::vector{0, Provenance::kTwoOwners, Provenance::kNoOwner}));
+}
+
+}  // namespace
+}  // namespace stitch
