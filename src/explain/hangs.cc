@@ -85,7 +85,7 @@ std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double
   Amounts others;
   uint64_t hops = 0;
   bool lock = false;
-  bool felt = false;
+  bool felt = entries.empty();  // Nothing at all has finished.
   for (const OpenWait& wait : stuck) {
     const bool is_root = Rank(wait.owner) == root;
     (is_root ? roots : others)[wait.owner].ns += static_cast<double>(wait.ns);
