@@ -73,6 +73,9 @@ def report(rounds: Sequence[Round], seconds: int) -> None:
         for figure, label in ("rate", "throughput"), ("p50_ns", "p50"), ("p99_ns", "p99"):
             if figure in rounds[0][name]:
                 show(f"{name}: change in {label}", change(rounds, name, figure), " %")
+    for name in rounds[0]:
+        if missed := sum(r[name].get("missed", 0) for r in rounds):
+            print(f"  {name}: {missed} requests failed or were never sent")
     if "perf" in rounds[0]:
         ratios = [cost_per_event(r, "stitch") / cost_per_event(r, "perf") for r in rounds]
         show("stitch's CPU per event over perf's", ratios)

@@ -39,11 +39,13 @@ class Workload:
     def run(self) -> dict[str, float]:
         """One round of load. Its generator is not traced, but runs some of the kernel side."""
         before = resource.getrusage(resource.RUSAGE_CHILDREN)
-        output = subprocess.check_output(self.load, text=True)
+        output = subprocess.run(self.load, stdout=subprocess.PIPE, text=True).stdout
         after = resource.getrusage(resource.RUSAGE_CHILDREN)
         seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
         if self.load[0] != "wrk":
             summary = json.loads(output)
+            summary["missed"] = summary["failed"] + summary["unanswered"] + summary["skipped"]
+
             return {**summary, "requests": summary["answered"], "load_ns": seconds * 1e9}
         if "Non-2xx" in output:
             raise RuntimeError(output)

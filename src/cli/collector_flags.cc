@@ -13,7 +13,7 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
                   "TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER; the first match wins")
       ->allow_extra_args(false);
   AddSizeFlag(command, "--ring-size", options.ring_bytes, "Kernel buffer for each CPU")
-      ->check(CLI::Range(uint64_t{16} << 10, uint64_t{256} << 20));
+      ->check(CLI::Range(uint64_t{16} << 10, uint64_t{256} << 20).description(""));
   CLI::Option* cgroup =
       command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it");
   CLI::Option* pid =

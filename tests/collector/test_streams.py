@@ -370,15 +370,16 @@ def test_a_socket_pair_and_one_older_than_the_collector(record):
     assert [e["flags"] for e in writes[2:]] == [["unsure"]] * 2
 
 
-def test_a_pipe_with_old_bytes_is_unsure_until_it_runs_empty(record):
-    source, sink = os.pipe()
+@pytest.mark.parametrize("kind", ["unix", "pipe"])
+def test_old_bytes_make_positions_unsure_until_all_is_read(record, kind):
+    source, sink = os.pipe() if kind == "pipe" else [end.detach() for end in socket.socketpair()]
     os.write(sink, bytes(9))
     with record() as recorder:
         for _ in range(2):
             os.write(sink, bytes(1001))
             os.read(source, 2000)
     writes = recorder.trace.find(type="exit", op="write", value=1001)
-    reads = recorder.trace.transfers("read", writes[0]["object"])
+    reads = [recorder.trace.find(type="exit", op="read", value=size)[0] for size in (1010, 1001)]
     assert writes[0]["flags"] == reads[0]["flags"] == ["unsure"]
     assert writes[1]["flags"] == reads[1]["flags"] == []
     assert writes[1]["position"] == reads[1]["position"]

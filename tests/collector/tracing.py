@@ -71,9 +71,9 @@ class Trace:
 class Recorder:
     """`stitch record`, from when it says that it is tracing. The trace is in `trace` afterwards."""
 
-    def __init__(self, path, *flags, wrapper=()):
+    def __init__(self, path, *flags):
         self.path = path
-        command = [*wrapper, STITCH, "record", "--output", path, *flags]
+        command = [STITCH, "record", "--output", path, *flags]
         self.process = subprocess.Popen(list(map(str, command)), stderr=subprocess.PIPE, text=True)
         self.log = self.process.stderr.readline()
         assert "tracing as host" in self.log, self.log + self.process.stderr.read()

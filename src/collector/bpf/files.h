@@ -1,4 +1,4 @@
-// From a descriptor to its object, and the positions of the bytes that move through it.
+// From a descriptor to its object.
 #pragma once
 
 #include "sockets.h"
@@ -67,26 +67,33 @@ static __always_inline struct object* file_object(u64 file, struct target* targe
   u64 number = READ(inode, inode, i_ino);
   u64 data = READ_ADDRESS(file, file, private_data);
   if (type == S_IFSOCK) {
+    target->within = 0;
     target->address = READ_ADDRESS(socket, data, sk);
     return target->address ? socket_object(target->address, number) : 0;
   }
   u64 token = number + ((u64)READ(inode, inode, i_generation) << 32);
   u8 kind = type == S_IFREG || type == S_IFBLK || type == S_IFDIR ? KIND_FILE : KIND_OTHER;
   target->address = address_of(inode);
+  target->within = WITHIN_FILES;
   if (type == S_IFIFO) {
     kind = KIND_PIPE;
     target->address = data;
+    target->within = 0;
   } else if (READ(super_block, READ(inode, inode, i_sb), s_magic) == ANON_INODE_FS_MAGIC) {
     kind = KIND_EVENTFD;
     target->address = file;
+    target->within = 0;
     token = data;
   }
-  struct object* object = find_object(target->address, 0);
+  struct object* object = find_object(target->address, target->within);
   if (object && object->token == token) return object;
   if (kind == KIND_EVENTFD && !is_eventfd(file)) kind = KIND_OTHER;
-  object = add_object(target->address, 0, token, kind);
+  object = add_object(target->address, target->within, token, kind);
   if (object && kind == KIND_FILE) object->key = number;
-  if (object && kind == KIND_PIPE) object->exact = !target->late && is_pipe_empty(data);
+  if (object &&
+      (kind == KIND_EVENTFD || (kind == KIND_PIPE && !target->late && is_pipe_empty(data)))) {
+    object->exact[IN] = object->exact[OUT] = true;
+  }
   return object;
 }
 
@@ -105,7 +112,7 @@ static __always_inline void note_use(struct object* object, u32 use) {
   }
   if (use == USE_ACCEPTED) object->accepted = true;
   bool born = use == USE_ACCEPTED || use == USE_CONNECTING || use == USE_PAIRED;
-  if (born && object->kind == KIND_UNIX) object->exact = true;
+  if (born && object->kind == KIND_UNIX) object->exact[IN] = object->exact[OUT] = true;
 }
 
 // The address of the operations that all sockets' files share, once one has been seen.
@@ -138,7 +145,7 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (use == USE_CONNECTING && object->kind == KIND_TCP && object->key != 0 &&
       READ(sock, target->address, __sk_common.skc_state) == TCP_CLOSE) {
     object->id = new_id();
-    object->key = object->epoch = object->arrived = object->exact = 0;
+    object->key = object->epoch = object->arrived = object->exact[IN] = 0;
   }
   note_use(object, use);
   target->direction = use == USE_OUT;
@@ -159,68 +166,4 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
 
 static __always_inline void open_target(struct target* target, u32 fd, u32 use) {
   open_file(target, file_of(fd), use);
-}
-
-// A pipe that is empty, with no other call in progress, has been read as far as it was written.
-// That repairs the counts after a late start, or after bytes that we did not see.
-static __always_inline bool realign_pipe(u64 pipe, struct object* object, u32 read) {
-  u32 written = object->bytes[OUT];
-  if (read == written && object->exact) return false;
-  if (*(volatile s32*)&object->calls[OUT] != 0 || !is_pipe_empty(pipe) ||
-      *(volatile s32*)&object->calls[OUT] != 0 || *(volatile u32*)&object->bytes[OUT] != written) {
-    return false;
-  }
-  if ((s32)(read - written) > 0) {
-    __sync_fetch_and_add(&object->bytes[OUT], read - written);
-  } else {
-    __sync_fetch_and_add(&object->bytes[IN], written - read);
-  }
-  object->exact = true;
-  return true;
-}
-
-static __always_inline void count_bytes(const struct target* target, struct object* object,
-                                        u32 bytes, struct event_record* event) {
-  u32 direction = target->direction & 1;
-  event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
-  bool alone = object->calls[direction] == 1 && event->position == target->start;
-  bool sure = alone && (object->exact || object->kind == KIND_EVENTFD);
-  if (alone && bytes > 0 && direction == IN && object->kind == KIND_PIPE &&
-      realign_pipe(target->address, object, event->position + bytes)) {
-    sure = false;
-  }
-  __sync_fetch_and_add(&object->calls[direction], -1);
-  if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
-}
-
-// If the socket moved on by just this call's bytes while it ran, no other call can have mixed in.
-static __always_inline void place_tcp_bytes(const struct target* target, u32 bytes,
-                                            struct event_record* event) {
-  event->position = target->start;
-  if (bytes == 0) return;
-  u32 moved = tcp_sequence(target) - target->base - target->start;
-  bool read_fin = target->direction == IN && moved == bytes + 1 &&
-                  (READ(sock, target->address, sk_shutdown) & RCV_SHUTDOWN);
-  if (moved == bytes || read_fin) return;
-  event->position += moved - bytes;
-  event->flags |= FLAG_UNSURE;
-}
-
-// Fills in the position of the call's `bytes`. Returns whether the object is defined.
-__noinline int close_target(struct target* target, u32 bytes, struct event_record* event) {
-  if (!target || !event) return false;
-  bool counted = target->moves && target->kind != KIND_TCP;
-  if (counted || target->epoch != epoch) {
-    struct object* object = find_object(target->address, target->within);
-    if (!object || object->id != target->id) {
-      // The table overflowed meanwhile.
-      if (target->moves) count_loss(false);
-      target->id = 0;
-      return true;
-    }
-    aim(target, object, 0);
-    if (counted) count_bytes(target, object, bytes, event);
-  }
-  if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
-  return target->defined;
 }

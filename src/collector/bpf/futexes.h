@@ -97,9 +97,9 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   }
   struct backing backing = {address};
   if (!is_private) find_backing(thread->process, &backing);
-  // The odd address keeps a shared futex apart from its file.
-  target->address = backing.inode ? backing.inode + 1 : address;
-  target->within = backing.inode ? backing.offset : thread->process;
+
+  target->address = backing.inode ?: address;
+  target->within = backing.inode ? backing.offset + 1 : thread->process;
   u64 token = backing.inode ? READ(inode, backing.inode, i_ino) : 1;
   struct object* object = get_object(target->address, target->within, token, KIND_FUTEX);
   if (!object) return 0;

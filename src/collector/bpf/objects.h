@@ -7,8 +7,10 @@ enum { IN, OUT };
 
 struct object_key {
   u64 address;  // Of the kernel's structure, or of a futex.
-  u64 within;   // A futex: its process, or its offset in a shared file.
+  u64 within;   // 0, WITHIN_FILES, or for a futex its process or its place in a shared file.
 };
+
+#define WITHIN_FILES (~0ULL)
 
 struct object {
   u32 id;
@@ -26,20 +28,30 @@ struct object {
   u8 kind;
   bool accepted;
   bool paired;
-  bool exact;  // `bytes` can be trusted.
-  bool named;  // A file that was locked: its name is sent.
+  bool exact[2];  // `bytes` can be trusted.
+  bool named;     // A file that was locked: its name is sent.
 };
 
-struct {
-  __uint(type, BPF_MAP_TYPE_LRU_HASH);
-  __uint(max_entries, 1 << 17);
-  __type(key, struct object_key);
-  __type(value, struct object);
-} objects SEC(".maps");
+#define OBJECT_TABLE(name, entries)      \
+  struct {                               \
+    __uint(type, BPF_MAP_TYPE_LRU_HASH); \
+    __uint(max_entries, entries);        \
+    __type(key, struct object_key);      \
+    __type(value, struct object);        \
+  } name SEC(".maps")
+
+// Apart, so that a backup that reads a million files does not push out the idle connections.
+OBJECT_TABLE(objects, 1 << 17);
+OBJECT_TABLE(futexes, 1 << 15);
+OBJECT_TABLE(files, 1 << 13);
+
+static __always_inline void* table_for(u64 within) {
+  return within == 0 ? (void*)&objects : within == WITHIN_FILES ? (void*)&files : &futexes;
+}
 
 static __always_inline struct object* find_object(u64 address, u64 within) {
   struct object_key key = {address, within};
-  return bpf_map_lookup_elem(&objects, &key);
+  return bpf_map_lookup_elem(table_for(within), &key);
 }
 
 static __always_inline void forget_object(u64 address) {
@@ -55,7 +67,7 @@ static __noinline struct object* add_object(u64 address, u64 within, u64 token, 
   fresh.id = new_id();
   fresh.token = token;
   fresh.kind = kind;
-  struct object* object = bpf_map_lookup_elem(&objects, &key);
+  struct object* object = find_object(address, within);
   if (object) {
     u64 old = object->token;
     if (old != token && __sync_val_compare_and_swap(&object->token, old, token) == old) {
@@ -63,8 +75,8 @@ static __noinline struct object* add_object(u64 address, u64 within, u64 token, 
     }
     return object;
   }
-  bpf_map_update_elem(&objects, &key, &fresh, BPF_NOEXIST);
-  object = bpf_map_lookup_elem(&objects, &key);
+  bpf_map_update_elem(table_for(within), &key, &fresh, BPF_NOEXIST);
+  object = find_object(address, within);
   if (!object) count_loss(false);
   return object;
 }

@@ -97,7 +97,7 @@ static __always_inline u64 tcp_tag(u64 sk) {
 }
 
 static __always_inline void leave_tcp_shortcut(const struct object* object) {
-  if (object->exact)
+  if (object->exact[IN])
     leave_shortcut((u64)(object->bytes[OUT] - !object->accepted) << 32 | object->bytes[IN], object);
 }
 
@@ -106,8 +106,8 @@ static __always_inline void settle_tcp(u64 sk, struct object* object) {
   if (READ(sock, sk, sk_max_ack_backlog) != 0) object->accepted = true;
   u64 key = tcp_key(sk, object->accepted);
   if (key == 0) return;
-  object->exact = key == object->key;
-  if (object->exact) return;
+  object->exact[IN] = key == object->key;
+  if (object->exact[IN]) return;
   object->bytes[IN] = object->accepted ? key >> 32 : key;
   object->bytes[OUT] = object->accepted ? key : key >> 32;
   object->key = key;
@@ -122,7 +122,7 @@ static __always_inline void settle_unix(u64 sk, struct object* object) {
   if (!object->accepted) {
     int sharing = BPF_CORE_READ((struct unix_sock*)sk, addr, refcnt.refs.counter);
     int peer_sharing = BPF_CORE_READ((struct unix_sock*)peer, addr, refcnt.refs.counter);
-    object->accepted = sharing > peer_sharing && !object->exact;
+    object->accepted = sharing > peer_sharing && !object->exact[OUT];
     object->paired = sharing == 0 && peer_sharing == 0;
   }
   bool peers = object->paired ? peer < sk : object->accepted;
@@ -138,7 +138,8 @@ __noinline int settle_socket(u64 sk, struct object* object) {
 }
 
 static __always_inline bool is_settled(const struct object* object) {
-  return object->kind == KIND_TCP ? object->exact : object->kind != KIND_UNIX || object->key != 0;
+  return object->kind == KIND_TCP ? object->exact[IN]
+                                  : object->kind != KIND_UNIX || object->key != 0;
 }
 
 // An entry that was made before accept has no inode to go by, only its key.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "futexes.h"
+#include "positions.h"
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 

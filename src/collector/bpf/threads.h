@@ -122,7 +122,8 @@ static __always_inline struct thread* find_thread(struct task_struct* task) {
 static __noinline u32 process_id(u64 task) {
   struct task_struct* leader = BPF_CORE_READ((struct task_struct*)task, group_leader);
   u64 token = BPF_CORE_READ(leader, start_time) + BPF_CORE_READ(leader, self_exec_id);
-  struct object* process = get_object((u64)leader, 1, token, KIND_OTHER);
+  // The odd address keeps it apart from the leader as a neighbour.
+  struct object* process = get_object((u64)leader + 1, 0, token, KIND_OTHER);
   return process ? process->id : 0;
 }
 

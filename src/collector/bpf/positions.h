@@ -1,0 +1,77 @@
+// Where in its stream the bytes of a finished call lie.
+#pragma once
+
+#include "files.h"
+
+// The entry that counts what is written to this one's end, if its counts may need repair.
+static __always_inline struct object* writer_to_align(u64 address, struct object* reader) {
+  if (reader->kind == KIND_PIPE) return reader;
+  if (reader->kind != KIND_UNIX || reader->exact[IN]) return 0;
+  u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)address, peer);
+  struct object* writer = find_object(peer, 0);
+  return writer && writer->kind == KIND_UNIX && writer->token == socket_inode(peer) ? writer : 0;
+}
+
+// What is empty, with no other call in progress, has been read as far as it was written. That
+// repairs the counts after a late start, or after bytes that we did not see.
+static __always_inline bool realign(u64 address, struct object* reader, u32 read) {
+  volatile struct object* writer = writer_to_align(address, reader);
+  if (!writer) return false;
+  u32 written = writer->bytes[OUT];
+  if ((read == written && reader->exact[IN]) || writer->calls[OUT] != 0) return false;
+  bool empty = reader->kind == KIND_PIPE ? is_pipe_empty(address)
+                                         : READ(sock, address, sk_receive_queue.qlen) == 0;
+  if (!empty || writer->calls[OUT] != 0 || writer->bytes[OUT] != written) return false;
+  if ((s32)(read - written) > 0) {
+    __sync_fetch_and_add(&writer->bytes[OUT], read - written);
+  } else {
+    __sync_fetch_and_add(&reader->bytes[IN], written - read);
+  }
+  reader->exact[IN] = writer->exact[OUT] = true;
+  return true;
+}
+
+static __always_inline void count_bytes(const struct target* target, struct object* object,
+                                        u32 bytes, struct event_record* event) {
+  u32 direction = target->direction & 1;
+  event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
+  bool alone = object->calls[direction] == 1 && event->position == target->start;
+  bool sure = alone && object->exact[direction];
+  if (alone && bytes > 0 && direction == IN &&
+      realign(target->address, object, event->position + bytes))
+    sure = false;
+  __sync_fetch_and_add(&object->calls[direction], -1);
+  if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
+}
+
+// If the socket moved on by just this call's bytes while it ran, no other call can have mixed in.
+static __always_inline void place_tcp_bytes(const struct target* target, u32 bytes,
+                                            struct event_record* event) {
+  event->position = target->start;
+  if (bytes == 0) return;
+  u32 moved = tcp_sequence(target) - target->base - target->start;
+  bool read_fin = target->direction == IN && moved == bytes + 1 &&
+                  (READ(sock, target->address, sk_shutdown) & RCV_SHUTDOWN);
+  if (moved == bytes || read_fin) return;
+  event->position += moved - bytes;
+  event->flags |= FLAG_UNSURE;
+}
+
+// Fills in the position of the call's `bytes`. Returns whether the object is defined.
+__noinline int close_target(struct target* target, u32 bytes, struct event_record* event) {
+  if (!target || !event) return false;
+  bool counted = target->moves && target->kind != KIND_TCP;
+  if (counted || target->epoch != epoch) {
+    struct object* object = find_object(target->address, target->within);
+    if (!object || object->id != target->id) {
+      // The table overflowed meanwhile.
+      if (target->moves) count_loss(false);
+      target->id = 0;
+      return true;
+    }
+    aim(target, object, 0);
+    if (counted) count_bytes(target, object, bytes, event);
+  }
+  if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
+  return target->defined;
+}
