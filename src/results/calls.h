@@ -35,7 +35,6 @@ inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.aud
 inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};
 inline constexpr Method<wire::OpenRequest, wire::Status> kOpen{"peer.results.open"};
 inline constexpr Method<wire::LoadRequest, wire::Status> kLoad{"peer.results.load"};
-inline constexpr Method<wire::SharesRequest, wire::Status> kShares{"peer.results.shares", kBulk};
 inline constexpr Method<wire::RoundRequest, wire::RoundReply> kRound{"peer.results.round"};
 inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
 inline constexpr Method<wire::FinishRequest, wire::Status> kFinish{"peer.results.finish"};

@@ -113,8 +113,9 @@ std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
 Summary ClusterResults::Summarize(WindowRange range) {
   return Retrying(range, [&](const Caller&, const Gatherer& gatherer) {
     Summary summary;
-    gatherer.Read({.reduction = wire::ReadRequest::SUMMARIZE}, range,
-                  [&](const Entry& entry) { summary.Merge(entry.bytes.view()); });
+    gatherer.Read({.reduction = wire::ReadRequest::SUMMARIZE}, range, [&](const Entry& entry) {
+      if (!entry.bytes.empty()) summary.Merge(entry.bytes.view());
+    });
     return summary;
   });
 }

@@ -1,6 +1,10 @@
 #include "results/gather.h"
 
+#include <absl/time/time.h>
+
 #include <algorithm>
+
+#include "results/rollup.h"
 
 namespace stitch::results {
 namespace {
@@ -59,7 +63,7 @@ void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
     std::vector<Item*> asked;
     for (Item& item : items) {
       if (auto next = NextRead(query, item)) {
-        requests.push_back({next->first, {next->second}});
+        requests.push_back(std::move(*next));
         asked.push_back(&item);
       }
     }
@@ -73,41 +77,69 @@ void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
   }
 }
 
-std::optional<std::pair<std::string, wire::ReadRequest>> Gatherer::NextRead(const Query& query,
-                                                                            Item& item) const {
-  while (!Empty(item.span.windows)) {
-    Series series = item.span.Of(item.partition, query.shelf);
-    Atlas::Source source;
-    for (uint32_t i = 0; i < (query.one_partition ? item.span.partitions : 1); ++i) {
-      const Series other =
-          item.span.Of((item.partition + attempt_ * query.one_partition + i) % item.span.partitions,
-                       query.shelf);
-      const Atlas::Source found = atlas_.Find(other, item.span.windows, attempt_);
-      if (found.reach > source.reach) std::tie(series, source) = std::tie(other, found);
-    }
+std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& item) const {
+  WindowRange& windows = item.span.windows;
+  while (!Empty(windows)) {
+    const auto [series, source] = Choose(query, item);
     if (source.node == nullptr) {
-      SkipMissing(series, item);
-      continue;
+      SkipMissing(series, windows);
+    } else if (query.reduction == wire::ReadRequest::SUMMARIZE && source.reach < windows.end &&
+               !series.provisional) {
+      item.entries.push_back(
+          {windows.begin, Field::kSummary, SummarizeSplit(query, series, windows)});
+      windows.begin = windows.end;
+    } else {
+      return RequestFor(query, series, windows.begin, source);
     }
-    wire::ReadRequest request;
-    *request.mutable_series() = ToWire(series);
-    *request.mutable_windows() = ToWire(WindowRange{item.span.windows.begin, source.reach});
-    request.set_fields(query.fields);
-    request.set_reduction(query.reduction);
-    request.set_hash(query.hash);
-    return std::pair(source.node->address, request);
   }
   return std::nullopt;
 }
 
-void Gatherer::SkipMissing(const Series& series, Item& item) const {
-  WindowRange& windows = item.span.windows;
-  const bool may_return = !atlas_.silent.empty() || EndOf(atlas_.catalogs.sealed) > windows.begin;
-  if (!series.provisional || (attempt_ == 0 && may_return)) {
-    throw Error("the results from {} s on are unknown: no stitcher that answers holds them all{}",
-                StartOf(windows.begin) / kSecond,
-                atlas_.silent.empty() ? "" : fmt::format(" ({})", atlas_.silent));
+std::pair<Series, Atlas::Source> Gatherer::Choose(const Query& query, const Item& item) const {
+  const uint32_t choices = query.one_partition ? item.span.partitions : 1;
+  std::pair best(item.span.Of(item.partition, query.shelf), Atlas::Source());
+  for (uint32_t i = 0; i < choices; ++i) {
+    const Series series = item.span.Of(item.partition + (attempt_ + i) % choices, query.shelf);
+    const Atlas::Source source = atlas_.Find(series, item.span.windows, attempt_);
+    if (source.reach > best.second.reach) best = {series, source};
   }
+  return best;
+}
+
+Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,
+                                       const Atlas::Source& source) {
+  wire::ReadRequest request;
+  *request.mutable_series() = ToWire(series);
+  *request.mutable_windows() = ToWire(WindowRange{begin, source.reach});
+  request.set_fields(query.fields);
+  request.set_reduction(query.reduction);
+  request.set_hash(query.hash);
+  return {source.node->address, {request}};
+}
+
+// Merging folds light causes, so adding up whatever each holder has would depend on who has what.
+Bytes Gatherer::SummarizeSplit(const Query& query, const Series& series,
+                               WindowRange windows) const {
+  const auto ask = [&](WindowRange span) -> std::optional<Bytes> {
+    const Atlas::Source source = atlas_.Find(series, span, attempt_);
+    if (source.node == nullptr) throw Unknown(span.begin);
+    if (source.reach < span.end) return std::nullopt;
+    const auto replies = caller_.CallAll(kRead, {RequestFor(query, series, span.begin, source)},
+                                         kReadTimeout << attempt_);
+    return DecodeBlock(replies.each[0].parts).entries.at(0).bytes;
+  };
+  return SummarizeAcross(ask, windows);
+}
+
+Error Gatherer::Unknown(Window window) const {
+  return Error("the results of {} are unknown: no stitcher that answers holds them all{}",
+               absl::FormatTime(absl::FromUnixNanos(StartOf(window)), absl::UTCTimeZone()),
+               atlas_.silent.empty() ? "" : fmt::format(" ({})", atlas_.silent));
+}
+
+void Gatherer::SkipMissing(const Series& series, WindowRange& windows) const {
+  const bool may_return = !atlas_.silent.empty() || EndOf(atlas_.catalogs.sealed) > windows.begin;
+  if (!series.provisional || (attempt_ == 0 && may_return)) throw Unknown(windows.begin);
   Window next = windows.end;
   for (const Atlas::Node& node : atlas_.nodes) {
     const WindowSet later = node.Held(series) & AsInterval(windows);

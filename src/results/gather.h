@@ -75,11 +75,17 @@ class Gatherer {
     std::vector<Entry> entries;
   };
 
-  // Nothing, once the item has no more that can be read.
-  std::optional<std::pair<std::string, wire::ReadRequest>> NextRead(const Query& query,
-                                                                    Item& item) const;
+  using Request = std::pair<std::string, Letter<wire::ReadRequest>>;
+
   void ReadAll(const Query& query, std::span<Item> items) const;
-  void SkipMissing(const Series& series, Item& item) const;
+  // Nothing, once the item has no more that can be read.
+  std::optional<Request> NextRead(const Query& query, Item& item) const;
+  std::pair<Series, Atlas::Source> Choose(const Query& query, const Item& item) const;
+  static Request RequestFor(const Query& query, const Series& series, Window begin,
+                            const Atlas::Source& source);
+  Bytes SummarizeSplit(const Query& query, const Series& series, WindowRange windows) const;
+  Error Unknown(Window window) const;
+  void SkipMissing(const Series& series, WindowRange& windows) const;
 
   const Caller& caller_;
   int attempt_;

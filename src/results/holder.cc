@@ -15,7 +15,7 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   const Series series = FromWire(request.series());
   const WindowRange windows = FromWire(request.windows());
   if (request.reduction() == wire::ReadRequest::SUMMARIZE) {
-    const Bytes summary(SummarizeSeries(store, series, windows));
+    const Bytes summary = SummarizeSeries(store, series, windows);
     return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
   }
   Block block = store.Read(series, windows, {.fields = request.fields()});

@@ -36,7 +36,11 @@ void Previewer::Poke(const Front& front) {
                               .keep_from = keep_from,
                               .failures = failures_});
   }
-  chain_->Advance({due}, [this](const std::optional<Settled>& settled) { Record(settled); });
+  chain_->Advance({due}, [this, now](const std::optional<Settled>& settled) {
+    if (settled)
+      pacer_.NoteStep(settled->windows.end - settled->windows.begin, site_.loop.Steady() - now);
+    Record(settled);
+  });
 }
 
 void Previewer::Record(const std::optional<Settled>& settled) {

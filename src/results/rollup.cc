@@ -18,27 +18,42 @@ WindowRange Within(WindowRange windows, int level) {
   return {RoundUp(windows.begin, SpanOf(level)), RoundDown(windows.end, SpanOf(level))};
 }
 
+// The sum of a single summary is that summary, byte for byte.
+class Sum {
+ public:
+  void Add(const Bytes& encoded) {
+    if (encoded.empty()) return;
+    if (first_.empty()) return void(first_ = encoded);
+    if (!merged_) merged_.emplace().Merge(first_.view());
+    merged_->Merge(encoded.view());
+  }
+  Bytes Encode() const { return merged_ ? Bytes(merged_->Encode()) : first_; }
+
+ private:
+  Bytes first_;
+  std::optional<Summary> merged_;
+};
+
 // Merges summaries, which come in order, into one for each span of a level.
 class Merger {
  public:
   Merger(int level, const Visitor& visit) : span_(SpanOf(level)), visit_(visit) {}
 
   void Add(const Entry& entry) {
-    if (summary_ && entry.window >= first_ + span_) Flush();
-    if (!summary_) summary_.emplace();
+    if (entry.window >= first_ + span_) Flush();
     first_ = RoundDown(entry.window, span_);
-    summary_->Merge(entry.bytes.view());
+    sum_.Add(entry.bytes);
   }
   void Flush() {
-    if (summary_) visit_({first_, Field::kSummary, Bytes(summary_->Encode())});
-    summary_.reset();
+    const Bytes merged = std::exchange(sum_, {}).Encode();
+    if (!merged.empty()) visit_({first_, Field::kSummary, merged});
   }
 
  private:
   Window span_;
   const Visitor& visit_;
   Window first_ = 0;
-  std::optional<Summary> summary_;
+  Sum sum_;
 };
 
 void VisitLevel(BlockStore& store, const Series& kept, int level, WindowRange windows,
@@ -57,13 +72,26 @@ void VisitLevel(BlockStore& store, const Series& kept, int level, WindowRange wi
 }
 
 // Covers `windows`, which are aligned to `level`, with the largest spans that fit.
-void Tile(BlockStore& store, const Series& kept, int level, WindowRange windows,
-          const Visitor& visit) {
+void Tile(int level, WindowRange windows, const std::function<void(int, WindowRange)>& visit) {
   const WindowRange inner = Within(windows, level + 1);
-  if (level == kRollupLevels || Empty(inner)) return VisitLevel(store, kept, level, windows, visit);
-  VisitLevel(store, kept, level, {windows.begin, inner.begin}, visit);
-  Tile(store, kept, level + 1, inner, visit);
-  VisitLevel(store, kept, level, {inner.end, windows.end}, visit);
+  if (level == kRollupLevels || Empty(inner)) return visit(level, windows);
+  visit(level, {windows.begin, inner.begin});
+  Tile(level + 1, inner, visit);
+  visit(level, {inner.end, windows.end});
+}
+
+void AddSpans(const std::function<std::optional<Bytes>(WindowRange)>& ask, int level,
+              WindowRange windows, Sum& sum) {
+  for (Window first = windows.begin; first < windows.end; first += SpanOf(level)) {
+    const WindowRange span{first, first + SpanOf(level)};
+    if (const std::optional<Bytes> whole = ask(span)) {
+      sum.Add(*whole);
+    } else {
+      Sum parts;
+      AddSpans(ask, level - 1, span, parts);
+      sum.Add(parts.Encode());
+    }
+  }
 }
 
 // The first whole spans of `level` that can be made and are not stored.
@@ -83,10 +111,19 @@ WindowRange FirstMissing(const Holdings& held, const Series& kept, int level, Wi
 
 }  // namespace
 
-std::string SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows) {
-  Summary summary;
-  Tile(store, kept, 0, windows, [&](const Entry& entry) { summary.Merge(entry.bytes.view()); });
-  return summary.Encode();
+Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows) {
+  Sum sum;
+  Tile(0, windows, [&](int level, WindowRange spans) {
+    VisitLevel(store, kept, level, spans, [&](const Entry& entry) { sum.Add(entry.bytes); });
+  });
+  return sum.Encode();
+}
+
+Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
+                      WindowRange windows) {
+  Sum sum;
+  Tile(0, windows, [&](int level, WindowRange spans) { AddSpans(ask, level, spans, sum); });
+  return sum.Encode();
 }
 
 void RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows) {

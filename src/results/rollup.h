@@ -3,14 +3,21 @@
 // bytes, so an answer does not depend on which holder gives it, or when.
 #pragma once
 
-#include <string>
+#include <functional>
+#include <optional>
 
 #include "results/block_store.h"
 
 namespace stitch::results {
 
-// The encoded summary of `windows` of a series on Shelf::kKept. Throws Error unless it is all held.
-std::string SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows);
+// The encoded summary of `windows` of a series on Shelf::kKept, or empty bytes if they have none.
+// Throws Error unless they are all held.
+Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows);
+
+// The same bytes, for windows that are spread over several holders. `ask` has one of them summarize
+// some windows, or returns nothing if none holds them all. For a single window it must throw then.
+Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
+                      WindowRange windows);
 
 // Stores a bounded amount of the roll-ups that are missing within `windows`, which must be settled.
 void RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows);

@@ -69,15 +69,26 @@ TEST_F(RollupTest, AnswersAreTheSameBytesWithRollupsWithoutAndWithDamagedOnes) {
   for (int i = 0; i < 20; ++i) {
     const Window begin = scheduler_.Between(kData.begin, kData.end - 1);
     const WindowRange range{i == 0 ? 0 : begin, scheduler_.Between(begin + 1, kData.end)};
-    answers.emplace_back(range, SummarizeSeries(store_, kSeries, range));
+    answers.emplace_back(range, SummarizeSeries(store_, kSeries, range).view());
     EXPECT_EQ(RequestsIn(answers.back().second), range.end - std::max(range.begin, kData.begin));
   }
   for (int round = 0; round < 3; ++round) {
     RollAll();
     for (int flip = 0; flip < 30 * round; ++flip) disk_.FlipBit("result-rollup");
     for (const auto& [range, answer] : answers) {
-      EXPECT_EQ(SummarizeSeries(store_, kSeries, range), answer);
+      EXPECT_EQ(SummarizeSeries(store_, kSeries, range).view(), answer);
     }
+  }
+}
+
+TEST_F(RollupTest, HoldersOfPartsGiveTheSameBytesAsOneOfTheWhole) {
+  for (int i = 0; i < 5; ++i) {
+    const Window border = scheduler_.Between(kData.begin, kData.end);
+    const auto ask = [&](WindowRange windows) -> std::optional<Bytes> {
+      if (windows.begin < border && border < windows.end) return std::nullopt;
+      return SummarizeSeries(store_, kSeries, windows);
+    };
+    EXPECT_EQ(SummarizeAcross(ask, kData).view(), SummarizeSeries(store_, kSeries, kData).view());
   }
 }
 
@@ -85,7 +96,7 @@ TEST_F(RollupTest, FifteenMinutesTakeAFewDozenReads) {
   RollAll();
   SummarizeSeries(store_, kSeries, kData);
   disk_.reads = 0;
-  EXPECT_EQ(RequestsIn(SummarizeSeries(store_, kSeries, kData)), 1800);
+  EXPECT_EQ(RequestsIn(SummarizeSeries(store_, kSeries, kData).view()), 1800);
   EXPECT_LT(disk_.reads, 45);
 }
 

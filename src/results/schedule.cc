@@ -11,6 +11,8 @@ constexpr Nanos kWaitAfterMajority = 500 * kMillisecond;
 constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
 constexpr Nanos kStall = 2 * kSecond;
 constexpr Nanos kPaceSpan = 4 * kSecond;
+constexpr int kSlowSteps = 3;
+constexpr Nanos kYieldTime = 30 * kSecond;
 // Data this close to the clock is live.
 constexpr Window kLiveWindows = 20;
 
@@ -61,12 +63,26 @@ void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {
   const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
-  if (!live && !Stalled()) return from;
+  if ((!live && !Stalled()) || Yielding()) return from;
   const auto punctual = std::ranges::lower_bound(front.passed, from);
   Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
   if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);
   if (const Sample* then = Before(kWaitAfterLead)) due = std::max(due, then->lead);
   return std::min(due, clock);
+}
+
+void Pacer::NoteStep(Window windows, Nanos duration) {
+  slow_steps_ = duration / kWindowLength >= windows ? slow_steps_ + 1 : 0;
+  if (slow_steps_ >= kSlowSteps) yield_until_ = samples_.back().time + kYieldTime;
+}
+
+bool Pacer::Yielding() const {
+  const Sample* then = Before(kPaceSpan);
+  if (then == nullptr) return false;
+  const Sample& now = samples_.back();
+  const bool held_up =
+      now.slowest < now.lead - kSkewWindows || now.sealed_before == then->sealed_before;
+  return now.time < yield_until_ && !held_up;
 }
 
 const Pacer::Sample* Pacer::Before(Nanos age) const {

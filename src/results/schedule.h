@@ -32,6 +32,9 @@ class Pacer {
   // Windows from `from` to the result are due. It waits briefly for hosts that have kept up so far,
   // and not at all for the rest. Nothing is due while final results come as fast as the data does.
   Window Due(const Front& front, Window from, Window clock) const;
+  // When steps keep taking longer than their windows last, the cluster cannot run both chains. For
+  // a while this one is then due only if the final one is held up.
+  void NoteStep(Window windows, Nanos duration);
 
  private:
   struct Sample {
@@ -46,8 +49,11 @@ class Pacer {
   const Sample* Before(Nanos age) const;
   bool Stalled() const;
   bool InRealTime() const;
+  bool Yielding() const;
 
   std::deque<Sample> samples_;
+  int slow_steps_ = 0;
+  Nanos yield_until_ = 0;
 };
 
 }  // namespace stitch::results

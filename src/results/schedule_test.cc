@@ -45,13 +45,14 @@ class PacerTest : public ::testing::Test {
  protected:
   Window DueAfter(Nanos duration, const Front& front, Window from, Window clock) {
     for (const Nanos end = now_ + duration; now_ <= end; now_ += 100 * kMillisecond) {
-      pacer_.Observe(front, 0, now_);
+      pacer_.Observe(front, sealed_before_, now_);
     }
     return pacer_.Due(front, from, clock);
   }
 
   Pacer pacer_;
   Nanos now_ = 0;
+  Window sealed_before_ = 0;
 };
 
 TEST_F(PacerTest, WaitsBrieflyForAHostThatHadKeptUpAndThenNotAtAll) {
@@ -66,6 +67,17 @@ TEST_F(PacerTest, LeavesAFastReplayToTheFinalChainUntilItStalls) {
     EXPECT_EQ(DueAfter(0, Open({passed, passed + 9}), 90, kNow), 90);
   }
   EXPECT_EQ(DueAfter(3 * kSecond, Open({passed, passed + 9}), 90, kNow), passed + 9);
+}
+
+TEST_F(PacerTest, YieldsToTheFinalChainWhenItCannotKeepUpUnlessAHostIsLate) {
+  DueAfter(5 * kSecond, Open({990, 990}), 989, kNow);
+  sealed_before_ = 988;
+  for (int step = 0; step < 3; ++step) {
+    EXPECT_EQ(DueAfter(0, Open({990, 990}), 989, kNow), 990);
+    pacer_.NoteStep(1, 600 * kMillisecond);
+  }
+  EXPECT_EQ(DueAfter(0, Open({991, 991}), 990, kNow), 990);
+  EXPECT_EQ(DueAfter(0, Open({989, 993}), 990, kNow), 993);
 }
 
 TEST_F(PacerTest, FollowsOldDataThatComesInRealTime) {

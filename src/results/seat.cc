@@ -3,8 +3,21 @@
 #include <algorithm>
 #include <map>
 
+#include "base/compress.h"
+
 namespace stitch::results {
 namespace {
+
+constexpr size_t kMaxPartBytes = size_t{1} << 30;
+
+void Expand(Letter<wire::DeliverRequest>& letter) {
+  if (!letter.head.compressed()) return;
+  for (Bytes& part : letter.parts) {
+    std::string plain;
+    Decompress(part.view(), kMaxPartBytes, plain);
+    part = Bytes(std::move(plain));
+  }
+}
 
 Entry HeadEntry(Window window, const PieceHead& head) {
   WireWriter out;
@@ -16,12 +29,33 @@ Entry HeadEntry(Window window, const PieceHead& head) {
 
 Seat::Seat(const Series& series, size_t partitions)
     : series_(series),
+      partitions_(partitions),
       partition_(series.partition, partitions, series.provisional ? 0 : kSkewWindows) {}
 
 Partition::Outbox Seat::Begin(Mail mail, WindowRange windows, bool everything) {
-  for (Bytes& residue : mail.residues) partition_.AddResidue(std::move(residue));
-  for (auto& [window, share] : mail.records) partition_.AddRecords(window, std::move(share));
+  for (auto& letter : mail) {
+    Expand(letter);
+    for (int i = 0; Bytes & part : letter.parts) {
+      if (i < letter.head.windows_size()) {
+        partition_.AddRecords(letter.head.windows(i++), std::move(part));
+      } else {
+        partition_.AddResidue(std::move(part));
+      }
+    }
+  }
   return partition_.Begin(windows, everything);
+}
+
+Partition::Outbox Seat::Step(Mail mail) {
+  std::vector<Bytes> inbox(partitions_);
+  for (auto& letter : mail) {
+    if (letter.head.from() >= partitions_ || letter.parts.size() != 1) {
+      throw Error("a malformed delivery");
+    }
+    Expand(letter);
+    inbox[letter.head.from()] = std::move(letter.parts[0]);
+  }
+  return partition_.Step(inbox);
 }
 
 Block Seat::Finish(WindowRange windows) {
@@ -54,6 +88,11 @@ std::vector<Block> Seat::TakeBlocks(const Block& heads) {
     add(Shelf::kResidue, {heads.windows.end - 1, Field::kResidue, partition_.Residue()});
   }
   return blocks;
+}
+
+void CompressParts(Letter<wire::DeliverRequest>& letter) {
+  letter.head.set_compressed(true);
+  for (Bytes& part : letter.parts) part = Bytes(Compress(part.view()));
 }
 
 Block SumHeads(std::span<const Block> blocks) {

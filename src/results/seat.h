@@ -5,6 +5,7 @@
 
 #include "join/partition.h"
 #include "results/block.h"
+#include "results/calls.h"
 
 namespace stitch::results {
 
@@ -12,17 +13,13 @@ namespace stitch::results {
 class Seat {
  public:
   // What other nodes sent for one round.
-  struct Mail {
-    std::vector<std::pair<Window, Bytes>> records;
-    std::vector<Bytes> residues;
-    std::vector<Bytes> messages;  // By sender.
-  };
+  using Mail = std::vector<Letter<wire::DeliverRequest>>;
 
   // `series` names the era and the partition.
   Seat(const Series& series, size_t partitions);
 
   Partition::Outbox Begin(Mail mail, WindowRange windows, bool everything);
-  Partition::Outbox Step(const Mail& mail) { return partition_.Step(mail.messages); }
+  Partition::Outbox Step(Mail mail);
   // Ends the step, keeps its pieces of `windows`, and returns their heads.
   Block Finish(WindowRange windows);
   // The step's blocks, one for each shelf. They carry `heads`, the sums over all partitions, so
@@ -33,9 +30,12 @@ class Seat {
 
  private:
   Series series_;
+  size_t partitions_;
   Partition partition_;
   std::vector<Piece> pieces_;
 };
+
+void CompressParts(Letter<wire::DeliverRequest>& letter);
 
 // The sum of each window's heads, from the blocks that Seat::Finish returned.
 Block SumHeads(std::span<const Block> blocks);

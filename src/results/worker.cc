@@ -14,6 +14,7 @@ struct Worker::Member {
   Seat seat;
   std::map<uint64_t, Seat::Mail> mail;  // By round.
   size_t memory = 0;
+  Nanos began = 0;  // The step's rounds.
 };
 
 namespace {
@@ -65,10 +66,10 @@ std::vector<std::string> Candidates(std::vector<std::string> addresses, const Se
   return addresses;
 }
 
-Addressed<wire::SharesRequest> SplitShares(const wire::LoadRequest& request,
-                                           const std::vector<TenureWindow>& records,
-                                           BlockStore& store) {
-  wire::SharesRequest head;
+Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request,
+                                            const std::vector<TenureWindow>& records,
+                                            BlockStore& store) {
+  wire::DeliverRequest head;
   head.set_era(request.era());
   head.set_round(request.round());
   auto letters = ToEach({request.addresses().begin(), request.addresses().end()}, head);
@@ -104,26 +105,10 @@ Worker::Worker(Site& site) : site_(site) {
   });
   Serve(network, kLoad,
         [this](auto request, auto respond) { Load(request.head, Responding(respond)); });
-  Serve(network, kShares, [this](auto request, auto respond) {
-    Seat::Mail& mail = Find(request.head.era())->mail[request.head.round()];
-    for (int i = 0; Bytes & part : request.parts) {
-      if (i < request.head.windows_size()) {
-        mail.records.emplace_back(request.head.windows(i++), std::move(part));
-      } else {
-        mail.residues.push_back(std::move(part));
-      }
-    }
-    respond({});
-  });
   Serve(network, kRound, [this](auto request, auto respond) { Round(request.head, respond); });
   Serve(network, kDeliver, [this](auto request, auto respond) {
-    const auto member = Find(request.head.era());
-    std::vector<Bytes>& messages = member->mail[request.head.round()].messages;
-    messages.resize(member->addresses.size());
-    if (request.head.from() >= messages.size() || request.parts.size() != 1) {
-      throw Error("a malformed delivery");
-    }
-    messages[request.head.from()] = std::move(request.parts[0]);
+    Seat::Mail& mail = Find(request.head.era())->mail[request.head.round()];
+    mail.push_back(std::move(request));
     respond({});
   });
   Serve(network, kFinish, [this](auto request, auto respond) { Finish(request.head, respond); });
@@ -170,62 +155,75 @@ void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
       return site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before < windows.end;
     });
   }
-  if (tenures.empty()) return Scatter(request, {}, done);
-  site_.view.ReadRecords(tenures, windows, [this, request, done](auto records) {
-    records ? Scatter(request, std::move(*records), done) : done("its records are not complete");
-  });
-}
-
-void Worker::Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
-                     const Finished& done) {
-  const auto letters = std::make_shared<Addressed<wire::SharesRequest>>();
-  Attempt(
-      site_.loop, request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
-      [this, request, records = std::move(records), letters] {
-        *letters = SplitShares(request, records, site_.store);
-      },
-      [this, letters, timeout = request.timeout_ns(), done](const std::string& error) {
-        if (!error.empty()) return done(error);
-        CallAll(site_.network, kShares, std::move(*letters), timeout,
-                [done](const auto& replies) { done(replies.error); });
-      });
+  const auto scatter = [this, request, done](std::optional<std::vector<TenureWindow>> records) {
+    if (!records) return done("its records are not complete");
+    Send(
+        request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
+        [this, request, records = std::move(*records)] {
+          return SplitShares(request, records, site_.store);
+        },
+        request.timeout_ns(), [done](const auto& replies) { done(replies.error); });
+  };
+  if (tenures.empty()) return scatter(std::vector<TenureWindow>());
+  site_.view.ReadRecords(tenures, windows, scatter);
 }
 
 void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
   Seat::Mail mail = std::move(member->mail[request.round()]);
-  mail.messages.resize(member->addresses.size());
   member->mail.erase(member->mail.begin(), member->mail.upper_bound(request.round()));
+  if (request.has_begin()) member->began = site_.loop.Steady();
 
-  const auto letters = std::make_shared<Addressed<wire::DeliverRequest>>();
-  auto work = [member, request, mail = std::move(mail), letters]() mutable {
+  auto work = [member, request, mail = std::move(mail)]() mutable {
     Partition::Outbox outbox =
         request.has_begin()
             ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
-            : member->seat.Step(mail);
+            : member->seat.Step(std::move(mail));
     wire::DeliverRequest head;
     head.set_era(request.era());
     head.set_round(request.round() + 1);
     head.set_from(member->series.partition);
+    Letters letters;
     for (size_t i = 0; i < outbox.size(); ++i) {
-      if (!outbox[i].empty()) letters->push_back({member->addresses[i], {head, {outbox[i]}}});
+      if (!outbox[i].empty()) letters.push_back({member->addresses[i], {head, {outbox[i]}}});
+    }
+    return letters;
+  };
+  Send(Loop::Pool::kCompute, std::move(work), request.timeout_ns(),
+       [respond](const Replies<wire::Status>& replies) {
+         wire::RoundReply reply;
+         reply.set_sent(!replies.each.empty());
+         reply.set_error(replies.error);
+         respond(Pack(reply));
+       });
+}
+
+void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
+                  std::function<void(const Replies<wire::Status>&)> done) {
+  const auto written = std::make_shared<std::pair<Letters, uint64_t>>();
+  auto work = [this, written, write = std::move(write),
+               compress = gauge_.Compress(site_.loop.Steady())] {
+    auto& [letters, bytes] = *written;
+    letters = write();
+    for (auto& [address, letter] : letters) {
+      if (address == site_.options.address) continue;
+      if (compress) CompressParts(letter);
+      for (const Bytes& part : letter.parts) bytes += part.size();
     }
   };
-  Attempt(site_.loop, Loop::Pool::kCompute, std::move(work),
-          [this, letters, timeout = request.timeout_ns(), respond](const std::string& error) {
-            if (!error.empty()) return respond(Failure(error));
-            CallAll(site_.network, kDeliver, std::move(*letters), timeout,
-                    [respond](const Replies<wire::Status>& replies) {
-                      wire::RoundReply reply;
-                      reply.set_sent(!replies.each.empty());
-                      reply.set_error(replies.error);
-                      respond(Pack(reply));
-                    });
-          });
+  Attempt(site_.loop, pool, std::move(work), [=, this](const std::string& error) {
+    if (!error.empty()) return done({.error = error});
+    CallAll(site_.network, kDeliver, std::move(written->first), timeout,
+            [this, done, bytes = written->second, began = site_.loop.Steady()](auto replies) {
+              if (replies.error.empty()) gauge_.NoteTransfer(bytes, site_.loop.Steady() - began);
+              done(replies);
+            });
+  });
 }
 
 void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
+  gauge_.NoteRounds(site_.loop.Steady() - member->began, site_.loop.Steady());
   const auto result = std::make_shared<std::pair<Parts, size_t>>();
   Attempt(
       site_.loop, Loop::Pool::kCompute,

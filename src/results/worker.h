@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "results/calls.h"
+#include "results/link_gauge.h"
 #include "results/site.h"
 
 namespace stitch::results {
@@ -16,18 +17,21 @@ class Worker {
 
  private:
   struct Member;
+  using Letters = Addressed<wire::DeliverRequest>;
 
   void Measure(const wire::MeasureRequest& request, const Network::Respond& respond);
   void Open(const wire::OpenRequest& request);
   void Load(const wire::LoadRequest& request, const Finished& done);
-  void Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
-               const Finished& done);
   void Round(const wire::RoundRequest& request, const Network::Respond& respond);
+  // Delivers the letters that `write` makes off the loop.
+  void Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
+            std::function<void(const Replies<wire::Status>&)> done);
   void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
   void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
   std::shared_ptr<Member> Find(uint64_t era) const;
 
   Site& site_;
+  LinkGauge gauge_;
   std::array<std::shared_ptr<Member>, 2> members_;  // Final, then provisional.
 };
 
