@@ -19,7 +19,9 @@ def recordings(tmp_path_factory):
 
 
 def stitch(*arguments):
-    return subprocess.run([STITCH, *map(str, arguments)], capture_output=True, text=True)
+    return subprocess.run(
+        [STITCH, *map(str, arguments)], capture_output=True, text=True, timeout=60
+    )
 
 
 @pytest.mark.parametrize("nodes", [1, 3])
@@ -57,6 +59,26 @@ def test_up_says_why_a_stitcher_did_not_start(tmp_path):
     result = stitch("up", "--nodes=1", "--data", tmp_path, "--", "--token-file=/no/such/file")
     assert result.returncode == 1
     assert "/no/such/file" in result.stderr
+
+
+def test_a_data_folder_keeps_to_its_own_cluster(tmp_path, recordings):
+    with Cluster(tmp_path / "alone", 1) as alone:
+        alone.run("replay", "--speed=max", str(recordings[0]))
+    with Cluster(tmp_path / "pair", 2) as pair:
+        pair.run("replay", "--speed=max", str(recordings[0]))
+        member = pair.nodes[0]
+        member.kill()
+        for command in [*alone.nodes[0].command, *member.command[-2:]], member.command[:-2]:
+            result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+            assert (result.returncode, "stopping: " in result.stderr) == (1, True)
+        member.start()
+        wait_until(lambda: member.log.read_text().count("ready at") == 2, "it to serve again")
+
+
+@pytest.mark.parametrize("flag", ["--memory=512", "--memory=-1G", "--disk=lots", "--listen=7400"])
+def test_serve_refuses_a_senseless_flag_before_it_writes(tmp_path, flag):
+    assert stitch("serve", "--data", tmp_path / "data", flag).returncode == 2
+    assert not (tmp_path / "data").exists()
 
 
 def test_replay_refuses_sealed_time_unless_shifted(tmp_path, recordings):

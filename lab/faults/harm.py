@@ -29,6 +29,8 @@ class Harm:
             "kill all stitchers": lambda: self.kill(*cluster.nodes),
             "kill all of etcd": lambda: self.kill(*cluster.etcd),
             "kill everything": lambda: self.kill(*self.members),
+            "pause all of etcd, and kill a stitcher": self.kill_without_etcd,
+            "damage files: a stitcher": self._on_any(self.damage, cluster.nodes),
         }
         single: dict[str, Callable[[Member], None]] = {
             "kill": self.kill,
@@ -38,6 +40,8 @@ class Harm:
             "wipe": self.wipe,
             "roll back": self.roll_back,
         }
+        if len(cluster.nodes) > 2:
+            self.faults["drain, and add anew: a stitcher"] = self._on_any(self.drain, cluster.nodes)
         if mounted:
             single["fill the disk"] = self.fill
         for whom, group in ("a stitcher", cluster.nodes), ("an etcd member", cluster.etcd):
@@ -69,6 +73,32 @@ class Harm:
         self.kill(victim)
         time.sleep(self.random.uniform(0, 0.4))
         self.kill(victim)
+
+    def kill_without_etcd(self) -> None:
+        for member in self.cluster.etcd:
+            member.signal(signal.SIGSTOP)
+        self.kill(self.random.choice(self.cluster.nodes))
+        self.linger()
+        for member in self.cluster.etcd:
+            member.signal(signal.SIGCONT)
+
+    def drain(self, victim: Member) -> None:
+        self.await_two_copies()
+        self.cluster.run("drain", "--wait=60", victim.listen)
+        wait_until(lambda: not victim.alive(), "the drained stitcher to end", 30)
+        empty(victim.data)
+        victim.start()
+
+    def damage(self, victim: Member) -> None:
+        """Flips a bit in each of a few files."""
+        self.await_two_copies()
+        victim.kill()
+        files = sorted(path for path in victim.data.iterdir() if path.stat().st_size)
+        for path in self.random.sample(files, min(3, len(files))):
+            contents = bytearray(path.read_bytes())
+            contents[self.random.randrange(len(contents))] ^= 1 << self.random.randrange(8)
+            path.write_bytes(contents)
+        victim.start()
 
     def restart(self, victim: Member) -> None:
         victim.signal(signal.SIGTERM)

@@ -19,6 +19,8 @@
 namespace stitch {
 namespace {
 
+constexpr uint64_t kLeastMemory = 64 << 20;
+constexpr uint64_t kLeastDisk = 8 << 20;
 // A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
 constexpr uint64_t kMemoryPerThread = 128 << 20;
 
@@ -51,6 +53,10 @@ std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
 }
 
 int RunStitcher(Flags flags) {
+  if (flags.node.memory < kLeastMemory || flags.node.disk < kLeastDisk) {
+    throw UsageError("a stitcher needs at least --memory {}M and --disk {}M", kLeastMemory >> 20,
+                     kLeastDisk >> 20);
+  }
   CheckAddress(flags.listen, flags.security);
   if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
   flags.http.insecure = flags.security.insecure;

@@ -73,6 +73,10 @@ void Control::Poll() {
 
 void Control::Remember() {
   loop_.After(kRememberInterval, [this] { Remember(); });
+  SaveSeen();
+}
+
+void Control::SaveSeen() {
   if (remembering_ || seen_.meta_revision() == remembered_revision_) return;
   remembering_ = true;
   auto saved = std::make_shared<int64_t>(remembered_revision_);
@@ -82,7 +86,8 @@ void Control::Remember() {
         try {
           SaveIdentity(disk_, identity);
           *saved = identity.meta_revision();
-        } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a full disk must not end the node.
+        } catch (
+            const Error&) {  // NOLINT(bugprone-empty-catch): a full disk must not end the node.
         }
       },
       [this, saved] {
@@ -219,8 +224,10 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor
     }
     state_ = std::move(state);
     stamp_revision_ = stamp.revision;
+    const bool first_contact = seen_.cluster() == 0;
     seen_.set_cluster(state_.cluster());
     seen_.set_state_version(state_.version());
+    if (first_contact) SaveSeen();  // Or the folder could hold data and not yet know whose.
     IndexRoster();
   }
   if (new_seal) {

@@ -87,6 +87,7 @@ class Control {
   void IndexRoster();
   MetaStore::Transaction Unchanged() const;
   void Remember();
+  void SaveSeen();
 
   Loop& loop_;
   Disk& disk_;

@@ -13,7 +13,6 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kFirstContactLimit = 30 * kSecond;
-constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr Nanos kRecheckPeriod = 100 * kMillisecond;
 
 QueuedBatch Checked(std::string batch) {
@@ -86,9 +85,7 @@ class Sender::Impl {
 
   void Complain(const std::string& address) {
     last_trouble_ = fmt::format("{}: {}", address, network_->Trouble(address));
-    if (SteadyClock() < next_complaint_) return;
-    next_complaint_ = SteadyClock() + kComplaintGap;
-    Log("retrying, after no answer from {}", last_trouble_);
+    if (complaints_.Due(SteadyClock())) Log("retrying, after no answer from {}", last_trouble_);
   }
 
   const bool live_;
@@ -99,7 +96,7 @@ class Sender::Impl {
   std::list<Waiter*> waiters_;
   bool recheck_posted_ = false;
   std::string last_trouble_;
-  Nanos next_complaint_ = 0;
+  Throttle complaints_{10 * kSecond};
 
  public:
   std::optional<Shipper> shipper;

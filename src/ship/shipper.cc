@@ -62,6 +62,9 @@ bool Shipper::Offer(QueuedBatch batch) {
   if ((broken && !batch.header.last) || !HasRoom(batch)) {
     source.numbering.Drop(batch.header);
     dropped_events_ += batch.header.events;
+    if (!broken && drop_warnings_.Due(loop_.Steady())) {
+      Log("the spool is full: dropping batches, and counting their events as lost");
+    }
     return false;
   }
   if (const std::optional<Batch> gap = source.numbering.TakeGap()) {
@@ -129,7 +132,7 @@ void Shipper::Refused(const std::string& error) {
   if (!options_.live) {
     if (!failure_) failure_ = error;
     options_.changed();
-  } else if (std::exchange(last_refusal_, error) != error) {
+  } else if (refusal_warnings_.Due(loop_.Steady())) {
     Log("{}", error);
   }
 }

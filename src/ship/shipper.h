@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/throttle.h"
 #include "ship/cluster_clock.h"
 #include "ship/numbering.h"
 #include "ship/uplink.h"
@@ -83,7 +84,8 @@ class Shipper {
   std::map<StreamId, Source> sources_;
   uint64_t dropped_events_ = 0;
   std::optional<std::string> failure_;
-  std::string last_refusal_;
+  Throttle drop_warnings_{60 * kSecond};
+  Throttle refusal_warnings_{10 * kSecond};
 };
 
 }  // namespace stitch

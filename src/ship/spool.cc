@@ -12,7 +12,6 @@ namespace {
 constexpr std::string_view kMagic = "STSPOOL";
 constexpr uint8_t kVersion = 1;
 constexpr uint64_t kBlockBytes = 4096;
-constexpr Nanos kComplaintGap = 60 * kSecond;
 
 uint64_t Footprint(const SpoolSegment& segment) {
   return (segment.bytes / kBlockBytes + 1) * kBlockBytes;
@@ -67,7 +66,7 @@ std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches) {
 }
 
 void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
-                     std::vector<QueuedBatch>& batches) {
+                   std::vector<QueuedBatch>& batches) {
   WireReader reader(file.view());
   const WireWriter start = StartFile();
   if (reader.Raw(start.size()) != start.view()) throw Error("it is not of this version");
@@ -112,7 +111,7 @@ void Spool::Note(StreamId stream, EarlyOffset early, Task done) {
 void Spool::Write(const std::vector<QueuedBatch>& batches,
                   std::function<void(std::optional<SpoolSegment>)> done) {
   SpoolSegment segment{batches[0].header.stream, batches[0].header.sequence,
-                    batches.back().header.sequence + 1};
+                       batches.back().header.sequence + 1};
   const std::vector<Bytes> parts = EncodeSegment(batches);
   for (const Bytes& part : parts) segment.bytes += part.size();
   Queue(
@@ -184,10 +183,7 @@ void Spool::RunNext() {
         }
       },
       [this, failure] {
-        if (*failure && loop_.Steady() >= next_complaint_) {
-          Log("spool: {}", **failure);
-          next_complaint_ = loop_.Steady() + kComplaintGap;
-        }
+        if (*failure && complaints_.Due(loop_.Steady())) Log("spool: {}", **failure);
         const auto done = std::move(jobs_.front().done);
         jobs_.pop_front();
         if (!jobs_.empty()) RunNext();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/throttle.h"
 #include "event/batch.h"
 #include "runtime/runtime.h"
 
@@ -40,7 +41,7 @@ struct QueuedBatch {
 std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches);
 // Throws Error at the first damage, with the batches before it in `batches`.
 void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
-                     std::vector<QueuedBatch>& batches);
+                   std::vector<QueuedBatch>& batches);
 
 // Does one thing at a time, in the order asked, and calls back on the loop.
 class Spool {
@@ -78,7 +79,7 @@ class Spool {
   std::map<StreamId, Leftover> leftovers_;
   std::deque<Job> jobs_;  // The first is running.
   uint64_t bytes_ = 0;
-  Nanos next_complaint_ = 0;
+  Throttle complaints_{60 * kSecond};
 };
 
 }  // namespace stitch

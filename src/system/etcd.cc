@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "base/throttle.h"
 #include "system/credentials.h"
 #include "system/etcd.pb.h"
 #include "system/event_loop.h"
@@ -14,7 +15,6 @@ namespace {
 constexpr Nanos kDeadline = 1900 * kMillisecond;
 // A read can be asked again, so it gives up on a stalled member early enough to try another.
 constexpr Nanos kReadAttempt = 900 * kMillisecond;
-constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr int kMaxResponseBytes = 64 << 20;
 
 // etcd reads a lone zero byte as the lowest key, and as no end.
@@ -120,9 +120,8 @@ class Etcd final : public MetaStore {
     Job& job = attempt.job;
     if (attempt.status.ok()) return job.done(Decode(attempt.response));
     const Nanos now = loop_.Steady();
-    if (now >= next_complaint_) {
+    if (complaints_.Due(now)) {
       Log("etcd at {} failed: {}", addresses_[attempt.member], attempt.status.error_message());
-      next_complaint_ = now + kComplaintGap;
     }
     if (attempt.member == current_) current_ = (current_ + 1) % members_.size();
     if (job.repeatable && --job.tries_left > 0 && now < job.deadline) return Try(std::move(job));
@@ -134,7 +133,7 @@ class Etcd final : public MetaStore {
   std::vector<Stub> members_;
   size_t current_ = 0;
   std::set<Attempt*> attempts_;
-  Nanos next_complaint_ = 0;
+  Throttle complaints_{10 * kSecond};
 };
 
 }  // namespace

@@ -1,0 +1,68 @@
+"""A real collector while its cluster is away."""
+
+import subprocess
+import sys
+
+import pytest
+
+from lab.cluster import STITCH, Cluster, wait_until
+
+# Sleeps for random times, so that its events do not compress to nothing.
+BUSY = "import random, time\nwhile True: time.sleep(random.random() / 5000)"
+
+
+@pytest.fixture
+def cluster(tracing_works, tmp_path):
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def collect(cluster, tmp_path):
+    started = [subprocess.Popen([sys.executable, "-c", BUSY])]
+
+    def start(*flags):
+        scope = [f"--pid={started[0].pid}", "--host=one", f"--spool={tmp_path}/spool"]
+        command = [STITCH, "collect", f"--cluster={cluster.address}", *scope, *flags]
+        started.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        assert any("tracing as" in line for line in started[-1].stderr)
+        return started[-1]
+
+    yield start
+    for process in started:
+        process.kill()
+        process.wait()
+
+
+def spooled(tmp_path):
+    return list(tmp_path.glob("spool/*.batches"))
+
+
+def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_path):
+    cluster.nodes[0].kill()
+    first = collect()
+    wait_until(lambda: len(spooled(tmp_path)) >= 3, "batches on disk")
+    first.kill()
+    first.wait()
+    cluster.nodes[0].start()
+    second = collect()
+    second.terminate()
+    assert second.wait() == 0
+    audit = cluster.settle()
+    assert audit["lost"]["unclean_end"] == 1
+    assert (audit["lost"]["spool_full"], audit["unmatched"]["malformed"]) == (0, 0)
+    assert audit["acknowledged"] > 1000
+    assert list(tmp_path.glob("spool/*")) == []
+
+
+def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):
+    collector = collect("--spool-size=16K")
+    wait_until(lambda: cluster.json("status")["acknowledged"], "the first batches")
+    cluster.nodes[0].kill()
+    assert any("dropping" in line for line in collector.stderr)
+    cluster.nodes[0].start()
+    collector.terminate()
+    assert collector.wait() == 0
+    audit = cluster.settle()
+    assert audit["lost"]["spool_full"] > 0
+    assert audit["lost"]["unclean_end"] == 0
