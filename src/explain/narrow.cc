@@ -157,7 +157,14 @@ class Narrower {
       }
       hosts -= std::min(hosts, count);
     }
-    if (!items.empty()) SplitLocks(std::move(items), tier);
+    // Two hosts with a different holder each are two incidents, not one of the whole tier.
+    const auto holders = Ranked(items, &Owner::holder);
+    if (IsSync(tier.kind) && holders.size() > 1 && holders[1].second >= kOwnLock * Sum(items)) {
+      SplitHosts(Extract(items, &Owner::holder, holders[0].first), tier);
+      SplitHosts(std::move(items), tier);
+    } else if (!items.empty()) {
+      SplitLocks(std::move(items), tier);
+    }
   }
 
   void SplitLocks(Items items, const Owner& place) {

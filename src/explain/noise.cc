@@ -158,8 +158,10 @@ RiseTest TestRise(const Series& range, const Series& baseline, double percentile
                        Z(SlowSpans(range, span, threshold, percentile),
                          SlowSpans(baseline, span, threshold, percentile), kLeastDispersion)});
   }
+  // A short slow part of a long range was as good as searched for.
+  const Window slow = SlowLength(range, high, percentile);
   const bool lasts = count(least).rate() >= 1 - percentile / 100 &&
-                     (!searched || IsLongOrSteep(SlowLength(range, high, percentile), now, before));
+                     ((!searched && 2 * slow > length) || IsLongOrSteep(slow, now, before));
   test.beyond_noise = test.z >= kLeastZ && (whole || lasts);
   return test;
 }

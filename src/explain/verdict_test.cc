@@ -143,6 +143,20 @@ TEST(Why, SharesARiseBetweenTwoCauses) {
   EXPECT_NEAR(causes.at(1).share, 0.25, 0.03);
 }
 
+TEST(Why, TellsTwoLocksOfOneTierApart) {
+  const auto trouble = [](Nanos, Request& request) {
+    Hop& hop = request.nodes[2].hop;
+    if (hop.host == "ledger-1") hop.actors[1].name = "backup";
+    Workload::Spend(request, 2,
+                    {.duration = 5 * kMillisecond, .kind = Kind::kLock, .lock = 0, .holder = 1});
+  };
+  const Why why({.ledgers = 2}, {.ledgers = 2, .trouble = trouble});
+  std::vector<Cause> causes = why.Causes();
+  causes.resize(2);
+  EXPECT_THAT(causes, ::testing::UnorderedElementsAre(Blames(Kind::kLock, "ledger", "ledger-0"),
+                                                      Blames(Kind::kLock, "ledger", "ledger-1")));
+}
+
 TEST(Why, NamesNoCulpritForNoise) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     const Workload calm{.workers = 2, .rate = 40.0 * seed, .seed = seed};

@@ -1,0 +1,74 @@
+# Naming the culprit
+
+## Chains: who filled the pool
+
+A long lock hold in the ledger leaves a few requests on the lock and many in the queues upstream. In
+a recording with four order workers, 43% of the p99 rise was queue time; behind a throttled disk it
+was over 90%.
+
+The plan was a table for each host's pool, holding the blame of every hop that occupied it. It was
+dropped on paper, for two reasons. It multiplies a summary by the number of hosts. And an average
+over the range dilutes a stall: 16 workers held for 200 ms once in 30 s raise the mean occupancy by
+5%, which is noise.
+
+What was built rests on one observation: the occupants of a stalled pool are slow requests
+themselves. Each row carries its route (gateway, order, ledger), so the slow bands already say what
+was under the order tier. Their time less that of as many ordinary hops is the excess, and the queue
+goes to it. This costs no storage. Its price is that chains go by tier and not by host.
+
+The first version named the right cause in 20 of 30 recorded incidents, counting those that the
+slicer got wrong. The mistakes that were its own:
+
+| Recording | Said | Why | Now |
+|---|---|---|---|
+| PostgreSQL row lock | 99% network | The holder was idle in its transaction, which is "waiting for the network", and 300 ms of such waits took over 4.8 s of lock time | A thread's wait for its own client is no call |
+| Python's interpreter lock | 77% CPU of other threads | The holder was on the CPU, and so, a little, were they | What a holder chooses to do stays with the wait; and a holder's loss must be a 64th of the wait |
+| Holder that calls another tier | 41% on the callee | The holder's own calls are requests, 0.3% of all, and the slowest | Entry tiers are explained apart |
+| Throttled disk | 92% "hung" in a queue | A backlog of 3 s looked like a hang, which overrode the chain | A queue is no hang while finished requests have a cause |
+| Hot lock | 87% lock, 10% run queue | The released waiters all run at once | A small aftermath on the same host belongs to the stall |
+| A request that holds the lock | 79% and 21% | The holder's own sleep stood apart | They are one cause |
+
+A wrong guess: that on-path time light in its request could lose its host. A request that queues for
+3 s and then spends 25 ms on the bad disk has the root cause in under 1% of its time. Each kind is now
+weighed without the waits that it may cause.
+
+## Noise
+
+Counting requests as independent trials makes every burst significant, so the test is a likelihood
+ratio divided by the baseline's overdispersion, with the range's worst second left out.
+
+- Pearson's estimate of the dispersion failed on real data. One start-up window of 11 requests made
+  it so large that a rise from 2 to 45 ms, held for 4 s, scored 1.5 standard deviations. With the mean
+  deviance, and the same test on whole windows beside it, it scores 7.1.
+- The search for a rise was worse than it looked. No calm recording showed it, but in simulated
+  minutes where one window in ten has a burst of 1 to 16 ms, it found a culprit in 50 of 200. The
+  stretch had simply swallowed every large burst, leaving a clean baseline. Asking for either high
+  density or a threefold peak left 22. Multiplying the two, so that a sparse stretch needs a towering
+  peak, left 1.
+- A higher bar in standard deviations for searched ranges (4.5) then only cost a plain incident on a
+  busy machine, and went.
+- On a shared machine, a calm run's p99 does rise when a neighbour takes the CPUs: from 1.7 to 6.4 ms
+  for 2 s in one. No test can call that noise, so a found rise must also be long or steep. A first
+  rule by ratio alone missed a slow disk on one of 200 hosts (15 to 24 ms for 3 s); milliseconds
+  count too now.
+
+The thresholds were set on the first two seeds of the suite and on these simulations.
+
+## Summaries
+
+Every row with its host, thread, lock and holder is nearly unique, so a hash table of them would cost
+a miss for each step. Instead a step that is light in its own request goes into an array by route and
+kind, a heavy one is appended to a vector, and grouping happens once, at encoding. Folding is by band
+of latency, so one host of a thousand survives: it is rare among all requests but heavy among the slow.
+
+By `perf` over `stitch audit --input`, the first version took 0.26 us a hop on the fleet shape and
+0.46 on the lean one. Over 25 minutes of 100 hosts on three stitchers (3 M requests, no ingest at the
+time, a busy 32-vCPU VM), `why` over 15 minutes took 56 to 109 ms, of which the summaries were about
+10 for each period; most of the rest is reading and scanning windows for the baseline.
+
+## Exports outside the stitcher
+
+An exporter inside each stitcher would need a bounded queue, a count of what it dropped and a cursor
+that survives failover. As a client of the question API it needs none of them: the stored results are
+the queue. The price is a pass through JSON on one thread, so a large fleet can export only its slow
+requests.
