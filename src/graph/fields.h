@@ -37,7 +37,7 @@ inline void EncodeEndpoint(const Endpoint& endpoint, WireWriter& out) {
   out.Fixed(endpoint.port);
 }
 
-inline Endpoint DecodeEndpoint(WireReader& in) {
+[[gnu::always_inline]] inline Endpoint DecodeEndpoint(WireReader& in) {
   Endpoint endpoint;
   if (in.Fixed<uint8_t>() == 4) {
     std::memcpy(endpoint.address.data(), kMappedIpv4.data(), 12);

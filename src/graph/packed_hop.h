@@ -39,9 +39,10 @@ class PackedHop {
   static void Encode(const Hop& hop, WireWriter& out);
   // Takes the next hop, checking its prefix alone. Throws Error.
   static PackedHop Read(WireReader& in) {
-    const PackedHop hop(in.Raw(kPrefixBytes).data());
-    if (hop.size() < kPrefixBytes + size_t{hop.calls()} * CallRange::kPackedBytes) Damaged();
-    in.Raw(hop.size() - kPrefixBytes);
+    // No hop is shorter than the long prefix.
+    const PackedHop hop(in.Raw(kLongPrefix).data());
+    if (hop.size() < std::max(hop.body_offset(), kLongPrefix)) Damaged();
+    in.Raw(hop.size() - kLongPrefix);
     return hop;
   }
 
@@ -50,11 +51,11 @@ class PackedHop {
   void Prefetch() const {
     for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(data_ + offset);
   }
-  uint32_t calls() const { return Field<uint32_t>(4); }
-  Link link() const { return {Field<uint64_t>(8), Field<uint32_t>(16)}; }
-  uint64_t checksum() const { return Field<uint64_t>(20); }
+  Link link() const { return {Field<uint64_t>(0), Field<uint32_t>(8)}; }
+  uint64_t checksum() const { return Field<uint64_t>(12); }
+  uint32_t calls() const { return is_long() ? Field<uint32_t>(kShortPrefix) : Field<uint8_t>(20); }
   CallRange call(uint32_t index) const {
-    return CallRange::At(data_ + kPrefixBytes + index * CallRange::kPackedBytes);
+    return CallRange::At(data_ + prefix() + index * CallRange::kPackedBytes);
   }
 
   // These read the first fields of the body. They throw Error, as does Decode.
@@ -71,14 +72,19 @@ class PackedHop {
   void Decode(Hop& hop) const;
 
  private:
-  static constexpr size_t kPrefixBytes = 28;
+  static constexpr size_t kShortPrefix = 23;
+  // For a hop whose size or count of calls the short one cannot hold.
+  static constexpr size_t kLongPrefix = kShortPrefix + 8;
 
   explicit PackedHop(const char* data) : data_(data) {}
   [[noreturn]] static void Damaged();
-  uint32_t size() const { return Field<uint32_t>(0); }
-  std::string_view body() const {
-    return bytes().substr(kPrefixBytes + calls() * CallRange::kPackedBytes);
+  bool is_long() const { return Field<uint16_t>(21) == 0; }
+  size_t prefix() const { return is_long() ? kLongPrefix : kShortPrefix; }
+  uint32_t size() const {
+    return is_long() ? Field<uint32_t>(kShortPrefix + 4) : Field<uint16_t>(21);
   }
+  size_t body_offset() const { return prefix() + size_t{calls()} * CallRange::kPackedBytes; }
+  std::string_view body() const { return bytes().substr(body_offset()); }
   template <typename T>
   T Field(size_t offset) const {
     T value;

@@ -70,6 +70,22 @@ TEST(PackedHopTest, KeepsEveryFieldInTicksOrNot) {
   }
 }
 
+TEST(PackedHopTest, HoldsManyCallsAndActors) {
+  for (const uint32_t count : {6, 7, 255, 256, 20'000}) {
+    Hop hop = FullHop(1);
+    hop.calls.resize(std::min(count, count % 2 == 0 ? 256U : 255U), hop.calls[0]);
+    hop.actors.resize(count, {"far", 1, UINT32_MAX});
+    hop.segments[0].actor = count - 1;
+    WireWriter out;
+    const Hop decoded = RoundTrip(hop, out);
+    EXPECT_EQ(Fields(decoded), Fields(hop));
+    EXPECT_EQ(Fields(decoded.calls.at(hop.calls.size() - 1)), Fields(hop.calls.back()));
+    EXPECT_EQ(Fields(decoded.segments[0]), Fields(hop.segments[0]));
+    EXPECT_EQ(decoded.actors.back().tid, 1);
+    EXPECT_EQ(decoded.actors.back().pid, UINT32_MAX);
+  }
+}
+
 TEST(PackedHopTest, SegmentsAlwaysAddUp) {
   Hop hop = FullHop(1);
   hop.end += 5;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "base/error.h"
@@ -22,9 +23,11 @@ namespace {
 constexpr size_t kFirstBatches = 3;
 constexpr size_t kMaxAnchors = 4096;
 constexpr size_t kMaxSockets = 1 << 18;
-constexpr Nanos kSkewBound = kSkewWindows * kWindowLength;
+// Well within the join's skew bound, which must also cover drift and hops that are filed late.
+constexpr Nanos kTolerance = 200 * kMillisecond;
+static_assert(2 * kTolerance < kSkewWindows * kWindowLength);
 // A smaller difference may be the network's delay, and harms nothing.
-constexpr Nanos kLeastMove = kSkewBound / 10;
+constexpr Nanos kLeastMove = kTolerance / 4;
 
 // Reads a recording from its start, and keeps the anchors with the lowest hashes. Both ends of a
 // connection thus keep the same ones.
@@ -86,8 +89,18 @@ Nanos Median(std::vector<Nanos> values) {
   return *middle;
 }
 
-// For each recording, how far ahead of it each of its peers is, in each sample.
-using Peers = std::vector<std::map<size_t, std::vector<Nanos>>>;
+// How far ahead a peer seems to be. The network's delay adds to it one way, and takes from it the
+// other.
+struct Samples {
+  std::array<std::vector<Nanos>, 2> by_direction;
+
+  Nanos Estimate() const {
+    const auto& [there, back] = by_direction;
+    return std::midpoint(Median(there.empty() ? back : there), Median(back.empty() ? there : back));
+  }
+};
+// For each recording, its peers.
+using Peers = std::vector<std::map<size_t, Samples>>;
 
 Peers FindPeers(const std::deque<Sampler>& samplers) {
   Peers peers(samplers.size());
@@ -98,8 +111,9 @@ Peers FindPeers(const std::deque<Sampler>& samplers) {
       if (other == seen.end()) {
         seen.try_emplace(hash, index, time);
       } else if (const auto [peer, peer_time] = other->second; peer != index) {
-        peers[index][peer].push_back(WrappingDifference(peer_time, time));
-        peers[peer][index].push_back(WrappingDifference(time, peer_time));
+        peers[index][peer].by_direction[hash & 1].push_back(WrappingDifference(peer_time, time));
+        peers[peer][index].by_direction[hash & 1 ? 0 : 1].push_back(
+            WrappingDifference(time, peer_time));
       }
     }
   }
@@ -112,7 +126,7 @@ std::map<size_t, Nanos> GroupOf(size_t first, const Peers& peers) {
   for (std::deque<size_t> queue = {first}; !queue.empty(); queue.pop_front()) {
     for (const auto& [peer, samples] : peers[queue.front()]) {
       if (ahead.contains(peer)) continue;
-      ahead[peer] = WrappingSum(ahead.at(queue.front()), Median(samples));
+      ahead[peer] = WrappingSum(ahead.at(queue.front()), samples.Estimate());
       queue.push_back(peer);
     }
   }
@@ -124,7 +138,7 @@ void Align(const std::map<size_t, Nanos>& group, std::vector<std::optional<Nanos
   offsets.reserve(group.size());
   for (const auto& [index, ahead] : group) offsets.push_back(ahead);
   const auto [least, most] = std::ranges::minmax(offsets);
-  const bool apart = static_cast<uint64_t>(WrappingDifference(most, least)) > kSkewBound;
+  const bool apart = static_cast<uint64_t>(WrappingDifference(most, least)) > kTolerance;
   const Nanos majority = Median(offsets);
   for (const auto& [index, ahead] : group) {
     const Nanos move = WrappingDifference(majority, ahead) / kMillisecond * kMillisecond;

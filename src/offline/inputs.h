@@ -16,7 +16,7 @@ namespace stitch {
 std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::string>& paths);
 
 // What to add to each recording's `clock_offset`, so that hosts that talked to each other agree on
-// the time. All is 0 while they are within the join's skew bound of each other. Otherwise the hosts
+// the time. All is 0 while they are within 200 ms of each other. Otherwise the hosts
 // that differ from the majority are moved, and each move is logged. Throws Error.
 std::vector<Nanos> AlignRecordings(const std::vector<std::filesystem::path>& recordings);
 

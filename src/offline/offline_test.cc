@@ -101,14 +101,14 @@ TEST_F(OfflineTest, TakesRecordingsOfTheSameHostsFromYearsApart) {
 }
 
 TEST_F(OfflineTest, LeavesCloseClocksAlone) {
-  const fs::path skewed = Record("skewed", 900 * kMillisecond);
+  const fs::path skewed = Record("skewed", 180 * kMillisecond);
   EXPECT_THAT(AlignRecordings(DistinctRecordings({skewed})), Each(0));
   EXPECT_EQ(Graphs(*StitchRecordings({skewed})), Graphs(*StitchRecordings({Record("a")})));
 }
 
 TEST_F(OfflineTest, MovesAClockThatIsFarOff) {
   const auto expected = Graphs(*StitchRecordings({Record("a")}));
-  for (const Nanos ahead : {5 * kSecond, -86'400 * kSecond}) {
+  for (const Nanos ahead : {500 * kMillisecond, 5 * kSecond, -86'400 * kSecond}) {
     const fs::path skewed = Record(std::to_string(ahead), ahead);
     const std::vector<Nanos> moves = AlignRecordings(DistinctRecordings({skewed}));
     EXPECT_NEAR(moves[0], -ahead, 10 * kMillisecond);
