@@ -4,6 +4,7 @@
 
 #include "slice/helpers.h"
 #include "slice/inputs.h"
+#include "slice/migrating.h"
 
 namespace stitch::slice {
 namespace {
@@ -14,11 +15,6 @@ constexpr size_t kMaxServing = 4096;
 bool MayTake(const Host& host, const Job& job, const OpenHop& hop) {
   if (job.hop || job.last < hop.read) return false;
   return !job.parent || (hop.serving && BeganAfter(host, job, hop));
-}
-
-// By how much the job's first call is longer than the request.
-int32_t Growth(const Host& host, const Job& job, const OpenHop& hop) {
-  return job.calls.empty() ? 0 : Ahead(host.calls.Find(job.calls[0])->call.size, hop.request_size);
 }
 
 // The input that the reply follows from: the hop's own, unless another suits it better in pace or
@@ -126,6 +122,12 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
 }
 
 void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  if (Migrates(process)) {
+    if (hop.serving) TradeCalls(host, thread, process, hop);
+    MarkOutput(host, thread, *host.jobs.Find(hop.job));
+    return NoteReply(host, thread, hop);
+  }
   Job* job = FindReplyJob(host, thread, hop);
   if (job == nullptr) {
     job = host.jobs.Find(hop.job);
@@ -138,7 +140,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   job->ticket = 0;
 
   if (hop.serving) {
-    if (!job->calls.empty()) host.processes[hop.process].habits.NoteGrowth(Growth(host, *job, hop));
+    if (!job->calls.empty()) process.habits.NoteGrowth(Growth(host, *job, hop));
     SettleHelpers(host, hop);
     AdoptErrand(host, thread, *job);
     if (job->worker != 0) {

@@ -13,6 +13,9 @@ namespace {
 constexpr Nanos kEmitDelay = 150 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
+// A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
+constexpr size_t kBytesPerPart = 10;
+constexpr size_t kMaxParts = 1 << 22;
 
 }  // namespace
 
@@ -27,6 +30,10 @@ HostWindowWriter& Filing::WriterOf(Window window) {
   return writers_[index];
 }
 
+size_t Filing::MemoryBytes() const {
+  return writers_.size() * std::max(parts_, last_parts_) * kBytesPerPart;
+}
+
 void Filing::Stamp(Hop& hop) const {
   hop.host = host_name_;
   hop.clock_offset = clock_offset_;
@@ -35,6 +42,8 @@ void Filing::Stamp(Hop& hop) const {
 void Filing::File(OpenHop& open) {
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;
+  parts_ += 8 + hop->calls.size() * 4 + hop->segments.size();
+  if (parts_ > kMaxParts) return Unmatch(host_, Unmatched::kOverLimit, hop->events);
   Stamp(*hop);
   const Window window = std::min(WindowOf(hop->end + clock_offset_), next_ + kMaxOpenWindows - 1);
   WriterOf(window).AddHop(*hop);
@@ -86,6 +95,7 @@ void Filing::Emit(std::vector<SlicedWindow>& out) {
   writers_.push_back(std::move(writer));
   writers_.pop_front();
   ++next_;
+  last_parts_ = std::exchange(parts_, 0);
 }
 
 void Filing::EmitDue(std::vector<SlicedWindow>& out) {

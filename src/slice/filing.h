@@ -28,10 +28,11 @@ class Filing {
   void EmitAll(std::vector<SlicedWindow>& out);
 
   Window next_window() const { return next_; }
+  size_t MemoryBytes() const;
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    archive(next_, writers_, host_name_, clock_offset_);
+    archive(next_, writers_, host_name_, clock_offset_, parts_, last_parts_);
   }
 
  private:
@@ -47,6 +48,9 @@ class Filing {
   std::deque<HostWindowWriter> writers_;  // From `next_` on.
   std::string host_name_;
   Nanos clock_offset_ = 0;
+  // Hops, calls and segments filed since the last window was emitted, and in the stretch before.
+  size_t parts_ = 0;
+  size_t last_parts_ = 0;
 };
 
 }  // namespace stitch::slice

@@ -149,7 +149,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // none.
   Futex& futex = host.objects[thread.object].futex;
   futex.feed = false;
-  if (futex.by_helpers && futex.shared) return;
+  if ((futex.by_helpers && futex.shared) || Migrates(host.processes[thread.info.process])) return;
   if (IsHelper(waker)) {
     if (!IsHelper(thread) && TakesTasks(host, waker)) ReturnTask(host, waker, thread);
     return;

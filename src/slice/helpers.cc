@@ -1,14 +1,12 @@
 #include "slice/helpers.h"
 
-#include <span>
-
 #include "slice/inputs.h"
 
 namespace stitch::slice {
 namespace {
 
 constexpr Nanos kRoleLasts = 10 * kSecond;
-constexpr size_t kMaxCandidates = 64;
+constexpr size_t kMaxMoves = 16;
 
 size_t CountHelperCalls(const Host& host, const Job& job) {
   size_t count = job.task ? job.calls.size() : 0;
@@ -27,20 +25,21 @@ Job* FindTask(const Host& host, const Job& job, const Test& test) {
   return nullptr;
 }
 
-std::span<const Ref<OpenHop>> Candidates(const Process& process) {
-  return std::span(process.serving).first(std::min(process.serving.size(), kMaxCandidates));
+// Whether the thread that read the request has stayed with it, which a dispatcher does not.
+bool HasOwnThread(Host& host, const OpenHop& hop) {
+  const Thread* reader = host.threads.Find(hop.reader);
+  return reader != nullptr && reader->serving == 1 && reader->inbox == 0 &&
+         (reader->replies || reader->resumed == 0);
 }
 
 // The first job of the oldest request that has had fewer calls from helpers than is usual, or else
-// of the one that has had the fewest. Only a request whose thread waits for it counts.
+// of the one that has had the fewest.
 Job* MostOwed(Host& host, const Process& process, size_t usual) {
   Job* best = nullptr;
   size_t fewest = SIZE_MAX;
-  for (const Ref<OpenHop> ref : Candidates(process)) {
+  for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& hop = *host.hops.Find(ref);
-    const Thread* reader = host.threads.Find(hop.reader);
-    if (reader == nullptr || reader->serving != 1 || (!reader->replies && reader->resumed != 0))
-      continue;
+    if (!HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
     if (count < usual) return &first;
@@ -62,6 +61,8 @@ Job* JobForHelper(Host& host, Thread& thread) {
   process.has_helpers = true;
   const size_t usual = process.habits.helper_calls.Rounded();
   Job* current = CurrentJob(host, thread);
+  const OpenHop* hop = current != nullptr ? HopOf(host, *current) : nullptr;
+  if (hop != nullptr && !HasOwnThread(host, *hop)) return current;
   if (current != nullptr) current->task = true;
   if (usual == 0) return current;
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
@@ -100,11 +101,11 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   const size_t count = CountHelperCalls(host, first);
   process.habits.helper_calls.Add(count);
   if (count == 0) return;
-  for (const Ref<OpenHop> ref : Candidates(process)) {
+  for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop) continue;
     Job& other_first = *host.jobs.Find(other.job);
-    for (size_t moves = 0; moves < kMaxCandidates; ++moves) {
+    for (size_t moves = 0; moves < kMaxMoves; ++moves) {
       Job* busy = FindTask(host, first, [&](const Job& job) {
         return job.waiting > 0 && BeganAfter(host, job, other);
       });

@@ -77,8 +77,8 @@ Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
 // request was read, and that part was for something else.
 void HopBuilder::Gather(const OpenHop& open, Job& root) {
   CollectTree(host_, root, tree_);
-  const bool migrates = host_.processes[open.process].migrates;
-  if (migrates) hop_.flags |= kHopUnsplit;
+  const Process& process = host_.processes[open.process];
+  if (process.uses_uring || Migrates(process)) hop_.flags |= kHopUnsplit;
   for (const Job* job : tree_) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
@@ -92,7 +92,8 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
       if (call.end == 0) call.end = std::max(call.start, work_.end);
       if (call.size == 0 && (call.end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
-      const bool forced = job->sure && job->confirmed && call.answered && call.end <= work_.end;
+      const bool forced = job->sure && process.moves == 0 && job->confirmed && call.answered &&
+                          call.end <= work_.end;
       if (!forced || made.shared) call.evidence = Evidence::kInferred;
       calls_.emplace_back(call, made.thread);
     }

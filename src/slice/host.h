@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "graph/ledger.h"
@@ -159,10 +160,20 @@ struct Process {
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Habits habits;
   bool has_helpers = false;
-  bool migrates = false;  // Its work moves between threads unseen, or does I/O unseen.
+  bool uses_uring = false;
+  int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
   Nanos quiet_time = 0;   // Longer than the pauses seen within its replies.
   Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.
 };
+
+inline constexpr int kMovesToMigrate = 48;
+// Whether its requests move between threads unseen.
+inline bool Migrates(const Process& process) { return process.moves >= kMovesToMigrate; }
+
+// As many of its open requests as are worth comparing.
+inline std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
+  return std::span(process.serving).first(std::min<size_t>(process.serving.size(), 64));
+}
 
 struct Interval {
   Nanos begin = 0;
@@ -178,6 +189,7 @@ struct Host {
   Pool<Job> jobs;
   Pool<OpenCall> calls;
   size_t slices = 0;  // In all jobs.
+  size_t spans = 0;   // In all timelines, as of the last upkeep.
   uint64_t tickets = 0;
   std::vector<Id> unread;      // Sockets that may have arrivals.
   std::vector<Interval> gaps;  // The latest, in order.

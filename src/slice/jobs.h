@@ -34,6 +34,11 @@ inline bool BeganAfter(const Host& host, const Job& job, const OpenHop& hop) {
   return (job.calls.empty() ? job.last : host.calls.Find(job.calls[0])->call.start) >= hop.read;
 }
 
+// By how much the job's first call is longer than the request.
+inline int32_t Growth(const Host& host, const Job& job, const OpenHop& hop) {
+  return job.calls.empty() ? 0 : Ahead(host.calls.Find(job.calls[0])->call.size, hop.request_size);
+}
+
 // Replaces `tree` with the job and all that are under it.
 void CollectTree(const Host& host, Job& root, std::vector<Job*>& tree);
 

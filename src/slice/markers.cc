@@ -69,7 +69,7 @@ void Enter(Host& host, Thread& thread, const Event& event, const Tally& own) {
     MarkPause(host, thread, event.time);
   } else if constexpr (op == Op::kUring) {
     Process& process = host.processes[thread.info.process];
-    process.migrates = true;
+    process.uses_uring = true;
     process.seen = event.time;
   } else if constexpr (op == Op::kFutexWait) {
     Futex& futex = EnterFutexWait(host, thread, event);

@@ -4,6 +4,7 @@
 
 #include "slice/handshake.h"
 #include "slice/inputs.h"
+#include "slice/migrating.h"
 #include "slice/ownership.h"
 #include "slice/socket.h"
 
@@ -158,11 +159,10 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
     EndWait(host, *call, arrived.last);
     call->call.answered = true;
     if (call->thread != thread.id) job.sure = false;
-    if (call->thread != thread.id && thread.reads_requests) {
-      host.processes[thread.info.process].migrates = true;
-    }
+
     if (oldest == nullptr) {
       oldest = &job;
+      NoteAnswer(host.processes[thread.info.process], thread, call->thread != thread.id);
       job.events += std::exchange(socket.events, {});
       MarkInput(host, thread, job, thread.entered);
     }

@@ -2,6 +2,7 @@
 
 #include "slice/helpers.h"
 #include "slice/inputs.h"
+#include "slice/migrating.h"
 
 namespace stitch::slice {
 namespace {
@@ -9,8 +10,7 @@ namespace {
 bool Any(const Job&) { return true; }
 
 // As ChooseJob, for a thread that reads requests and may have several in hand.
-Choice ChooseOnLoop(Host& host, Thread& thread) {
-  Rhythm& rhythm = host.processes[thread.info.process].habits.rhythm;
+Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   Job* const current = CurrentJob(host, thread);
   const bool fanning = current != nullptr && current->waiting > 0 && thread.resumed == 0;
   const Odds fan_out = fanning ? rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
@@ -63,9 +63,12 @@ Choice ChooseJob(Host& host, Thread& thread) {
 }
 
 Job* JobForCall(Host& host, Thread& thread) {
+  Process& process = host.processes[thread.info.process];
+  if (Migrates(process)) return DealCall(host, thread, process);
   if (Job* job = JobForHelper(host, thread)) return job;
-  const auto [job, sure, alone] =
-      thread.serving > 0 ? ChooseOnLoop(host, thread) : ChooseJob(host, thread);
+  const auto [job, sure, alone] = thread.serving > 0
+                                      ? ChooseOnLoop(host, thread, process.habits.rhythm)
+                                      : ChooseJob(host, thread);
   if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     job->sure &= sure && job->thread == thread.id;
@@ -84,7 +87,7 @@ Job* JobForCall(Host& host, Thread& thread) {
     if (!last->hop && !last->confirmed) return last;
     return &AddJob(host, thread, host.jobs.Find(hop->job));
   }
-  if (host.processes[thread.info.process].serving.empty()) return nullptr;
+  if (process.serving.empty()) return nullptr;
   Job& unknown = AddJob(host, thread, nullptr);
   // With no sleep since its last reply, nothing marks where the worker took the next request.
   unknown.sure = thread.resumed != 0 && !thread.reads_requests;

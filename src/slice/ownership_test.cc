@@ -31,6 +31,7 @@ TEST(Ownership, AThreadPerConnectionProvesItsCalls) {
 // The connections that the hop called.
 std::vector<uint64_t> Callees(const Hop& hop) {
   std::vector<uint64_t> callees;
+  callees.reserve(hop.calls.size());
   for (const Call& call : hop.calls) callees.push_back(call.link.connection);
   return callees;
 }

@@ -58,6 +58,7 @@ class Pool {
     }
   }
   size_t size() const { return slots_.size() - free_.size(); }
+  size_t capacity() const { return slots_.size(); }
 
   template <typename Archive>
   void Transfer(Archive& archive) {

@@ -192,6 +192,10 @@ void Slicer::Truncate(std::vector<SlicedWindow>& out) {
   if (!state_->ended) state_->Finish(out);
 }
 
+size_t Slicer::MemoryBytes() const {
+  return sizeof(State) + slice::EstimateMemory(state_->host) + state_->filing.MemoryBytes();
+}
+
 Window Slicer::next_window() const { return state_->filing.next_window(); }
 
 }  // namespace stitch

@@ -13,6 +13,8 @@ constexpr size_t kMaxObjects = 1 << 16;
 constexpr size_t kManyObjects = 1 << 11;
 constexpr size_t kMaxSpans = 3 << 16;
 constexpr size_t kMaxSpansPerTimeline = 1 << 15;
+// In all the lists of inputs, or in all those of arrivals, messages and waiting hops and calls.
+constexpr size_t kMaxListed = 1 << 18;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
@@ -97,11 +99,13 @@ Nanos CutOff(const IdTable<T>& table, size_t limit) {
 
 void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   const Nanos cut_off = CutOff(host.threads, kMaxThreads);
+  size_t listed = 0;
   host.threads.RemoveIf([&](Thread& thread) {
     const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
     if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
     if (doomed) return true;
+    if ((listed += thread.inputs.size()) > kMaxListed) thread.inputs = std::vector<Input>();
     thread.timeline.Forget(horizon);
     timelines.push_back(&thread.timeline);
     if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {
@@ -111,9 +115,16 @@ void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   });
 }
 
+size_t Listed(const Object& object) {
+  const Socket& socket = object.socket;
+  return socket.arrivals.size() + socket.waiting.size() + socket.calls.size() +
+         object.channel.messages.size();
+}
+
 void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   const Nanos cut_off = CutOff(host.objects, kMaxObjects);
   const bool crowded = host.objects.size() > kManyObjects;
+  size_t listed = 0;
   host.objects.RemoveIf([&](Object& object) {
     const Nanos quiet = host.now - object.seen;
     // An idle connection keeps what was learnt of it for much longer than a definition lasts.
@@ -122,7 +133,12 @@ void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
                                                                       : kLapse;
     const bool in_use = host.hops.Find(object.socket.hop) != nullptr ||
                         (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
-    if ((quiet > lapse && !in_use) || object.seen <= cut_off) {
+    std::erase_if(object.channel.messages,
+                  [&](const Message& message) { return host.jobs.Find(message.job) == nullptr; });
+    const size_t lists = Listed(object);
+    listed += lists;
+    if ((quiet > lapse && !in_use) || object.seen <= cut_off ||
+        (lists > 0 && listed > kMaxListed)) {
       Unmatch(host, Unmatched::kBackground, object.socket.events);
       return true;
     }
@@ -135,15 +151,19 @@ void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   });
 }
 
-void LimitHistory(const std::vector<Timeline*>& timelines) {
+// Returns how many spans are left.
+size_t LimitHistory(const std::vector<Timeline*>& timelines) {
   size_t total = 0;
   for (const Timeline* timeline : timelines) total += timeline->size();
   const size_t limit = total <= kMaxSpans ? kMaxSpansPerTimeline
                                           : std::clamp<size_t>(kMaxSpans / timelines.size(), 48,
                                                                kMaxSpansPerTimeline);
+  total = 0;
   for (Timeline* timeline : timelines) {
     while (timeline->size() > limit) timeline->Coarsen();
+    total += timeline->size();
   }
+  return total;
 }
 
 }  // namespace
@@ -154,11 +174,19 @@ void Tidy(Host& host) {
   std::vector<Timeline*> timelines;
   TidyThreads(host, horizon, timelines);
   TidyObjects(host, horizon, timelines);
-  LimitHistory(timelines);
+  host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {
     return process.serving.empty() && host.now - process.seen > (crowded ? 0 : 30 * kLapse);
   });
+}
+
+size_t EstimateMemory(const Host& host) {
+  // Vectors are half empty on average, and a timeline is cut only once half of it is stale.
+  return sizeof host + host.threads.size() * sizeof(Thread) + host.objects.size() * sizeof(Object) +
+         host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
+         host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
+         host.slices * sizeof(Slice) + 3 * host.spans * sizeof(Span);
 }
 
 void SettleLooseEvents(Host& host) {

@@ -16,6 +16,8 @@ inline bool Overflowing(const Host& host) {
 // Forgets history, work and ids that no open or future hop can need.
 void Tidy(Host& host);
 
+size_t EstimateMemory(const Host& host);
+
 // Settles the events that threads and sockets still hold.
 void SettleLooseEvents(Host& host);
 
