@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -187,12 +188,41 @@ def overload(folder: Path, hosts: int) -> Row:
         }
 
 
+def collector_trouble(folder: Path, _: int) -> Row:
+    """Times round trips to a traced echo server. A wrong or missing answer raises an error."""
+    ours, theirs = socket.socketpair()
+
+    def round_trips() -> Row:
+        times = []
+        end = time.monotonic() + 5
+        while (before := time.monotonic()) < end:
+            ours.sendall(b"x")
+            if ours.recv(1) != b"x":
+                raise RuntimeError("the application failed")
+            times.append(1000 * (time.monotonic() - before))
+        return {"count": len(times), "ms": spread(times)}
+
+    with Cluster(folder / "cluster", 1) as cluster, ours, theirs:
+        echo = subprocess.Popen(["cat"], stdin=theirs.fileno(), stdout=theirs.fileno())
+        row = {"untraced": round_trips()}
+        flags = [f"--cluster={cluster.address}", f"--spool={folder}/spool", f"--pid={echo.pid}"]
+        with subprocess.Popen([STITCH, "collect", *flags]) as collector:
+            wait_until(lambda: cluster.json("status")["hosts"], "the collector")
+            row["traced"] = round_trips()
+            collector.send_signal(signal.SIGSTOP)
+            row["frozen"] = round_trips()
+            collector.kill()
+            row["killed"] = round_trips()
+    return row | {"exit_code": echo.wait()}
+
+
 CASES: dict[str, Callable[[Path, int], Row]] = {
     "failover": failover,
     "late-30s": late_host(30),
     "late-10m": late_host(600),
     "late-full-disk": late_host_full_disk,
     "overload": overload,
+    "collector": collector_trouble,
 }
 
 if __name__ == "__main__":

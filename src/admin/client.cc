@@ -15,7 +15,7 @@ constexpr Nanos kTimeout = 10 * kSecond;
 }  // namespace
 
 ClusterClient::ClusterClient(const ClusterAccess& cluster)
-    : addresses_(cluster.addresses), network_(OpenNetwork(*loop_, cluster.security)) {}
+    : addresses_(cluster.addresses), network_(OpenClientNetwork(*loop_, cluster)) {}
 
 ClusterClient::~ClusterClient() { loop_->Stop(); }
 

@@ -54,7 +54,7 @@ Message Reply(Answerer& answerer, const std::string& head) try {
 class ClusterAnswerer : public Answerer {
  public:
   explicit ClusterAnswerer(const ClusterAccess& cluster)
-      : addresses_(cluster.addresses), network_(OpenNetwork(*loop_, cluster.security)) {}
+      : addresses_(cluster.addresses), network_(OpenClientNetwork(*loop_, cluster)) {}
   ~ClusterAnswerer() override { loop_->Stop(); }
 
   Page Ask(const Question& question) override {

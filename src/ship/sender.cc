@@ -26,13 +26,13 @@ class Sender::Impl {
  public:
   explicit Impl(const Options& options)
       : live_(options.live),
-        disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)),
-        network_(OpenNetwork(*loop_, options.cluster.security)) {
+        network_(OpenClientNetwork(*loop_, options.cluster)),
+        disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)) {
     loop_->Await([&] {
-      shipper.emplace(*loop_, *network_, disk_.get(),
-                      Shipper::Options{options.cluster.addresses, options.spool_bytes,
-                                       options.memory_bytes, options.live, [this] { Changed(); },
-                                       [this](const std::string& address) { Complain(address); }});
+      shipper_.emplace(*loop_, *network_, disk_.get(),
+                       Shipper::Options{options.cluster.addresses, options.spool_bytes,
+                                        options.memory_bytes, options.live, [this] { Changed(); },
+                                        [this](const std::string& address) { Complain(address); }});
     });
   }
   ~Impl() { loop_->Stop(); }
@@ -51,6 +51,7 @@ class Sender::Impl {
   }
 
   SystemLoop& loop() { return *loop_; }
+  Shipper& shipper() { return *shipper_; }
 
  private:
   struct Waiter {
@@ -61,8 +62,8 @@ class Sender::Impl {
   bool Settle(Waiter& waiter) {
     std::exception_ptr failure;
     try {
-      if (shipper->failure()) throw Error("{}", *shipper->failure());
-      if (!live_ && !shipper->ever_answered() && !last_trouble_.empty() &&
+      if (shipper_->failure()) throw Error("{}", *shipper_->failure());
+      if (!live_ && !shipper_->ever_answered() && !last_trouble_.empty() &&
           SteadyClock() - started_ > kFirstContactLimit) {
         throw Error("cannot reach the cluster: {}", last_trouble_);
       }
@@ -91,46 +92,36 @@ class Sender::Impl {
   const bool live_;
   const Nanos started_ = SteadyClock();
   const std::unique_ptr<SystemLoop> loop_ = StartLoop();
-  const std::unique_ptr<Disk> disk_;
   const std::unique_ptr<SystemNetwork> network_;
+  const std::unique_ptr<Disk> disk_;
   std::list<Waiter*> waiters_;
   bool recheck_posted_ = false;
   std::string last_trouble_;
   Throttle complaints_{10 * kSecond};
-
- public:
-  std::optional<Shipper> shipper;
+  std::optional<Shipper> shipper_;
 };
 
-Sender::Sender(const Options& options) {
-  if (options.cluster.addresses.empty()) throw UsageError("--cluster names no stitcher");
-  for (const std::string& address : options.cluster.addresses) {
-    CheckAddress(address, options.cluster.security);
-  }
-  impl_ = std::make_unique<Impl>(options);
-}
+Sender::Sender(const Options& options) : impl_(std::make_unique<Impl>(options)) {}
 
 Sender::~Sender() = default;
 
 void Sender::Enroll(const std::vector<BatchHeader>& firsts) {
-  impl_->loop().Await([&] { impl_->shipper->Enroll(firsts); });
-  impl_->Until([&] { return impl_->shipper->enrolled(); });
+  impl_->loop().Await([&] { impl_->shipper().Enroll(firsts); });
+  impl_->Until([&] { return impl_->shipper().enrolled(); });
 }
 
 void Sender::Send(std::string batch) {
   const QueuedBatch queued = Checked(std::move(batch));
-  impl_->Until([&] { return impl_->shipper->HasRoom(queued) && impl_->shipper->Offer(queued); });
+  impl_->Until([&] { return impl_->shipper().HasRoom(queued) && impl_->shipper().Offer(queued); });
 }
 
 bool Sender::Offer(std::string batch) {
   const QueuedBatch queued = Checked(std::move(batch));
-  bool taken = false;
-  impl_->loop().Await([&] { taken = impl_->shipper->Offer(queued); });
-  return taken;
+  return impl_->loop().Get([&] { return impl_->shipper().Offer(queued); });
 }
 
 bool Sender::Drain(Nanos patience) {
-  Shipper& shipper = *impl_->shipper;
+  Shipper& shipper = impl_->shipper();
   bool drained = false;
   uint64_t progress = 0;
   Nanos since = SteadyClock();
@@ -147,9 +138,7 @@ bool Sender::Drain(Nanos patience) {
 }
 
 ShipCounts Sender::counts() const {
-  ShipCounts counts;
-  impl_->loop().Await([&] { counts = impl_->shipper->counts(); });
-  return counts;
+  return impl_->loop().Get([&] { return impl_->shipper().counts(); });
 }
 
 std::filesystem::path DefaultSpool(const std::string& host) {

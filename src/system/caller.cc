@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "system/credentials.h"
+
 namespace stitch {
 
 void Caller::Connect(std::shared_ptr<grpc::Channel> channel) {
@@ -40,7 +42,7 @@ void Caller::Receive(Frame frame) {
 void Caller::Closed() {
   stream_->Finish(&status_, Tag([this](bool) {
     ended_ = true;
-    trouble_ = status_.ok() ? "it closed the connection" : status_.error_message();
+    trouble_ = status_.ok() ? "it closed the connection" : Describe(status_);
     for (auto& [call, pending] : pending_) loop_.CancelTimer(pending.timer);
     for (auto& [call, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
   }));

@@ -8,6 +8,8 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/log.h"
+#include "base/throttle.h"
 
 namespace stitch {
 namespace {
@@ -45,6 +47,15 @@ std::string ReadPem(const Security& security, const char* name) {
   return text.str();
 }
 
+// Anyone who can connect can make gRPC complain, so it gets a short line now and then.
+void LogForGrpc(gpr_log_func_args* entry) {
+  static std::mutex mutex;
+  static Throttle throttle(10 * kSecond);
+  const std::string_view text = entry->message;
+  const std::lock_guard lock(mutex);
+  if (throttle.Due(SteadyClock())) Log("gRPC: {}", text.substr(0, text.find(" {")));
+}
+
 }  // namespace
 
 void PrepareGrpc() {
@@ -52,6 +63,7 @@ void PrepareGrpc() {
   std::call_once(once, [] {
     // The C library's resolver. gRPC's own waits for a name server even for a name in /etc/hosts.
     setenv("GRPC_DNS_RESOLVER", "native", 0);
+    gpr_set_log_function(LogForGrpc);
     // Debian builds Abseil with this check on, and it takes a global lock for each of gRPC's own.
     absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   });
@@ -92,6 +104,17 @@ void AddListener(grpc::ServerBuilder& builder, const std::string& address, const
     credentials = grpc::SslServerCredentials(options);
   }
   builder.AddListeningPort(address, credentials, &port);
+}
+
+std::string Describe(const grpc::Status& status) {
+  const std::string text = status.error_message();
+  if (!text.starts_with("failed to connect to all addresses")) return text;
+  const std::string cause = text.substr(text.rfind(": ") + 2);
+  // A port that accepts and then hangs up is the only sign that one end lacks TLS.
+  const bool hung_up = cause == "Socket closed" || cause.ends_with("reset by peer") ||
+                       text.find("andshake") != std::string::npos;
+  return fmt::format("cannot connect: {}{}", cause,
+                     hung_up ? " (do both ends have --certs from one set, or neither?)" : "");
 }
 
 std::string CallerRole(const grpc::ServerContext& context, const Security& security) {

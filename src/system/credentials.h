@@ -31,6 +31,9 @@ class Dialer {
 void AddListener(grpc::ServerBuilder& builder, const std::string& address, const Security& security,
                  int& port);
 
+// Why a call failed, in words for a user.
+std::string Describe(const grpc::Status& status);
+
 // Without TLS every caller is a stitcher.
 std::string CallerRole(const grpc::ServerContext& context, const Security& security);
 

@@ -121,7 +121,7 @@ class Etcd final : public MetaStore {
     if (attempt.status.ok()) return job.done(Decode(attempt.response));
     const Nanos now = loop_.Steady();
     if (complaints_.Due(now)) {
-      Log("etcd at {} failed: {}", addresses_[attempt.member], attempt.status.error_message());
+      Log("etcd at {} failed: {}", addresses_[attempt.member], Describe(attempt.status));
     }
     if (attempt.member == current_) current_ = (current_ + 1) % members_.size();
     if (job.repeatable && --job.tries_left > 0 && now < job.deadline) return Try(std::move(job));

@@ -123,4 +123,10 @@ std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& sec
   return std::make_unique<GrpcNetwork>(dynamic_cast<EventLoop&>(loop), security);
 }
 
+std::unique_ptr<SystemNetwork> OpenClientNetwork(SystemLoop& loop, const ClusterAccess& cluster) {
+  if (cluster.addresses.empty()) throw UsageError("--cluster names no stitcher");
+  for (const std::string& address : cluster.addresses) CheckAddress(address, cluster.security);
+  return OpenNetwork(loop, cluster.security);
+}
+
 }  // namespace stitch

@@ -61,6 +61,8 @@ class SystemNetwork : public Network {
 
 // Call their methods on the loop. Destroy them after it has stopped, and before it is destroyed.
 std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security);
+// For a client. Throws UsageError at once for an address that it could never call.
+std::unique_ptr<SystemNetwork> OpenClientNetwork(SystemLoop& loop, const ClusterAccess& cluster);
 std::unique_ptr<MetaStore> OpenEtcd(SystemLoop& loop, const ClusterAccess& members);
 std::unique_ptr<MetaStore> OpenLocalMetaStore(Loop& loop, const std::filesystem::path& folder);
 
