@@ -21,7 +21,8 @@ constexpr double kLeastDispersion = 1.5;
 constexpr Window kBurstWindows = kSecond / kWindowLength;
 
 // A single stall counts only when it is far outside all that the baseline saw.
-constexpr Nanos kStallRise = 100 * kMillisecond;
+constexpr Nanos kStallRise = 30 * kMillisecond;
+constexpr Nanos kSearchedStallRise = 100 * kMillisecond;
 constexpr double kStallFactor = 4;
 
 struct Count {
@@ -115,12 +116,13 @@ bool IsLongOrSteep(Window length, Nanos now, Nanos before) {
          seconds * (now - before) >= 10 * kMillisecond;
 }
 
-bool IsStall(Nanos latency, const Series& baseline, double percentile) {
+bool IsStall(Nanos latency, const Series& baseline, double percentile, bool searched) {
   Nanos worst = 0;
   for (const auto& [first, block] : baseline.blocks) {
     worst = std::max(worst, block.Percentile(percentile));
   }
-  return latency - worst >= kStallRise && latency >= kStallFactor * worst;
+  return latency - worst >= (searched ? kSearchedStallRise : kStallRise) &&
+         latency >= kStallFactor * worst;
 }
 
 }  // namespace
@@ -145,7 +147,7 @@ RiseTest TestRise(const Series& range, const Series& baseline, double percentile
   const Window length = SlowLength(range, 0, percentile);
   const double high = std::max(least, std::sqrt(1.0 * before * now));
   const bool whole =
-      (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile);
+      (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile, searched);
   const auto count = [&](double threshold) {
     return whole ? Sum(CountBlocks(range, threshold)) : WithoutWorstSecond(range, threshold);
   };

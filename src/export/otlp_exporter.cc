@@ -107,7 +107,7 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
   if (follow && !question.parameters.contains("range")) range.begin = range.end;
   try {
     exporter.Send(question, range);
-    for (Window next = range.end; follow && !pause(kSecond);) {
+    for (Window next = std::max(range.begin, range.end); follow && !pause(kSecond);) {
       try {
         range = FinalPart(answerer, {});
         // Left to the cluster, which says so if a part has expired while the receiver was away.

@@ -66,7 +66,7 @@ class HttpServer::Listener {
   ~Listener() {
     io_.stop();
     thread_.join();
-    for (asio::thread_pool* pool : {&answers_, &probes_}) {
+    for (asio::thread_pool* pool : {&answers_, &scrapes_, &probes_}) {
       pool->stop();
       pool->join();
     }
@@ -104,7 +104,9 @@ class HttpServer::Listener {
       std::optional<HttpReply> reply = routes_.AnswerAtOnce(request);
       if (!reply) {
         // Slow questions must not make the node look unready or unscraped.
-        asio::thread_pool& pool = request.target.starts_with("/api/") ? answers_ : probes_;
+        asio::thread_pool& pool = request.target.starts_with("/api/")      ? answers_
+                                  : request.target.starts_with("/metrics") ? scrapes_
+                                                                           : probes_;
         reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
       }
       const auto head = HeadOf(*reply, message.version(), message.keep_alive());
@@ -143,7 +145,8 @@ class HttpServer::Listener {
   asio::io_context io_;
   // After `io_`: their waiting jobs hold connections, which must end first.
   asio::thread_pool answers_{kAnswerThreads};
-  asio::thread_pool probes_{2};
+  asio::thread_pool scrapes_{2};
+  asio::thread_pool probes_{1};
   tcp::acceptor acceptor_{io_};
   std::string address_;
   std::thread thread_;

@@ -97,6 +97,28 @@ TEST(Why, ForgetsAnIncidentThatEndedOverAMinuteAgo) {
   EXPECT_EQ(why["causes"], Json::array());
 }
 
+TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
+  FakeResults results;
+  const Workload burst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};
+  results.Add(kCalm, 0, 12).Add(burst, 12, 12.5).Add(kCalm, 12.5, 16);
+  const Json why = results.Why({{"range", "-6s..now"}});
+  EXPECT_EQ(why["causes"], Json::array());
+  const std::string note = why["note"];
+  const size_t range = note.find("--range ") + 8;
+  EXPECT_EQ(
+      results.Why({{"range", note.substr(range, note.size() - range - 1)}})["causes"][0]["kind"],
+      "lock");
+}
+
+TEST(Why, FindsARiseAmongFewRequests) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const Workload calm{.ledgers = 1, .rate = 15, .seed = seed};
+    const Workload locked{.ledgers = 1, .rate = 15, .seed = seed, .hold = 300 * kMillisecond};
+    EXPECT_EQ(FakeResults().Add(calm, 0, 8).Add(locked, 8, 16).Why()["causes"][0]["kind"], "lock")
+        << seed;
+  }
+}
+
 TEST(Why, AnswersWithNoResultsAtAll) {
   EXPECT_EQ(FakeResults().Why()["verdict"], "No request finished in this range");
 }

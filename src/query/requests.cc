@@ -59,7 +59,8 @@ Page ListAll(Results& results, WindowRange range, Nanos least,
         4) {
       throw UsageError("after: \"{}\" is not from an earlier page", Printable(*after));
     }
-    range = {window, std::min(range.end, results.GetExtent().windows.end)};
+    const WindowRange kept = results.GetExtent().windows;
+    range = {std::max(window, kept.begin), std::min(range.end, kept.end)};
   }
   Page page;
   const Nanos deadline = SteadyClock() + kPageTime;

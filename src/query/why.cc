@@ -1,6 +1,7 @@
 // Fills in the periods that a question leaves open, and writes the verdict.
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "explain/periods.h"
 #include "explain/verdict.h"
@@ -61,8 +62,7 @@ class Inquiry {
                      Printable(fmt::to_string(fmt::join(finding.entries, ", "))));
     }
     if (!finding.note.empty()) AddNote(note_, finding.note);
-    if (finding.verdict.causes.empty())
-      HintAtRise(extent_.live || range_ ? finding.periods.range.begin : 0);
+    if (finding.verdict.causes.empty()) HintAtRise(finding);
     if (finding.verdict.range.requests == 0 && extent_.windows.begin < extent_.windows.end) {
       AddNote(note_, fmt::format("There are results for {}.", RangeText(extent_.windows)));
     }
@@ -85,11 +85,23 @@ class Inquiry {
 
   // A short incident is lost in a long range, and one host of a thousand has too few of the
   // requests to move p99.
-  void HintAtRise(Window since) {
+  void HintAtRise(const Finding& finding) {
     constexpr double kTail = 99.9;
+    const WindowRange range = finding.periods.range;
+    const Window since = extent_.live || range_ ? range.begin : 0;
+    const Nanos usual = finding.verdict.baseline.latency;
+    const std::ranges::subrange windows(timeline_.lower_bound(range.begin),
+                                        timeline_.lower_bound(range.end));
     if (const auto part = range_ ? FindRise(timeline_, since, percentile_) : std::nullopt) {
       AddNote(note_,
               fmt::format("The clearest rise here is at --range {}.", RangeText(part->range)));
+    } else if (usual > 0 && finding.verdict.rise > usual && !windows.empty()) {
+      const Window worst = std::ranges::max_element(windows, {}, [&](const auto& window) {
+                             return window.second.Percentile(percentile_);
+                           })->first;
+      const Window half = WindowOf(kSecond / 2);
+      AddNote(note_, fmt::format("To explain its slowest moment all the same, ask with --range {}.",
+                                 RangeText({worst - half, worst + half})));
     } else if (percentile_ < kTail && FindRise(timeline_, since, kTail)) {
       AddNote(note_, fmt::format("p{0} did rise: ask with --percentile {0}.", kTail));
     }
