@@ -1,7 +1,9 @@
 """Connection keys, byte positions and arrivals, as the kernel side reports them."""
 
+import collections
 import ctypes
 import itertools
+import json
 import os
 import select
 import socket
@@ -19,6 +21,14 @@ SYS_READ, SYS_RECVFROM = 0, 45
 def needs(tracepoint):
     if f"without  tracepoint {tracepoint}" in subprocess.getoutput(f"{STITCH} doctor"):
         pytest.skip(f"this kernel has no {tracepoint}")
+
+
+def steer_packets_to(cpu):
+    """In a network namespace of the test's own. They reach that CPU by interrupt."""
+    words = [f"{1 << cpu >> shift & 0xFFFFFFFF:x}" for shift in range(cpu // 32 * 32, -1, -32)]
+    setting = "/sys/class/net/lo/queues/rx-0/rps_cpus"
+    script = f"mount -t sysfs sysfs /sys && echo {','.join(words)} > {setting}"
+    subprocess.run(["unshare", "--mount", "sh", "-c", script], check=True)
 
 
 def connect(listener, host="127.0.0.1"):
@@ -80,13 +90,7 @@ def test_packets_that_interrupt_unix_writes_are_not_lost(record, workload):
     cpus = sorted(os.sched_getaffinity(0))[:2]
 
     def scenario():
-        # Packets are steered to the CPU of the Unix writer, and reach it by interrupt.
-        mask = ",".join(
-            f"{1 << cpus[0] >> shift & 0xFFFFFFFF:x}"
-            for shift in range(cpus[0] // 32 * 32, -1, -32)
-        )
-        steer = f"mount -t sysfs sysfs /sys && echo {mask} > /sys/class/net/lo/queues/rx-0/rps_cpus"
-        subprocess.run(["unshare", "--mount", "sh", "-c", steer], check=True)
+        steer_packets_to(cpus[0])
         os.sched_setaffinity(0, cpus[-1:])
         client, server, _ = tcp_pair()
         for _ in range(3000):
@@ -104,6 +108,18 @@ def test_packets_that_interrupt_unix_writes_are_not_lost(record, workload):
         writer.wait()
     arrivals = {(e["object"]["id"], e["position"]) for e in recorder.trace.find(type="arrive")}
     assert len(arrivals) == 6000 and not recorder.trace.lost
+
+
+def test_keys_agree_when_accept_races_the_first_bytes(workload, tmp_path):
+    def scenario():
+        command = [STITCH, "record", "--output", tmp_path / "a", "--ring-size", "8M"]
+        subprocess.run([*command, "--", workload, "connections", "10000"], check=True)
+
+    in_new_network(scenario)
+    dump = subprocess.check_output([STITCH, "dump", "--json", "--no-events", tmp_path / "a"])
+    sockets = [line for line in map(json.loads, dump.splitlines()) if line.get("kind") == "tcp"]
+    keys = {line["id"]: line["key"] for line in sockets if line["key"] != "0x0"}
+    assert collections.Counter(collections.Counter(keys.values()).values()) == {2: 10000}
 
 
 def test_sockets_out_of_scope_have_no_arrivals(record):

@@ -1,7 +1,10 @@
-// usage: workload locks | uring | unix | calls N | pingpong N | blocked N | spin MILLISECONDS
+// usage: workload locks | uring | unix | calls N | connections N | pingpong N | blocked N | spin
+// MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
+#include <netinet/in.h>
+
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -87,6 +90,49 @@ static void unix_writes(void) {
   }
 }
 
+// To the first or the second of the CPUs that the process may use.
+static void pin(int second) {
+  cpu_set_t allowed, one;
+  sched_getaffinity(getppid(), sizeof(allowed), &allowed);
+  CPU_ZERO(&one);
+  for (int cpu = 0; cpu < CPU_SETSIZE && CPU_COUNT(&one) == 0; cpu++) {
+    if (CPU_ISSET(cpu, &allowed) && second-- == 0) CPU_SET(cpu, &one);
+  }
+  sched_setaffinity(0, sizeof(one), &one);
+}
+
+static void* answer(void* listener) {
+  pin(1);
+  for (char bytes[100];;) {
+    const int connection = accept((long)listener, 0, 0);
+    if (connection < 0) continue;
+    write(connection, bytes, read(connection, bytes, sizeof(bytes)));
+    read(connection, bytes, 1);
+    close(connection);
+  }
+}
+
+// Short ones, whose first bytes come at about the time that they are accepted.
+static void connections(void) {
+  struct sockaddr_in address = {
+      .sin_family = AF_INET, .sin_port = htons(80), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const long listener = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+  bind(listener, (void*)&address, sizeof(address));
+  listen(listener, 100);
+  pthread_t server;
+  pthread_create(&server, 0, answer, (void*)listener);
+  pin(0);
+  for (char bytes[77] = {0}; count > 0; count--) {
+    const int client = socket(AF_INET, SOCK_STREAM, 0);
+    connect(client, (void*)&address, sizeof(address));
+    for (volatile int delay = count * 37 % 3000; delay > 0; delay--) {
+    }
+    write(client, bytes, sizeof(bytes));
+    read(client, bytes, sizeof(bytes));
+    close(client);
+  }
+}
+
 // Mostly in user code, and sometimes in the kernel.
 static void spin(void) {
   while (clock() < count * (CLOCKS_PER_SEC / 1000)) {
@@ -101,6 +147,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "blocked") == 0) blocked();
   if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "unix") == 0) unix_writes();
+  if (strcmp(argv[1], "connections") == 0) connections();
   if (strcmp(argv[1], "spin") == 0) spin();
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);
   if (strcmp(argv[1], "pingpong") == 0) {

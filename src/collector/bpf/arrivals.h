@@ -22,12 +22,8 @@ static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
     if (!object) return 0;
     note_use(object, USE_ACCEPTED);
   }
-  if (!is_settled(object)) settle_socket(sk, object);
-  return object;
-}
 
-static __always_inline bool define_socket(u64 sk, struct object* object) {
-  return object->epoch == epoch || send_object(sk, object, 0);
+  return object;
 }
 
 // `end` is the sequence number after the data, and after a FIN if one has come. A FIN is no data:
@@ -39,9 +35,12 @@ static __always_inline void note_tcp_arrival(u64 sk, u32 end, bool fin) {
   u32 id = take_shortcut(tag, epoch, 0);
   if (id) return emit_arrival(id, end - (u32)tag, true);
   struct object* object = arrival_object(sk, KIND_TCP);
-  if (!object || !object->key || end - object->bytes[IN] == object->arrived) return;
-  object->arrived = end - object->bytes[IN];
-  emit_arrival(object->id, object->arrived, define_socket(sk, object));
+  if (!object) return;
+  bool defined = define_object(sk, object, 0, true);
+  end -= tcp_base(object, IN);
+  if (object->key == 0 || end == object->arrived) return;
+  object->arrived = end;
+  emit_arrival(object->id, end, defined);
 }
 
 // The queue is no longer locked, so a fast reader can make this position too low.
@@ -51,7 +50,7 @@ static __always_inline void note_unix_arrival(u64 sk) {
   if (!object) return;
   u32 bytes = READ(sk_buff, READ(sock, sk, sk_receive_queue.prev), len);
   object->arrived = (queued == 1 ? object->bytes[IN] : object->arrived) + bytes;
-  emit_arrival(object->id, object->arrived, define_socket(sk, object));
+  emit_arrival(object->id, object->arrived, define_object(sk, object, 0, false));
 }
 
 static __always_inline void note_arrival(u64 sk) {

@@ -44,15 +44,24 @@ __noinline int send_object(u64 address, struct object* object, u64 file) {
   return true;
 }
 
+// Sends the definition if it is due. `locked` is as for settle_socket.
+static __always_inline bool define_object(u64 address, struct object* object, u64 file,
+                                          bool locked) {
+  bool changed = !is_settled(object) && settle_socket(address, object, locked);
+  if (changed) object->epoch = 0;
+  return (!changed && object->epoch == epoch) || send_object(address, object, file);
+}
+
 // Notes the object in `target`, with its definition sent if the ring has room.
 static __always_inline void aim(struct target* target, struct object* object, u64 file) {
-  if (!is_settled(object)) settle_socket(target->address, object);
   u32 now = epoch;
+  target->defined = define_object(target->address, object, file, false);
   target->id = object->id;
   target->kind = object->kind;
-  target->defined = object->epoch == now || send_object(target->address, object, file);
-  target->epoch = target->defined && is_settled(object) ? now : 0;
-  target->base = object->bytes[target->direction & 1];
+  bool settled = is_settled(object);
+  barrier();
+  target->epoch = target->defined && settled ? now : 0;
+  target->base = tcp_base(object, target->direction);
 }
 
 static __always_inline struct object* socket_object(u64 sk, u64 inode) {

@@ -179,8 +179,16 @@ struct sk_buff_head {
   struct sk_buff* prev;
   u32 qlen;
 };
+typedef struct spinlock {
+  u32 opaque;
+} spinlock_t;
+typedef struct {
+  spinlock_t slock;
+  int owned;
+} socket_lock_t;
 struct sock {
   struct sock_common __sk_common;
+  socket_lock_t sk_lock;
   struct sk_buff_head sk_receive_queue;
   u16 sk_type, sk_protocol;
   u8 sk_shutdown;

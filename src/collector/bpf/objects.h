@@ -19,7 +19,7 @@ struct object {
   // addresses soon, so entries are overwritten and no close has to be seen.
   u64 token;
   u64 key;       // As in ObjectInfo.
-  u32 bytes[2];  // TCP: the sequence number of the first byte. Others: the bytes so far.
+  u32 bytes[2];  // So far, where we count them. A private futex: its process, in the first.
   s32 calls[2];  // In progress, where we count the bytes.
   union {
     u32 arrived;  // A socket: the position of the last arrival.
@@ -28,7 +28,7 @@ struct object {
   u8 kind;
   bool accepted;
   bool paired;
-  bool exact[2];  // `bytes` can be trusted.
+  bool exact[2];  // `bytes` can be trusted. TCP: `key` can, by the first.
   bool named;     // A file that was locked: its name is sent.
 };
 

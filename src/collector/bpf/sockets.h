@@ -96,29 +96,45 @@ static __always_inline u64 tcp_tag(u64 sk) {
   return (u64)out << 32 | in;
 }
 
-static __always_inline void leave_tcp_shortcut(const struct object* object) {
-  if (object->exact[IN])
-    leave_shortcut((u64)(object->bytes[OUT] - !object->accepted) << 32 | object->bytes[IN], object);
+// The sequence number of the first byte in that direction.
+static __always_inline u32 tcp_base(const struct object* object, u32 direction) {
+  return (direction == IN) == object->accepted ? object->key >> 32 : object->key;
 }
 
-// The socket is not locked, so a reading can tear. It is trusted once two events agree on it.
-static __always_inline void settle_tcp(u64 sk, struct object* object) {
+static __always_inline void leave_tcp_shortcut(const struct object* object) {
+  if (object->exact[IN])
+    leave_shortcut((u64)(tcp_base(object, OUT) - !object->accepted) << 32 | tcp_base(object, IN),
+                   object);
+}
+
+static __always_inline bool is_locked(u64 sk) {
+  u32 spinning = 0;
+  bpf_probe_read_kernel(&spinning, sizeof(spinning), (void*)(sk + OFFSET(sock, sk_lock.slock)));
+  return spinning || BPF_CORE_READ((struct sock*)sk, sk_lock.owned);
+}
+
+// A reading tears if another CPU is taking in a packet. It is exact if the socket's lock is `ours`,
+// or free around two equal readings. Any other only stands in until then, and never replaces one.
+// Returns whether the key changed.
+static __always_inline bool settle_tcp(u64 sk, struct object* object, bool ours) {
   if (READ(sock, sk, sk_max_ack_backlog) != 0) object->accepted = true;
+  bool was_free = !ours && !is_locked(sk);
   u64 key = tcp_key(sk, object->accepted);
-  if (key == 0) return;
-  object->exact[IN] = key == object->key;
-  if (object->exact[IN]) return;
-  object->bytes[IN] = object->accepted ? key >> 32 : key;
-  object->bytes[OUT] = object->accepted ? key : key >> 32;
-  object->key = key;
-  object->epoch = 0;
+  if (key == 0) return false;
+  barrier();
+  if (!ours && !(was_free && key == tcp_key(sk, object->accepted) && !is_locked(sk))) {
+    return __sync_val_compare_and_swap(&object->key, 0, key) == 0;
+  }
+  bool changed = __sync_lock_test_and_set(&object->key, key) != key;
+  object->exact[IN] = true;
+  return changed;
 }
 
 // A Unix connection's key is the client's inode number, which every collector on the machine can
 // see. The server's end shares its listener's name.
-static __always_inline void settle_unix(u64 sk, struct object* object) {
+static __always_inline bool settle_unix(u64 sk, struct object* object) {
   u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)sk, peer);
-  if (!peer) return;
+  if (!peer) return false;
   if (!object->accepted) {
     int sharing = BPF_CORE_READ((struct unix_sock*)sk, addr, refcnt.refs.counter);
     int peer_sharing = BPF_CORE_READ((struct unix_sock*)peer, addr, refcnt.refs.counter);
@@ -127,14 +143,13 @@ static __always_inline void settle_unix(u64 sk, struct object* object) {
   }
   bool peers = object->paired ? peer < sk : object->accepted;
   object->key = socket_inode(peers ? peer : sk);
-  if (object->key) object->epoch = 0;
+  return object->key != 0;
 }
 
-__noinline int settle_socket(u64 sk, struct object* object) {
-  if (!object) return 0;
-  if (object->kind == KIND_TCP) settle_tcp(sk, object);
-  if (object->kind == KIND_UNIX) settle_unix(sk, object);
-  return 0;
+// Returns whether the definition changed. `locked` says that the caller holds the socket's lock.
+__noinline int settle_socket(u64 sk, struct object* object, u32 locked) {
+  if (!object) return false;
+  return object->kind == KIND_TCP ? settle_tcp(sk, object, locked) : settle_unix(sk, object);
 }
 
 static __always_inline bool is_settled(const struct object* object) {
@@ -142,14 +157,16 @@ static __always_inline bool is_settled(const struct object* object) {
                                   : object->kind != KIND_UNIX || object->key != 0;
 }
 
-// An entry that was made before accept has no inode to go by, only its key.
+// An entry that was made before accept has no inode to go by, only its key. Of a TCP key the
+// server's half is compared, which cannot tear before the server has written.
 static __always_inline bool is_entry_of(struct object* object, u64 sk, u64 inode) {
   if (object->token != 0) return object->token == inode;
-  u64 key = object->kind == KIND_TCP
-                ? tcp_key(sk, true)
-                : socket_inode((u64)BPF_CORE_READ((struct unix_sock*)sk, peer));
-  if (object->kind == KIND_TCP && key != object->key) key = tcp_key(sk, true);
-  if (key != object->key && !(object->kind == KIND_UNIX && key == 0)) return false;
+  if (object->kind == KIND_TCP) {
+    if ((u32)tcp_key(sk, true) != (u32)object->key) return false;
+  } else {
+    u64 client = socket_inode((u64)BPF_CORE_READ((struct unix_sock*)sk, peer));
+    if (client != 0 && client != object->key) return false;
+  }
   object->token = inode;
   return true;
 }
