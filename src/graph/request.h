@@ -23,8 +23,8 @@ struct Node {
   uint32_t parent = kNone;                // Index in Request::nodes; parents come first.
   uint32_t call = kNone;                  // Index in the parent's calls.
   Evidence evidence = Evidence::kProven;  // Of the whole link to the parent.
-  Nanos offset = 0;  // From the request's start to the hop's, placed within its call. For display.
-  bool open = false;  // The hop had not ended when the request was settled. Its events are not counted.
+  Nanos offset = 0;   // From the request's start to the hop's, placed within its call. For display.
+  bool open = false;  // It had not ended when the request was settled; its events do not count.
 };
 
 // A stretch of the critical path.

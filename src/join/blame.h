@@ -38,7 +38,9 @@ class Blamer {
   const Served& Callees(Tree::CallRef call) const {
     return served_[cursors_[call.node].first_call + call.call];
   }
-  Served& Callees(Tree::CallRef call) { return served_[cursors_[call.node].first_call + call.call]; }
+  Served& Callees(Tree::CallRef call) {
+    return served_[cursors_[call.node].first_call + call.call];
+  }
   void Resize(size_t nodes);
   void Place(Served& served);
   void Walk(uint32_t node, Nanos from, Nanos to);

@@ -39,7 +39,8 @@ void AddCovers(const CallRange& range, CallId call, Window window, std::vector<C
 }
 
 CoverIndex::CoverIndex(const std::vector<Cover>& covers)
-    : buckets_(covers, covers.size() / 2, [](const Cover& cover) { return Mix(cover.connection); }) {
+    : buckets_(covers, covers.size() / 2,
+               [](const Cover& cover) { return Mix(cover.connection); }) {
   buckets_.EditEach(SortAndTrim);
 }
 

@@ -79,7 +79,8 @@ void GraphsWriter::Flush() {
   }
   const int bound = LZ4_compressBound(block_.size());
   if (std::ssize(compressed_) < bound) compressed_.resize(bound);
-  const int size = LZ4_compress_default(block_.view().data(), compressed_.data(), block_.size(), bound);
+  const int size =
+      LZ4_compress_default(block_.view().data(), compressed_.data(), block_.size(), bound);
   STITCH_CHECK(size > 0);
   out_.Fixed(last_hash_);
   out_.Varint(block_.size());

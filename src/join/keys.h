@@ -40,7 +40,8 @@ inline constexpr CallId kAmbiguousCall = 0;
 // `window` holds the hop that made the call.
 inline CallId IdOf(const TaggedCall& call, Window window) {
   const CallRange& range = call.range;
-  const uint64_t bytes = Mix(range.link.connection, uint64_t{range.size} << 32 | range.link.position);
+  const uint64_t bytes =
+      Mix(range.link.connection, uint64_t{range.size} << 32 | range.link.position);
   return Mix(bytes + (static_cast<uint64_t>(window) << 32 | call.tag)) | uint64_t{1} << 63;
 }
 

@@ -46,7 +46,8 @@ void Tree::Decode(WireReader& in) {
       level_begin = branches.size();
       ++depth;
     }
-    const bool in_order = std::pair(previous.node, previous.call) <= std::pair(link.node, link.call);
+    const bool in_order =
+        std::pair(previous.node, previous.call) <= std::pair(link.node, link.call);
     if (!in_order || depth > kMaxDepth) Damaged();
     previous = link;
     const bool open = in.Fixed<uint8_t>() != 0;

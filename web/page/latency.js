@@ -71,6 +71,7 @@ export function latencyView(route) {
   const chart =
       new HeatmapChart((period, shift) => go({[shift ? 'baseline' : 'range']: rangeText(period)}));
   const opened = new Map();
+  let listed = '';  // The final range whose slowest requests are shown.
   const slots = {
     verdict: slot(el('div'), verdict),
     date: slot(el('span.muted'), (/** @type {string} */ text) => text),
@@ -107,7 +108,10 @@ export function latencyView(route) {
     slots.actions.show(route, rangeText(map), why);
     slots.causes.show(why);
     const slow = {range: rangeText(why.range), slowest: String(SLOWEST)};
-    slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);
+    if (slow.range !== listed) {
+      slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);
+      listed = why.final ? slow.range : '';
+    }
     return true;
   }
   return {title: 'Latency', element, refresh};

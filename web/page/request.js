@@ -22,7 +22,8 @@ function heading(request) {
       el('code.muted', request.id));
   const trace = button(
       'Download for Perfetto',
-      () => download(`requests/${request.id}/trace`, `${request.id}.json`));
+      () => download(`requests/${request.id}/trace`, `${request.id}.json`)
+                .catch(error => fill(trace, error.message)));
   return el(
       'section.card',
       el('h1', `A request to ${hops[0].tier} on ${hops[0].host} took ${duration(latency)}`),
@@ -108,8 +109,11 @@ function path(request) {
   const details = el('div.details');
   const steps = request.path;
   /** @type {(text: string, step: number) => HTMLElement} */
-  const move = (text, step) =>
-      set(button(text, () => choose({hop: steps[step].hop, step})), {disabled: !steps[step]});
+  const move = (text, step) => set(
+      button(text, () => {
+        choose({hop: steps[step].hop, step});
+        [...details.querySelectorAll('button')].find(same => same.textContent === text)?.focus();
+      }), {disabled: !steps[step]});
   /** @param {import('./waterfall.js').Choice} choice */
   function choose(choice) {
     const {hop, step} = choice;
