@@ -224,7 +224,12 @@ def java_pool(run: Run) -> None:
 
 @blocking
 def java_pool_saturated(run: Run) -> None:
-    run.load(middle.java(run, [stores.postgres(run) | {"pool": 2}], workers=3), rate=1500)
+    run.load(
+        middle.java(run, [stores.postgres(run) | {"pool": 2}], workers=3),
+        rate=1500,
+        in_flight=100,
+        failures=True,
+    )
 
 
 @proxied

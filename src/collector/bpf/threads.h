@@ -66,7 +66,8 @@ static __always_inline u32 process_number(u64 task) {
 
 // A global function, so that the verifier walks the inner loop once.
 __noinline int is_scope_root(u64 task) {
-  return process_number(task) == scope.pid &&
+  u32 pid = process_number(task);
+  return pid != 0 && pid == scope.pid &&
          BPF_CORE_READ((struct task_struct*)task, group_leader, start_time) <= scope.started;
 }
 
@@ -105,7 +106,11 @@ static __always_inline bool in_scope_cgroup(u64 task) {
 }
 
 __noinline int in_scope(u64 task) {
-  if (scope.kind == SCOPE_THREAD) return task_number(task, false) == scope.pid;
+  if (scope.kind == SCOPE_THREAD) {
+    // The scope may be cleared meanwhile, and every task of another namespace has the number 0.
+    u32 tid = task_number(task, false);
+    return tid != 0 && tid == scope.pid;
+  }
   u32 pid = process_number(task);
   if (pid == own_pid) return false;
   if (scope.kind == SCOPE_PROCESS) return descends_from_root(task);
