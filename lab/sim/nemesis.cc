@@ -50,7 +50,6 @@ void Nemesis::UndoLater(Task undo) {
   });
 }
 
-// A stitcher may also have ended itself, as it does for a failing disk.
 void Nemesis::RestartLater(Rig::Server& server) {
   UndoLater([&server] {
     if (server.machine.up() || server.gone) return;

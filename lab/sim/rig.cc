@@ -48,12 +48,15 @@ Rig::Server& Rig::AddServer() {
   Server& server = servers.emplace_back(AddMachine(fmt::format("node{}", servers.size())));
   NodeOptions options = options_.node;
   options.address = server.machine.address();
-  options.on_stop = [&server](bool failed, const std::string& message) {
+  options.on_stop = [this, &server](bool failed, const std::string& message) {
     Log("stops: {}", message);
     // One that was cut off while it drained learns only that it is no member.
     server.gone = !failed || (server.draining && message.find("removed") != std::string::npos);
     if (failed) server.stopped = message;
     server.machine.Kill();
+    world.After(kSecond, [this, &server] {
+      if (options_.supervised && !server.gone && !server.machine.up()) server.machine.Restart();
+    });
   };
   options_.prepare(server.machine);
   server.machine.Start([options](sim::Process& process) {

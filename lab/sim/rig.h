@@ -31,7 +31,8 @@ class Rig {
     uint64_t seed = 1;
     int nodes = 3;
     Nanos duration = 15 * kSecond;
-    bool replay = false;  // The streams are a year old, and are sent as fast as they are taken.
+    bool replay = false;      // The streams are a year old, and are sent as fast as they are taken.
+    bool supervised = false;  // A stitcher that ends itself with a failure is started again.
     NodeOptions node;
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
   };

@@ -11,6 +11,8 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr int kMostFailedLoads = 3;
+constexpr size_t kMostUnsealed = 2;
+constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
@@ -33,19 +35,29 @@ Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room
   return reach;
 }
 
+// The block of each window's summed heads. It notes their totals in `settled`.
+Parts AddUp(const Replies<wire::Status>& heads, Nanos now, Settled& settled) {
+  std::vector<Block> blocks;
+  blocks.reserve(heads.each.size());
+  for (const auto& reply : heads.each) blocks.push_back(DecodeBlock(reply.parts));
+  Block sums = SumHeads(blocks);
+  sums.written = now;
+  if (!sums.entries.empty()) settled.first_data = sums.entries[0].window;
+  for (const Entry& entry : sums.entries) settled.ledger += HeadOf(entry).ledger;
+  return EncodeBlock(sums);
+}
+
 }  // namespace
 
-Chain::Chain(Site& site, const Options& options)
+Chain::Chain(Site& site, Options options)
     : site_(site),
-      options_(options),
-      lookahead_(options.provisional ? 0 : kSkewWindows),
-      patience_(kPatience << std::min(options.failures, kMostDoublings)),
+      options_(std::move(options)),
+      lookahead_(options_.provisional ? 0 : kSkewWindows),
+      patience_(kPatience << std::min(options_.failures, kMostDoublings)),
       era_(site.loop.Random() | 1),
       epoch_(site.view.state().epoch()),
       addresses_(LiveAddresses(site.view.state(), true)),
-      next_(options.first),
-      read_before_(options.first),
-      roster_revision_(site.view.state().roster_revision()) {}
+      position_{options_.first, options_.first, site.view.state().roster_revision()} {}
 
 template <typename F>
 auto Chain::IfAlive(F callback) {
@@ -63,32 +75,37 @@ void Chain::Command(const M& method, Addressed<typename M::Request> requests, F 
           }));
 }
 
-void Chain::Advance(Goal goal, Done done) {
-  STITCH_CHECK(!busy());
-  done_ = std::move(done);
-  step_ = {.roster_revision = site_.view.state().roster_revision()};
-  if (!ChooseSources(goal.reach)) return End({});
+bool Chain::CanJoin() const {
+  return !joining_ && joined_.size() < kMostUnsealed && site_.loop.Steady() >= not_before_;
+}
+
+void Chain::Join(Goal goal) {
+  STITCH_CHECK(!std::exchange(joining_, true));
+  plan_ = {.after = {.roster_revision = site_.view.state().roster_revision()},
+           .began = site_.loop.Steady()};
+  if (!ChooseSources(goal.reach)) return Postpone();
   Addressed<wire::MeasureRequest> requests;
-  for (const auto& [address, tenures] : step_.sources) {
+  for (const auto& [address, tenures] : plan_.sources) {
     wire::MeasureRequest request;
     request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
-    *request.mutable_windows() = ToWire(WindowRange{read_before_, goal.reach});
+    *request.mutable_windows() = ToWire(WindowRange{position_.read_before, goal.reach});
     request.set_most(kStepWindows + 1);
     requests.push_back({address, {request}});
   }
   CallAll(site_.network, kMeasure, std::move(requests), patience_,
-          IfAlive([this, goal](const auto& sizes) { Plan(goal, sizes); }));
+          IfAlive([this, goal](const auto& sizes) { Size(goal, sizes); }));
 }
 
 bool Chain::ChooseSources(Window reach) {
   const pb::ControlState& state = site_.view.state();
   for (const pb::Tenure& tenure : state.roster()) {
     const Progress progress = site_.view.ProgressOf(tenure);
-    const bool spent = progress.complete_before >= reach && progress.data_before <= read_before_;
+    const bool spent =
+        progress.complete_before >= reach && progress.data_before <= position_.read_before;
     if (spent || tenure.first_window() >= reach) continue;
     const auto owner = std::ranges::find(state.members(), tenure.owner(), &pb::Member::id);
     if (owner != state.members().end() && owner->live()) {
-      step_.sources[owner->address()].push_back(tenure.id());
+      plan_.sources[owner->address()].push_back(tenure.id());
     } else if (!options_.provisional) {
       return false;
     }
@@ -96,21 +113,22 @@ bool Chain::ChooseSources(Window reach) {
   return true;
 }
 
-void Chain::Plan(Goal goal, const Replies<wire::MeasureReply>& sizes) {
-  if (!sizes.error.empty()) return End({});
+void Chain::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
+  if (!sizes.error.empty()) return Postpone();
   const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 16,
                                   site_.budget.limit(Budget::kResultDisk) / 64});
-  const Window least = std::max(next_, options_.keep_from) + 1;
+  const Window least = std::max(position_.next, options_.keep_from) + 1;
   Window reach = Fit(sizes, goal.reach, room * addresses_.size());
   reach = std::min(std::max(reach, least + lookahead_), goal.reach);
   if (!options_.provisional) {
     // A new owner may not yet have sliced as far as the old one did.
     for (const auto& size : sizes.each) reach = std::min(reach, size.head.complete_before());
   }
-  step_.reach = reach;
-  step_.everything = goal.everything && reach == goal.reach;
-  step_.windows = {next_, step_.everything ? reach : reach - lookahead_};
-  if (step_.windows.end < least) return End({});
+  plan_.after.read_before = reach;
+  plan_.after.drained = goal.everything && reach == goal.reach;
+  plan_.after.next = plan_.after.drained ? reach : reach - lookahead_;
+  plan_.windows = {position_.next, plan_.after.next};
+  if (plan_.windows.end < least) return Postpone();
   begun_ ? Load({}) : Open();
 }
 
@@ -126,10 +144,11 @@ void Chain::Open() {
 }
 
 void Chain::FindResidues() {
-  const WindowRange last{next_ - 1, next_};
+  const WindowRange last{position_.next - 1, position_.next};
   const auto choose = [this, last,
                        spans = site_.catalogs.Spans(Shelf::kResidue, last)](const Atlas& atlas) {
-    if (EndOf(atlas.catalogs.sealed) != next_) return Fail("another node has moved the seal");
+    if (EndOf(atlas.catalogs.sealed) != position_.next)
+      return Fail("another node has moved the seal");
     std::map<std::string, std::vector<Series>> residues;
     size_t missing = 0;
     for (const Span& span : spans) {
@@ -143,7 +162,7 @@ void Chain::FindResidues() {
     if (!LostForGood(atlas)) return Fail("no live node holds a part of the seal's residue");
     Log("every copy of {} parts of the seal's residue is gone: the requests that were open at {} s "
         "will be incomplete, and the audit will not balance",
-        missing, StartOf(next_) / kSecond);
+        missing, StartOf(position_.next) / kSecond);
     Load(residues);
   };
   TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, patience_,
@@ -156,8 +175,8 @@ bool Chain::LostForGood(const Atlas& atlas) {
   auto& [seal, since] = site_.residue_missing;
   const bool all_heard = std::ssize(atlas.nodes) == site_.view.state().members_size() &&
                          std::ranges::none_of(atlas.nodes, &Atlas::Node::unwilling);
-  if (!all_heard || seal != std::pair(next_, epoch_))
-    site_.residue_missing = {{next_, epoch_}, now};
+  if (!all_heard || seal != std::pair(position_.next, epoch_))
+    site_.residue_missing = {{position_.next, epoch_}, now};
   return now - since >= kLostAfter;
 }
 
@@ -167,12 +186,12 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
   common.set_round(++round_);
   common.set_provisional(options_.provisional);
   common.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
-  *common.mutable_windows() = ToWire(WindowRange{read_before_, step_.reach});
-  common.set_residue_window(next_ - 1);
+  *common.mutable_windows() = ToWire(WindowRange{position_.read_before, plan_.after.read_before});
+  common.set_residue_window(position_.next - 1);
   common.set_timeout_ns(patience_);
-  for (const auto& [address, series] : residues) step_.sources[address];
+  for (const auto& [address, series] : residues) plan_.sources[address];
   Addressed<wire::LoadRequest> requests;
-  for (const auto& [address, tenures] : step_.sources) {
+  for (const auto& [address, tenures] : plan_.sources) {
     wire::LoadRequest request = common;
     request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
     if (const auto held = residues.find(address); held != residues.end()) {
@@ -185,7 +204,7 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
           IfAlive([this](const Replies<wire::Status>& replies) {
             failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
             if (failed_loads_ == 0) return Round(true);
-            failed_loads_ < kMostFailedLoads ? End({}) : Fail(replies.error);
+            failed_loads_ < kMostFailedLoads ? Postpone() : Fail(replies.error);
           }));
 }
 
@@ -195,11 +214,10 @@ void Chain::Round(bool first) {
   request.set_round(first ? round_ : ++round_);
   request.set_timeout_ns(patience_);
   if (first) {
-    *request.mutable_begin() = ToWire(step_.windows);
-    request.set_everything(step_.everything);
+    *request.mutable_begin() = ToWire(plan_.windows);
+    request.set_everything(plan_.after.drained);
     begun_ = true;
-    read_before_ = step_.reach;
-    roster_revision_ = step_.roster_revision;
+    position_ = plan_.after;
   }
   Command(kRound, ToEach(addresses_, request), [this](const Replies<wire::RoundReply>& replies) {
     const auto sent = [](const auto& reply) { return reply.head.sent(); };
@@ -208,56 +226,62 @@ void Chain::Round(bool first) {
 }
 
 void Chain::Finish() {
-  const WindowRange kept{std::max(next_, options_.keep_from), step_.windows.end};
+  const WindowRange kept{std::max(plan_.windows.begin, options_.keep_from), plan_.windows.end};
   wire::FinishRequest request;
   request.set_era(era_);
   *request.mutable_windows() = ToWire(kept);
   Command(kFinish, ToEach(addresses_, request), [this, kept](const Replies<wire::Status>& replies) {
-    const auto result = std::make_shared<std::pair<Settled, Parts>>();
-    result->first = {era_, static_cast<uint32_t>(addresses_.size()), kept};
-    const auto sum = [result, replies, now = site_.loop.Wall()] {
-      std::vector<Block> blocks;
-      blocks.reserve(replies.each.size());
-      for (const auto& reply : replies.each) blocks.push_back(DecodeBlock(reply.parts));
-      Block heads = SumHeads(blocks);
-      heads.written = now;
-      auto& [settled, parts] = *result;
-      if (!heads.entries.empty()) settled.first_data = heads.entries[0].window;
-      for (const Entry& entry : heads.entries) settled.ledger += HeadOf(entry).ledger;
-      parts = EncodeBlock(heads);
-    };
-    Attempt(site_.loop, Loop::Pool::kCompute, sum,
-            IfAlive([this, result](const std::string& error) {
-              step_.settled = result->first;
-              error.empty() ? Store(result->second) : Fail(error);
-            }));
+    const auto joined = std::make_shared<Joined>();
+    joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                    plan_.after,
+                    site_.loop.Steady() - plan_.began};
+    Attempt(
+        site_.loop, Loop::Pool::kCompute,
+        [joined, replies, now = site_.loop.Wall()] {
+          joined->heads = AddUp(replies, now, joined->step.settled);
+        },
+        IfAlive([this, joined](const std::string& error) {
+          if (!error.empty()) return Fail(error);
+          joined_.push_back(*joined);
+          joining_ = false;
+          options_.changed();
+        }));
   });
 }
 
-void Chain::Store(Parts heads) {
+std::optional<Chain::Step> Chain::Store() {
+  if (joined_.empty()) return std::nullopt;
+  Joined& oldest = joined_.front();
+  if (oldest.state == Joined::State::kStored) {
+    const Step step = oldest.step;
+    joined_.pop_front();
+    return step;
+  }
+  if (std::exchange(oldest.state, Joined::State::kStoring) == Joined::State::kStoring)
+    return std::nullopt;
   wire::StoreRequest request;
   request.set_era(era_);
   request.set_seal(site_.view.seal().number() + 1);
   request.set_copies(options_.provisional ? 1 : CopiesOf(site_.view.state()));
   request.set_timeout_ns(patience_);
-  Command(kStore, ToEach(addresses_, request, heads), [this](const auto& replies) {
-    for (const auto& reply : replies.each) Raise(step_.settled.wanted, reply.head.wanted());
-    next_ = step_.windows.end;
-    End(step_.settled);
+  Command(kStore, ToEach(addresses_, request, oldest.heads), [this, &oldest](const auto& replies) {
+    for (const auto& reply : replies.each) Raise(oldest.step.settled.wanted, reply.head.wanted());
+    oldest.state = Joined::State::kStored;
+    options_.changed();
   });
+  return std::nullopt;
+}
+
+void Chain::Postpone() {
+  joining_ = false;
+  not_before_ = site_.loop.Steady() + kPostponement;
 }
 
 void Chain::Fail(const std::string& error) {
-  Log("the {} join of window {} failed, and will start again: {}",
-      options_.provisional ? "provisional" : "final", next_, error);
-  broken_ = true;
-  End({});
-}
-
-void Chain::End(std::optional<Settled> settled) {
-  // The callback may drop the chain.
-  const auto alive = shared_from_this();
-  std::exchange(done_, nullptr)(std::move(settled));
+  Log("the {} join failed near window {}, and will start again: {}",
+      options_.provisional ? "provisional" : "final", position_.next, error);
+  failed_ = true;
+  options_.changed();
 }
 
 }  // namespace stitch::results

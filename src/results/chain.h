@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,10 +18,11 @@ struct Goal {
 
 // Paces one partition on each node through consecutive steps, each of a run of windows:
 //
-//   measure -> (open, and find the residues) -> load -> rounds -> finish -> store
+//   join:  measure -> (open, and find the residues) -> load -> rounds -> finish
+//   store: while the next step is joined
 //
 // Only commands and heads pass through here. No call is repeated: after a failure the chain is
-// broken, and a new one starts from the seal. Dropping the last reference abandons a step.
+// broken, and a new one starts from the seal. Dropping the last reference abandons its work.
 class Chain : public std::enable_shared_from_this<Chain> {
  public:
   struct Options {
@@ -29,45 +30,61 @@ class Chain : public std::enable_shared_from_this<Chain> {
     Window first = 0;      // A final chain must start at the seal.
     Window keep_from = 0;  // Earlier windows only warm the partitions up.
     int failures = 0;      // Of the chains just before. Each doubles the timeouts.
+    Task changed;          // What the calls below return may have changed.
   };
-  // Nothing: no window was settled. Unless the chain is now broken, it can try again.
-  using Done = std::function<void(std::optional<Settled>)>;
+  // Where the partitions stand.
+  struct Position {
+    Window next = 0;
+    // Records before this window have been read, from the tenures up to this revision.
+    Window read_before = 0;
+    uint64_t roster_revision = 0;
+    bool drained = false;  // Nothing is open.
+  };
+  struct Step {
+    Settled settled;
+    Position after;
+    Nanos join_time = 0;
+  };
 
-  Chain(Site& site, const Options& options);
+  Chain(Site& site, Options options);
 
-  // Settles as much toward `goal` as one step should, and stores it for the next seal.
-  void Advance(Goal goal, Done done);
+  bool CanJoin() const;
+  // Joins as much toward `goal` as one step should, which may be nothing yet.
+  void Join(Goal goal);
+  // Returns the oldest step once it is stored for the next seal. Until then, it sees to that.
+  std::optional<Step> Store();
 
-  bool busy() const { return done_ != nullptr; }
-  // It failed, or the members have changed.
-  bool Broken() const { return broken_ || site_.view.state().epoch() != epoch_; }
-  Window next() const { return next_; }
-  // Records before this window have been read, from the tenures up to this revision.
-  Window read_before() const { return read_before_; }
-  uint64_t roster_revision() const { return roster_revision_; }
-  bool drained() const { return step_.everything; }
+  const Position& position() const { return position_; }
+  // It has no step under way.
+  bool Idle() const { return !joining_ && joined_.empty(); }
+  bool failed() const { return failed_; }
+  bool Broken() const { return failed_ || site_.view.state().epoch() != epoch_; }
 
  private:
-  struct Step {
+  struct Plan {
     std::map<std::string, std::vector<TenureId>> sources;  // By their owner's address.
-    uint64_t roster_revision = 0;
-    Window reach = 0;
+    Position after;
     WindowRange windows;
-    bool everything = false;
-    Settled settled;
+    Nanos began = 0;
+  };
+  struct Joined {
+    enum class State : uint8_t { kWaiting, kStoring, kStored };
+
+    Step step;
+    Parts heads;
+    State state = State::kWaiting;
   };
 
   bool ChooseSources(Window reach);
-  void Plan(Goal goal, const Replies<wire::MeasureReply>& sizes);
+  void Size(Goal goal, const Replies<wire::MeasureReply>& sizes);
   void Open();
   void FindResidues();
   bool LostForGood(const Atlas& atlas);
   void Load(const std::map<std::string, std::vector<Series>>& residues);
   void Round(bool first);
   void Finish();
-  void Store(Parts heads);
+  void Postpone();
   void Fail(const std::string& error);
-  void End(std::optional<Settled> settled);
   // A callback that does nothing once the chain is gone.
   template <typename F>
   auto IfAlive(F callback);
@@ -82,15 +99,15 @@ class Chain : public std::enable_shared_from_this<Chain> {
   const uint64_t era_;
   const uint64_t epoch_;
   const std::vector<std::string> addresses_;
-  Window next_;
-  Window read_before_;
-  uint64_t roster_revision_;
+  Position position_;
   uint64_t round_ = 0;
   int failed_loads_ = 0;
   bool begun_ = false;
-  bool broken_ = false;
-  Step step_;
-  Done done_;
+  bool joining_ = false;
+  bool failed_ = false;
+  Nanos not_before_ = 0;
+  Plan plan_;
+  std::deque<Joined> joined_;
 };
 
 }  // namespace stitch::results

@@ -25,7 +25,7 @@ uint64_t SegmentBytes(const Budget& budget) {
 bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
   const Front front = Front::Of(view);
   return view.seal().number() == sealed.version() && front.passed.empty() &&
-         !FinalGoal(front, sealed, view.seal().read_before(), kEndOfTime);
+         !FinalGoal(front, PositionOf(view.seal(), sealed), kEndOfTime);
 }
 
 }  // namespace

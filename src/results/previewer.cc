@@ -16,43 +16,41 @@ constexpr int kMostEras = 64;
 
 void Previewer::Poke(const Front& front) {
   const Nanos now = site_.loop.Steady();
-  const Window sealed_before = EndOf(site_.catalogs.sealed);
-  pacer_.Observe(front, sealed_before, now);
+  pacer_.Observe(front, EndOf(site_.catalogs.sealed), now);
+  if (chain_ && chain_->failed()) not_before_ = now + kRetryDelay * std::min(++failures_, 20);
   if (chain_ && chain_->Broken()) chain_.reset();
-  if ((chain_ && chain_->busy()) || now < not_before_) return;
+  while (const auto step = chain_ ? chain_->Store() : std::nullopt) Record(*step);
+  if (chain_ ? chain_->CanJoin() : now >= not_before_) Join(front);
+}
 
+void Previewer::Join(const Front& front) {
+  const Window sealed_before = EndOf(site_.catalogs.sealed);
   const Window clock = WindowOf(site_.loop.Wall());
-  const Window from = std::max(sealed_before, EndOf(site_.catalogs.provisional));
+  const Window from = std::max(
+      {sealed_before, EndOf(site_.catalogs.provisional), chain_ ? chain_->position().next : 0});
   const Window due = pacer_.Due(front, from, clock);
   if (due <= from) return;
 
   const bool skip = due - from > kMostBehind && clock - due < kMostBehind;
-  if (!chain_ || chain_->next() < sealed_before || skip) {
+  if (!chain_ || chain_->position().next < sealed_before || skip) {
     Window keep_from = from - sealed_before <= kRedoWindows ? sealed_before : from;
     if (skip) keep_from = due - kRedoWindows;
     chain_ = std::make_shared<Chain>(
         site_, Chain::Options{.provisional = true,
                               .first = std::max(sealed_before, keep_from - kSkewWindows),
                               .keep_from = keep_from,
-                              .failures = failures_});
+                              .failures = failures_,
+                              .changed = changed_});
   }
-  chain_->Advance({due}, [this, now](const std::optional<Settled>& settled) {
-    if (settled)
-      pacer_.NoteStep(settled->windows.end - settled->windows.begin, site_.loop.Steady() - now);
-    Record(settled);
-  });
+  chain_->Join({due});
 }
 
-void Previewer::Record(const std::optional<Settled>& settled) {
+void Previewer::Record(const Chain::Step& step) {
   changed_();
-  if (!settled) {
-    failures_ += chain_->Broken();
-    not_before_ = site_.loop.Steady() + kRetryDelay * std::clamp(failures_, 1, 20);
-    return;
-  }
   failures_ = 0;
+  pacer_.NoteStep(step.settled.windows.end - step.settled.windows.begin, step.join_time);
   wire::Catalog& catalog = site_.catalogs.provisional;
-  Extend(catalog, *settled);
+  Extend(catalog, step.settled);
   auto& eras = *catalog.mutable_eras();
   while (eras.size() > kMostEras || eras[0].windows().end() <= EndOf(site_.catalogs.sealed)) {
     eras.erase(eras.begin());

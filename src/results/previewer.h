@@ -18,7 +18,8 @@ class Previewer {
   void Stop() { chain_.reset(); }
 
  private:
-  void Record(const std::optional<Settled>& settled);
+  void Record(const Chain::Step& step);
+  void Join(const Front& front);
 
   Site& site_;
   Task changed_;

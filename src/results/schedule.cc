@@ -34,21 +34,24 @@ Front Front::Of(const ClusterView& view) {
   return front;
 }
 
-std::optional<Goal> FinalGoal(const Front& front, const wire::Catalog& sealed, Window read_before,
-                              Window clock) {
-  const Window sealed_before = EndOf(sealed);
+std::optional<Goal> FinalGoal(const Front& front, const Chain::Position& from, Window clock) {
   Window reach = front.lead;
   if (front.passed.empty()) {
-    const bool settled = sealed.drained() || sealed_before == 0;
-    if (settled && reach <= sealed_before) return std::nullopt;
-    reach = std::max({reach, read_before, sealed_before + 1});
+    const bool settled = from.drained || from.next == 0;
+    if (settled && reach <= from.next) return std::nullopt;
+    reach = std::max({reach, from.read_before, from.next + 1});
     if (reach <= clock) return Goal{reach, true};
   } else {
     reach = std::min(reach, front.passed.front());
   }
   reach = std::min(reach, clock + kSkewWindows);
-  if (reach - kSkewWindows <= sealed_before) return std::nullopt;
+  if (reach - kSkewWindows <= from.next) return std::nullopt;
   return Goal{reach};
+}
+
+Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed) {
+  return {
+      .next = seal.sealed_before(), .read_before = seal.read_before(), .drained = sealed.drained()};
 }
 
 void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {

@@ -19,10 +19,10 @@ struct Front {
   Window data_before = 0;
 };
 
-// What a final step may read, if it can settle anything. `read_before` is the seal's, and `clock`
-// is the present window.
-std::optional<Goal> FinalGoal(const Front& front, const wire::Catalog& sealed, Window read_before,
-                              Window clock);
+// What a final step from there may read, if it can settle anything. `clock` is the present window.
+std::optional<Goal> FinalGoal(const Front& front, const Chain::Position& from, Window clock);
+
+Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
 // Decides how far provisional results should go.
 class Pacer {

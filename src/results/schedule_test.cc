@@ -7,38 +7,33 @@ namespace {
 
 constexpr Window kNow = 1000;
 
-wire::Catalog SealedBefore(Window end, bool drained = false) {
-  wire::Catalog catalog;
-  Extend(catalog, {.era = 1, .partitions = 1, .windows = {0, end}});
-  catalog.set_drained(drained);
-  return catalog;
-}
+constexpr Chain::Position kSealed{.next = 100, .read_before = 102};
 
 Front Open(std::vector<Window> passed) { return {passed, passed.back()}; }
 
 TEST(FinalGoal, WaitsUntilTheSlowestHostHasPassedTheLookahead) {
-  EXPECT_FALSE(FinalGoal(Open({102, 500}), SealedBefore(100), 102, kNow));
-  const auto goal = FinalGoal(Open({103, 500}), SealedBefore(100), 102, kNow);
+  EXPECT_FALSE(FinalGoal(Open({102, 500}), kSealed, kNow));
+  const auto goal = FinalGoal(Open({103, 500}), kSealed, kNow);
   EXPECT_EQ(goal->reach, 103);
   EXPECT_FALSE(goal->everything);
 }
 
 TEST(FinalGoal, SealsNothingForHostsThatHaveOnlyEnrolled) {
-  EXPECT_FALSE(FinalGoal({.passed = {500}}, {}, 0, kNow));
+  EXPECT_FALSE(FinalGoal({.passed = {500}}, {}, kNow));
 }
 
 TEST(FinalGoal, NeverPassesTheClock) {
-  EXPECT_EQ(FinalGoal(Open({5000}), SealedBefore(100), 102, kNow)->reach, kNow + kSkewWindows);
-  EXPECT_FALSE(FinalGoal({.lead = kNow + 1}, SealedBefore(100), 102, kNow)->everything);
+  EXPECT_EQ(FinalGoal(Open({5000}), kSealed, kNow)->reach, kNow + kSkewWindows);
+  EXPECT_FALSE(FinalGoal({.lead = kNow + 1}, kSealed, kNow)->everything);
 }
 
 TEST(FinalGoal, SettlesEverythingOnceWhenAllStreamsHaveEnded) {
-  const auto goal = FinalGoal({.lead = 110}, SealedBefore(100), 102, kNow);
+  const auto goal = FinalGoal({.lead = 110}, kSealed, kNow);
   EXPECT_EQ(goal->reach, 110);
   EXPECT_TRUE(goal->everything);
-  EXPECT_FALSE(FinalGoal({.lead = 110}, SealedBefore(110, true), 110, kNow));
+  EXPECT_FALSE(FinalGoal({.lead = 110}, {110, 110, 0, true}, kNow));
   // The last host left with no data, and hops may still be open.
-  EXPECT_TRUE(FinalGoal({}, SealedBefore(100), 102, kNow)->everything);
+  EXPECT_TRUE(FinalGoal({}, kSealed, kNow)->everything);
 }
 
 class PacerTest : public ::testing::Test {

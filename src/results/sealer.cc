@@ -11,23 +11,21 @@ constexpr int kMostDoublings = 5;
 }  // namespace
 
 void Sealer::Poke(const Front& front) {
-  if (proposal_ && !Resolve()) return;
+  if (proposal_) Resolve();
+  CheckChain();
   const pb::Seal& seal = site_.view.seal();
-  if (chain_ && (chain_->Broken() || seal.number() != chain_seal_ ||
-                 Overtaken(chain_->roster_revision(), chain_->read_before()))) {
-    chain_.reset();
+  if (site_.catalogs.sealed.version() != seal.number()) return site_.view.Refresh();
+  // A step is stored only when the one before is sealed, so each block knows its seal's number.
+  if (!proposal_ && chain_) {
+    if (const auto step = chain_->Store()) Seal(*step);
   }
-  if ((chain_ && chain_->busy()) || site_.loop.Steady() < not_before_) return;
+  if (site_.loop.Steady() < not_before_) return;
+  // After a failure an empty seal goes first, since the step may have lacked the space it frees.
+  if (!litter_) Join(front);
+  if (proposal_ || (chain_ && !chain_->Idle())) return;
   wire::Catalog catalog = site_.catalogs.sealed;
-  if (catalog.version() != seal.number()) return site_.view.Refresh();
-
-  const pb::ControlState& state = site_.view.state();
-  const bool enough_nodes = std::ssize(LiveAddresses(state, true)) >= CopiesOf(state);
-  const auto goal = FinalGoal(front, catalog, seal.read_before(), WindowOf(site_.loop.Wall()));
-  // After a failure the empty seal goes first, since the step may have lacked the space it frees.
-  if (goal && enough_nodes && !litter_) return Advance(*goal);
   if (Expire(catalog, wanted_) || litter_) {
-    Propose(std::move(catalog), seal.read_before(), state.roster_revision());
+    Propose(std::move(catalog), seal.read_before(), site_.view.state().roster_revision());
   }
 }
 
@@ -36,32 +34,46 @@ void Sealer::Stop() {
   proposal_.reset();
 }
 
-void Sealer::Advance(Goal goal) {
+void Sealer::CheckChain() {
+  if (!chain_) return;
+  if (chain_->failed()) {
+    not_before_ = site_.loop.Steady() + (kRetryDelay << std::min(++failures_, kMostDoublings));
+  }
+  const Chain::Position& position = chain_->position();
+  if (chain_->Broken() || site_.view.seal().number() != chain_seal_ ||
+      Overtaken(position.roster_revision, position.read_before)) {
+    litter_ |= !chain_->Idle();
+    chain_.reset();
+  }
+}
+
+void Sealer::Seal(const Chain::Step& step) {
+  failures_ = 0;
+  wire::Catalog catalog = site_.catalogs.sealed;
+  Extend(catalog, step.settled);
+  catalog.set_drained(step.after.drained);
+  Want(step.settled.wanted);
+  Expire(catalog, wanted_);
+  Propose(std::move(catalog), step.after.read_before, step.after.roster_revision);
+}
+
+void Sealer::Join(const Front& front) {
+  const pb::ControlState& state = site_.view.state();
+  const pb::Seal& seal = site_.view.seal();
+  if (chain_ ? !chain_->CanJoin() : proposal_ != nullptr) return;
+  if (std::ssize(LiveAddresses(state, true)) < CopiesOf(state)) return;
+  const bool ahead = chain_ && chain_->position().next > seal.sealed_before();
+  const auto goal =
+      FinalGoal(front, ahead ? chain_->position() : PositionOf(seal, site_.catalogs.sealed),
+                WindowOf(site_.loop.Wall()));
+  if (!goal) return;
   if (!chain_) {
-    const pb::Seal& seal = site_.view.seal();
     chain_ = std::make_shared<Chain>(
-        site_, Chain::Options{.first = seal.sealed_before(), .failures = failures_});
+        site_,
+        Chain::Options{.first = seal.sealed_before(), .failures = failures_, .changed = changed_});
     chain_seal_ = seal.number();
   }
-  chain_->Advance(goal, [this](const std::optional<Settled>& settled) {
-    changed_();
-    if (!settled || chain_->Broken() || site_.catalogs.sealed.version() != chain_seal_) {
-      if (settled || chain_->Broken()) {
-        ++failures_;
-        litter_ = true;
-        chain_.reset();
-      }
-      not_before_ = site_.loop.Steady() + (kRetryDelay << std::min(failures_, kMostDoublings));
-      return;
-    }
-    failures_ = 0;
-    wire::Catalog catalog = site_.catalogs.sealed;
-    Extend(catalog, *settled);
-    catalog.set_drained(chain_->drained());
-    Want(settled->wanted);
-    Expire(catalog, wanted_);
-    Propose(std::move(catalog), chain_->read_before(), chain_->roster_revision());
-  });
+  chain_->Join(*goal);
 }
 
 void Sealer::Propose(wire::Catalog catalog, Window read_before, uint64_t roster_revision) {
@@ -76,7 +88,7 @@ void Sealer::Propose(wire::Catalog catalog, Window read_before, uint64_t roster_
   changed_();
 }
 
-bool Sealer::Resolve() {
+void Sealer::Resolve() {
   const pb::Seal& seal = site_.view.seal();
   if (seal.number() >= proposal_->seal.number()) {
     if (seal.payload() == proposal_->seal.payload()) chain_seal_ = seal.number();
@@ -86,7 +98,7 @@ bool Sealer::Resolve() {
     litter_ = true;
     chain_.reset();
   } else {
-    if (proposal_->in_flight || site_.loop.Steady() < not_before_) return false;
+    if (proposal_->in_flight || site_.loop.Steady() < not_before_) return;
     proposal_->in_flight = true;
     site_.view.MoveSeal(proposal_->seal, proposal_->epoch, proposal_->roster_revision,
                         [this, proposal = proposal_](bool moved) {
@@ -94,10 +106,9 @@ bool Sealer::Resolve() {
                           if (!moved) not_before_ = site_.loop.Steady() + kRetryDelay;
                           changed_();
                         });
-    return false;
+    return;
   }
   proposal_.reset();
-  return true;
 }
 
 bool Sealer::Overtaken(uint64_t roster_revision, Window read_before) const {

@@ -29,10 +29,12 @@ class Sealer {
     bool in_flight = false;
   };
 
-  void Advance(Goal goal);
+  void CheckChain();
+  void Seal(const Chain::Step& step);
+  void Join(const Front& front);
   void Propose(wire::Catalog catalog, Window read_before, uint64_t roster_revision);
-  // Follows the proposal until the seal shows whether it won. Returns whether that is known.
-  bool Resolve();
+  // Follows the proposal until the seal shows whether it won.
+  void Resolve();
   // Whether a tenure that the step knew nothing of may have records that it should have read.
   bool Overtaken(uint64_t roster_revision, Window read_before) const;
 

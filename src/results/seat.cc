@@ -58,34 +58,33 @@ Partition::Outbox Seat::Step(Mail mail) {
   return partition_.Step(inbox);
 }
 
-Block Seat::Finish(WindowRange windows) {
-  pieces_ = partition_.Finish();
-  std::erase_if(pieces_, [&](const Piece& piece) { return piece.window < windows.begin; });
-  Block heads{series_, windows};
-  for (const Piece& piece : pieces_) heads.entries.push_back(HeadEntry(piece.window, piece.head));
-  return heads;
+Seat::Output Seat::Finish(WindowRange windows) {
+  Output output{.heads = {series_, windows}, .pieces = partition_.Finish()};
+  std::erase_if(output.pieces, [&](const Piece& piece) { return piece.window < windows.begin; });
+  for (const Piece& piece : output.pieces) {
+    output.heads.entries.push_back(HeadEntry(piece.window, piece.head));
+  }
+  if (!series_.provisional) output.residue = partition_.Residue();
+  return output;
 }
 
-std::vector<Block> Seat::TakeBlocks(const Block& heads) {
-  std::vector<Block> blocks;
-  for (const Shelf shelf : {Shelf::kResidue, Shelf::kKept, Shelf::kGraphs}) {
-    blocks.push_back({series_.On(shelf), heads.windows, heads.written});
-  }
-  const auto add = [&](Shelf shelf, Entry entry) {
-    if (!entry.bytes.empty()) blocks[static_cast<int>(shelf)].entries.push_back(std::move(entry));
+std::vector<Block> Seat::Output::Blocks(const Block& sums) const {
+  const auto on = [&](Shelf shelf, std::vector<Entry> entries) {
+    std::erase_if(entries, [](const Entry& entry) { return entry.bytes.empty(); });
+    std::ranges::sort(entries, {},
+                      [](const Entry& one) { return std::pair(one.window, one.field); });
+    return Block{heads.series.On(shelf), sums.windows, sums.written, std::move(entries)};
   };
-  for (const Entry& head : heads.entries) add(Shelf::kKept, head);
-  for (const Piece& piece : std::exchange(pieces_, {})) {
-    add(Shelf::kKept, {piece.window, Field::kSummary, piece.summary});
-    add(Shelf::kKept, {piece.window, Field::kSlowGraphs, piece.slow_graphs});
-    add(Shelf::kGraphs, {piece.window, Field::kOtherGraphs, piece.other_graphs});
+  std::vector<Entry> kept = sums.entries;
+  std::vector<Entry> graphs;
+  for (const Piece& piece : pieces) {
+    kept.push_back({piece.window, Field::kSummary, piece.summary});
+    kept.push_back({piece.window, Field::kSlowGraphs, piece.slow_graphs});
+    graphs.push_back({piece.window, Field::kOtherGraphs, piece.other_graphs});
   }
-  std::ranges::sort(blocks[static_cast<int>(Shelf::kKept)].entries, {},
-                    [](const Entry& entry) { return std::pair(entry.window, entry.field); });
-  if (series_.provisional) {
-    blocks.erase(blocks.begin());
-  } else {
-    add(Shelf::kResidue, {heads.windows.end - 1, Field::kResidue, partition_.Residue()});
+  std::vector blocks = {on(Shelf::kKept, std::move(kept)), on(Shelf::kGraphs, std::move(graphs))};
+  if (!heads.series.provisional) {
+    blocks.push_back(on(Shelf::kResidue, {{sums.windows.end - 1, Field::kResidue, residue}}));
   }
   return blocks;
 }

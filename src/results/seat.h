@@ -15,16 +15,23 @@ class Seat {
   // What other nodes sent for one round.
   using Mail = std::vector<Letter<wire::DeliverRequest>>;
 
+  struct Output {
+    // The blocks to store. They carry `sums`, the heads of all partitions together, so that any one
+    // partition can list the windows.
+    std::vector<Block> Blocks(const Block& sums) const;
+
+    Block heads;
+    std::vector<Piece> pieces;
+    Bytes residue;
+  };
+
   // `series` names the era and the partition.
   Seat(const Series& series, size_t partitions);
 
   Partition::Outbox Begin(Mail mail, WindowRange windows, bool everything);
   Partition::Outbox Step(Mail mail);
-  // Ends the step, keeps its pieces of `windows`, and returns their heads.
-  Block Finish(WindowRange windows);
-  // The step's blocks, one for each shelf. They carry `heads`, the sums over all partitions, so
-  // that any one partition can list the windows.
-  std::vector<Block> TakeBlocks(const Block& heads);
+  // Ends the step, and drops its pieces of earlier windows than these.
+  Output Finish(WindowRange windows);
 
   size_t MemoryBytes() const { return partition_.MemoryBytes(); }
 
@@ -32,12 +39,11 @@ class Seat {
   Series series_;
   size_t partitions_;
   Partition partition_;
-  std::vector<Piece> pieces_;
 };
 
 void CompressParts(Letter<wire::DeliverRequest>& letter);
 
-// The sum of each window's heads, from the blocks that Seat::Finish returned.
+// The sum of each window's heads, over the partitions.
 Block SumHeads(std::span<const Block> blocks);
 PieceHead HeadOf(const Entry& entry);
 

@@ -18,11 +18,12 @@ TEST(Seat, TakesCompressedRecordsAndStoresABlockOnEachShelf) {
 
   Seat seat({.era = 7}, 1);
   seat.Begin({letter}, {0, 4}, true);
-  const Block heads = seat.Finish({0, 4});
+  const Seat::Output output = seat.Finish({0, 4});
+  const Block& heads = output.heads;
   ASSERT_EQ(heads.entries.size(), 1);
   const Block summed = SumHeads(std::vector{heads, heads});
   EXPECT_EQ(HeadOf(summed.entries[0]).requests, 2);
-  const std::vector<Block> blocks = DecodeBlocks(EncodeBlocks(seat.TakeBlocks(summed)));
+  const std::vector<Block> blocks = DecodeBlocks(EncodeBlocks(output.Blocks(summed)));
   ASSERT_EQ(blocks.size(), 3);
   for (const Block& block : blocks) EXPECT_EQ(block.windows.end, 4);
 }

@@ -1,5 +1,6 @@
 #include "results/worker.h"
 
+#include <deque>
 #include <map>
 
 #include "base/hash.h"
@@ -13,6 +14,7 @@ struct Worker::Member {
   std::vector<std::string> addresses;
   Seat seat;
   std::map<uint64_t, Seat::Mail> mail;  // By round.
+  std::deque<Seat::Output> unstored;
   size_t memory = 0;
   Nanos began = 0;  // The step's rounds.
 };
@@ -224,31 +226,36 @@ void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout
 void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
   gauge_.NoteRounds(site_.loop.Steady() - member->began, site_.loop.Steady());
-  const auto result = std::make_shared<std::pair<Parts, size_t>>();
+  const auto result = std::make_shared<std::pair<Seat::Output, size_t>>();
   Attempt(
       site_.loop, Loop::Pool::kCompute,
       [member, result, windows = FromWire(request.windows())] {
-        result->first = EncodeBlock(member->seat.Finish(windows));
+        result->first = member->seat.Finish(windows);
         result->second = member->seat.MemoryBytes();
       },
       [this, member, result, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        member->unstored.push_back(std::move(result->first));
         member->memory = result->second;
         size_t memory = 0;
         for (const auto& each : members_) memory += each ? each->memory : 0;
         site_.budget.Set(Budget::kResultMemory, memory);
-        respond(error.empty() ? Message{.parts = std::move(result->first)} : Failure(error));
+        respond({.parts = EncodeBlock(member->unstored.back().heads)});
       });
 }
 
 void Worker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {
   const auto member = Find(request.head.era());
   if (request.head.copies() > member->addresses.size()) throw Error("too few nodes for the copies");
+  if (member->unstored.empty()) throw Error("it has no step to store");
+  Seat::Output output = std::move(member->unstored.front());
+  member->unstored.pop_front();
   const auto put = std::make_shared<Letter<wire::PutRequest>>();
   put->head.set_seal(request.head.seal());
   Attempt(
       site_.loop, Loop::Pool::kCompute,
-      [member, put, heads = std::move(request.parts)] {
-        put->parts = EncodeBlocks(member->seat.TakeBlocks(DecodeBlock(heads)));
+      [put, output = std::move(output), sums = std::move(request.parts)] {
+        put->parts = EncodeBlocks(output.Blocks(DecodeBlock(sums)));
       },
       [this, member, put, head = request.head, respond](const std::string& error) {
         if (!error.empty()) return respond(Failure(error));
