@@ -92,7 +92,7 @@ RawStream StreamOf(const Found& found) {
   stream.slicer =
       found.checkpoint.empty()
           ? std::make_unique<Slicer>(found.tenure->first_window(), LostAt(found.tenure->start()))
-          : RestoreSlicer(DecodeCheckpoint(found.checkpoint.view()));
+          : UnpackSlicer(DecodeCheckpoint(found.checkpoint.view()).slicer);
   const bool ended = found.tenure && found.tenure->ending() != pb::NOT_ENDED;
   uint64_t end = found.first_sequence();
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))

@@ -23,10 +23,12 @@ Checkpoint DecodeCheckpoint(std::string_view bytes) {
   return checkpoint;
 }
 
-std::unique_ptr<Slicer> RestoreSlicer(const Checkpoint& checkpoint) {
+std::string PackSlicer(const Slicer& slicer) { return Compress(slicer.Checkpoint()); }
+
+std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed) {
   constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
   std::string bytes;
-  Decompress(checkpoint.slicer, kMaxSlicerBytes, bytes);
+  Decompress(packed, kMaxSlicerBytes, bytes);
   return Slicer::Restore(bytes);
 }
 

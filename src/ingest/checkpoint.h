@@ -11,15 +11,16 @@ namespace stitch {
 
 struct Checkpoint {
   pb::CheckpointHead head;
-  std::string_view slicer;  // Compressed.
+  std::string_view slicer;  // From PackSlicer.
 };
 
 Bytes EncodeCheckpoint(const Checkpoint& checkpoint);
 // The result points into `bytes`. Throws Error.
 Checkpoint DecodeCheckpoint(std::string_view bytes);
 
+std::string PackSlicer(const Slicer& slicer);
 // Throws Error.
-std::unique_ptr<Slicer> RestoreSlicer(const Checkpoint& checkpoint);
+std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed);
 
 // Orders the checkpoints of a tenure.
 inline uint64_t RankOf(const pb::CheckpointHead& head) {

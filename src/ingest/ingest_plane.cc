@@ -66,7 +66,7 @@ void IngestPlane::Tick() {
   uint64_t record_bytes = 0;
   for (const auto& [id, owner] : owners_) {
     owner->Advance();
-    record_bytes += owner->slicing().memory_bytes();
+    record_bytes += owner->slicing().record_bytes();
   }
   context_.budget.Set(Budget::kRecordMemory, record_bytes);
   context_.budget.Set(Budget::kBatchMemory, replicas_.cached_bytes());

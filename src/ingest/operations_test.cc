@@ -59,6 +59,18 @@ TEST(Ingest, AReplayFarLargerThanMemoryAndDiskRunsAtFullSpeed) {
   EXPECT_LE(rig.peak_disk, node.disk / 5 * 2);
 }
 
+TEST(Ingest, SlicersThatDoNotFitInMemoryArePackedAndGiveTheSameRecords) {
+  const auto slicer_memory = [](uint64_t memory) {
+    Rig rig({.nodes = 1, .hosts = 20, .seconds = 6, .node = {.memory = memory}});
+    rig.world.RunFor(5 * kSecond);
+    const uint64_t used = rig.slicer_memory;
+    EXPECT_TRUE(rig.Finish());
+    return used;
+  };
+  const uint64_t unlimited = slicer_memory(1 << 30);
+  EXPECT_LE(slicer_memory(unlimited), unlimited / 4);
+}
+
 TEST(Ingest, AMalformedBatchIsRefusedAndCounted) {
   Rig rig({});
   rig.hosts[0].lag = 5 * kSecond;

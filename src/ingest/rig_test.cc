@@ -189,7 +189,9 @@ void Rig::Tick() {
     peak_disk = std::max(peak_disk, node->disk().UsedBytes());
     if (const Backbone* backbone = BackboneOf(*node)) {
       Observe(*backbone);
-      peak_memory = std::max(peak_memory, node->program<Program>().budget.memory_used());
+      const Budget& budget = node->program<Program>().budget;
+      peak_memory = std::max(peak_memory, budget.used(Budget::kBatchMemory) + budget.used(Budget::kRecordMemory));
+      slicer_memory = budget.used(Budget::kSlicerMemory);
     }
   }
   for (Host& host : hosts) {

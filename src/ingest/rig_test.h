@@ -89,7 +89,8 @@ class Rig {
   std::map<std::string, std::string> stops;  // The message of each node that has stopped itself.
   std::map<TenureId, pb::Tenure> tenures;    // As last seen, also when off the roster.
   std::map<TenureId, std::map<Window, Bytes>> sealed;
-  uint64_t peak_memory = 0;  // Of any one node.
+  uint64_t slicer_memory = 0;  // Of the last node, now.
+  uint64_t peak_memory = 0;  // Of batches and records, on any one node.
   uint64_t peak_disk = 0;
 
  private:

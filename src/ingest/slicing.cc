@@ -1,6 +1,5 @@
 #include "ingest/slicing.h"
 
-#include "base/compress.h"
 #include "base/error.h"
 #include "ingest/checkpoint.h"
 #include "slice/slicer.h"
@@ -18,11 +17,12 @@ constexpr uint64_t kJobBatches = 16;
 }  // namespace
 
 struct Slicing::Job {
-  std::shared_ptr<Slicer> slicer;
+  Engine engine;
   pb::CheckpointHead at;
   bool restore = false;  // The first input is a checkpoint.
   bool truncate = false;
   bool snapshot = false;
+  bool pack = false;
   std::vector<Bytes> inputs;
 
   std::vector<SlicedWindow> windows;
@@ -31,22 +31,27 @@ struct Slicing::Job {
 
   void Run() {
     try {
-      if (restore) slicer = RestoreSlicer(DecodeCheckpoint(inputs.front().view()));
+      std::shared_ptr<Slicer> slicer = std::move(engine.slicer);
+      if (!slicer) {
+        slicer = UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer : engine.packed);
+      }
       for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
       if (truncate && !at.mark().last()) slicer->Truncate(windows);
       at.set_finished(truncate || at.mark().last());
       at.set_next_window(slicer->next_window());
       if (!windows.empty()) at.set_data_before(windows.back().window + 1);
-      if (at.finished()) {
-        at.set_data_before(at.next_window());
-        slicer.reset();
-      } else if (snapshot) {
-        saved = Compress(slicer->Checkpoint());
-      }
+      if (at.finished()) at.set_data_before(at.next_window());
+      engine = at.finished() ? Engine() : PutAway(std::move(slicer));
     } catch (const Error& failure) {
       error = failure.what();
     }
     inputs.clear();
+  }
+
+  Engine PutAway(std::shared_ptr<Slicer> slicer) {
+    if (snapshot || pack) saved = PackSlicer(*slicer);
+    const uint64_t bytes = slicer->MemoryBytes();
+    return pack ? Engine{nullptr, saved, bytes} : Engine{std::move(slicer), {}, bytes};
   }
 };
 
@@ -60,11 +65,13 @@ Slicing::Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, T
       // Streams that start together must not all save at once.
       next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {}
 
+Slicing::~Slicing() { ChargeSlicer(0); }
+
 Progress Slicing::progress() const {
   return {at_.finished() ? kEndOfTime : at_.next_window(), at_.data_before()};
 }
 
-uint64_t Slicing::memory_bytes() const {
+uint64_t Slicing::record_bytes() const {
   return record_bytes_ + (snapshot_ ? snapshot_->slicer.size() : 0);
 }
 
@@ -88,6 +95,17 @@ void Slicing::Charge(int64_t bytes) {
   context_.budget.Add(Budget::kRecordMemory, bytes);
 }
 
+void Slicing::ChargeSlicer(uint64_t bytes) {
+  context_.budget.Add(Budget::kSlicerMemory, bytes - std::exchange(slicer_bytes_, bytes));
+}
+
+bool Slicing::MustPack() const {
+  const uint64_t limit = context_.budget.limit(Budget::kSlicerMemory);
+  const uint64_t others = context_.budget.used(Budget::kSlicerMemory) - slicer_bytes_;
+  // The margin keeps the same slicers unpacked from one batch to the next.
+  return others + engine_.unpacked_bytes > (engine_.slicer ? limit : limit / 8 * 7);
+}
+
 void Slicing::Forget(Window before) {
   while (!records_.empty() && records_.begin()->first < before) {
     Charge(-std::ssize(records_.extract(records_.begin()).mapped()));
@@ -97,7 +115,7 @@ void Slicing::Forget(Window before) {
 void Slicing::Advance(uint64_t limit, bool truncate) {
   if (!running_ && RankOf(copy_.checkpoint()) > RankOf(at_)) {
     // Another owner has been further.
-    slicer_.reset();
+    engine_ = {};
     at_ = copy_.checkpoint();
     replay_before_ = copy_.received().next_sequence();
   }
@@ -134,13 +152,18 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
 
   running_ = true;
   const auto job = std::make_shared<Job>(
-      Job{.slicer = std::move(slicer_), .at = at_, .truncate = truncate, .snapshot = snapshot});
+      Job{.at = at_, .truncate = truncate, .snapshot = snapshot, .pack = MustPack()});
   *job->at.mutable_mark() = copy_.MarkAt(end);
-  if (!job->slicer && copy_.checkpoint_location().segment) {
-    job->restore = true;
-    inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
-  } else if (!job->slicer) {
-    job->slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
+  // Charged now, so that the slicers that start before this job ends see the change.
+  if (!job->pack || engine_.slicer) ChargeSlicer(job->pack ? 0 : engine_.unpacked_bytes);
+  job->engine = std::exchange(engine_, {});
+  if (!job->engine.slicer && job->engine.packed.empty()) {
+    job->restore = copy_.checkpoint_location().segment != nullptr;
+    if (job->restore) {
+      inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
+    } else {
+      job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
+    }
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
@@ -155,7 +178,8 @@ void Slicing::Sliced(Job& job) {
     return context_.control.Stop(true, fmt::format("cannot restore a slicer: {}", job.error));
   }
   running_ = false;
-  slicer_ = std::move(job.slicer);
+  engine_ = std::move(job.engine);
+  ChargeSlicer(engine_.slicer ? engine_.unpacked_bytes : engine_.packed.size());
   at_ = job.at;
   for (SlicedWindow& sliced : job.windows) {
     Charge(std::ssize(sliced.records));

@@ -21,6 +21,7 @@ class Slicing {
  public:
   // `tenure` is kept up to date by the caller. `changed` is called when a job has ended.
   Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed);
+  ~Slicing();
 
   // Starts whatever is due. Batches before `limit` may be sliced; with `truncate`, none follows.
   void Advance(uint64_t limit, bool truncate);
@@ -29,10 +30,16 @@ class Slicing {
   Progress progress() const;
   // The records of the first `most` open windows in the range that have any.
   std::map<Window, Blob> Records(WindowRange windows, size_t most) const;
-  uint64_t memory_bytes() const;
+  uint64_t record_bytes() const;
 
  private:
   struct Job;
+  // A slicer between jobs. Those that do not fit in memory are packed, which costs only CPU.
+  struct Engine {
+    std::shared_ptr<Slicer> slicer;
+    std::string packed;
+    uint64_t unpacked_bytes = 0;
+  };
   struct Snapshot {
     pb::CheckpointHead head;
     std::string slicer;
@@ -40,6 +47,8 @@ class Slicing {
   };
 
   void Charge(int64_t bytes);
+  void ChargeSlicer(uint64_t bytes);
+  bool MustPack() const;
   void Forget(Window before);
   bool Pressed() const;
   bool SnapshotDue() const;
@@ -53,8 +62,9 @@ class Slicing {
   Task changed_;
   Lifetime lifetime_;
 
-  // Null while a job has it, and before the first job after a start from the copy's checkpoint.
-  std::shared_ptr<Slicer> slicer_;
+  // Empty while a job has it, and before the first job after a start from the copy's checkpoint.
+  Engine engine_;
+  uint64_t slicer_bytes_ = 0;  // As charged to the budget.
   pb::CheckpointHead at_;
   bool running_ = false;
   uint64_t replay_before_;  // Earlier batches were on disk before this slicer began.

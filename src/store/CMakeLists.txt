@@ -1,1 +1,1 @@
-stitch_library(store DEPS runtime)
+stitch_library(store DEPS runtime TEST_DEPS sim)

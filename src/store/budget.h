@@ -13,16 +13,17 @@ class Budget {
   enum Account : uint8_t {
     kBatchMemory,   // Batches on their way to disk, to a peer or to a slicer.
     kRecordMemory,  // Sliced records of open windows, and checkpoints that are not stored yet.
+    kSlicerMemory,
     kResultMemory,  // The join, provisional results, caches and queries.
     kLogDisk,       // Batches, checkpoints and spilled records.
     kResultDisk,
   };
 
-  // The memory that no account has is for slicers, sockets and the allocator.
+  // The memory that no account has is for sockets and the allocator.
   Budget(uint64_t memory, uint64_t disk)
       : memory_(memory),
         disk_(disk),
-        limits_{memory / 8, memory / 8, memory / 8 * 3, disk / 5 * 2, disk / 5 * 3} {}
+        limits_{memory / 16, memory / 8, memory / 4, memory / 8 * 3, disk / 5 * 2, disk / 5 * 3} {}
 
   uint64_t limit(Account account) const { return limits_[account]; }
   uint64_t used(Account account) const { return used_[account]; }
