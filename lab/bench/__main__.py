@@ -58,7 +58,9 @@ def measure(case: str, options: argparse.Namespace, scratch: Path) -> Json:
             "bytes_per_event": round(row.pop("bytes") / row["events"], 2),
             "m_events_per_cpu_s": round(row["events"] / cpu / 1e6, 2),
         }
-        return {"case": case} | row | check(cluster.address, folder, row["events"])
+        return (
+            {"case": case} | row | check(cluster.address, folder, row["events"], not options.quick)
+        )
 
 
 def main() -> int:
@@ -70,6 +72,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--incident", default="lock", help="as for `stitch-lab fleet`")
     parser.add_argument("--truth-every", type=int, default=1, help="grade one request in so many")
+    parser.add_argument("--quick", action="store_true", help="check the audit and verdict alone")
     parser.add_argument("--inputs", type=Path, help="keep recordings here, and use them again")
     options = parser.parse_args()
     right = True

@@ -22,17 +22,16 @@ def stream_requests(address: str) -> Iterator[Json]:
         raise RuntimeError("stitch requests failed")
 
 
-def check(address: str, folder: Path, events: int) -> Json:
+def check(address: str, folder: Path, events: int, graphs: bool) -> Json:
     """`right` is whether the promises held; the share of exact graphs stands beside it."""
     source = Source("--cluster", address)
     truth = Truth.load(folder)
     audit = source.one("audit")
-    counts = score_graphs(truth, stream_requests(address)).counts
+    counts = score_graphs(truth, stream_requests(address) if graphs else []).counts
     verdict = judge(truth, source.one("why"))
     whole = audit["balanced"] and audit["acknowledged"] == events and audit["open"] == 0
-    return {
-        "graded": counts["requests"],
-        "exact": percent(counts["exact"], counts["requests"]),
+    exact = percent(counts["exact"], counts["requests"])
+    return ({"graded": counts["requests"], "exact": exact} if graphs else {}) | {
         "verdict": "right" if verdict.right else f"WRONG: {verdict.detail}",
         "right": whole and verdict.right and not counts["wrong_proven"] + counts["bad_sums"],
     }
