@@ -78,7 +78,8 @@ class WireReader {
     requires std::has_unique_object_representations_v<T>
   T Fixed() {
     T value;
-    std::memcpy(&value, Raw(sizeof value).data(), sizeof value);
+    const std::string_view bytes = Raw(sizeof value);
+    std::memcpy(&value, bytes.data(), bytes.size());
     return value;
   }
   [[gnu::always_inline]] uint64_t Varint() {

@@ -19,16 +19,15 @@ struct CallRange {
 
   static constexpr size_t kPackedBytes = 16;
   void Encode(WireWriter& out) const;
-  static CallRange At(const char* packed) {
-    CallRange range;
-    std::memcpy(&range.link.connection, packed, 8);
-    std::memcpy(&range.link.position, packed + 8, 4);
-    std::memcpy(&range.size, packed + 12, 4);
-    range.answered = (range.size & 1) != 0;
-    range.size >>= 1;
-    return range;
+  static CallRange Decode(WireReader& in) {
+    const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    const auto size = in.Fixed<uint32_t>();
+    return {link, size >> 1, (size & 1) != 0};
   }
-  static CallRange Decode(WireReader& in) { return At(in.Raw(kPackedBytes).data()); }
+  static CallRange Decode(std::string_view packed) {
+    WireReader in(packed);
+    return Decode(in);
+  }
 };
 
 // A view of one packed hop.
@@ -40,7 +39,7 @@ class PackedHop {
   // Takes the next hop, checking its prefix alone. Throws Error.
   static PackedHop Read(WireReader& in) {
     // No hop is shorter than the long prefix.
-    const PackedHop hop(in.Raw(kLongPrefix).data());
+    const PackedHop hop(in.Raw(kLongPrefix));
     if (hop.size() < std::max(hop.body_offset(), kLongPrefix)) Damaged();
     in.Raw(hop.size() - kLongPrefix);
     return hop;
@@ -55,7 +54,8 @@ class PackedHop {
   uint64_t checksum() const { return Field<uint64_t>(12); }
   uint32_t calls() const { return is_long() ? Field<uint32_t>(kShortPrefix) : Field<uint8_t>(20); }
   CallRange call(uint32_t index) const {
-    return CallRange::At(data_ + prefix() + index * CallRange::kPackedBytes);
+    return CallRange::Decode(
+        {data_ + prefix() + index * CallRange::kPackedBytes, CallRange::kPackedBytes});
   }
 
   // These read the first fields of the body. They throw Error, as does Decode.
@@ -76,7 +76,7 @@ class PackedHop {
   // For a hop whose size or count of calls the short one cannot hold.
   static constexpr size_t kLongPrefix = kShortPrefix + 8;
 
-  explicit PackedHop(const char* data) : data_(data) {}
+  explicit PackedHop(std::string_view prefix) : data_(&prefix.front()) {}
   [[noreturn]] static void Damaged();
   bool is_long() const { return Field<uint16_t>(21) == 0; }
   size_t prefix() const { return is_long() ? kLongPrefix : kShortPrefix; }

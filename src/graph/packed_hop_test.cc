@@ -115,7 +115,7 @@ TEST(HostWindowTest, SurvivesACheckpoint) {
   const HostWindow window = HostWindow::Decode(bytes);
   EXPECT_EQ(window.ledger.lost[1], 3);
   EXPECT_EQ(window.servers, std::vector{FullHop(1).server});
-  EXPECT_EQ(CallRange::At(window.open_calls.data()).size, 7);
+  EXPECT_EQ(CallRange::Decode(window.open_calls).size, 7);
 }
 
 TEST(HostWindowTest, RefusesAnotherVersionAndAnyCut) {

@@ -77,10 +77,10 @@ void GraphsWriter::Flush() {
     out_.Fixed(kVersion);
     out_.Signed(window_);
   }
-  const int bound = LZ4_compressBound(block_.size());
+  const std::string_view block = block_.view();
+  const int bound = LZ4_compressBound(block.size());
   if (std::ssize(compressed_) < bound) compressed_.resize(bound);
-  const int size =
-      LZ4_compress_default(block_.view().data(), compressed_.data(), block_.size(), bound);
+  const int size = LZ4_compress_default(block.data(), compressed_.data(), block.size(), bound);
   STITCH_CHECK(size > 0);
   out_.Fixed(last_hash_);
   out_.Varint(block_.size());

@@ -21,7 +21,7 @@ template <typename Put>
 void Route(const HostWindow& window, Put put) {
   for (WireReader in(window.open_calls); !in.done();) {
     const std::string_view call = in.Raw(CallRange::kPackedBytes);
-    put(CallRange::At(call.data()).link.connection, kOpenCalls, call);
+    put(CallRange::Decode(call).link.connection, kOpenCalls, call);
   }
   for (WireReader in(window.open_hops); !in.done();) {
     const PackedHop hop = PackedHop::Read(in);

@@ -13,13 +13,15 @@ std::string_view Name(Evidence evidence) {
   return evidence == Evidence::kProven ? "proven" : "inferred";
 }
 
-std::vector<std::string_view> FlagNames(uint8_t flags) {
+std::vector<std::string_view> FlagNames(const Node& node) {
   std::vector<std::string_view> names;
   for (const auto& [flag, name] :
        {std::pair(kHopTouchesGap, "touches_gap"), std::pair(kHopTruncated, "truncated"),
-        std::pair(kHopUnsplit, "unsplit"), std::pair(kHopNoReply, "no_reply")}) {
-    if ((flags & flag) != 0) names.emplace_back(name);
+        std::pair(kHopUnsplit, "unsplit"), std::pair(kHopNoReply, "no_reply"),
+        std::pair(kHopSetUp, "set_up")}) {
+    if ((node.hop.flags & flag) != 0) names.emplace_back(name);
   }
+  if (node.open) names.emplace_back("open");
   return names;
 }
 
@@ -98,7 +100,7 @@ class RequestWriter {
     json_.Field("start_mono_ns", hop.start)
         .Field("end_mono_ns", hop.end)
         .Field("offset_ns", node.offset)
-        .Values("flags", FlagNames(hop.flags));
+        .Values("flags", FlagNames(node));
   }
 
   void WriteLink(const Link& link, uint32_t size) {
