@@ -1,9 +1,11 @@
 """Injected causes that `why` must name, and calm runs in which it must name none."""
 
+import os
+import signal
 import socket
 import threading
 import time
-from typing import Callable, Sequence
+from typing import Callable, Optional, Sequence
 
 from lab.grade.truth import Json
 from lab.suite import machine, middle, payments, proxies, stores
@@ -182,16 +184,69 @@ def cgroup_throttling(run: Run) -> None:
     _inject(run, gateways, {"host": host, "kind": "throttled"}, limit)
 
 
-@proxied
-def network_delay(run: Run) -> None:
-    delay = run.random.uniform(0.004, 0.010)
-    machine.start_mirror(run, lambda: delay * trouble_file(run).exists())
+def _bad_network(run: Run, delay: Callable[[], Optional[float]]) -> None:
+    machine.start_mirror(run, lambda: delay() if trouble_file(run).exists() else 0)
     port = port_of(free_address())
     payments.host(run, "ledger-1", options={"listen": f"0.0.0.0:{port}"})
     ledgers = f"{machine.MIRROR}:{port}", payments.host(run, "ledger-2")
     order = payments.host(run, "order-1", ledgers, {"threads": 64})
     truth = {"host": ["order-1", "ledger-1"], "kind": "network"}
     _inject(run, [payments.host(run, "gateway-1", [order])], truth, rate=300)
+
+
+@proxied
+def network_delay(run: Run) -> None:
+    delay = run.random.uniform(0.004, 0.010)
+    _bad_network(run, lambda: delay)
+
+
+@proxied
+def packet_loss(run: Run) -> None:
+    _bad_network(run, lambda: None if run.random.random() < 0.01 else 0)
+
+
+@proxied
+def process_stopped(run: Run) -> None:
+    gateways, host = payments.tiers(run), _one_of(run, "ledger")
+
+    def pause() -> None:
+        os.kill(run.pid(host), signal.SIGSTOP)
+        time.sleep(0.08)
+        os.kill(run.pid(host), signal.SIGCONT)
+
+    _inject(run, gateways, {"host": host}, pause)
+
+
+@proxied
+def sparse_traffic(run: Run) -> None:
+    hold = dict(incident="hold", holder_does="sleep", incident_ms=200, incident_every_ms=200)
+    _payments(run, "ledger", {}, 25, **hold)
+
+
+@proxied
+def small_rise(run: Run) -> None:
+    _payments(run, "ledger", incident="sleep", incident_ms=8, incident_one_in=2)
+
+
+@proxied
+def slow_queries(run: Run) -> None:
+    database = stores.postgres(run) | {"slow_while": str(trouble_file(run))}
+    front = proxies.nginx(run, [middle.gunicorn(run, "gthread", [database])])
+    _inject(run, [front], {"host": "postgres", "kind": ["sleep", "wait"]}, front=FRONT)
+
+
+@proxied
+def listen_queue_backs_up(run: Run) -> None:
+    service = middle.python(run, [stores.redis(run)], model="prefork", workers=1, trouble="request")
+    front = proxies.nginx(run, [service], keep_alive=False)
+    _inject(run, [front], {"host": "python", "kind": ["sleep", "queue"]}, front=FRONT)
+
+
+@blocking
+def lock_behind_futures(run: Run) -> None:
+    run.load_through_incident(
+        middle.python(run, [_ledger_with_lock_incident(run)], hand_to="threads")
+    )
 
 
 def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) -> None:

@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections import deque
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Optional
 
 from lab.suite.run import Run, port_of
 
@@ -53,8 +53,11 @@ def behind_nat(address: str) -> str:
     return f"127.9.9.9:{port}"
 
 
-def start_mirror(run: Run, delay: Callable[[], float]) -> None:
-    """Servers that listen on every address are then reached at MIRROR, `delay()` seconds late."""
+def start_mirror(run: Run, delay: Callable[[], Optional[float]]) -> None:
+    """Servers that listen on every address are then reached at MIRROR.
+
+    Each packet is `delay()` seconds late, or lost if that is None.
+    """
     set_interface, tun_without_header = 0x400454CA, 0x1001
     tun = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(tun, set_interface, struct.pack("16sH22x", b"mirror", tun_without_header))
@@ -67,9 +70,10 @@ def start_mirror(run: Run, delay: Callable[[], float]) -> None:
             patience = max(held[0][0] - time.monotonic(), 0) if held else None
             if select.select([tun], [], [], patience)[0]:
                 old = os.read(tun, 65536)
-                if old[0] >> 4 == 4:  # Swapping IPv4 addresses changes no checksum.
+                if old[0] >> 4 == 4 and (late := delay()) is not None:
+                    # Swapping IPv4 addresses changes no checksum.
                     new = old[:12] + old[16:20] + old[12:16] + old[20:]
-                    held.append((time.monotonic() + delay(), new))
+                    held.append((time.monotonic() + late, new))
             while held and held[0][0] <= time.monotonic():
                 os.write(tun, held.popleft()[1])
 

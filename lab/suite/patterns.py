@@ -93,7 +93,43 @@ def process_per_connection(run: Run) -> None:
 
 @blocking
 def exec_per_request(run: Run) -> None:
-    run.load(middle.python(run, [stores.redis(run)], child=["cat"]), rate=150)
+    run.load(middle.python(run, [stores.redis(run)], child="cat"), rate=150)
+
+
+@blocking
+def child_makes_the_call(run: Run) -> None:
+    device = f"/dev/tcp/{_ledgers(run)[0].replace(':', '/')}"
+    run.load(middle.python(run, child=f"exec 3<>{device}; cat >&3; head -n 4 <&3"), rate=100)
+
+
+def _handed_over(run: Run, hand_to: str, rate: int = 400, workers: int = 4) -> None:
+    stages = [stores.redis(run)], [http(_ledgers(run)[0])]
+    run.load(middle.python(run, *stages, hand_to=hand_to, workers=workers), rate=rate)
+
+
+@blocking
+def futures(run: Run) -> None:
+    _handed_over(run, "threads")
+
+
+@blocking
+def futures_saturated(run: Run) -> None:
+    _handed_over(run, "threads", 900, workers=2)
+
+
+@blocking
+def workers_behind_pipes(run: Run) -> None:
+    _handed_over(run, "pipes")
+
+
+@blocking
+def workers_behind_socketpairs(run: Run) -> None:
+    _handed_over(run, "socketpairs")
+
+
+@blocking
+def process_pool(run: Run) -> None:
+    _handed_over(run, "process_pool")
 
 
 @blocking

@@ -6,10 +6,9 @@ import sys
 import time
 from collections import defaultdict
 from contextlib import suppress
-from pathlib import Path
 
-from lab.grade.truth import append_lines
 from lab.suite.services.python_backends import Request, split_address
+from lab.suite.services.python_work import write_truth
 
 CONFIG = json.loads(sys.argv[1])
 IDLE: defaultdict[str, list[tuple[asyncio.StreamReader, asyncio.StreamWriter]]] = defaultdict(list)
@@ -31,7 +30,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             for stage in CONFIG["stages"]:
                 await asyncio.gather(*(call(backend["address"], request) for backend in stage))
             request.log(request.hop, CONFIG["host"], writer.get_extra_info("peername"), start)
-            append_lines(Path(CONFIG["truth"]), request.lines)
+            write_truth(CONFIG, request)
             writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nok\n")
 
 

@@ -1,11 +1,12 @@
 """The Python service's pooled clients, which log the hops of servers that log nothing.
 
 A back end may have `transaction` (several exchanges per call), `reconnect` (a connection per call),
-`in_parts` (two writes per call), `tls`, and `timeout_ms` (after which the call is tried
-again on another connection).
+`in_parts` (two writes per call), `slow_while` (a file: some queries sleep), `tls`, and `timeout_ms`
+(after which the call is tried again on another connection).
 """
 
 import itertools
+import os
 import queue
 import socket
 import ssl
@@ -109,6 +110,8 @@ class Connection:
             "redis": [f"INCR account:{account}\r\n"],
             "memcached": [f"get account:{account}\r\n"],
         }.get(kind, [f"update accounts set balance = balance + 1 where id = {account}"])
+        if request.id % 20 == 0 and os.path.exists(self.backend.get("slow_while", "")):
+            statements = ["select pg_sleep(0.03)"]
         if self.backend.get("transaction"):
             select = f"select balance from accounts where id = {account}"
             statements = ["begin", select, *statements, "commit"]

@@ -4,9 +4,7 @@
 pool (a poller hands readable connections to `workers` threads).
 `reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
 have many sizes, or the one in `size`.
-`child`: a command to run per request. `tls`: a file with a key and certificate.
-`trouble`: a report thread calls into C for long (gil), holds a lock (lock), takes every pooled
-connection (connections) or makes calls of its own (poll); or rare requests hold the lock (request).
+`tls`: a file with a key and certificate. More settings are in python_work.py.
 """
 
 import json
@@ -16,27 +14,22 @@ import select
 import signal
 import socket
 import ssl
-import subprocess
 import sys
 import tempfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
-from pathlib import Path
+from contextlib import suppress
 from typing import Any
 
-from lab.grade.truth import NO_REQUEST, Json
-from lab.suite.services.python_backends import Pool, Request, split_address
+from lab.grade.truth import Json
+from lab.suite.services.python_backends import Request, split_address
+from lab.suite.services.python_work import performer, write_truth
 
 
 class Service:
     def __init__(self, config: Json) -> None:
         self.config = config
-        self.truth = os.open(config["truth"], os.O_WRONLY | os.O_APPEND)
-        self.stages = [[Pool(backend) for backend in stage] for stage in config["stages"]]
-        self.rates = threading.Lock()
-        self.helpers = ThreadPoolExecutor(8)
+        self.perform = performer(config)
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         if "tls" in config:
             self.tls.load_cert_chain(config["tls"])
@@ -61,26 +54,13 @@ class Service:
                 return False
             head += part
         start = time.monotonic_ns()
-        request = Request.parse(head)
-        self.work(request)
+        request = self.perform(Request.parse(head))
         closing = self.config.get("model") == "prefork" or b"close" in head
         rest = self.begin_reply(connection, request, closing)
         request.log(request.hop, self.config["host"], peer, start, tid=threading.get_native_id())
         connection.sendall(rest)
-        self.write_truth(request)
+        write_truth(self.config, request)
         return not closing
-
-    def work(self, request: Request) -> None:
-        if "child" in self.config:
-            subprocess.run(self.config["child"], input=b"payment\n", stdout=subprocess.PIPE)
-        with self.rates:
-            if self.config["trouble"] == "request" and request.id % 150 == 0 and self.in_trouble():
-                time.sleep(self.config["trouble_ms"] / 1000)
-        for first, *others in self.stages:
-            calls = [self.helpers.submit(pool.call, request) for pool in others]
-            first.call(request)
-            for call in calls:
-                call.result()
 
     def begin_reply(self, connection: socket.socket, request: Request, closing: bool) -> bytes:
         """Sends all but the last part of the reply, which it returns."""
@@ -99,35 +79,6 @@ class Service:
             connection.settimeout(60)  # So the socket does not block, and writes come up short.
             connection.sendall(bytes(size))
         return b"ok\n"
-
-    def in_trouble(self) -> bool:
-        return os.path.exists(self.config["trouble_file"])
-
-    def make_trouble(self) -> None:
-        Path("/proc/thread-self/comm").write_text("report")
-        trouble, milliseconds = self.config["trouble"], self.config["trouble_ms"]
-        pool = self.stages[0][0]
-        while True:
-            time.sleep(0.005 if trouble == "poll" else 0.25)
-            if not self.in_trouble():
-                continue
-            if trouble == "gil":
-                sum(range(milliseconds * 60_000))
-            elif trouble == "poll":
-                request = Request(NO_REQUEST, 0, 0)
-                pool.call(request)
-                self.write_truth(request)
-            elif trouble == "lock":
-                with self.rates:
-                    time.sleep(milliseconds / 1000)
-            elif trouble == "connections":
-                with ExitStack() as borrowed:
-                    for _ in range(pool.backend["pool"]):
-                        borrowed.enter_context(pool.borrow())
-                    time.sleep(milliseconds / 1000)
-
-    def write_truth(self, request: Request) -> None:
-        os.write(self.truth, "".join(json.dumps(line) + "\n" for line in request.lines).encode())
 
 
 def listen(address: str) -> socket.socket:
@@ -158,15 +109,12 @@ def serve_with_forks(service: Service, listener: socket.socket) -> None:
 
 
 def serve_preforked(service: Service, listener: socket.socket) -> None:
-    os.setpgid(0, 0)
     for _ in range(service.config.get("workers", 4)):
         if os.fork() == 0:
             own = Service(service.config)
             while True:
                 own.serve(*listener.accept())
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-    signal.sigwait([signal.SIGTERM])
-    os.killpg(0, signal.SIGTERM)
+    signal.pause()
 
 
 def serve_with_pool(service: Service, listener: socket.socket) -> None:
@@ -194,10 +142,14 @@ def serve_with_pool(service: Service, listener: socket.socket) -> None:
                 readable.put(fd)
 
 
+def _end_all(*_: object) -> None:
+    os.killpg(0, signal.SIGKILL)
+
+
 def main() -> None:
+    os.setpgid(0, 0)
+    signal.signal(signal.SIGTERM, _end_all)
     service = Service(json.loads(sys.argv[1]))
-    if service.config["trouble"]:
-        threading.Thread(target=service.make_trouble, daemon=True).start()
     models = {
         "thread": serve_with_threads,
         "fork": serve_with_forks,
@@ -207,5 +159,4 @@ def main() -> None:
     models[service.config.get("model", "thread")](service, listen(service.config["listen"]))
 
 
-if __name__ == "__main__":
-    main()
+main()

@@ -5,19 +5,19 @@ import time
 from typing import Any, Callable
 
 from lab.suite.services.python_backends import Request
-from lab.suite.services.python_service import Service
+from lab.suite.services.python_work import Work, write_truth
 
 
-def application(config: str) -> Callable[[Any, Any], list[bytes]]:
-    service = Service(json.loads(config))
+def application(settings: str) -> Callable[[Any, Any], list[bytes]]:
+    config = json.loads(settings)
+    work = Work(config)
 
     def answer(environment: Any, start_reply: Any) -> list[bytes]:
         start = time.monotonic_ns()
-        request = Request.parse(f"GET {environment['PATH_INFO']}".encode())
-        service.work(request)
+        request = work(Request.parse(f"GET {environment['PATH_INFO']}".encode()))
         client = environment["REMOTE_ADDR"], environment["REMOTE_PORT"]
-        request.log(request.hop, service.config["host"], client, start)
-        service.write_truth(request)
+        request.log(request.hop, config["host"], client, start)
+        write_truth(config, request)
         start_reply("200 OK", [("Content-Length", "3")])
         return [b"ok\n"]
 
