@@ -50,7 +50,8 @@ int Flood(const Flags& flags) {
     std::this_thread::sleep_for(std::chrono::nanoseconds(started + wait - SteadyClock()));
     produced += host.reader.header().events;
     host.sender.Offer(std::string(host.next->view()));
-    if ((host.next = host.reader.Next())) due.emplace(host.due(), &host);
+    host.next = host.reader.Next();
+    if (host.next) due.emplace(host.due(), &host);
   }
   const auto report = [&] {
     ShipCounts sum;

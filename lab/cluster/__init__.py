@@ -14,16 +14,14 @@ import subprocess
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 BIN = Path(os.environ.get("STITCH_TEST_BIN", Path(__file__).resolve().parents[2] / "build/bin"))
 STITCH = str(BIN / "stitch")
 STITCH_LAB = str(BIN / "stitch-lab")
 
-T = TypeVar("T")
 
-
-def wait_until(condition: Callable[[], T | None], what: str, timeout: float = 120) -> T:
+def wait_until(condition: Callable[[], Any], what: str, timeout: float = 120) -> Any:
     """Returns the first true value of `condition`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):

@@ -17,7 +17,10 @@ from lab.faults.rounds import Outcome, Round, play
 def run_round(options: argparse.Namespace, seed: int) -> Outcome:
     folder = Path(tempfile.mkdtemp(prefix=f"stitch-faults-{seed}-"))
     mounted = options.fill and seed % 2 == 0
-    outcome = play(Round(folder, seed, options.seconds, 3 + seed // 2 % 3, mounted=mounted))
+    nodes = 3 + seed // 2 % 3
+    outcome = play(
+        Round(folder, seed, options.seconds, nodes, options.hosts, options.rate, mounted)
+    )
     row = {"seed": seed} | dataclasses.asdict(outcome) | {"faults": len(outcome.faults)}
     if outcome.violations:
         row["logs"] = str(folder)
@@ -32,6 +35,8 @@ def main() -> int:
     parser.add_argument("--faults", type=int, default=200, help="at least so many")
     parser.add_argument("--seed", type=int, default=1, help="of the first round")
     parser.add_argument("--seconds", type=int, default=60, help="of load in each round")
+    parser.add_argument("--hosts", type=int, default=Round.hosts)
+    parser.add_argument("--rate", type=int, default=Round.rate, help="events/s of a host")
     parser.add_argument("--jobs", type=int, default=2, help="rounds at a time")
     parser.add_argument("--fill", action="store_true", help="fill disks too; this mounts tmpfs")
     options = parser.parse_args()

@@ -43,7 +43,7 @@ def disks(plan: Round) -> Iterator[None]:
             folder = plan.folder / "cluster" / name
             folder.mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", folder], check=True)
-            mounts.callback(subprocess.run, ["umount", folder])
+            mounts.callback(subprocess.call, ["umount", folder])
         yield
 
 

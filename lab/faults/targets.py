@@ -21,7 +21,7 @@ Row = dict[str, Any]
 
 
 def newest_answer(node: Member, late_hosts: int = 0) -> float:
-    """The end of the newest window with requests, among those that every punctual host has passed."""
+    """The end of the newest window that has requests and waits for no punctual host."""
     windows = ask(node, "windows?range=-4s..now") or []
     whole = [w for w in windows if w["requests"] and len(w["waiting_for"]) <= late_hosts]
     return float(max((window["end_ns"] / 1e9 for window in whole), default=0))
@@ -107,13 +107,16 @@ def late_host_full_disk(folder: Path, hosts: int, seconds: int = 40, disk_mb: in
     Fleet(hosts=hosts, seconds=seconds, seed=1, start=1767225600).record(recordings)
     late, *others = map(str, sorted(recordings.glob("*.stitch")))
     with Cluster(folder / "cluster", flags=[f"--disk={disk_mb}M"]) as cluster:
+
+        def nodes() -> Any:
+            return cluster.json("status")["nodes"]
+
         replay = [STITCH, "replay", f"--cluster={cluster.address}"]
         with subprocess.Popen([*replay, "--speed=0.0001", late]) as silent:
             wait_until(lambda: cluster.json("status")["hosts"], "the late host to enroll")
             silent.kill()
         rest = subprocess.Popen([*replay, "--speed=max", *others], stdout=subprocess.DEVNULL)
         try:
-            nodes = lambda: cluster.json("status")["nodes"]  # noqa: E731
             wait_until(lambda: any(node["disk_full"] for node in nodes()), "a full disk")
             time.sleep(2)
             row = {
@@ -132,7 +135,7 @@ def late_host_full_disk(folder: Path, hosts: int, seconds: int = 40, disk_mb: in
 
 
 def overload(folder: Path, hosts: int) -> Row:
-    """All stitchers share one core. Halfway, they restart, so every collector reconnects at once."""
+    """The stitchers share one core. Halfway they restart, so all collectors reconnect at once."""
     memory_mb, seconds = 512, 60
     # With a large disk, the log would swallow the whole burst and nobody would be slowed.
     limits = [f"--memory={memory_mb}M", "--disk=400M"]

@@ -22,7 +22,8 @@ Command::Run Declare(CLI::App& command) {
   return [options]() -> int { BecomeEtcdMember(*options); };
 }
 
-const Command kEtcd(200, "etcd", "Run one etcd member, safely after a lost or restored disk", Declare);
+const Command kEtcd(200, "etcd", "Run one etcd member, safely after a lost or restored disk",
+                    Declare);
 
 }  // namespace
 }  // namespace stitch

@@ -88,7 +88,8 @@ void WriteRole(const fs::path& folder, const char* role, const Identity& authori
   const Identity identity = Issue(role, &authority, extensions, days);
   const auto disk = OpenDisk(folder);
   for (const auto& [name, holder] : {std::pair("ca.pem", &authority), {"cert.pem", &identity}}) {
-    disk->Append(name, {Pem([&](BIO* to) { return PEM_write_bio_X509(to, holder->certificate.get()); })});
+    disk->Append(name,
+                 {Pem([&](BIO* to) { return PEM_write_bio_X509(to, holder->certificate.get()); })});
   }
   disk->Append("key.pem", {Pem([&](BIO* to) {
                  return PEM_write_bio_PrivateKey(to, identity.key.get(), nullptr, nullptr, 0,
@@ -111,7 +112,8 @@ std::string AlternativeName(const std::string& host) {
 
 }  // namespace
 
-void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts, int days) {
+void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts,
+                      int days) {
   for (const char* role : {kStitcherRole, kCollectorRole, kReaderRole, kEtcdRole}) {
     if (fs::exists(folder / role)) throw Error("{} exists already", (folder / role).string());
   }
@@ -119,7 +121,8 @@ void MakeCertificates(const fs::path& folder, const std::vector<std::string>& et
   for (const std::string& host : etcd_hosts) etcd_names += "," + AlternativeName(host);
 
   const Identity cluster = IssueAuthority("stitch cluster authority", days);
-  WriteRole(folder / kStitcherRole, kStitcherRole, cluster, "DNS:" + ServerName(kStitcherRole), days);
+  WriteRole(folder / kStitcherRole, kStitcherRole, cluster, "DNS:" + ServerName(kStitcherRole),
+            days);
   WriteRole(folder / kCollectorRole, kCollectorRole, cluster, "", days);
   WriteRole(folder / kReaderRole, kReaderRole, cluster, "", days);
   // etcd admits every holder of a certificate from its authority, so it has one of its own.

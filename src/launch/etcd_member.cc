@@ -107,6 +107,7 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options) {
   const bool numeric = host.starts_with('[') || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
   const std::string bound = numeric ? host : IsLoopback(options.listen) ? "127.0.0.1" : "0.0.0.0";
   std::vector<std::string> peers;
+  peers.reserve(options.members.addresses.size());
   for (const std::string& member : options.members.addresses) {
     peers.push_back(fmt::format("{}={}", member, PeerUrl(member, security)));
   }

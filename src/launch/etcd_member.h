@@ -10,8 +10,8 @@ namespace stitch {
 
 struct EtcdMemberOptions {
   std::filesystem::path data;
-  std::string listen;     // One of the members. Each uses its port, and the next for its peers.
-  ClusterAccess members;  // All of them.
+  std::string listen;      // One of the members. Each uses its port, and the next for its peers.
+  ClusterAccess members;   // All of them.
   bool bootstrap = false;  // The cluster is new.
 };
 

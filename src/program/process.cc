@@ -17,7 +17,7 @@ int stop_event = -1;
 
 void CatchStopSignals() {
   stop_event = eventfd(0, EFD_CLOEXEC);
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = [](int) { RequestStop(); };
   action.sa_flags = SA_RESTART | SA_RESETHAND;
   for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);

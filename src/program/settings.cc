@@ -24,7 +24,8 @@ bool IsSettable(const CLI::Option* option) {
 // With those in its option groups.
 std::vector<CLI::Option*> SettableOptions(CLI::App& command) {
   std::vector<CLI::Option*> options = command.get_options(IsSettable);
-  for (CLI::App* group : command.get_subcommands([](CLI::App* app) { return app->get_name().empty(); })) {
+  for (CLI::App* group :
+       command.get_subcommands([](CLI::App* app) { return app->get_name().empty(); })) {
     std::ranges::copy(SettableOptions(*group), std::back_inserter(options));
   }
   return options;
@@ -105,7 +106,8 @@ Settings ReadFile(const std::string& path, CLI::App& command) {
     }
     for (const auto& [flag, value] : *node.as_table()) {
       if (!HasFlag(**section, flag)) {
-        throw UsageError("{}: unknown key '{}' in [{}]", Place(flag.source()), flag.str(), key.str());
+        throw UsageError("{}: unknown key '{}' in [{}]", Place(flag.source()), flag.str(),
+                         key.str());
       }
       if (*section == &command) own[std::string(flag)] = ReadSetting(flag, value);
     }
@@ -120,7 +122,8 @@ std::set<const CLI::Option*> Decided(CLI::App& app) {
   const bool choice_made = app.get_require_option_max() == 1 && app.count_all() > 0;
   for (const CLI::Option* option : app.get_options()) {
     if (choice_made || !option->empty()) decided.insert(option);
-    if (!option->empty()) std::ranges::copy(option->get_excludes(), std::inserter(decided, decided.end()));
+    if (!option->empty())
+      std::ranges::copy(option->get_excludes(), std::inserter(decided, decided.end()));
   }
   for (CLI::App* group : app.get_subcommands({})) decided.merge(Decided(*group));
   return decided;

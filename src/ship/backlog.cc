@@ -56,13 +56,15 @@ void Backlog::PopFresh() {
 }
 
 void Backlog::Spill(Nanos before) {
-  if (spool_ == nullptr || spilling_ || fresh_.empty() || arrivals_.front() >= before) return;
+  spill_before_ = std::max(spill_before_, before);
+  if (spool_ == nullptr || spilling_ || fresh_.empty() || arrivals_.front() >= spill_before_)
+    return;
   std::vector<QueuedBatch> batches;
   for (size_t bytes = 0; bytes < kFileBytes && batches.size() < fresh_.size();) {
     bytes += batches.emplace_back(fresh_[batches.size()]).bytes.size();
   }
   spilling_ = true;
-  spool_->Write(batches, [this, before, extent = Through(batches.back())](auto segment) {
+  spool_->Write(batches, [this, extent = Through(batches.back())](auto segment) {
     spilling_ = false;
     if (!segment) return;
     const auto written = [&] {
@@ -74,7 +76,7 @@ void Backlog::Spill(Nanos before) {
       spool_->Remove(*segment);
     }
     while (written()) PopFresh();
-    Spill(before);
+    Spill(spill_before_);
     changed_();
   });
 }

@@ -58,6 +58,7 @@ class Backlog {
   std::deque<Nanos> arrivals_;  // Of `fresh_`.
   uint64_t next_sequence_ = 0;
   Extent acknowledged_;
+  Nanos spill_before_ = 0;
   bool loading_ = false;
   bool spilling_ = false;
 };

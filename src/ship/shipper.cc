@@ -1,7 +1,5 @@
 #include "ship/shipper.h"
 
-#include <limits>
-
 #include "base/log.h"
 
 namespace stitch {
@@ -120,7 +118,7 @@ void Shipper::SettleEarlyOffsets() {
 
 void Shipper::Flush() {
   if (!spool_) return;
-  for (Uplink& uplink : uplinks_) uplink.backlog().Spill(std::numeric_limits<Nanos>::max());
+  for (Uplink& uplink : uplinks_) uplink.backlog().Spill(loop_.Steady() + 1);
 }
 
 void Shipper::Tick() {

@@ -241,8 +241,25 @@ TEST_P(Shipping, TheNextCollectorFinishesAStreamAfterAPowerCut) {
   const Cluster::Stream& stream = cluster_.streams[first];
   EXPECT_TRUE(stream.unclean_end);
   EXPECT_GE(stream.batches.size() + 11, produced);
-  EXPECT_NEAR(stream.last.progress + stream.last.clock_offset - cut_at, -kSecond / 2,
+  EXPECT_NEAR(stream.last.progress + stream.last.clock_offset - cut_at, -500 * kMillisecond,
               kSecond * 0.7);
+}
+
+TEST_P(Shipping, AStopWhileTheClusterIsAwayEndsCleanlyLater) {
+  host_.disk_time = 300 * kMillisecond;  // So that the flush may meet a write that is under way.
+  Producer& first = Start(host_);
+  CutOff(true);
+  world_.RunFor(world_.Between(2 * kSecond, 4 * kSecond));
+  first.next.last = true;
+  world_.RunUntil([&] { return first.closed; }, kSecond);
+  first.shipper.Flush();
+  world_.RunUntil([&] { return first.shipper.spool_idle(); }, 5 * kSecond);
+  const BatchHeader end = first.next;
+  CutOff(false);
+  host_.Restart();
+  Close(host_);
+  EXPECT_EQ(cluster_.streams[end.stream].batches.size(), end.sequence);
+  EXPECT_FALSE(cluster_.streams[end.stream].unclean_end);
 }
 
 TEST_P(Shipping, ACloneOfTheSpoolLeavesTheOriginalAlone) {

@@ -107,7 +107,7 @@ void AddListener(grpc::ServerBuilder& builder, const std::string& address, const
 }
 
 std::string Describe(const grpc::Status& status) {
-  const std::string text = status.error_message();
+  std::string text = status.error_message();
   if (!text.starts_with("failed to connect to all addresses")) return text;
   const std::string cause = text.substr(text.rfind(": ") + 2);
   // A port that accepts and then hangs up is the only sign that one end lacks TLS.

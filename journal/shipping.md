@@ -1,0 +1,38 @@
+# The shipper and its spool
+
+These choices were made by reasoning and then held by tests (`src/ship/shipper_test.cc`, on the simulator);
+only the failover time was measured.
+
+## Spool only what waits
+
+Writing every batch before sending it would be simpler, but would write 45 GB a day on each traced host, beside
+the application whose disk waits we are meant to explain. It would also buy little: a killed collector loses what
+is in its kernel rings anyway, so its end is a gap of unknown size either way. So a batch is written only after
+about a second without an acknowledgement. Files are written once and named by their range of batches, so recovery
+is a listing of the folder.
+
+## Drop the newest, and renumber
+
+A batch that has been sent may be stored although no answer came. Evicting it could count its events as both lost
+and stored. So a full spool refuses new batches. The collector numbers on as if nothing had happened, and the shipper
+closes the hole and adds one gap batch, so the cluster needs no notion of a missing batch.
+
+## The same bytes after a restart
+
+The clock offset is in the batch, and is unknown while the cluster has never answered. Stamping each batch as it is
+sent would give different bytes after a restart, and two copies of a batch could then differ. So all early batches get
+one offset, which is synced to the spool before the first is sent.
+
+## Failover without short timeouts
+
+A frozen owner shows only as silence. A timeout of one second would find it, but would make every collector resend its
+batches just when a cluster is overloaded. Instead the call has four seconds or more, and after one the shipper starts
+asking other stitchers who the owner is, abandoning the call only if the answer changes. Frozen and killed stitchers then
+cost the same: 1.2 to 1.4 s until every host advanced again, in the first run of eight.
+
+## A cloned spool
+
+A machine image made while a collector runs holds the mark of a stream that is still alive. A clone that reported its
+unclean end would cut the original off. The machine id is cloned too, and the boot id also differs after a plain reboot,
+so neither tells the cases apart. The cluster can: the clone watches the stream for about a second, and leaves it if it
+advances. If it guesses wrong, the original goes on under a new stream id, which is also how it survives a damaged spool.

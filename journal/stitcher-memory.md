@@ -1,0 +1,44 @@
+# Memory that no budget counts
+
+## The problem
+
+In the first overload run, stitchers with `--memory 512M` stood at 710 to 780 MB, while their own accounts
+never passed 75 MB. System time was 30 to 40% of their CPU.
+
+## What was tried
+
+Three stitchers took a replay at full speed of 18 lean hosts for 20 s, and of 60 fleet hosts. The figures
+are the highest node's peak in MB, and M events per CPU-second, from single runs on a busy 32-vCPU VM; speeds
+within 15% of each other mean nothing.
+
+| Threads | Allocator | Lean | Fleet |
+|---|---|---|---|
+| One for each core, woken in turn (Asio's pool) | glibc | 657, 3.1 | 431, 9.6 |
+| | jemalloc | 1,106, 3.6 | 586, 10.6 |
+| | tcmalloc | 356, 3.6 | 317, 10.3 |
+| | glibc with two arenas and high thresholds | 380, 3.5 | 321, 10.0 |
+| One for each 128 MiB, the last used first | glibc | 343, 4.0 | 224, 11.5 |
+| | jemalloc with one arena | 262, 3.8 | 195, 11.3 |
+| | the same with huge pages | 267, 4.2 | 196, 12.0 |
+| | tcmalloc | 262, 4.2 | 198, 12.1 |
+| | glibc with two arenas and high thresholds | 285, 4.7 | 190, 11.5 |
+
+We had guessed that the allocator was the cause. It was half of it: the rest was 32 compute threads, each with
+its own decoding and compression buffers. Once threads were few, every tuned allocator was as good as another,
+so three `mallopt` calls won over a new dependency (4d564de). The other allocators were preloaded and never
+committed.
+
+## The page cache
+
+With those changes, the largest kernel cost was clearing new page-cache pages for the log: 11% of a stitcher
+in one profile, on a VM whose memory had never been touched. Appending 300 MB with a sync after each write, on
+memory that had been, cost in ns a byte:
+
+| Write size | Plain | Dropping pages after each sync | Dropping whole 2 MiB steps | `O_DIRECT`, with a copy |
+|---|--:|--:|--:|--:|
+| 200 KB | 0.86 to 0.90 | 1.17 to 1.31 | 1.00 | 0.77 to 0.85 |
+| 1 MB | 0.37 | 0.73 to 0.77 | 0.58 to 0.59 | 0.31 to 0.57 |
+
+Dropping after each sync also showed no gain beyond the noise in the cluster, and it would make a failover, or a
+slicer that is behind, read from the disk. `O_DIRECT` gains too little to pay for padding every group. So pages
+are dropped only when a segment is retired and nothing will read it (ff97c4f). That step was not measured apart.
