@@ -122,7 +122,7 @@ def test_requests_can_be_picked_by_latency(recordings, requests):
 
 
 def test_traced_names_cannot_steer_the_terminal(cluster, requests):
-    for command in (["why"], ["status"], ["requests"], ["stacks"], ["show", requests[0]["id"]]):
+    for command in (["why"], ["requests"], ["stacks"], ["show", requests[0]["id"]]):
         text = cluster.run(*command)
         assert "\\x1b[2J" in text and "\x1b" not in text, command
 
@@ -223,6 +223,8 @@ def test_prometheus_scrapes_a_live_cluster(tools, tmp_path):
             wait_until(lambda: query("count(stitch_host_lag_seconds) == 3"), "every host's lag")
             hosts = {series["metric"]["host"] for series in query("stitch_host_lag_seconds")}
             assert hosts == {host["host"] for host in cluster.json("status")["hosts"]}
+            status = cluster.run("status")  # It lists hosts only until their streams are sealed.
+            assert "\\x1b[2J" in status and "\x1b" not in status
             metrics = get(target, "/metrics")[1]
     subprocess.run([tools / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     for name in re.findall(r"stitch_\w+", Path(rules).read_text()):

@@ -119,7 +119,7 @@ std::string StatusText(std::string_view line) {
   facts.Add({"lost", Reasons(status["lost"])});
   return fmt::format(
       "{}\n{}\n{}", facts.Text(), Nodes(status["nodes"]),
-      status["hosts"].empty() ? "No collector has connected.\n" : Hosts(status["hosts"]));
+      status["hosts"].empty() ? "No collector is connected.\n" : Hosts(status["hosts"]));
 }
 
 }  // namespace stitch
