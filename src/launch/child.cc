@@ -54,8 +54,13 @@ Child::~Child() {
 }
 
 bool Child::Running() {
-  reaped_ = reaped_ || waitpid(pid_, nullptr, WNOHANG) != 0;
+  reaped_ = reaped_ || waitpid(pid_, &status_, WNOHANG) != 0;
   return !reaped_;
+}
+
+std::string Child::Ending() const {
+  return WIFSIGNALED(status_) ? fmt::format("signal {}", WTERMSIG(status_))
+                              : fmt::format("exit code {}", WEXITSTATUS(status_));
 }
 
 std::string Child::LastLogLine() const {

@@ -21,6 +21,7 @@ class Child {
   ~Child();
 
   bool Running();
+  std::string Ending() const;  // Once it is not running.
   pid_t pid() const { return pid_; }
   const std::filesystem::path& log() const { return log_; }
   std::string LastLogLine() const;
@@ -28,6 +29,7 @@ class Child {
  private:
   const std::filesystem::path log_;
   pid_t pid_ = 0;
+  int status_ = 0;
   bool reaped_ = false;
 };
 

@@ -171,7 +171,8 @@ class LocalCluster {
   void ForgetEnded() {
     children_.remove_if([](Child& child) {
       if (child.Running()) return false;
-      Log("process {} has ended, and is not restarted: see {}", child.pid(), child.log().string());
+      Log("process {} ended with {}, and is not restarted: see {}", child.pid(), child.Ending(),
+          child.log().string());
       return true;
     });
   }
