@@ -10,6 +10,7 @@ namespace {
 // In windows past the oldest open one. The first leaves room for the skew and a step of the join.
 constexpr Window kUrgentLead = 8;
 constexpr Window kFarLead = 60;
+constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
 
 // What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
 uint64_t LimitOf(const Budget& budget, Budget::Account account) {
@@ -17,6 +18,15 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 }
 
 }  // namespace
+
+void Flow::Tick(Nanos now) {
+  if (now - measured_at_ < kSealSpeedPeriod) return;
+  const Window sealed = control_.seal().sealed_before();
+  // The first seal jumps from 1970.
+  seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
+  measured_at_ = now;
+  sealed_then_ = sealed;
+}
 
 uint64_t Flow::Allowance() const {
   return std::clamp<uint64_t>(LimitOf(budget_, Budget::kBatchMemory) / copies_, 1, 2 * kMaxCredit);

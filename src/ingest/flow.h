@@ -15,6 +15,8 @@ class Flow {
 
   void set_copies(size_t copies) { copies_ = std::max<size_t>(copies, 1); }
 
+  void Tick(Nanos now);
+
   // The batches that one stream may have in memory, and so the size of a transfer or a slicing job.
   uint64_t Allowance() const;
   // The batches that one stream may have on disk and not yet sliced, or not yet checkpointed.
@@ -24,6 +26,8 @@ class Flow {
   bool Urgent(const pb::Tenure& tenure) const;
   // Whether more from this tenure would only have to be spilled.
   bool FarAhead(const pb::Tenure& tenure) const;
+  // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
+  bool SealGains() const { return seal_gains_; }
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
@@ -37,6 +41,9 @@ class Flow {
   const Storage& storage_;
   const Budget& budget_;
   size_t copies_ = 1;
+  Nanos measured_at_ = 0;
+  Window sealed_then_ = 0;
+  bool seal_gains_ = false;
 };
 
 }  // namespace stitch

@@ -63,6 +63,7 @@ void IngestPlane::FollowState() {
 
 void IngestPlane::Tick() {
   context_.loop.After(kTickInterval, [this] { Tick(); });
+  flow_.Tick(context_.loop.Steady());
   uint64_t record_bytes = 0;
   for (const auto& [id, owner] : owners_) {
     owner->Advance();

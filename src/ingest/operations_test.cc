@@ -51,6 +51,14 @@ TEST(Ingest, ANodeWhoseDiskFailsIsRelieved) {
   EXPECT_TRUE(rig.Finish());
 }
 
+TEST(Ingest, ANodeWhoseDiskHangsIsRelieved) {
+  Rig rig({});
+  sim::Machine& owner = rig.OwnerOf(0);
+  owner.disk_time = 2000 * kSecond;
+  EXPECT_LT(rig.TimeToResume(), 8 * kSecond);
+  EXPECT_TRUE(rig.Finish());
+}
+
 TEST(Ingest, AReplayFarLargerThanMemoryAndDiskRunsAtFullSpeed) {
   const NodeOptions node = {.memory = 512 << 10, .disk = 2 << 20};
   Rig rig({.seconds = 600, .requests_per_second = 40, .full_speed = true, .node = node});

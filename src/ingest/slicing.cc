@@ -162,7 +162,8 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
     if (job->restore) {
       inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
     } else {
-      job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
+      job->engine.slicer =
+          std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
     }
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
@@ -198,10 +199,11 @@ void Slicing::StoreSnapshot() {
   pb::CheckpointHead& head = snapshot_->head;
   const auto open_end = records_.lower_bound(head.next_window());
   const bool sealed = open_end == records_.begin();
-  const bool hopeless = now - snapshot_->taken_at >= kSealPatience ||
-                        (spilling_ && !context_.flow.Urgent(tenure_)) ||
-                        copy_.BytesFrom(0) >= 2 * context_.flow.DiskAllowance();
-  if (!sealed && !hopeless && !Pressed()) return;
+  const bool overdue =
+      now - snapshot_->taken_at >= kSealPatience || (spilling_ && !context_.flow.Urgent(tenure_));
+  const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
+                        copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
+  if (!sealed && can_wait) return;
   spilling_ = !sealed;
 
   pb::Chunk chunk;

@@ -14,6 +14,7 @@ constexpr Nanos kTickInterval = 200 * kMillisecond;
 // A disk whose writes have failed for so long is avoided for a while, and then tried again.
 constexpr Nanos kFailingAfter = kSecond;
 constexpr Nanos kAvoidFor = 10 * kSecond;
+constexpr Nanos kHungAfter = 5 * kSecond;
 constexpr int kReadAttempts = 3;
 
 // Space comes back a segment at a time, so a segment is small beside the reserve.
@@ -79,7 +80,8 @@ void Storage::Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes
 }
 
 void Storage::Note(const pb::Tenure& tenure) {
-  checkpoints.Append({RecordOwner(tenure), kTenureNote}, Bytes(tenure.SerializeAsString()), [](auto) {});
+  checkpoints.Append({RecordOwner(tenure), kTenureNote}, Bytes(tenure.SerializeAsString()),
+                     [](auto) {});
 }
 
 uint64_t Storage::reserve() const {
@@ -87,7 +89,7 @@ uint64_t Storage::reserve() const {
 }
 
 pb::DiskLevel Storage::level() const {
-  if (loop_.Steady() < failing_until_) return pb::DISK_FAILING;
+  if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter) return pb::DISK_FAILING;
   const uint64_t needed = batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes();
   const uint64_t limit = budget_.limit(Budget::kLogDisk);
   if (needed > limit / 5 * 4 || free_bytes_ < reserve() / 2) return pb::DISK_EXHAUSTED;

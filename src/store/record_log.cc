@@ -131,7 +131,8 @@ int RecordLog::Recover(uint64_t salt, const std::function<void(const Record&, Lo
 std::shared_ptr<const LogSegment> RecordLog::SegmentAfter(const std::string& stem) const {
   std::shared_ptr<const LogSegment> first;
   const auto consider = [&](const File& file) {
-    if (file.segment->stem > stem && (!first || file.segment->stem < first->stem)) first = file.segment;
+    if (file.segment->stem > stem && (!first || file.segment->stem < first->stem))
+      first = file.segment;
   };
   std::ranges::for_each(live_, consider);
   std::ranges::for_each(retired_, consider);
@@ -143,6 +144,10 @@ void RecordLog::Append(RecordKey key, Bytes payload, Stored stored) {
   live_bytes_ += kRecordHeaderBytes + payload.size();
   waiting_.push_back({key, std::move(payload), std::move(stored)});
   Schedule();
+}
+
+Nanos RecordLog::write_time() const {
+  return committing_ ? loop_.Steady() - (next_commit_ - kCommitInterval) : 0;
 }
 
 void RecordLog::Schedule() {

@@ -61,6 +61,8 @@ class RecordLog {
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t bytes() const { return live_bytes_ + retired_bytes_; }
   uint64_t errors() const { return errors_; }
+  // How long the write that is under way has taken so far.
+  Nanos write_time() const;
   // Since when every write has failed, on the steady clock.
   std::optional<Nanos> failing_since() const { return failing_since_; }
 
