@@ -1,6 +1,7 @@
 #include "collector/batcher.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace stitch {
 namespace {
@@ -19,6 +20,10 @@ Batcher::Batcher(const BatchHeader& first, Catalog& catalog, BatchSink sink)
 void Batcher::CountLoss(const LossCounts& lost) {
   for (size_t reason = 0; reason < lost.size(); ++reason)
     batch_.header.lost[reason] += lost[reason];
+}
+
+uint64_t Batcher::lost() const {
+  return std::reduce(batch_.header.lost.begin(), batch_.header.lost.end(), dropped_);
 }
 
 void Batcher::OpenHole(Nanos begin, Nanos end, Loss reason) {
@@ -70,10 +75,14 @@ void Batcher::Close() {
 
 void Batcher::Cut() {
   catalog_.AddChanges(kFullDefinitions, batch_);
-  if (!sink_(EncodeBatch(batch_))) catalog_.ForgetWhatWasSent();
+  const uint64_t events = batch_.events.size() - std::exchange(gaps_, 0);
+  if (!sink_(EncodeBatch(batch_))) {
+    dropped_ += events;
+    catalog_.ForgetWhatWasSent();
+  }
   BatchHeader& header = batch_.header;
   ++header.sequence;
-  header.first_event += batch_.events.size() - std::exchange(gaps_, 0);
+  header.first_event += events;
   header.begin = header.progress;
   batch_.threads.clear();
   batch_.objects.clear();

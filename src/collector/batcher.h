@@ -35,6 +35,10 @@ class Batcher {
   // Of the batch that is being filled.
   const BatchHeader& header() const { return batch_.header; }
 
+  // Events so far that the sink took, and that were lost, in batches that it dropped too.
+  uint64_t delivered() const { return batch_.header.first_event - dropped_; }
+  uint64_t lost() const;
+
  private:
   void Append(const Event& next);
   void CloseHole();
@@ -44,6 +48,7 @@ class Batcher {
   BatchSink sink_;
   Batch batch_;
   uint32_t gaps_ = 0;  // In this batch.
+  uint64_t dropped_ = 0;
   Nanos start_;
   Nanos period_end_ = 0;
   Nanos hole_begin_ = 0;

@@ -65,6 +65,8 @@ TEST_F(BatcherTest, DefinesAgainAfterADroppedBatch) {
   Add({At(101)}, 200);
   EXPECT_THAT(batches.at(1).threads, SizeIs(1));
   EXPECT_THAT(batches.at(1).objects, SizeIs(1));
+  EXPECT_EQ(batcher.delivered(), 0);
+  EXPECT_EQ(batcher.lost(), 2);
 }
 
 TEST_F(BatcherTest, SendsALateLabelWithNoNewEvent) {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
-#include <numeric>
+
 #include <random>
 #include <thread>
 
@@ -50,8 +50,6 @@ BatchHeader FirstHeader(const std::string& host) {
           .clock_offset = WallClock() - now,
           .host = host};
 }
-
-uint64_t Sum(const LossCounts& lost) { return std::reduce(lost.begin(), lost.end()); }
 
 }  // namespace
 
@@ -99,7 +97,7 @@ int Collector::Trace(const BatchSink& sink) {
     Step(batcher);
   }
   batcher.Close();
-  Log("{}: {} events, {} lost", host_, batcher.header().first_event, Sum(batcher.header().lost));
+  Log("{}: {} events, {} lost", host_, batcher.delivered(), batcher.lost());
   probe_.reset();
   return *exit_code_;
 }
@@ -124,11 +122,12 @@ void Collector::Step(Batcher& batcher) {
     catalog_.NextEpoch();
     epoch_began_ = SteadyClock();
   }
-  ReportLoss(batcher.header());
+  ReportLoss(batcher);
 }
 
-void Collector::ReportLoss(const BatchHeader& header) {
-  const uint64_t lost = Sum(header.lost);
+void Collector::ReportLoss(const Batcher& batcher) {
+  const BatchHeader& header = batcher.header();
+  const uint64_t lost = batcher.lost();
   if (lost == loss_reported_ || header.progress < next_loss_report_) return;
   Log("{} events lost so far, {} of them to a full ring (see --ring-size)", lost,
       header.lost[static_cast<size_t>(Loss::kRingFull)]);

@@ -38,7 +38,7 @@ class Collector {
  private:
   int Trace(const BatchSink& sink);
   void Step(Batcher& batcher);
-  void ReportLoss(const BatchHeader& header);
+  void ReportLoss(const Batcher& batcher);
 
   bool has_command_;
   std::string host_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
-#include <map>
+#include <optional>
 
 #include "collector/proc.h"
 #include "collector/symbols.h"
@@ -11,7 +11,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kMaxWaiting = 512;
-constexpr size_t kMaxProcesses = 4;
+
 // Symbols are forgotten after this, which frees memory and finds libraries that were loaded since.
 constexpr Nanos kSymbolLife = 10 * kSecond;
 constexpr Nanos kFreeWork = 200 * kMillisecond;
@@ -44,7 +44,9 @@ std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
 }
 
 void Labeler::Work(const std::stop_token& stop) {
-  std::map<Id, ProcessSymbols> processes;
+  // Of one process at a time: a large binary's take 10 MB or more.
+  std::optional<ProcessSymbols> symbols;
+  Id process = 0;
   Nanos forgotten = SteadyClock();
   Nanos rested = 0;  // When the work so far is paid for.
   std::unique_lock lock(mutex_);
@@ -54,20 +56,20 @@ void Labeler::Work(const std::stop_token& stop) {
     const bool asked = asked_.wait_for(lock, stop, std::chrono::nanoseconds(kSymbolLife),
                                        [&] { return !sites_.empty(); });
     if (SteadyClock() - forgotten >= kSymbolLife) {
-      processes.clear();
+      symbols.reset();
       forgotten = SteadyClock();
     }
     if (!asked) continue;
-    const auto busiest = std::ranges::max_element(sites_, {}, &site_record::waits);
+    const auto busiest = std::ranges::max_element(sites_, {}, [&](const site_record& site) {
+      return std::pair(symbols && site.process == process, site.waits);
+    });
     const site_record site = std::exchange(*busiest, sites_.back());
     sites_.pop_back();
     lock.unlock();
     const Nanos began = ThreadCpuTime();
-    if (!processes.contains(site.process)) {
-      if (processes.size() == kMaxProcesses) processes.erase(processes.begin());
-      processes.try_emplace(site.process, ProcFolder(site.pid));
-    }
-    std::string label = processes.at(site.process).Describe(site);
+    if (!symbols || site.process != process) symbols.emplace(ProcFolder(site.pid));
+    process = site.process;
+    std::string label = symbols->Describe(site);
     rested = std::max(rested, SteadyClock()) + (ThreadCpuTime() - began) * kRestPerWork;
     lock.lock();
     if (!label.empty()) answers_.emplace_back(site.id, std::move(label));

@@ -59,6 +59,27 @@ static __always_inline void forget_object(u64 address) {
   bpf_map_delete_elem(&objects, &key);
 }
 
+#define TOKEN_BUSY (~0ULL)
+
+// Gives the entry of an earlier object to a new one. The token changes last, so that no other CPU
+// finds the new token with the old id. Returns false if one that got there first is held up.
+__noinline int take_over(struct object* object, struct object* fresh) {
+  if (!object || !fresh) return false;
+  u64 token = fresh->token;
+  for (int looks = 0; looks < 500; looks++) {
+    u64 old = *(volatile u64*)&object->token;
+    if (old == token) return true;
+    if (old == TOKEN_BUSY || __sync_val_compare_and_swap(&object->token, old, TOKEN_BUSY) != old)
+      continue;
+    fresh->token = TOKEN_BUSY;
+    *object = *fresh;
+    barrier();
+    object->token = token;
+    return true;
+  }
+  return false;
+}
+
 // Of two CPUs that meet a new object at once, both get the first one's entry.
 static __noinline struct object* add_object(u64 address, u64 within, u64 token, u8 kind) {
   struct object_key key = {address, within};
@@ -68,17 +89,13 @@ static __noinline struct object* add_object(u64 address, u64 within, u64 token, 
   fresh.token = token;
   fresh.kind = kind;
   struct object* object = find_object(address, within);
-  if (object) {
-    u64 old = object->token;
-    if (old != token && __sync_val_compare_and_swap(&object->token, old, token) == old) {
-      *object = fresh;
-    }
-    return object;
+  if (!object) {
+    bpf_map_update_elem(table_for(within), &key, &fresh, BPF_NOEXIST);
+    object = find_object(address, within);
   }
-  bpf_map_update_elem(table_for(within), &key, &fresh, BPF_NOEXIST);
-  object = find_object(address, within);
-  if (!object) count_loss(false);
-  return object;
+  if (object && take_over(object, &fresh)) return object;
+  count_loss(false);
+  return 0;
 }
 
 static __always_inline struct object* get_object(u64 address, u64 within, u64 token, u8 kind) {

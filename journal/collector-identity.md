@@ -1,0 +1,81 @@
+# How the collector names things
+
+## The problem
+
+Pids, descriptors and kernel addresses are all reused within milliseconds, and any event that
+announces a close may be lost or may predate the collector. A name that carries over from one
+connection to the next gives a wrong graph with nothing to show for it.
+
+## What was chosen
+
+**Ids are given in the kernel, and user space keeps only a cache.** The first plan had user space
+map raw kernel keys to ids. On paper it fails at eviction: a thread that sleeps for a minute must
+either be remembered for ever or come back under a new id. So threads keep their id in task
+storage, and the kernel defines every id again at its first use in each one-second epoch. User
+space forgets whatever was not defined in the last three, and a rename or a move to another cgroup
+repairs itself. Ten minutes of making connections, pipes, threads and processes as fast as one
+Python process can, with the cluster unreachable, took the collector's heap from 22 to 29 MB; the
+spool stopped at its limit.
+
+**An object's entry is checked, not deleted.** It is keyed by the kernel's address and holds a token,
+mostly the inode number. A different token means a new object. No close has to be seen, so `dup2`,
+exit and lost events need no code, and since the slab allocator reuses addresses the table cleans
+itself. A socket has no inode before accept; there the connection's key is the token.
+
+Files and futexes were later moved to tables of their own, for fear that a backup would evict idle
+connections. That is a precaution only: with one table, a flood of 700,000 futexes did not evict a
+blocked reader's socket.
+
+**A TCP position is sure if the socket moved by exactly the call's bytes while the call ran.** That
+needs no shared counter. Four processes racing on one socket, pipe or Unix socket test it against
+the bytes that arrive: each position is right or flagged.
+
+**A Unix connection's key is the client's inode number.** The two sockets' addresses would be equal
+at both ends too, but a loop of connect and close gets the same two each time.
+
+## Torn keys
+
+The key is a difference of two fields that another CPU may be updating. The first rule was to trust
+it once two events agreed, and to send the definition again when it changed. Real recordings then
+showed 2 torn keys in 16,008 connections. In the one that we read, accept returned 3 us before the
+first bytes arrived. The table had the right key afterwards, but the torn one was the last
+definition in the stream. Either of two races explains that: definitions were then read ring by
+ring, not in the order of their making, and the mark "to be sent again" could be overwritten.
+
+Now a reading counts only if it was made under the socket's lock, or twice with the lock seen free.
+Any other can fill an empty key but never replace one, and whoever changes a key sends it. Three
+attempts to provoke the old fault with a synthetic race, over 100,000 connections in all, failed;
+it needed a real proxy. The same scenarios, recorded again
+with the new rule, had none in 19,183. At the old rate two or three were to be expected, so that
+is weak evidence, and the rule rests on the argument.
+
+## Wakes from interrupts
+
+`sched_waking` runs in whichever task an interrupt landed on, and this kernel does not let a program
+read `preempt_count`. Following the entry and exit tracepoints of interrupts, soft interrupts and
+timers would mean six more programs on hot paths, and would still miss inter-processor interrupts.
+Instead we look at where the tracepoint's own arguments lie. Off the task's stack, this is an
+interrupt. On it, with no system call number in the saved registers, it is one that broke into user
+code. That costs two comparisons.
+
+## Arrivals that the kernel skipped
+
+One recording in a few hundred had a single `recursion` loss. The arrival program also runs for Unix
+sockets, with interrupts on, and the kernel skips a program that is already running on the CPU. On
+loopback that is rare. With packets steered to the CPU of a busy, untraced Unix writer, as a network
+card would, 104 of 6,000 arrivals were lost. A second program on the same tracepoint now handles
+what the first one missed, and the same test loses none.
+
+## Linux 6.1
+
+The programs loaded on 7.3 at nearly the first try, in 3,000 verifier steps, which said nothing of
+older kernels. Booting Debian's 6.1 under QEMU and running the tests there found two faults:
+
+- The compiler had merged a loop's two bounds into one that the verifier could not follow, and it
+  gave up after 270,643 steps. With the bounds kept apart it took 17,000.
+- A weak reference to `bpf_rdonly_cast` made libbpf search the modules for it, which needs
+  `CAP_SYS_ADMIN`. Kernels without it now get a second build of the same source.
+
+In one run the emulated kernel reported a soft lockup with a collector as the current task, and its
+stack was not logged. It did not return in three more runs of the tests, nor ever without
+emulation, and we do not know its cause.
