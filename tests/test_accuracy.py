@@ -1,0 +1,72 @@
+"""A quick part of the suite of real servers. `make suite` runs all of it."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab.cluster import Cluster
+from lab.grade.product import Source, time_range
+from lab.grade.report import grade
+from lab.grade.truth import Truth
+from lab.suite import machine, payments
+from lab.suite.job import Job
+from lab.suite.run import Run
+from lab.suite.scenario import SCENARIOS, Purpose
+from lab.suite.table import EXACT_TARGETS
+
+QUICK = [
+    "address_translation",
+    "connections_older_than_the_collector",
+    "reused_pids_and_descriptors",
+    "server_speaks_first",
+    "tls_kept_alive",
+    "large_replies",
+    "java_pool",
+    "nginx_python_postgres",
+    "haproxy_splice",
+    "nginx_node_redis",
+    "lost_events",
+    "lock_fills_pools_upstream",
+    "mariadb_row_lock",
+    "clocks_500_ms_apart",
+]
+
+
+@pytest.fixture(scope="module")
+def reports(tracing_works, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("suite")
+    with ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // 8, 1)) as pool:
+        yield {name: pool.submit(Job(name, 1, folder / name).run) for name in QUICK}
+
+
+def check(report, exact_target):
+    """A run this short cannot measure 99.9%, since one swapped pair would miss it."""
+    assert not report.broken_promises(), report.cases
+    assert report.counts["requests"] > 100
+    least = min(exact_target, 99) * report.counts["requests"]
+    assert report.counts["exact"] * 100 >= least, report.cases
+
+
+@pytest.mark.parametrize("name", QUICK)
+def test_scenario(reports, name):
+    report, scenario = reports[name].result(), SCENARIOS[name]
+    check(report, EXACT_TARGETS[scenario.shape])
+    assert report.counts["changed_by_clocks"] == 0
+    if scenario.purpose is Purpose.INCIDENT:
+        assert report.verdict.named, report.verdict.detail
+
+
+def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        with Run(tmp_path / "run", 1, cluster.address) as run:
+            machine.set_wall_clock(run, "order-1", 5)
+            machine.set_wall_clock(run, "ledger-2", -5)
+            hold = {"ledger-2": {"incident": "hold", "holder_does": "sleep", "incident_ms": 150}}
+            run.load_through_incident(*payments.tiers(run, hold, ["ledger", "order"]), rate=200)
+        cluster.settle()
+        truth = Truth.load(run.folder)
+        period = time_range(truth.incidents[0]["from_ns"], truth.incidents[0]["to_ns"])
+        report = grade(truth, Source("--cluster", cluster.address), f"--range={period}")
+    check(report, 99)
+    assert report.verdict.named, report.verdict.detail
