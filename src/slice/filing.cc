@@ -57,10 +57,27 @@ void Filing::File(OpenHop& open) {
 }
 
 void Filing::FileClosedHops() {
+  std::vector<std::pair<Nanos, Ref<OpenHop>>> closed;
   host_.hops.ForEach([&](OpenHop& hop) {
     if (!hop.closed) CloseIfQuiet(host_, hop);
-    if (hop.closed) File(hop);
+    if (hop.closed) closed.emplace_back(hop.end, hop.self);
   });
+  // In order of time, the hops' paths read each timeline from front to back.
+  std::ranges::sort(closed);
+  const auto job_of = [&](size_t index) -> const Job& {
+    return *host_.jobs.Find(
+        host_.hops.Find(closed[std::min(index, closed.size() - 1)].second)->job);
+  };
+  for (size_t i = 0; i < closed.size(); ++i) {
+    // Their work has long left the cache. Each level of it is fetched one hop sooner than the next.
+    Prefetch(job_of(i + 3));
+    for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
+    for (const Ref<Job> child : job_of(i + 1).children) {
+      for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
+        Prefetch(*host_.calls.Find(call));
+    }
+    File(*host_.hops.Find(closed[i].second));
+  }
 }
 
 void Filing::FileEverything(Unmatched reason) {

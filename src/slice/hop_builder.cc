@@ -181,11 +181,17 @@ void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
 }
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
-  if (thread == 0) return kNone;
+  const uint32_t hint = actor_hints_[thread % actor_hints_.size()];
+  if (hint < actors_.size() && actors_[hint] == thread) return hint;
+  return thread == 0 ? kNone : FindActor(thread);
+}
+
+uint32_t HopBuilder::FindActor(Id thread) {
   const auto found = std::ranges::find(actors_, thread);
   if (found != actors_.end()) return found - actors_.begin();
   const Thread* known = host_.threads.Find(thread);
   if (known == nullptr) return kNone;
+  actor_hints_[thread % actor_hints_.size()] = actors_.size();
   actors_.push_back(thread);
   hop_.actors.push_back({known->info.name, known->info.tid, known->info.pid});
   return actors_.size() - 1;

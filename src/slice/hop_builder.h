@@ -26,6 +26,7 @@ class HopBuilder {
 
   void KeepHeaviestHolders(std::vector<Share>& shares);
   uint32_t ActorIndex(Id thread);
+  uint32_t FindActor(Id thread);
   uint32_t LockIndex(Id object);
 
   Host& host_;
@@ -35,6 +36,7 @@ class HopBuilder {
   std::vector<Job*> tree_;
   std::vector<std::pair<Call, Id>> calls_;
   std::vector<Id> actors_;
+  std::array<uint16_t, 256> actor_hints_{};  // Where in `actors_` an id may be.
   std::vector<Id> locks_;
   Sums<Owner> sums_;
 };

@@ -24,9 +24,9 @@ struct Input {
 // A run of system calls that mark nothing.
 struct PlainCalls {
   uint64_t checksum = 0;
-  uint32_t count = 0;
-  uint16_t syscall = 0;  // The one that the run ends in.
+  uint64_t calls = 0;  // Its events above kSyscallBits, and below them the call that it ends in.
 };
+inline constexpr int kSyscallBits = 16;
 
 struct Thread {
   Id id = 0;
@@ -190,6 +190,7 @@ struct Host {
   Pool<OpenCall> calls;
   size_t slices = 0;  // In all jobs.
   size_t spans = 0;   // In all timelines, as of the last upkeep.
+  uint32_t upkeeps = 0;
   uint64_t tickets = 0;
   std::vector<Id> unread;      // Sockets that may have arrivals.
   std::vector<Interval> gaps;  // The latest, in order.

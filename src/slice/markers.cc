@@ -21,7 +21,11 @@ Object* Touch(Host& host, Id id) {
   return object;
 }
 
-void EnterWrite(Host& host, Thread& thread, Object& object) {
+void EnterWrite(Host& host, Thread& thread, const Event& event) {
+  thread.retry = 0;
+  Object* const known = Touch(host, event.object);
+  if (known == nullptr) return;
+  Object& object = *known;
   if (IsChannel(object.info)) return EnterChannelWrite(host, thread, object);
   if (!IsConnection(object.info)) return;
   object.info.accepted ? EnterReply(host, thread, object) : EnterCall(host, thread, object);
@@ -47,24 +51,23 @@ void Close(Host& host, Thread& thread, Object& object) {
   object.info.accepted ? CloseInbound(host, thread, object) : CloseOutbound(host, thread, object);
 }
 
-void BeginCall(Thread& thread, const Event& event, const Tally& before) {
+void BeginCall(Thread& thread, const Event& event) {
   thread.op = event.op;
   thread.syscall = event.syscall;
   thread.object = event.object;
   thread.entered = event.time;
-  thread.before_call = before;
+  thread.before_call = thread.events;
   thread.slept = false;
   thread.wants_lock = thread.queued = false;
   thread.early_waker = 0;
 }
 
 template <Op op>
-void Enter(Host& host, Thread& thread, const Event& event, const Tally& own) {
-  BeginCall(thread, event, thread.events);
-  thread.events += own;
+void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
+  BeginCall(thread, event);
+  thread.events += {1, checksum};
   if constexpr (op == Op::kWrite) {
-    thread.retry = 0;
-    if (Object* object = Touch(host, event.object)) EnterWrite(host, thread, *object);
+    EnterWrite(host, thread, event);
   } else if constexpr (op == Op::kPoll) {
     MarkPause(host, thread, event.time);
   } else if constexpr (op == Op::kUring) {
@@ -85,12 +88,13 @@ void ExitPoll(Thread& thread, const Event& event) {
 }
 
 template <Op op>
-void Exit(Host& host, Thread& thread, const Event& event, const Tally& own) {
+void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   // A call that was entered before the stream began, or in a gap, is taken to have been instant.
   if (thread.op != op) [[unlikely]] {
-    Enter<op == Op::kWrite ? op : Op::kOther>(host, thread, event, {});
+    BeginCall(thread, event);
+    if constexpr (op == Op::kWrite) EnterWrite(host, thread, event);
   }
-  thread.events += own;
+  thread.events += {1, checksum};
   if constexpr (op == Op::kRead) {
     Object* object = event.value > 0 ? Touch(host, event.object) : nullptr;
     if (object != nullptr) ExitRead(host, thread, *object, event);
@@ -117,9 +121,9 @@ void Exit(Host& host, Thread& thread, const Event& event, const Tally& own) {
   thread.syscall = Segment::kNoSyscall;
 }
 
-void ApplyWake(Host& host, Thread& waker, const Event& event, const Tally& own) {
+void ApplyWake(Host& host, Thread& waker, const Event& event, uint64_t checksum) {
   Thread& thread = host.threads[event.object];
-  (event.thread == 0 ? thread : waker).events += own;
+  (event.thread == 0 ? thread : waker).events += {1, checksum};
   if (Wake(host, event.thread == 0 ? nullptr : &waker, thread) && thread.op == Op::kFutexWait &&
       !thread.wants_lock) {
     HandOffByWake(host, waker, thread);
@@ -127,12 +131,12 @@ void ApplyWake(Host& host, Thread& waker, const Event& event, const Tally& own) 
 }
 
 template <Type type>
-void ApplyOther(Host& host, Thread& thread, const Event& event, const Tally& own) {
-  if constexpr (type == Type::kWake) return ApplyWake(host, thread, event, own);
+void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
+  if constexpr (type == Type::kWake) return ApplyWake(host, thread, event, checksum);
   if constexpr (type == Type::kArrive) {
-    return Arrive(host, host.objects[event.object], event.position, own);
+    return Arrive(host, host.objects[event.object], event.position, {1, checksum});
   }
-  thread.events += own;
+  thread.events += {1, checksum};
   if constexpr (type == Type::kSwitchOut) {
     SwitchOut(host, thread, event);
   } else if constexpr (type == Type::kSwitchIn) {
@@ -149,7 +153,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, const Tally& own
 }
 
 // One jump by type and operation together costs one mispredicted branch instead of two or three.
-using Rule = void (*)(Host&, Thread&, const Event&, const Tally&);
+using Rule = void (*)(Host&, Thread&, const Event&, uint64_t);
 constexpr size_t kOps = static_cast<size_t>(Op::kUring) + 1;
 constexpr size_t kTypes = static_cast<size_t>(Type::kGap);
 
@@ -164,6 +168,37 @@ constexpr Rule RuleAt() {
 constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
   return std::array{RuleAt<index>()...};
 }(std::make_index_sequence<kTypes * kOps>());
+
+// An event that may change more than its thread's tally. It has no initialisers, since an array of
+// these is made for every few hundred events.
+struct Marker {
+  const Event* event;
+  Thread* thread;  // The entry for id 0 stands in for an interrupt.
+  uint64_t checksum;
+  uint64_t plain_checksum;  // The thread's PlainCalls before it.
+  uint64_t plain_calls;
+};
+
+// Half of all events are system calls that mark nothing. Adds those to their threads, with no
+// branch that depends on the event, and returns the rest in `room`.
+std::span<const Marker> Sift(Host& host, std::span<const Event> events, uint64_t identity,
+                             Marker* room) {
+  constexpr uint64_t kSyscallMask = (1 << kSyscallBits) - 1;
+  Marker* next = room;
+  for (const Event& event : events) {
+    Thread& thread = host.threads[event.thread];
+    const uint64_t checksum = EventChecksum(0, identity++);
+    const auto [sum, calls] = thread.plain;
+    const auto type = static_cast<uint64_t>(event.type);
+    const uint64_t plain = (static_cast<uint64_t>(event.op) | type >> 1) == 0 ? ~uint64_t{0} : 0;
+    // An exit, whose type is 1, leaves kNoSyscall.
+    const uint16_t syscall = event.syscall | -type;
+    thread.plain = {(sum + checksum) & plain, ((calls | kSyscallMask) + 1 + syscall) & plain};
+    *next = {&event, &thread, checksum, sum, calls};
+    next += 1 + plain;
+  }
+  return {room, next};
+}
 
 }  // namespace
 
@@ -189,40 +224,20 @@ void NoteGap(Host& host, Nanos time) {
   host.last_gap = time;
 }
 
-std::span<const Marker> Sift(Host& host, std::span<const Event> events, StreamId stream,
-                             uint64_t& index, Marker* room) {
-  Marker* next = room;
-  uint64_t identity = index;
-  for (const Event& event : events) {
-    Thread& thread = host.threads[event.thread];
-    const uint64_t checksum = EventChecksum(stream, identity);
-    identity += event.type != Type::kGap;
-    const PlainCalls before = thread.plain;
-    *next = {&event, &thread, checksum, before};
-    const uint64_t plain = (event.op == Op::kOther) & (event.type <= Type::kExit);
-    // An exit, whose type is 1, leaves kNoSyscall.
-    thread.plain = {(before.checksum + checksum) & -plain,
-                    (before.count + 1) & -static_cast<uint32_t>(plain),
-                    static_cast<uint16_t>(event.syscall | -static_cast<int>(event.type))};
-    next += 1 - plain;
+void Apply(Host& host, std::span<const Event> events, uint64_t identity) {
+  std::array<Marker, kMaxEventsPerApply> room;
+  for (const Marker& marker : Sift(host, events, identity, room.data())) {
+    const Event& event = *marker.event;
+    Thread& thread = *marker.thread;
+    host.now = thread.seen = event.time;
+    thread.events += {marker.plain_calls >> kSyscallBits, marker.plain_checksum};
+    thread.syscall = marker.plain_calls != 0 ? marker.plain_calls : thread.syscall;
+    if (thread.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
+      NoteRunning(thread, event.time);
+    }
+    kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](
+        host, thread, event, marker.checksum);
   }
-  index = identity;
-  return {room, next};
-}
-
-void Apply(Host& host, const Marker& marker) {
-  const Event& event = *marker.event;
-  Thread& thread = *marker.thread;
-  thread.seen = event.time;
-  thread.events += {marker.before.count, marker.before.checksum};
-  const bool was_plain = marker.before.count > 0;
-  thread.op = was_plain ? Op::kOther : thread.op;
-  thread.syscall = was_plain ? marker.before.syscall : thread.syscall;
-  if ((thread.state != State::kRunning) & (event.type != Type::kSwitchIn)) [[unlikely]] {
-    NoteRunning(thread, event.time);
-  }
-  kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](
-      host, thread, event, {1, marker.checksum});
 }
 
 }  // namespace stitch::slice

@@ -19,8 +19,15 @@ struct Ref {
   uint32_t serial = 0;  // 0 for none.
 
   explicit operator bool() const { return serial != 0; }
-  bool operator==(const Ref&) const = default;
+  auto operator<=>(const Ref&) const = default;
 };
+
+template <typename T>
+void Prefetch(const T& entry) {
+  for (size_t line = 0; line < sizeof entry; line += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&entry) + line);
+  }
+}
 
 // T has a member `Ref<T> self`.
 template <typename T>
@@ -32,29 +39,33 @@ class Pool {
   T& Add() {
     if (free_.empty()) {
       free_.push_back(slots_.size());
-      slots_.push_back(std::make_unique<T>());
+      slots_.push_back({std::make_unique<T>()});
     }
-    T& entry = *slots_[free_.back()];
+    Slot& slot = slots_[free_.back()];
     if (++serial_ == 0) serial_ = 1;
+    slot.serial = serial_;
+    // An entry is cleared as it is taken, when it has to come into the cache anyway.
+    std::destroy_at(slot.entry.get());
+    T& entry = *new (slot.entry.get()) T;
     entry.self = {free_.back(), serial_};
     free_.pop_back();
+    if (!free_.empty()) Prefetch(*slots_[free_.back()].entry);
     return entry;
   }
   void Remove(T& entry) {
     free_.push_back(entry.self.slot);
-    std::destroy_at(&entry);
-    std::construct_at(&entry);
+    slots_[entry.self.slot].serial = 0;
   }
   T* Find(Ref<T> ref) const {
     if (!ref) return nullptr;
-    T* entry = slots_[ref.slot].get();
-    return entry->self.serial == ref.serial ? entry : nullptr;
+    const Slot& slot = slots_[ref.slot];
+    return slot.serial == ref.serial ? slot.entry.get() : nullptr;
   }
   // `visit` may remove entries.
   template <typename Visit>
   void ForEach(Visit visit) const {
-    for (const std::unique_ptr<T>& entry : slots_) {
-      if (entry->self) visit(*entry);
+    for (const Slot& slot : slots_) {
+      if (slot.serial != 0) visit(*slot.entry);
     }
   }
   size_t size() const { return slots_.size() - free_.size(); }
@@ -66,7 +77,19 @@ class Pool {
   }
 
  private:
-  std::vector<std::unique_ptr<T>> slots_;
+  struct Slot {
+    std::unique_ptr<T> entry;
+    uint32_t serial = 0;  // 0 while it is free.
+
+    template <typename Archive>
+    void Transfer(Archive& archive) {
+      if (entry == nullptr) entry = std::make_unique<T>();
+      archive(serial);
+      if (serial != 0) archive(*entry);
+    }
+  };
+
+  std::vector<Slot> slots_;
   std::vector<uint32_t> free_;
   uint32_t serial_ = 0;
 };

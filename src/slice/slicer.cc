@@ -17,7 +17,15 @@ constexpr uint8_t kCheckpointVersion = 1;
 constexpr Nanos kTickPeriod = 50 * kMillisecond;
 // Nothing that was open lasts through a longer stretch with no batch and no event.
 constexpr Nanos kLongestSilence = 90 * kSecond;
-constexpr size_t kEventsPerSift = 256;
+
+// As many of the first events as can be applied at once: up to a gap, or to the time `until`.
+std::span<const Event> FirstRun(std::span<const Event> events, Nanos until, bool has_gaps) {
+  events = events.first(std::min(events.size(), slice::kMaxEventsPerApply));
+  auto end = events.end();
+  if (events.back().time >= until) end = std::ranges::lower_bound(events, until, {}, &Event::time);
+  if (has_gaps) end = std::ranges::find(events.begin(), end, Type::kGap, &Event::type);
+  return {events.begin(), end};
+}
 
 Tally TallyOf(const BatchHeader& header) {
   Tally tally = {.count = header.events};
@@ -32,7 +40,6 @@ Tally TallyOf(const BatchHeader& header) {
 struct Slicer::State {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
   void Consume(const Batch& batch, std::vector<SlicedWindow>& out);
-  void Take(const slice::Marker& marker, std::vector<SlicedWindow>& out);
   void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
   void BookLosses(const BatchHeader& header);
   void Finish(std::vector<SlicedWindow>& out);
@@ -94,32 +101,21 @@ void Slicer::State::Consume(const Batch& batch, std::vector<SlicedWindow>& out) 
     Tally late = {1, EventChecksum(header.stream, index++)};
     slice::Unmatch(host, Unmatched::kLate, late);
   }
-  std::array<slice::Marker, kEventsPerSift> room;
+  const bool has_gaps = batch.events.size() != header.events;
   while (!events.empty()) {
-    const auto part = events.first(std::min(events.size(), room.size()));
-    events = events.subspan(part.size());
-    for (const slice::Marker& marker : Sift(host, part, header.stream, index, room.data())) {
-      // Plain events leave the time as it is, so a gap finds its start here.
-      if (marker.event->type == Type::kGap) [[unlikely]] {
-        if (marker.event != batch.events.data()) AdvanceTo(marker.event[-1].time, out);
-        marker.thread->events += {marker.before.count, marker.before.checksum};
-        slice::NoteGap(host, marker.event->time);
-        AdvanceTo(marker.event->time, out);
-      } else {
-        Take(marker, out);
-      }
+    if (events[0].type == Type::kGap) {
+      slice::NoteGap(host, events[0].time);
+      AdvanceTo(events[0].time, out);
+      events = events.subspan(1);
+      continue;
     }
-  }
-}
-
-void Slicer::State::Take(const slice::Marker& marker, std::vector<SlicedWindow>& out) {
-  if (marker.event->time >= next_tick) [[unlikely]] {
-    AdvanceTo(marker.event->time, out);
-  }
-  host.now = marker.event->time;
-  slice::Apply(host, marker);
-  if (slice::Overflowing(host)) [[unlikely]] {
-    filing.FileEverything(Unmatched::kOverLimit);
+    AdvanceTo(events[0].time, out);
+    const std::span<const Event> run = FirstRun(events, next_tick, has_gaps);
+    slice::Apply(host, run, header.stream + index);
+    host.now = run.back().time;
+    index += run.size();
+    events = events.subspan(run.size());
+    if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "graph/hop.h"
@@ -55,18 +56,27 @@ class Timeline {
   void Append(Nanos start, const Activity& activity) {
     if (!spans_.empty() && spans_.back().start == start) spans_.pop_back();
     spans_.push_back({start, activity});
+    __builtin_prefetch(&spans_.back() + 4, 1);
   }
 
   // The index of the span that holds the instant just before `time`, or -1 if that is forgotten.
   ptrdiff_t Before(Nanos time) const {
-    // Most questions are about the last moments.
-    ptrdiff_t high = std::ssize(spans_);
-    ptrdiff_t step = 2;
-    for (; high > step && spans_[high - step].start >= time; step *= 4) high -= step;
-    const auto found =
-        std::partition_point(spans_.begin() + std::max<ptrdiff_t>(0, high - step),
-                             spans_.begin() + high, [&](auto& span) { return span.start < time; });
-    return found - spans_.begin() - 1;
+    // A question is usually about a time near the last one's, so the search widens from there.
+    const ptrdiff_t size = std::ssize(spans_);
+    if (size == 0 || spans_.back().start < time) return size - 1;
+    ptrdiff_t low = std::min(last_found_, size - 2);
+    ptrdiff_t high = low + 1;
+    for (ptrdiff_t step = 1; low >= 0 && spans_[low].start >= time; step *= 2) {
+      high = std::exchange(low, std::max<ptrdiff_t>(low - step, -1));
+    }
+    for (ptrdiff_t step = 1; spans_[high].start < time; step *= 2) {
+      low = std::exchange(high, std::min(high + step, size - 1));
+    }
+    while (high - low > 1) {
+      const ptrdiff_t middle = (low + high) / 2;
+      (spans_[middle].start < time ? low : high) = middle;
+    }
+    return last_found_ = low;
   }
 
   // Calls visit(begin, end, activity) for the parts of [from, to), the latest first, until it
@@ -103,6 +113,7 @@ class Timeline {
   static constexpr Activity kForgotten{};
 
   std::vector<Span> spans_;
+  mutable ptrdiff_t last_found_ = 0;
 };
 
 }  // namespace stitch::slice

@@ -15,17 +15,15 @@ constexpr size_t kMaxSpans = 3 << 16;
 constexpr size_t kMaxSpansPerTimeline = 1 << 15;
 // In all the lists of inputs, or in all those of arrivals, messages and waiting hops and calls.
 constexpr size_t kMaxListed = 1 << 18;
+constexpr uint32_t kUpkeepsPerSweep = 4;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
 
 void Loosen(Host& host, Thread& thread) {
-  thread.events += {thread.plain.count, thread.plain.checksum};
-  if (std::exchange(thread.plain.count, 0) > 0) {
-    thread.op = Op::kOther;
-    thread.syscall = thread.plain.syscall;
-  }
-  thread.plain.checksum = 0;
+  const PlainCalls plain = std::exchange(thread.plain, {});
+  thread.events += {plain.calls >> kSyscallBits, plain.checksum};
+  if (plain.calls != 0) thread.syscall = static_cast<uint16_t>(plain.calls);
   Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
   if (job != nullptr) job->events += std::exchange(thread.events, {});
   Unmatch(host, Unmatched::kBackground, thread.events);
@@ -173,6 +171,8 @@ void Tidy(Host& host) {
   DropUnclaimedJobs(host);
   std::vector<Timeline*> timelines;
   TidyThreads(host, horizon, timelines);
+  // A host may have tens of thousands of idle connections, too many to visit after every batch.
+  if (++host.upkeeps % kUpkeepsPerSweep != 0 && host.objects.size() <= kMaxObjects) return;
   TidyObjects(host, horizon, timelines);
   host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
