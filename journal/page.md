@@ -23,3 +23,5 @@ Each of these passed any assertion that we would have thought of writing.
 | The font drew `0x5634…` as `0×5634…` | Ligatures are off |
 | "Proven", standing under a lock's holder, seemed to be about the holder | The line now says which link it is about |
 | A few cells lay far below all others in the heat map | They were ledger hops that had become roots, since their calls were given to no hop |
+| A new cluster showed a chart of the first half second of 1970 | With no results, the page says how to get some |
+| A dead stitcher was a small red word below the fold, beside its last memory figure | It has a banner, and no stale figures |

@@ -237,7 +237,7 @@ def test_recordings_behind_a_token(page, recordings, tmp_path):
 def test_a_live_fleet_of_a_thousand_hosts_names_the_late_one(page, tmp_path):
     with Cluster(tmp_path / "data", nodes=1) as cluster:
         page.open(f"http://{cluster.nodes[0].http}/")
-        page.see("h1", "No ")
+        page.see("main", "^No results yet")
         flags = "--hosts 1000 --seconds 600 --rate 300 --shape lean --hold-back 600 --threads 1"
         with running(STITCH_LAB, "fleet", *flags.split(), f"--cluster={cluster.address}"):
             page.see(".period.provisional")

@@ -78,6 +78,7 @@ interface Column {
 
 interface Heatmap extends Period {
   step_ns: number;
+  oldest_ns: number;
   newest_ns: number;
   final_before_ns: number;
   live: boolean;
@@ -169,6 +170,7 @@ interface Status {
   now_ns: number;
   copies: number;
   meta_store_reachable: boolean;
+  repairing: boolean;
   final_before_ns: number|null;
   nodes: Stitcher[];
   hosts: Host[];

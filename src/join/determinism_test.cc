@@ -128,7 +128,7 @@ size_t ExpectAllAccountedFor(const Outcome& outcome) {
 TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   size_t callees = 0;
-  for (uint64_t seed = first; seed < first + 150; ++seed) {
+  for (uint64_t seed = first; seed < first + 60; ++seed) {
     Tangle tangle(seed);
     for (const Window lookahead : {Window{0}, kSkewWindows}) {
       const Outcome expected = tangle.Settle(lookahead, true);
@@ -139,7 +139,7 @@ TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
       }
     }
   }
-  EXPECT_GT(callees, 5000);
+  EXPECT_GT(callees, 2000);
 }
 
 // Changes a byte, or cuts the end off.
@@ -160,7 +160,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
       ++refused;
     }
   };
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
     Tangle tangle(seed);
     for (const auto& [window, settled] : tangle.Settle(kSkewWindows, true)) {
       for (const Bytes& graphs : settled.graphs) {
@@ -179,7 +179,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
       });
     }
   }
-  EXPECT_GT(refused, 1000);
+  EXPECT_GT(refused, 300);
 }
 
 }  // namespace

@@ -11,16 +11,18 @@ namespace stitch {
 std::vector<std::filesystem::path> DistinctRecordings(const std::vector<std::string>& paths) {
   RaiseOpenFileLimit();
   std::vector<std::filesystem::path> distinct;
-  std::map<StreamId, std::filesystem::path> by_stream;
+  std::map<StreamId, std::pair<std::filesystem::path, BatchHeader>> by_stream;
   for (const std::filesystem::path& path : FindRecordings(paths)) {
     RecordingReader reader(path);
     reader.Next();
-    const auto [known, added] = by_stream.emplace(reader.header().stream, path);
+    const auto [known, added] =
+        by_stream.try_emplace(reader.header().stream, path, reader.header());
+    const auto& [first_path, first_header] = known->second;
     if (added) {
       distinct.push_back(path);
-    } else if (file_size(known->second) != file_size(path)) {
+    } else if (first_header != reader.header() || file_size(first_path) != file_size(path)) {
       throw Error("{} and {} are different recordings of one stream; give only one of them",
-                  known->second.string(), path.string());
+                  first_path.string(), path.string());
     }
   }
   return distinct;

@@ -91,6 +91,12 @@ TEST_F(OfflineTest, CountsARecordingOnceHoweverItIsGiven) {
             Sum(*StitchRecordings({folder})).digest);
 }
 
+TEST_F(OfflineTest, RefusesTwoVersionsOfOneStream) {
+  const std::vector<std::string> both = {Record("a"), Record("b", kSecond)};
+  EXPECT_THAT([&] { StitchRecordings(both); },
+              ThrowsMessage<Error>(HasSubstr("different recordings of one stream")));
+}
+
 TEST_F(OfflineTest, TakesRecordingsOfTheSameHostsFromYearsApart) {
   const fs::path first = Record("a");
   const uint64_t requests = totals_.requests;

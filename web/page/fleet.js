@@ -1,7 +1,7 @@
 // Whether the answers can be trusted: each host's lag and loss, each stitcher's load, the ledger.
 import {ApiError, ask} from './api.js';
 import {card, chip, el, fact, fill, meter, set, slot, table} from './dom.js';
-import {count, counted, duration, percent, scaled, total, words} from './format.js';
+import {count, counted, duration, percent, scaled, size, total, words} from './format.js';
 import {remember} from './route.js';
 import {someOf} from './verdict.js';
 
@@ -28,15 +28,20 @@ const losses = (lost) => Object.entries(lost)
                              .join(', ');
 
 /** @type {(status: Status, rates: Counts) => HTMLElement} */
-function overview({hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable}, rates) {
+function overview(
+    {hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable, repairing}, rates) {
   const streaming = hosts.filter(host => host.lag_ns !== null);
   const late = streaming.filter(isBehind).sort((a, b) => (b.lag_ns ?? 0) - (a.lag_ns ?? 0));
+  const down = nodes.filter(node => !node.live).map(node => node.address);
   const known = Object.keys(rates).length > 0;
   return el(
       'div.view',
       !meta_store_reachable &&
           el('div.banner.bad',
              'etcd cannot be reached. Results stay provisional until it is back.'),
+      down.length > 0 && el('div.banner.bad', `Down: ${someOf(down)}.`),
+      repairing &&
+          el('div.banner.warn', 'Some data may have only one copy. It is being copied again.'),
       late.length > 0 &&
           el('div.banner.warn',
              `Results stay provisional because they wait for ${
@@ -55,8 +60,7 @@ function overview({hosts, nodes, copies, now_ns, final_before_ns, meta_store_rea
 
 /** @type {(used: number, limit: number) => import('./dom.js').Child} */
 const usage = (used, limit) => limit > 0 && [
-  meter(used / limit, used > 0.9 * limit ? 'bad' : 'accent'),
-  ` ${scaled(used, 'B')} of ${scaled(limit, 'B')}`
+  meter(used / limit, used > 0.9 * limit ? 'bad' : 'accent'), ` ${size(used)} of ${size(limit)}`
 ];
 
 /** @type {(nodes: Stitcher[], rates: Counts) => HTMLElement} */
@@ -69,8 +73,8 @@ const stitchers = (nodes, rates) => table(nodes, {
   '>Owns': node => count(node.owned),
   '>Follows': node => count(node.followed),
   '>Events': node => node.address in rates && scaled(rates[node.address], '/s'),
-  'Memory': node => usage(node.memory_bytes, node.memory_limit),
-  'Disk': node => usage(node.disk_bytes, node.disk_limit),
+  'Memory': node => node.live && usage(node.memory_bytes, node.memory_limit),
+  'Disk': node => node.live && usage(node.disk_bytes, node.disk_limit),
 });
 
 /**

@@ -11,6 +11,10 @@ export function duration(ns) {
   return `${short(ns / size)} ${unit}`;
 }
 
+/** @type {(bytes: number) => string} */
+export const size = (bytes) =>
+    bytes < 2 ** 30 ? `${Math.round(bytes / 2 ** 20)} MiB` : `${short(bytes / 2 ** 30)} GiB`;
+
 /** @type {(value: number) => string} */
 export const count = (value) => Math.round(value).toLocaleString('en-US');
 

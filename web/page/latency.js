@@ -1,6 +1,6 @@
 // The first view: did latency rise, and why?
 import {ask, askLines} from './api.js';
-import {card, el, link, menu, slot, table} from './dom.js';
+import {card, chip, el, fill, link, menu, set, slot, table} from './dom.js';
 import {day, duration, instant, percent, rangeText} from './format.js';
 import {HeatmapChart, heatmapKey} from './heatmap.js';
 import {kindLabel, tierBar, tierLabel} from './owners.js';
@@ -9,6 +9,7 @@ import {causes, verdict} from './verdict.js';
 
 const SLOWEST = 8;
 const HELD_UP_NS = 3e9;
+const STALE_NS = 15e9;
 const SPANS = [
   ['', 'Latest'], ['-1m..', '1 minute'], ['-5m..', '5 minutes'], ['-1h..', '1 hour'],
   ['-6h..', '6 hours'], ['-23h59m..', '24 hours']
@@ -47,6 +48,20 @@ function actions(route, span, {range, baseline}) {
   return route.range || route.baseline ? [clear, ...links] : links;
 }
 
+/** @param {Heatmap} map */
+function dateline({live, to_ns, newest_ns}) {
+  const age = Date.now() * 1e6 - newest_ns;
+  const stale = live && age > STALE_NS && chip('warn', `The newest result is ${duration(age)} old`);
+  return [`${day(to_ns)} UTC`, live && !stale && ', live', ' ', stale];
+}
+
+const welcome = () => card(
+    'No results yet',
+    el('p', 'Trace a host with ', el('code', 'stitch collect --cluster ADDR'),
+       ', or send recordings with ', el('code', 'stitch replay'),
+       '. Requests appear here within seconds. ',
+       link(changed({view: 'fleet'}), 'a', 'See which hosts are connected.')));
+
 /** @param {Graph[]} requests */
 function slowest(requests) {
   if (requests.length === 0) return el('p.muted', 'No request ended in the range.');
@@ -74,17 +89,18 @@ export function latencyView(route) {
   let listed = '';  // The final range whose slowest requests are shown.
   const slots = {
     verdict: slot(el('div'), verdict),
-    date: slot(el('span.muted'), (/** @type {string} */ text) => text),
+
     menus: slot(el('div.actions'), menus),
     actions: slot(el('div.actions'), actions),
     causes: slot(el('div'), (/** @type {Why} */ why) => causes(why, opened)),
     slowest: slot(el('div'), slowest),
   };
   const hint = el('span.muted', 'Drag to explain a range. Shift-drag to set the baseline.');
-  const element =
+  const date = el('span.muted');
+  const empty = set(welcome(), {hidden: true});
+  const results =
       el('div.view', slots.verdict.element,
-         el('section.card',
-            el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
+         el('section.card', el('div.bar', el('h2', 'Latency ', date), slots.menus.element),
             chart.element, el('div.bar', heatmapKey(), hint, slots.actions.element)),
          el('div.columns', card('Causes of the rise', slots.causes.element),
             card('Slowest requests in the range', slots.slowest.element)));
@@ -98,12 +114,14 @@ export function latencyView(route) {
     await Promise.allSettled([mapped, explained]);
     /** @type {Heatmap} */
     const map = await mapped;
+    results.hidden = map.newest_ns <= map.oldest_ns;
+    empty.hidden = !results.hidden;
     chart.show(map, {});
     /** @type {Why} */
     const why = await explained;
     chart.show(map, {baseline: why.baseline, range: why.range});
     slots.verdict.show(why, map.newest_ns - map.final_before_ns > HELD_UP_NS);
-    slots.date.show(map.columns.length ? `${day(map.to_ns)} UTC${map.live ? ', live' : ''}` : '');
+    fill(date, dateline(map));
     slots.menus.show(route, map.live, why.entries);
     slots.actions.show(route, rangeText(map), why);
     slots.causes.show(why);
@@ -114,5 +132,5 @@ export function latencyView(route) {
     }
     return true;
   }
-  return {title: 'Latency', element, refresh};
+  return {title: 'Latency', element: el('div', empty, results), refresh};
 }
