@@ -47,7 +47,8 @@ int Run(const Flags& flags, Results& results, const RawSource& source) {
 Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   AddClusterFlags(command, flags->cluster);
-  command.add_option("--input", flags->inputs, "A recording or a folder of them, instead of a cluster")
+  command
+      .add_option("--input", flags->inputs, "A recording or a folder of them, instead of a cluster")
       ->type_name("PATH")
       ->allow_extra_args(false)
       ->excludes("--cluster");
@@ -75,7 +76,8 @@ Example:
   };
 }
 
-const Command kDeepAudit(72, "deep-audit", "Check each event's one owner against the raw log", Declare);
+const Command kDeepAudit(72, "deep-audit", "Check each event's one owner against the raw log",
+                         Declare);
 
 }  // namespace
 }  // namespace stitch

@@ -71,9 +71,13 @@ class Admission {
 
   std::optional<pb::OpenReply> Check(const pb::OpenRequest& request) const {
     size_t added = 0;
+    // A replay that was killed and run again may have closed some of its streams already.
+    const bool resumed = std::ranges::any_of(
+        request.streams(), [&](const auto& stream) { return open_.contains(stream.stream()); });
     for (const pb::OpenRequest::Stream& stream : request.streams()) {
       if (open_.contains(stream.stream())) continue;
       if (!past_.contains(stream.stream())) return Reply(pb::OpenReply::RETRY, "it has just ended");
+      if (resumed && !NeedsTenure(stream)) continue;
       if (request.refuse_sealed() && WindowOf(stream.begin()) < seal_.read_before()) {
         return Reply(pb::OpenReply::REFUSED,
                      fmt::format("its times are sealed: a stream begins at {:.1f}, and results are "

@@ -12,7 +12,7 @@ struct NodeOptions {
   std::string address;  // At which peers and collectors reach this node.
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
-  // A host that holds up the oldest window and sends nothing for this long is retired.
+  // A host that holds up the oldest window and does not move for this long is retired.
   Nanos silence_limit = 900 * kSecond;
   // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
   Nanos raw_retention = 60 * kSecond;

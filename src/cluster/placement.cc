@@ -101,7 +101,8 @@ void Placement::PlaceNew(pb::Tenure& tenure) {
 bool Placement::Repair() {
   bool moved = false;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
-    const bool has_follower = copies_ == 1 ? tenure.follower() == 0 : nodes_.contains(tenure.follower());
+    const bool has_follower =
+        copies_ == 1 ? tenure.follower() == 0 : nodes_.contains(tenure.follower());
     if (nodes_.contains(tenure.owner()) && has_follower) continue;
     const NodeId owner = ChooseOwner(tenure);
     Assign(tenure, owner, ChooseFollower(tenure, owner));

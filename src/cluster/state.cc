@@ -37,7 +37,8 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
   totals.acknowledged += mark.events();
   const LossCounts before = LostAt(tenure.start());
   const LossCounts after = LostAt(mark);
-  for (size_t i = 0; i < after.size(); ++i) totals.lost[i] += after[i] - std::min(before[i], after[i]);
+  for (size_t i = 0; i < after.size(); ++i)
+    totals.lost[i] += after[i] - std::min(before[i], after[i]);
   totals.lost[static_cast<size_t>(Loss::kUncleanEnd)] += tenure.ending() == pb::UNCLEAN_END;
 }
 

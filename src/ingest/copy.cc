@@ -77,7 +77,8 @@ void Copy::Push(Blob blob, const BatchHeader& header) {
   batch.after.mutable_lost()->Assign(header.lost.begin(), header.lost.end());
   batch.after.set_last(header.last);
   batch.after.set_progress(header.progress + header.clock_offset);
-  if (!batches_.empty()) batch.bytes_before = batches_.back().bytes_before + batches_.back().blob.size();
+  if (!batches_.empty())
+    batch.bytes_before = batches_.back().bytes_before + batches_.back().blob.size();
   cached_bytes_ += batch.blob.cached.size();
   batches_.push_back(std::move(batch));
 }
@@ -209,7 +210,8 @@ void Copy::ForgetWindows(Window sealed_before) {
 
 void Copy::CacheFrom(uint64_t sequence) {
   const uint64_t first = base().next_sequence();
-  for (uint64_t at = std::max(cache_from_, first); at < std::min(sequence, first + durable_); ++at) {
+  for (uint64_t at = std::max(cache_from_, first); at < std::min(sequence, first + durable_);
+       ++at) {
     Uncache(batches_[at - first]);
   }
   cache_from_ = sequence;

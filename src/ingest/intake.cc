@@ -145,10 +145,9 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   counters.set_batches(counters.batches() + 1);
   counters.set_events(counters.events() + header.events);
   counters.set_bytes(counters.bytes() + batch.size());
-  quiet_since_ = context_.loop.Steady();
   live_ = lead > -kLiveLag;
   const double seconds = std::clamp(1e-9 * header.progress - 1e-9 * header.begin, 0.0, 1.0);
-  paced_until_ = std::max(paced_until_, quiet_since_ - kPaceBurst);
+  paced_until_ = std::max(paced_until_, context_.loop.Steady() - kPaceBurst);
   if (context_.flow.FarAhead(tenure_)) paced_until_ += std::lround(seconds / kPace * kSecond);
   const double decay = 1 - seconds / kLoadMemorySeconds;
   recent_bytes_ = recent_bytes_ * decay + batch.size();
@@ -157,21 +156,18 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
 }
 
 void Intake::Advance() {
-  const Nanos now = context_.loop.Steady();
   if (tenure_.ending() != pb::NOT_ENDED) {
     if (call_) std::exchange(call_, {})->respond(Pack(ReplyAfterEnd(tenure_)));
     return;
   }
   const bool flowing = replicator_.active() && Closing() == pb::NOT_ENDED &&
                        replicator_.committed() == copy_.received().next_sequence();
-  const uint64_t credit = flowing ? Credit() : 0;
-  // Time in which the host could not have sent, or kept nobody waiting, is not silence.
-  if (credit == 0 || !context_.flow.Urgent(tenure_)) quiet_since_ = now;
-  if (now - quiet_since_ >= context_.options.silence_limit) Close(pb::SILENT);
+  const uint64_t credit = replicator_.active() ? Credit() : 0;
+  WatchSilence(credit);
 
   if (!call_) return;
   if (Proposal() == pb::CLOSED) return Answer(Reply::ENDED, 0);
-  const bool expired = now >= call_->deadline;
+  const bool expired = context_.loop.Steady() >= call_->deadline;
   if (!flowing) {
     if (expired) Dismiss();
   } else if (!call_->wants_credit) {
@@ -181,6 +177,17 @@ void Intake::Advance() {
   } else if (credit > 0 || expired) {
     Answer(Reply::OK, credit);
   }
+}
+
+void Intake::WatchSilence(uint64_t credit) {
+  const Nanos now = context_.loop.Steady();
+  // Batches that complete no window do not end a silence. Time in which the host could not have
+  // sent, or kept nobody waiting, is none.
+  const Window window = slicing_.progress().complete_before;
+  const bool moved = std::exchange(quiet_window_, window) != window;
+  const bool refused = credit == 0 || (call_ && now >= call_->deadline);
+  if (moved || refused || !context_.flow.Urgent(tenure_)) quiet_since_ = now;
+  if (now - quiet_since_ >= context_.options.silence_limit) Close(pb::SILENT);
 }
 
 void Intake::Dismiss() {

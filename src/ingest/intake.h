@@ -49,6 +49,7 @@ class Intake {
   uint64_t Credit() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);
+  void WatchSilence(uint64_t credit);
   void Answer(pb::AppendReply::Status status, uint64_t credit);
 
   IngestContext& context_;
@@ -61,6 +62,7 @@ class Intake {
   uint64_t granted_ = 0;
   pb::Ending closing_ = pb::NOT_ENDED;
   Nanos quiet_since_;
+  Window quiet_window_ = 0;
   Nanos paced_until_ = 0;
   bool live_ = true;  // Its batches are about now.
   double recent_bytes_ = 0;

@@ -141,6 +141,34 @@ TEST(Roster, AReplayOfSealedTimeIsRefusedWhole) {
   EXPECT_TRUE(rig.Finish());
 }
 
+TEST(Roster, AReplayCanResumeThoughSomeOfItsStreamsHaveClosed) {
+  Rig rig({.hosts = 2, .seconds = 5});
+  rig.world.RunFor(4 * kSecond);
+  rig.hosts[1].lag = 10 * kSecond;
+  rig.world.RunFor(3 * kSecond);
+  pb::OpenRequest request = rig.OpenRequestOf(0);
+  request.set_refuse_sealed(true);
+  EXPECT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(),
+            pb::OpenReply::REFUSED);
+  request.MergeFrom(rig.OpenRequestOf(1));
+  EXPECT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(), pb::OpenReply::OK);
+  EXPECT_TRUE(rig.Finish());
+}
+
+TEST(Roster, AHostWhoseBatchesMakeNoProgressIsRetiredLikeASilentOne) {
+  Rig rig({.seconds = 30, .node = {.silence_limit = 5 * kSecond}});
+  BatchHeader header = ReadBatchHeader(rig.hosts[0].batches[0].view());
+  header.progress = header.begin;
+  for (Bytes& batch : rig.hosts[0].batches) {
+    batch = Bytes(EncodeBatch({header}));
+    ++header.sequence;
+  }
+  const TenureId first = rig.TenureOf(0).id();
+  rig.world.RunFor(7 * kSecond);
+  EXPECT_EQ(rig.tenures[first].ending(), pb::SILENT);
+  EXPECT_GT(rig.tenures[first].end().next_sequence(), 40);
+}
+
 TEST(Members, ANewNodeGetsItsShareAndADrainedOneLeaves) {
   Rig rig({.hosts = 24, .seconds = 30});
   rig.AddNode();

@@ -52,6 +52,7 @@ class Storm {
     for (int i = 0; i < rig_.nodes(); ++i) {
       sim::Machine& node = rig_.node(i);
       node.disk().faults = {};
+      node.disk_time = 4 * kMillisecond;
       if (!node.up()) node.Restart();
     }
   }
@@ -90,7 +91,7 @@ class Storm {
   }
 
   void Strike(sim::Machine& node) {
-    switch (world_.Random() % 16) {
+    switch (world_.Random() % 18) {
       case 0:
         Note(node, "is killed");
         return node.Kill();
@@ -128,6 +129,14 @@ class Storm {
         rig_.Ask<pb::AdminReply>(node, "peer.retire", request);
         return;
       }
+      case 13:
+        Note(node, "has disk errors");
+        node.disk().faults.error = 0.05;
+        return;
+      case 14:
+        Note(node, "has a slow disk");
+        node.disk_time = world_.Between(0, 3 * kSecond);
+        return;
       case 11:
         return Note(rig_.AddNode(), "is added");
       case 12: {

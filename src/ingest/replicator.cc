@@ -38,7 +38,9 @@ bool Replicator::active() const {
          (tenure_.follower() != 0 || CopiesOf(context_.control.state()) == 1);
 }
 
-void Replicator::Later(Task task) { context_.loop.After(kRetryDelay, epoch_.Guard(std::move(task))); }
+void Replicator::Later(Task task) {
+  context_.loop.After(kRetryDelay, epoch_.Guard(std::move(task)));
+}
 
 void Replicator::Recover() {
   const pb::ControlState& state = context_.control.state();
@@ -89,7 +91,8 @@ void Replicator::Push() {
   const pb::Member* member = FindById(context_.control.state().members(), tenure_.follower());
   if (pushing_ || !member) return;
   // An empty chunk asks what the follower has.
-  Copy::Parcel parcel = follower_ ? copy_.Beyond(*follower_, context_.flow.Allowance()) : Copy::Parcel();
+  Copy::Parcel parcel =
+      follower_ ? copy_.Beyond(*follower_, context_.flow.Allowance()) : Copy::Parcel();
   if (follower_ && parcel.blobs.empty()) return;
   pushing_ = true;
   pb::CopyRequest request;
@@ -121,15 +124,14 @@ void Replicator::Call(const pb::Member& node, std::string_view method, pb::CopyR
   request.set_incarnation(node.incarnation());
   uint64_t bytes = method == kFetchMethod ? context_.flow.Allowance() : 0;
   for (const Bytes& part : parts) bytes += part.size();
-  context_.network.Call(
-      node.address(), Network::Lane::kBulk, method, Pack(request, std::move(parts)),
-      kBaseTimeout + kTimeoutPerByte * bytes,
-      epoch_.Guard([this, on_reply = std::move(on_reply),
-                    retry = std::move(retry)](std::optional<Message> message) {
-        const auto reply = Unpack<pb::CopyReply>(message);
-        if (!reply || !reply->ok()) return Later(retry);
-        on_reply(*reply, std::move(message->parts));
-      }));
+  context_.network.Call(node.address(), Network::Lane::kBulk, method,
+                        Pack(request, std::move(parts)), kBaseTimeout + kTimeoutPerByte * bytes,
+                        epoch_.Guard([this, on_reply = std::move(on_reply),
+                                      retry = std::move(retry)](std::optional<Message> message) {
+                          const auto reply = Unpack<pb::CopyReply>(message);
+                          if (!reply || !reply->ok()) return Later(retry);
+                          on_reply(*reply, std::move(message->parts));
+                        }));
 }
 
 }  // namespace stitch

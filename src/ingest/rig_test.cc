@@ -190,7 +190,8 @@ void Rig::Tick() {
     if (const Backbone* backbone = BackboneOf(*node)) {
       Observe(*backbone);
       const Budget& budget = node->program<Program>().budget;
-      peak_memory = std::max(peak_memory, budget.used(Budget::kBatchMemory) + budget.used(Budget::kRecordMemory));
+      peak_memory = std::max(
+          peak_memory, budget.used(Budget::kBatchMemory) + budget.used(Budget::kRecordMemory));
       slicer_memory = budget.used(Budget::kSlicerMemory);
     }
   }

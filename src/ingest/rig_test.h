@@ -90,7 +90,7 @@ class Rig {
   std::map<TenureId, pb::Tenure> tenures;    // As last seen, also when off the roster.
   std::map<TenureId, std::map<Window, Bytes>> sealed;
   uint64_t slicer_memory = 0;  // Of the last node, now.
-  uint64_t peak_memory = 0;  // Of batches and records, on any one node.
+  uint64_t peak_memory = 0;    // Of batches and records, on any one node.
   uint64_t peak_disk = 0;
 
  private:

@@ -18,7 +18,9 @@ constexpr uint64_t kSegmentBytes = 100;
 
 class RecordLogTest : public ::testing::Test {
  protected:
-  RecordLogTest() { machine_.Start([](sim::Process&) { return nullptr; }); }
+  RecordLogTest() {
+    machine_.Start([](sim::Process&) { return nullptr; });
+  }
 
   // Returns the payloads that a new log finds.
   std::vector<std::string> Open(uint64_t salt = kSalt) {
@@ -118,7 +120,8 @@ TEST_F(RecordLogTest, AFailedWriteEndsItsSegmentAndAFailedReadIsNoEnd) {
   EXPECT_FALSE(log_->failing_since());
   EXPECT_THAT(Files(), ElementsAre("test-0000000000.log", "test-0000000002.log"));
   machine_.disk().faults.error = 1;
-  EXPECT_THROW(log_.emplace(machine_.process(), machine_.disk(), "test", 1).Recover(kSalt, {}), Error);
+  EXPECT_THROW(log_.emplace(machine_.process(), machine_.disk(), "test", 1).Recover(kSalt, {}),
+               Error);
   machine_.disk().faults = {};
   EXPECT_THAT(Open(), ElementsAre("a", "c"));
 }
@@ -130,7 +133,8 @@ TEST_F(RecordLogTest, ASegmentIsRetiredWhenNothingPointsIntoItAndGoesByAgeOrSize
   EXPECT_EQ(Files().size(), 3);
   held_.erase(std::next(held_.begin()), held_.end());
   Sweep(5 * kSecond, 1000);
-  EXPECT_THAT(Files(), ElementsAre("test-0000000000.log", "test-0000000001.old", "test-0000000002.old"));
+  EXPECT_THAT(Files(),
+              ElementsAre("test-0000000000.log", "test-0000000001.old", "test-0000000002.old"));
   EXPECT_EQ(Open().size(), 1);
   Sweep(5 * kSecond, 300);
   EXPECT_THAT(Files(), ElementsAre("test-0000000000.log", "test-0000000002.old"));
