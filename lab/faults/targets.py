@@ -9,6 +9,8 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -74,11 +76,14 @@ def hold_back(folder: Path, hosts: int, lag: int, seconds: int) -> Row:
         load = fleet.stream(cluster, f"--hold-back={lag}")
         end = fleet.start + seconds
         ages = []
+        stale = set()
         early = 0
         time.sleep(6)
         while time.time() < end - 1:
             newest = newest_answer(cluster.nodes[0], late_hosts=int(lag > 0))
             ages.append(min(time.time() - newest, 99))
+            if ages[-1] > 3:
+                stale.add(int(time.time() - fleet.start))
             final_before = (status(cluster.nodes[1]) or {}).get("final_before_ns") or 0
             early += final_before / 1e9 > max(fleet.start, time.time() - lag)
             time.sleep(0.3)
@@ -89,17 +94,18 @@ def hold_back(folder: Path, hosts: int, lag: int, seconds: int) -> Row:
             "peak_mb": while_behind,
             "peak_mb_with_catch_up": peak_megabytes(cluster),
             "newest_answer_age_s": spread(ages),
+            "stale_at_s": sorted(stale),
             "final_too_early": early,
             "backlog_sealed_at_times_real_time": round(lag / (time.time() - end), 1),
             "balanced": audit["balanced"] and audit["acknowledged"] == events,
         }
 
 
-def late_host(lag: int) -> Callable[[Path, int], Row]:
-    return lambda folder, hosts: {
-        "on_time": hold_back(folder, hosts, 0, lag + 30),
-        "late": hold_back(folder, hosts, lag, lag + 30),
-    }
+def late_host(folder: Path, hosts: int, lag: int) -> Row:
+    """Beside a cluster with the same load and no lag."""
+    with ThreadPoolExecutor() as pool:
+        on_time, late = pool.map(lambda by: hold_back(folder, hosts, by, lag + 30), (0, lag))
+    return {"on_time": on_time, "late": late}
 
 
 def late_host_full_disk(folder: Path, hosts: int, seconds: int = 40, disk_mb: int = 64) -> Row:
@@ -221,8 +227,8 @@ def collector_trouble(folder: Path, _: int) -> Row:
 
 CASES: dict[str, Callable[[Path, int], Row]] = {
     "failover": failover,
-    "late-30s": late_host(30),
-    "late-10m": late_host(600),
+    "late-30s": partial(late_host, lag=30),
+    "late-10m": partial(late_host, lag=600),
     "late-full-disk": late_host_full_disk,
     "overload": overload,
     "collector": collector_trouble,

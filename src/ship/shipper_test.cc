@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "protocol/methods.h"
 #include "sim/world.h"
 
@@ -260,6 +263,24 @@ TEST_P(Shipping, AStopWhileTheClusterIsAwayEndsCleanlyLater) {
   Close(host_);
   EXPECT_EQ(cluster_.streams[end.stream].batches.size(), end.sequence);
   EXPECT_FALSE(cluster_.streams[end.stream].unclean_end);
+}
+
+// Later versions must go on reading it. Never make it again.
+TEST_P(Shipping, TheSpoolOfTheFirstReleaseIsDeliveredWhole) {
+  for (const auto& file : std::filesystem::directory_iterator("tests/fixtures/spool")) {
+    std::ifstream in(file.path());
+    host_.disk().Append(file.path().filename(),
+                        {Bytes(std::string(std::istreambuf_iterator<char>(in), {}))});
+  }
+  constexpr StreamId kStream = 0x882882260f7e6fd8;
+  // Its first batch had been acknowledged.
+  const Cluster::Stream& stream =
+      cluster_.streams[kStream] = {{""}, {.stream = kStream, .events = 926}};
+  Start(host_);
+  Close(host_);
+  EXPECT_EQ(stream.batches.size(), 20);
+  EXPECT_EQ(stream.last.first_event + stream.last.events, 5066);
+  EXPECT_TRUE(stream.last.last);
 }
 
 TEST_P(Shipping, ACloneOfTheSpoolLeavesTheOriginalAlone) {

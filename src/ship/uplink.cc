@@ -192,7 +192,8 @@ void Uplink::Take(const pb::AppendReply& reply) {
       Pause(kRetryPause / 5);
       break;
     case pb::AppendReply::RETRY:
-      Locate();  // This node may be the one that is cut off.
+      // This node may be the one that is cut off.
+      orphan_&& backlog_.empty() ? Redirect("") : Locate();
       Pause(kRetryPause);
       break;
     default:
