@@ -17,6 +17,11 @@ void Play(const Rig::Options& options, const Scenario& scenario) {
 
 Extent ExtentOf(Rig& rig) { return rig.Reader(*rig.AnyReady()).GetExtent(); }
 
+void Wipe(Rig& rig, size_t index) {
+  rig.servers[index].machine.ReplaceDisk(sim::FakeDisk(rig.world));
+  rig.servers[index].machine.Restart();
+}
+
 struct Ages {
   Nanos answer = 0;  // Of the oldest instant that no answer covers,
   Nanos final = 0;   // and that no final one does.
@@ -155,8 +160,7 @@ TEST(Scenario, EveryStitcherIsReplacedByDrainingOrWiping) {
       EXPECT_TRUE(rig.servers[i].gone);
     }
     for (size_t i = 3; i < 6; ++i) {
-      rig.servers[i].machine.ReplaceDisk(sim::FakeDisk(rig.world));
-      rig.servers[i].machine.Restart();
+      Wipe(rig, i);
       checker.Watch(7 * kSecond);
     }
     checker.Conclude();
@@ -167,8 +171,7 @@ TEST(Scenario, WithOneCopyWipedAndTheOtherAwayTheAnswerIsUnknown) {
   Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Conclude();
     rig.servers[1].machine.Kill();
-    rig.servers[0].machine.ReplaceDisk(sim::FakeDisk(rig.world));
-    rig.servers[0].machine.Restart();
+    Wipe(rig, 0);
     checker.Watch(5 * kSecond);
     EXPECT_THAT([&] { rig.Reader(rig.servers[0]).Summarize(kAllTime); },
                 ::testing::ThrowsMessage<Error>(HasSubstr("unknown")));
@@ -201,9 +204,31 @@ TEST(Scenario, ScrubbingRepairsDamageBeforeTheOtherCopyIsLost) {
     checker.Conclude();
     for (int i = 0; i < 10; ++i) rig.servers[0].machine.disk().FlipBit("result-graphs");
     rig.world.RunFor(30 * kSecond);
-    rig.servers[1].machine.ReplaceDisk(sim::FakeDisk(rig.world));
-    rig.servers[1].machine.Restart();
+    Wipe(rig, 1);
     checker.Conclude();
+  });
+}
+
+TEST(Scenario, AfterARestartTheStatusSaysRepairingUntilDamageIsFoundAndMended) {
+  Play({.nodes = 2, .duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    for (int i = 0; i < 10; ++i) rig.servers[0].machine.disk().FlipBit("result-graphs");
+    rig.servers[0].machine.disk_time = 500 * kMillisecond;
+    rig.servers[0].machine.Restart();
+    EXPECT_TRUE(rig.world.RunUntil([&] { return rig.Whole(); }, 60 * kSecond));
+    Wipe(rig, 1);
+    checker.Conclude();
+    EXPECT_FALSE(rig.servers[0].node().Status().results_lost());
+  });
+}
+
+TEST(Scenario, ResultsThatHaveLostEveryCopyShowInTheStatus) {
+  Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    Wipe(rig, 0);
+    Wipe(rig, 1);
+    EXPECT_TRUE(rig.world.RunUntil([&] { return rig.Whole(); }, 60 * kSecond));
+    EXPECT_TRUE(rig.servers[2].node().Status().results_lost());
   });
 }
 

@@ -22,7 +22,7 @@ fleet::Options OptionsOf(uint64_t variant, Nanos duration) {
           .incident_from = 0.2,
           .start = sim::kEpoch + 5 * kSecond,
           // Hops of one request then fall in different windows, and seals leave a residue.
-          .skew = variant == 0 ? 5 * kMillisecond : 900 * kMillisecond};
+          .skew = variant == 0 ? 5 * kMillisecond : kSkewWindows * kWindowLength * 9 / 10};
 }
 
 void StitchDirectly(Workload& workload) {

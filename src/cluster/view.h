@@ -38,6 +38,12 @@ struct IngestTotals {
   LossCounts lost{};
 };
 
+// For the status.
+struct ResultsHealth {
+  std::optional<uint64_t> whole_in;  // The epoch in which no final result was seen to lack a copy.
+  bool lost = false;                 // Apart from those that have none left, if this is set.
+};
+
 class ClusterView {
  public:
   virtual ~ClusterView() = default;
@@ -51,6 +57,9 @@ class ClusterView {
   virtual void Watch(Task changed) = 0;
   // Reads the meta store now: for when a peer seems to know more. That takes 200 ms by itself.
   virtual void Refresh() = 0;
+
+  // Sends this node's progress to the first live member now, and not with the next heartbeat.
+  virtual void ReportProgress() = 0;
 
   // Stores `next` as seal number `next.number()`, if the last seal is the one before, the epoch is
   // still `epoch`, and no tenure newer than `roster_revision` starts before `next.read_before()`.
@@ -77,8 +86,7 @@ class ClusterView {
 
   // A live node that drains stays a member while this is true. It is false at first.
   virtual void SetHoldsResults(bool holds) = 0;
-  // For the status: the epoch in which every final result was last seen with all its copies.
-  virtual void SetResultsWholeIn(std::optional<uint64_t> epoch) = 0;
+  virtual void SetResultsHealth(const ResultsHealth& health) = 0;
 };
 
 // How many disks hold whatever is acknowledged or sealed.

@@ -11,9 +11,9 @@ using Window = int64_t;
 
 inline constexpr Nanos kWindowLength = 500 * kMillisecond;
 // Hosts' clocks may differ by this many windows without changing any graph.
-inline constexpr Window kSkewWindows = 2;
+inline constexpr Window kSkewWindows = 500 * kMillisecond / kWindowLength;
 // A hop that no request has claimed after this many windows is unmatched.
-inline constexpr Window kHorizonWindows = 120;
+inline constexpr Window kHorizonWindows = 60 * kSecond / kWindowLength;
 
 constexpr Window WindowOf(Nanos cluster_time) { return cluster_time / kWindowLength; }
 constexpr Nanos StartOf(Window window) { return window * kWindowLength; }

@@ -78,6 +78,8 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(status["meta_store_reachable"] == true);
   out.Family("repairing", "1 while some batch or final result may lack a copy.")
       .Sample(status["repairing"] == true);
+  out.Family("results_lost", "1 while every copy of some final result is gone.")
+      .Sample(status["results_lost"] == true);
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
   out.Family("events_acknowledged_total", "Events acknowledged by the cluster.")

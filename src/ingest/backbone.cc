@@ -73,7 +73,8 @@ void Backbone::Boot(Disk& disk, Task ready) {
 pb::ClusterStatus Backbone::Status() const {
   pb::ClusterStatus status = DescribeCluster(control_, peers_, loop_.Wall());
   const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
-  status.set_repairing(results_whole_in_ != status.epoch() ||
+  status.set_results_lost(results_health_.lost);
+  status.set_repairing(results_health_.whole_in != status.epoch() ||
                        std::ranges::any_of(status.hosts(), lacks_a_copy));
   return status;
 }

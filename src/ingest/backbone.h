@@ -26,6 +26,7 @@ class Backbone : public ClusterView {
   const pb::Seal& seal() const override { return control_.seal(); }
   void Watch(Task changed) override { watchers_.push_back(std::move(changed)); }
   void Refresh() override { control_.Sync(); }
+  void ReportProgress() override { peers_.TellPlanner(); }
   void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                 std::function<void(bool)> done) override;
   Progress ProgressOf(const pb::Tenure& tenure) const override { return peers_.ProgressOf(tenure); }
@@ -42,7 +43,7 @@ class Backbone : public ClusterView {
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
   void SetHoldsResults(bool holds) override { holds_results_ = holds; }
-  void SetResultsWholeIn(std::optional<uint64_t> epoch) override { results_whole_in_ = epoch; }
+  void SetResultsHealth(const ResultsHealth& health) override { results_health_ = health; }
 
  private:
   void Boot(Disk& disk, Task ready);
@@ -61,7 +62,7 @@ class Backbone : public ClusterView {
   bool ready_ = false;
   bool notifying_ = false;
   bool holds_results_ = false;
-  std::optional<uint64_t> results_whole_in_;
+  ResultsHealth results_health_;
 };
 
 }  // namespace stitch

@@ -96,6 +96,7 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("copies", status.copies())
         .Field("meta_store_reachable", status.meta_store_reachable())
         .Field("repairing", status.repairing())
+        .Field("results_lost", status.results_lost())
         .Optional("final_before_ns", status.final_before())
         .Field("acknowledged", status.acknowledged());
     WriteLost(json, status.lost());

@@ -34,6 +34,7 @@ void TakeSurvey(Network& network, const std::vector<std::string>& addresses, Win
               const wire::Survey& survey = replies.each[i].head;
               if (!survey.error().empty()) continue;
               atlas.catalogs.Learn(survey.sealed(), survey.provisional());
+              atlas.unverified |= survey.unverified();
               Raise(atlas.wanted, survey.wanted());
               Atlas::Node& node = atlas.nodes.emplace_back(addresses[i]);
               node.unwilling = survey.unwilling();

@@ -31,6 +31,7 @@ struct Atlas {
 
   std::vector<Node> nodes;
   std::string silent;  // Why some node did not answer.
+  bool unverified = false;  // Some node may hold less than it thinks.
   Catalogs catalogs;
   wire::Floors wanted;
 };

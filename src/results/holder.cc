@@ -9,7 +9,6 @@ namespace {
 
 constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
 constexpr Nanos kShunAfterFailure = 5 * kSecond;
-constexpr size_t kScrubBytes = 128 << 10;  // Each upkeep: 22 GB a day.
 
 Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   const Series series = FromWire(request.series());
@@ -54,6 +53,7 @@ Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::k
 
 void Holder::Start() {
   settled_ = site_.catalogs;
+  scrubber_.Start();
   Upkeep();
 }
 
@@ -82,6 +82,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   *survey.mutable_provisional() = site_.catalogs.provisional;
   *survey.mutable_wanted() = usage_.wanted;
   survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
+  survey.set_unverified(!scrubber_.verified() || Failing());
   if (request.with_hosts()) {
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
       survey.add_live_addresses(address);
@@ -140,7 +141,6 @@ void Holder::Upkeep() {
     Sweep(site_.store, settled, limit);
     site_.store.RetryUnread();
     const Holdings held = site_.store.Held();
-    Scrub(held, catalogs);
     for (const auto& [series, windows] : held) {
       if (series.shelf != Shelf::kKept || failing) continue;
       RollUp(site_.store, held, series, catalogs.Needed(series));
@@ -154,22 +154,6 @@ void Holder::Upkeep() {
     }
     site_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });
   });
-}
-
-// Reading is what finds damage, which then shows in surveys as a missing copy.
-void Holder::Scrub(const Holdings& held, const Catalogs& catalogs) {
-  auto& [series, window] = scrubbed_;
-  for (auto at = held.lower_bound(series); at != held.end(); ++at) {
-    if (at->first != std::exchange(series, at->first)) window = 0;
-    const WindowRange rest = Overlap(catalogs.Needed(series), {window, kEndOfTime});
-    const WindowSet unread = at->second & AsInterval(rest);
-    if (!series.durable() || unread.empty()) continue;
-    const WindowRange run = AsRange(*unread.begin());
-    window = site_.store.Read(series, run, {.bytes = kScrubBytes}).windows.end;
-    // A series that grows is left at its end, or the others would never get a turn.
-    if (window < rest.end) return;
-  }
-  scrubbed_ = {};
 }
 
 }  // namespace stitch::results

@@ -2,6 +2,7 @@
 
 #include "results/calls.h"
 #include "results/retention.h"
+#include "results/scrubber.h"
 #include "results/site.h"
 
 namespace stitch::results {
@@ -30,7 +31,6 @@ class Holder {
   // Runs `work` on the store off the loop, and then takes note of what the store uses.
   void Change(Task work, Finished done);
   void Upkeep();
-  void Scrub(const Holdings& held, const Catalogs& catalogs);
 
   Site& site_;
   Allowance allowance_;
@@ -38,7 +38,7 @@ class Holder {
   Nanos failing_until_ = 0;
   uint64_t read_errors_ = 0;
   Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
-  std::pair<Series, Window> scrubbed_;
+  Scrubber scrubber_{site_};
 };
 
 }  // namespace stitch::results

@@ -91,6 +91,7 @@ class ResultsPlane::Plane {
     const auto coordinator = std::ranges::find_if(
         members, [](const pb::Member& member) { return member.live() && !member.draining(); });
     if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
+      ReportProgress();
       sealer_.Stop();
       previewer_.Stop();
       return;
@@ -99,6 +100,16 @@ class ResultsPlane::Plane {
     const Front front = Front::Of(site_.view);
     previewer_.Poke(front);
     sealer_.Poke(front);
+  }
+
+  // The coordinator waits for the slowest stream, so only that one is worth a message.
+  void ReportProgress() {
+    Window slowest = kEndOfTime;
+    for (const pb::Tenure& tenure : site_.view.state().roster()) {
+      if (tenure.owner() != site_.view.self()) continue;
+      slowest = std::min(slowest, site_.view.ProgressOf(tenure).complete_before);
+    }
+    if (std::exchange(reported_, slowest) < slowest) site_.view.ReportProgress();
   }
 
   // A lost call is made good by the next one, or by a survey.
@@ -137,6 +148,7 @@ class ResultsPlane::Plane {
   Previewer previewer_{site_, poke_};
   Repairer repairer_{site_, holder_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   std::pair<uint64_t, uint64_t> published_;
+  Window reported_ = 0;
 };
 
 ResultsPlane::ResultsPlane(Loop& loop, Disk& disk, Network& network, ClusterView& view,

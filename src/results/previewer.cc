@@ -7,9 +7,9 @@ namespace {
 
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
 // A new chain joins this many windows again, since a node that died took its pieces with it.
-constexpr Window kRedoWindows = 16;
+constexpr Window kRedoWindows = WindowOf(8 * kSecond);
 // Live answers that are further behind than this skip ahead, and leave the gap to the final chain.
-constexpr Window kMostBehind = 60;
+constexpr Window kMostBehind = WindowOf(30 * kSecond);
 constexpr int kMostEras = 64;
 
 }  // namespace

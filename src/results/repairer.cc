@@ -37,12 +37,12 @@ class Planner {
     }
     WindowSet lacking = WindowSet(AsInterval(needed)) - (copies_ > 1 ? twice : once);
     if (lacking.empty()) return;
-    plan.whole = false;
     plan.needed |= intersects(lacking, self_->Held(series));
 
     WindowSet lost = lacking;
     for (const Atlas::Node& node : atlas_.nodes) lost -= node.Held(series);
     if (!lost.empty()) plan.lost.push_back(series);
+    plan.whole &= lacking == lost;
     Assign(series, lacking - lost);
   }
 
@@ -110,28 +110,37 @@ void Repairer::Survey() {
     site_.catalogs.Learn(atlas.catalogs.sealed, atlas.catalogs.provisional);
     // A node that did not answer may well have its copies.
     if (!atlas.silent.empty()) {
-      site_.view.SetResultsWholeIn(std::nullopt);
+      site_.view.SetResultsHealth({});
       return SurveyAfter(kSurveyPeriod);
     }
+    const bool verified = !atlas.unverified;
     const auto plan = std::make_shared<RepairPlan>();
     site_.loop.Offload(
         Loop::Pool::kCompute,
         [=, atlas = std::move(atlas)] {
           *plan = PlanRepair(atlas, before, staying, self.address(), copies);
         },
-        [this, plan, draining = self.draining()] { Follow(std::move(*plan), draining); });
+        [this, plan, verified, draining = self.draining()] {
+ Report(*plan, verified, draining);
+ Follow(std::move(*plan)); });
   };
   TakeSurvey(site_.network, LiveAddresses(state, false), kAllTime, kSurveyTimeout, plan_repair);
 }
 
-void Repairer::Follow(RepairPlan plan, bool draining) {
+void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
   // A failing disk may hold more than it can show just now.
   site_.view.SetHoldsResults(!draining || plan.needed || (!plan.lost.empty() && holder_.Failing()));
-  site_.view.SetResultsWholeIn(plan.whole ? std::optional(epoch_) : std::nullopt);
-  if (!plan.lost.empty() && !warned_) {
-    Log("no live node holds a part of {} series of final results", plan.lost.size());
-  }
-  warned_ = !plan.lost.empty();
+  // What no live node holds may be on a member that is down.
+  const bool all_live = std::ranges::all_of(site_.view.state().members(), &pb::Member::live);
+  const bool lost = !plan.lost.empty() && verified && all_live;
+  ResultsHealth health{.lost = lost};
+  if (verified && plan.whole && (plan.lost.empty() || lost)) health.whole_in = epoch_;
+  site_.view.SetResultsHealth(health);
+  if (lost && !warned_) Log("every copy of a part of {} series of final results is gone", plan.lost.size());
+  warned_ = lost;
+}
+
+void Repairer::Follow(RepairPlan plan) {
   for (const Series& series : plan.lost) site_.store.ForgetReadErrors(series);
   if (plan.copies.empty()) return SurveyAfter(kSurveyPeriod);
   copies_ = std::move(plan.copies);

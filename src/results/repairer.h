@@ -18,7 +18,7 @@ struct RepairPlan {
 
   std::deque<Copy> copies;   // To fetch, the most needed first.
   std::vector<Series> lost;  // No node that answered holds some of their windows.
-  bool whole = true;         // Everything has all its copies on `staying`.
+  bool whole = true;         // All but the lost has its copies on `staying`.
   bool needed = false;       // This node holds something that has too few copies on `staying`.
 };
 
@@ -36,7 +36,8 @@ class Repairer {
   void Survey();
 
  private:
-  void Follow(RepairPlan plan, bool draining);
+  void Report(const RepairPlan& plan, bool verified, bool draining);
+  void Follow(RepairPlan plan);
   void CopyNext();
   void SurveyAfter(Nanos delay);
 

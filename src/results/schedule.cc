@@ -9,12 +9,17 @@ constexpr Nanos kSamplePeriod = 50 * kMillisecond;
 // How long a window waits for the rest once most hosts have passed it, and once any has.
 constexpr Nanos kWaitAfterMajority = 500 * kMillisecond;
 constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
+// The slowest host is late if it needs this much longer than the lookahead to follow the middle one.
+constexpr Nanos kLate = 400 * kMillisecond;
+constexpr Nanos kSealStuck = 1000 * kMillisecond;
+constexpr Nanos kBacklog = 2 * kSecond;
+constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the chain.
 constexpr Nanos kStall = 2 * kSecond;
 constexpr Nanos kPaceSpan = 4 * kSecond;
 constexpr int kSlowSteps = 3;
 constexpr Nanos kYieldTime = 30 * kSecond;
 // Data this close to the clock is live.
-constexpr Window kLiveWindows = 20;
+constexpr Window kLiveWindows = 10 * kSecond / kWindowLength;
 
 }  // namespace
 
@@ -62,11 +67,12 @@ void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
   samples_.push_back({steady, passed(0), passed(middle), front.lead, sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
+  if (HeldUp() || (Backlogged() && steady >= yield_until_)) wanted_until_ = steady + kLinger;
 }
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {
   const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
-  if ((!live && !Stalled()) || Yielding()) return from;
+  if (samples_.empty() || samples_.back().time >= wanted_until_ || (!live && !Stalled())) return from;
   const auto punctual = std::ranges::lower_bound(front.passed, from);
   Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
   if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);
@@ -79,13 +85,22 @@ void Pacer::NoteStep(Window windows, Nanos duration) {
   if (slow_steps_ >= kSlowSteps) yield_until_ = samples_.back().time + kYieldTime;
 }
 
-bool Pacer::Yielding() const {
-  const Sample* then = Before(kPaceSpan);
-  if (then == nullptr) return false;
+bool Pacer::HeldUp() const {
   const Sample& now = samples_.back();
-  const bool held_up =
-      now.slowest < now.lead - kSkewWindows || now.sealed_before == then->sealed_before;
-  return now.time < yield_until_ && !held_up;
+  const Nanos late = kSkewWindows * kWindowLength + kLate;
+  const auto behind = [&](Nanos age, Window Sample::* others) {
+    const Sample* then = Before(age);
+    return then != nullptr && now.slowest - kSkewWindows < then->*others;
+  };
+  const Sample* then = Before(kSealStuck);
+  // One host whose clock is ahead takes the lead, so that gets more time.
+  return behind(late, &Sample::majority) || behind(late + kLate, &Sample::lead) ||
+         (then != nullptr && then->sealed_before == now.sealed_before);
+}
+
+bool Pacer::Backlogged() const {
+  const Sample* then = Before(kBacklog);
+  return then != nullptr && samples_.back().sealed_before < then->slowest - kSkewWindows;
 }
 
 const Pacer::Sample* Pacer::Before(Nanos age) const {
@@ -105,7 +120,7 @@ bool Pacer::InRealTime() const {
   const Sample* then = Before(kPaceSpan);
   if (then == nullptr) return false;
   const Window elapsed = (samples_.back().time - then->time) / kWindowLength;
-  return std::abs(samples_.back().lead - then->lead - elapsed) <= 1;
+  return std::abs(samples_.back().lead - then->lead - elapsed) <= WindowOf(500 * kMillisecond);
 }
 
 }  // namespace stitch::results

@@ -24,13 +24,14 @@ std::optional<Goal> FinalGoal(const Front& front, const Chain::Position& from, W
 
 Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
-// Decides how far provisional results should go.
+// Decides how far provisional results should go. They cost a second join, so there are none while
+// final ones come in time.
 class Pacer {
  public:
   // Call it several times a second.
   void Observe(const Front& front, Window sealed_before, Nanos steady);
   // Windows from `from` to the result are due. It waits briefly for hosts that have kept up so far,
-  // and not at all for the rest. Nothing is due while final results come as fast as the data does.
+  // and not at all for the rest.
   Window Due(const Front& front, Window from, Window clock) const;
   // When steps keep taking longer than their windows last, the cluster cannot run both chains. For
   // a while this one is then due only if the final one is held up.
@@ -49,11 +50,14 @@ class Pacer {
   const Sample* Before(Nanos age) const;
   bool Stalled() const;
   bool InRealTime() const;
-  bool Yielding() const;
+  // The final chain waits for a host or for the seal, and not for its own work.
+  bool HeldUp() const;
+  bool Backlogged() const;
 
   std::deque<Sample> samples_;
   int slow_steps_ = 0;
   Nanos yield_until_ = 0;
+  Nanos wanted_until_ = 0;
 };
 
 }  // namespace stitch::results

@@ -7,12 +7,12 @@ namespace {
 
 constexpr Window kNow = 1000;
 
-constexpr Chain::Position kSealed{.next = 100, .read_before = 102};
+constexpr Chain::Position kSealed{.next = 100, .read_before = 100 + kSkewWindows};
 
 Front Open(std::vector<Window> passed) { return {passed, passed.back()}; }
 
 TEST(FinalGoal, WaitsUntilTheSlowestHostHasPassedTheLookahead) {
-  EXPECT_FALSE(FinalGoal(Open({102, 500}), kSealed, kNow));
+  EXPECT_FALSE(FinalGoal(Open({100 + kSkewWindows, 500}), kSealed, kNow));
   const auto goal = FinalGoal(Open({103, 500}), kSealed, kNow);
   EXPECT_EQ(goal->reach, 103);
   EXPECT_FALSE(goal->everything);
@@ -36,51 +36,78 @@ TEST(FinalGoal, SettlesEverythingOnceWhenAllStreamsHaveEnded) {
   EXPECT_TRUE(FinalGoal({}, kSealed, kNow)->everything);
 }
 
+// Hosts pass a window every kWindowLength, each so late, and the seal follows the slowest.
 class PacerTest : public ::testing::Test {
  protected:
-  Window DueAfter(Nanos duration, const Front& front, Window from, Window clock) {
-    for (const Nanos end = now_ + duration; now_ <= end; now_ += 100 * kMillisecond) {
-      pacer_.Observe(front, sealed_before_, now_);
+  // Returns how many windows were previewed.
+  Window Run(Nanos duration, const std::vector<Nanos>& lags) {
+    Window previewed = 0;
+    for (const Nanos end = now_ + duration; now_ < end; now_ += 50 * kMillisecond) {
+      data_ += speed_ * 50 * kMillisecond;
+      std::vector<Window> passed;
+      for (const Nanos lag : lags) passed.push_back(WindowOf(data_ - lag));
+      std::ranges::sort(passed);
+      if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
+      pacer_.Observe(Open(passed), sealed_, now_);
+      const Window from = std::max(sealed_, end_);
+      const Window due = pacer_.Due(Open(passed), from, WindowOf(data_ + age_));
+      if (due > from) previewed += (end_ = due) - from;
     }
-    return pacer_.Due(front, from, clock);
+    return previewed;
   }
+  bool Fresh() const { return end_ >= WindowOf(data_) - 1; }
 
   Pacer pacer_;
   Nanos now_ = 0;
-  Window sealed_before_ = 0;
+  Nanos data_ = 1000 * kSecond;
+  Nanos age_ = 0;
+  int speed_ = 1;
+  bool sealing_ = true;
+  Window backlog_ = 0;
+  Window sealed_ = 0;
+  Window end_ = 0;
 };
 
-TEST_F(PacerTest, WaitsBrieflyForAHostThatHadKeptUpAndThenNotAtAll) {
-  EXPECT_EQ(DueAfter(200 * kMillisecond, Open({990, 991, 991}), 990, kNow), 990);
-  EXPECT_EQ(DueAfter(400 * kMillisecond, Open({990, 991, 991}), 990, kNow), 991);
-  EXPECT_EQ(DueAfter(0, Open({990, 992, 992}), 991, kNow), 992);
+TEST_F(PacerTest, PreviewsNothingWhileFinalResultsComeInTime) {
+  EXPECT_EQ(Run(10 * kSecond, {0, 100 * kMillisecond, 300 * kMillisecond}), 0);
+}
+
+TEST_F(PacerTest, PreviewsWithoutALateHostUntilItIsBack) {
+  Run(5 * kSecond, {0, 0, 30 * kSecond});
+  EXPECT_TRUE(Fresh());
+  Run(3 * kSecond, {0, 0, 0});
+  EXPECT_EQ(Run(5 * kSecond, {0, 0, 0}), 0);
+}
+
+TEST_F(PacerTest, PreviewsWhileTheSealIsStuck) {
+  Run(5 * kSecond, {0, 0});
+  sealing_ = false;
+  Run(1500 * kMillisecond, {0, 0});
+  EXPECT_TRUE(Fresh());
 }
 
 TEST_F(PacerTest, LeavesAFastReplayToTheFinalChainUntilItStalls) {
-  Window passed = 100;
-  for (; passed < 400; passed += 5) {
-    EXPECT_EQ(DueAfter(0, Open({passed, passed + 9}), 90, kNow), 90);
-  }
-  EXPECT_EQ(DueAfter(3 * kSecond, Open({passed, passed + 9}), 90, kNow), passed + 9);
-}
-
-TEST_F(PacerTest, YieldsToTheFinalChainWhenItCannotKeepUpUnlessAHostIsLate) {
-  DueAfter(5 * kSecond, Open({990, 990}), 989, kNow);
-  sealed_before_ = 988;
-  for (int step = 0; step < 3; ++step) {
-    EXPECT_EQ(DueAfter(0, Open({990, 990}), 989, kNow), 990);
-    pacer_.NoteStep(1, 600 * kMillisecond);
-  }
-  EXPECT_EQ(DueAfter(0, Open({991, 991}), 990, kNow), 990);
-  EXPECT_EQ(DueAfter(0, Open({989, 993}), 990, kNow), 993);
+  age_ = 3600 * kSecond;
+  speed_ = 10;
+  EXPECT_EQ(Run(10 * kSecond, {0, 30 * kSecond}), 0);
+  speed_ = 0;
+  Run(3 * kSecond, {0, 30 * kSecond});
+  EXPECT_TRUE(Fresh());
 }
 
 TEST_F(PacerTest, FollowsOldDataThatComesInRealTime) {
-  Window due = 0;
-  for (Window passed = 100; passed <= 120; ++passed) {
-    due = DueAfter(400 * kMillisecond, Open({passed - 60, passed}), passed - 1, kNow);
-  }
-  EXPECT_EQ(due, 120);
+  age_ = 3600 * kSecond;
+  Run(6 * kSecond, {0, 30 * kSecond});
+  EXPECT_TRUE(Fresh());
+}
+
+TEST_F(PacerTest, PreviewsOverABacklogOnlyIfItCanKeepUp) {
+  backlog_ = 100;
+  Run(5 * kSecond, {0, 0});
+  EXPECT_TRUE(Fresh());
+  for (int step = 0; step < 3; ++step) pacer_.NoteStep(1, kWindowLength + 1);
+  Run(3 * kSecond, {0, 0});
+  EXPECT_EQ(Run(5 * kSecond, {0, 0}), 0);
 }
 
 }  // namespace

@@ -1,21 +1,24 @@
 #include "results/seat.h"
 
+#include <lz4.h>
+
 #include <algorithm>
 #include <map>
 
-#include "base/compress.h"
 
 namespace stitch::results {
 namespace {
 
-constexpr size_t kMaxPartBytes = size_t{1} << 30;
-
 void Expand(Letter<wire::DeliverRequest>& letter) {
   if (!letter.head.compressed()) return;
   for (Bytes& part : letter.parts) {
-    std::string plain;
-    Decompress(part.view(), kMaxPartBytes, plain);
-    part = Bytes(std::move(plain));
+    WireReader in(part.view());
+    const auto size = static_cast<int>(std::min<uint64_t>(in.Varint(), LZ4_MAX_INPUT_SIZE));
+    const std::shared_ptr<char[]> plain = std::make_unique_for_overwrite<char[]>(size);
+    if (LZ4_decompress_safe(in.rest().data(), plain.get(), in.left(), size) != size) {
+      throw Error("a compressed delivery is damaged");
+    }
+    part = Bytes(plain, {plain.get(), static_cast<size_t>(size)});
   }
 }
 
@@ -91,7 +94,16 @@ std::vector<Block> Seat::Output::Blocks(const Block& sums) const {
 
 void CompressParts(Letter<wire::DeliverRequest>& letter) {
   letter.head.set_compressed(true);
-  for (Bytes& part : letter.parts) part = Bytes(Compress(part.view()));
+  for (Bytes& part : letter.parts) {
+    const int bound = LZ4_compressBound(part.size());
+    const auto room = std::make_unique_for_overwrite<char[]>(bound);
+    const int size = LZ4_compress_default(part.view().data(), room.get(), part.size(), bound);
+    if (size <= 0) throw Error("a delivery of {} bytes is too large", part.size());
+    WireWriter out;
+    out.Varint(part.size());
+    out.Raw({room.get(), static_cast<size_t>(size)});
+    part = Bytes(out.Take());
+  }
 }
 
 Block SumHeads(std::span<const Block> blocks) {

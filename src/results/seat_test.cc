@@ -28,16 +28,14 @@ TEST(Seat, TakesCompressedRecordsAndStoresABlockOnEachShelf) {
   for (const Block& block : blocks) EXPECT_EQ(block.windows.end, 4);
 }
 
-TEST(LinkGauge, CompressesOnlyWhileRoundsAreSlowOnASlowLink) {
+TEST(LinkGauge, OneFastTransferShowsThatTheLinkIsNotSlow) {
   LinkGauge gauge;
+  gauge.NoteTransfer(1000, 30 * kMillisecond);
+  EXPECT_FALSE(gauge.slow());
   gauge.NoteTransfer(1 << 20, 30 * kMillisecond);
-  gauge.NoteRounds(100 * kMillisecond, kSecond);
-  EXPECT_FALSE(gauge.Compress(kSecond));
-  gauge.NoteRounds(400 * kMillisecond, kSecond);
-  EXPECT_TRUE(gauge.Compress(2 * kSecond));
-  EXPECT_FALSE(gauge.Compress(60 * kSecond));
+  EXPECT_TRUE(gauge.slow());
   gauge.NoteTransfer(1 << 20, kMillisecond);
-  EXPECT_FALSE(gauge.Compress(2 * kSecond));
+  EXPECT_FALSE(gauge.slow());
 }
 
 }  // namespace

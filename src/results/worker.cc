@@ -16,7 +16,6 @@ struct Worker::Member {
   std::map<uint64_t, Seat::Mail> mail;  // By round.
   std::deque<Seat::Output> unstored;
   size_t memory = 0;
-  Nanos began = 0;  // The step's rounds.
 };
 
 namespace {
@@ -174,7 +173,6 @@ void Worker::Round(const wire::RoundRequest& request, const Network::Respond& re
   const auto member = Find(request.era());
   Seat::Mail mail = std::move(member->mail[request.round()]);
   member->mail.erase(member->mail.begin(), member->mail.upper_bound(request.round()));
-  if (request.has_begin()) member->began = site_.loop.Steady();
 
   auto work = [member, request, mail = std::move(mail)]() mutable {
     Partition::Outbox outbox =
@@ -204,7 +202,7 @@ void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout
                   std::function<void(const Replies<wire::Status>&)> done) {
   const auto written = std::make_shared<std::pair<Letters, uint64_t>>();
   auto work = [this, written, write = std::move(write),
-               compress = gauge_.Compress(site_.loop.Steady())] {
+               compress = gauge_.slow()] {
     auto& [letters, bytes] = *written;
     letters = write();
     for (auto& [address, letter] : letters) {
@@ -225,7 +223,6 @@ void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout
 
 void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
-  gauge_.NoteRounds(site_.loop.Steady() - member->began, site_.loop.Steady());
   const auto result = std::make_shared<std::pair<Seat::Output, size_t>>();
   Attempt(
       site_.loop, Loop::Pool::kCompute,
