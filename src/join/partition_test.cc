@@ -66,9 +66,9 @@ class JoinTest : public ::testing::Test {
 
 TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
   Add(5, HopBuilder("a", {1, 0}, 7000).Spend(Kind::kCpu, 5).Call({2, 0}, 100).Spend(Kind::kCpu, 3));
-  Add(7, HopBuilder("b", {2, 0}, -90).Spend(Kind::kQueue, 10).Call({3, 0}, 70));
-  Add(3, HopBuilder("c", {3, 0}, 1 << 30).Spend(Kind::kLock, 60));
-  Notice({5, 7}, {3, 0});
+  Add(5 + kSkewWindows, HopBuilder("b", {2, 0}, -90).Spend(Kind::kQueue, 10).Call({3, 0}, 70));
+  Add(5 - kSkewWindows, HopBuilder("c", {3, 0}, 1 << 30).Spend(Kind::kLock, 60));
+  Notice({5, 5 + kSkewWindows}, {3, 0});
   EXPECT_THAT(Settle(), ElementsAre("5: a.cpu=5 a.network=10 b.queue=10 b.network=5 c.lock=60 "
                                     "b.network=5 a.network=10 a.cpu=3"));
   EXPECT_EQ(requests_[0].events.count, 3);
@@ -127,7 +127,7 @@ TEST_F(JoinTest, CalleeStopsWaitingAtTheHorizon) {
 
 TEST_F(JoinTest, HopBecomesARootWhenItsNoticeVanishes) {
   Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
-  Notice({1, 10}, {2, 0});
+  Notice({1, 8 + kSkewWindows}, {2, 0});
   EXPECT_THAT(Settle(), ElementsAre("8: b.cpu=10"));
 }
 
