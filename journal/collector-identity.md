@@ -49,6 +49,14 @@ it needed a real proxy. The same scenarios, recorded again
 with the new rule, had none in 19,183. At the old rate two or three were to be expected, so that
 is weak evidence, and the rule rests on the argument.
 
+## A scope that leaked
+
+The self-test first used the same scope variable as the real run, and cleared it afterwards. A
+program that had read the old kind could then compare with the cleared pid, 0, which is also the
+number of every task outside the collector's PID namespace. About one start in a hundred on a busy
+machine took in a foreign process, with all its descendants. The scope is now written once, its kind
+last, and the self-test has a word of its own.
+
 ## Wakes from interrupts
 
 `sched_waking` runs in whichever task an interrupt landed on, and this kernel does not let a program

@@ -91,8 +91,9 @@ void Print(const Json& line, bool json) {
   if (json) return fmt::print("{}\n", Text(line));
   std::string text = fmt::format("{:10}", line["type"].get<std::string>());
   for (const auto& [name, value] : line.items()) {
-    if (name != "type" && !value.empty() && value != 0 && value != "")
-      text += fmt::format(" {}={}", name, Text(value));
+    const std::string shown = Text(value);
+    if (name != "type" && !value.empty() && shown != "0" && shown != R"("")")
+      text += fmt::format(" {}={}", name, shown);
   }
   fmt::print("{}\n", text);
 }

@@ -9,6 +9,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <fstream>
+#include <thread>
 
 #include "collector/descriptor.h"
 #include "collector/requirements.h"
@@ -133,13 +134,21 @@ void Probe::AttachForUring() {
 }
 
 void Probe::Trace(Scope scope) {
-  scope.started -= clock_shift_;
   const std::atomic_ref kind(programs_->bss->scope.kind);
-  kind = SCOPE_NONE;
+  STITCH_CHECK(kind == SCOPE_NONE);
+  scope.started -= clock_shift_;
   const uint32_t wanted = std::exchange(scope.kind, SCOPE_NONE);
   programs_->bss->scope = scope;
   kind = wanted;
   NextEpoch();
+}
+
+void Probe::TraceOwnThread() {
+  const std::atomic_ref tid(programs_->bss->self_test_tid);
+  tid = gettid();
+  NextEpoch();
+  std::this_thread::yield();  // The kernel takes a thread in at a system call.
+  tid = 0;
 }
 
 void Probe::NextEpoch() {

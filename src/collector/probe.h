@@ -36,8 +36,11 @@ class Probe {
   explicit Probe(size_t ring_bytes);
   ~Probe();
 
-  // Threads that were in an earlier scope stay traced.
+  // Once only.
   void Trace(Scope scope);
+
+  // For the self-test: the calling thread, until it ends.
+  void TraceOwnThread();
 
   // Replaces the contents of `harvest`, whose events are valid until the next call.
   void Poll(Harvest& harvest);

@@ -16,7 +16,7 @@ namespace {
 constexpr int kBytes = 7;
 
 void Exercise(Probe& probe) {
-  probe.Trace({.kind = SCOPE_THREAD, .pid = static_cast<uint32_t>(gettid())});
+  probe.TraceOwnThread();
   uint32_t word = 0;
   const timespec briefly = {0, 2 * kMillisecond};
   syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &briefly);
@@ -26,7 +26,6 @@ void Exercise(Probe& probe) {
   std::array<char, kBytes> bytes{};
   Must(write(from.get(), bytes.data(), kBytes), "write to a socket");
   Must(read(to.get(), bytes.data(), kBytes), "read from a socket");
-  probe.Trace({});
 }
 
 // What the thread did, up to its end.

@@ -122,6 +122,7 @@ def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload)
     workloads = [t for t in trace.threads if t["name"] == "workload" and t["traced"]]
     assert [t["pid"] for t in workloads] == [500, 500, 500, 502]
     assert len({t["process"] for t in workloads}) == 4
+    assert 0 not in trace.traced("tid")
     assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
 
 

@@ -10,7 +10,8 @@ const volatile u32 own_pid;
 const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.
-struct scope scope __attribute__((aligned(64)));
+struct scope scope __attribute__((aligned(64)));  // Set once, with its kind last.
+u32 self_test_tid;
 u32 epoch;         // Never 0.
 u32 uring_in_use;  // By a traced thread, ever.
 u64 last_id __attribute__((aligned(64)));

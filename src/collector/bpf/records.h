@@ -67,11 +67,11 @@ struct syscall_rule {
   __u8 watched;  // A poll: the argument that counts its descriptors. With none, it is a sleep.
 };
 
-enum { SCOPE_NONE, SCOPE_THREAD, SCOPE_NAMESPACE, SCOPE_PROCESS, SCOPE_CGROUP };
+enum { SCOPE_NONE, SCOPE_NAMESPACE, SCOPE_PROCESS, SCOPE_CGROUP };
 
 struct scope {
   __u32 kind;
-  __u32 pid;        // The thread, or the root of the process tree.
+  __u32 pid;        // The root of the process tree.
   __u64 started;    // A process that started later has only reused that pid.
   __u64 cgroup;     // Its id, which is its folder's inode number.
   __u32 hierarchy;  // 0 for cgroup v2.

@@ -66,8 +66,7 @@ static __always_inline u32 process_number(u64 task) {
 
 // A global function, so that the verifier walks the inner loop once.
 __noinline int is_scope_root(u64 task) {
-  u32 pid = process_number(task);
-  return pid != 0 && pid == scope.pid &&
+  return process_number(task) == scope.pid &&
          BPF_CORE_READ((struct task_struct*)task, group_leader, start_time) <= scope.started;
 }
 
@@ -105,17 +104,18 @@ static __always_inline bool in_scope_cgroup(u64 task) {
   return false;
 }
 
+// A thread that is taken in stays in, with its descendants, so this must never see half a scope.
 __noinline int in_scope(u64 task) {
-  if (scope.kind == SCOPE_THREAD) {
-    // The scope may be cleared meanwhile, and every task of another namespace has the number 0.
-    u32 tid = task_number(task, false);
-    return tid != 0 && tid == scope.pid;
-  }
+  u32 tester = *(volatile u32*)&self_test_tid;
+  if (tester != 0 && task_number(task, false) == tester) return true;
+  u32 kind = *(volatile u32*)&scope.kind;
+  barrier();
+  if (kind == SCOPE_NONE) return false;
   u32 pid = process_number(task);
   if (pid == own_pid) return false;
-  if (scope.kind == SCOPE_PROCESS) return descends_from_root(task);
-  if (scope.kind == SCOPE_CGROUP) return in_scope_cgroup(task);
-  return scope.kind == SCOPE_NAMESPACE && pid != 0;
+  if (kind == SCOPE_PROCESS) return descends_from_root(task);
+  if (kind == SCOPE_CGROUP) return in_scope_cgroup(task);
+  return pid != 0;
 }
 
 static __always_inline struct thread* find_thread(struct task_struct* task) {
