@@ -1,14 +1,17 @@
 """A quick part of the suite of real servers. `make suite` runs all of it."""
 
+import json
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab.cluster import Cluster
+from lab.cluster import Cluster, wait_until
 from lab.grade.product import Source, time_range
 from lab.grade.report import grade
 from lab.grade.truth import Truth
+from lab.grade.verdict import judge
 from lab.suite import machine, payments
 from lab.suite.job import Job
 from lab.suite.run import Run
@@ -70,3 +73,14 @@ def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):
         report = grade(truth, Source("--cluster", cluster.address), f"--range={period}")
     check(report, 99)
     assert report.verdict.named, report.verdict.detail
+
+
+def test_lock_is_named_while_it_is_still_held(tracing_works, tmp_path):
+    forever = {"incident": "hold", "holder_does": "sleep", "incident_ms": 3_600_000}
+    with Cluster(tmp_path / "cluster") as cluster, Run(tmp_path / "run", 1, cluster.address) as run:
+        orders = payments.tiers(run, {"ledger-1": forever}, ["ledger", "order"])
+        run.start_load(orders, rate=50, seconds=600)
+        log = run.folder / "ledger-1.truth.jsonl"
+        line = wait_until(lambda: re.search('.*"type":"incident"}', log.read_text()), "the hold")
+        truth = Truth([json.loads(line[0])])
+        wait_until(lambda: judge(truth, cluster.json("why")).named, "why to name the lock", 60)
