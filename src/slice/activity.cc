@@ -180,11 +180,10 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
     futex.holders.Append(begin, {.state = State::kWoken});
     begin = first <= last ? std::max(begin, history[first].start) : time;
   }
-  if (first < 0 || last - first >= kMaxSpansPerHold) {
-    futex.holders.Append(begin, {.other = holder.id});
-    first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
-  }
+  const bool forgotten = first < 0 || last - first >= kMaxSpansPerHold;
+  if (forgotten) first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
   const auto record = [&](Timeline& holders) {
+    if (forgotten) holders.Append(begin, {.other = holder.id});
     for (ptrdiff_t index = first; index <= last; ++index) {
       const Activity& doing = history[index].activity;
       holders.Append(std::max(begin, history[index].start),

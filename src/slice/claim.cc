@@ -115,6 +115,7 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
   // Whatever else a thread with no request had taken in, it has put aside.
   if (reader.serving++ == 0) reader.inputs.clear();
   reader.reads_requests = true;
+  reader.juggles |= reader.serving > 1;
   reader.lent = false;
   Process& process = host.processes[hop.process];
   process.seen = host.now;

@@ -11,6 +11,7 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxMessages = 1024;
+constexpr size_t kMaxLoneEnds = 256;
 
 void Post(Channel& channel, const Thread& writer, const Job& job, bool finished) {
   if (channel.messages.size() == kMaxMessages) {
@@ -52,7 +53,10 @@ void ReturnTask(Host& host, Thread& helper, Thread& thread) {
   }
   Job& task = *Finish(host, helper);
   helper.tasked = host.now;
-  if (owner != nullptr) return ConfirmTask(host, task, *owner);
+  if (owner != nullptr) {
+    ConfirmTask(host, task, *owner);
+    return ConfirmEarlierTasks(host, helper, *owner, thread.entered);
+  }
   if (thread.reads_requests || !task.parent) AddInput(host, thread, task);
 }
 
@@ -61,6 +65,7 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   if (job == nullptr) return;
   if (message.finished) {
     thread.inbox = channel.id;
+    thread.tasked = host.now;
   } else {
     job = &AddJob(host, thread, job);
     job->sure = !thread.reads_requests;
@@ -73,14 +78,34 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
 
 }  // namespace
 
+void FindPeer(Host& host, Object& end) {
+  if (end.channel.peer != 0) return;
+  std::vector<Id>& ends = host.lone_ends;
+  const auto found = std::ranges::find_if(ends, [&](Id id) {
+    const Object* other = host.objects.Find(id);
+    return other != nullptr && id != end.id && other->info.key == end.info.key;
+  });
+  if (found == ends.end()) {
+    if (ends.size() == kMaxLoneEnds) ends.erase(ends.begin());
+    return ends.push_back(end.id);
+  }
+  end.channel.peer = *found;
+  host.objects[*found].channel.peer = end.id;
+  ends.erase(found);
+}
+
 void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
+  channel.channel.writer = thread.info.process;
   const Thread* reader = host.threads.Find(channel.channel.reader);
   if (reader == &thread) return;
   // What reads a log neither replies nor passes anything on.
   const bool carries_work = reader != nullptr && (reader->replies || reader->posts);
   Job* job = nullptr;
   bool finished = IsHelper(thread);
-  if (finished && (carries_work || (reader != nullptr && reader->reads_requests))) {
+  // Calls that were made for another process's request can only be going back toward it.
+  const Job* made = finished ? LiveJob(host, thread.job) : nullptr;
+  const bool result = made != nullptr && made->process == 0 && made->waiting == 0;
+  if (finished && (carries_work || result || (reader != nullptr && reader->reads_requests))) {
     job = Finish(host, thread);
     thread.posts = true;
     if (job != nullptr && !thread.forked) HandBack(host, thread, *job);
@@ -104,8 +129,10 @@ void ExitChannelWrite(Thread& thread, Object& channel, const Event& event) {
 
 void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& event) {
   channel.channel.reader = thread.id;
+  thread.piped = channel.channel.writer != 0 && channel.channel.writer != thread.info.process;
   std::vector<Message>& messages = channel.channel.messages;
-  const bool counted = channel.info.kind == ObjectKind::kPipe && !(event.flags & kPositionUnsure);
+  const bool counted =
+      channel.info.kind != ObjectKind::kEventFd && !(event.flags & kPositionUnsure);
   if (!thread.reads_requests) {
     // A worker that reads its feed has left its last job.
     if (messages.empty() || !messages[0].finished) {
@@ -168,6 +195,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   thread.job = {};
   thread.forked = false;
   thread.began = 0;
+  thread.tasks.clear();
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
   if (!IsHelper(thread) || thread.posts) return;
   thread.tasked = host.now;

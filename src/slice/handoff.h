@@ -5,6 +5,9 @@
 
 namespace stitch::slice {
 
+// The object, which has just been defined, is one end of a socket pair.
+void FindPeer(Host& host, Object& end);
+
 // A write is noted on entry, since its reader may return before the writer does.
 void EnterChannelWrite(Host& host, Thread& thread, Object& channel);
 void ExitChannelWrite(Thread& thread, Object& channel, const Event& event);

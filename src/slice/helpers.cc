@@ -65,6 +65,7 @@ Job* JobForHelper(Host& host, Thread& thread) {
   if (hop != nullptr && !HasOwnThread(host, *hop)) return current;
   if (current != nullptr) current->task = true;
   if (usual == 0) return current;
+
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
   if (current != nullptr && current->waiting > 0) return current;
   if (parent == nullptr || CountHelperCalls(host, *parent) >= usual) {
@@ -78,6 +79,8 @@ Job* JobForHelper(Host& host, Thread& thread) {
       current != nullptr && current->calls.empty() ? *current : AddJob(host, thread, nullptr);
   if (&RootOf(host, task) != parent) Reparent(host, task, parent);
   task.task = true;
+  if (thread.tasks.size() == kMaxMoves) thread.tasks.erase(thread.tasks.begin());
+  thread.tasks.push_back(task.self);
   return &task;
 }
 
@@ -92,6 +95,17 @@ void ConfirmTask(Host& host, Job& task, Job& owner) {
   if (other == nullptr || CountHelperCalls(host, root) <= usual) return;
   const auto fits = [&](const Job& job) { return BeganAfter(host, job, *other); };
   if (Job* surplus = FindTask(host, root, fits)) Reparent(host, *surplus, &former);
+}
+
+void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since) {
+  const size_t usual = host.processes[helper.info.process].habits.helper_calls.Rounded();
+  const auto tasks = std::exchange(helper.tasks, {});
+  for (const Ref<Job> ref : std::span(tasks).last(std::min(tasks.size(), usual))) {
+    Job* task = LiveJob(host, ref);
+    if (task != nullptr && !task->calls.empty() &&
+        host.calls.Find(task->calls[0])->call.start >= asleep_since)
+      ConfirmTask(host, *task, owner);
+  }
 }
 
 void SettleHelpers(Host& host, OpenHop& hop) {

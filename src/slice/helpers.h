@@ -19,6 +19,10 @@ Job* JobForHelper(Host& host, Thread& thread);
 // The helper's `task` has woken the thread that works on `owner`, and so is part of that.
 void ConfirmTask(Host& host, Job& task, Job& owner);
 
+// A task may be several calls. Those that the helper has made since it last returned one, and since
+// the owner's thread began to wait, are the owner's too.
+void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since);
+
 // The hop is being answered, so a task that is still under way was probably another request's.
 void SettleHelpers(Host& host, OpenHop& hop);
 

@@ -57,10 +57,10 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     if (holder == nullptr) {
       Add(released, end, unnamed);
     } else {
-      holder->timeline.WalkBack(released, end, [&](Nanos from, Nanos to, const Activity& doing) {
-        add(from, to, holder->id, doing);
-        return true;
-      });
+      holder->timeline.Survey(released, end,
+                              [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                add(from, to, holder->id, doing);
+                              });
     }
     end = released;
   }
@@ -70,10 +70,9 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     end = from;
     return ++steps < kMaxSteps;
   });
-  lock->futex.long_holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
-    add(from, to, hold.other, hold);
-    return true;
-  });
+  lock->futex.long_holders.Survey(
+      begin, end,
+      [&](Nanos from, Nanos to, const Activity& hold, bool) { add(from, to, hold.other, hold); });
 }
 
 // Follows the CPU back from thread to thread. One that is not traced has no history, and gets the
@@ -119,8 +118,10 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     owner.lock = 0;
     if (object->futex.relay) owner.kind = Kind::kLock;
   }
+  const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
   int steps = 0;
-  for (Id waker = wait.other; end > begin && steps++ < kMaxSteps;) {
+  for (Id waker = still_locked && wait.other == 0 ? object->futex.acquirer : wait.other;
+       end > begin && steps++ < kMaxSteps;) {
     const Thread* holder = host_.threads.Find(std::exchange(waker, 0));
     if (holder == nullptr) break;
     holder->timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {

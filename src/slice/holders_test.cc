@@ -109,6 +109,26 @@ TEST_F(Holders, ALockThatIsNeverReleasedIsNamedWhileHeld) {
   EXPECT_EQ(hop.segments.back().doing, Kind::kSleep);
 }
 
+TEST_F(Holders, SoIsAFileLock) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  trace.Call(slow, Op::kFileLock, file).Block(waiter, Op::kFileLock, file);
+  sliced = trace.At(3'000'000).Slice();
+  EXPECT_GT(Spent(sliced.open_hops.back(), Kind::kLock, "slow"), 2'000'000);
+}
+
+TEST_F(Holders, TheCpuIsFollowedBackPastItsLastOwner) {
+  trace.Off(waiter, Off::kSleeping).Wake(waiter).Off(quick, Off::kPreempted, slow);
+  trace.At(9010)
+      .Off(slow, Off::kSleeping)
+      .Add({.thread = quick, .object = slow, .type = Type::kSwitchIn});
+  trace.At(9030)
+      .Off(quick, Off::kSleeping)
+      .Add({.thread = waiter, .object = quick, .type = Type::kSwitchIn});
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 9000);
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "quick"), 20);
+}
+
 TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
   trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);
   trace.Off(waiter, Off::kThrottled).At(9010).On(waiter);

@@ -67,6 +67,7 @@ struct Thread {
   uint32_t turn = 0;   // How often it has looked for work.
   Id inbox = 0;        // The channel on which it was last handed finished work.
 
+  absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
   Ref<Job> last_handed_back;
   Nanos began = 0;  // As a worker: when it last came to a new job.
 
@@ -74,7 +75,9 @@ struct Thread {
   Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
+  bool juggles = false;  // It has had several requests in hand at once.
   bool replies = false;
+  bool piped = false;   // It reads what another process on the host writes.
   bool posts = false;   // Hands work on through a pipe.
   bool lent = false;    // It serves requests too, but was last woken to help with another's.
   bool forked = false;  // It has had one job since birth.
@@ -142,10 +145,13 @@ struct Message {
 struct Channel {
   std::vector<Message> messages;
   Id reader = 0;
+  Id writer = 0;  // The process that last wrote it.
+  Id peer = 0;    // The other end of a socket pair. Each end lists what was written to it.
 };
 
 struct Object {
   Id id = 0;
+  Id user = 0;  // The process that last read it.
   bool closed = false;
   Nanos seen = 0;
   ObjectInfo info;
@@ -193,6 +199,7 @@ struct Host {
   uint32_t upkeeps = 0;
   uint64_t tickets = 0;
   std::vector<Id> unread;      // Sockets that may have arrivals.
+  std::vector<Id> lone_ends;   // Of socket pairs whose other end has not been seen.
   std::vector<Interval> gaps;  // The latest, in order.
   Nanos last_gap = -1;         // The end of the last.
   Ledger ledger;               // Not yet booked in a window.

@@ -39,14 +39,20 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
 
 void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
   object.closed = false;
-  if (IsChannel(object.info)) return ExitChannelRead(host, thread, object, event);
+  object.user = thread.info.process;
+  if (IsChannel(object.info)) {
+    Object* source = object.info.paired ? host.objects.Find(object.channel.peer) : &object;
+    if (source != nullptr) ExitChannelRead(host, thread, *source, event);
+    return;
+  }
   if (!IsConnection(object.info)) return;
   object.info.accepted ? ReadRequest(host, thread, object, event)
                        : ReadAnswer(host, thread, object, event);
 }
 
 void Close(Host& host, Thread& thread, Object& object) {
-  object.closed = true;
+  // A descriptor that was inherited or passed on may be closed by a process that never used it.
+  object.closed |= object.user == thread.info.process || !object.info.accepted;
   if (!IsConnection(object.info)) return;
   object.info.accepted ? CloseInbound(host, thread, object) : CloseOutbound(host, thread, object);
 }
@@ -106,6 +112,11 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     if (begun && object != nullptr && IsConnection(object->info)) Connect(host, thread, *object);
   } else if constexpr (op == Op::kClose) {
     if (Object* object = Touch(host, event.object)) Close(host, thread, *object);
+  } else if constexpr (op == Op::kFileLock || op == Op::kFileUnlock) {
+    Object* file = event.value == 0 ? Touch(host, event.object) : nullptr;
+    if (file != nullptr && (op == Op::kFileLock || file->futex.acquirer == thread.id)) {
+      file->futex.acquirer = op == Op::kFileLock ? thread.id : 0;
+    }
   } else if constexpr (op == Op::kAccept) {
     if (thread.slept) {
       MarkPause(host, thread, thread.entered);
@@ -212,6 +223,7 @@ void Define(Host& host, const Batch& batch) {
     Object& object = host.objects[info.id];
     object.info = info;
     object.seen = batch.header.progress;
+    if (info.paired) FindPeer(host, object);
   }
 }
 

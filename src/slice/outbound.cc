@@ -175,7 +175,7 @@ void CloseOutbound(Host& host, Thread& thread, Object& object) {
     OpenCall* call = host.calls.Find(ref);
     if (call == nullptr || call->call.end != 0) continue;
     Job& job = *host.jobs.Find(call->job);
-    if (job.process != thread.info.process) continue;
+    if (job.process != 0 && job.process != thread.info.process) continue;
     // The caller has given up. It goes on with a retry or an error.
     EndWait(host, *call, thread.resumed != 0 ? thread.resumed : thread.entered);
     MarkInput(host, thread, job, thread.entered);

@@ -43,7 +43,12 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
     rhythm.Note(Output::kCall, PaceOf(thread, *best));
   }
   if (candidates == 0) rhythm.NoteCall(best->calls.size() + 1);
-  const bool direct = best == current && (continues || best->ticket > thread.round);
+  // A loop also makes calls of its own, such as health checks, so an unusual one proves nothing.
+  const bool usual = continues
+                         ? fan_out == Odds::kLikely
+                         : rhythm.OddsOf(Output::kCall, PaceOf(thread, *best)) == Odds::kLikely;
+  const bool direct =
+      best == current && (continues || best->ticket > thread.round) && (usual || !thread.juggles);
   best->ticket = 0;
   return {best, direct && thread.serving <= 1, candidates == 0};
 }
@@ -87,8 +92,10 @@ Job* JobForCall(Host& host, Thread& thread) {
     if (!last->hop && !last->confirmed) return last;
     return &AddJob(host, thread, host.jobs.Find(hop->job));
   }
-  if (process.serving.empty()) return nullptr;
+  if (process.serving.empty() && (!thread.piped || thread.reads_requests || host.hops.size() == 0))
+    return nullptr;
   Job& unknown = AddJob(host, thread, nullptr);
+  if (process.serving.empty()) unknown.process = 0;
   // With no sleep since its last reply, nothing marks where the worker took the next request.
   unknown.sure = thread.resumed != 0 && !thread.reads_requests;
   return &unknown;

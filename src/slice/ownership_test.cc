@@ -138,6 +138,87 @@ TEST_F(TwoRequests, AWaitingRequestGetsTheConnectionThatAnotherFrees) {
   EXPECT_GE(Spent(sliced.hops[2], Kind::kQueue), 480);
 }
 
+TEST_F(TwoRequests, ALoopThatActsTwoPollsLaterIsFollowed) {
+  const auto later = [&](Id socket) { trace.Poll(front).Poll(front).Write(front, socket); };
+  for (Nanos time = 0; time < 80; time += 10) {
+    trace.At(time).Poll(front).Receive(front, a).At(time + 1);
+    later(for_a);
+    trace.At(time + 2).Poll(front).Receive(front, for_a).At(time + 3);
+    later(a);
+  }
+  trace.At(100).Poll(front).Receive(front, a).At(101).Poll(front).Poll(front).Receive(front, b);
+  trace.At(102).Write(front, for_a);
+  later(for_b);
+  trace.At(110).Poll(front).Receive(front, for_b).Poll(front).Poll(front).Receive(front, for_a);
+  trace.At(111).Write(front, b);
+  later(a);
+  sliced = trace.Slice();
+  sliced.hops.erase(sliced.hops.begin(), sliced.hops.begin() + 8);
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, ALoopsHealthCheckIsNeverProven) {
+  const Id probe = trace.Outbound();
+  trace.At(1).Receive(front, a).Receive(front, b).Write(front, a).Write(front, b);
+  for (Nanos time = 10; time <= 200; time += 10) {
+    trace.At(time).Poll(front).Receive(front, a).Write(front, for_a);
+    if (time == 200) trace.Write(front, probe).Poll(front).Receive(front, probe);
+    trace.At(time + 5).Poll(front).Receive(front, for_a).Write(front, a);
+  }
+  sliced = trace.Slice();
+  EXPECT_EQ(sliced.hops.end()[-2].calls.at(0).evidence, Evidence::kProven);
+  EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
+  for (Nanos time = 0; time < 40; time += 10) {
+    trace.At(time).Receive(time % 20 == 0 ? front : worker, a).Write(front, for_a);
+    trace.At(time + 5).Receive(worker, for_a).Write(worker, a);
+  }
+  trace.At(100).Receive(front, a).At(101).Receive(front, b).Poll(front);
+  trace.At(102).Write(worker, for_a).At(103).Write(worker, for_b);
+  trace.At(110)
+      .Receive(front, for_b)
+      .Write(worker, b)
+      .At(120)
+      .Receive(front, for_a)
+      .Write(front, a);
+  sliced = trace.Slice();
+  sliced.hops.erase(sliced.hops.begin(), sliced.hops.begin() + 4);
+  ExpectEachHasItsCall(Evidence::kInferred);
+  EXPECT_EQ(sliced.hops[0].flags, kHopUnsplit);
+}
+
+TEST_F(TwoRequests, ADeepQueueIsSampledInProportion) {
+  trace.At(0).Arrive(a);
+  for (Nanos time = 0; time < 970'000; time += 97) {
+    trace.At(time).Block(front, Op::kSync).At(time + 73).Unblock(front, 0);
+  }
+  sliced = trace.At(970'000).Read(front, a).Write(front, a).Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_EQ(Spent(hop, Kind::kQueue, "front"), 970'000);
+  EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
+  EXPECT_NEAR(Longest(hop).duration / kUnit, 730'000, 50'000);
+}
+
+TEST_F(TwoRequests, AHangKeepsNeitherHistoryNorBackgroundCallsWithoutLimit) {
+  trace.At(0).Receive(front, a).Lock(front, queue);
+  for (Nanos time = 10; time < 12'000'000; time += 150) {
+    trace.At(time).Write(worker, for_b).Block(worker, Op::kRead, for_b);
+    trace.At(time + 50).Arrive(for_b).Unblock(worker, 100);
+  }
+  trace.Signal(worker, queue, front).Write(front, a);
+  Slicer slicer(0);
+  std::vector<SlicedWindow> out;
+  for (const std::string& batch : trace.Encode()) {
+    slicer.Push(batch, out);
+    EXPECT_LT(slicer.MemoryBytes(), 4 << 20);
+  }
+  sliced = Sliced(out);
+  EXPECT_EQ(sliced.hops.at(0).flags, 0);
+  EXPECT_GT(Spent(sliced.hops[0], Kind::kLock, "worker"), 11'900'000);
+}
+
 TEST_F(TwoRequests, ASlowCommandQueuesWhatArrivesMeanwhile) {
   trace.At(10).Poll(front).Receive(front, a).At(100).Arrive(b);
   trace.At(50'000).Write(front, a).Poll(front).Read(front, b).At(50'010).Write(front, b);

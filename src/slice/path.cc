@@ -7,6 +7,8 @@ namespace {
 
 // Looking no further back than this keeps a hop of thousands of calls from costing their square.
 constexpr size_t kLookBack = 128;
+constexpr int kMaxGenerations = 2;
+constexpr int kMaxStalls = 8;
 // From the arrival of data to the wake of its reader.
 constexpr Nanos kLongestWake = 50 * kMicrosecond;
 
@@ -29,7 +31,7 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
   slices_ = work.slices.size();
   calls_ = work.calls.size();
   shares_.clear();
-  for (int stalls = 0; cursor_ > work.start && stalls < 8;) {
+  for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);
     Nanos floor = cursor_;
@@ -41,7 +43,7 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
     } else {
       WalkQueue(thread != nullptr ? &thread->timeline : nullptr);
     }
-    stalls = cursor_ < before ? 0 : stalls + 1;
+    stalls_ = cursor_ < before ? 0 : stalls_ + 1;
   }
   Add(work.start, cursor_, {});
   Flush();
@@ -92,14 +94,23 @@ bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
   return true;
 }
 
+// Whether the slice's thread did more at the cursor, or at its end, than wait for a pipe.
+bool PathFinder::AtWork(const Slice& slice) const {
+  const Thread* thread = host_.threads.Find(slice.thread);
+  const ptrdiff_t index =
+      thread != nullptr ? thread->timeline.Before(std::min(slice.end, cursor_)) : -1;
+  return index >= 0 && thread->timeline[index].activity.state != State::kPipe;
+}
+
 // A sleep that another thread of the same hop ended is replaced by what that thread did.
 bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
-  if (activity.state < State::kBlocked) return false;
+  if (activity.state < State::kBlocked || stalls_ >= kMaxStalls) return false;
   const Slice* best = nullptr;
   for (const Slice& slice : RecentSlices()) {
     if (slice.thread == thread_ || slice.end <= begin) continue;
-    // A child that exits wakes its parent after its last event.
-    if (slice.thread != activity.other && activity.state != State::kPipe) continue;
+    // What ends a wait for a pipe or a child may be several processes away from the waker.
+    if (slice.thread != activity.other && (activity.state != State::kPipe || !AtWork(slice)))
+      continue;
     if (best == nullptr || slice.end > best->end) best = &slice;
   }
   if (best == nullptr) return false;
@@ -131,10 +142,7 @@ void PathFinder::WalkQueue(const Timeline* timeline) {
   if (timeline == nullptr) {
     Add(ready, cursor_, {});
   } else {
-    timeline->WalkBack(ready, cursor_, [&](Nanos begin, Nanos end, const Activity& activity) {
-      AddQueued(begin, end, activity);
-      return true;
-    });
+    AddQueued(*timeline, ready, cursor_);
   }
   cursor_ = ready;
   thread_ = from;
@@ -179,6 +187,18 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   Add(begin, end, owner);
 }
 
+// A deep queue is many requests that each waited through many others, so it is only sampled.
+void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
+  timeline.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
+    if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
+      Add(begin, end,
+          {.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kRunqueue});
+    } else {
+      AddQueued(begin, end, activity);
+    }
+  });
+}
+
 void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
   Owner owner = {.actor = thread_, .kind = Kind::kQueue};
   switch (activity.state) {
@@ -211,12 +231,11 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
 // The thread that was to serve the hop had yet to be started by `parent`.
 void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
   const Thread* thread = host_.threads.Find(parent);
-  if (thread == nullptr) return Add(begin, end, {});
+  if (thread == nullptr || generations_ == kMaxGenerations) return Add(begin, end, {});
   const Id child = std::exchange(thread_, parent);
-  thread->timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& activity) {
-    AddQueued(from, to, activity.state == State::kUnborn ? Activity() : activity);
-    return true;
-  });
+  ++generations_;
+  AddQueued(thread->timeline, begin, end);
+  --generations_;
   thread_ = child;
 }
 

@@ -59,8 +59,10 @@ class PathFinder {
   bool TakeCall(Nanos begin, const Activity& activity);
   bool FollowHelper(Nanos begin, const Activity& activity);
   void AddCall(size_t index);
+  bool AtWork(const Slice& slice) const;
 
   void AddOwn(Nanos begin, Nanos end, const Activity& activity);
+  void AddQueued(const Timeline& timeline, Nanos from, Nanos to);
   void AddQueued(Nanos begin, Nanos end, const Activity& activity);
   void AddQueuedOn(Id parent, Nanos begin, Nanos end);
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
@@ -77,7 +79,9 @@ class PathFinder {
   const Work* work_ = nullptr;
   Nanos cursor_ = 0;
   Id thread_ = 0;
-  size_t slices_ = 0;  // How many start before the cursor.
+  int stalls_ = 0;       // Moves from thread to thread since the cursor last moved.
+  int generations_ = 0;  // How far AddQueuedOn has gone from child to parent.
+  size_t slices_ = 0;    // How many start before the cursor.
   size_t calls_ = 0;
   Sums<Owner> sums_;
   std::vector<Share> shares_;

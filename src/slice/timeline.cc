@@ -53,7 +53,7 @@ void Timeline::Forget(Nanos time) {
 
 void Timeline::Coarsen() {
   const size_t old = spans_.size() * 3 / 4;
-  if (old < 32) return;
+
   // At most one span in 32 is long, and one in 32 closes a run of short ones for its age.
   const Nanos length = (spans_[old].start - spans_[0].start) / (old / 32) + 1;
   constexpr size_t kKept = 7;

@@ -52,6 +52,8 @@ Kind KindOf(State state);
 
 class Timeline {
  public:
+  static constexpr size_t kFewestSpans = 64;  // Coarsen needs more than this.
+
   // `start` is no earlier than the last span's.
   void Append(Nanos start, const Activity& activity) {
     if (!spans_.empty() && spans_.back().start == start) spans_.pop_back();
@@ -87,6 +89,27 @@ class Timeline {
       const Nanos begin = index < 0 ? from : std::max(from, spans_[index].start);
       if (!visit(begin, to, index < 0 ? kForgotten : spans_[index].activity)) return;
       to = begin;
+    }
+  }
+
+  // As WalkBack with no stop, at a bounded cost. A range of many spans is cut into equal parts, and
+  // each is reported as whatever was going on at its middle. `visit` is also told whether that is
+  // so.
+  template <typename Visit>
+  void Survey(Nanos from, Nanos to, Visit visit) const {
+    constexpr ptrdiff_t kMostParts = 128;
+    const ptrdiff_t last = Before(to);
+    if (last < kMostParts || spans_[last - kMostParts].start <= from) {
+      return WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
+        visit(begin, end, activity, false);
+        return true;
+      });
+    }
+    const Nanos part = ((to - from) / kMostParts / kTick + 1) * kTick;
+    for (; to > from; to -= part) {
+      const Nanos begin = std::max(from, to - part);
+      const ptrdiff_t index = Before((begin + to + 1) / 2);
+      visit(begin, to, index < 0 ? kForgotten : spans_[index].activity, true);
     }
   }
 

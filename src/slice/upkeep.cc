@@ -19,6 +19,8 @@ constexpr uint32_t kUpkeepsPerSweep = 4;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
+constexpr Nanos kAbandonedAfter = 5 * kSecond;
+constexpr int kMaxUnclaimedCalls = 1024;
 
 void Loosen(Host& host, Thread& thread) {
   const PlainCalls plain = std::exchange(thread.plain, {});
@@ -57,31 +59,42 @@ Nanos FindHorizon(Host& host) {
   return horizon;
 }
 
-// A job with no request can only be claimed by one that was read before the job's last step.
-void DropUnclaimedJobs(Host& host) {
+// Drops the calls and slices of a job with no request that came before `oldest`.
+void TrimJob(Host& host, Job& job, Nanos oldest) {
+  const auto stale = [&](Ref<OpenCall> ref) {
+    OpenCall& call = *host.calls.Find(ref);
+    if (call.call.start >= oldest) return false;
+    job.waiting -= call.call.end == 0;
+    host.calls.Remove(call);
+    return true;
+  };
+  job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
+  const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
+  host.slices -= kept - job.slices.begin();
+  job.slices.erase(job.slices.begin(), kept);
+  if (job.start < oldest - kLooseFor) {
+    Unmatch(host, Unmatched::kBackground, job.events);
+    job.start = oldest;
+  }
+}
+
+// A job with no request can only be claimed by one that was read before the job's last step. A
+// request that hangs must not keep all the background work of its process, though.
+void DropUnclaimedJobs(Host& host, Nanos horizon) {
   host.jobs.ForEach([&](Job& job) {
     if (job.hop || job.parent) return;
     const Process* process = host.processes.Find(job.process);
-    const Nanos oldest = process != nullptr ? process->oldest_read : host.now;
-    if (job.last < oldest) {
-      Tally events = RemoveJob(host, job);
-      return Unmatch(host, Unmatched::kBackground, events);
+    Nanos oldest = process != nullptr ? process->oldest_read : horizon;
+    const Thread* thread = host.threads.Find(job.thread);
+    if (thread == nullptr || thread->job != job.self) {
+      oldest = job.last < host.now - kAbandonedAfter ? host.now : oldest;
     }
-    const auto stale = [&](Ref<OpenCall> ref) {
-      OpenCall& call = *host.calls.Find(ref);
-      if (call.call.start >= oldest) return false;
-      job.waiting -= call.call.end == 0;
-      host.calls.Remove(call);
-      return true;
-    };
-    job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
-    const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
-    host.slices -= kept - job.slices.begin();
-    job.slices.erase(job.slices.begin(), kept);
-    if (job.start < oldest - kLooseFor) {
-      Unmatch(host, Unmatched::kBackground, job.events);
-      job.start = oldest;
+    if (std::ssize(job.calls) > kMaxUnclaimedCalls) {
+      oldest = std::max(oldest, host.calls.Find(job.calls.end()[-kMaxUnclaimedCalls])->call.start);
     }
+    if (job.last >= oldest) return TrimJob(host, job, oldest);
+    Tally events = RemoveJob(host, job);
+    Unmatch(host, Unmatched::kBackground, events);
   });
 }
 
@@ -126,9 +139,10 @@ void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   host.objects.RemoveIf([&](Object& object) {
     const Nanos quiet = host.now - object.seen;
     // An idle connection keeps what was learnt of it for much longer than a definition lasts.
-    const Nanos lapse = object.closed && crowded                      ? kLooseFor / 4
-                        : IsConnection(object.info) && !object.closed ? 30 * kLapse
-                                                                      : kLapse;
+    const Nanos lapse = object.closed && crowded ? kLooseFor / 4
+                        : IsConnection(object.info) && object.user != 0 && !object.closed
+                            ? 30 * kLapse
+                            : kLapse;
     const bool in_use = host.hops.Find(object.socket.hop) != nullptr ||
                         (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
     std::erase_if(object.channel.messages,
@@ -149,26 +163,26 @@ void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   });
 }
 
-// Returns how many spans are left.
+// Coarsens the longest timelines first. Returns how many spans are left.
 size_t LimitHistory(const std::vector<Timeline*>& timelines) {
-  size_t total = 0;
-  for (const Timeline* timeline : timelines) total += timeline->size();
-  const size_t limit = total <= kMaxSpans ? kMaxSpansPerTimeline
-                                          : std::clamp<size_t>(kMaxSpans / timelines.size(), 48,
-                                                               kMaxSpansPerTimeline);
-  total = 0;
+  const auto total = [&](size_t limit) {
+    size_t sum = 0;
+    for (const Timeline* timeline : timelines) sum += std::min(timeline->size(), limit);
+    return sum;
+  };
+  size_t limit = kMaxSpansPerTimeline;
+  while (limit > Timeline::kFewestSpans && total(limit) > kMaxSpans) limit /= 2;
   for (Timeline* timeline : timelines) {
     while (timeline->size() > limit) timeline->Coarsen();
-    total += timeline->size();
   }
-  return total;
+  return total(limit);
 }
 
 }  // namespace
 
 void Tidy(Host& host) {
   const Nanos horizon = FindHorizon(host);
-  DropUnclaimedJobs(host);
+  DropUnclaimedJobs(host, horizon);
   std::vector<Timeline*> timelines;
   TidyThreads(host, horizon, timelines);
   // A host may have tens of thousands of idle connections, too many to visit after every batch.

@@ -34,7 +34,7 @@ struct Job {
   Ref<Job> self;
   Ref<OpenHop> hop;  // Set on a hop's first job, which has no parent.
   Ref<Job> parent;
-  Id process = 0;
+  Id process = 0;          // Whose requests it may be for; 0 for any process's.
   Id thread = 0;           // The last to work on it.
   uint32_t waiting = 0;    // Calls with no answer yet.
   bool sure = false;       // Nothing so far was chosen among several.
