@@ -53,7 +53,8 @@ class LogReader {
       Bytes& kept = found.batches[ReadBatchHeader(bytes.view()).sequence];
       if (!kept.empty()) return;
       kept = Bytes(std::string(bytes.view()));
-      if ((size += kept.size()) > kMaxBytes) {
+      size += kept.size();
+      if (size > kMaxBytes) {
         throw UsageError("that is over {} GiB of batches: give a --host or a shorter --range",
                          kMaxBytes >> 30);
       }

@@ -79,15 +79,14 @@ void Control::Remember() {
 void Control::SaveSeen() {
   if (remembering_ || seen_.meta_revision() == remembered_revision_) return;
   remembering_ = true;
-  auto saved = std::make_shared<int64_t>(remembered_revision_);
+  auto saved = std::make_shared<int64_t>(seen_.meta_revision());
   loop_.Offload(
       Loop::Pool::kDisk,
       [this, saved, identity = seen_] {
         try {
           SaveIdentity(disk_, identity);
-          *saved = identity.meta_revision();
-        } catch (
-            const Error&) {  // NOLINT(bugprone-empty-catch): a full disk must not end the node.
+        } catch (const Error&) {
+          *saved = 0;  // A full disk must not end the node.
         }
       },
       [this, saved] {

@@ -254,6 +254,7 @@ void Rig::TrySeal() {
 Nanos Rig::TimeToResume(size_t first_host) {
   const Nanos from = world.now();
   std::vector<uint64_t> sent;
+  sent.reserve(hosts.size());
   for (const Host& host : hosts) sent.push_back(host.shipper->counts().sent);
   for (size_t i = first_host; i < hosts.size(); ++i) {
     world.RunUntil([&] { return hosts[i].acknowledged() > sent[i]; }, 60 * kSecond);
