@@ -25,6 +25,7 @@ slicer got wrong. The mistakes that were its own:
 | Python's interpreter lock | 77% CPU of other threads | The holder was on the CPU, and so, a little, were they | What a holder chooses to do stays with the wait; and a holder's loss must be a 64th of the wait |
 | Holder that calls another tier | 41% on the callee | The holder's own calls are requests, 0.3% of all, and the slowest | Entry tiers are explained apart |
 | Throttled disk | 92% "hung" in a queue | A backlog of 3 s looked like a hang, which overrode the chain | A queue is no hang while finished requests have a cause |
+| Java collection pause, on a later seed | 51% run queue on PostgreSQL | The backlog crowded the database for 1 ms a request, and the queue multiplied that. Handing only to the leading causes did not help | Workers that waited for a thread lead downstream only to an excess near the queue's own size |
 | Hot lock | 87% lock, 10% run queue | The released waiters all run at once | A small aftermath on the same host belongs to the stall |
 | A request that holds the lock | 79% and 21% | The holder's own sleep stood apart | They are one cause |
 
@@ -52,7 +53,9 @@ ratio divided by the baseline's overdispersion, with the range's worst second le
   rule by ratio alone missed a slow disk on one of 200 hosts (15 to 24 ms for 3 s); milliseconds
   count too now.
 
-The thresholds were set on the first two seeds of the suite and on these simulations.
+The thresholds were set on two seeds of the suite and on these simulations. On the next seed tried
+(7, on a busy machine), the cause was first in 46 of 47 incidents and its share right in 44; two of
+the three misses led to the rule for workers that wait for a thread.
 
 ## Summaries
 

@@ -119,17 +119,21 @@ class Chains {
            (wait.doing == Kind::kDisk && WasUsual(wait));
   }
 
-  // Only threads wait for a lock, so its wait is at most so many times what its holders lost.
-  bool Accounts(const Owner& wait, double excess) const {
-    if (wait.kind == Kind::kQueue || (wait.kind == Kind::kWait && IsRemote(wait.doing)))
-      return true;
+  // What the slow requests lost in waits like this one.
+  double Waited(const Owner& wait) const {
     double waited = 0;
     for (const auto& [owner, amount] : excess_) {
       const bool alike = std::tie(owner.route, owner.host, owner.kind, owner.doing) ==
                          std::tie(wait.route, wait.host, wait.kind, wait.doing);
       waited += alike ? amount.ns : 0;
     }
-    return waited <= kMostWaiters * excess;
+    return waited;
+  }
+
+  // Only threads wait for a lock, so its wait is at most so many times what its holders lost.
+  bool Accounts(const Owner& wait, double excess) const {
+    return wait.kind == Kind::kQueue || (wait.kind == Kind::kWait && IsRemote(wait.doing)) ||
+           Waited(wait) <= kMostWaiters * excess;
   }
 
   bool WasUsual(const Owner& wait) const {
@@ -158,14 +162,20 @@ class Chains {
   std::vector<const Amounts::value_type*> Occupants(const Owner& wait) const {
     std::vector<const Amounts::value_type*> occupants;
     std::map<Group, double> groups;
-    double largest = 0;
     for (const auto& entry : excess_) {
       if (!MayCause(wait, entry.first)) continue;
       occupants.push_back(&entry);
-      largest = std::max(largest, groups[GroupOf(entry.first)] += entry.second.ns);
+      groups[GroupOf(entry.first)] += entry.second.ns;
     }
-    std::erase_if(occupants,
-                  [&](auto* entry) { return groups[GroupOf(entry->first)] < kLeading * largest; });
+    const auto excess = [&](const auto* entry) { return groups[GroupOf(entry->first)]; };
+    // Workers that waited for a thread were not seen to wait for a call, so that needs more proof.
+    const double proof = wait.doing == Kind::kWait ? kLeading * Waited(wait) : 0;
+    std::erase_if(occupants, [&](const auto* entry) {
+      return IsDownstream(wait, entry->first) && excess(entry) < proof;
+    });
+    if (occupants.empty()) return occupants;
+    const double largest = excess(std::ranges::max(occupants, {}, excess));
+    std::erase_if(occupants, [&](const auto* entry) { return excess(entry) < kLeading * largest; });
     return occupants;
   }
 

@@ -70,7 +70,9 @@ void DescribeHolder(const Items& items, Owner& owner) {
   // A long hold leaves a convoy of short ones behind, so its holder may have under half.
   const auto holders = Ranked(items, &Owner::holder);
   const bool clear = holders.size() < 2 || holders[0].second >= 3 * holders[1].second;
-  Items held = Adopt(items, &Owner::holder, clear ? kOwnLock : kMost, owner);
+  // A pool's workers all hold it up, and the busiest of them is no culprit.
+  const double part = owner.kind == Kind::kQueue ? kNearlyAll : clear ? kOwnLock : kMost;
+  Items held = Adopt(items, &Owner::holder, part, owner);
   if (!owner.host.empty()) {
     Adopt(held, &Owner::holder_pid, kMost, owner);
     Items alone = Adopt(held, &Owner::holder_tid, kMost, owner);

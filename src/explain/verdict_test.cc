@@ -86,6 +86,19 @@ TEST(Why, BlamesAPoolThatIsTooSmallForItsLoad) {
   }
 }
 
+TEST(Why, KeepsAPauseFromThePeerThatItsBacklogCrowds) {
+  const Why why({}, {.workers = 64, .trouble = [](Nanos now, Request& request) {
+                       const Nanos left = 50 * kMillisecond - now % kSecond;
+                       if (left <= 0) return;
+                       Workload::Spend(
+                           request, 1,
+                           {.duration = left, .kind = Kind::kQueue, .doing = Kind::kWait});
+                       Workload::Spend(request, 2, {2 * kMillisecond, Kind::kRunqueue, 0});
+                     }});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kQueue, "order", ""));
+  EXPECT_GT(why.Causes().at(0).share, 0.9);
+}
+
 TEST(Why, FindsOneHostAmongAThousand) {
   Workload fleet{.orders = 300, .ledgers = 700, .rate = 20'000};
   Workload incident = fleet;
