@@ -33,3 +33,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Acknowledged events are missing or counted twice; run `stitch audit`"
+      - alert: StitchLostResults
+        expr: max by (job) (stitch_results_lost) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some final results have no copy on a live stitcher; run `stitch status`"

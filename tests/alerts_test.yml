@@ -9,6 +9,7 @@ tests:
       - {series: 'stitch_events_lost_total{job="s", reason="ring_full"}', values: 0x40 0+7x10}
       - {series: 'stitch_streams_short_of_copies{job="s"}', values: 0x40 3x10}
       - {series: 'stitch_audit_balanced{job="s"}', values: 1x40 0x10}
+      - {series: 'stitch_results_lost{job="s"}', values: 0x40 1x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 39m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -19,3 +20,4 @@ tests:
           - {labels: '{alertname="StitchLosesEvents"}', value: 1}
           - {labels: '{alertname="StitchShortOfCopies"}', value: 1}
           - {labels: '{alertname="StitchAuditFails"}', value: 1}
+          - {labels: '{alertname="StitchLostResults"}', value: 1}
