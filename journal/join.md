@@ -29,3 +29,7 @@ restart has already forgotten, so the residue would have needed a record for eve
 overlapping calls, duplicates, cycles, notices that vanish and waits past the horizon. It settles them with one partition,
 window by window, and then with random partition counts, runs, orders and restarts. Heads must be equal, and the ledger
 must balance by checksum.
+
+Five planted bugs tested the test: no marks in the residue, no memory of spent calls, a pull that ignores the horizon, no
+servers in the residue, and duplicate calls left unnoticed. It caught the first four within three seeds. It cannot see the
+fifth, in which both callers are the same bytes, so that has a test of its own in `partition_test.cc`.

@@ -108,7 +108,7 @@ Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("PATH", flags->paths, "Recordings, or folders of them")->required();
   command.add_option("--partitions", flags->partitions, "Of the join")->check(CLI::Range(1, 1024));
-  command.add_option("--lookahead", flags->lookahead, "2 for final results, 0 for provisional")
+  command.add_option("--lookahead", flags->lookahead, "0 for provisional results")
       ->check(CLI::Range(Window{0}, kSkewWindows));
   command.add_option("--repeats", flags->repeats, "The fastest counts")->check(CLI::PositiveNumber);
   return [flags] { return Run(*flags); };

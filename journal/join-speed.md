@@ -1,0 +1,49 @@
+# The join's CPU and bytes
+
+The aim was 1.5 µs a hop, with summaries and stored graphs. All figures are from `stitch-lab join` on a machine whose load
+was 30 to 60, where one binary's time varied by 20%. So small changes were judged by `perf`, against LZ4's share of the
+same run, whose work they did not change.
+
+## CPU
+
+The first version (7430e2f) took 1.9 to 2.4 µs a hop on the fleet shape, and 2.4 on the lean one. We had expected matching
+to dominate, and had built it on counting sorts for that reason. It was about 5%. On the lean shape, summaries were 36%,
+cache misses in pulls and assembly about 15%, and LZ4 14%.
+
+| Change | Result |
+|---|---|
+| Prefetch pulls 16 at a time, and the next requests' hops (713652b) | Fleet 1.90 to 1.68 µs |
+| `[[gnu::flatten]]` on the decoder | Little: Clang flattens one level only, and the varint reader stayed a call |
+| Inline varints and the rows of a summary; no second hash of keys that are hashes (f77016b) | Lean about 1.68 to 1.56 µs |
+| LZ4 acceleration 4, 16 and the highest | Stored bytes 114 to 123, 147 and 194; at most 0.2 µs saved. Not taken: graphs are kept for hours and cross the network |
+| `-DNDEBUG`, to drop Abseil's assertions | 2 to 5%. Not taken |
+
+What is left, on the lean shape: summaries 30%, LZ4 16%, decoding 5%, copies 4%. Summaries write an 88-byte row for each
+owner of each request and hash it again when they fold, so that is the next thing to redesign.
+
+While every window was joined twice, we designed a cache that let the final join reuse the provisional one's summary and
+compressed graphs, keyed by the digest of the requests that both agree on. It would have saved about 30% of the two. Running
+only the final join in steady state saved half, so it was not built.
+
+## Bytes
+
+A hop moves twice: to its connection's partition, and then to its root's. On separate machines that was most of the traffic.
+
+| Option | Bytes moved per hop, fleet shape | |
+|---|--:|---|
+| First version, 8 partitions | 390 | |
+| Tighter hops: a short prefix, tids as differences, the actor in a segment's first byte (0b4807e) | 342 | Taken. A hop fell from 189 to 162 bytes, and a stored one from 114 to 103 |
+| Leave the body where it was sliced, and move only its prefix until it is claimed | about 255 | On paper. It adds a round, and a residue would have to bring prefixes and bodies together again after a restart |
+
+Compression, measured on the first version's 405 bytes a hop with 16 partitions, both ways:
+
+| Codec | Bytes | CPU per hop |
+|---|--:|--:|
+| LZ4 | 228 | 1.2 µs |
+| zstd -5 | 240 | 1.6 µs |
+| zstd -1 | 206 | 2.4 µs |
+| zstd 1 | 187 | 3.2 µs |
+
+A byte sent between those machines cost about 6 ns, so LZ4 only breaks even and zstd loses. Messages are therefore compressed
+only on slow links, with LZ4. A round's messages mix hops from all hosts, and so compress worse than shares do as partitions
+are added: to 61% with 6, and 63% with 16, against 50%.
