@@ -171,6 +171,7 @@ interface Status {
   copies: number;
   meta_store_reachable: boolean;
   repairing: boolean;
+  results_lost: boolean;
   final_before_ns: number|null;
   nodes: Stitcher[];
   hosts: Host[];

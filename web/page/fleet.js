@@ -28,8 +28,8 @@ const losses = (lost) => Object.entries(lost)
                              .join(', ');
 
 /** @type {(status: Status, rates: Counts) => HTMLElement} */
-function overview(
-    {hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable, repairing}, rates) {
+function overview(status, rates) {
+  const {hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable} = status;
   const streaming = hosts.filter(host => host.lag_ns !== null);
   const late = streaming.filter(isBehind).sort((a, b) => (b.lag_ns ?? 0) - (a.lag_ns ?? 0));
   const down = nodes.filter(node => !node.live).map(node => node.address);
@@ -40,7 +40,8 @@ function overview(
           el('div.banner.bad',
              'etcd cannot be reached. Results stay provisional until it is back.'),
       down.length > 0 && el('div.banner.bad', `Down: ${someOf(down)}.`),
-      repairing &&
+      status.results_lost && el('div.banner.bad', 'Every copy of some final results is gone.'),
+      status.repairing &&
           el('div.banner.warn', 'Some data may have only one copy. It is being copied again.'),
       late.length > 0 &&
           el('div.banner.warn',
