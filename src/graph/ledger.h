@@ -30,14 +30,16 @@ struct Tally {
   uint64_t checksum = 0;
 
   Tally& operator+=(const Tally& other) {
-    if (TallyWatcher::current) [[unlikely]] TallyWatcher::Add(checksum, other.checksum);
+    if (TallyWatcher::current) [[unlikely]]
+      TallyWatcher::Add(checksum, other.checksum);
     count += other.count;
     checksum += other.checksum;
     return *this;
   }
   // What has been added since this tally was `earlier`.
   Tally Since(const Tally& earlier) const {
-    if (TallyWatcher::current) [[unlikely]] TallyWatcher::current->Subtracted(checksum, earlier.checksum);
+    if (TallyWatcher::current) [[unlikely]]
+      TallyWatcher::current->Subtracted(checksum, earlier.checksum);
     return {count - earlier.count, checksum - earlier.checksum};
   }
   bool operator==(const Tally&) const = default;
