@@ -9,6 +9,7 @@ namespace {
 constexpr Nanos kLongestRetry = 200 * kMicrosecond;
 // A woken waiter that gets no CPU for longer than this is held up by that, not by the lock.
 constexpr Nanos kLongestHandOver = kMillisecond;
+constexpr int kPassesInAConvoy = 8;
 constexpr Nanos kLongHold = 500 * kMicrosecond;
 constexpr size_t kMaxSpansPerRetry = 8;
 constexpr ptrdiff_t kMaxSpansPerHold = 4096;
@@ -95,12 +96,33 @@ bool Caused(Host& host, const Thread& waker, const Thread& thread) {
 // soon lets the next one through, which was asleep already.
 void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
   Futex& futex = host.objects[thread.object].futex;
-  if (futex.shared) return;
+  if (futex.shared) {
+    // A semaphore that the thread last let through is usually the next to post serves as a lock.
+    const bool passed_on = std::exchange(futex.last_woken, thread.id) == waker.id;
+    futex.passes = std::clamp(futex.passes + (passed_on ? 1 : -2), 0, kPassesInAConvoy);
+    futex.relay |= futex.passes == kPassesInAConvoy;
+    return;
+  }
   Object* earlier = host.objects.Find(std::exchange(waker.relay, 0));
   if (earlier != nullptr && thread.retry_since < waker.woken) {
     futex.relay = earlier->futex.relay = true;
   }
   thread.relay = thread.object;
+}
+
+// A poll that another thread ends with a signal was a wait for that thread. So were the polls just
+// before it, which only a timer ended.
+void BlockedSinceMarker(Thread& thread) {
+  Timeline& timeline = thread.timeline;
+  timeline.back().activity.state = State::kBlocked;
+  const size_t first = timeline.size() - std::min(timeline.size(), 4 * kMaxSpansPerRetry);
+  for (size_t i = timeline.size() - 1; i-- > first && timeline[i].start >= thread.marked;) {
+    Activity& earlier = timeline[i].activity;
+    if (!Asleep(earlier.state)) continue;
+    if (earlier.other != 0 || (earlier.state != State::kPoll && earlier.state != State::kTimer))
+      return;
+    earlier = timeline.back().activity;
+  }
 }
 
 // Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
@@ -244,7 +266,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
   if (caused && thread.state != State::kUnknown) {
     Activity& sleep = thread.timeline.back().activity;
     sleep.other = waker->id;
-    if (sleep.state == State::kPoll && waker->op == Op::kSignal) sleep.state = State::kBlocked;
+    if (sleep.state == State::kPoll && waker->op == Op::kSignal) BlockedSinceMarker(thread);
     if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
   }
   thread.woken = host.now;

@@ -33,7 +33,8 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
     const bool fits =
         habits.KnowsGrowth() && !job.calls.empty() && Growth(host, job, hop) == habits.growth;
     int rank = (due ? 8 : 0) + (fits ? 4 : 0) + (own && !habits.KnowsGrowth() ? 2 : 0);
-    if (own) rank = job.alone ? 16 : std::max(rank, 1);
+    const bool just_read = thread.attached && thread.job == job.self && !job.hop;
+    if (own) rank = job.alone || (just_read && due) ? 16 : std::max(rank, 1);
     if (own && job.hop && !due) rank = thread.inbox == 0 ? 1 : 0;
     if (!own && !due && job.ticket <= thread.round) rank = 0;
     if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
@@ -71,6 +72,7 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
 void Swap(Host& host, Job& job, OpenHop& hop) {
   Job& first = *host.jobs.Find(hop.job);
   OpenHop* other = HopOf(host, job);
+  if (other == &hop) other = nullptr;
   Job* other_first = other != nullptr ? host.jobs.Find(other->job) : nullptr;
   const auto guesses = first.children;
   for (const Ref<Job> ref : guesses) {
@@ -78,13 +80,15 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
     const Thread* worker = host.threads.Find(guess.thread);
     const bool busy = guess.waiting > 0 || guess.ticket != 0 ||
                       (worker != nullptr && worker->job == ref && worker->attached);
-    if (guess.confirmed || (!busy && guess.last <= job.start)) continue;
+    if (&guess == &job || guess.self == job.parent || guess.confirmed ||
+        (!busy && guess.last <= job.start))
+      continue;
     const bool fits = other != nullptr && BeganAfter(host, guess, *other);
     guess.sure = false;
     Reparent(host, guess, fits ? other_first : nullptr);
   }
-  if (job.parent) job.sure = false;
-  Reparent(host, job, &first);
+  if (other != nullptr) job.sure = false;
+  if (&RootOf(host, job) != &first) Reparent(host, job, &first);
   if (other != nullptr && other_first->children.empty()) {
     if (Thread* reader = host.threads.Find(other->reader))
       RestoreInput(host, *reader, *other_first);
@@ -132,7 +136,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Job* job = FindReplyJob(host, thread, hop);
   if (job == nullptr) {
     job = host.jobs.Find(hop.job);
-  } else if (HopOf(host, *job) != &hop) {
+  } else if (HopOf(host, *job) != &hop || (hop.serving && hop.reader != thread.id)) {
     Swap(host, *job, hop);
   }
   job->sure &= job->thread == thread.id && thread.serving <= 1;

@@ -44,6 +44,11 @@ void HandBack(Host& host, Thread& worker, Job& job) {
 
 // The thread has done a task for the one that it now wakes.
 void ReturnTask(Host& host, Thread& helper, Thread& thread) {
+  // One that relays other threads' results may have read something else since.
+  const auto is_result = [](const Job& job) { return job.worker != 0 && !job.calls.empty(); };
+  if (Job* result = helper.inbox != 0 ? FindInput(host, helper, 0, is_result) : nullptr) {
+    MarkOutput(host, helper, *result);
+  }
   Job* done = LiveJob(host, helper.job);
   if (done == nullptr || (done->calls.empty() && !done->parent)) return;
   Job* owner = LiveJob(host, thread.job);
@@ -103,8 +108,9 @@ void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
   Job* job = nullptr;
   bool finished = IsHelper(thread);
   // Calls that were made for another process's request can only be going back toward it.
-  const Job* made = finished ? LiveJob(host, thread.job) : nullptr;
-  const bool result = made != nullptr && made->process == 0 && made->waiting == 0;
+  const Job* made = finished && !thread.forked ? LiveJob(host, thread.job) : nullptr;
+  const bool result = made != nullptr && made->process != thread.info.process &&
+                      !made->calls.empty() && made->waiting == 0;
   if (finished && (carries_work || result || (reader != nullptr && reader->reads_requests))) {
     job = Finish(host, thread);
     thread.posts = true;
@@ -178,7 +184,9 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   futex.feed = false;
   if ((futex.by_helpers && futex.shared) || Migrates(host.processes[thread.info.process])) return;
   if (IsHelper(waker)) {
-    if (!IsHelper(thread) && TakesTasks(host, waker)) ReturnTask(host, waker, thread);
+    const bool dispatcher = thread.juggles && !thread.replies;
+    if (!IsHelper(thread) && !dispatcher && TakesTasks(host, waker))
+      ReturnTask(host, waker, thread);
     return;
   }
   const bool fed = waker.reads_requests || (waker.replies && !thread.replies);

@@ -41,7 +41,9 @@ Id PathFinder::PresentHolder(const Object& lock) {
 }
 
 void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
-  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = KindOf(wait.state)};
+  const Object* lock = host_.objects.Find(wait.object);
+  const Kind kind = lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state);
+  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
   const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
     Owner owner = unnamed;
     owner.holder = holder == thread_ ? 0 : holder;
@@ -49,7 +51,6 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     owner.syscall = doing.syscall;
     Add(from, to, owner);
   };
-  const Object* lock = host_.objects.Find(wait.object);
   if (lock == nullptr) return Add(begin, end, unnamed);
 
   if (const Nanos released = std::max(begin, lock->futex.released); released < end) {
@@ -114,8 +115,8 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       !object->futex.holders.empty() && object->futex.holders[0].start <= begin) {
     return AddHolders(begin, end, wait);
   }
-  if (wait.state == State::kWait && object != nullptr && !object->futex.shared) {
-    owner.lock = 0;
+  if (wait.state == State::kWait && object != nullptr) {
+    if (!object->futex.shared) owner.lock = 0;
     if (object->futex.relay) owner.kind = Kind::kLock;
   }
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;

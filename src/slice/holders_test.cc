@@ -84,6 +84,7 @@ TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
 }
 
 TEST_F(Holders, APollThatASignalEndsIsALock) {
+  trace.Block(waiter, Op::kPoll).At(300).Unblock(waiter, -EINTR);
   trace.Block(waiter, Op::kPoll).At(800).Enter(slow, Op::kSignal).Wake(waiter, slow).Exit(slow);
   trace.On(waiter).Exit(waiter, 1);
   EXPECT_EQ(Spent(Reply(), Kind::kLock, "slow"), 790);

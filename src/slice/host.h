@@ -119,10 +119,12 @@ struct Futex {
   uint32_t waiters = 0;
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id sleeper = 0;
-  Id twin = 0;  // Of two words that are one condition variable, the one that stands for both.
+  Id last_woken = 0;
+  int passes = 0;  // Rises when that thread is the next to wake another.
+  Id twin = 0;     // Of two words that are one condition variable, the one that stands for both.
   bool shared = false;      // More than one thread has slept on it.
   bool counter = false;     // It has had values that no lock's word has.
-  bool relay = false;       // Its sleeper has been one of a convoy.
+  bool relay = false;       // It is no lock's word, but its sleepers have formed a convoy.
   bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
   bool by_helpers = false;  // A helper has slept on it in the middle of a call.
   bool feed = false;        // The last thread that it woke was waiting for work.
