@@ -13,7 +13,7 @@ that restarts a member, and whoever runs it may have wiped or restored the folde
 - Never trust the disk while the others have a majority: remove the member, empty the folder, and add it as new. There is
   nothing to detect, and the state is small.
 
-`stitch etcd` does the last. It removes before it empties, so the data outlives its vote. etcd's strict reconfiguration
+`stitch etcd` does the last. etcd's strict reconfiguration
 check is off, because it refuses changes until members have been connected for five seconds, and during that wait the
 cluster could not lose another.
 
@@ -24,3 +24,11 @@ The stitchers' memory of the highest revision covers that case, by stopping them
 
 In the first long fault run, etcd members were wiped 14 times and rolled back 17 times under load, besides 100 other
 faults that touched etcd, with no wrong answer.
+
+A later run found a mistake. The first version removed the member and then emptied its folder, so that the data would outlive
+its vote. When all of etcd was killed between those two steps, the member found no majority, started from its folder, learnt
+that it had been removed, and ended. Now the folder is set aside first, by one synced rename.
+
+A loop of 150 restarts, each followed within 250 ms by killing one, two or all members, then showed no such case. It did show,
+twice, that etcd ends if both its peers die in the instant between its being added and its start. Nothing is lost, and starting
+it again repairs it, so we left that to the supervisor rather than keep a parent process around etcd.

@@ -17,7 +17,7 @@ from lab.faults.rounds import Outcome, Round, play
 def run_round(options: argparse.Namespace, seed: int) -> Outcome:
     folder = Path(tempfile.mkdtemp(prefix=f"stitch-faults-{seed}-"))
     mounted = options.fill and seed % 2 == 0
-    nodes = 3 + seed // 2 % 3
+    nodes = options.nodes or 3 + seed // 2 % 3
     outcome = play(
         Round(folder, seed, options.seconds, nodes, options.hosts, options.rate, mounted)
     )
@@ -35,6 +35,7 @@ def main() -> int:
     parser.add_argument("--faults", type=int, default=200, help="at least so many")
     parser.add_argument("--seed", type=int, default=1, help="of the first round")
     parser.add_argument("--seconds", type=int, default=60, help="of load in each round")
+    parser.add_argument("--nodes", type=int, help="stitchers, at least 2; by default 3 to 5")
     parser.add_argument("--hosts", type=int, default=Round.hosts)
     parser.add_argument("--rate", type=int, default=Round.rate, help="events/s of a host")
     parser.add_argument("--jobs", type=int, default=2, help="rounds at a time")

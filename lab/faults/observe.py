@@ -38,7 +38,7 @@ def is_whole(cluster: Cluster) -> bool:
     return all(
         seen
         and seen["meta_store_reachable"]
-        and not seen.get("repairing")
+        and not seen["repairing"]
         and sum(node["live"] for node in seen["nodes"]) == len(cluster.nodes)
         and all(host["copies"] >= 2 for host in seen["hosts"] if host["state"] != "closed")
         for seen in map(status, cluster.nodes)

@@ -9,6 +9,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -61,32 +62,39 @@ std::string PeerUrl(const std::string& member, const Security& security) {
 }
 
 // Returns whether the member at `address` has added us as new.
-bool Replace(const std::string& address, const EtcdMemberOptions& options) {
+bool Replace(const std::string& address, const EtcdMemberOptions& options, int folder) {
   constexpr Nanos kTimeout = 5 * kSecond;
   Admin admin(address, options.members.security);
   const std::string url = PeerUrl(options.listen, options.members.security);
   const auto list = admin.Call<etcd::MemberListResponse>("Cluster/MemberList",
                                                          etcd::MemberListRequest(), kTimeout);
   if (!list) return false;
+  // First, and in one step: etcd ends at once if it is started with an identity that was removed.
+  const fs::path discarded = options.data / "discarded";
+  if (fs::exists(options.data / "member")) {
+    fs::remove_all(discarded);
+    fs::rename(options.data / "member", discarded);
+    if (fsync(folder) != 0) throw Error("cannot sync {}", options.data.string());
+  }
   for (const etcd::Member& member : list->members()) {
     if (std::ranges::count(member.peer_urls(), url) == 0) continue;
     etcd::MemberRemoveRequest remove;
     remove.set_id(member.id());
     admin.Call("Cluster/MemberRemove", remove, kTimeout);
   }
-  // Whatever the outcome was, the old identity may be gone.
-  fs::remove_all(options.data / "member");
   etcd::MemberAddRequest add;
   add.add_peer_urls(url);
-  return admin.Call("Cluster/MemberAdd", add, kTimeout).has_value();
+  if (!admin.Call("Cluster/MemberAdd", add, kTimeout)) return false;
+  fs::remove_all(discarded);
+  return true;
 }
 
 // Returns whether we were added as new. Otherwise we start from our own disk.
-bool Rejoin(const EtcdMemberOptions& options) {
+bool Rejoin(const EtcdMemberOptions& options, int folder) {
   for (int round = 0;; ++round) {
     for (const std::string& other : options.members.addresses) {
       if (other == options.listen || !EtcdHasQuorum(other, options.members.security)) continue;
-      if (Replace(other, options)) return true;
+      if (Replace(other, options, folder)) return true;
     }
     // The others cannot go on without us. If this disk is old, the stitchers notice and stop.
     if (fs::exists(options.data / "member/wal")) return false;
@@ -158,10 +166,11 @@ void BecomeEtcdMember(const EtcdMemberOptions& options) {
   PrepareGrpc();
   OpenDisk(options.data);  // Creates the folder, and fails if a member runs on it.
   // etcd inherits this lock, so that a second start cannot replace a running member.
-  if (flock(open(options.data.c_str(), O_RDONLY), LOCK_EX | LOCK_NB) != 0) {
+  const int folder = open(options.data.c_str(), O_RDONLY);
+  if (flock(folder, LOCK_EX | LOCK_NB) != 0) {
     throw Error("cannot lock {}", options.data.string());
   }
-  if (!options.bootstrap && Rejoin(options)) Log("joining the other members as a new one");
+  if (!options.bootstrap && Rejoin(options, folder)) Log("joining the other members as a new one");
   Execute(EtcdCommand(options));
   throw Error("cannot run etcd: {}. Debian's package is etcd-server", std::strerror(errno));
 }
