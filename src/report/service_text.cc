@@ -111,7 +111,8 @@ std::string StatusText(std::string_view line) {
   if (status["meta_store_reachable"] == false)
     facts.Add({"etcd", "unreachable: no window can become final"});
   if (status["repairing"] == true) facts.Add({"copies", "being checked or rebuilt: lose no disk"});
-  if (status["results_lost"] == true) facts.Add({"results", "some have lost every copy: questions about them fail"});
+  if (status["results_lost"] == true)
+    facts.Add({"results", "some have lost every copy: questions about them fail"});
   const Json& sealed = status["final_before_ns"];
   facts.Add({"final", sealed.is_null() ? "nothing yet" : "before " + TimeText(sealed)});
   if (!status["waiting_for"].empty())
