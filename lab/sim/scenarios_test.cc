@@ -1,7 +1,10 @@
 // Scripted faults, for what must happen while they last. Times are simulated, so none is flaky.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "lab/sim/trial.h"
+#include "results/calls.h"
 
 namespace stitch::trials {
 namespace {
@@ -250,6 +253,41 @@ TEST(Scenario, ResultsExpireInStepsAndTheLedgerStays) {
     for (const Disk::Entry& file : rig.servers[0].machine.disk().List()) {
       EXPECT_THAT(file.name, ::testing::Not(::testing::ContainsRegex("result-(kept|graphs|prov)")));
     }
+  });
+}
+
+TEST(Scenario, OneClockThatJumpsAheadExpiresNothing) {
+  Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Conclude();
+    for (Rig::Server& server : rig.servers) {
+      server.machine.clock_error += 100 * 24 * 3600 * kSecond;
+      rig.world.RunFor(5 * kSecond);
+      server.machine.clock_error -= 100 * 24 * 3600 * kSecond;
+      checker.Conclude();
+    }
+  });
+}
+
+TEST(Scenario, AStitcherThatKeepsCrashingStartsNoEras) {
+  Play({.duration = 60 * kSecond}, [](Rig& rig, Checker& checker) {
+    std::set<uint64_t> eras;
+    rig.world.on_call = [&](auto&, auto&, std::string_view method, const Message& message) {
+      if (method != results::kOpen.name) return;
+      const auto open = *Unpack<results::wire::OpenRequest>(message);
+      if (!open.provisional()) eras.insert(open.era());
+    };
+    checker.Watch(8 * kSecond);
+    // The first member coordinates, and each change of coordinator does start an era.
+    sim::Machine& machine = *rig.world.Find(rig.servers[0].node().Status().nodes(2).address());
+    for (int crash = 0; crash < 10; ++crash) {
+      machine.Kill();
+      checker.Watch(3 * kSecond);
+      machine.Restart();
+      checker.Watch(2 * kSecond);
+    }
+    checker.Conclude();
+    EXPECT_LE(eras.size(), 4);
+    rig.world.on_call = nullptr;
   });
 }
 

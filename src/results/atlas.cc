@@ -35,6 +35,7 @@ void TakeSurvey(Network& network, const std::vector<std::string>& addresses, Win
               if (!survey.error().empty()) continue;
               atlas.catalogs.Learn(survey.sealed(), survey.provisional());
               atlas.unverified |= survey.unverified();
+              atlas.earliest_clock = std::min(atlas.earliest_clock, survey.now());
               Raise(atlas.wanted, survey.wanted());
               Atlas::Node& node = atlas.nodes.emplace_back(addresses[i]);
               node.unwilling = survey.unwilling();

@@ -30,8 +30,9 @@ struct Atlas {
   Source Find(const Series& series, WindowRange windows, uint64_t turn) const;
 
   std::vector<Node> nodes;
-  std::string silent;  // Why some node did not answer.
+  std::string silent;       // Why some node did not answer.
   bool unverified = false;  // Some node may hold less than it thinks.
+  Nanos earliest_clock = INT64_MAX;
   Catalogs catalogs;
   wire::Floors wanted;
 };

@@ -13,6 +13,7 @@ constexpr int kMostDoublings = 4;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
+constexpr Nanos kProbation = 20 * kSecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
@@ -56,8 +57,33 @@ Chain::Chain(Site& site, Options options)
       patience_(kPatience << std::min(options_.failures, kMostDoublings)),
       era_(site.loop.Random() | 1),
       epoch_(site.view.state().epoch()),
+      epoch_since_(site.loop.Steady()),
       addresses_(LiveAddresses(site.view.state(), true)),
-      position_{options_.first, options_.first, site.view.state().roster_revision()} {}
+      position_{options_.first, options_.first, site.view.state().roster_revision()} {
+  std::ranges::copy_if(site.view.state().members(), std::back_inserter(members_), Staying);
+}
+
+bool Chain::Broken() {
+  const pb::ControlState& state = site_.view.state();
+  const Nanos now = site_.loop.Steady();
+  if (std::exchange(epoch_, state.epoch()) != epoch_) {
+    epoch_since_ = now;
+    const auto gone = [&](const pb::Member& was) {
+      const auto is = std::ranges::find(state.members(), was.id(), &pb::Member::id);
+      return is == state.members().end() || !Staying(*is) || is->incarnation() != was.incarnation();
+    };
+    const std::vector<std::string> live = LiveAddresses(state, false);
+    const auto dead = [&](const auto& source) {
+      return std::ranges::count(live, source.first) == 0;
+    };
+    outdated_ |= std::ranges::any_of(members_, gone) || std::ssize(members_) < CopiesOf(state) ||
+                 (joining_ && std::ranges::any_of(plan_.sources, dead));
+  }
+  // A node that crashes again and again must not start an era each time: their number is limited.
+  const bool outgrown = now - epoch_since_ >= kProbation &&
+                        std::ranges::count_if(state.members(), Staying) > std::ssize(members_);
+  return failed_ || outdated_ || outgrown;
+}
 
 template <typename F>
 auto Chain::IfAlive(F callback) {

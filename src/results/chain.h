@@ -58,7 +58,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   // It has no step under way.
   bool Idle() const { return !joining_ && joined_.empty(); }
   bool failed() const { return failed_; }
-  bool Broken() const { return failed_ || site_.view.state().epoch() != epoch_; }
+  // It failed, or should give way to a chain on other nodes.
+  bool Broken();
 
  private:
   struct Plan {
@@ -97,7 +98,9 @@ class Chain : public std::enable_shared_from_this<Chain> {
   const Window lookahead_;
   const Nanos patience_;
   const uint64_t era_;
-  const uint64_t epoch_;
+  uint64_t epoch_;  // The latest seen, and since when.
+  Nanos epoch_since_;
+  std::vector<pb::Member> members_;
   const std::vector<std::string> addresses_;
   Position position_;
   uint64_t round_ = 0;
@@ -105,6 +108,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
   bool begun_ = false;
   bool joining_ = false;
   bool failed_ = false;
+  bool outdated_ = false;
   Nanos not_before_ = 0;
   Plan plan_;
   std::deque<Joined> joined_;

@@ -58,14 +58,19 @@ void Holder::Start() {
 }
 
 void Holder::Put(Parts parts, uint64_t seal, Finished done) {
-  Change([this, parts = std::move(parts), seal] { site_.store.Append(DecodeBlocks(parts), seal); },
-         [this, done = std::move(done)](const std::string& error) {
-           if (!error.empty()) {
-             if (!Failing()) Log("cannot store results: {}", error);
-             failing_until_ = site_.loop.Steady() + kShunAfterFailure;
-           }
-           done(error);
-         });
+  const auto append = [this, parts = std::move(parts), seal, now = site_.loop.Wall()] {
+    std::vector<Block> blocks = DecodeBlocks(parts);
+    // The later of two clocks, so that one slow clock makes nothing old.
+    for (Block& block : blocks) block.written = std::max(block.written, now);
+    site_.store.Append(blocks, seal);
+  };
+  Change(append, [this, done = std::move(done)](const std::string& error) {
+    if (!error.empty()) {
+      if (!Failing()) Log("cannot store results: {}", error);
+      failing_until_ = site_.loop.Steady() + kShunAfterFailure;
+    }
+    done(error);
+  });
 }
 
 void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
@@ -82,6 +87,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   *survey.mutable_provisional() = site_.catalogs.provisional;
   *survey.mutable_wanted() = usage_.wanted;
   survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
+  survey.set_now(site_.loop.Wall());
   survey.set_unverified(!scrubber_.verified() || Failing());
   if (request.with_hosts()) {
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
@@ -117,7 +123,7 @@ void Holder::Read(const wire::ReadRequest& request, const Network::Respond& resp
 void Holder::Change(Task work, Finished done) {
   const auto usage = std::make_shared<std::optional<Usage>>();
   const auto change = [this, work = std::move(work), usage, catalogs = site_.catalogs,
-                       limit = allowance_.limit(), now = site_.loop.Wall()] {
+                       limit = allowance_.limit(), now = site_.earliest_clock] {
     work();
     const std::vector<SegmentInfo> segments = site_.store.Segments();
     *usage = Usage{.free = site_.disk.FreeBytes(),

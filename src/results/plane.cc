@@ -88,8 +88,7 @@ class ResultsPlane::Plane {
   void Poke() {
     if (!ReadSeal()) return;
     const auto& members = site_.view.state().members();
-    const auto coordinator = std::ranges::find_if(
-        members, [](const pb::Member& member) { return member.live() && !member.draining(); });
+    const auto coordinator = std::ranges::find_if(members, Staying);
     if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
       ReportProgress();
       sealer_.Stop();

@@ -113,6 +113,7 @@ void Repairer::Survey() {
       site_.view.SetResultsHealth({});
       return SurveyAfter(kSurveyPeriod);
     }
+    site_.earliest_clock = atlas.earliest_clock;
     const bool verified = !atlas.unverified;
     const auto plan = std::make_shared<RepairPlan>();
     site_.loop.Offload(
@@ -121,8 +122,9 @@ void Repairer::Survey() {
           *plan = PlanRepair(atlas, before, staying, self.address(), copies);
         },
         [this, plan, verified, draining = self.draining()] {
- Report(*plan, verified, draining);
- Follow(std::move(*plan)); });
+          Report(*plan, verified, draining);
+          Follow(std::move(*plan));
+        });
   };
   TakeSurvey(site_.network, LiveAddresses(state, false), kAllTime, kSurveyTimeout, plan_repair);
 }
@@ -136,7 +138,8 @@ void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
   ResultsHealth health{.lost = lost};
   if (verified && plan.whole && (plan.lost.empty() || lost)) health.whole_in = epoch_;
   site_.view.SetResultsHealth(health);
-  if (lost && !warned_) Log("every copy of a part of {} series of final results is gone", plan.lost.size());
+  if (lost && !warned_)
+    Log("every copy of a part of {} series of final results is gone", plan.lost.size());
   warned_ = lost;
 }
 
