@@ -36,7 +36,10 @@ Job* Finish(Host& host, Thread& helper) {
 
 // The order in which jobs come back says more about whose they are than any wake did.
 void HandBack(Host& host, Thread& worker, Job& job) {
-  if (job.parent && host.jobs.Find(job.parent)->hop) Reparent(host, job, nullptr);
+  const Job* parent = host.jobs.Find(job.parent);
+  const OpenHop* hop = parent != nullptr ? host.hops.Find(parent->hop) : nullptr;
+  const Thread* reader = hop != nullptr ? host.threads.Find(hop->reader) : nullptr;
+  if (reader != nullptr && reader->juggles) Reparent(host, job, nullptr);
   job.began = std::exchange(worker.began, host.now);
   job.finished = host.now;
   job.worker = worker.id;
