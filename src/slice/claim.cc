@@ -128,6 +128,7 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
 
 void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Process& process = host.processes[hop.process];
+  process.last_writer = thread.id;
   if (Migrates(process)) {
     if (hop.serving) TradeCalls(host, thread, process, hop);
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
@@ -135,6 +136,9 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   }
   Job* job = FindReplyJob(host, thread, hop);
   if (job == nullptr) {
+    // A worker that replies twice in a row may have made the calls for both before either.
+    Job* last = hop.serving && thread.resumed == 0 ? host.jobs.Find(thread.job) : nullptr;
+    if (last != nullptr && !thread.reads_requests && last->last >= hop.read) last->sure = false;
     job = host.jobs.Find(hop.job);
   } else if (HopOf(host, *job) != &hop || (hop.serving && hop.reader != thread.id)) {
     Swap(host, *job, hop);

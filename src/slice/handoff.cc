@@ -48,10 +48,8 @@ void HandBack(Host& host, Thread& worker, Job& job) {
 // The thread has done a task for the one that it now wakes.
 void ReturnTask(Host& host, Thread& helper, Thread& thread) {
   // One that relays other threads' results may have read something else since.
-  const auto is_result = [](const Job& job) { return job.worker != 0 && !job.calls.empty(); };
-  if (Job* result = helper.inbox != 0 ? FindInput(host, helper, 0, is_result) : nullptr) {
+  if (Job* result = LiveJob(host, std::exchange(helper.last_handed_back, {})))
     MarkOutput(host, helper, *result);
-  }
   Job* done = LiveJob(host, helper.job);
   if (done == nullptr || (done->calls.empty() && !done->parent)) return;
   Job* owner = LiveJob(host, thread.job);
@@ -74,6 +72,10 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   if (message.finished) {
     thread.inbox = channel.id;
     thread.tasked = host.now;
+    if (IsHelper(thread) && !job->parent && !job->hop && !job->calls.empty()) {
+      GuessOwner(host, thread, *job);
+      thread.last_handed_back = job->self;
+    }
   } else {
     job = &AddJob(host, thread, job);
     job->sure = !thread.reads_requests;
@@ -177,7 +179,8 @@ void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
   futex.by_owners |= thread.serving > 0;
   if (futex.by_helpers || !IsHelper(thread)) return;
   const Job* job = host.jobs.Find(thread.job);
-  futex.by_helpers = job != nullptr && job->waiting > 0;
+  futex.by_helpers =
+      (job != nullptr && job->waiting > 0) || (futex.by_owners && thread.tasked != 0);
 }
 
 void HandOffByWake(Host& host, Thread& waker, Thread& thread) {

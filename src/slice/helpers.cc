@@ -34,12 +34,12 @@ bool HasOwnThread(Host& host, const OpenHop& hop) {
 
 // The first job of the oldest request that has had fewer calls from helpers than is usual, or else
 // of the one that has had the fewest.
-Job* MostOwed(Host& host, const Process& process, size_t usual) {
+Job* MostOwed(Host& host, const Process& process, size_t usual, Nanos read_by) {
   Job* best = nullptr;
   size_t fewest = SIZE_MAX;
   for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& hop = *host.hops.Find(ref);
-    if (!HasOwnThread(host, hop)) continue;
+    if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
     if (count < usual) return &first;
@@ -69,7 +69,7 @@ Job* JobForHelper(Host& host, Thread& thread) {
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
   if (current != nullptr && current->waiting > 0) return current;
   if (parent == nullptr || CountHelperCalls(host, *parent) >= usual) {
-    Job* owed = MostOwed(host, process, usual);
+    Job* owed = MostOwed(host, process, usual, host.now);
     if (parent == nullptr || (owed != nullptr && CountHelperCalls(host, *owed) < usual))
       parent = owed;
   }
@@ -82,6 +82,13 @@ Job* JobForHelper(Host& host, Thread& thread) {
   if (thread.tasks.size() == kMaxMoves) thread.tasks.erase(thread.tasks.begin());
   thread.tasks.push_back(task.self);
   return &task;
+}
+
+void GuessOwner(Host& host, const Thread& relay, Job& result) {
+  Process& process = host.processes[relay.info.process];
+  process.has_helpers = result.task = true;
+  const Nanos began = host.calls.Find(result.calls[0])->call.start;
+  Reparent(host, result, MostOwed(host, process, process.habits.helper_calls.Rounded(), began));
 }
 
 void ConfirmTask(Host& host, Job& task, Job& owner) {

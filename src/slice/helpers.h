@@ -16,6 +16,10 @@ bool TakesTasks(const Host& host, const Thread& thread);
 // The job for a call that the thread now begins, if it takes tasks and a request is owed one.
 Job* JobForHelper(Host& host, Thread& thread);
 
+// A thread that passes results on has been given one, which has calls and no request. Its owner may
+// collect it with no wake.
+void GuessOwner(Host& host, const Thread& relay, Job& result);
+
 // The helper's `task` has woken the thread that works on `owner`, and so is part of that.
 void ConfirmTask(Host& host, Job& task, Job& owner);
 

@@ -12,6 +12,24 @@ constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxLocks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
 constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
+// How long a request may still be in a queue after its client has gone.
+constexpr Nanos kAbandonedFor = 5 * kSecond;
+
+// Who would have replied. A dispatcher would not, so one of its workers stands for them all.
+Id LikelyWriter(Host& host, const OpenHop& open) {
+  const Thread* reader = host.threads.Find(open.reader);
+  const Id worker = host.processes[open.process].last_writer;
+  return worker != 0 && reader != nullptr && reader->juggles && !reader->replies ? worker
+                                                                                 : open.reader;
+}
+
+// Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
+// pool's worker that drops a request leaves no mark between that one and its next.
+bool MayProve(const Process& process, const OpenHop& open) {
+  const bool pooled = open.writer != open.reader;
+  return process.moves == 0 &&
+         !(pooled && process.abandoned != 0 && process.abandoned > open.read - kAbandonedFor);
+}
 
 bool TouchesGap(const Host& host, const Work& work) {
   return work.start <= host.last_gap && std::ranges::any_of(host.gaps, [&](const Interval& gap) {
@@ -32,7 +50,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
     }
   }
   work_.end = open.end;
-  work_.last_thread = open.writer != 0 ? open.writer : open.reader;
+  work_.last_thread = open.writer != 0 ? open.writer : LikelyWriter(host_, open);
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
@@ -92,7 +110,7 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
       if (call.end == 0) call.end = std::max(call.start, work_.end);
       if (call.size == 0 && (call.end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
-      const bool forced = job->sure && process.moves == 0 && job->confirmed && call.answered &&
+      const bool forced = job->sure && MayProve(process, open) && job->confirmed && call.answered &&
                           call.end <= work_.end;
       if (!forced || made.shared) call.evidence = Evidence::kInferred;
       calls_.emplace_back(call, made.thread);

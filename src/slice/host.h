@@ -126,7 +126,7 @@ struct Futex {
   bool counter = false;     // It has had values that no lock's word has.
   bool relay = false;       // It is no lock's word, but its sleepers have formed a convoy.
   bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
-  bool by_helpers = false;  // A helper has slept on it in the middle of a call.
+  bool by_helpers = false;  // So has a helper, or one has slept on it in the middle of a call.
   bool feed = false;        // The last thread that it woke was waiting for work.
   uint8_t offset = 0;       // From the start of the lock to this word.
 };
@@ -170,6 +170,8 @@ struct Process {
   bool has_helpers = false;
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
+  Id last_writer = 0;     // Of a reply.
+  Nanos abandoned = 0;    // When a request was last closed with no reply.
   Nanos quiet_time = 0;   // Longer than the pauses seen within its replies.
   Nanos oldest_read = 0;  // Of its open hops, as of the last upkeep.
 };

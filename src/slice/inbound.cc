@@ -90,7 +90,14 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if (thread.inbox != 0) CheckInbox(host, thread);
   if (!socket.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop == nullptr || hop->closed) return;
+  if (hop == nullptr || hop->closed) {
+    // A reply that comes too late still ends a worker's job.
+    if (thread.replies && !thread.reads_requests) {
+      CloseSlice(host, thread);
+      thread.job = {};
+    }
+    return;
+  }
   NoteFarewell(socket, *hop);
   ClaimForReply(host, thread, *hop);
   socket.replied = host.now;
@@ -117,13 +124,20 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   }
 }
 
-void CloseInbound(Host& host, const Thread& thread, Object& object) {
+void CloseInbound(Host& host, Thread& thread, Object& object) {
   Socket& socket = object.socket;
   const auto hang_up = [&](Ref<OpenHop> ref) {
     OpenHop* hop = host.hops.Find(ref);
     if (hop == nullptr || hop->process != thread.info.process) return;
     NoteFarewell(socket, *hop);
     if (!hop->serving || (hop->flags & kHopSetUp)) return CloseHop(host, *hop);
+    if (thread.replies && !thread.reads_requests) {
+      // For a pool's worker, closing names the request just as a reply does.
+      ClaimForReply(host, thread, *hop);
+      hop->flags |= kHopNoReply;
+      return CloseHop(host, *hop);
+    }
+    host.processes[hop->process].abandoned = host.now;
     // Another descriptor may yet carry the reply, so the hop is only left to fall quiet.
     hop->hung_up = host.now;
     host.jobs.Find(hop->job)->ticket = 0;

@@ -11,6 +11,6 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
 void EnterReply(Host& host, Thread& thread, Object& object);
 void ExitReply(Host& host, Thread& thread, Object& object, const Event& event);
 
-void CloseInbound(Host& host, const Thread& thread, Object& object);
+void CloseInbound(Host& host, Thread& thread, Object& object);
 
 }  // namespace stitch::slice

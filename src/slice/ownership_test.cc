@@ -83,6 +83,69 @@ TEST_F(TwoRequests, ASaturatedPoolQueuesBehindItsWorker) {
   EXPECT_EQ(Spent(sliced.hops[1], Kind::kCpu), 30);
 }
 
+// A worker that has served a request before, and is woken for the next two.
+struct IdleWorker : TwoRequests {
+  IdleWorker() {
+    const Id earlier = trace.Inbound();
+    trace.Receive(front, earlier).Write(worker, earlier).Await(worker, queue);
+    trace.At(10).Receive(front, a).Signal(front, queue, worker);
+    trace.At(11).Receive(front, b).Block(front, Op::kPoll);
+    trace.At(20).Write(worker, for_a).Receive(worker, for_a);
+  }
+  void Slice() {
+    sliced = trace.Slice();
+    sliced.hops.erase(sliced.hops.begin());
+  }
+};
+
+TEST_F(IdleWorker, ProvesItsFirstJob) {
+  trace.At(30).Write(worker, a).Write(worker, for_b).Receive(worker, for_b).Write(worker, b);
+  Slice();
+  EXPECT_EQ(sliced.hops.at(0).calls.at(0).evidence, Evidence::kProven);
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(IdleWorker, ProvesNothingIfItRepliesToTwoAtOnce) {
+  trace.At(30).Write(worker, for_b).Receive(worker, for_b).Write(worker, a).Write(worker, b);
+  Slice();
+  EXPECT_EQ(sliced.hops.at(0).calls.at(1).evidence, Evidence::kInferred);
+}
+
+TEST_F(IdleWorker, ProvesNothingIfItMayHaveDroppedARequest) {
+  trace.At(25).Unblock(front).Call(front, Op::kClose, a);
+  trace.At(30).Write(worker, for_b).Receive(worker, for_b).Write(worker, b);
+  Slice();
+  EXPECT_EQ(sliced.hops.back().calls.at(0).evidence, Evidence::kInferred);
+}
+
+TEST_F(IdleWorker, EndsAJobByClosingItsConnection) {
+  trace.At(25).Call(worker, Op::kClose, a);
+  trace.At(30).Write(worker, for_b).Receive(worker, for_b).Write(worker, b);
+  Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+  EXPECT_EQ(sliced.hops[0].flags, kHopNoReply);
+}
+
+TEST_F(TwoRequests, AFutureClaimsAllTheCallsOfItsTask) {
+  const Id second = trace.Thread("second");
+  const Id future_a = trace.Object(ObjectKind::kFutex);
+  const Id future_b = trace.Object(ObjectKind::kFutex);
+  const auto task = [&](Nanos time, Id socket, Id future, Id owner, Id client) {
+    trace.At(time).Write(worker, socket).Receive(worker, socket);
+    trace.At(time + 1).Write(worker, socket).Receive(worker, socket);
+    trace.At(time + 2).Signal(worker, future, owner).Write(owner, client);
+  };
+  trace.Await(worker, queue).Receive(front, a).Signal(front, queue, worker).Await(front, future_a);
+  task(5, for_a, future_a, front, a);
+  trace.At(10).Receive(front, a).Await(front, future_a);
+  trace.At(11).Receive(second, b).Await(second, future_b);
+  task(20, for_b, future_b, second, b);
+  task(30, for_a, future_a, front, a);
+  sliced = trace.Slice();
+  EXPECT_EQ(Callees(sliced.hops.at(1)), std::vector<uint64_t>(2, for_a));
+  EXPECT_EQ(Callees(sliced.hops.at(2)), std::vector<uint64_t>(2, for_b));
+}
+
 TEST_F(TwoRequests, AWorkerHandsItsRepliesBack) {
   const Id done = trace.Object(ObjectKind::kEventFd);
   trace.Read(front, done, 8).Await(worker, queue);
