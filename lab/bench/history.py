@@ -38,7 +38,7 @@ def main() -> None:
         stored = stored_per_request(Path(scratch) / "c", requests)
         live = fleet_command(seconds=options.seconds, seed=2, **fleet)
         with subprocess.Popen(live, stdout=subprocess.DEVNULL):
-            row = watch(cluster.address, options.seconds)
+            row = watch(cluster.address, options.seconds, since=f"{start:.0f}")
         print(json.dumps({"requests": requests, "bytes_per_request": stored} | row))
 
 

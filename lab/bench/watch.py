@@ -51,7 +51,7 @@ def time_windows(source: Source, seconds: float) -> Json:
     }
 
 
-def time_queries(source: Source, seconds: float) -> Json:
+def time_queries(source: Source, seconds: float, since: str) -> Json:
     """Whole commands, so their start and their connection count too."""
     end = time.time() + seconds
     times: dict[str, list[float]] = {"why": [], "show": []}
@@ -67,17 +67,17 @@ def time_queries(source: Source, seconds: float) -> Json:
         try:
             slowest = source.lines("requests", "--range=-8s..-6s", "--slowest=1")
             for request in slowest:
-                timed("why", "--range=-15m..now")
+                timed("why", f"--range={since}..now")
                 timed("show", request["id"])
         except RuntimeError:
             failures += 1
     return {f"{name}_ms": spread(ms) for name, ms in times.items()} | {"failed_queries": failures}
 
 
-def watch(address: str, seconds: float) -> Json:
+def watch(address: str, seconds: float, since: str = "-15m") -> Json:
     source = Source("--cluster", address)
     with ThreadPoolExecutor() as pool:
-        queries = pool.submit(time_queries, source, seconds)
+        queries = pool.submit(time_queries, source, seconds, since)
         return time_windows(source, seconds) | queries.result()
 
 

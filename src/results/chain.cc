@@ -279,7 +279,7 @@ std::optional<Chain::Step> Chain::Store() {
   if (joined_.empty()) return std::nullopt;
   Joined& oldest = joined_.front();
   if (oldest.state == Joined::State::kStored) {
-    const Step step = oldest.step;
+    Step step = std::move(oldest.step);
     joined_.pop_front();
     return step;
   }

@@ -44,8 +44,8 @@ class PacerTest : public ::testing::Test {
     Window previewed = 0;
     for (const Nanos end = now_ + duration; now_ < end; now_ += 50 * kMillisecond) {
       data_ += speed_ * 50 * kMillisecond;
-      std::vector<Window> passed;
-      for (const Nanos lag : lags) passed.push_back(WindowOf(data_ - lag));
+      std::vector<Window> passed(lags.size());
+      for (size_t i = 0; i < lags.size(); ++i) passed[i] = WindowOf(data_ - lags[i]);
       std::ranges::sort(passed);
       if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
       pacer_.Observe(Open(passed), sealed_, now_);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-
 namespace stitch::results {
 namespace {
 
@@ -15,7 +14,8 @@ void Expand(Letter<wire::DeliverRequest>& letter) {
     WireReader in(part.view());
     const auto size = static_cast<int>(std::min<uint64_t>(in.Varint(), LZ4_MAX_INPUT_SIZE));
     const std::shared_ptr<char[]> plain = std::make_unique_for_overwrite<char[]>(size);
-    if (LZ4_decompress_safe(in.rest().data(), plain.get(), in.left(), size) != size) {
+    const std::string_view packed = in.rest();
+    if (LZ4_decompress_safe(packed.data(), plain.get(), packed.size(), size) != size) {
       throw Error("a compressed delivery is damaged");
     }
     part = Bytes(plain, {plain.get(), static_cast<size_t>(size)});
@@ -97,7 +97,8 @@ void CompressParts(Letter<wire::DeliverRequest>& letter) {
   for (Bytes& part : letter.parts) {
     const int bound = LZ4_compressBound(part.size());
     const auto room = std::make_unique_for_overwrite<char[]>(bound);
-    const int size = LZ4_compress_default(part.view().data(), room.get(), part.size(), bound);
+    const std::string_view plain = part.view();
+    const int size = LZ4_compress_default(plain.data(), room.get(), plain.size(), bound);
     if (size <= 0) throw Error("a delivery of {} bytes is too large", part.size());
     WireWriter out;
     out.Varint(part.size());

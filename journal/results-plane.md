@@ -1,0 +1,38 @@
+# Storing results: eras and surveys
+
+A final window is spread over as many pieces as there are stitchers, twice. Its answer may never change, pieces of a
+failed attempt may never be read, and a wiped disk may never pass for an empty window. etcd sees one write every 500 ms
+and should stay small for weeks.
+
+## What the seal records
+
+Three designs were compared on paper.
+
+- **The holders of each piece, in etcd.** Every repair and drain is then a compare-and-swap, and the record can name a
+  copy that a rolled-back disk no longer has. Readers would need a check of what is really there anyway.
+- **Nothing: each block names the attempt before it.** A node that was down for a seal cannot tell whether its last
+  block counts without finding the next one elsewhere.
+- **Only what exists: a list of eras.** An era is one unbroken chain of partitions. Nodes say what they hold when asked.
+
+The third was built. Every step writes a block even when it is empty, so a reader proves an answer complete by covering
+each partition of each era. "Unknown, never absent" then needs no code of its own, and repair, draining and a failing
+disk are all the same thing: a survey shows a window with too few holders. It costs a query one more round trip.
+
+The price is a limit of 1,024 eras, beyond which the oldest expire. At first every change of members began an era, so a
+stitcher in a crash loop would have erased weeks of history within an hour. A chain now outlives changes that do not
+touch its own nodes, and takes a newcomer only after 20 quiet seconds: ten crashes cost at most four eras. A coordinator
+in a crash loop still has that effect. Moving old eras out of the seal into a stored series would end it.
+
+## Wrong guesses
+
+- **That it did not matter which holder merged what.** Merging summaries folds light causes, so it is not associative.
+  Roll-ups were made canonical from the start, but a series split between two holders was simply added up, as too rare to
+  matter. The simulation found two stitchers that disagreed once in 4,000 seeds, after disk errors. The reader now
+  rebuilds the same tree across holders.
+- **That a slow scrub was enough.** The real-process rig flipped bits on a stopped node, waited until the status said
+  that nothing was being repaired, and wiped another node 13 s later. Final results were lost. The simulation had avoided
+  that order on purpose. A restarted node now reads everything once before the status clears.
+- **That waiting for a lost residue was the safe choice.** It stops sealing for ever, on a single node after one flipped
+  bit. The cluster now goes on after 30 s with every member healthy, and the audit shows the hole.
+- **Provisional results in memory.** Ten minutes of summaries are not flat memory. They go unsynced through the same
+  store and roll-ups, and are usually deleted before the kernel writes them.
