@@ -173,6 +173,43 @@ TEST(Trap8, AnOwnerThatWakesAfterItsReplacementCanAcknowledgeNothing) {
   EXPECT_TRUE(rig.Finish());
 }
 
+TEST(Trap8, AWriteIsNotConfirmedIfTheEpochChangesDuringItsSync) {
+  for (const bool changes : {false, true}) {
+    Rig rig({.hosts = 1});
+    rig.hosts[0].lag = 10 * kSecond;
+    rig.world.RunFor(kSecond);
+    const pb::Tenure tenure = rig.TenureOf(0);
+    pb::CopyRequest request;
+    request.set_tenure(tenure.id());
+    request.set_epoch(tenure.epoch());
+    request.set_incarnation(FindById(rig.state().members(), tenure.follower())->incarnation());
+    sim::Machine& follower = rig.FollowerOf(0);
+    follower.disk_time = 4 * kSecond;
+    if (changes) rig.world.After(10 * kMillisecond, [&] { rig.OwnerOf(0).Restart(); });
+    const auto reply =
+        rig.Ask<pb::CopyReply>(follower, kStoreMethod, request, rig.hosts[0].batches);
+    EXPECT_EQ(reply.ok(), !changes);
+  }
+}
+
+TEST(Trap9, ANewPairAcknowledgesNothingUntilItIsRecorded) {
+  Rig rig({.hosts = 1});
+  rig.world.RunFor(kSecond);
+  rig.FollowerOf(0).Kill();
+  // The new placement is stored, and no later change is.
+  int changes = 0;
+  const auto observe = rig.world.on_transaction;
+  rig.world.on_transaction = [&](MetaStore::Transaction& transaction) {
+    observe(transaction);
+    if (transaction.writes.size() > 1 && ++changes > 1) transaction.conditions.push_back({"no", 1});
+  };
+  const uint64_t epoch = rig.TenureOf(0).epoch();
+  EXPECT_TRUE(Stalls(rig, 0));
+  EXPECT_EQ(rig.TenureOf(0).epoch(), epoch + 1);
+  rig.world.on_transaction = observe;
+  EXPECT_TRUE(rig.Finish());
+}
+
 TEST(Trap9, ANewFollowerCountsOnlyOnceItHasCaughtUp) {
   Rig rig({.nodes = 5});
   rig.world.RunFor(3 * kSecond);

@@ -1,0 +1,69 @@
+# Memory, disk and the late host
+
+One late host keeps every window open, so everything that the others send must wait somewhere. A replay at
+full speed looks the same to a stitcher, but should be slowed and not buffered.
+
+## Sliced records stay in memory
+
+Measured on three hosts of the simulated fleet, a gateway, an order worker and a ledger:
+
+| | Gateway | Order | Ledger |
+|---|---|---|---|
+| Batches, KB/s | 490 | 486 | 678 |
+| Sliced records, KB/s | 119 | 152 | 425 |
+| Slicing, ms per second | 10.0 | 11.3 | 17.7 |
+| A checkpoint, KB | 45 | 75 | 115 |
+| Making it, ms | 0.8 | 1.3 | 2.0 |
+| Restoring it, ms | 0.3 | 0.6 | 0.7 |
+
+Storing records twice as they are made would add a quarter to two thirds to the log's traffic. They follow
+from the log, so instead a checkpoint waits in memory until the windows before it are sealed, and is then
+stored alone. Only if they are still open after 4 s do they go with it. A checkpoint every 5 s costs about 2%
+of slicing, and leaves a new owner at most 9 s to slice again.
+
+The plan was one log for all. Then a record that waits ten minutes keeps its segment's batches alive too, so
+there are three logs, and each segment goes when nothing points into it.
+
+## Slowing a stream without stopping it
+
+The first idea was to refuse streams that are far ahead of the seal unless their times are near the wall
+clock. That fails for a replay at speed 1 with one host held back: the others are in the past and far ahead,
+and their answers must stay fresh. What marks a stream as live is its pace. So a stream that is far ahead is
+held to 1.25 times real time, which costs a live host nothing, needs no test of whether the seal is stuck, and
+cannot deadlock. Only a full disk stops a stream, and never one that holds up the oldest window.
+
+A replay of 860 M events from 24 hosts (1.5 GB) into three stitchers on a busy machine:
+
+| `--memory`, `--disk` | Seconds | Peak resident, MB | Largest folder, MB | Records spilled, MB |
+|---|---|---|---|---|
+| 2G, 20G | 23.5 | 424 | 1,247 | 590 |
+| 256M, 20G | 23.5 | 109 | 1,256 | 0 |
+| 256M, 500M | 25.8 | 105 | 357 | 652 |
+| 2G, 20G, after the change below | 17.6 | 432 | 1,185 | 0 |
+
+The run with more memory spilled, and the one with less did not. With room to spare, streams ran 30 s ahead,
+the seal needed 6 s to get there, and the 4 s of patience ran out. A checkpoint now goes on waiting while the
+seal gains on the clock. The times are too noisy to credit to that.
+
+## Wrong guesses about an overshoot
+
+A simulated replay passed its memory share by 26%. Four changes followed from guesses or half-read evidence:
+pausing slicers, smaller jobs, exact accounting, and shrinking old grants. The first two helped, and the peak
+stayed 5% over. It was in the first 150 ms. The first stream on a node had been given the whole allowance, and
+a follower took whatever its owner sent. Both ends now check the node's account.
+
+## Slicers had no account
+
+One node with 300 hosts and `--memory 1G` peaked at 1,030 MB. Refusing hosts would turn a failover into an
+outage, and refusing batches frees no slicer. Since a checkpoint is a tenth of a slicer, those beyond a quarter
+of the memory are packed between jobs. By the table above that makes a job of one batch about 2.5 times as
+dear, and a job of many hardly dearer. A 4 s replay of 300 hosts then peaked at 941 MB with `--memory 1G`, and
+at 678 MB with `512M`, so the flag is still no hard cap far beyond the sizing rule.
+
+## A longer commit interval bought nothing
+
+Syncing every 40 ms instead of every 10 ms, side by side under the same 36 simulated hosts, twice: 99.3 and
+98.5 ns per event against 101.7 and 97.4. That fleet sends all its hosts' batches at one instant, so they were
+grouped already. It stays at 10 ms. In those runs the loop took about 20 ns per event and the disk threads 13,
+results included, against a goal of 10 for both. The largest items were the kernel's first touch of fresh pages
+and waking threads, not the protocol.

@@ -1,0 +1,67 @@
+# Two copies without consensus
+
+An acknowledged batch must survive any one stitcher, and count once. The usual tools are a consensus group
+per stream or a ledger store with fencing and recovery. Neither was built: a batch has one writer and never
+changes, so two copies cannot disagree. One can only be shorter. The protocol in
+`docs/formats/replication.md` is what is left once that is used.
+
+## One rule for every bad disk
+
+A node can return with a torn tail, a flipped bit, an old snapshot or nothing. The plan was to tell these
+apart and repair each. But an old snapshot cannot be recognised from the inside at all, so the node needs the
+other copy's word anyway, and that answers the other three too. Hence: etcd names the *incarnations* that are
+whole, any restart ends an incarnation, and a tenure with no running holder takes the longest of all its
+copies. The log reader only has to yield valid records, and never decides what damage means.
+
+The price is availability in one case. If a node has restarted and its partner then stays down, the stream
+waits, though the restarted disk is almost surely fine. `drain --force` is the way out.
+
+## The fence is not written down
+
+Storage checks an epoch on each write and recovery read, and the obvious design syncs that epoch before it
+answers. Here a node takes the epoch from its copy of the control state, and reads etcd before it serves, so
+after a restart it knows an epoch at least as new as any that it was fenced with. Failover needs no sync.
+
+## The state is one value
+
+A key for each stream would need watches, and a seal that checks "no stream has joined" would need a second
+revision. One compressed value is 28 KB for 1,000 streams, and any rule over it is one compare-and-swap.
+
+The first sketch had each owner record its own recovery. Counted on paper, 31 owners that race for one value
+move about 4 MB through etcd in each of 31 rounds, which is seconds on the test links. So owners put
+proposals in their heartbeats, and the planner writes them all at once. In simulation, with 32 nodes and
+1,000 streams, cutting the planner's own power took 3 changes of state, and every stream was acknowledged
+again after 1.35 s, of which 1 s is the suspicion. Starting the nodes and opening all streams took 35 changes.
+
+Heartbeats are between all pairs. A star around the planner would be cheaper, but sees no broken link between
+an owner and its follower, and needs a second timeout when the planner dies. The cost is 2,480 calls a second
+for 32 nodes, against 20,000 for the batches. Sixteen idle stitchers used 2.3% of a core each.
+
+## What testing found
+
+- **A failed sync, then a kill, then a power cut lost acknowledged batches** in 6 of 20 seeds on one node. A
+  segment whose sync had failed was already abandoned. But the next process read its last records from the
+  page cache, synced the file with success, and acknowledged them as duplicates. Now a segment without a
+  successor is rewritten at the start.
+- **A read error at the start was taken for damage,** and a lone node gave up batches that were on its disk.
+  The whole-cluster simulation found it. A read error now stops the node.
+- A node that was drained while cut off from etcd stopped as failed, and so would have been restarted.
+- A restarted node was marked down at once, because its peers' last beats still said that they could not hear
+  it. Beats now name incarnations.
+- Nine of the first 2,400 seeds lost data, and the test was wrong: it took a cluster for repaired while a
+  tenure still named a wiped disk as a holder, and wiped the other.
+
+After those, 10,000 new seeds of `RandomFaults.LoseNothingAndChangeNoRecord` passed. To see what such a pass
+is worth, seven rules were removed, one at a time:
+
+| Rule removed | Caught by 60 random seeds | By the scripted tests |
+|---|---|---|
+| A restarted owner compares its copy | yes | yes |
+| Storage checks the epoch | yes | yes |
+| A follower is level before it counts | yes | yes |
+| An acknowledgement waits for the follower | yes | yes |
+| A seal checks for new tenures | yes | no |
+| The epoch is checked again after the sync | no | no |
+| A new pair waits until etcd has recorded it | no | no |
+
+The last two need a fault within milliseconds of another. Each now has a scripted test that fails without it.
