@@ -1,0 +1,39 @@
+# The slicer's speed
+
+## The problem
+
+Slicing is the stitcher's largest cost. The aim was 25 ns an event on top of decoding.
+
+Figures are thread CPU time for `Slicer::Push` less `DecodeBatch`, over the first 6 s of recordings with hosts taken in turn, as the
+least of six runs for each round of batches. The machine (32-vCPU AMD EPYC VM) was shared and loaded, and the same program varied by 25%
+between runs, so old and new always ran side by side. Instruction counts are from `valgrind --tool=cachegrind`.
+
+| | Fleet shape | Lean shape | Real recordings |
+|---|---|---|---|
+| Before 146be8c | 25.2 ns | 50.9 ns | 77.5 ns |
+| After | 22.7 ns | 41.7 ns | 57.1 ns |
+
+The aim is met for the fleet shape only. The rest is paid for each hop, not each event, and the other two have far fewer events a hop.
+
+## What helped
+
+- **Sifting** (220ad51). About half of all events are system calls that mark nothing, mixed at random with those that do. A first pass with no
+  branch on the event adds them to their threads and lists the others, which then take one jump by type and operation together. Fleet shape
+  went from 38.5 to 27.6 ns in one pair of runs, in which the lean shape did not move; a noisier measure than the table's.
+- **Checks for each run of 256 events,** not for each event: ticks, gaps and limits. With checksums passed by value and a hint for finding a hop's
+  actors, instructions an event on the lean shape fell from 517 to 457.
+- **Filing hops in time order,** with their jobs prefetched and each timeline searched from its last answer: about 7% on lean and real.
+- **Sweeping sockets after every fourth batch.** Real hosts have many that are idle.
+
+## What did not
+
+- `-fno-slp-vectorize`, on the guess that 16-byte loads of just-stored tallies were stalling: no change.
+- Link-time optimisation: within 4% either way.
+- Filing a hop at its reply, while its data is in the cache, was set aside on paper: a later write may continue it, so its work has to be kept anyway.
+
+The profile is now flat: no function of the slicer but the event loop has more than about 4%.
+
+## Memory
+
+`Slicer::MemoryBytes` gives 1.3 MB for a host of the fleet shape and 4.2 MB for the lean shape, and up to 5.5 MB while requests hang, which
+keeps every thread's history until the limit on spans shortens it.

@@ -1,0 +1,42 @@
+# Who held the lock, and who had the CPU
+
+## The problem
+
+The last waker is rarely the culprit, and one wait on a hot lock spans many holders. Naming them must not cost the square of the waiters.
+
+## Timelines, read late
+
+Each thread keeps a timeline of its states, and each contended lock one of its holders, with what each was doing. A wait is only a span in
+its thread's timeline until its hop closes. So locks off the request path cost a few appends for each release, and are never read.
+
+Prefix sums for each holder were set aside: in a convoy nearly every release is by another thread, so the answer is as long as the walk.
+The cost is bounded instead. A wait is followed through 2,048 spans, and further back only holds of 500 µs or more are named, from a second
+timeline. A queue wait of many spans is sampled at 128 instants, since its holder is one thread and only `doing` is in question.
+
+## The hot lock
+
+`python3 -m lab.suite DIR --only hot_lock`: 32 workers, holds of 4 µs, and a rare one of 40 ms. The share of held time that went to
+its true holder:
+
+| Version | Share |
+|---|---|
+| Only the sleeps count as waiting | 90.4% |
+| The whole futex call counts, slept or not; a bug in shortening old history dropped holders | 81.4% |
+| That bug mended, more history kept, 256 holders a hop and not 64 | 95.1% |
+| A woken waiter's wait for a CPU counts as the lock's up to 1 ms, not 200 µs | 99.0%; 98.3% and 97.5% on two other seeds |
+
+The last step is a choice of definition as much as a gain. The truth calls all of a `lock()` call a wait, even while the waiter is runnable and
+the machine is short of CPUs. Counting all of it would blame a lock for a noisy neighbour, so it stops at 1 ms, below a time slice.
+
+## Wrong guesses
+
+- **Old history** was first shortened by letting the three heaviest owners of a stretch stand for all of it. That names threads for time that
+  was not theirs. The rest now names nobody.
+- **Condition variables** first followed the chain of wakers. For Python's interpreter lock the chain ended at a thread that had been
+  in `recvfrom`, and 19% of the rise went to it. Shared ones now have a timeline of releases like a mutex, with their two words folded into one.
+- **The chain of wakers** stopped at a Java thread in `Thread.sleep`, which is a timed wait on its own word and looked like one more waiter. A
+  sleep that nobody ended is not part of the queue.
+- **The CPU's holder** was first the thread that ran just before. After a neighbour's 60 ms that was a sibling's 20 µs. Each running span now
+  records whom it followed, and the walk goes back along that CPU.
+- **A long hold** was read through 256 of its holder's spans. One that alternates writes and syncs has more, and its `doing` came out unknown.
+- **PostgreSQL's** wait is a poll that a signal ends, but a timer often interrupts it first. That earlier part was `network`, for 9 of 73 waiters.

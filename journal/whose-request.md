@@ -1,0 +1,65 @@
+# Whose request is this
+
+## The problem
+
+The kernel proves that a write became a read on another host. It does not say which inbound request an outbound call was
+made for. A wake is a poor hint, a saturated pool has no wakes, and an event loop has many requests in hand.
+
+All figures are shares of exactly right graphs from `python3 -m lab.suite`, on the same recordings before and after.
+Seed 1 was used in development, so they flatter; the last section has other seeds.
+
+## The shape: guess forward, mend backward
+
+Deciding only at the reply was set aside on paper: a hang has no reply, and must still be explained. Deciding only going
+forward cannot work for a pool. So work is kept in **jobs**, chains of slices and calls that belong together whichever request
+they are for. A job hangs under a hop by a guess, and the reply moves it if the guess was wrong. A hop's path is found once, when
+it closes, so every mend comes before it.
+
+The first version (6b283ee) had one rule going forward, "an output is for the oldest input since the last poll". It got 98.8% on
+blocking servers, 98.0% on proxies and 100% on Node.js. Nearly every later rule came from a server that broke it.
+
+## What broke it
+
+| Server | Before | After | Cause, and the rule that came of it |
+|---|---|---|---|
+| Python, with a background thread | 70.1% | 100% | Every hand-over of the interpreter lock was taken for a hand-over of work. A futex that threads sleep on in the middle of their own work carries none. |
+| Python, fan-out through an executor | 52.1% | 99.2% | A future that is already done causes no wake. Tasks go to the oldest request that has had fewer than the usual number. |
+| The same, saturated, two calls a task | 3.7% | 100% | That count split tasks. The wake of one waiter now claims the calls since the last such wake. |
+| HAProxy, busy | 92.7% | 99.97% | It reads a batch, then writes calls before replies, so an answer was taken for the cause of a call. |
+| asyncio, calls in sequence | 0% | 100% | It acts two to four polls after a read. |
+| Node.js with libuv's pool | 27.9% | 99.8% | A job that came back with no calls competed with the request itself. |
+| Varnish | 1.7% | 99.7% | Its helper wakes the client's thread before it calls, which ended the task too early. |
+| A pool that hands replies back | 98.6% | 100% | The wake often named the wrong job. The order of hand-backs is better. |
+| Go, fan-out | 38.2% | 89.8% | Threads mean nothing there. Calls are dealt across the process. |
+| A process pool | 0% | 98.6% | Results pass through two pipes and a relaying thread. |
+
+**Pace.** The first cure for HAProxy was a flag, "this process makes one call a request" (b46686a). It did nothing for asyncio, and
+one rule replaced it (a93244f): count, by how many calls a request has made, how many polls pass before its next call or its reply.
+Learning from every output was set aside because a wrong guess would teach itself. It learns only where there was one candidate.
+
+## Wrong guesses
+
+- Even that taught itself something false. A wake of one of V8's background threads used up the loop's input, so the next call seemed
+  a fan-out, and Node.js with timers stayed at 94% through two changes to the pace rule that were aimed at it. Not using up the input gave 99.3%.
+- With no samples yet, old inputs first counted as unlikely. Counting them as possible cut the thread pool's wrong and missing links
+  from 27 to 2, but raised the timers' from 17 to 35. It was kept.
+- Letting a call's size overrule order mended HAProxy and broke nginx with large replies, where sizes are equal by chance. A call that had
+  no rival when it was made is now never moved for its size.
+- TLS was first told by the client's two flights alone, and the server dropped those hops. Ordinary requests matched by chance: in a
+  simulated fleet, 20 of 4,009 requests lost a callee. The server's flight now counts too, and the server reports the hop with a
+  flag, so that a guess at that end alone loses nothing.
+- Turns on a multiplexed connection merged requests, and 57% of the time behind HTTP/2 was `unknown`. One hop per arrival brought that
+  under 1% and found the lock behind it, while exact graphs fell from 2% to none: control frames become hops. The time matters more.
+
+## What is called proven
+
+A saturated worker's calls are almost always right (100% of 7,353 requests), but they are `inferred`: a call that it makes just after a
+reply looks the same as the next request's first. For the same reason a woken worker proves nothing if it replies twice in a row or if
+its process has lately dropped a request, and a loop proves only calls that it usually makes, since it also makes health checks.
+No wrong link was marked proven in any run, in about 900,000 links a seed.
+
+## Other seeds
+
+Seed 2, graded at 953d161 after two of its failures had been looked at: 99.96% on blocking servers, 99.96% on proxies, 99.88% on Node.js
+and Python's loops. Seed 3 was recorded on a starved machine, where HAProxy takes 100 events from one poll: 95.0% for it, 93.9% for gevent
+and 97.6% for the executor. Most wrong links in calm runs fall in a process's first 100 ms, before anything has been learnt.
