@@ -188,6 +188,21 @@ def background_calls(run: Run) -> None:
     run.load(middle.python(run, [stores.redis(run)], trouble="poll"))
 
 
+def _call_after_reply(run: Run, model: str) -> None:
+    stage, afterwards = [stores.redis(run)], [stores.memcached(run)]
+    run.load(middle.python(run, stage, model=model, workers=2, afterwards=afterwards), rate=800)
+
+
+@blocking
+def call_after_reply(run: Run) -> None:
+    _call_after_reply(run, "thread")
+
+
+@blocking
+def call_after_reply_in_pool(run: Run) -> None:
+    _call_after_reply(run, "pool")
+
+
 @blocking
 def tls_kept_alive(run: Run) -> None:
     _python_chain(run, tls=_certificate(run))
@@ -361,6 +376,11 @@ def nginx_node_redis(run: Run) -> None:
 @on_node
 def node_thread_pool(run: Run) -> None:
     run.load(middle.node(run, [http(_ledgers(run)[0])], hashes=True), rate=600)
+
+
+@on_node
+def node_background_calls(run: Run) -> None:
+    run.load(middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])], polls=True), rate=200)
 
 
 @on_node

@@ -4,6 +4,7 @@
 pool (a poller hands readable connections to `workers` threads).
 `reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
 have many sizes, or the one in `size`.
+`afterwards`: back ends to call once the reply is sent.
 `tls`: a file with a key and certificate. More settings are in python_work.py.
 """
 
@@ -22,13 +23,14 @@ from contextlib import suppress
 from typing import Any
 
 from lab.grade.truth import Json
-from lab.suite.services.python_backends import Request, split_address
+from lab.suite.services.python_backends import Pool, Request, split_address
 from lab.suite.services.python_work import performer, write_truth
 
 
 class Service:
     def __init__(self, config: Json) -> None:
         self.config = config
+        self.afterwards = [Pool(backend) for backend in config.get("afterwards", [])]
         self.perform = performer(config)
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         if "tls" in config:
@@ -59,6 +61,11 @@ class Service:
         rest = self.begin_reply(connection, request, closing)
         request.log(request.hop, self.config["host"], peer, start, tid=threading.get_native_id())
         connection.sendall(rest)
+        logged = len(request.lines)
+        for pool in self.afterwards:
+            pool.call(request)
+        for line in request.lines[logged:]:
+            line["optional"] = True
         write_truth(self.config, request)
         return not closing
 

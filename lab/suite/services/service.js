@@ -1,6 +1,7 @@
 // A middle tier in Node.js, over HTTP and Redis back ends.
 // `hashes`: each request first has libuv's pool of threads hash a password.
 // `timers`: each request first waits for a timer.
+// `polls`: a timer calls the first back end, for no request.
 // `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
 'use strict';
@@ -83,6 +84,7 @@ const [host, port] = config.listen.split(':');
     .createServer({keepAliveTimeout: 60000, noDelay: true}, answer)
     .listen(port, host);
 setInterval(flush, 200);
+if (config.polls) setInterval(() => callRedis(config.stages[0][0], 0, 1, 0), 7);
 if (config.trouble) setInterval(makeTrouble, 300);
 process.on('SIGTERM', () => {
   flush();
