@@ -170,6 +170,18 @@ TEST(Scenario, EveryStitcherIsReplacedByDrainingOrWiping) {
   });
 }
 
+TEST(Scenario, AnyDiskCanBeDestroyedAtTheMomentOfASeal) {
+  for (size_t victim = 0; victim < 3; ++victim) {
+    Play({.duration = 6 * kSecond}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(8 * kSecond);
+      const auto frontier = [&] { return rig.servers[0].node().Status().final_before(); };
+      rig.world.RunUntil([&, before = frontier()] { return frontier() > before; }, kSecond);
+      Wipe(rig, victim);
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(Scenario, WithOneCopyWipedAndTheOtherAwayTheAnswerIsUnknown) {
   Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Conclude();

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 
 #include "base/time.h"
 #include "base/wire.h"
@@ -27,7 +27,7 @@ class Histogram {
     for (const auto& [bucket, count] : other.counts_) counts_[bucket] += count;
     return *this;
   }
-  const std::map<int, uint64_t>& counts() const { return counts_; }
+  const boost::container::flat_map<int, uint64_t>& counts() const { return counts_; }
 
   uint64_t CountFrom(int first_bucket) const {
     uint64_t total = 0;
@@ -66,7 +66,7 @@ class Histogram {
   }
 
  private:
-  std::map<int, uint64_t> counts_;
+  boost::container::flat_map<int, uint64_t> counts_;
 };
 
 }  // namespace stitch

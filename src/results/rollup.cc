@@ -82,6 +82,13 @@ void Tile(int level, WindowRange windows, const std::function<void(int, WindowRa
 
 void AddSpans(const std::function<std::optional<Bytes>(WindowRange)>& ask, int level,
               WindowRange windows, Sum& sum) {
+  // The top level may span years of nothing, which are passed over by halves.
+  if (const Window spans = (windows.end - windows.begin) / SpanOf(level); spans > 16) {
+    if (const auto whole = ask(windows); whole && whole->empty()) return;
+    const Window middle = windows.begin + spans / 2 * SpanOf(level);
+    AddSpans(ask, level, {windows.begin, middle}, sum);
+    return AddSpans(ask, level, {middle, windows.end}, sum);
+  }
   for (Window first = windows.begin; first < windows.end; first += SpanOf(level)) {
     const WindowRange span{first, first + SpanOf(level)};
     if (const std::optional<Bytes> whole = ask(span)) {
