@@ -64,6 +64,8 @@ def test_retiring_silent_hosts_lets_their_windows_seal(tmp_path: Path, recording
         summary = cluster.json("deep-audit")
         assert summary["passed"] and summary["events"] > 0 and summary["open"] == 0
 
+        with pytest.raises(RuntimeError, match="no raw events of that host"):
+            cluster.run("deep-audit", "--host=nobody")
         with pytest.raises(RuntimeError, match="no host .* has an open stream"):
             cluster.run("retire", hosts[0]["host"])
         with pytest.raises(RuntimeError, match="no other live node"):

@@ -88,6 +88,15 @@ class LogReader {
   std::map<uint64_t, Found> found_;  // By record owner.
 };
 
+// A stream with batches in the range must have all since the place at which its slicer starts.
+void RequireStart(const Found& found, Nanos from) {
+  if (found.batches.empty() || found.batches.contains(found.first_sequence())) return;
+  const BatchHeader last = ReadBatchHeader(found.batches.rbegin()->second.view());
+  if (last.progress + last.clock_offset <= from) return;
+  throw Error("the raw batches of host {:?} for that range have expired; see --keep-events",
+              last.host);
+}
+
 RawStream StreamOf(const Found& found) {
   RawStream stream;
   stream.slicer =
@@ -113,6 +122,7 @@ RawSource ClusterSource(ClusterClient& client) {
     reader.ReadStarts(query.from);
     reader.ReadBatches(query);
     for (const auto& [owner, found] : reader.found()) {
+      RequireStart(found, query.from);
       if (!query.host || !found.batches.empty()) visit(StreamOf(found));
     }
   };

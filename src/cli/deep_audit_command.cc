@@ -40,6 +40,9 @@ int Run(const Flags& flags, Results& results, const RawSource& source) {
   const DeepAudit audit = RunDeepAudit(results, source, range, flags.host, [&](const auto& events) {
     if (flags.list) fmt::print("{}", Describe(events, flags.json));
   });
+  if (audit.events == 0) {
+    throw Error("no raw events{} are kept for that range", flags.host ? " of that host" : "");
+  }
   fmt::print("{}", Describe(audit, range, flags.json));
   return audit.passed() ? 0 : 1;
 }

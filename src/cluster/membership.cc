@@ -112,7 +112,9 @@ void Membership::FollowState() {
   if (!joined_) return;
   const auto& members = control_.state().members();
   const pb::Member* self = FindById(members, control_.self());
-  if (!self) return control_.Stop(false, "drained: this node has left the cluster");
+  if (!self)
+    return control_.Stop(false,
+                         "drained: this node has left the cluster, or a new one has its address");
   if (self->incarnation() != incarnation_) {
     return control_.Stop(
         true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
