@@ -45,6 +45,8 @@ Learning from every output was set aside because a wrong guess would teach itsel
   from 27 to 2, but raised the timers' from 17 to 35. It was kept.
 - Letting a call's size overrule order mended HAProxy and broke nginx with large replies, where sizes are equal by chance. A call that had
   no rival when it was made is now never moved for its size.
+- "The answer just read is what the reply follows from" mended nginx with TLS on a starved machine (88.5% to 100%) and cost HAProxy with a full
+  pool 0.4 points. A plain preference for the hop's own job among equals did the first without the second, and the rule was removed.
 - TLS was first told by the client's two flights alone, and the server dropped those hops. Ordinary requests matched by chance: in a
   simulated fleet, 20 of 4,009 requests lost a callee. The server's flight now counts too, and the server reports the hop with a
   flag, so that a guess at that end alone loses nothing.
@@ -61,5 +63,5 @@ No wrong link was marked proven in any run, in about 900,000 links a seed.
 ## Other seeds
 
 Seed 2, graded at 953d161 after two of its failures had been looked at: 99.96% on blocking servers, 99.96% on proxies, 99.88% on Node.js
-and Python's loops. Seed 3 was recorded on a starved machine, where HAProxy takes 100 events from one poll: 95.0% for it, 93.9% for gevent
+and Python's loops. Seed 3 was recorded on a starved machine, where HAProxy takes 100 events from one poll: 96.3% for it, 93.9% for gevent
 and 97.6% for the executor. Most wrong links in calm runs fall in a process's first 100 ms, before anything has been learnt.

@@ -116,8 +116,8 @@ void BlockedSinceMarker(Thread& thread) {
   Timeline& timeline = thread.timeline;
   timeline.back().activity.state = State::kBlocked;
   const size_t first = timeline.size() - std::min(timeline.size(), 4 * kMaxSpansPerRetry);
-  for (size_t i = timeline.size() - 1; i-- > first && timeline[i].start >= thread.marked;) {
-    Activity& earlier = timeline[i].activity;
+  for (size_t i = timeline.size() - 1; i > first && timeline[i - 1].start >= thread.marked; --i) {
+    Activity& earlier = timeline[i - 1].activity;
     if (!Asleep(earlier.state)) continue;
     if (earlier.other != 0 || (earlier.state != State::kPoll && earlier.state != State::kTimer))
       return;
@@ -224,7 +224,8 @@ void NoteRunning(Thread& thread, Nanos time) {
   Become(thread, time, {.state = State::kRunning});
 }
 
-void NoteBirth(Thread& child, const Thread& parent, Nanos time) {
+void NoteBirth(Thread& child, Thread& parent, Nanos time) {
+  if (parent.syscall != Segment::kNoSyscall) parent.fork_syscall = parent.syscall;
   if (!child.timeline.empty()) return;
   Become(child, 0, {.other = parent.id, .state = State::kUnborn});
   Become(child, time, {.state = State::kWoken});
@@ -234,8 +235,12 @@ void SwitchOut(Host& host, Thread& thread, const Event& event) {
   switch (static_cast<Off>(event.flags)) {
     case Off::kSleeping:
       return FallAsleep(host, thread, event.time);
-    case Off::kDisk:
-      return Become(thread, event.time, {0, 0, thread.syscall, State::kDisk});
+    case Off::kDisk: {
+      // A parent that lends its memory to a child sleeps, until the exec, as if for a disk.
+      const bool lends = thread.fork_syscall != 0 && thread.syscall == thread.fork_syscall;
+      return Become(thread, event.time,
+                    {0, 0, thread.syscall, lends ? State::kPipe : State::kDisk});
+    }
     case Off::kThrottled:
       return Become(thread, event.time, {.state = State::kThrottled});
     default:
@@ -285,7 +290,11 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   Object& object = FutexOf(host, thread, event);
   Futex& futex = object.futex;
   if (futex.sleeper != thread.id) futex.shared |= std::exchange(futex.sleeper, thread.id) != 0;
-  futex.counter |= (event.flags & kFutexBitset) != 0 && !LooksLikeLock(event);
+  const bool bitset = event.flags & kFutexBitset;
+  // Memory that held a condition variable may come to hold a mutex.
+  futex.counter =
+      bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
+  futex.may_be_rwlock = bitset && !futex.counter;
   thread.wants_lock = LooksLikeLock(event) && !futex.counter;
   thread.owner_hint = event.position;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
@@ -320,7 +329,7 @@ void EnterFutexWake(Host& host, Thread& thread, const Event& event) {
   const bool wanted = futex.waiters > 0 || event.time - futex.left < kLongestRetry;
   if (wanted && (!futex.counter || HasHolders(futex))) {
     RecordHold(object, thread, event.time);
-    if (event.value > 1 && futex.offset == 0) futex.offset = 8;
+    if (event.value > 1 && futex.may_be_rwlock && futex.offset == 0) futex.offset = 8;
   }
   futex.released = event.time;
   futex.acquirer = 0;

@@ -8,7 +8,7 @@ namespace stitch::slice {
 // The thread is on a CPU. If no event said so, what it did since it was last seen is unknown.
 void NoteRunning(Thread& thread, Nanos time);
 
-void NoteBirth(Thread& child, const Thread& parent, Nanos time);
+void NoteBirth(Thread& child, Thread& parent, Nanos time);
 void SwitchOut(Host& host, Thread& thread, const Event& event);
 void SwitchIn(Thread& thread, const Event& event);
 

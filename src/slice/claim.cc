@@ -17,6 +17,20 @@ bool MayTake(const Host& host, const Job& job, const OpenHop& hop) {
   return !job.parent || (hop.serving && BeganAfter(host, job, hop));
 }
 
+// How well an input would do as what the reply follows from. 0 is not at all.
+int RankAsAnswer(const Host& host, const Thread& thread, const Habits& habits, Job& job,
+                 const OpenHop& hop) {
+  const bool own = HopOf(host, job) == &hop;
+  if (own && job.alone) return 16;
+  if (!own && !MayTake(host, job, hop)) return 0;
+  const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
+  if (!due && job.hop) return thread.inbox == 0 ? 1 : 0;
+  if (!due && !own && job.ticket <= thread.round) return 0;
+  const bool fits =
+      habits.KnowsGrowth() && !job.calls.empty() && Growth(host, job, hop) == habits.growth;
+  return (due ? 8 : 0) + (fits ? 4 : 0) + (own ? 2 : 0);
+}
+
 // The input that the reply follows from: the hop's own, unless another suits it better in pace or
 // in size.
 Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
@@ -27,16 +41,7 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
   FindInput(host, thread, thread.serving > 0 ? 0 : thread.round, [&](Job& job) {
     if (job.worker != 0) return false;
     ++candidates;
-    const bool own = HopOf(host, job) == &hop;
-    if (!own && !MayTake(host, job, hop)) return false;
-    const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
-    const bool fits =
-        habits.KnowsGrowth() && !job.calls.empty() && Growth(host, job, hop) == habits.growth;
-    int rank = (due ? 8 : 0) + (fits ? 4 : 0) + (own && !habits.KnowsGrowth() ? 2 : 0);
-    const bool just_read = thread.attached && thread.job == job.self && !job.hop;
-    if (own) rank = job.alone || (just_read && due) ? 16 : std::max(rank, 1);
-    if (own && job.hop && !due) rank = thread.inbox == 0 ? 1 : 0;
-    if (!own && !due && job.ticket <= thread.round) rank = 0;
+    const int rank = RankAsAnswer(host, thread, habits, job, hop);
     if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
     return false;
   });

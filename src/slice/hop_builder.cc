@@ -120,7 +120,7 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
 
 void HopBuilder::Describe(const OpenHop& open) {
   work_.start = open.start;
-  work_.read = open.read;
+
   work_.end = std::max(work_.end, work_.start);
   // Ties are broken in full, so that the order does not depend on the library's sort.
   std::ranges::sort(work_.slices, {},

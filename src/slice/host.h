@@ -41,8 +41,9 @@ struct Thread {
   // Of the last system call other than Op::kOther.
   Nanos entered = 0;
   Id object = 0;
-  Id early_waker = 0;       // Woke it before it had left its CPU.
-  uint32_t owner_hint = 0;  // The tid in the lock that it waits for.
+  Id early_waker = 0;         // Woke it before it had left its CPU.
+  uint32_t owner_hint = 0;    // The tid in the lock that it waits for.
+  uint16_t fork_syscall = 0;  // The call in which it last started a child, or 0.
   bool wants_lock = false;
   bool queued = false;  // It is counted among the futex's waiters.
   bool slept = false;
@@ -122,8 +123,9 @@ struct Futex {
   Id last_woken = 0;
   int passes = 0;  // Rises when that thread is the next to wake another.
   Id twin = 0;     // Of two words that are one condition variable, the one that stands for both.
-  bool shared = false;      // More than one thread has slept on it.
-  bool counter = false;     // It has had values that no lock's word has.
+  bool shared = false;   // More than one thread has slept on it.
+  bool counter = false;  // It has had values that no lock's word has.
+  bool may_be_rwlock = false;
   bool relay = false;       // It is no lock's word, but its sleepers have formed a convoy.
   bool by_owners = false;   // A thread has slept on it in the middle of a request that it read.
   bool by_helpers = false;  // So has a helper, or one has slept on it in the middle of a call.

@@ -25,7 +25,7 @@ void EndWait(Host& host, OpenCall& call, Nanos end) {
 void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
   OpenCall& call = host.calls.Add();
   call.job = job.self;
-  call.socket = object.id;
+
   call.thread = thread.id;
   call.turn = thread.turn;
   job.worker = 0;

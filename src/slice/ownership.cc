@@ -9,6 +9,9 @@ namespace {
 
 bool Any(const Job&) { return true; }
 
+// The loop's own work, as far as is known. It competes for a call only right after its own input.
+bool IsStray(const Job& job) { return !job.hop && !job.parent && job.finished == 0; }
+
 // As ChooseJob, for a thread that reads requests and may have several in hand.
 Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   Job* const current = CurrentJob(host, thread);
@@ -19,7 +22,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   Job* best = nullptr;
   int best_rank = -1;
   FindInput(host, thread, 0, [&](Job& job) {
-    if (IsErrand(job)) return false;
+    if (IsErrand(job) || (IsStray(job) && &job != current)) return false;
     ++candidates;
     const Pace pace = PaceOf(thread, job);
     // An answer that was read with no poll since its call belongs to code that never yielded.
@@ -37,6 +40,10 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   if (continues) {
     if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
     best = current;
+  } else if (!rivalled && thread.juggles && thread.resumed != 0) {
+    // With no input since the poll, a timer made this call. If it is for a request, the reply will
+    // say.
+    return {};
   } else if (best == nullptr) {
     return ChooseJob(host, thread);
   } else if (--candidates == 0 && fan_out != Odds::kPossible) {

@@ -233,6 +233,17 @@ TEST_F(TwoRequests, ALoopsHealthCheckIsNeverProven) {
   EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
 }
 
+TEST_F(TwoRequests, ATimersCallIsForNoRequest) {
+  trace.At(10).Poll(front).Receive(front, a).Write(front, for_a);
+  trace.At(11).Receive(front, b).Write(front, for_b).Block(front, Op::kPoll);
+  const Id probe = trace.Outbound();
+  trace.At(50).Unblock(front, 0).Write(front, probe).Poll(front).Receive(front, probe);
+  trace.At(60).Poll(front).Receive(front, for_b).Write(front, b);
+  trace.At(70).Poll(front).Receive(front, for_a).Write(front, a);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
 TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
   for (Nanos time = 0; time < 40; time += 10) {
     trace.At(time).Receive(time % 20 == 0 ? front : worker, a).Write(front, for_a);
@@ -261,7 +272,7 @@ TEST_F(TwoRequests, ADeepQueueIsSampledInProportion) {
   const Hop& hop = sliced.hops.at(0);
   EXPECT_EQ(Spent(hop, Kind::kQueue, "front"), 970'000);
   EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
-  EXPECT_NEAR(Longest(hop).duration / kUnit, 730'000, 50'000);
+  EXPECT_LT(std::abs(Longest(hop).duration / kUnit - 730'000), 50'000);
 }
 
 TEST_F(TwoRequests, AHangKeepsNeitherHistoryNorBackgroundCallsWithoutLimit) {

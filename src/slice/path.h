@@ -34,7 +34,7 @@ struct Share {
 // What is known of one hop's work.
 struct Work {
   Nanos start = 0;
-  Nanos read = 0;
+
   Nanos end = 0;
   Id last_thread = 0;
   std::vector<Slice> slices;     // By start.

@@ -116,7 +116,8 @@ void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
     if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
     if (doomed) return true;
-    if ((listed += thread.inputs.size()) > kMaxListed) thread.inputs = std::vector<Input>();
+    listed += thread.inputs.size();
+    if (listed > kMaxListed) thread.inputs = std::vector<Input>();
     thread.timeline.Forget(horizon);
     timelines.push_back(&thread.timeline);
     if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {

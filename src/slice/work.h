@@ -21,7 +21,6 @@ struct Slice {
 struct OpenCall {
   Ref<OpenCall> self;
   Ref<Job> job;
-  Id socket = 0;
   Id thread = 0;        // The one that began it.
   Call call;            // Its end is 0 while the caller still waits.
   uint32_t turn = 0;    // That thread's.
