@@ -66,4 +66,5 @@ Syncing every 40 ms instead of every 10 ms, side by side under the same 36 simul
 98.5 ns per event against 101.7 and 97.4. That fleet sends all its hosts' batches at one instant, so they were
 grouped already. It stays at 10 ms. In those runs the loop took about 20 ns per event and the disk threads 13,
 results included, against a goal of 10 for both. The largest items were the kernel's first touch of fresh pages
-and waking threads, not the protocol.
+and waking threads, not the protocol. A later run, on a less busy machine and with newer transport and results
+code, gave 15 and 6.
