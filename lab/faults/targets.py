@@ -33,14 +33,17 @@ def peak_megabytes(cluster: Cluster) -> list[int]:
     return [node.peak_resident_bytes() >> 20 for node in cluster.nodes]
 
 
-def time_failover(victim: Member, survivor: Member, stop: int) -> tuple[float, float]:
+def time_failover(victim: Member, survivor: Member, stop: int) -> Row:
     """A host's progress moves only on acknowledged batches, so the first time is an upper bound."""
     victim.signal(stop)
     stopped = time.time()
+    load_lags = []  # Of the most punctual host. If it is late too, the load may be what stalled.
 
     def every_host_went_on() -> bool:
         seen = status(survivor)
-        return bool(seen) and all(h["progress_ns"] / 1e9 > stopped for h in seen["hosts"])
+        progress = [host["progress_ns"] / 1e9 for host in seen["hosts"]] if seen else [0]
+        load_lags.append(time.time() - max(progress) if seen else 0)
+        return min(progress) > stopped
 
     def answers_are_fresh() -> bool:
         return newest_answer(survivor) > max(stopped + 0.5, time.time() - 2)
@@ -48,7 +51,12 @@ def time_failover(victim: Member, survivor: Member, stop: int) -> tuple[float, f
     wait_until(every_host_went_on, "acknowledgements")
     resumed = time.time() - stopped
     wait_until(answers_are_fresh, "fresh answers")
-    return round(resumed, 2), round(time.time() - stopped, 2)
+    times = {
+        "acknowledged_s": resumed,
+        "fresh_s": time.time() - stopped,
+        "load_lag_s": max(load_lags),
+    }
+    return {name: round(seconds, 2) for name, seconds in times.items()}
 
 
 def failover(folder: Path, hosts: int) -> Row:
@@ -66,7 +74,7 @@ def failover(folder: Path, hosts: int) -> Row:
                     victim.start()
         finally:
             load.kill()
-    return {f"{how}: acknowledged and fresh after s": times for how, times in row.items()}
+    return row
 
 
 def hold_back(folder: Path, hosts: int, lag: int, seconds: int) -> Row:
