@@ -26,6 +26,7 @@ from lab.cluster import STITCH, wait_until
 
 CPU = str(max(os.sched_getaffinity(0)))
 SYS_READ, SYS_FCNTL, SYS_FLOCK, SYS_SIGTIMEDWAIT = 0, 72, 73, 128
+SYS_RESTART, ERESTART_RESTARTBLOCK = 219, 516
 
 
 def address_of(memory):
@@ -236,3 +237,35 @@ def test_a_sync_waits_for_the_disk(record):
     assert enter["object"]["kind"] == "file"
     on_disk = recorder.trace.find(type="switch_out", off="disk", thread=enter["thread"])
     assert any(enter["time"] <= e["time"] <= leave["time"] for e in on_disk)
+
+
+def test_data_behind_a_lock_is_not_its_owner(record):
+    """Rust's mutex and malloc's also sleep on 2, and a container's tids are small numbers."""
+    words = (ctypes.c_uint32 * 10)(2, 0, os.getpid())
+    with record() as recorder:
+        waiter = Task(futex, address_of(words), FUTEX_WAIT | FUTEX_PRIVATE, 2)
+        wait_blocked(waiter.native_id, SYS_FUTEX, address_of(words))
+        futex(address_of(words), FUTEX_WAKE | FUTEX_PRIVATE, 1)
+        waiter.result()
+    waits = recorder.trace.find(type="enter", op="futex_wait", value=2)
+    (wait,) = (e for e in waits if e["object"]["key"] == hex(address_of(words)))
+    assert wait["position"] == 0
+
+
+def test_a_timed_wait_stays_one_after_a_stop(record):
+    word = address_of(memory := mmap.mmap(-1, 4096))
+    minute = (ctypes.c_long * 2)(60)
+    with record() as recorder:
+        waiter = in_child(lambda: futex(word, FUTEX_WAIT, 0, minute))
+        wait_blocked(waiter, SYS_FUTEX, word)
+        os.kill(waiter, signal.SIGSTOP)
+        os.waitpid(waiter, os.WUNTRACED)
+        os.kill(waiter, signal.SIGCONT)
+        wait_blocked(waiter, SYS_RESTART)
+        futex(word, FUTEX_WAKE, 77)
+        reap(waiter)
+    memory.close()
+    trace = recorder.trace
+    (wake,) = trace.find(type="enter", value=77)
+    waits = trace.find(type="exit", op="futex_wait", object=wake["object"])
+    assert [e["value"] for e in waits] == [-ERESTART_RESTARTBLOCK, 0]

@@ -152,5 +152,5 @@ def wait_blocked(tid, syscall, argument=None):
     wait_until(blocked, f"thread {tid} to block")
 
 
-def futex(address, operation, value):
-    return LIBC.syscall(SYS_FUTEX, ctypes.c_void_p(address), operation, value, None)
+def futex(address, operation, value, timeout=None):
+    return LIBC.syscall(SYS_FUTEX, ctypes.c_void_p(address), operation, value, timeout)

@@ -121,9 +121,13 @@ static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
     bpf_probe_read_user(&word, sizeof(word), (void*)address);
     return word & FUTEX_TID_MASK;
   }
-  // A contended pthread mutex of glibc holds 2, and its owner 8 bytes on.
-  if (expected == 2) bpf_probe_read_user(&word, sizeof(word), (void*)(address + 8));
-  return word;
+  // A contended pthread mutex of glibc holds 2, and 8 bytes on its owner and a count of its users.
+  // Other locks that hold 2, such as Rust's and malloc's, may have any small number there.
+  struct {
+    u32 owner, users;
+  } mutex = {};
+  if (expected == 2) bpf_probe_read_user(&mutex, sizeof(mutex), (void*)(address + 8));
+  return mutex.users != 0 ? mutex.owner : 0;
 }
 
 static __always_inline void begin_futex(struct thread* thread, struct pt_regs* regs,

@@ -6,7 +6,7 @@
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
-enum { SYS_IO_URING_ENTER = 426 };
+enum { SYS_RESTART = 219, SYS_IO_URING_ENTER = 426 };
 
 // The layouts of struct flock and struct mmsghdr.
 struct user_flock {
@@ -69,9 +69,11 @@ static __always_inline void begin_poll(struct thread* thread, struct pt_regs* re
 static __always_inline void begin_call(struct task_struct* task, struct thread* thread,
                                        struct pt_regs* regs, bool late,
                                        struct event_record* event) {
-  struct syscall_rule rule = rule_for(task, regs->orig_ax);
+  // After a stop or a freeze, a timed wait goes on under another number, with the same arguments.
+  u64 number = regs->orig_ax == SYS_RESTART && thread->syscall ? thread->syscall : regs->orig_ax;
+  struct syscall_rule rule = rule_for(task, number);
   thread->in_call = true;
-  thread->syscall = regs->orig_ax;
+  thread->syscall = number;
   thread->shape = rule.shape;
   thread->op = rule.op;
   thread->flags = 0;
