@@ -54,7 +54,7 @@ Chain::Chain(Site& site, Options options)
     : site_(site),
       options_(std::move(options)),
       lookahead_(options_.provisional ? 0 : kSkewWindows),
-      patience_(kPatience << std::min(options_.failures, kMostDoublings)),
+      patience_(kPatience << std::min(options_.timeouts, kMostDoublings)),
       era_(site.loop.Random() | 1),
       epoch_(site.view.state().epoch()),
       epoch_since_(site.loop.Steady()),
@@ -94,6 +94,7 @@ auto Chain::IfAlive(F callback) {
 
 template <typename M, typename F>
 void Chain::Command(const M& method, Addressed<typename M::Request> requests, F next) {
+  asked_at_ = site_.loop.Steady();
   // Long enough for the node to make calls of its own, and try another holder.
   CallAll(site_.network, method, std::move(requests), 3 * patience_,
           IfAlive([this, next = std::move(next)](const Replies<typename M::Reply>& replies) {
@@ -225,6 +226,7 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
     }
     requests.push_back({address, {std::move(request)}});
   }
+  asked_at_ = site_.loop.Steady();
   // Streams move between owners with no change of members, and that should not end an era.
   CallAll(site_.network, kLoad, std::move(requests), 2 * patience_,
           IfAlive([this](const Replies<wire::Status>& replies) {
@@ -307,6 +309,7 @@ void Chain::Fail(const std::string& error) {
   Log("the {} join failed near window {}, and will start again: {}",
       options_.provisional ? "provisional" : "final", position_.next, error);
   failed_ = true;
+  timed_out_ = site_.loop.Steady() - asked_at_ >= patience_;
   options_.changed();
 }
 

@@ -29,7 +29,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
     bool provisional = false;
     Window first = 0;      // A final chain must start at the seal.
     Window keep_from = 0;  // Earlier windows only warm the partitions up.
-    int failures = 0;      // Of the chains just before. Each doubles the timeouts.
+    int timeouts = 0;      // Of the chains just before. Each doubles this one's patience.
     Task changed;          // What the calls below return may have changed.
   };
   // Where the partitions stand.
@@ -58,6 +58,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   // It has no step under way.
   bool Idle() const { return !joining_ && joined_.empty(); }
   bool failed() const { return failed_; }
+  // It failed after a long wait, so its steps may just need more time.
+  bool timed_out() const { return timed_out_; }
   // It failed, or should give way to a chain on other nodes.
   bool Broken();
 
@@ -108,6 +110,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   bool begun_ = false;
   bool joining_ = false;
   bool failed_ = false;
+  bool timed_out_ = false;
+  Nanos asked_at_ = 0;
   bool outdated_ = false;
   Nanos not_before_ = 0;
   Plan plan_;

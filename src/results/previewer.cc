@@ -17,7 +17,10 @@ constexpr int kMostEras = 64;
 void Previewer::Poke(const Front& front) {
   const Nanos now = site_.loop.Steady();
   pacer_.Observe(front, EndOf(site_.catalogs.sealed), now);
-  if (chain_ && chain_->failed()) not_before_ = now + kRetryDelay * std::min(++failures_, 20);
+  if (chain_ && chain_->failed()) {
+    timeouts_ += chain_->timed_out();
+    not_before_ = now + kRetryDelay * std::min(++failures_, 20);
+  }
   if (chain_ && chain_->Broken()) chain_.reset();
   while (const auto step = chain_ ? chain_->Store() : std::nullopt) Record(*step);
   if (chain_ ? chain_->CanJoin() : now >= not_before_) Join(front);
@@ -39,7 +42,7 @@ void Previewer::Join(const Front& front) {
         site_, Chain::Options{.provisional = true,
                               .first = std::max(sealed_before, keep_from - kSkewWindows),
                               .keep_from = keep_from,
-                              .failures = failures_,
+                              .timeouts = timeouts_,
                               .changed = changed_});
   }
   chain_->Join({due});
@@ -47,7 +50,7 @@ void Previewer::Join(const Front& front) {
 
 void Previewer::Record(const Chain::Step& step) {
   changed_();
-  failures_ = 0;
+  failures_ = timeouts_ = 0;
   pacer_.NoteStep(step.settled.windows.end - step.settled.windows.begin, step.join_time);
   wire::Catalog& catalog = site_.catalogs.provisional;
   Extend(catalog, step.settled);

@@ -25,7 +25,8 @@ class Previewer {
   Task changed_;
   Pacer pacer_;
   std::shared_ptr<Chain> chain_;
-  int failures_ = 0;
+  int failures_ = 0;  // In a row, like the next.
+  int timeouts_ = 0;
   Nanos not_before_ = 0;
 };
 

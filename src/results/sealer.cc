@@ -37,6 +37,7 @@ void Sealer::Stop() {
 void Sealer::CheckChain() {
   if (!chain_) return;
   if (chain_->failed()) {
+    timeouts_ += chain_->timed_out();
     not_before_ = site_.loop.Steady() + (kRetryDelay << std::min(++failures_, kMostDoublings));
   }
   const Chain::Position& position = chain_->position();
@@ -48,7 +49,7 @@ void Sealer::CheckChain() {
 }
 
 void Sealer::Seal(const Chain::Step& step) {
-  failures_ = 0;
+  failures_ = timeouts_ = 0;
   wire::Catalog catalog = site_.catalogs.sealed;
   Extend(catalog, step.settled);
   catalog.set_drained(step.after.drained);
@@ -70,7 +71,7 @@ void Sealer::Join(const Front& front) {
   if (!chain_) {
     chain_ = std::make_shared<Chain>(
         site_,
-        Chain::Options{.first = seal.sealed_before(), .failures = failures_, .changed = changed_});
+        Chain::Options{.first = seal.sealed_before(), .timeouts = timeouts_, .changed = changed_});
     chain_seal_ = seal.number();
   }
   chain_->Join(*goal);

@@ -45,7 +45,8 @@ class Sealer {
   std::shared_ptr<Proposal> proposal_;
   wire::Floors wanted_;
   bool litter_ = false;  // Blocks may be stored for the next seal, which will not name them.
-  int failures_ = 0;
+  int failures_ = 0;     // In a row, like the next.
+  int timeouts_ = 0;
   Nanos not_before_ = 0;
 };
 
