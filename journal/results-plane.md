@@ -36,3 +36,10 @@ in a crash loop still has that effect. Moving old eras out of the seal into a st
   bit. The cluster now goes on after 30 s with every member healthy, and the audit shows the hole.
 - **Provisional results in memory.** Ten minutes of summaries are not flat memory. They go unsynced through the same
   store and roll-ups, and are usually deleted before the kernel writes them.
+- **That any failure should double the timeouts.** They double so that a very large step can finish. Quick failures from
+  a full disk raised them to 144 s, and one lost message then stopped sealing for that long: 3 seeds in 10,000.
+- **That gathering would be the cost of `why`.** Over fifteen minutes, about half of the answering node's time went to
+  the `std::map` nodes of 2,800 histograms. With flat maps its CPU per question fell from 62 to 15 ms, though on a machine
+  that was also less busy.
+- **That large steps were what doubles a small node's memory while a backlog drains.** Steps of 5 MB in place of 12 took
+  the peak from about 137 to 117 MB, against 63 without a lag, so they were left at 12.

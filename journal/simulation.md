@@ -1,0 +1,44 @@
+# Simulating whole stitchers
+
+## Design
+
+- **A crash in the middle of a job.** Throwing from the fake disk would unwind through product code that a real power
+  cut never runs. The machine gets a copy of the disk instead, and the dead process finishes its job unheard, on the old one.
+- **The oracle is not a clean cluster.** It is one slicer per host and one partition, with no cluster code, so a bug that
+  also spoils clean runs still shows. Each final window is compared when it is first seen.
+- **Destroying a disk is gated by the product's own status.** The first version worked out for itself whether everything
+  had two copies. Using `repairing` tests the signal that an operator relies on.
+- **Each seed uses only a few kinds of fault,** so that a rare kind gets many turns in some runs.
+
+## What it found
+
+| Seeds | Bug |
+|---|---|
+| 4 in 760 | A read error at start was taken for a torn log, and a lone stitcher gave up acknowledged batches |
+| A scripted case | A collector whose stream never moved was stranded once all its seed stitchers were replaced |
+| 1 in 4,000 | Summaries differed between stitchers when a series was split over two holders |
+| One slow seed | The mend for that made a call for every 4.5 hours since 1970 |
+| 3 in 10,000 | Timeouts grew to minutes after quick failures |
+
+Twice the rig was wrong. It took a drained node that had been cut off, and so ended with "removed", for one that should
+have stayed. And it did not restart a stitcher that ended itself over a damaged checkpoint, as a service manager does.
+
+## What it did not test
+
+The first workloads were meant to leave residues at the seal, through requests that stall for 500 ms. A case that deleted
+every residue still balanced: the stall comes before the call, so all hops end together. Thousands of passing seeds had
+hardly exercised the residue. Hosts' clocks are now skewed by nine tenths of the bound, and a planted bug that drops the
+residue keeps that honest.
+
+So bugs were also planted in the source, one at a time, against 150 seeds:
+
+| Change | Caught by |
+|---|---|
+| Seal without the slower half of the hosts | 150 seeds |
+| No sync of the folder for a new file of results | 4 seeds |
+| Era ids that repeat | A seed, and then an invariant |
+| One copy of results before the seal | 1 seed, as repair hides it within a second. A scripted case now destroys each disk at a seal |
+| No checksum on reading results | No seed. Two scripted cases |
+| No check for a duplicate batch | Nothing: the check of event numbers refuses the batch too. With both gone the run aborts |
+
+Random faults are weak where a fault needs a quiet cluster first, so flipped bits rest mostly on scripted cases.
