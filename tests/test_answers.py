@@ -1,9 +1,11 @@
 """The query commands, the HTTP API, the metrics and the exports, as their users meet them."""
 
 import base64
+import gzip
 import http.client
 import http.server
 import json
+import os
 import re
 import socket
 import ssl
@@ -32,6 +34,20 @@ def stitch(*arguments, code=0):
 
 def lines(*arguments):
     return [json.loads(line) for line in stitch(*arguments, "--json").splitlines()]
+
+
+@pytest.fixture(autouse=True)
+def otel(monkeypatch):
+    """Sets OTEL_EXPORTER_OTLP_* variables, in place of any others."""
+
+    def set_only(**values):
+        for name in [name for name in os.environ if name.startswith("OTEL_EXPORTER_OTLP_")]:
+            monkeypatch.delenv(name)
+        for name, value in values.items():
+            monkeypatch.setenv(f"OTEL_EXPORTER_OTLP_{name}", str(value))
+
+    set_only()
+    return set_only
 
 
 @pytest.fixture(scope="module")
@@ -326,26 +342,79 @@ def test_otlp_spans_are_the_graphs(tools, cluster, requests):
 
 def test_otlp_counts_what_is_refused_and_gives_up_on_the_dead(cluster):
     command = "otlp", "--cluster", cluster.address, "--slower-than=30ms", "--endpoint"
-    with receiver((500, b"")) as (url, taken):
-        assert '"sent":0' in stitch(*command, url, code=1)
-        assert taken == []
+    with receiver((500, b"\x12\x08no quota")) as (url, taken):
+        output = stitch(*command, url, code=1)
+        assert '"sent":0' in output and "no quota" in output and taken == []
     with receiver((200, b"\x0a\x02\x08\x02")) as (url, _):
         assert '"rejected":2' in stitch(*command, url, code=1)
     dead = f"http://{free_address()}"
     assert "takes no spans" in stitch(*command, dead, "--patience=1s", code=1)
 
 
-def test_otlp_checks_the_receivers_certificate(cluster, tmp_path):
+def test_otlp_follows_the_standard_variables(tools, cluster, otel):
+    def send(*flags, **variables):
+        otel(**variables)
+        stitch("otlp", "--cluster", cluster.address, "--slower-than=30ms", *flags)
+        return taken[-1]
+
+    with receiver() as (url, taken):
+        assert send(ENDPOINT=url, TRACES_ENDPOINT="")[0] == "/v1/traces"
+        assert send(ENDPOINT=f"{url}/otlp/")[0] == "/otlp/v1/traces"
+        assert send(ENDPOINT=f"{url}/otlp", TRACES_ENDPOINT=url)[0] == "/"
+        assert send(f"--endpoint={url}/a", TRACES_ENDPOINT=url, PROTOCOL="grpc")[0] == "/a"
+        headers = "Authorization = Basic%20YQ==, X-A=1%2C2,X-B=3"
+        _, got, body = send("--header=X-B=4", ENDPOINT=url, HEADERS=headers, COMPRESSION="gzip")
+        assert (got["Authorization"], got["X-A"], got.get_all("X-B")) == (
+            "Basic YQ==",
+            "1,2",
+            ["4"],
+        )
+        assert got["Content-Encoding"] == "gzip" and gzip.decompress(body) == taken[0][2]
+
+
+def test_otlp_refuses_bad_variables_and_obeys_the_timeout(cluster, otel):
+    command = "otlp", "--cluster", cluster.address, "--slower-than=30ms", "--patience=1ms"
+    assert "give --endpoint" in stitch(*command, code=2)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"https://127.0.0.1:{silent.getsockname()[1]}"
+        for name, value, complaint in (
+            ("PROTOCOL", "grpc", "http/protobuf"),
+            ("TRACES_TIMEOUT", "5s", "TRACES_TIMEOUT"),
+            ("COMPRESSION", "zip", "gzip or none"),
+            ("HEADERS", "secret", "NAME=VALUE"),
+            ("HEADERS", "a=secret%0D%0Ab", "one line"),
+            ("CERTIFICATE", ROOT, "not a file"),
+            ("CERTIFICATE", __file__, "cannot use the certificates"),
+            ("CLIENT_KEY", __file__, "go together"),
+        ):
+            otel(ENDPOINT=url, **{name: value})
+            output = stitch(*command, code=2)
+            assert complaint in output and "secret" not in output
+        otel(ENDPOINT=url, TIMEOUT=50)
+        result = subprocess.run([STITCH, *command], capture_output=True, text=True, timeout=9)
+        assert "timeout" in result.stderr
+
+
+def test_otlp_checks_and_shows_certificates(cluster, tmp_path, otel):
     make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=receiver -keyout key -out cert"
     names = "-addext", "subjectAltName=IP:127.0.0.1"
     subprocess.run([*make.split(), *names], cwd=tmp_path, check=True, capture_output=True)
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(tmp_path / "cert", tmp_path / "key")
+    server_names = set()
+    tls.sni_callback = lambda _socket, name, _context: server_names.add(name)
     with receiver(tls=tls) as (url, taken):
         command = "otlp", "--cluster", cluster.address, "--slower-than=30ms", "--endpoint", url
         assert "verify failed" in stitch(*command, "--patience=1ms", code=1)
         assert taken == []
         assert json.loads(stitch(*command, "--ca-file", tmp_path / "cert"))["sent"] > 0
+        tls.load_verify_locations(cert := tmp_path / "cert")
+        tls.verify_mode = ssl.CERT_REQUIRED
+        otel(CERTIFICATE=cert)
+        assert "takes no spans" in stitch(*command, "--patience=1ms", code=1)
+        otel(CERTIFICATE=cert, CLIENT_CERTIFICATE=cert, CLIENT_KEY=tmp_path / "key")
+        assert json.loads(stitch(*command))["sent"] > 0
+    assert server_names == {None}
 
 
 def test_a_dead_receiver_holds_up_nothing_and_misses_nothing(tools, recordings, requests, tmp_path):

@@ -51,8 +51,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
   command
       .add_option("--endpoint", flags->receiver.url,
                   "The receiver; with no path, /v1/traces is added")
-      ->type_name("URL")
-      ->required();
+      ->type_name("URL");
   command
       .add_option("--header", flags->receiver.headers, "A header to send, such as one with a key")
       ->type_name("NAME=VALUE")
@@ -67,14 +66,16 @@ Command::Run DeclareOtlp(CLI::App& command) {
   AddDurationFlag(command, "--patience", flags->patience,
                   "Without --follow, give up on a receiver that fails for so long");
   command.footer(
+      "The OTEL_EXPORTER_OTLP_* variables fill in what no flag gives.\n\n"
       "Example:\n  stitch otlp --cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint "
       "http://127.0.0.1:4318");
   return [=] {
-    CheckReceiver(flags->receiver);
+    const Receiver receiver = WithStandardVariables(flags->receiver);
+    CheckReceiver(receiver);
     Answerer& answerer = source->Open();
     CatchStopSignals();
-    const ExportCounts counts = ExportOtlp(answerer, source->question(), flags->receiver,
-                                           flags->follow, flags->patience, WaitForStop);
+    const ExportCounts counts = ExportOtlp(answerer, source->question(), receiver, flags->follow,
+                                           flags->patience, WaitForStop);
     fmt::print("{{\"sent\":{},\"rejected\":{}}}\n", counts.sent, counts.rejected);
     return counts.rejected == 0 ? 0 : 1;
   };

@@ -124,6 +124,9 @@ std::string FoldedStacks(Answerer& answerer, Question question) {
     frame("lock ", row.value("lock_name", row["lock"]));
     frame("holder ", row["holder"].is_null() ? Json() : row["holder"]["thread"]);
     frame("", row["thread"]);
+    // A number after a space would be read as a second count, which marks a differential graph.
+    const size_t last = stack.find_last_not_of("0123456789.");
+    if (last + 1 < stack.size() && stack[last] == ' ') stack[last] = '_';
     stacks[stack] += row["ns"].get<Nanos>();
   });
   std::string text;

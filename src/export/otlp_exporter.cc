@@ -12,6 +12,7 @@ namespace stitch {
 namespace {
 
 constexpr size_t kBatchSpans = 4096;
+constexpr size_t kLongestReason = 500;
 constexpr Nanos kFirstBackoff = 250 * kMillisecond;
 constexpr Nanos kLongestBackoff = 30 * kSecond;
 
@@ -63,16 +64,17 @@ class Exporter {
   }
 
   void Count(const PostReply& reply, uint64_t spans) {
-    otlp::ExportResponse response;
-    uint64_t rejected = spans;
-    if (reply.status / 100 == 2) {
-      const bool parsed = response.ParseFromString(reply.body);
-      rejected =
-          parsed ? std::min<uint64_t>(response.partial_success().rejected_spans(), spans) : 0;
+    uint64_t rejected = reply.status / 100 == 2 ? 0 : spans;
+    std::string why;
+    if (otlp::ExportResponse response; rejected == 0 && response.ParseFromString(reply.body)) {
+      rejected = std::min<uint64_t>(response.partial_success().rejected_spans(), spans);
+      why = response.partial_success().error_message();
+    } else if (otlp::Failure failure; rejected > 0 && failure.ParseFromString(reply.body)) {
+      why = failure.message();
     }
-    if (rejected > 0) {
+    if (rejected > 0 || !why.empty()) {
       Log("{} rejected {} spans with status {} {}", receiver_.url, rejected, reply.status,
-          Printable(response.partial_success().error_message()));
+          Printable(why.substr(0, kLongestReason)));
     }
     counts_.sent += spans - rejected;
     counts_.rejected += rejected;

@@ -1,6 +1,9 @@
 #include "export/post.h"
 
 #include <absl/time/clock.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/gzip_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
@@ -22,7 +25,6 @@ using asio::awaitable;
 using asio::use_awaitable;
 using Request = http::request<http::string_body>;
 
-constexpr auto kTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxUrl = 2000;
 
 struct Url {
@@ -45,7 +47,7 @@ Url ParseUrl(const std::string& text) {
           parts[5].matched ? parts[5].str()
           : tls            ? "443"
                            : "80",
-          parts[6].length() > 1 ? parts[6].str() : "/v1/traces"};
+          parts[6].matched ? parts[6].str() : "/"};
 }
 
 // Seconds, or a date.
@@ -57,6 +59,26 @@ Nanos RetryAfter(const std::string& text) {
   absl::Time time;
   if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", text, &time, nullptr)) return 0;
   return absl::ToInt64Nanoseconds(time - absl::Now());
+}
+
+std::string Gzipped(const std::string& plain) {
+  namespace io = google::protobuf::io;
+  std::string packed;
+  io::StringOutputStream sink(&packed);
+  io::GzipOutputStream gzip(&sink);
+  io::CodedOutputStream(&gzip).WriteString(plain);
+  gzip.Close();
+  return packed;
+}
+
+asio::ssl::context TlsContext(const Receiver& receiver) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  receiver.ca_file.empty() ? context.set_default_verify_paths()
+                           : context.load_verify_file(receiver.ca_file);
+  if (receiver.key_file.empty()) return context;
+  context.use_certificate_chain_file(receiver.certificate_file);
+  context.use_private_key_file(receiver.key_file, asio::ssl::context::pem);
+  return context;
 }
 
 awaitable<PostReply> Exchange(auto& stream, const Request& request) {
@@ -72,17 +94,18 @@ awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Reques
   const auto executor = co_await asio::this_coro::executor;
   asio::ip::tcp::resolver resolver(executor);
   beast::tcp_stream stream(executor);
-  stream.expires_after(kTimeout);
+  if (receiver.timeout > 0) stream.expires_after(std::chrono::nanoseconds(receiver.timeout));
   co_await stream.async_connect(resolver.resolve(url.host, url.port), use_awaitable);
   if (!url.tls) co_return co_await Exchange(stream, request);
 
-  asio::ssl::context context(asio::ssl::context::tls_client);
-  receiver.ca_file.empty() ? context.set_default_verify_paths()
-                           : context.load_verify_file(receiver.ca_file);
+  asio::ssl::context context = TlsContext(receiver);
   beast::ssl_stream<beast::tcp_stream> secure(std::move(stream), context);
   secure.set_verify_mode(asio::ssl::verify_peer);
   secure.set_verify_callback(asio::ssl::host_name_verification(url.host));
-  SSL_set_tlsext_host_name(secure.native_handle(), url.host.c_str());
+  // TLS allows no address as the server's name.
+  boost::system::error_code is_name;
+  asio::ip::make_address(url.host, is_name);
+  if (is_name) SSL_set_tlsext_host_name(secure.native_handle(), url.host.c_str());
   co_await secure.async_handshake(asio::ssl::stream_base::client, use_awaitable);
   co_return co_await Exchange(secure, request);
 }
@@ -90,9 +113,13 @@ awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Reques
 }  // namespace
 
 void CheckReceiver(const Receiver& receiver) {
-  ParseUrl(receiver.url);
+  try {
+    if (ParseUrl(receiver.url).tls) TlsContext(receiver);
+  } catch (const boost::system::system_error& error) {
+    throw UsageError("cannot use the certificates: {}", error.what());
+  }
   for (const std::string& header : receiver.headers) {
-    if (header.find('=') == std::string::npos ||
+    if (header.find('=') == std::string::npos || header.starts_with('=') ||
         header.find_first_of("\r\n") != std::string::npos) {
       throw UsageError("a header must be NAME=VALUE, on one line");
     }
@@ -101,7 +128,8 @@ void CheckReceiver(const Receiver& receiver) {
 
 PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
   const Url url = ParseUrl(receiver.url);
-  Request request(http::verb::post, url.path, 11, body);
+  Request request(http::verb::post, url.path, 11, receiver.gzip ? Gzipped(body) : body);
+  if (receiver.gzip) request.set(http::field::content_encoding, "gzip");
   request.set(http::field::host, url.authority);
   request.set(http::field::content_type, "application/x-protobuf");
   request.set(http::field::user_agent, "stitch");

@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <openssl/crypto.h>
 
-#include <charconv>
 #include <fstream>
 #include <ranges>
 
@@ -40,23 +39,6 @@ bool IsOwnName(std::string host) {
   host = host.substr(0, host.find(':'));
   in_addr ipv4{};
   return host.empty() || host == "localhost" || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
-}
-
-// A plus stays a plus: it is likelier a time zone's sign than a space.
-std::string Unescape(std::string_view text) {
-  std::string plain;
-  for (size_t i = 0; i < text.size(); ++i) {
-    auto byte = static_cast<uint8_t>(text[i]);
-    if (byte == '%') {
-      const std::string_view digits = text.substr(i + 1, 2);
-      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
-        throw UsageError("the URL has a bad escape: %{}", Printable(digits));
-      }
-      i += 2;
-    }
-    plain += static_cast<char>(byte);
-  }
-  return plain;
 }
 
 std::string_view PathOf(std::string_view target) { return target.substr(0, target.find('?')); }

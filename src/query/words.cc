@@ -10,6 +10,8 @@
 #include <cmath>
 #include <map>
 
+#include "base/error.h"
+
 namespace stitch {
 namespace {
 
@@ -54,6 +56,22 @@ std::string Printable(std::string_view name) {
     name.remove_prefix(std::max<size_t>(length, 1));
   }
   return text;
+}
+
+std::string Unescape(std::string_view text) {
+  std::string plain;
+  for (size_t i = 0; i < text.size(); ++i) {
+    auto byte = static_cast<uint8_t>(text[i]);
+    if (byte == '%') {
+      const std::string_view digits = text.substr(i + 1, 2);
+      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+        throw UsageError("%{} is a bad escape", Printable(digits));
+      }
+      i += 2;
+    }
+    plain += static_cast<char>(byte);
+  }
+  return plain;
 }
 
 std::string DurationText(Nanos duration) {
