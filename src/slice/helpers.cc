@@ -1,5 +1,7 @@
 #include "slice/helpers.h"
 
+#include <span>
+
 #include "slice/inputs.h"
 
 namespace stitch::slice {
@@ -7,6 +9,11 @@ namespace {
 
 constexpr Nanos kRoleLasts = 10 * kSecond;
 constexpr size_t kMaxMoves = 16;
+
+// As many of the process's open requests as are worth comparing.
+std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
+  return std::span(process.serving).first(std::min<size_t>(process.serving.size(), 64));
+}
 
 size_t CountHelperCalls(const Host& host, const Job& job) {
   size_t count = job.task ? job.calls.size() : 0;
@@ -28,7 +35,7 @@ Job* FindTask(const Host& host, const Job& job, const Test& test) {
 // Whether the thread that read the request has stayed with it, which a dispatcher does not.
 bool HasOwnThread(Host& host, const OpenHop& hop) {
   const Thread* reader = host.threads.Find(hop.reader);
-  return reader != nullptr && reader->serving == 1 && reader->inbox == 0 &&
+  return reader != nullptr && !reader->juggles && reader->serving == 1 && reader->inbox == 0 &&
          (reader->replies || reader->resumed == 0);
 }
 

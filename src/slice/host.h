@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
-#include <span>
+
 #include <vector>
 
 #include "graph/ledger.h"
@@ -181,11 +181,6 @@ struct Process {
 inline constexpr int kMovesToMigrate = 48;
 // Whether its requests move between threads unseen.
 inline bool Migrates(const Process& process) { return process.moves >= kMovesToMigrate; }
-
-// As many of its open requests as are worth comparing.
-inline std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
-  return std::span(process.serving).first(std::min<size_t>(process.serving.size(), 64));
-}
 
 struct Interval {
   Nanos begin = 0;

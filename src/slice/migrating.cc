@@ -1,6 +1,7 @@
 #include "slice/migrating.h"
 
 #include <algorithm>
+#include <span>
 
 #include "slice/inputs.h"
 
@@ -8,6 +9,7 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxCallsTraded = 16;
+constexpr size_t kNeighbours = 64;
 constexpr Nanos kJustRead = 500 * kMicrosecond;
 
 struct Standing {
@@ -27,6 +29,13 @@ Standing StandingOf(const Host& host, const OpenHop& hop) {
   return standing;
 }
 
+// The open requests that were read at about the same time, and so may have been mixed up with it.
+std::span<const Ref<OpenHop>> NeighboursOf(const Process& process, const OpenHop& hop) {
+  const size_t index = std::ranges::find(process.serving, hop.self) - process.serving.begin();
+  const auto later = std::span(process.serving).subspan(index - std::min(index, kNeighbours / 2));
+  return later.first(std::min(later.size(), kNeighbours));
+}
+
 // How well the job would do as a part of a hop that is being answered.
 int Fitness(const Host& host, const Habits& habits, const Job& job, const OpenHop& hop) {
   if (job.calls.empty() || job.waiting > 0 || !BeganAfter(host, job, hop)) return 0;
@@ -37,7 +46,7 @@ int Fitness(const Host& host, const Habits& habits, const Job& job, const OpenHo
 Job* FindBetter(const Host& host, const Process& process, const OpenHop& hop, const Job* job) {
   Job* best = nullptr;
   int best_fitness = job != nullptr ? Fitness(host, process.habits, *job, hop) : 0;
-  for (const Ref<OpenHop> ref : OldestServing(process)) {
+  for (const Ref<OpenHop> ref : NeighboursOf(process, hop)) {
     const OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop || (job != nullptr && !BeganAfter(host, *job, other))) continue;
     for (const Ref<Job> child : host.jobs.Find(other.job)->children) {
@@ -67,10 +76,15 @@ Job* DealCall(Host& host, Thread& thread, Process& process) {
   const OpenHop* best = nullptr;
   Standing chosen;
   std::tuple<int, Nanos> best_rank;
-  for (const Ref<OpenHop> ref : OldestServing(process)) {
-    const OpenHop& hop = *host.hops.Find(ref);
+  // Those that are owed a call are mostly the newest, so the search ends soon after the last of
+  // them.
+  size_t satisfied = 0;
+  for (auto ref = process.serving.rbegin();
+       ref != process.serving.rend() && satisfied < kNeighbours; ++ref) {
+    const OpenHop& hop = *host.hops.Find(*ref);
     const Standing standing = StandingOf(host, hop);
     const bool owed = standing.calls < std::max<size_t>(habits.calls.Rounded(), 1);
+    satisfied += owed ? 0 : 1;
     const bool able =
         standing.waiting == 0 || habits.rhythm.OddsOfFanOut(standing.calls) != Odds::kRemote;
     const bool next = &hop == own && standing.waiting == 0;

@@ -67,7 +67,8 @@ void EndEarlierCalls(Host& host, Socket& socket) {
     const Job* job = LiveJob(host, call->job);
     if (job == nullptr || call->call.start <= host.last_gap) return true;
     if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
-    if (socket.has_read) {
+    // An answer that has arrived, though nobody has read it yet, shows no overlap.
+    if (socket.has_read && socket.arrivals.empty()) {
       call->shared = true;
       socket.overlapped = host.now;
     }
@@ -154,7 +155,13 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
   for (const Ref<OpenCall> ref : socket.calls) {
     OpenCall* call = host.calls.Find(ref);
     if (call == nullptr) continue;
-    if (call->shared && (call->call.start > arrived.last || !LiveJob(host, call->job))) continue;
+    if (call->shared && !LiveJob(host, call->job)) continue;
+    // With several calls listed, the answer is for none made since it came, and for no plain call
+    // twice.
+    const bool several = call->shared || socket.calls.size() > 1;
+    if (several && (call->call.start > arrived.last ||
+                    (!call->shared && call->call.answered && ref != socket.calls.back())))
+      continue;
     Job& job = *host.jobs.Find(call->job);
     EndWait(host, *call, arrived.last);
     call->call.answered = true;
@@ -162,7 +169,8 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
 
     if (oldest == nullptr) {
       oldest = &job;
-      NoteAnswer(host.processes[thread.info.process], thread, call->thread != thread.id);
+      NoteAnswer(host.processes[thread.info.process], thread,
+                 call->thread != thread.id && !call->shared);
       job.events += std::exchange(socket.events, {});
       MarkInput(host, thread, job, thread.entered);
     }
