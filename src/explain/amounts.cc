@@ -18,6 +18,12 @@ double Total(const Amounts& amounts) {
   return total;
 }
 
+double Sum(const Items& items) {
+  double sum = 0;
+  for (const auto* item : items) sum += item->second.ns;
+  return sum;
+}
+
 void KeepGains(Amounts& amounts) {
   struct Sums {
     double net = 0;

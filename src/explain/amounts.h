@@ -24,6 +24,10 @@ void AddBand(const Profile::Band& band, double weight, Amounts& amounts);
 
 double Total(const Amounts& amounts);
 
+// Some of the entries of an Amounts, which must outlive them.
+using Items = std::vector<const Amounts::value_type*>;
+double Sum(const Items& items);
+
 // Leaves only owners that gained. What an owner lost is taken from those of its tier and kind that
 // gained, since the same time may be under a thread in one period and under its tier in the other.
 void KeepGains(Amounts& amounts);

@@ -159,8 +159,8 @@ class Chains {
 
   // A queue multiplies whatever it is handed. The release of a backlog slows everything a little,
   // so only the tiers and kinds that lead the excess take part.
-  std::vector<const Amounts::value_type*> Occupants(const Owner& wait) const {
-    std::vector<const Amounts::value_type*> occupants;
+  Items Occupants(const Owner& wait) const {
+    Items occupants;
     std::map<Group, double> groups;
     for (const auto& entry : excess_) {
       if (!MayCause(wait, entry.first)) continue;
@@ -179,12 +179,41 @@ class Chains {
     return occupants;
   }
 
+  // A pause of a whole process shows directly only in the few requests that were in hand. Their sum
+  // is small beside the queue, but each waited about as long as those in it.
+  Items Pauses(const Owner& wait) const {
+    Items pauses;
+    if (wait.kind != Kind::kQueue || wait.doing != Kind::kWait) return pauses;
+    for (const auto& entry : excess_) {
+      const auto& [owner, amount] = entry;
+      if (IsSync(owner.kind) && IsLocal(wait, owner) && owner.host == wait.host &&
+          !owner.holder.empty() && !workers_.contains({owner.host, owner.holder_tid}) &&
+          std::ranges::any_of(amount.examples, [&](const Example& example) {
+            return example.ns >= comparison_.slow / 2;
+          })) {
+        pauses.push_back(&entry);
+      }
+    }
+    return pauses;
+  }
+
   void PassOn(const Owner& wait, Amounts& rise) const {
-    const auto occupants = Occupants(wait);
-    double excess = 0;
-    for (const auto* occupant : occupants) excess += occupant->second.ns;
-    const double part = Explained(wait, excess);
-    if (part == 0 || !Accounts(wait, excess)) return;
+    const Items occupants = Occupants(wait);
+    const Items pauses = Pauses(wait);
+    if (!pauses.empty() && Sum(pauses) >= kLeading * Sum(occupants)) {
+      Items all = occupants;
+      for (const auto* pause : pauses) {
+        if (std::ranges::find(occupants, pause) == occupants.end()) all.push_back(pause);
+      }
+      Hand(wait, 1, all, rise);
+    } else if (Accounts(wait, Sum(occupants))) {
+      Hand(wait, Explained(wait, Sum(occupants)), occupants, rise);
+    }
+  }
+
+  static void Hand(const Owner& wait, double part, const Items& occupants, Amounts& rise) {
+    if (part == 0) return;
+    const double excess = Sum(occupants);
     const Amount moved = Take(wait, part, rise);
     for (const auto* occupant : occupants) {
       Amount& cause = rise[occupant->first];

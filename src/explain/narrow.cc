@@ -7,8 +7,7 @@
 namespace stitch {
 namespace {
 
-using Item = const Amounts::value_type*;
-using Items = std::vector<Item>;
+using Item = Items::value_type;
 
 constexpr double kNearlyAll = 0.8;
 constexpr double kMost = 0.5;
@@ -16,12 +15,6 @@ constexpr double kOwnLock = 0.3;
 constexpr double kTimesPeers = 3;
 constexpr size_t kMaxStandouts = 3;
 constexpr size_t kMaxExamples = 3;
-
-double Sum(const Items& items) {
-  double sum = 0;
-  for (const Item item : items) sum += item->second.ns;
-  return sum;
-}
 
 // The values of `key`, heaviest first, without the one that means "unknown".
 template <typename Key>

@@ -75,13 +75,15 @@ double Rate(const Period& period, const Verdict::Side& side) {
 }
 
 // When a stall ends, all that it held up runs at once and contends with itself. So a small rise in
-// the wait for a CPU or a worker on the stalled host, behind no one thread, belongs to the stall.
+// the wait for a CPU or a worker on the stalled host belongs to the stall, unless it is behind one
+// thread that had no part in it.
 bool IsAftermath(const Cause& cause, const Cause& stall) {
   const Owner& owner = cause.owner;
   const bool peers = owner.holder.empty() || (owner.holder_tid == 0 && owner.holder_pid != 0 &&
                                               owner.holder_pid == stall.owner.pid);
+  const bool itself = owner.holder_tid != 0 && owner.holder_tid == stall.owner.tid;
   return (owner.kind == Kind::kRunqueue || owner.kind == Kind::kQueue) &&
-         owner.kind != stall.owner.kind && peers && cause.ns <= stall.ns / 4;
+         owner.kind != stall.owner.kind && (peers || itself) && cause.ns <= stall.ns / 4;
 }
 
 // A request that holds a lock for long is slow itself, for the same reason as those that wait.

@@ -99,6 +99,37 @@ TEST(Why, KeepsAPauseFromThePeerThatItsBacklogCrowds) {
   EXPECT_GT(why.Causes().at(0).share, 0.9);
 }
 
+TEST(Why, LeadsAQueueToThePauseThatFewRequestsSawDirectly) {
+  for (const Kind kind : {Kind::kLock, Kind::kWait}) {
+    int count = 0;
+    const auto trouble = [&](Nanos now, Request& request) {
+      const Nanos left = 50 * kMillisecond - now % kSecond;
+      if (left <= 0) return;
+      const Segment queued{.duration = left, .kind = Kind::kQueue, .doing = Kind::kWait};
+      const Segment direct{.duration = left, .kind = kind, .holder = 1, .doing = Kind::kCpu};
+      Workload::Spend(request, 1, ++count % 100 == 0 ? direct : queued);
+    };
+    const Why why({.orders = 1}, {.orders = 1, .workers = 128, .trouble = trouble});
+    const Cause cause = why.Causes().at(0);
+    EXPECT_THAT(cause, Blames(kind, "order", "order-0"));
+    EXPECT_EQ(cause.owner.holder, "compactor");
+    EXPECT_GT(cause.share, 0.9);
+  }
+}
+
+TEST(Why, CountsTheBacklogOfAStalledThreadWithItsStall) {
+  const auto trouble = [](Nanos now, Request& request) {
+    if (now % kSecond > 50 * kMillisecond) return;
+    Workload::Spend(request, 0, {50 * kMillisecond, Kind::kCpu, 0});
+    Workload::Spend(
+        request, 0,
+        {.duration = 9 * kMillisecond, .kind = Kind::kQueue, .holder = 0, .doing = Kind::kWait});
+  };
+  const Why why({}, {.workers = 128, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kCpu, "gateway", "gateway-0"));
+  EXPECT_GT(why.Causes().at(0).share, 0.95);
+}
+
 TEST(Why, FindsOneHostAmongAThousand) {
   Workload fleet{.orders = 300, .ledgers = 700, .rate = 20'000};
   Workload incident = fleet;
