@@ -49,6 +49,7 @@ void Checker::Watch(Nanos duration) {
   for (const Nanos end = rig_.now() + duration; rig_.now() < end;) {
     rig_.world.RunFor(std::min(rig_.world.Between(0, 2 * kLookPeriod), end - rig_.now()));
     CheckLimits();
+    CheckNoStitcherGaveUp();
     const Rig::Server* home = rig_.AnyReady();
     if (home == nullptr) continue;
     try {
@@ -132,6 +133,7 @@ void Checker::Conclude(Nanos limit) {
       Watch(kSecond);
     }
   }
+  CheckNoStitcherGaveUp();
   Require(!summary.empty(), "no stitcher is left");
 }
 
@@ -162,6 +164,13 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
   }
   Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
   Require(RequestsIn(results.Summarize(kAllTime)) == requests, "the summary lacks requests");
+}
+
+void Checker::CheckNoStitcherGaveUp() const {
+  for (const Rig::Server& server : rig_.servers) {
+    Require(server.stopped.empty(), "{} ended itself: {}", server.machine.address(),
+            server.stopped);
+  }
 }
 
 void Checker::CheckLimits() const {

@@ -36,6 +36,7 @@ class Checker {
   void CheckEventsAreCountedOnce(const Audit& audit) const;
   void CheckEventsHaveOneOwner(Results& results, const Audit& audit) const;
   void CheckLimits() const;
+  void CheckNoStitcherGaveUp() const;
 
   Rig& rig_;
   std::map<Window, uint64_t> digests_;  // Of final windows, as first seen.

@@ -167,6 +167,7 @@ void Nemesis::SlowDisk() {
 
 void Nemesis::FailDisk() {
   Rig::Server& victim = Victim();
+  victim.disk_harmed = true;
   Log("makes the disk of {} fail", victim.machine.address());
   victim.machine.disk().faults.error = world_.Chance(0.5) ? 0.05 : 0.5;
   UndoLater([this, &victim] {
@@ -177,6 +178,7 @@ void Nemesis::FailDisk() {
 
 void Nemesis::FillDisk() {
   Rig::Server& victim = Victim();
+  victim.disk_harmed = true;
   Log("fills the disk of {}", victim.machine.address());
   sim::FakeDisk& disk = victim.machine.disk();
   disk.faults.capacity = disk.UsedBytes() + world_.Between(0, 20'000);
@@ -218,6 +220,7 @@ void Nemesis::RollBack() {
 void Nemesis::FlipBit() {
   WhenWhole([this] {
     Rig::Server& victim = Victim();
+    victim.disk_harmed = true;
     damaged_ = true;
     for (int64_t left = world_.Between(1, 8); left > 0; --left) {
       Log("flips a bit on {} in {}", victim.machine.address(), victim.machine.disk().FlipBit());

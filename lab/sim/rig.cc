@@ -11,6 +11,11 @@ namespace {
 constexpr Nanos kYear = 365 * 24 * 3600 * kSecond;
 constexpr Nanos kStartLimit = 60 * kSecond;
 
+bool BlamesDisk(std::string_view message) {
+  constexpr std::array kWords = {"Input/output error", "No space left", "damaged"};
+  return std::ranges::any_of(kWords, [&](auto word) { return message.find(word) != message.npos; });
+}
+
 }  // namespace
 
 Rig::Rig(const Options& options)
@@ -52,10 +57,12 @@ Rig::Server& Rig::AddServer() {
     Log("stops: {}", message);
     // One that was cut off while it drained learns only that it is no member.
     server.gone = !failed || (server.draining && message.find("removed") != std::string::npos);
-    if (failed) server.stopped = message;
     server.machine.Kill();
-    world.After(kSecond, [this, &server] {
-      if (options_.supervised && !server.gone && !server.machine.up()) server.machine.Restart();
+    if (server.gone) return;
+    if (!server.disk_harmed || !BlamesDisk(message)) return void(server.stopped = message);
+    // As a service manager would.
+    world.After(kSecond, [&server] {
+      if (!server.gone && !server.machine.up()) server.machine.Restart();
     });
   };
   options_.prepare(server.machine);

@@ -31,8 +31,7 @@ class Rig {
     uint64_t seed = 1;
     int nodes = 3;
     Nanos duration = 15 * kSecond;
-    bool replay = false;      // The streams are a year old, and are sent as fast as they are taken.
-    bool supervised = false;  // A stitcher that ends itself with a failure is started again.
+    bool replay = false;  // The streams are a year old, and are sent as fast as they are taken.
     NodeOptions node;
     std::function<void(sim::Machine&)> prepare = [](sim::Machine&) {};  // Each stitcher's machine.
   };
@@ -42,8 +41,9 @@ class Rig {
 
     sim::Machine& machine;
     bool draining = false;
-    bool gone = false;    // It left the cluster.
-    std::string stopped;  // Why it last ended itself with a failure.
+    bool disk_harmed = false;  // It was made to fail, filled or damaged.
+    bool gone = false;         // It left the cluster.
+    std::string stopped;       // Why it ended itself, if no fault of its disk explains that.
   };
   struct Host {
     Shipper& shipper() const { return machine.program<Shipper>(); }

@@ -126,7 +126,7 @@ TEST(Scenario, ARolledBackEtcdStopsEveryStitcher) {
     checker.Watch(8 * kSecond);
     rig.world.etcd = old;
     for (int restarts = 0; restarts < 2; ++restarts) {
-      checker.Watch(5 * kSecond);
+      rig.world.RunFor(5 * kSecond);
       for (Rig::Server& server : rig.servers) {
         EXPECT_FALSE(server.machine.up());
         EXPECT_NE(std::exchange(server.stopped, ""), "");

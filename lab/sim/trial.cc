@@ -24,7 +24,6 @@ Rig::Options DrawOptions(uint64_t seed) {
   sim::Scheduler dice(~seed);
   constexpr std::array kNodes = {1, 2, 3, 3, 3, 3, 4, 5};
   Rig::Options options{.seed = seed, .nodes = kNodes[dice.Random() % kNodes.size()]};
-  options.supervised = true;
   options.replay = dice.Chance(0.15);
   // Little memory makes records spill, and steps short.
   if (dice.Chance(0.3)) options.node.memory = 1 << 20;

@@ -9,7 +9,8 @@ constexpr Nanos kSamplePeriod = 50 * kMillisecond;
 // How long a window waits for the rest once most hosts have passed it, and once any has.
 constexpr Nanos kWaitAfterMajority = 500 * kMillisecond;
 constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
-// The slowest host is late if it needs this much longer than the lookahead to follow the middle one.
+// The slowest host is late if it needs this much longer than the lookahead to follow the middle
+// one.
 constexpr Nanos kLate = 400 * kMillisecond;
 constexpr Nanos kSealStuck = 1000 * kMillisecond;
 constexpr Nanos kBacklog = 2 * kSecond;
@@ -72,7 +73,8 @@ void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {
   const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
-  if (samples_.empty() || samples_.back().time >= wanted_until_ || (!live && !Stalled())) return from;
+  if (samples_.empty() || samples_.back().time >= wanted_until_ || (!live && !Stalled()))
+    return from;
   const auto punctual = std::ranges::lower_bound(front.passed, from);
   Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
   if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);

@@ -201,8 +201,7 @@ void Worker::Round(const wire::RoundRequest& request, const Network::Respond& re
 void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
                   std::function<void(const Replies<wire::Status>&)> done) {
   const auto written = std::make_shared<std::pair<Letters, uint64_t>>();
-  auto work = [this, written, write = std::move(write),
-               compress = gauge_.slow()] {
+  auto work = [this, written, write = std::move(write), compress = gauge_.slow()] {
     auto& [letters, bytes] = *written;
     letters = write();
     for (auto& [address, letter] : letters) {
