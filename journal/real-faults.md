@@ -31,3 +31,5 @@ The rounds that had failed passed with the same seeds afterwards, as did 350 fau
   reports the lag of the most punctual host beside its times.
 - The first run with a host 10 minutes behind had no fresh answer in over 1% of its samples, and did not record when. Two later runs,
   on later code, had no answer older than 2.2 s. The cause is not known. The case now lists the seconds at which answers were stale.
+- The short test once found `audit` differing from `--input`, with the same windows. It had compared as soon as no event was open, which
+  is half a second before the last, empty window is sealed and `caught_up` turns true. It now waits for both, and compares as before.

@@ -132,13 +132,13 @@ class Cluster:
         return [json.loads(line) for line in output.splitlines()]
 
     def settle(self, timeout: float = 120) -> Any:
-        """Waits until no event is open, which needs every stream closed. Returns the audit."""
+        """Waits until all is final, which needs every stream closed. Returns the audit."""
 
         def settled() -> Any:
             try:
                 audit = self.json("audit")
             except RuntimeError:
                 return None
-            return audit if audit["open"] == 0 else None
+            return audit if audit["open"] == 0 and audit["caught_up"] else None
 
         return wait_until(settled, "every event to be settled", timeout)

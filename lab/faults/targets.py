@@ -43,7 +43,7 @@ def time_failover(victim: Member, survivor: Member, stop: int) -> Row:
         seen = status(survivor)
         progress = [host["progress_ns"] / 1e9 for host in seen["hosts"]] if seen else [0]
         load_lags.append(time.time() - max(progress) if seen else 0)
-        return min(progress) > stopped
+        return bool(min(progress) > stopped)
 
     def answers_are_fresh() -> bool:
         return newest_answer(survivor) > max(stopped + 0.5, time.time() - 2)
