@@ -30,7 +30,3 @@ foreach(part ${parts})
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
-
-if(NOT STITCH_SANITIZE)
-  include(cmake/profile.cmake)
-endif()
