@@ -19,6 +19,10 @@ void Become(Thread& thread, Nanos time, const Activity& activity) {
   thread.timeline.Append(time, activity);
 }
 
+uint16_t SyncOf(const Thread& thread) {
+  return thread.op == Op::kSync ? thread.syscall : Segment::kNoSyscall;
+}
+
 bool Asleep(State state) { return state >= State::kDisk; }
 
 State SleepInIo(Host& host, const Thread& thread) {
@@ -208,8 +212,9 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
     if (forgotten) holders.Append(begin, {.other = holder.id});
     for (ptrdiff_t index = first; index <= last; ++index) {
       const Activity& doing = history[index].activity;
+      const Nanos length = (index < last ? history[index + 1].start : time) - history[index].start;
       holders.Append(std::max(begin, history[index].start),
-                     {holder.id, 0, doing.syscall, doing.state});
+                     {holder.id, 0, doing.syscall, AsHolder(doing, length)});
     }
     holders.Append(time, {});
   };
@@ -222,6 +227,10 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
 void NoteRunning(Thread& thread, Nanos time) {
   if (!thread.timeline.empty()) thread.timeline.back().activity = {};
   Become(thread, time, {.state = State::kRunning});
+}
+
+void NoteSync(Thread& thread, Nanos time, uint16_t syscall) {
+  Become(thread, time, {0, thread.timeline.back().activity.object, syscall, State::kRunning});
 }
 
 void NoteBirth(Thread& child, Thread& parent, Nanos time) {
@@ -259,7 +268,7 @@ void SwitchIn(Thread& thread, const Event& event) {
     thread.woken = thread.dispatched = event.time;
   }
   thread.early_waker = 0;
-  Become(thread, event.time, {.object = event.object, .state = State::kRunning});
+  Become(thread, event.time, {0, event.object, SyncOf(thread), State::kRunning});
 }
 
 bool Wake(Host& host, Thread* waker, Thread& thread) {
@@ -275,7 +284,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
     if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
   }
   thread.woken = host.now;
-  Become(thread, host.now, {.state = State::kWoken});
+  Become(thread, host.now, {.syscall = SyncOf(thread), .state = State::kWoken});
   return caused;
 }
 

@@ -12,6 +12,9 @@ void NoteBirth(Thread& child, Thread& parent, Nanos time);
 void SwitchOut(Host& host, Thread& thread, const Event& event);
 void SwitchIn(Thread& thread, const Event& event);
 
+// The thread enters or leaves a sync. Its spans in between bear the call's number.
+void NoteSync(Thread& thread, Nanos time, uint16_t syscall);
+
 // `waker` is null for an interrupt. Returns whether that thread's own action ended a sleep.
 bool Wake(Host& host, Thread* waker, Thread& thread);
 

@@ -132,7 +132,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       }
       Owner held = owner;
       held.holder = holder->id == thread_ ? 0 : holder->id;
-      held.doing = KindOf(doing.state);
+      held.doing = KindOf(AsHolder(doing, to - from));
       held.syscall = doing.syscall;
       Add(from, to, held);
       end = from;

@@ -36,6 +36,14 @@ TEST_F(Holders, TheLongHolderIsBlamedRatherThanTheLastWaker) {
   EXPECT_EQ(hop.locks[Longest(hop).lock].address, lock * 64);
 }
 
+TEST_F(Holders, AFastSyncIsAllDisk) {
+  trace.Lock(waiter, lock).Enter(slow, Op::kSync).At(60).Off(slow, Off::kDisk).At(70).Wake(slow);
+  trace.At(90).On(slow).At(110).Exit(slow).Signal(slow, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Longest(hop).duration, 100 * kUnit);
+  EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
+}
+
 TEST_F(Holders, RepeatedSleepsAreOneWait) {
   trace.Lock(waiter, lock).At(100).Signal(quick, lock, waiter).At(105).Lock(waiter, lock);
   trace.At(300).Signal(slow, lock, waiter);

@@ -97,6 +97,8 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
   CollectTree(host_, root, tree_);
   const Process& process = host_.processes[open.process];
   if (process.uses_uring || Migrates(process)) hop_.flags |= kHopUnsplit;
+  const Thread* reader = host_.threads.Find(open.reader);
+  const bool on_loop = reader != nullptr && reader->juggles;
   for (const Job* job : tree_) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
@@ -106,7 +108,8 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
     for (const Ref<OpenCall> ref : job->calls) {
       const OpenCall& made = *host_.calls.Find(ref);
       Call call = made.call;
-      if (call.start < open.read) continue;
+      // What a loop does after a reply is as likely to be its own business.
+      if (call.start < open.read || (on_loop && call.start > work_.end)) continue;
       if (call.end == 0) call.end = std::max(call.start, work_.end);
       if (call.size == 0 && (call.end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;

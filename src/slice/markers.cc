@@ -76,6 +76,8 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     EnterWrite(host, thread, event);
   } else if constexpr (op == Op::kPoll) {
     MarkPause(host, thread, event.time);
+  } else if constexpr (op == Op::kSync) {
+    NoteSync(thread, event.time, event.syscall);
   } else if constexpr (op == Op::kUring) {
     Process& process = host.processes[thread.info.process];
     process.uses_uring = true;
@@ -117,6 +119,8 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     if (file != nullptr && (op == Op::kFileLock || file->futex.acquirer == thread.id)) {
       file->futex.acquirer = op == Op::kFileLock ? thread.id : 0;
     }
+  } else if constexpr (op == Op::kSync) {
+    NoteSync(thread, event.time, Segment::kNoSyscall);
   } else if constexpr (op == Op::kAccept) {
     if (thread.slept) {
       MarkPause(host, thread, thread.entered);

@@ -50,6 +50,14 @@ struct Span {
 // What a thread in this state is spending its time on.
 Kind KindOf(State state);
 
+// What a holder is said to be doing. A fast sync is many short sleeps, wakes and runs, all for the
+// disk.
+inline State AsHolder(const Activity& activity, Nanos length) {
+  const bool awake = activity.state == State::kRunning ||
+                     (activity.state == State::kWoken && length < kMillisecond);
+  return awake && activity.syscall != Segment::kNoSyscall ? State::kDisk : activity.state;
+}
+
 class Timeline {
  public:
   static constexpr size_t kFewestSpans = 64;  // Coarsen needs more than this.
