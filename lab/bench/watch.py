@@ -23,7 +23,7 @@ def time_windows(source: Source, seconds: float) -> Json:
     while time.time() < begun + seconds:
         time.sleep(0.1)
         try:
-            windows = source.lines("windows", "--range=-60s..now")
+            windows = source.lines("windows", "--range=-30s..now")
         except RuntimeError:
             failures += 1
             continue
