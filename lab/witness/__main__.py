@@ -1,0 +1,71 @@
+"""python3 -m lab.witness --seed 1. See docs/independent-check.md."""
+
+import argparse
+import multiprocessing
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from lab.witness import rounds
+from lab.witness.checks import violations
+from lab.witness.history import Entry, of_kind, read
+
+SHOWN = 4
+
+
+def describe(history: list[Entry]) -> str:
+    """What the run met, so that a pass can be weighed."""
+    faults = Counter(kind for entry in of_kind(history, "fault") for kind in entry["faults"])
+    statuses = [entry["answer"] for entry in of_kind(history, "status")]
+    facts = {
+        "faults": faults.total(),
+        "skipped": len(of_kind(history, "skipped")),
+        "answers": sum("answer" in entry for entry in history),
+        "refusals": len(of_kind(history, "refusal")),
+        "events": max((status["acknowledged"] for status in statuses), default=0),
+        "lost": sum(entry["lost"] for entry in of_kind(history, "collector")),
+        "disk_full": sum(any(node["disk_full"] for node in s["nodes"]) for s in statuses),
+    }
+    return ", ".join(f"{count:,} {name}" for name, count in facts.items())
+
+
+def judge(path: Path) -> bool:
+    history = read(path)
+    found = violations(history)
+    print(f"{'FAILED' if found else 'passed'} {history[0]['name']}: {describe(history)}")
+    for check, cases in found.items():
+        print(f"  {check}: {len(cases)}", *(case[:400] for case in cases[:SHOWN]), sep="\n    ")
+    return not found
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=int, default=130, help="of load and faults")
+    parser.add_argument("--rounds", nargs="+", choices=rounds.ROUNDS, default=list(rounds.ROUNDS))
+    parser.add_argument("--keep", type=Path, help="a new folder for histories, logs and data")
+    parser.add_argument("--check", type=Path, nargs="+", help="only check these histories")
+    options = parser.parse_args()
+    if options.check:
+        return int(not all([judge(path) for path in options.check]))
+
+    folder = options.keep or Path(tempfile.mkdtemp(prefix=f"witness-{options.seed}-"))
+    jobs = [(name, options.seed, options.seconds, folder / name) for name in options.rounds]
+    processes = [multiprocessing.Process(target=rounds.run, args=job, daemon=True) for job in jobs]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    passed = all([judge(folder / name / "history.jsonl") for name in options.rounds])
+    passed &= all(process.exitcode == 0 for process in processes)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        print(f"Histories and logs are in {folder}")
+    return int(not passed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,162 @@
+"""The faults that the manual says are survived. Each undoes itself when its block ends."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from lab.witness.readers import ask, get
+from lab.witness.relay import CLIENT
+from lab.witness.rig import Process, Rig
+
+Fault = contextlib.AbstractContextManager[None]
+DISK_FAULTS = ("wipe", "roll_back", "damage")
+
+
+class Faults:
+    def __init__(self, rig: Rig, seed: str, senders: Sequence[Process], disks: int) -> None:
+        """At most `disks` disks are harmed."""
+        self._disks = disks
+        self._rig = rig
+        self._dice = random.Random(seed)
+        self._kinds: dict[str, Callable[[list[Process]], Fault]] = {
+            "kill": lambda nodes: self._down(nodes[:1]),
+            "kill_two": lambda nodes: self._down(nodes[:2]),
+            "kill_all": lambda nodes: self._down(nodes + rig.etcd),
+            "pause": lambda nodes: self._paused(nodes[:1]),
+            "wipe": lambda nodes: self._down(nodes[:1], self._wipe),
+            "roll_back": lambda nodes: self._down(nodes[:1], self._roll_back),
+            "damage": lambda nodes: self._down(nodes[:1], self._damage),
+            "cut_off": lambda nodes: self._cut(nodes[:1], nodes[1:] + rig.etcd),
+            "split": lambda nodes: self._cut(nodes[:2], nodes[2:]),
+            "one_way": lambda nodes: self._cut(nodes[:1], nodes[1:2], both_ways=False),
+            "mute": lambda nodes: self._cut(nodes[:1], nodes[1:], both_ways=False),
+            "no_etcd": lambda nodes: self._cut(nodes[:1], rig.etcd),
+            "no_acks": lambda nodes: self._severed({(node.name, CLIENT) for node in nodes}),
+            "etcd_kill": lambda _: self._down(self._dice.sample(rig.etcd, 1)),
+            "etcd_pause": lambda _: self._paused(self._dice.sample(rig.etcd, 2)),
+            "late_host": lambda _: self._late(self._dice.choice(senders)),
+        }
+
+    def run(self, until: int) -> None:
+        """Deals from a shuffled deck, so that a long run meets every kind."""
+        deck: list[list[str]] = []
+        while time.time_ns() < until:
+            deck = deck or self._shuffle()
+            self._inflict(deck.pop())
+            self._rig.wait(self._dice.uniform(0.5, 3))
+
+    def _shuffle(self) -> list[list[str]]:
+        deck = [[kind] for kind in self._kinds]
+        for disk in DISK_FAULTS:
+            link = self._dice.choice(["cut_off", "one_way", "mute", "no_acks"])
+            node = self._dice.choice(["kill", "pause"])
+            deck.append([disk, node, link, "etcd_kill", "late_host"])
+        self._dice.shuffle(deck)
+        return deck
+
+    def _inflict(self, kinds: list[str]) -> None:
+        if kinds[0] in DISK_FAULTS:
+            self._disks -= 1
+            kinds = kinds if self._disks >= 0 else kinds[1:] or ["kill"]
+        nodes = self._dice.sample(self._rig.nodes, len(self._rig.nodes))
+        seconds = self._dice.choice([0.3, 1.5, 3, 5, 8])
+        if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
+            self._save_disks()
+        if kinds[0] in DISK_FAULTS and not self._await(self._whole):
+            self._rig.history.add("skipped", faults=kinds)
+            return
+        if {"etcd_kill", "kill_all"} & set(kinds) and not self._await(self._etcd_whole):
+            self._rig.history.add("skipped", faults=kinds)
+            return
+        self._rig.history.add("fault", faults=kinds, nodes=[node.name for node in nodes])
+        with contextlib.ExitStack() as stack:
+            for index, kind in enumerate(kinds):
+                turn = index % len(nodes)
+                stack.enter_context(self._kinds[kind](nodes[turn:] + nodes[:turn]))
+            self._rig.wait(seconds)
+        self._rig.history.add("mended", held=sorted(self._rig.links.held))
+        self._rig.links.held.clear()
+
+    def _await(self, condition: Callable[[], bool]) -> bool:
+        """Whether it holds twice running, since a status may be a second old."""
+        held = False
+        for _ in range(10):
+            before, held = held, condition()
+            if before and held:
+                return True
+            self._rig.wait(1.2)
+        return False
+
+    def _whole(self) -> bool:
+        answers = [ask(self._rig, node, "status") for node in self._rig.http]
+        return all(answer and not answer["repairing"] for answer in answers)
+
+    def _etcd_whole(self) -> bool:
+        return all(get(self._rig.ip, port, "/health", 2)[0] == 200 for port in self._rig.etcd_ports)
+
+    @contextlib.contextmanager
+    def _down(
+        self, members: list[Process], harm: Callable[[Process], None] = lambda _: None
+    ) -> Iterator[None]:
+        for member in members:
+            member.signal(signal.SIGSTOP)  # So that all end at one instant.
+        for member in members:
+            member.kill()
+            harm(member)
+        yield
+        for member in members:
+            member.start()
+
+    @contextlib.contextmanager
+    def _paused(self, members: list[Process]) -> Iterator[None]:
+        for member in members:
+            member.signal(signal.SIGSTOP)
+        yield
+        for member in members:
+            member.signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _late(self, sender: Process) -> Iterator[None]:
+        with self._paused([sender]):
+            self._rig.wait(0.1)
+            since = time.time_ns()
+            yield
+            if sender.child.poll() is None:
+                self._rig.history.add("frozen", who=sender.name, since=since)
+
+    def _cut(self, these: list[Process], those: list[Process], both_ways: bool = True) -> Fault:
+        links = {(a.name, b.name) for a in these for b in those}
+        return self._severed(links | {(b, a) for a, b in links if both_ways})
+
+    @contextlib.contextmanager
+    def _severed(self, links: set[tuple[str, str]]) -> Iterator[None]:
+        self._rig.links.cut |= links
+        yield
+        self._rig.links.cut -= links
+
+    def _saved(self, node: Process) -> Path:
+        return node.data.with_suffix(".saved")
+
+    def _save_disks(self) -> None:
+        for node in self._rig.nodes:
+            shutil.rmtree(self._saved(node), ignore_errors=True)
+            with self._paused([node]), contextlib.suppress(shutil.Error):
+                shutil.copytree(node.data, self._saved(node))
+
+    def _wipe(self, node: Process) -> None:
+        shutil.rmtree(node.data)
+
+    def _roll_back(self, node: Process) -> None:
+        self._wipe(node)
+        shutil.copytree(self._saved(node), node.data)
+
+    def _damage(self, node: Process) -> None:
+        files = sorted(p for p in node.data.rglob("*") if p.is_file() and p.stat().st_size > 1024)
+        for path in self._dice.sample(files, min(3, len(files))):
+            content = bytearray(path.read_bytes())
+            content[self._dice.randrange(len(content))] ^= 0x10
+            path.write_bytes(content)

@@ -1,0 +1,47 @@
+"""What clients sent and got back: one JSON object a line, each with a `kind` and a `time`."""
+
+import hashlib
+import json
+import threading
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+Entry = dict[str, Any]
+SECOND = 10**9
+WINDOW = SECOND // 2
+
+
+class History:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+
+    def add(self, kind: str, **fields: Any) -> None:
+        with self._lock, self._path.open("a") as file:
+            print(json.dumps({"kind": kind, "time": time.time_ns(), **fields}), file=file)
+
+
+def read(path: Path) -> list[Entry]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def of_kind(history: Iterable[Entry], kind: str) -> list[Entry]:
+    return [entry for entry in history if entry["kind"] == kind]
+
+
+def abridge(request: Entry) -> Entry:
+    """What the checks need of a request, with a hash that stands for the rest."""
+    content = json.dumps(request | {"final": None}, sort_keys=True)
+    return {
+        "id": request["id"],
+        "final": request["final"],
+        "host": request["hops"][0]["host"],
+        "events": request["events"],
+        "latency": request["latency_ns"],
+        "tiers": sum(request["tiers"].values()),
+        "blame": sum(row["ns"] for row in request["blame"]),
+        "least": min([0, *request["tiers"].values(), *(row["ns"] for row in request["blame"])]),
+        "hash": hashlib.sha256(content.encode()).hexdigest()[:16],
+    }

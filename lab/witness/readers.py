@@ -1,0 +1,94 @@
+"""Clients that keep asking each stitcher, and record every answer."""
+
+import contextlib
+import http.client
+import json
+import random
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from lab.witness.history import SECOND, WINDOW, Entry, abridge
+from lab.witness.rig import Rig
+
+_ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
+_HOST = ("host", "state", "acknowledged", "lost")
+
+
+def span(begin: int, end: int) -> str:
+    return "..".join(f"{ns // SECOND}.{ns % SECOND:09d}" for ns in (begin, end))
+
+
+def get(ip: str, port: int, path: str, timeout: float) -> tuple[int, str, str | None]:
+    """The status, body and note. The status is 0 if no whole answer came."""
+    connection = http.client.HTTPConnection(ip, port, timeout=timeout)
+    try:
+        connection.request("GET", path)
+        reply = connection.getresponse()
+        return reply.status, reply.read().decode(), reply.getheader("Stitch-Note")
+    except (OSError, http.client.HTTPException) as error:
+        return 0, repr(error), None
+    finally:
+        connection.close()
+
+
+def shorten(question: str, lines: list[Entry]) -> Any:
+    if question == "requests":
+        return [abridge(line) for line in lines]
+    if question == "windows":
+        return [{key: line[key] for key in _ROW} for line in lines]
+    if question == "status":
+        hosts = [{key: host[key] for key in _HOST} for host in lines[0]["hosts"]]
+        nodes = [{key: node[key] for key in ("live", "disk_full")} for node in lines[0]["nodes"]]
+        return lines[0] | {"hosts": hosts, "nodes": nodes}
+    return lines[0]
+
+
+def ask(rig: Rig, node: str, question: str, *ranges: tuple[int, int], last: bool = False) -> Any:
+    """Records one answer and returns it, or None. `last` marks those of a settled cluster."""
+    query = "&".join(f"{key}={span(*r)}" for key, r in zip(("range", "baseline"), ranges))
+    asked = time.time_ns()
+    path = f"/api/v1/{question}?{query}"
+    status, body, note = get(rig.ip, rig.http[node], path, 120 if last else 5)
+    call = {"node": node, "asked": asked, "ranges": ranges, "last": last}
+    if status != 200:
+        rig.history.add("refusal", question=question, status=status, error=body, **call)
+        return None
+    answer = shorten(question, [json.loads(line) for line in body.splitlines()])
+    rig.history.add(question, answer=answer, note=note, **call)
+    return answer
+
+
+@contextlib.contextmanager
+def reading(rig: Rig, seed: int, start: int) -> Iterator[None]:
+    done = threading.Event()
+    with ThreadPoolExecutor(len(rig.http)) as pool:
+        readers = [pool.submit(_read, rig, node, seed, start, done) for node in rig.http]
+        try:
+            yield
+        finally:
+            done.set()
+    for reader in readers:
+        reader.result()
+
+
+def _read(rig: Rig, node: str, seed: int, start: int, done: threading.Event) -> None:
+    dice = random.Random(f"{seed} {node}")
+    sealed = start
+    while not done.wait(0.25):
+        now = time.time_ns() // WINDOW * WINDOW
+        ask(rig, node, "windows", (sealed - 10 * SECOND, now + SECOND))
+        status = ask(rig, node, "status")
+        sealed = max(sealed, status and status["final_before_ns"] or 0)
+        old = dice.randrange(start, sealed + 1, WINDOW)
+        edge = sealed + WINDOW * dice.randint(-2, 1)
+        window = dice.choice([old, edge, edge, now - 3 * WINDOW])
+        ask(rig, node, "requests", (window, window + WINDOW))
+        ask(rig, node, "audit")
+        if dice.random() < 0.3:
+            step = 5 * SECOND
+            at = dice.choice([old, edge]) // step * step
+            ask(rig, node, "why", (at - step, at), (at - 2 * step, at - step))
+            ask(rig, node, "windows", (old - step, old + step))

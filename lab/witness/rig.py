@@ -1,0 +1,116 @@
+"""Stitchers and etcd members behind relays, each restarted as by a supervisor."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from lab.cluster import STITCH
+from lab.witness.history import History
+from lab.witness.relay import CLIENT, Links
+
+
+class Process:
+    """A command with its descendants. It dies with the thread that started it."""
+
+    def __init__(self, folder: Path, name: str, command: list[str]) -> None:
+        self.name = name
+        self.command = command
+        self.data = folder / name
+        self.log = folder / f"{name}.log"
+        self.output = folder / f"{name}.out"
+        self.wanted = False
+
+    def start(self, *flags: str) -> None:
+        command = ["setpriv", "--pdeathsig=KILL", *self.command, *flags]
+        with self.log.open("ab") as log, self.output.open("wb") as output:
+            self.child = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=output, stderr=log, start_new_session=True
+            )
+        self.wanted = True
+
+    def signal(self, number: int) -> None:
+        if self.child.poll() is None:
+            os.killpg(self.child.pid, number)
+
+    def kill(self) -> None:
+        self.wanted = False
+        self.signal(signal.SIGKILL)
+        self.child.wait()
+
+    def has_socket(self, inode: int) -> bool:
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{self.child.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if os.readlink(descriptor) == f"socket:[{inode}]":
+                        return True
+        return False
+
+
+class Rig:
+    def __init__(self, folder: Path, history: History, nodes: int, flags: list[str]) -> None:
+        self.folder = folder
+        self.history = history
+        # An address of this process's own, so that no port is taken while a member is down.
+        self.ip = "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3))
+        self.links = Links(self._owner_of)
+        self.etcd: list[Process] = []
+        self.nodes: list[Process] = []
+        self.clients: list[Process] = []
+        self.http: dict[str, int] = {}
+        self.address = self._addresses(range(17100, 17100 + nodes))
+        self.etcd_ports = range(17300, 17306, 2)
+        for index, port in enumerate(self.etcd_ports):
+            self._add_etcd(f"etcd-{index}", port)
+        for index in range(nodes):
+            self._add_node(f"node-{index}", 17000 + index, flags)
+
+    def _addresses(self, ports: range) -> str:
+        return ",".join(f"{self.ip}:{port}" for port in ports)
+
+    def _add_etcd(self, name: str, port: int) -> None:
+        command = [STITCH, "etcd", f"--data={self.folder / name}", f"--listen={self.ip}:{port}"]
+        command.append(f"--members={self._addresses(self.etcd_ports)}")
+        self.etcd.append(Process(self.folder, name, command))
+        self.links.relay(name, (self.ip, port + 100), (self.ip, port))
+
+    def _add_node(self, name: str, port: int, flags: list[str]) -> None:
+        self.http[name] = port + 200
+        command = [STITCH, "serve", f"--data={self.folder / name}", *flags]
+        command += [f"--listen={self.ip}:{port}", f"--advertise={self.ip}:{port + 100}"]
+        command += [f"--http={self.ip}:{port + 200}"]
+        command += [f"--etcd={self._addresses(range(17400, 17406, 2))}"]
+        self.nodes.append(Process(self.folder, name, command))
+        self.links.relay(name, (self.ip, port + 100), (self.ip, port))
+
+    def _owner_of(self, inode: int) -> str:
+        return next((n.name for n in self.nodes if n.wanted and n.has_socket(inode)), CLIENT)
+
+    def start(self) -> None:
+        for member in self.etcd:
+            member.start("--bootstrap")
+        for node in self.nodes:
+            node.start()
+
+    def client(self, name: str, command: list[str]) -> Process:
+        process = Process(self.folder, name, command)
+        process.start()
+        self.clients.append(process)
+        return process
+
+    def wait(self, seconds: float) -> None:
+        """Meanwhile restarts, and records, any member that ends by itself."""
+        for _ in range(round(seconds * 10)):
+            time.sleep(0.1)
+            for member in self.nodes + self.etcd:
+                if member.wanted and (code := member.child.poll()) is not None:
+                    said = member.log.read_text(errors="replace").splitlines()[-1:]
+                    self.history.add("exit", who=member.name, code=code, said="".join(said))
+                    member.start()
+
+    def close(self) -> None:
+        for process in self.clients + self.nodes + self.etcd:
+            if process.wanted:
+                process.kill()

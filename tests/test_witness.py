@@ -1,0 +1,94 @@
+"""The independent checker passes a short real run, and fails each doctored copy of its history."""
+
+import copy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from lab.witness.checks import CHECKS, violations
+from lab.witness.history import SECOND, of_kind, read
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("witness")
+    flags = ["--rounds=replay", "--seconds=12", f"--keep={folder}"]
+    run = subprocess.run(
+        [sys.executable, "-m", "lab.witness", *flags], cwd=Path(__file__).parents[1], timeout=600
+    )
+    assert run.returncode == 0
+    return read(folder / "replay/history.jsonl")
+
+
+def test_a_cluster_under_faults_keeps_its_promises(history):
+    assert of_kind(history, "fault")
+    assert len(last(history, "requests")) > 300
+    assert violations(history) == {}
+
+
+def last(history, question):
+    return [entry for entry in of_kind(history, question) if entry["last"]][0]["answer"]
+
+
+def add(row, key):
+    row[key] += 1
+
+
+def ask_again(history, rows):
+    """Appends a later answer about the first window."""
+    entry = [entry for entry in of_kind(history, "windows") if entry["last"]][0]
+    start, now = entry["answer"][0]["start_ns"], history[-1]["time"] + SECOND
+    again = {"asked": now, "time": now, "last": False, "ranges": [[start, start + 1]]}
+    history.append(entry | again | {"answer": rows})
+
+
+def seal_early(history):
+    entry = [entry for entry in of_kind(history, "windows") if entry["last"]][0]
+    entry["time"] = of_kind(history, "pace")[0]["time"]
+
+
+def seal_while_frozen(history):
+    since = of_kind(history, "pace")[0]["time"]
+    history.append({"kind": "frozen", "who": "sender", "since": since, "time": 2**63})
+
+
+def listed(history):
+    return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]["runs"]
+
+
+DOCTORS = [
+    ("recovers", lambda h: h.append({"kind": "exit", "who": "node-0", "code": -6, "said": ""})),
+    ("counts_once", lambda h: add(last(h, "status"), "acknowledged")),
+    ("counts_once", lambda h: add(of_kind(h, "made")[0], "events")),
+    ("accounts_for_events", lambda h: add(last(h, "audit"), "in_graphs")),
+    ("accounts_for_events", lambda h: last(h, "requests").pop()),
+    ("deep_audit_agrees", lambda h: listed(h).pop(5)),
+    ("deep_audit_agrees", lambda h: listed(h).append(listed(h)[5])),
+    ("final_never_changes", lambda h: last(h, "windows")[0].update(digest="0")),
+    ("final_never_changes", lambda h: last(h, "requests")[0].update(hash="0")),
+    ("final_stays_final", lambda h: ask_again(h, [last(h, "windows")[0] | {"final": False}])),
+    ("final_stays_final", lambda h: ask_again(h, [])),
+    ("final_waits_for_hosts", seal_early),
+    ("final_waits_for_hosts", seal_while_frozen),
+    ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),
+    ("blame_adds_up", lambda h: add(last(h, "requests")[0], "blame")),
+    (
+        "loss_is_counted",
+        lambda h: h.append({"kind": "collector", "host": "", "events": 0, "lost": 1}),
+    ),
+    ("equals_a_clean_run", lambda h: of_kind(h, "clean")[0]["requests"].pop()),
+    ("equals_a_clean_run", lambda h: add(of_kind(h, "clean")[0]["windows"][0], "events")),
+]
+
+
+@pytest.mark.parametrize("check, doctor", DOCTORS)
+def test_a_doctored_history_fails(history, check, doctor):
+    doctored = copy.deepcopy(history)
+    doctor(doctored)
+    assert check in violations(doctored)
+
+
+def test_every_check_is_shown_to_fail():
+    assert {check for check, _ in DOCTORS} == {check.__name__ for check in CHECKS}
