@@ -38,5 +38,10 @@ the machine is short of CPUs. Counting all of it would blame a lock for a noisy 
   sleep that nobody ended is not part of the queue.
 - **The CPU's holder** was first the thread that ran just before. After a neighbour's 60 ms that was a sibling's 20 µs. Each running span now
   records whom it followed, and the walk goes back along that CPU.
+- **An untraced neighbour** has no timeline, so a kernel worker that runs just after it gets its time, on two of three later seeds. Refusing to name
+  a thread that had only been seen to run briefly was tried: the neighbour also runs briefly between its bursts, so the two good runs lost their
+  name too and neither bad one gained it. It was dropped. The cure is for the collector to report the CPU's longest recent owner, not its last.
+- **A fast sync** sleeps for under half of the call (21 of 44 ms in one hold; the rest was CPU and wake-ups), so no activity stood out and the
+  verdict lost its "in fdatasync". A holder inside a sync now counts as on disk throughout: 36 of the 44 ms.
 - **A long hold** was read through 256 of its holder's spans. One that alternates writes and syncs has more, and its `doing` came out unknown.
 - **PostgreSQL's** wait is a poll that a signal ends, but a timer often interrupts it first. That earlier part was `network`, for 9 of 73 waiters.

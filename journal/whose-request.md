@@ -52,6 +52,11 @@ Learning from every output was set aside because a wrong guess would teach itsel
   flag, so that a guess at that end alone loses nothing.
 - Turns on a multiplexed connection merged requests, and 57% of the time behind HTTP/2 was `unknown`. One hop per arrival brought that
   under 1% and found the lock behind it, while exact graphs fell from 2% to none: control frames become hops. The time matters more.
+- A simulated gateway once wrote on a pooled connection before the last answer on it had been read. That was taken for pipelining, the shared calls
+  made the process look like Go's, and the mark then kept itself up: 65% of that host's hops were flagged. An answer that has arrived is no
+  longer an overlap, and shared calls no longer count as moves.
+- A timer's own calls on a Node.js loop went to whichever request was in hand (66%). Leaving out those with no input since the poll, and those
+  after the reply, gave 81.5%. The rest are made in the same turn as a request's call, and look like a fan-out.
 
 ## What is called proven
 
