@@ -70,6 +70,7 @@ DOCTORS = [
     ("final_never_changes", lambda h: last(h, "requests")[0].update(hash="0")),
     ("final_stays_final", lambda h: ask_again(h, [last(h, "windows")[0] | {"final": False}])),
     ("final_stays_final", lambda h: ask_again(h, [])),
+    ("final_never_changes", lambda h: last(h, "requests").pop()),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),

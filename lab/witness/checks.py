@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from typing import Any
 
 from lab.witness.history import SECOND, WINDOW, Entry, of_kind
@@ -77,20 +78,26 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     yield from (f"the deep audit fails: {entry['summary']} {entry['error']}" for entry in failed)
     if failed or not audits:
         return
-    status = _last(history, "status")[0]["answer"]
+    # A range takes whole batches, so neighbouring ranges overlap a little.
+    total = _last(history, "audit")[0]["answer"]["acknowledged"]
     events = sum(entry["summary"]["events"] for entry in audits if not entry["host"])
-    if events != status["acknowledged"]:
-        yield f"the deep audit saw {events} of {status['acknowledged']} events"
+    if events < total or any(entry["summary"]["open"] for entry in audits):
+        yield f"the deep audit saw {events} of {total} events, or some are open"
     known = {row["id"] for row in _last(history, "requests")[0]["answer"]} | {None}
-    following = 0
-    for first, count, request in sorted(
-        (run for entry in audits for run in entry["runs"]), key=lambda run: int(run[0])
-    ):
-        if first != following or request not in known:
-            yield f"after event {following} comes {first}+{count}, of request {request}"
-        following = first + count
-    if following != (sent := of_kind(history, "clean")[0]["listed"]):
-        yield f"the deep audit lists {following} of one host's {sent} events"
+    owners: list[str | None] = []
+    for entry in audits:
+        runs = sorted(entry["runs"], key=lambda run: int(run[0]))
+        listed = [request for _, count, request in runs for _ in range(count)]
+        if not runs:
+            continue
+        begin = runs[0][0]
+        if begin > len(owners) or any(a[0] + a[1] != b[0] for a, b in pairwise(runs)):
+            yield f"from {entry['begin']}, events are listed twice or not at all"
+        if owners[begin:] != listed[: len(owners) - begin] or set(listed) - known:
+            yield f"from {entry['begin']}, events have two owners or an unknown one"
+        owners[begin:] = listed
+    if len(owners) != (sent := of_kind(history, "clean")[0]["listed"]):
+        yield f"the deep audit lists {len(owners)} of one host's {sent} events"
 
 
 def final_never_changes(history: list[Entry]) -> Found:
@@ -109,9 +116,14 @@ def final_never_changes(history: list[Entry]) -> Found:
         final = [row for row in entry["answer"] if row["final"]]
         for row in final:
             yield from same(("request", row["id"]), entry, row)
-        if final and entry["ranges"] and not entry["note"]:
+        if final and len(final) == len(entry["answer"]) and entry["ranges"] and not entry["note"]:
             yield from same(("count", entry["ranges"][0][0]), entry, len(final))
             yield from same(("ids", entry["ranges"][0][0]), entry, [row["id"] for row in final])
+    for last in _last(history, "requests")[:1]:
+        known = {("request", row["id"]) for row in last["answer"]}
+        for key, (entry, _) in first.items():
+            if key[0] == "request" and key not in known and not last["note"]:
+                yield f"{key} is final in {_at(entry)}, and missing at the end"
     for entry in of_kind(history, "why"):
         verdict = entry["answer"]
         if verdict["final"] and "expired" not in (verdict["note"] or ""):
