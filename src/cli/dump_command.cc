@@ -19,7 +19,7 @@ constexpr std::array kOps = {"other",   "read",       "write", "peek",       "ac
                              "signal",  "wait_child", "uring"};
 constexpr std::array kOffs = {"preempted", "sleeping", "disk", "throttled"};
 constexpr std::array kKinds = {"tcp", "unix", "pipe", "eventfd", "futex", "file", "other"};
-constexpr std::array kFlags = {"unsure", "bitset", "pi", "timed"};
+constexpr std::array kFlags = {"unsure", "bitset", "pi", "timed", "on_stack"};
 static_assert(kTypes.size() == size_t(Type::kGap) + 1 && kOps.size() == size_t(Op::kUring) + 1 &&
               kKinds.size() == size_t(ObjectKind::kOther) + 1);
 

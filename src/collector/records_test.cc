@@ -59,7 +59,8 @@ TEST(Records, EnumsMirrorTheEventModel) {
   ExpectSame<uint8_t>({{FLAG_UNSURE, kPositionUnsure},
                        {FLAG_BITSET, kFutexBitset},
                        {FLAG_PI, kFutexPi},
-                       {FLAG_TIMED, kTimed}});
+                       {FLAG_TIMED, kTimed},
+                       {FLAG_ON_STACK, kFutexOnStack}});
 }
 
 TEST(Records, AnEventRecordIsAnEvent) {

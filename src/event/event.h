@@ -59,6 +59,7 @@ inline constexpr uint8_t kPositionUnsure = 1;  // Calls overlapped, or bytes wen
 inline constexpr uint8_t kFutexBitset = 2;     // FUTEX_WAIT_BITSET or FUTEX_WAKE_BITSET.
 inline constexpr uint8_t kFutexPi = 4;         // A priority-inheriting lock or unlock.
 inline constexpr uint8_t kTimed = 8;           // The wait has a timeout.
+inline constexpr uint8_t kFutexOnStack = 16;   // The word is the waiter's own local variable.
 
 // Fields that a type does not mention are 0.
 struct Event {

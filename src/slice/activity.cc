@@ -130,11 +130,14 @@ void BlockedSinceMarker(Thread& thread) {
 }
 
 // Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
-// variables and semaphores count, so they pass through those values only by chance.
+// variables and semaphores count, so they pass through those values only by chance. musl's do not:
+// its condition variable sleeps on a 2 in the waiter's stack, and its semaphore on the top bit
+// alone.
 bool LooksLikeLock(const Event& event) {
   if (event.flags & kFutexPi) return true;
   if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
-  return event.value == 2 || event.value < 0;
+  if (event.value == 2) return !(event.flags & kFutexOnStack);
+  return event.value < 0 && event.value != INT32_MIN;
 }
 
 // The futex that the call is about. A condition variable alternates between two adjacent words,

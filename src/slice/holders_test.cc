@@ -44,6 +44,19 @@ TEST_F(Holders, AFastSyncIsAllDisk) {
   EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
 }
 
+TEST_F(Holders, MuslsConditionVariableAndSemaphoreAreNoLocks) {
+  const Id semaphore = trace.Object(ObjectKind::kFutex);
+  const Id mutex = trace.Object(ObjectKind::kFutex);
+  trace.Block(waiter, Op::kFutexWait, lock, 2, kFutexOnStack).At(1010).Signal(slow, lock, waiter);
+  trace.Block(waiter, Op::kFutexWait, semaphore, INT32_MIN);
+  trace.At(3010).Signal(slow, semaphore, waiter);
+  trace.Block(waiter, Op::kFutexWait, mutex, INT32_MIN + EBUSY, kFutexOnStack);
+  trace.At(7010).Signal(slow, mutex, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait), 3000);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 4000);
+}
+
 TEST_F(Holders, RepeatedSleepsAreOneWait) {
   trace.Lock(waiter, lock).At(100).Signal(quick, lock, waiter).At(105).Lock(waiter, lock);
   trace.At(300).Signal(slow, lock, waiter);

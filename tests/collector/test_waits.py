@@ -269,3 +269,8 @@ def test_a_timed_wait_stays_one_after_a_stop(record):
     (wake,) = trace.find(type="enter", value=77)
     waits = trace.find(type="exit", op="futex_wait", object=wake["object"])
     assert [e["value"] for e in waits] == [-ERESTART_RESTARTBLOCK, 0]
+
+
+def test_a_word_in_the_waiters_own_stack_is_marked(record, workload):
+    waits = record("--", workload, "local").finish().find(type="enter", op="futex_wait")
+    assert [e["flags"] for e in waits] == [["timed", "on_stack"], ["timed"]]

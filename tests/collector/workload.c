@@ -1,5 +1,5 @@
-// usage: workload locks | uring | unix | calls N | connections N | pingpong N | blocked N | spin
-// MILLISECONDS
+// usage: workload locks | local | uring | unix | calls N | connections N | pingpong N | blocked N |
+// spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -37,6 +37,14 @@ static void locks(void) {
   printf("%p %p\n", (void*)&ledger_mutex, (void*)unnamed);
   fflush(stdout);
   getchar();
+}
+
+// Sleeps on a 2 in its own stack, as musl's condition variable does, and then on one elsewhere.
+static void local(void) {
+  const struct timespec moment = {0, 1000};
+  int words[4] = {turn = 2};
+  syscall(SYS_futex, words, FUTEX_WAIT_PRIVATE, 2, &moment);
+  syscall(SYS_futex, &turn, FUTEX_WAIT_PRIVATE, 2, &moment);
 }
 
 static void* play(void* side) {
@@ -144,6 +152,7 @@ static void spin(void) {
 int main(int argc, char** argv) {
   count = argc > 2 ? atoi(argv[2]) : 0;
   if (strcmp(argv[1], "locks") == 0) locks();
+  if (strcmp(argv[1], "local") == 0) local();
   if (strcmp(argv[1], "blocked") == 0) blocked();
   if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "unix") == 0) unix_writes();

@@ -21,6 +21,9 @@ enum {
   FUTEX_TID_MASK = 0x3fffffff
 };
 
+// The bytes of stack that a C library uses between its caller and the system call, at most.
+enum { NEAREST_FRAMES = 384 };
+
 struct backing {
   u64 address;
   u64 inode;  // 0 for memory that is not shared.
@@ -148,6 +151,7 @@ static __always_inline void begin_futex(struct thread* thread, struct pt_regs* r
   if (bit & waits) {
     if (regs->r10) thread->flags |= FLAG_TIMED;
     event->position = owner_hint(regs->di, command, regs->dx);
+    if (!event->position && regs->di - regs->sp < NEAREST_FRAMES) thread->flags |= FLAG_ON_STACK;
   }
   open_futex(thread, regs->di, regs->si & FUTEX_PRIVATE);
 }

@@ -37,7 +37,7 @@ enum {
 };
 enum { OFF_PREEMPTED, OFF_SLEEPING, OFF_DISK, OFF_THROTTLED };
 enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND_OTHER };
-enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8 };
+enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_STACK = 16 };
 
 // How to read a system call's arguments.
 enum {
