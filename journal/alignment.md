@@ -17,5 +17,5 @@ what a cluster gave. The limit was first the skew bound itself, then 1 s. It bec
 At that size a slow network could pass for a wrong clock: one median over all samples lands on one direction's delay. The
 estimate is now the midpoint of the two directions' medians.
 
-`offline_test.cc` sets one host 0.5 s and 5 s ahead and a day behind. The move is within 10 ms of the truth each time, and the
+`lab/fleet/offline_test.cc` sets one host 0.5 s and 5 s ahead and a day behind. The move is within 10 ms of the truth each time, and the
 graphs are the same.

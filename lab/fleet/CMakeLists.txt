@@ -1,1 +1,1 @@
-stitch_library(fleet DEPS event)
+stitch_library(fleet DEPS event TEST_DEPS offline)

@@ -1,1 +1,1 @@
-stitch_library(offline DEPS join program slice TEST_DEPS fleet)
+stitch_library(offline DEPS join program slice)

@@ -1,3 +1,4 @@
+// `--input`, on recordings of a simulated fleet.
 #include "offline/offline.h"
 
 #include <gmock/gmock.h>
