@@ -126,6 +126,26 @@ def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload)
     assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
 
 
+def test_a_stitcher_on_the_traced_host_is_left_out(tmp_path, workload):
+    serve = f"{STITCH} serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --data"
+    script = f"""
+      await() {{ until grep -qs "$1" "$2"; do sleep 0.01; done; }}
+      {serve} older 2>older.log &
+      await ready older.log
+      {STITCH} record --output a 2>log & recorder=$!
+      await tracing log
+      {serve} newer 2>newer.log &
+      await ready newer.log
+      {STITCH} record --output b -- {workload} calls 1
+      kill $recorder; wait $recorder"""
+    command = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script]
+    subprocess.run(command, check=True, timeout=60, cwd=tmp_path)
+    trace = Trace(tmp_path / "a")
+    assert not [name for name in trace.traced("name") if name.startswith("stitch-")]
+    assert not [e for e in trace.find(type="exec") if e["thread"]["tier"] == "stitch"]
+    assert "workload" in trace.traced("tier")
+
+
 def test_a_time_namespace_a_day_ahead(tmp_path):
     clock = "import time; print(time.monotonic_ns(), time.time_ns())"
     wrapper = ["unshare", "--time", "--monotonic", "86400", "--fork"]

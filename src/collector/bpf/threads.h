@@ -44,6 +44,22 @@ struct {
 // Stamps of tasks that were found out of scope, by tid. It keeps their system calls cheap.
 u64 outsiders[1 << 14];
 
+// The inode of the collector's executable, noted in the self-test.
+u64 own_program;
+
+static __always_inline u64* outsider_stamp(struct task_struct* task) {
+  return &outsiders[task->pid & (sizeof(outsiders) / sizeof(*outsiders) - 1)];
+}
+
+static __always_inline u64 program_of(u64 task) {
+  return (u64)BPF_CORE_READ((struct task_struct*)task, mm, exe_file, f_inode);
+}
+
+// A stitcher beside the application would otherwise add its own calls to the host's requests.
+static __always_inline bool is_left_out(u64 task) {
+  return scope.kind != SCOPE_PROCESS && program_of(task) == own_program;
+}
+
 // The task's number in the collector's PID namespace, 0 if it is not visible there, or in its own.
 static __noinline u32 task_number(u64 task, bool own) {
   u64 pid = (u64)BPF_CORE_READ((struct task_struct*)task, thread_pid);
@@ -107,12 +123,15 @@ static __always_inline bool in_scope_cgroup(u64 task) {
 // A thread that is taken in stays in, with its descendants, so this must never see half a scope.
 __noinline int in_scope(u64 task) {
   u32 tester = *(volatile u32*)&self_test_tid;
-  if (tester != 0 && task_number(task, false) == tester) return true;
+  if (tester != 0 && task_number(task, false) == tester) {
+    own_program = program_of(task);
+    return true;
+  }
   u32 kind = *(volatile u32*)&scope.kind;
   barrier();
   if (kind == SCOPE_NONE) return false;
   u32 pid = process_number(task);
-  if (pid == own_pid) return false;
+  if (pid == own_pid || is_left_out(task)) return false;
   if (kind == SCOPE_PROCESS) return descends_from_root(task);
   if (kind == SCOPE_CGROUP) return in_scope_cgroup(task);
   return pid != 0;
@@ -216,6 +235,11 @@ static __always_inline void emit_for(struct task_struct* task, struct thread* th
   emit(&event, define_thread(task, thread));
 }
 
+static __always_inline void release_thread(struct task_struct* task, struct thread* thread) {
+  emit_for(task, thread, EV_END);
+  thread->id = 0;
+}
+
 // The current task's state if it is traced. Here tasks enter the scope, and leave a cgroup's.
 static __always_inline struct thread* current_thread(struct task_struct* task) {
   struct thread* thread = find_thread(task);
@@ -225,11 +249,10 @@ static __always_inline struct thread* current_thread(struct task_struct* task) {
     thread->cgroups = cgroups;
     thread->epoch = 0;
     if (scope.kind != SCOPE_CGROUP || in_scope(address_of(task))) return thread;
-    emit_for(task, thread, EV_END);
-    thread->id = 0;
+    release_thread(task, thread);
     return 0;
   }
-  u64* outsider = &outsiders[task->pid & (sizeof(outsiders) / sizeof(*outsiders) - 1)];
+  u64* outsider = outsider_stamp(task);
   u64 stamp = task->start_time + epoch + cgroups;
   if (*outsider == stamp) return 0;
   if (in_scope(address_of(task))) return add_thread(task, 0);

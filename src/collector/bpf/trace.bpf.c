@@ -100,7 +100,12 @@ SEC("tp_btf/sched_process_exec")
 int on_exec(u64* arguments) {
   struct task_struct* task = (void*)arguments[0];
   struct thread* thread = find_thread(task);
+  *outsider_stamp(task) = 0;  // The new program may be in scope.
   if (!thread) return 0;
+  if (is_left_out(address_of(task))) {
+    release_thread(task, thread);
+    return 0;
+  }
   thread->process = process_id(address_of(task));
   thread->epoch = 0;
   emit_for(task, thread, EV_EXEC);
