@@ -213,6 +213,17 @@ def test_a_token_is_needed_beyond_loopback_and_then_checked(recordings, tmp_path
         assert get(address, "/healthz")[0] == 200
 
 
+@pytest.mark.parametrize(
+    "text",
+    [f"{'#' * 20}\n{TOKEN}", f"\ufeff{TOKEN}", f'"{TOKEN}"', f"{TOKEN} {TOKEN}", "a" * 1025],
+    ids=["comment", "byte-order mark", "quotes", "two words", "too long"],
+)
+def test_a_token_file_holds_nothing_else(recordings, tmp_path, text):
+    (tmp_path / "token").write_text(text)
+    flags = "--input", recordings, "--http=127.0.0.1:0", "--token-file", tmp_path / "token"
+    assert "only a token" in stitch("ui", *flags, code=2)
+
+
 def test_prometheus_scrapes_a_live_cluster(tools, tmp_path):
     with Cluster(tmp_path / "cluster", nodes=1) as cluster:
         target, address = cluster.nodes[0].http, free_address()

@@ -11,6 +11,8 @@ namespace {
 
 // How long a stopping collector waits for a cluster that takes nothing.
 constexpr Nanos kPatience = 10 * kSecond;
+// So that a size without its unit is not taken for bytes.
+constexpr uint64_t kLeastSpool = 16 << 10;
 
 struct Options {
   CollectorOptions collector;
@@ -38,7 +40,8 @@ const Command kCollect(30, "collect", "Trace this host into a cluster",
                          command.add_option("--spool", options->sender.spool,
                                             "Where batches wait for the cluster");
                          AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
-                                     "Past this, new batches are dropped and counted");
+                                     "Past this, new batches are dropped and counted")
+                             ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
                          AddCollectorFlags(command, options->collector);
                          command.footer(
                              "Example:\n  stitch collect --cluster 127.0.0.1:7400 --tier web "

@@ -3,7 +3,9 @@
 #include <arpa/inet.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <fstream>
+#include <iomanip>
 #include <ranges>
 
 #include "export/files.h"
@@ -17,14 +19,24 @@ namespace {
 
 constexpr std::string_view kApi = "/api/v1/";
 constexpr size_t kLeastToken = 16;
+constexpr int kLongestToken = 1024;
 constexpr const char* kText = "text/plain; charset=utf-8";
+
+bool IsTokenCharacter(unsigned char character) {
+  return std::isgraph(character) != 0 && character != '"' && character != '\'';
+}
 
 std::string ReadToken(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in) throw UsageError("cannot read the token file {}", file.string());
   std::string token;
-  in.width(1024);
-  in >> token;
+  std::string more;
+  in >> std::setw(kLongestToken) >> token >> std::setw(1) >> more;
+  // A comment, a quote or a byte-order mark would otherwise become the token.
+  if (!more.empty() || !std::ranges::all_of(token, IsTokenCharacter)) {
+    throw UsageError("{} must hold only a token: one word of up to {} ASCII characters, unquoted",
+                     file.string(), kLongestToken);
+  }
   if (token.size() < kLeastToken) {
     throw UsageError(
         "{} must hold a token of at least {} characters, such as one from `openssl rand -hex 16`",
