@@ -57,6 +57,31 @@ The thresholds were set on two seeds of the suite and on these simulations. On t
 (7, on a busy machine), the cause was first in 46 of 47 incidents and its share right in 44; two of
 the three misses led to the rule for workers that wait for a thread.
 
+## A pause that few requests see
+
+On three fresh seeds, at a load of 60 to 95, 116 of 126 incidents were right. All three Java collection
+pauses said "queue" and no longer named the VM thread. We blamed the newest rule for queues, wrongly. The
+slicer had learned to call the safepoint's futex a lock, while the queue behind it still said that its
+workers were in a `wait`, and the two kinds no longer met.
+
+Letting them meet would not have been enough. In one run 119 slow requests queued for 2.5 s in all, and a
+single one met the safepoint itself, for 27 ms: less than the ordinary work of those requests, so the test
+on sums calls it noise. The evidence is in the length of one wait, not in the sum. A background thread that
+held any request for half of a slow request's time now gets the queue. The same rule put right two
+hot-lock runs that had been written off as noise, where the dispatcher waited for a thread. With a queue
+behind the stalled thread itself counted as its aftermath, 122 of 126 were right, and 41 of 42 on seed 1.
+The rules were made on those three seeds, so they are no longer held out.
+
+Still wrong: two neighbours, where a kernel thread or another process had the CPU last; and two shares of
+0.88 and 0.89, where the few requests around p99 had really lost time elsewhere.
+
+## One host of a thousand
+
+`stitch-lab fleet --hosts 1000 --rate 3000 --incident disk` was reported as a miss. It slows about 15 of
+the 3,164 requests in its stretch, and p99 goes from 15.1 to 15.3 ms: there is no rise to explain. At p99.9
+the host gets 97%. Switching percentiles unasked would answer another question, and give noise a second
+chance at a culprit, so the causes stay empty and the note carries the verdict for p99.9.
+
 ## Summaries
 
 Every row with its host, thread, lock and holder is nearly unique, so a hash table of them would cost

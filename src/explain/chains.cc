@@ -75,6 +75,7 @@ class Chains {
     for (const auto& [index, band] : comparison.range.bands) {
       for (const auto& row : band.rows) workers_.emplace(row.owner.host, row.owner.tid);
     }
+    FindPauses();
   }
 
   void Follow(Amounts& rise) const {
@@ -82,6 +83,7 @@ class Chains {
     std::set<Owner> owners;
     for (const auto& [owner, amount] : rise) owners.insert(owner);
     for (const auto& [owner, amount] : excess_) owners.insert(owner);
+    for (const auto& [owner, amount] : pauses_) owners.insert(owner);
     std::vector<Owner> ordered(owners.begin(), owners.end());
     std::ranges::stable_sort(ordered, {}, Order);
     for (const Owner& wait : ordered) {
@@ -181,31 +183,45 @@ class Chains {
 
   // A pause of a whole process shows directly only in the few requests that were in hand. Their sum
   // is small beside the queue, but each waited about as long as those in it.
-  Items Pauses(const Owner& wait) const {
+  bool IsPause(const Owner& owner, const Amount& amount) const {
+    return IsSync(owner.kind) && !owner.holder.empty() &&
+           !workers_.contains({owner.host, owner.holder_tid}) &&
+           std::ranges::any_of(amount.examples, [&](const Example& example) {
+             return example.ns >= comparison_.slow / 2;
+           });
+  }
+
+  // The few threads that happened to be seen waiting are not named.
+  void FindPauses() {
+    for (const auto& [owner, amount] : excess_) {
+      if (!IsPause(owner, amount)) continue;
+      Owner pause = owner;
+      pause.thread = {};
+      pause.tid = 0;
+      Amount& sum = pauses_[pause];
+      sum.ns += amount.ns;
+      sum.examples.insert(sum.examples.end(), amount.examples.begin(), amount.examples.end());
+    }
+  }
+
+  Items PausesBehind(const Owner& wait) const {
     Items pauses;
     if (wait.kind != Kind::kQueue || wait.doing != Kind::kWait) return pauses;
-    for (const auto& entry : excess_) {
-      const auto& [owner, amount] = entry;
-      if (IsSync(owner.kind) && IsLocal(wait, owner) && owner.host == wait.host &&
-          !owner.holder.empty() && !workers_.contains({owner.host, owner.holder_tid}) &&
-          std::ranges::any_of(amount.examples, [&](const Example& example) {
-            return example.ns >= comparison_.slow / 2;
-          })) {
-        pauses.push_back(&entry);
-      }
+    for (const auto& entry : pauses_) {
+      if (IsLocal(wait, entry.first) && entry.first.host == wait.host) pauses.push_back(&entry);
     }
     return pauses;
   }
 
   void PassOn(const Owner& wait, Amounts& rise) const {
-    const Items occupants = Occupants(wait);
-    const Items pauses = Pauses(wait);
+    Items occupants = Occupants(wait);
+    const Items pauses = PausesBehind(wait);
     if (!pauses.empty() && Sum(pauses) >= kLeading * Sum(occupants)) {
-      Items all = occupants;
-      for (const auto* pause : pauses) {
-        if (std::ranges::find(occupants, pause) == occupants.end()) all.push_back(pause);
-      }
-      Hand(wait, 1, all, rise);
+      std::erase_if(occupants, [&](const auto* entry) {
+        return IsLocal(wait, entry->first) && IsPause(entry->first, entry->second);
+      });
+      occupants.insert(occupants.end(), pauses.begin(), pauses.end());
+      Hand(wait, 1, occupants, rise);
     } else if (Accounts(wait, Sum(occupants))) {
       Hand(wait, Explained(wait, Sum(occupants)), occupants, rise);
     }
@@ -257,6 +273,7 @@ class Chains {
 
   const Comparison& comparison_;
   Amounts excess_;    // Of the slow requests, over `ordinary_`.
+  Amounts pauses_;    // A part of `excess_`.
   Amounts ordinary_;  // What the slow requests' hops would have taken in the baseline.
   std::set<std::pair<std::string_view, uint32_t>> workers_;  // Host and tid.
 };

@@ -1,6 +1,7 @@
 #include "explain/hangs.h"
 
 #include <algorithm>
+#include <set>
 
 namespace stitch {
 namespace {
@@ -8,8 +9,8 @@ namespace {
 constexpr Nanos kLeastHang = kSecond;
 constexpr Nanos kTimesUsual = 5;
 
-// Open hops are not joined, so the chain is told from the kinds: the stuck hops of the lowest rank
-// are the cause, and the others are taken to wait for them.
+// Open hops are not joined, so the chain is told from the kinds: stuck hops are taken to wait for
+// those of a lower rank, where they can.
 int Rank(const Owner& owner) {
   switch (owner.kind) {
     case Kind::kLock:
@@ -64,6 +65,55 @@ std::vector<OpenWait> StuckWaits(const Period& range, const Period& baseline,
   return stuck;
 }
 
+// Which tiers call which, as finished requests show.
+class CallGraph {
+ public:
+  CallGraph(const Period& range, const Period& baseline) {
+    for (const Period* period : {&range, &baseline}) {
+      for (const auto& [index, band] : period->profile.bands) {
+        for (const auto& [route, hops] : band.hops) Add(route);
+      }
+    }
+  }
+
+  bool MayWaitFor(const Owner& wait, const Owner& root) const {
+    const std::string_view from = LastTier(wait.route);
+    const std::string_view to = LastTier(root.route);
+    if (from == to && (wait.host == root.host || wait.host.empty() || root.host.empty()))
+      return true;
+    // A thread that computes or is on disk waits for no other host.
+    if (wait.kind != Kind::kLock && Rank(wait) <= Rank({.kind = Kind::kDisk})) return false;
+    return calls_.contains({from, to}) || !tiers_.contains(from) || !tiers_.contains(to);
+  }
+
+ private:
+  void Add(std::string_view route) {
+    const std::string_view callee = LastTier(route);
+    tiers_.insert(callee);
+    for (size_t end = route.find(kRouteEnd); end + 1 < route.size() && end != route.npos;
+         end = route.find(kRouteEnd, end + 1)) {
+      calls_.emplace(LastTier(route.substr(0, end + 1)), callee);
+    }
+  }
+
+  std::set<std::string_view> tiers_;
+  std::set<std::pair<std::string_view, std::string_view>> calls_;  // Direct or not.
+};
+
+// `stuck` is in order of rank. A queue or a call is a root only when nothing else is stuck.
+Amounts Roots(const std::vector<OpenWait>& stuck, const CallGraph& graph) {
+  Amounts roots;
+  for (const OpenWait& wait : stuck) {
+    const int rank = Rank(wait.owner);
+    if (rank >= Rank({.kind = Kind::kQueue}) && rank > Rank(stuck[0].owner)) break;
+    const bool follows = std::ranges::any_of(roots, [&](const auto& root) {
+      return Rank(root.first) < rank && graph.MayWaitFor(wait.owner, root.first);
+    });
+    if (!follows) roots[wait.owner].ns += static_cast<double>(wait.ns);
+  }
+  return roots;
+}
+
 bool Covers(const Owner& cause, const Owner& owner) {
   return cause.kind == owner.kind && TierOf(cause) == TierOf(owner) &&
          (cause.host.empty() || cause.host == owner.host) &&
@@ -74,37 +124,40 @@ bool Covers(const Owner& cause, const Owner& owner) {
 
 std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
                              const Verdict& finished, const TierHosts& hosts) {
-  const std::vector<OpenWait> stuck = StuckWaits(range, baseline, finished);
+  std::vector<OpenWait> stuck = StuckWaits(range, baseline, finished);
   if (stuck.empty()) return {};
-  const int root = Rank(std::ranges::min(stuck, {}, [](auto& w) { return Rank(w.owner); }).owner);
+  std::ranges::stable_sort(stuck, {}, [](const OpenWait& wait) { return Rank(wait.owner); });
   // A backlog that still moves has a cause, which only finished requests show.
-  if (root >= Rank({.kind = Kind::kQueue}) && !finished.causes.empty()) return {};
+  if (Rank(stuck[0].owner) >= Rank({.kind = Kind::kQueue}) && !finished.causes.empty()) return {};
   auto entries = range.profile.entries;
   entries.insert(baseline.profile.entries.begin(), baseline.profile.entries.end());
-  Amounts roots;
+  const CallGraph graph(range, baseline);
+  const Amounts roots = Roots(stuck, graph);
   Amounts others;
   uint64_t hops = 0;
   bool lock = false;
   bool felt = entries.empty();  // Nothing at all has finished.
   for (const OpenWait& wait : stuck) {
-    const bool is_root = Rank(wait.owner) == root;
-    (is_root ? roots : others)[wait.owner].ns += static_cast<double>(wait.ns);
+    const bool is_root = roots.contains(wait.owner);
+    if (!is_root) others[wait.owner].ns += static_cast<double>(wait.ns);
     hops += wait.hops;
     lock |= is_root && wait.owner.kind == Kind::kLock;
     felt |= entries.contains(LastTier(wait.owner.route));
   }
   // A lock that is held for seconds is always news. Other waits must reach an entry tier, where
   // someone waits for a reply, and be enough to move the percentile.
-
   if (!lock && (!felt || hops < finished.range.requests * (1 - percentile / 100))) return {};
 
   std::vector<Cause> causes = Narrow(roots, hosts);
-  const double all = Total(roots) + Total(others);
-  // A caller's wait for its callee is not time in the network.
-  std::erase_if(others, [](const auto& entry) { return entry.first.kind == Kind::kNetwork; });
   for (Cause& cause : causes) {
     cause.share = cause.ns / Total(roots);
-    cause.via = Narrow(others, hosts);
+    Amounts behind = others;
+    std::erase_if(behind,
+                  [&](const auto& entry) { return !graph.MayWaitFor(entry.first, cause.owner); });
+    const double all = Total(roots) + Total(behind);
+    // A caller's wait for its callee is not time in the network.
+    std::erase_if(behind, [](const auto& entry) { return entry.first.kind == Kind::kNetwork; });
+    cause.via = Narrow(behind, hosts);
     for (Cause& via : cause.via) via.share = cause.share * via.ns / all;
     for (const OpenWait& wait : stuck) {
       if (!Covers(cause.owner, wait.owner)) continue;

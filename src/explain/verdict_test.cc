@@ -106,13 +106,15 @@ TEST(Why, LeadsAQueueToThePauseThatFewRequestsSawDirectly) {
       const Nanos left = 50 * kMillisecond - now % kSecond;
       if (left <= 0) return;
       const Segment queued{.duration = left, .kind = Kind::kQueue, .doing = Kind::kWait};
-      const Segment direct{.duration = left, .kind = kind, .holder = 1, .doing = Kind::kCpu};
+      const Segment direct{
+          .duration = left, .kind = kind, .actor = 0, .holder = 1, .doing = Kind::kCpu};
       Workload::Spend(request, 1, ++count % 100 == 0 ? direct : queued);
     };
     const Why why({.orders = 1}, {.orders = 1, .workers = 128, .trouble = trouble});
     const Cause cause = why.Causes().at(0);
     EXPECT_THAT(cause, Blames(kind, "order", "order-0"));
     EXPECT_EQ(cause.owner.holder, "compactor");
+    EXPECT_EQ(cause.owner.thread, "") << "the few that saw it are no culprits";
     EXPECT_GT(cause.share, 0.9);
   }
 }
@@ -220,6 +222,23 @@ TEST(Why, NamesALockThatIsNeverReleased) {
   EXPECT_EQ(cause.open_hops, 8);
   EXPECT_EQ(cause.open_ns, 9 * kSecond);
   EXPECT_THAT(cause.via.at(0), Blames(Kind::kQueue, "order", "order-0"));
+}
+
+TEST(Why, TellsTwoUnrelatedHangsApart) {
+  // A ledger calls no order host, so it cannot be waiting for that lock.
+  for (const Kind kind : {Kind::kDisk, Kind::kWait}) {
+    Why why({}, {.rate = 1e-6});
+    why.Open("order", {.duration = 9 * kSecond, .kind = Kind::kLock, .lock = 0, .holder = 1}, 6);
+    why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue}, 50);
+    why.Open("ledger", {.duration = 9 * kSecond, .kind = kind}, 2);
+    why.Open("gateway", {.duration = 8 * kSecond, .kind = Kind::kWait}, 58);
+    const std::vector<Cause> causes = why.Causes();
+    ASSERT_THAT(causes, ::testing::ElementsAre(Blames(Kind::kLock, "order", "order-0"),
+                                               Blames(kind, "ledger", "ledger-0")));
+    EXPECT_DOUBLE_EQ(causes[0].share, 0.75);
+    EXPECT_EQ(causes[1].open_hops, 2);
+    EXPECT_THAT(causes[0].via, ::testing::Contains(Blames(Kind::kWait, "gateway", "gateway-0")));
+  }
 }
 
 TEST(Why, TakesLongPollsForGranted) {

@@ -97,6 +97,19 @@ TEST(Why, ForgetsAnIncidentThatEndedOverAMinuteAgo) {
   EXPECT_EQ(why["causes"], Json::array());
 }
 
+TEST(Why, NotesAHostThatHasTooFewRequestsToMoveThePercentile) {
+  const Workload calm{.ledgers = 250, .rate = 2000};
+  Workload incident = calm;
+  incident.trouble = [](Nanos, Request& request) {
+    if (request.nodes[2].hop.host != "ledger-7") return;
+    Workload::Spend(request, 2, {20 * kMillisecond, Kind::kDisk, 0});
+  };
+  const Json why = FakeResults().Add(calm, 0, 10).Add(incident, 10, 16).Why();
+  EXPECT_EQ(why["causes"], Json::array());
+  EXPECT_THAT(why["note"], HasSubstr("But p99.9 rose"));
+  EXPECT_THAT(why["note"], HasSubstr("on ledger-7 waiting for the disk"));
+}
+
 TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
   FakeResults results;
   const Workload burst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};

@@ -86,7 +86,6 @@ class Inquiry {
   // A short incident is lost in a long range, and one host of a thousand has too few of the
   // requests to move p99.
   void HintAtRise(const Finding& finding) {
-    constexpr double kTail = 99.9;
     const WindowRange range = finding.periods.range;
     const Window since = extent_.live || range_ ? range.begin : 0;
     const Nanos usual = finding.verdict.baseline.latency;
@@ -102,13 +101,29 @@ class Inquiry {
       const Window half = WindowOf(kSecond / 2);
       AddNote(note_, fmt::format("To explain its slowest moment all the same, ask with --range {}.",
                                  RangeText({worst - half, worst + half})));
-    } else if (percentile_ < kTail && FindRise(timeline_, since, kTail)) {
-      AddNote(note_, fmt::format("p{0} did rise: ask with --percentile {0}.", kTail));
+    } else {
+      HintAtTail(since);
     }
   }
 
+  void HintAtTail(Window since) {
+    constexpr double kTail = 99.9;
+    const auto rise = percentile_ < kTail ? FindRise(timeline_, since, kTail) : std::nullopt;
+    if (!rise) return;
+    const Finding tail = CompareAt(kTail, *rise, true);
+    if (tail.verdict.causes.empty()) return;
+    AddNote(note_,
+            fmt::format("But {}. Ask with --percentile {}.", Sentence(tail.verdict, kTail), kTail));
+  }
+
   Finding Compare(Periods periods, bool searched, std::string note = "") const {
-    Finding finding{periods, std::move(note), results_.Summarize(periods.range),
+    Finding finding = CompareAt(percentile_, periods, searched);
+    finding.note = std::move(note);
+    return finding;
+  }
+
+  Finding CompareAt(double percentile, Periods periods, bool searched) const {
+    Finding finding{periods, "", results_.Summarize(periods.range),
                     results_.Summarize(periods.baseline)};
     Period range{periods.range, finding.range.Read()};
     Period baseline{periods.baseline, finding.baseline.Read()};
@@ -122,7 +137,7 @@ class Inquiry {
         return period;
       };
       Verdict verdict = Explain(only(range, finding.range), only(baseline, finding.baseline),
-                                percentile_, searched);
+                                percentile, searched);
       if (std::exchange(first, false) || Worth(verdict) > Worth(finding.verdict)) {
         finding.entry = entry;
         finding.verdict = std::move(verdict);
