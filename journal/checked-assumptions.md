@@ -14,6 +14,7 @@ were single stored versions of each file, some of them years old, and not those 
 | A wait keeps its system call number | torvalds/linux `kernel/futex/waitwake.c`, `futex_wait_restart` | After `SIGSTOP` and `SIGCONT`, a timed wait went on as `restart_syscall`, with no futex | It takes the number of the call before it |
 | A folded stack's count is its only trailing number | brendangregg/FlameGraph `flamegraph.pl`, line 683 | `Worker 1 500` and `Worker 2 300` became one frame, `Worker`, in a differential graph | `Worker_1` |
 | Flags are enough for an OTLP exporter | open-telemetry/opentelemetry-specification `specification/protocol/exporter.md` | The variables were ignored, and gzip, a timeout and client certificates were missing | All are read. There is still no default endpoint, so that nothing is sent unasked |
+| 4,096 spans make a small request | The same repository, `OTEL_BSP_MAX_EXPORT_BATCH_SIZE`: 512 | Up to 5.4 MB on recordings of locks. That is within the 64 MiB that OTLP suggests, but a proxy may allow less, and a 413 is final | 512 spans: at most 0.9 MB on the same recordings |
 | A refusal has an `ExportTraceServiceResponse` or nothing | open-telemetry/opentelemetry-proto `docs/specification.md`, Failures | It has a `Status`, so the receiver's reason was never logged; nor was a warning | Both are logged |
 | Any host may be a TLS server name | RFC 6066, section 3, from memory | An address was passed as one | Only names are |
 
@@ -39,6 +40,7 @@ the fix called every word on the stack no lock, which would have hidden a mutex 
 | Futexes are used through `futex` | torvalds/linux `kernel/futex/syscalls.c` | The newer `futex_wait` and `futex_wake` calls have no rule, and are plain calls |
 | A sync at start makes stored results durable | torvalds/linux `lib/errseq.c` | Not if the last run saw a sync fail and died before it withdrew the block. The raw log rewrites its last segment for this reason; the block store does not. Not tried |
 | The control state fits in one etcd request | etcd-io/etcd `server/embed/config.go`: 1.5 MiB | By arithmetic, a full roster of 4,096 comes near it only if every name has 255 bytes that do not compress. Not tried |
+| The cluster's counters in `/metrics` never fall | Our `Peers::Totals` | They are sums of the owners' reports, so they may dip on a stitcher that has just restarted, which Prometheus takes for a reset. Not tried |
 | etcd takes its settings from our flags | Tried with 3.4.23 | It inherits `ETCD_*` variables, and ends with a clear message if one collides with a flag |
 
 ## What held

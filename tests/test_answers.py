@@ -337,8 +337,9 @@ def test_otlp_spans_are_the_graphs(tools, cluster, requests):
     for path, headers, body in taken:
         assert (path, headers["X-Key"]) == ("/v1/traces", "a=b")
         assert headers["Content-Type"] == "application/x-protobuf"
-        for span in decode_spans(body):
-            traces.setdefault(base64.b64decode(span["traceId"]).hex(), {})[span["spanId"]] = span
+        assert len(body) < 2**20, "proxies refuse more"
+    for span in decode_spans(b"".join(body for *_, body in taken)):  # Messages merge.
+        traces.setdefault(base64.b64decode(span["traceId"]).hex(), {})[span["spanId"]] = span
     assert len(traces) == len(requests)
     for request in requests:
         spans, hops = traces[request["id"].zfill(32)], request["hops"]
@@ -353,7 +354,7 @@ def test_otlp_spans_are_the_graphs(tools, cluster, requests):
 
 def test_otlp_counts_what_is_refused_and_gives_up_on_the_dead(cluster):
     command = "otlp", "--cluster", cluster.address, "--slower-than=30ms", "--endpoint"
-    with receiver((500, b"\x12\x08no quota")) as (url, taken):
+    with receiver(*[(500, b"\x12\x08no quota")] * 1000) as (url, taken):
         output = stitch(*command, url, code=1)
         assert '"sent":0' in output and "no quota" in output and taken == []
     with receiver((200, b"\x0a\x02\x08\x02")) as (url, _):
@@ -373,6 +374,7 @@ def test_otlp_follows_the_standard_variables(tools, cluster, otel):
         assert send(ENDPOINT=f"{url}/otlp/")[0] == "/otlp/v1/traces"
         assert send(ENDPOINT=f"{url}/otlp", TRACES_ENDPOINT=url)[0] == "/"
         assert send(f"--endpoint={url}/a", TRACES_ENDPOINT=url, PROTOCOL="grpc")[0] == "/a"
+        plain = taken[-1][2]
         headers = "Authorization = Basic%20YQ==, X-A=1%2C2,X-B=3"
         _, got, body = send("--header=X-B=4", ENDPOINT=url, HEADERS=headers, COMPRESSION="gzip")
         assert (got["Authorization"], got["X-A"], got.get_all("X-B")) == (
@@ -380,7 +382,7 @@ def test_otlp_follows_the_standard_variables(tools, cluster, otel):
             "1,2",
             ["4"],
         )
-        assert got["Content-Encoding"] == "gzip" and gzip.decompress(body) == taken[0][2]
+        assert got["Content-Encoding"] == "gzip" and gzip.decompress(body) == plain
 
 
 def test_otlp_refuses_bad_variables_and_obeys_the_timeout(cluster, otel):

@@ -11,7 +11,8 @@
 namespace stitch {
 namespace {
 
-constexpr size_t kBatchSpans = 4096;
+// As in OpenTelemetry's own libraries. A request that is too large is refused for good.
+constexpr size_t kBatchSpans = 512;
 constexpr size_t kLongestReason = 500;
 constexpr Nanos kFirstBackoff = 250 * kMillisecond;
 constexpr Nanos kLongestBackoff = 30 * kSecond;
