@@ -168,6 +168,8 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
 
 void Checker::CheckNoStitcherGaveUp() const {
   for (const Rig::Server& server : rig_.servers) {
+    Require(!server.ready() || !server.node().Status().results_lost(),
+            "{} says that results are lost", server.machine.address());
     Require(server.stopped.empty(), "{} ended itself: {}", server.machine.address(),
             server.stopped);
   }

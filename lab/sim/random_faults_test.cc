@@ -112,7 +112,8 @@ auto SkipSyncOf(const std::string& prefix) {
 TEST(PlantedBugs, ASkippedSyncIsCaught) {
   EXPECT_EQ(Violations(SkipSyncOf("nothing"), CutAllPowerMidway), "");
   EXPECT_NE(Violations(SkipSyncOf("batches-"), CutAllPowerMidway), "");
-  EXPECT_THAT(Violations(SkipSyncOf("result-graphs"), CutAllPowerMidway), ContainsRegex("unknown"));
+  EXPECT_THAT(Violations(SkipSyncOf("result-graphs"), CutAllPowerMidway),
+              ContainsRegex("results are lost"));
   EXPECT_NE(Violations(SkipSyncOf("result-residue"), CutAllPowerMidway), "");
 }
 

@@ -119,6 +119,24 @@ TEST(Scenario, WithoutEtcdAnswersStayFreshAndProvisional) {
   });
 }
 
+TEST(Scenario, AStitcherThatHearsOnlyEtcdKnowsWhatAnyOtherHasCalledFinal) {
+  Play({}, [](Rig& rig, Checker& checker) {
+    checker.Watch(7 * kSecond);
+    for (const char* other : {"node0", "node2"}) {
+      rig.world.blocked.insert({{"node1", other}, {other, "node1"}});
+    }
+    checker.Watch(4 * kSecond);
+    for (int i = 0; i < 10; ++i) {
+      const auto frontier = [&] { return rig.servers[0].node().Status().final_before(); };
+      rig.world.RunUntil([&, before = frontier()] { return frontier() > before; }, kSecond);
+      const Nanos known = frontier();
+      EXPECT_GE(StartOf(rig.Reader(rig.servers[1]).GetExtent().final_before), known);
+    }
+    rig.world.blocked.clear();
+    checker.Conclude();
+  });
+}
+
 TEST(Scenario, ARolledBackEtcdStopsEveryStitcher) {
   Play({}, [](Rig& rig, Checker& checker) {
     checker.Watch(8 * kSecond);

@@ -56,7 +56,8 @@ class ClusterView {
   // Called, in a task of its own, after the state, the seal or any tenure's progress has changed.
   virtual void Watch(Task changed) = 0;
   // Reads the meta store now: for when a peer seems to know more. That takes 200 ms by itself.
-  virtual void Refresh() = 0;
+  // `done` is called when the read has ended, well or not.
+  virtual void Refresh(Task done) = 0;
 
   // Sends this node's progress to the first live member now, and not with the next heartbeat.
   virtual void ReportProgress() = 0;

@@ -34,6 +34,13 @@ Gatherer::Gatherer(const Caller& caller, const std::string& home, WindowRange wi
         });
   };
   survey();
+  if (atlas_.nodes.size() < home_.members()) {
+    // A member that was not heard may know of a later seal.
+    request.set_with_hosts(false);
+    request.set_read_seal(true);
+    const auto again = caller.CallAll(kSurvey, ToEach({home}, request), kReadTimeout);
+    atlas_.catalogs.Learn(again.each[0].head.sealed(), again.each[0].head.provisional());
+  }
   // What any node has called final stays so, whichever is asked next. But a survey shows only what
   // was stored before it began.
   if (atlas_.catalogs.sealed.version() > catalogs_.sealed.version()) {

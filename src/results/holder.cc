@@ -8,6 +8,7 @@ namespace stitch::results {
 namespace {
 
 constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
+constexpr Nanos kRefreshWait = 100 * kMillisecond;
 constexpr Nanos kShunAfterFailure = 5 * kSecond;
 
 Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
@@ -36,8 +37,10 @@ Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::k
     if (site_.open) site_.catalogs.Learn(request.head.sealed(), request.head.provisional());
     respond({});
   });
-  Serve(site.network, kSurvey,
-        [this](const auto& request, const auto& respond) { Survey(request.head, respond); });
+  Serve(site.network, kSurvey, [this](const auto& request, const auto& respond) {
+    request.head.read_seal() ? SurveyAfterRefresh(request.head, respond)
+                             : Survey(request.head, respond);
+  });
   Serve(site.network, kRead,
         [this](const auto& request, const auto& respond) { Read(request.head, respond); });
   Serve(site.network, kPut, [this](auto request, const auto& respond) {
@@ -87,6 +90,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   *survey.mutable_provisional() = site_.catalogs.provisional;
   *survey.mutable_wanted() = usage_.wanted;
   survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
+  survey.set_members(site_.view.state().members_size());
   survey.set_now(site_.loop.Wall());
   survey.set_unverified(!scrubber_.verified() || Failing());
   if (request.with_hosts()) {
@@ -102,6 +106,22 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
     }
   }
   respond(Pack(survey));
+}
+
+void Holder::SurveyAfterRefresh(const wire::SurveyRequest& request,
+                                const Network::Respond& respond) {
+  site_.RequireOpen();
+  const Task answer = [this, request, respond, answered = std::make_shared<bool>()] {
+    if (std::exchange(*answered, true)) return;
+    try {
+      site_.catalogs.Learn(ParseCatalog(site_.view.seal().payload()), {});
+      Survey(request, respond);
+    } catch (const Error& error) {
+      respond(Failure(error.what()));
+    }
+  };
+  site_.view.Refresh(answer);
+  site_.loop.After(kRefreshWait, answer);
 }
 
 void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {

@@ -27,6 +27,7 @@ class Holder {
   };
 
   void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
+  void SurveyAfterRefresh(const wire::SurveyRequest& request, const Network::Respond& respond);
   void Read(const wire::ReadRequest& request, const Network::Respond& respond);
   // Runs `work` on the store off the loop, and then takes note of what the store uses.
   void Change(Task work, Finished done);

@@ -127,7 +127,7 @@ class ResultsPlane::Plane {
   void Audit(const Network::Respond& respond) {
     site_.RequireOpen();
     const wire::Catalog sealed = ParseCatalog(site_.view.seal().payload());
-    if (sealed.version() < site_.catalogs.sealed.version()) site_.view.Refresh();
+    if (sealed.version() < site_.catalogs.sealed.version()) site_.view.Refresh([] {});
     site_.view.CountAcknowledged([this, sealed, respond](std::optional<IngestTotals> totals) {
       if (!totals) return respond(Failure("some stream's owner cannot be reached just now"));
       wire::AuditReply reply;

@@ -12,6 +12,7 @@ constexpr Nanos kSurveyPeriod = 1 * kSecond;
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
 constexpr Nanos kPlanLife = 2 * kSecond;
+constexpr Nanos kLostAfter = 5 * kSecond;
 constexpr size_t kMostCopies = 256;
 constexpr WindowRange kAllTime{0, kEndOfTime};
 
@@ -97,7 +98,7 @@ RepairPlan PlanRepair(const Atlas& atlas, const Catalogs& before,
 
 void Repairer::Survey() {
   const pb::ControlState& state = site_.view.state();
-  epoch_ = state.epoch();
+  if (std::exchange(epoch_, state.epoch()) != state.epoch()) not_lost_at_ = site_.loop.Steady();
   // The view's own seal, which is from the same moment as its list of who drains.
   const Catalogs before{ParseCatalog(site_.view.seal().payload())};
   seal_ = before.sealed.version();
@@ -111,6 +112,7 @@ void Repairer::Survey() {
     // A node that did not answer may well have its copies.
     if (!atlas.silent.empty()) {
       site_.view.SetResultsHealth({});
+      not_lost_at_ = site_.loop.Steady();
       return SurveyAfter(kSurveyPeriod);
     }
     site_.earliest_clock = atlas.earliest_clock;
@@ -133,8 +135,13 @@ void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
   // A failing disk may hold more than it can show just now.
   site_.view.SetHoldsResults(!draining || plan.needed || (!plan.lost.empty() && holder_.Failing()));
   // What no live node holds may be on a member that is down.
-  const bool all_live = std::ranges::all_of(site_.view.state().members(), &pb::Member::live);
-  const bool lost = !plan.lost.empty() && verified && all_live;
+  const pb::ControlState& state = site_.view.state();
+  const bool all_heard =
+      state.epoch() == epoch_ && std::ranges::all_of(state.members(), &pb::Member::live);
+  const Nanos now = site_.loop.Steady();
+  // Or on one whose restart is not known here yet.
+  if (plan.lost.empty() || !verified || !all_heard) not_lost_at_ = now;
+  const bool lost = now - not_lost_at_ >= kLostAfter;
   ResultsHealth health{.lost = lost};
   if (verified && plan.whole && (plan.lost.empty() || lost)) health.whole_in = epoch_;
   site_.view.SetResultsHealth(health);

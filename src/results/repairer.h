@@ -48,6 +48,7 @@ class Repairer {
   uint64_t epoch_ = 0;  // Of the plan.
   uint64_t seal_ = 0;
   Nanos expires_ = 0;
+  Nanos not_lost_at_ = 0;  // When it was last in doubt that some result is gone.
   bool warned_ = false;
 };
 

@@ -14,7 +14,7 @@ void Sealer::Poke(const Front& front) {
   if (proposal_) Resolve();
   CheckChain();
   const pb::Seal& seal = site_.view.seal();
-  if (site_.catalogs.sealed.version() != seal.number()) return site_.view.Refresh();
+  if (site_.catalogs.sealed.version() != seal.number()) return site_.view.Refresh([] {});
   // A step is stored only when the one before is sealed, so each block knows its seal's number.
   if (!proposal_ && chain_) {
     if (const auto step = chain_->Store()) Seal(*step);
