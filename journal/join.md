@@ -23,6 +23,27 @@ code: it takes two rounds a level, and "first" differs between a run of ten wind
 Set aside on paper: dropping a call once its bytes are used up by callees. Whether it is used up depends on hops that a
 restart has already forgotten, so the residue would have needed a record for every call.
 
+## Hops that wait for an open caller
+
+At first only the 60 s horizon bounded them. To measure it, the fleet's stall was moved after the calls and made 5 s long
+(a local change; `--hosts 100 --rate 25000 --seconds 16`, 193,095 hops). Residues came to 1,060 bytes a hop, against 1 in
+a calm fleet, and the join took about 4 µs a hop against 1.2. The notices of open hops and calls had raised the records
+from 162 to 796 bytes a hop as well, so residues are only a part of that.
+
+| Limit | |
+|---|---|
+| Bytes in a partition | What is cut would depend on the count of partitions |
+| Bytes on a connection | With a connection for each call, it bounds nothing |
+| All waiting hops in a shard | Whether a child still waits depends on pulls, which a run of windows makes after all its matching |
+| Hops with no known parent, in each of 1,024 shards | Taken. A shed hop is a root that books its tree, so its callees go too |
+
+The price is that a partition is now whole shards, so a count that is no power of two is uneven: by 5% with 48. The
+stalled fleet stays far under the limit and has the same digest as before. A smaller limit would bound more usefully, but
+one pipelined connection may rightly have thousands of hops waiting. Rewriting them with every residue remains.
+
+A third of the random test's seeds have a limit of a few hops. With the order of shedding left partial on purpose, it failed
+on its thirteenth seed.
+
 ## How it is checked
 
 `determinism_test.cc` makes random records on a few dozen connections and eight byte positions around the wrap, with

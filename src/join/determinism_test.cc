@@ -39,6 +39,7 @@ class Tangle {
       for (HostWindowWriter& host : hosts) records_[window].emplace_back(host.Finish());
     }
     end_ = length + Below(2) * 2 * kHorizonWindows;
+    if (seed % 3 == 0) waiting_bytes_ = 100 << seed % 5;
   }
 
   // With `steady`: one partition, one window at a time, and no restart.
@@ -51,7 +52,7 @@ class Tangle {
       if (!join || (!steady && Below(3) == 0)) {
         std::vector<Bytes> residues = join ? join->Residues() : std::vector<Bytes>();
         std::ranges::shuffle(residues, random_);
-        join.emplace(steady ? 1 : 1 + Below(7), lookahead);
+        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder, waiting_bytes_);
         join->AddResidues(residues);
         added = frontier;
       }
@@ -90,6 +91,7 @@ class Tangle {
   uint64_t connections_ = 0;
   Records records_;
   Window end_ = 0;
+  size_t waiting_bytes_ = kWaitingBytes;
 };
 
 std::map<Window, std::string> Heads(const Outcome& outcome) {
@@ -128,7 +130,7 @@ size_t ExpectAllAccountedFor(const Outcome& outcome) {
 TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
   const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
   size_t callees = 0;
-  for (uint64_t seed = first; seed < first + 60; ++seed) {
+  for (uint64_t seed = first; seed < first + 150; ++seed) {
     Tangle tangle(seed);
     for (const Window lookahead : {Window{0}, kSkewWindows}) {
       const Outcome expected = tangle.Settle(lookahead, true);
@@ -160,7 +162,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
       ++refused;
     }
   };
-  for (uint64_t seed = 0; seed < 30; ++seed) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     Tangle tangle(seed);
     for (const auto& [window, settled] : tangle.Settle(kSkewWindows, true)) {
       for (const Bytes& graphs : settled.graphs) {

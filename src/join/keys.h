@@ -9,8 +9,14 @@
 
 namespace stitch::join {
 
+// A shard is whole in one partition, however many there are. So a limit on each shard bounds a
+// partition, and yet cuts the same hops with any count of them.
+inline constexpr size_t kShards = 1024;
+
+inline size_t ShardOf(uint64_t connection) { return ((Mix(connection) >> 32) * kShards) >> 32; }
+
 inline size_t PartitionOf(uint64_t connection, size_t partitions) {
-  return ((Mix(connection) >> 32) * partitions) >> 32;
+  return ShardOf(connection) * partitions / kShards;
 }
 
 // A call of one hop. The tag tells apart two hops' calls that claim the same bytes.

@@ -4,9 +4,11 @@
 
 namespace stitch {
 
-LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each)
+LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each, size_t waiting_bytes)
     : for_each_(std::move(for_each)) {
-  for (size_t i = 0; i < partitions; ++i) partitions_.emplace_back(i, partitions, lookahead);
+  for (size_t i = 0; i < partitions; ++i) {
+    partitions_.emplace_back(i, partitions, lookahead, waiting_bytes);
+  }
 }
 
 void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows) {

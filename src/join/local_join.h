@@ -14,8 +14,10 @@ class LocalJoin {
  public:
   // Calls `work` once with each number below `count`, in any order or at once, and then returns.
   using ForEach = std::function<void(size_t count, const std::function<void(size_t)>& work)>;
+  static void InOrder(size_t count, const std::function<void(size_t)>& work);
 
-  LocalJoin(size_t partitions, Window lookahead, ForEach for_each = InOrder);
+  LocalJoin(size_t partitions, Window lookahead, ForEach for_each = InOrder,
+            size_t waiting_bytes = kWaitingBytes);
 
   void AddRecords(Window window, std::span<const Bytes> host_windows);
   void AddResidues(std::span<const Bytes> residues);
@@ -30,8 +32,6 @@ class LocalJoin {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  static void InOrder(size_t count, const std::function<void(size_t)>& work);
-
   std::deque<Partition> partitions_;
   ForEach for_each_;
   uint64_t rounds_ = 0;

@@ -1,6 +1,7 @@
 #include "join/matcher.h"
 
 #include <algorithm>
+#include <array>
 
 #include "join/share.h"
 
@@ -17,6 +18,10 @@ constexpr Window kResidueWindow = INT64_MIN;
 auto LinkOrder(PackedHop hop) {
   return std::tuple(hop.link().connection, hop.link().position, hop.bytes());
 }
+
+// A waiting hop keeps its callees waiting too. They are in other partitions, so each is taken to be
+// as large as it.
+size_t Weight(PackedHop hop) { return hop.bytes().size() * (1 + size_t{hop.calls()}); }
 
 bool EndsNearEdge(const PackedHop::Outline& hop, Window window) {
   return hop.cluster_start > StartOf(window + 1) - kProvisionalSkew - hop.duration;
@@ -70,6 +75,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
       Read(records.key(), std::move(records.mapped()));
     }
     Decide(run, window, roots);
+    Shed(window, roots);
   }
   callers_.Retire(run.last() + run.lookahead, {});
   marks_.clear();
@@ -148,6 +154,35 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
     roots.push_back({held->hop, held->window, window, unmatched});
     return true;
   });
+}
+
+// Only hops with no known parent are weighed, since whether a child still waits depends on pulls.
+// The oldest stay: they belong to the slowest requests.
+void Matcher::Shed(Window window, std::vector<Root>& roots) {
+  std::array<size_t, kShards> weights{};
+  const auto weight = [&](const HeldHop* held) -> size_t& {
+    return weights[ShardOf(held->hop.link().connection)];
+  };
+  const auto waits = [&](const HeldHop* held) { return held->window <= window; };
+  bool full = false;
+  for (const HeldHop* held : undecided_) {
+    if (waits(held)) full |= (weight(held) += Weight(held->hop)) > waiting_bytes_;
+  }
+  if (!full) return;
+  std::vector<HeldHop*> crowded;
+  std::ranges::copy_if(undecided_, std::back_inserter(crowded), [&](const HeldHop* held) {
+    return waits(held) && weight(held) > waiting_bytes_;
+  });
+  std::ranges::sort(crowded, std::greater(), [](const HeldHop* held) {
+    return std::pair(held->window, LinkOrder(held->hop));
+  });
+  for (HeldHop* held : crowded) {
+    if (weight(held) <= waiting_bytes_) continue;
+    weight(held) -= Weight(held->hop);
+    held->fate.state = Fate::kSettled;
+    roots.push_back({held->hop, held->window, window, Unmatched::kOverLimit});
+  }
+  std::erase_if(undecided_, [](const HeldHop* held) { return !held->fate.undecided(); });
 }
 
 CoverIndex Matcher::OpenCalls(Window window) const {

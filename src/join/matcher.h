@@ -30,7 +30,8 @@ struct Root {
 // except that a late callee is an orphan, so a whole run can be matched before any pull.
 class Matcher {
  public:
-  explicit Matcher(Window lookahead) : callers_(std::max(lookahead, kSkewWindows)) {}
+  Matcher(Window lookahead, size_t waiting_bytes)
+      : waiting_bytes_(waiting_bytes), callers_(std::max(lookahead, kSkewWindows)) {}
 
   void AddRecords(Window window, Bytes share);
   void AddResidue(Bytes share);
@@ -71,10 +72,12 @@ class Matcher {
   void Read(Window window, std::vector<Bytes> shares);
   void MatchNewHops(Shelf& shelf);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
+  void Shed(Window window, std::vector<Root>& roots);
   CoverIndex OpenCalls(Window window) const;
   const Shelf* ShelfOf(Window window) const;
   static void Compact(Shelf& shelf);
 
+  const size_t waiting_bytes_;
   std::map<Window, std::vector<Bytes>> unread_;
   std::vector<Bytes> residues_;
   absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;

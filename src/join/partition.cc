@@ -13,13 +13,13 @@ struct Partition::State {
   size_t index;
   size_t partitions;
   Window lookahead;
-  join::Matcher matcher{lookahead};
+  join::Matcher matcher;
   join::PieceBuilders pieces;
   std::optional<join::Puller> puller;  // During a run.
 };
 
-Partition::Partition(size_t index, size_t partitions, Window lookahead)
-    : state_(new State{index, partitions, lookahead}) {}
+Partition::Partition(size_t index, size_t partitions, Window lookahead, size_t waiting_bytes)
+    : state_(new State{index, partitions, lookahead, {lookahead, waiting_bytes}}) {}
 
 Partition::~Partition() = default;
 

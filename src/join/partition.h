@@ -21,13 +21,17 @@ namespace stitch {
 std::vector<Bytes> SplitRecords(std::span<const Bytes> host_windows, size_t partitions);
 std::vector<Bytes> SplitResidue(const Bytes& residue, size_t partitions);
 
+// The weight of the hops that may wait for open callers in each shard: docs/join.md.
+inline constexpr size_t kWaitingBytes = 2 << 20;
+
 class Partition {
  public:
   // A message for each partition. Empty bytes are no message, and this one's own is always empty.
   using Outbox = std::vector<Bytes>;
 
   // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
-  Partition(size_t index, size_t partitions, Window lookahead);
+  Partition(size_t index, size_t partitions, Window lookahead,
+            size_t waiting_bytes = kWaitingBytes);
   ~Partition();
 
   // Shares may come in any order. Residues come before the first run. Damaged bytes make these or

@@ -125,6 +125,20 @@ TEST_F(JoinTest, CalleeStopsWaitingAtTheHorizon) {
   EXPECT_EQ(Booked(1 + kHorizonWindows, Unmatched::kOverLimit), 1);
 }
 
+TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {
+  const std::string label(kWaitingBytes / 5, 'x');
+  for (const uint32_t i : {0, 1, 2}) {
+    HopBuilder middle = HopBuilder("b", {2, 10 * i}).Call({3, 10 * i}, 10);
+    middle.hop().locks = {{1, label}};
+    Add(1 + i, middle);
+    Add(1 + i, HopBuilder("c", {3, 10 * i}).Spend(Kind::kCpu, 10));
+    Notice({1 + i, 9}, {2, 10 * i});
+  }
+  Add(9, HopBuilder("a", {1, 0}).Call({2, 0}, 10).Call({2, 10}, 10).Call({2, 20}, 10));
+  EXPECT_THAT(Settle(), ElementsAre("9: c.cpu=10 c.cpu=10 a.unknown=10 incomplete"));
+  EXPECT_EQ(Booked(3, Unmatched::kOverLimit), 2);
+}
+
 TEST_F(JoinTest, HopBecomesARootWhenItsNoticeVanishes) {
   Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
   Notice({1, 8 + kSkewWindows}, {2, 0});
