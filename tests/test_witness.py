@@ -58,6 +58,12 @@ def listed(history):
     return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]["runs"]
 
 
+def fail_deep_audit(history, disks):
+    history[:] = [entry for entry in history if entry["kind"] != "fault"]
+    history += [{"kind": "fault", "faults": ["wipe"]}] * disks
+    of_kind(history, "deep_audit")[0]["error"] = ""
+
+
 DOCTORS = [
     ("recovers", lambda h: h.append({"kind": "exit", "who": "node-0", "code": -6, "said": ""})),
     ("counts_once", lambda h: add(last(h, "status"), "acknowledged")),
@@ -71,6 +77,9 @@ DOCTORS = [
     ("final_stays_final", lambda h: ask_again(h, [last(h, "windows")[0] | {"final": False}])),
     ("final_stays_final", lambda h: ask_again(h, [])),
     ("final_never_changes", lambda h: last(h, "requests").pop()),
+    ("final_everywhere_at_once", lambda h: ask_again(h, [])),
+    ("deep_audit_agrees", lambda h: fail_deep_audit(h, disks=1)),
+    ("deep_audit_outlives_disks", lambda h: fail_deep_audit(h, disks=2)),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 from typing import Any
 
-from lab.witness.history import SECOND, WINDOW, Entry, of_kind
+from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, of_kind
 
 Found = Iterator[str]
 CLOCK_SLACK = SECOND // 50  # The simulated hosts' clocks are 5 ms apart.
@@ -72,10 +72,26 @@ def accounts_for_events(history: list[Entry]) -> Found:
             yield f"{_at(requests)} has a request twice"
 
 
+def _disks_harmed(history: list[Entry]) -> int:
+    return sum(entry["faults"][0] in DISK_FAULTS for entry in of_kind(history, "fault"))
+
+
+def _failed_deep_audits(history: list[Entry]) -> list[str]:
+    failed = [entry for entry in of_kind(history, "deep_audit") if entry["error"] is not None]
+    return [
+        f"the deep audit fails: {entry['error'].strip() or entry['summary']}" for entry in failed
+    ]
+
+
+def deep_audit_outlives_disks(history: list[Entry]) -> Found:
+    if _disks_harmed(history) > 1:
+        yield from _failed_deep_audits(history)
+
+
 def deep_audit_agrees(history: list[Entry]) -> Found:
-    audits = of_kind(history, "deep_audit")
-    failed = [entry for entry in audits if entry["error"] is not None]
-    yield from (f"the deep audit fails: {entry['summary']} {entry['error']}" for entry in failed)
+    audits, failed = of_kind(history, "deep_audit"), _failed_deep_audits(history)
+    if _disks_harmed(history) <= 1:
+        yield from failed
     if failed or not audits:
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
@@ -131,6 +147,12 @@ def final_never_changes(history: list[Entry]) -> Found:
 
 
 def final_stays_final(history: list[Entry]) -> Found:
+    """Of each stitcher by itself, across its restarts and disks."""
+    for node in sorted({entry["node"] for entry in of_kind(history, "windows")}):
+        yield from final_everywhere_at_once([e for e in history if e.get("node") == node])
+
+
+def final_everywhere_at_once(history: list[Entry]) -> Found:
     """A question that is asked after a final answer came gets a final answer, or a refusal."""
     seen: dict[int, tuple[Entry, Entry]] = {}
     for entry, row in _final_rows(history):
@@ -219,8 +241,10 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     counts_once,
     accounts_for_events,
     deep_audit_agrees,
+    deep_audit_outlives_disks,
     final_never_changes,
     final_stays_final,
+    final_everywhere_at_once,
     final_waits_for_hosts,
     blame_adds_up,
     loss_is_counted,

@@ -8,12 +8,12 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from lab.witness.history import DISK_FAULTS
 from lab.witness.readers import ask, get
 from lab.witness.relay import CLIENT
 from lab.witness.rig import Process, Rig
 
 Fault = contextlib.AbstractContextManager[None]
-DISK_FAULTS = ("wipe", "roll_back", "damage")
 
 
 class Faults:

@@ -11,6 +11,7 @@ from typing import Any
 Entry = dict[str, Any]
 SECOND = 10**9
 WINDOW = SECOND // 2
+DISK_FAULTS = ("wipe", "roll_back", "damage")
 
 
 class History:
