@@ -27,6 +27,7 @@ provided that servers take the time before their last write.
 | A stepped wall clock | A 3 s step was written into the batches' clock offset, and half of the graphs broke. But the collector reads the wall clock once, so no recording has such a step. | The collector runs under libfaketime, and its clock really steps. |
 | The hot lock | A thread per connection under open-loop load collapsed to a median of 1.1 s. | A pool of 32 takes the lock 64 times a request. |
 | Throttling | A quota of 32 ms in 100 left p99 at 3.6 ms: there was no incident. | 22 ms. |
+| Stopping the Python service | It was killed before it had logged its last request, once in 366 runs, and that request's right link was scored as a wrong proof. The client's record matched the graph's start within 21 us. | It waits before it ends. |
 | A request that sleeps under a lock | The truth wanted `lock`. stitch named the sleep, which is the root of that chain. | Either counts. |
 
 ## Development seeds say little; new kinds say much
@@ -61,3 +62,6 @@ Starvation also found what quiet runs did not. Larger batches took HAProxy from 
 gateway's lock turned out to be held by a thread of another run: about one collector in a hundred,
 started inside a PID namespace, adopted a process from outside it. Such a process has the number 0
 there, which matched the scope in the instant that it was cleared after the self-test.
+
+Three seeds recorded at a load of 21 to 97 had 116 of 126 verdicts right. They were then used to fix
+`why`, so the published figures come from three more, recorded afterwards.

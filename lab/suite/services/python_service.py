@@ -150,6 +150,7 @@ def serve_with_pool(service: Service, listener: socket.socket) -> None:
 
 
 def _end_all(*_: object) -> None:
+    time.sleep(0.5)  # The last requests are logged after their replies.
     os.killpg(0, signal.SIGKILL)
 
 
