@@ -73,7 +73,9 @@ behind the stalled thread itself counted as its aftermath, 122 of 126 were right
 The rules were made on those three seeds, so they are no longer held out.
 
 Still wrong: two neighbours, where a kernel thread or another process had the CPU last; and two shares of
-0.88 and 0.89, where the few requests around p99 had really lost time elsewhere.
+0.88 and 0.89, where a few requests near p99 had time under another kind (a timed futex wait, the network).
+A Go mutex, graded apart, misses its share on three of four seeds: its released backlog crowds the ledger's CPUs,
+and the queue multiplies that. Folding this in would fix the share of a verdict that names no lock anyway, so it stays.
 
 ## One host of a thousand
 
