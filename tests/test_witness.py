@@ -39,7 +39,7 @@ def add(row, key):
 def ask_again(history, rows):
     """Appends a later answer about the first window."""
     entry = [entry for entry in of_kind(history, "windows") if entry["last"]][0]
-    start, now = entry["answer"][0]["start_ns"], history[-1]["time"] + SECOND
+    start, now = entry["answer"][0]["start_ns"], history[-1]["time"] + 10 * SECOND
     again = {"asked": now, "time": now, "last": False, "ranges": [[start, start + 1]]}
     history.append(entry | again | {"answer": rows})
 
@@ -58,9 +58,9 @@ def listed(history):
     return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]["runs"]
 
 
-def fail_deep_audit(history, disks):
-    history[:] = [entry for entry in history if entry["kind"] != "fault"]
-    history += [{"kind": "fault", "faults": ["wipe"]}] * disks
+def fail_deep_audit(history):
+    history[:] = [entry for entry in history if entry["kind"] not in ("fault", "mended")]
+    history.append({"kind": "fault", "faults": ["wipe"], "time": history[-1]["time"]})
     of_kind(history, "deep_audit")[0]["error"] = ""
 
 
@@ -78,8 +78,7 @@ DOCTORS = [
     ("final_stays_final", lambda h: ask_again(h, [])),
     ("final_never_changes", lambda h: last(h, "requests").pop()),
     ("final_everywhere_at_once", lambda h: ask_again(h, [])),
-    ("deep_audit_agrees", lambda h: fail_deep_audit(h, disks=1)),
-    ("deep_audit_outlives_disks", lambda h: fail_deep_audit(h, disks=2)),
+    ("deep_audit_agrees", fail_deep_audit),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),

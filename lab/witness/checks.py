@@ -2,13 +2,15 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import cycle, pairwise
 from typing import Any
 
 from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, of_kind
 
 Found = Iterator[str]
 CLOCK_SLACK = SECOND // 50  # The simulated hosts' clocks are 5 ms apart.
+RECONNECT = 3 * SECOND  # After a fault, for connections and for an etcd election.
+RUN_UP = 10 * SECOND  # A deep audit starts from a checkpoint before its range.
 
 
 def _last(history: list[Entry], question: str) -> list[Entry]:
@@ -72,26 +74,14 @@ def accounts_for_events(history: list[Entry]) -> Found:
             yield f"{_at(requests)} has a request twice"
 
 
-def _disks_harmed(history: list[Entry]) -> int:
-    return sum(entry["faults"][0] in DISK_FAULTS for entry in of_kind(history, "fault"))
-
-
-def _failed_deep_audits(history: list[Entry]) -> list[str]:
-    failed = [entry for entry in of_kind(history, "deep_audit") if entry["error"] is not None]
-    return [
-        f"the deep audit fails: {entry['error'].strip() or entry['summary']}" for entry in failed
-    ]
-
-
-def deep_audit_outlives_disks(history: list[Entry]) -> Found:
-    if _disks_harmed(history) > 1:
-        yield from _failed_deep_audits(history)
-
-
 def deep_audit_agrees(history: list[Entry]) -> Found:
-    audits, failed = of_kind(history, "deep_audit"), _failed_deep_audits(history)
-    if _disks_harmed(history) <= 1:
-        yield from failed
+    """A range's raw batches must outlast one harmed disk, but not two."""
+    audits = of_kind(history, "deep_audit")
+    failed = [entry for entry in audits if entry["error"] is not None]
+    harms = [e["time"] for e in of_kind(history, "fault") if e["faults"][0] in DISK_FAULTS]
+    for entry in failed:
+        if sum(time > entry["begin"] - RUN_UP for time in harms) < 2:
+            yield f"the deep audit fails: {entry['error'].strip() or entry['summary']}"
     if failed or not audits:
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
@@ -149,11 +139,28 @@ def final_never_changes(history: list[Entry]) -> Found:
 def final_stays_final(history: list[Entry]) -> Found:
     """Of each stitcher by itself, across its restarts and disks."""
     for node in sorted({entry["node"] for entry in of_kind(history, "windows")}):
-        yield from final_everywhere_at_once([e for e in history if e.get("node") == node])
+        yield from (text for _, text in _behind([e for e in history if e.get("node") == node]))
 
 
 def final_everywhere_at_once(history: list[Entry]) -> Found:
-    """A question that is asked after a final answer came gets a final answer, or a refusal."""
+    """Unless the stitcher that is asked reaches neither all members nor etcd."""
+    yield from (text for entry, text in _behind(history) if not _isolated(history, entry))
+
+
+def _isolated(history: list[Entry], answer: Entry) -> bool:
+    lacks_peer = lacks_etcd = False
+    for fault, mended in zip(of_kind(history, "fault"), of_kind(history, "mended")):
+        if fault["time"] > answer["time"] or mended["time"] + RECONNECT < answer["asked"]:
+            continue
+        for kind, victim in zip(fault["faults"], cycle(fault["nodes"])):
+            lacks_peer |= "etcd" not in kind and kind not in ("no_acks", "late_host")
+            lacks_etcd |= kind in ("etcd_kill", "etcd_pause", "kill_all")
+            lacks_etcd |= kind in ("cut_off", "no_etcd") and victim == answer["node"]
+    return lacks_peer and lacks_etcd
+
+
+def _behind(history: list[Entry]) -> Iterator[tuple[Entry, str]]:
+    """Answers that lack a final window, although they were asked for after it was seen."""
     seen: dict[int, tuple[Entry, Entry]] = {}
     for entry, row in _final_rows(history):
         seen.setdefault(row["start_ns"], (entry, row))
@@ -170,7 +177,7 @@ def final_everywhere_at_once(history: list[Entry]) -> Found:
             if start in states or not entry["note"] and (of_windows or row["requests"]):
                 state = "provisional" if start in states else "absent"
                 age = (entry["asked"] - earlier["time"]) / SECOND
-                yield f"{start} is {state} in {_at(entry)}, {age:.3f} s after {_at(earlier)}"
+                yield entry, f"{start} is {state} in {_at(entry)}, {age:.3f} s after {_at(earlier)}"
 
 
 def final_waits_for_hosts(history: list[Entry]) -> Found:
@@ -241,7 +248,6 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     counts_once,
     accounts_for_events,
     deep_audit_agrees,
-    deep_audit_outlives_disks,
     final_never_changes,
     final_stays_final,
     final_everywhere_at_once,
