@@ -1,6 +1,7 @@
 """A quick part of the suite of real servers. `make suite` runs all of it."""
 
 import json
+import math
 import os
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS, Purpose
 from lab.suite.table import EXACT_TARGETS
 
+LEAST_CHANCE = 1e-5
 QUICK = [
     "address_translation",
     "connections_older_than_the_collector",
@@ -43,12 +45,30 @@ def reports(tracing_works, tmp_path_factory):
         yield {name: pool.submit(Job(name, 1, folder / name).run) for name in QUICK}
 
 
+def chance_of_misses(misses, requests, exact_target):
+    """Of this many misses or more, if each request is exact with just the target's chance."""
+    if exact_target == 0:
+        return 1
+    log_hit, log_miss = math.log(exact_target / 100), math.log1p(-exact_target / 100)
+    return 1 - sum(
+        math.exp(math.log(math.comb(requests, k)) + k * log_miss + (requests - k) * log_hit)
+        for k in range(misses)
+    )
+
+
+@pytest.mark.parametrize("target, most", [(99.9, 9), (99, 35)])
+def test_a_short_run_may_miss_only_what_chance_explains(target, most):
+    assert chance_of_misses(most, 1594, target) >= LEAST_CHANCE
+    assert chance_of_misses(most + 1, 1594, target) < LEAST_CHANCE
+
+
 def check(report, exact_target):
-    """A run this short cannot measure 99.9%, since one swapped pair would miss it."""
+    """A run this short cannot confirm a target, but it can have too many misses to fit it."""
     assert not report.broken_promises(), report.cases
-    assert report.counts["requests"] > 100
-    least = min(exact_target, 99) * report.counts["requests"]
-    assert report.counts["exact"] * 100 >= least, report.cases
+    requests = report.counts["requests"]
+    assert requests > 100
+    misses = requests - report.counts["exact"]
+    assert chance_of_misses(misses, requests, exact_target) >= LEAST_CHANCE, report.cases
 
 
 @pytest.mark.parametrize("name", QUICK)
