@@ -1,0 +1,140 @@
+"""What each release stored must open whole in every later one.
+
+A release adds its own archive with `python3 -m tests.test_stored_formats VERSION`. An archive is
+never rewritten.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from lab.cluster import STITCH, Cluster, wait_until
+from lab.faults.load import Fleet
+
+ARCHIVES = Path(__file__).with_name("stored")
+# Results expire by age, and an archive only gets older.
+KEEP = ["--", "--keep-graphs=36500d", "--keep-summaries=36500d"]
+BUSY = "import time\nwhile True: time.sleep(0.002)"
+
+
+@pytest.fixture(params=sorted(ARCHIVES.glob("*.tar.xz")), ids=lambda path: path.name)
+def stored(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path)
+    return tmp_path, json.loads((tmp_path / "expected.json").read_text())
+
+
+def dump(recording):
+    output = subprocess.check_output([STITCH, "dump", "--json", recording], text=True)
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def assert_holds(now, then):
+    """A later release may add fields."""
+    if isinstance(then, dict):
+        for name in then:
+            assert_holds(now[name], then[name])
+    elif isinstance(then, list):
+        assert len(now) == len(then)
+        for pair in zip(now, then):
+            assert_holds(*pair)
+    else:
+        assert now == then
+
+
+def final_answers(cluster, end_ns):
+    period = f"--range=..{end_ns / 1e9}"
+    return {name: cluster.lines(name, period) for name in ("windows", "requests")}
+
+
+def deliver_spool(folder):
+    """The next collector traces a sleeping process, and so adds no events of its own."""
+    with Cluster(folder / "receiver", 1) as cluster, subprocess.Popen(["sleep", "600"]) as idle:
+        flags = [f"--cluster={cluster.address}", f"--spool={folder}/spool", f"--pid={idle.pid}"]
+        with subprocess.Popen([STITCH, "collect", *flags], stderr=subprocess.PIPE) as collector:
+            assert any(b"tracing as" in line for line in collector.stderr)
+            collector.terminate()
+        idle.kill()
+        return cluster.settle()
+
+
+def test_a_recording_gives_the_same_events(stored):
+    folder, expected = stored
+    assert len(expected["recording"]) > 1000
+    assert_holds(dump(folder / "python.stitch"), expected["recording"])
+
+
+def test_a_spool_is_delivered_whole(stored, tracing_works):
+    folder, expected = stored
+    audit = deliver_spool(folder)
+    assert audit["acknowledged"] == expected["spooled"] > 1000
+    assert audit["unmatched"]["malformed"] == 0
+
+
+def test_a_data_folder_keeps_its_results_and_goes_on(stored):
+    """The stitcher was killed in mid-stream, so its log and checkpoints are needed too."""
+    folder, expected = stored
+    with Cluster(folder / "cluster", 1, KEEP) as cluster:
+        assert len(expected["answers"]["requests"]) > 100
+        assert_holds(final_answers(cluster, expected["final_ns"]), expected["answers"])
+        cluster.run("replay", "--speed=max", str(folder / "fleet"))
+        audit = cluster.settle()
+        assert audit["balanced"]
+        assert audit["acknowledged"] == expected["fleet"]["events"]
+        assert len(cluster.lines("requests")) == expected["fleet"]["requests"]
+
+
+def write_data_folder(folder):
+    fleet = Fleet(hosts=3, seconds=24, seed=1, rate=8000, start=1767225600).record(folder / "fleet")
+    (folder / "fleet/fleet.truth.jsonl").unlink()
+    with Cluster(folder / "cluster", 1, KEEP) as cluster:
+        replay = subprocess.Popen(
+            [STITCH, "replay", f"--cluster={cluster.address}", folder / "fleet"]
+        )
+        final_ns = 1767225615 * 10**9
+        ends = lambda: [w["end_ns"] for w in cluster.lines("windows") if w["final"]]  # noqa: E731
+        wait_until(lambda: max(ends(), default=0) >= final_ns, "final windows")
+        answers = final_answers(cluster, final_ns)
+        cluster.nodes[0].kill()
+        replay.kill()
+    for log in folder.glob("cluster/*.log"):
+        log.unlink()
+    return {"fleet": fleet, "final_ns": final_ns, "answers": answers}
+
+
+def write_spool(folder):
+    with Cluster(folder / "away", 1) as cluster, subprocess.Popen(
+        [sys.executable, "-c", BUSY]
+    ) as busy:
+        cluster.nodes[0].kill()
+        flags = [f"--cluster={cluster.address}", f"--spool={folder}/spool", f"--pid={busy.pid}"]
+        with subprocess.Popen([STITCH, "collect", "--host=one", *flags]) as collector:
+            wait_until(lambda: len(list(folder.glob("spool/*.batches"))) >= 3, "a spool")
+            collector.kill()
+        busy.kill()
+    shutil.rmtree(folder / "away")
+    with tempfile.TemporaryDirectory() as copy:
+        shutil.copytree(folder / "spool", Path(copy, "spool"))
+        return {"spooled": deliver_spool(Path(copy))["acknowledged"]}
+
+
+def write_archive(version):
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        recording = folder / "python.stitch"
+        traced = ["--", sys.executable, "-c", "import asyncio; asyncio.run(asyncio.sleep(0.3))"]
+        subprocess.check_call([STITCH, "record", "--host=one", f"--output={recording}", *traced])
+        expected = {"recording": dump(recording)} | write_spool(folder) | write_data_folder(folder)
+        (folder / "expected.json").write_text(json.dumps(expected))
+        with tarfile.open(ARCHIVES / f"{version}.tar.xz", "x:xz") as archive:
+            archive.add(folder, ".")
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
