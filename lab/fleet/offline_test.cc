@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/testing.h"
 #include "event/recording.h"
 #include "lab/fleet/fleet.h"
 #include "offline/inputs.h"
@@ -25,12 +26,9 @@ using ::testing::ThrowsMessage;
 class OfflineTest : public ::testing::Test {
  protected:
   OfflineTest() {
-    std::string pattern = ::testing::TempDir() + "offline-XXXXXX";
-    root_ = mkdtemp(pattern.data());
     options_.duration = 3 * kSecond;
     options_.events_per_second = 30'000;
   }
-  ~OfflineTest() override { fs::remove_all(root_); }
 
   // Simulates a fleet into a new folder. The first host's clock is ahead by `ahead`.
   fs::path Record(const std::string& name, Nanos ahead = 0) {
@@ -69,7 +67,8 @@ class OfflineTest : public ::testing::Test {
     return graphs;
   }
 
-  fs::path root_;
+  const ScratchFolder scratch_;
+  const fs::path root_ = scratch_.path();
   fleet::Options options_;
   fleet::Totals totals_;
 };

@@ -4,15 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "event/endpoint.h"
+
 namespace stitch::fleet {
 namespace {
 
 using nlohmann::json;
-
-std::string Text(const Endpoint& end) {
-  const auto& bytes = end.address;
-  return fmt::format("{}.{}.{}.{}:{}", bytes[12], bytes[13], bytes[14], bytes[15], end.port);
-}
 
 json Describe(const Options& options, const Host& ledger) {
   const auto at = [&](double part) {
@@ -58,8 +55,8 @@ void Truth::AddHop(const Hop& hop, Nanos end) {
                 {"parent", hop.parent != nullptr ? json(hop.parent->number) : json()},
                 {"host", host.name},
                 {"tier", kTierNames[host.tier]},
-                {"client", Text(hop.connection.client)},
-                {"server", Text(host.address)},
+                {"client", EndpointText(hop.connection.client)},
+                {"server", EndpointText(host.address)},
                 {"start_mono_ns", host.clock.Mono(hop.start)},
                 {"end_mono_ns", host.clock.Mono(end)}}
         << '\n';

@@ -56,13 +56,9 @@ int NewSocket(const addrinfo& address, Blocking blocking) {
 
 }  // namespace
 
-Descriptor::Descriptor(int fd, std::string_view what) : fd_(fd) {
-  if (fd < 0) throw Error("cannot open {}: {}", what, std::strerror(errno));
+Connection::Connection(int fd) : socket_(fd, "open a socket") {
+  Enable(fd, IPPROTO_TCP, TCP_NODELAY);
 }
-
-Descriptor::~Descriptor() { close(fd_); }
-
-Connection::Connection(int fd) : socket_(fd, "a socket") { Enable(fd, IPPROTO_TCP, TCP_NODELAY); }
 
 std::shared_ptr<Connection> Connection::Open(const std::string& address, Blocking blocking) {
   const Resolved peer = Resolve(address);
@@ -105,7 +101,7 @@ std::optional<std::string> Connection::Await() {
 }
 
 Listener::Listener(const std::string& address, Blocking blocking)
-    : socket_(NewSocket(*Resolve(address), blocking), "a socket") {
+    : socket_(NewSocket(*Resolve(address), blocking), "open a socket") {
   const Resolved local = Resolve(address);
   Enable(fd(), SOL_SOCKET, SO_REUSEADDR);
   if (bind(fd(), local->ai_addr, local->ai_addrlen) != 0 || listen(fd(), SOMAXCONN) != 0) {

@@ -7,23 +7,11 @@
 #include <string>
 #include <string_view>
 
+#include "base/descriptor.h"
+
 namespace stitch::payments {
 
 // Owns a descriptor.
-class Descriptor {
- public:
-  // Throws Error, with `what` and errno, if `fd` is negative.
-  Descriptor(int fd, std::string_view what);
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor();
-
-  int get() const { return fd_; }
-
- private:
-  int fd_;
-};
-
 enum class Blocking : uint8_t { kNo, kYes };
 
 class Connection {

@@ -22,7 +22,7 @@ struct EventLoop::Upstream {
   }
 };
 
-EventLoop::EventLoop() : epoll_(epoll_create1(0), "an epoll set") {}
+EventLoop::EventLoop() : epoll_(epoll_create1(0), "open an epoll set") {}
 
 void EventLoop::Watch(int fd, uint32_t events, std::function<void()> ready) {
   epoll_event event{.events = events, .data = {.fd = fd}};

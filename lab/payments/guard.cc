@@ -30,7 +30,8 @@ void Guard::Hold(bool exclusive, const std::function<void()>& body) const {
     const std::lock_guard lock(books_mutex);
     body();
   } else if (kind_ == GuardKind::kFile) {
-    thread_local const Descriptor file(open(path_.c_str(), O_CREAT | O_RDWR, 0600), path_);
+    thread_local const Descriptor file(open(path_.c_str(), O_CREAT | O_RDWR, 0600),
+                                       "open " + path_);
     flock(file.get(), LOCK_EX);
     body();
     flock(file.get(), LOCK_UN);

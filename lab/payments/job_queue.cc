@@ -17,7 +17,7 @@ std::array<int, 2> OpenPipe() {
 JobQueue::JobQueue(Feed feed) : JobQueue(feed, OpenPipe()) {}
 
 JobQueue::JobQueue(Feed feed, std::array<int, 2> ends)
-    : feed_(feed), reader_(ends[0], "a pipe"), writer_(ends[1], "a pipe") {}
+    : feed_(feed), reader_(ends[0], "open a pipe"), writer_(ends[1], "open a pipe") {}
 
 void JobQueue::Push(Job job) {
   {

@@ -79,7 +79,8 @@ void Server::Reply(const Inbound& inbound, bool ok) {
 }
 
 Descriptor Server::ScratchFile() const {
-  return {open(options_.data.c_str(), O_TMPFILE | O_WRONLY, 0600), "a file in " + options_.data};
+  return {open(options_.data.c_str(), O_TMPFILE | O_WRONLY, 0600),
+          "open a file in " + options_.data};
 }
 
 bool Server::Drawn(const Payment& payment, uint64_t one_in, uint64_t purpose) const {

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "audit/provenance.h"
+#include "base/testing.h"
 #include "event/recording.h"
 #include "offline/offline.h"
 #include "slice/trace_test.h"
@@ -50,13 +51,10 @@ class Tampered : public Results {
 
 class DeepAuditTest : public ::testing::Test {
  protected:
-  ~DeepAuditTest() override { std::filesystem::remove_all(folder_); }
-
   std::string Record(const std::string& name, const std::vector<std::string>& batches) {
-    std::filesystem::create_directories(folder_);
-    RecordingWriter writer(folder_ / name);
+    RecordingWriter writer(folder_.path() / name);
     for (const std::string& batch : batches) writer.Append(batch);
-    return folder_ / name;
+    return folder_.path() / name;
   }
 
   DeepAudit Run(Results& results, const std::string& raw) {
@@ -66,7 +64,7 @@ class DeepAuditTest : public ::testing::Test {
                         });
   }
 
-  const std::filesystem::path folder_ = ::testing::TempDir() + "deep-" + std::to_string(getpid());
+  const ScratchFolder folder_;
   const std::string path_ = Record("a.stitch", Serve(40));
   const std::unique_ptr<Results> results_ = StitchRecordings({path_});
   std::map<RequestId, uint64_t> listed_;

@@ -2,8 +2,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "event/endpoint.h"
 #include "event/recording.h"
-#include "explain/owner.h"
 #include "program/program.h"
 
 namespace stitch {

@@ -11,7 +11,7 @@
 #include <fstream>
 #include <thread>
 
-#include "collector/descriptor.h"
+#include "base/descriptor.h"
 #include "collector/requirements.h"
 #include "collector/syscalls.h"
 // The skeleton uses the types of records.h, and these of the kernel side.

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <string>
 
-#include "collector/descriptor.h"
+#include "base/descriptor.h"
 
 namespace stitch {
 

@@ -8,7 +8,7 @@
 #include <array>
 #include <memory>
 
-#include "collector/descriptor.h"
+#include "base/descriptor.h"
 
 namespace stitch {
 namespace {

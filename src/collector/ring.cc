@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "collector/descriptor.h"
+#include "base/descriptor.h"
 
 namespace stitch {
 

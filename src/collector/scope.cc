@@ -10,8 +10,8 @@
 #include <sstream>
 #include <string>
 
+#include "base/descriptor.h"
 #include "base/time.h"
-#include "collector/descriptor.h"
 
 namespace stitch {
 namespace {

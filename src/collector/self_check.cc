@@ -8,7 +8,7 @@
 #include <future>
 #include <thread>
 
-#include "collector/descriptor.h"
+#include "base/descriptor.h"
 
 namespace stitch {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/time.h"
-#include "collector/descriptor.h"
 
 namespace stitch {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "base/wire.h"
 #include "event/body.h"
 
@@ -56,9 +57,7 @@ std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   if (bytes.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
   if (!bytes.starts_with(kMagic)) throw Error("this is not a batch");
   WireReader in(bytes.substr(kMagic.size()));
-  if (const auto version = in.Fixed<uint8_t>(); version != kVersion) {
-    throw Error("the batch has format version {}, and this program reads {}", version, kVersion);
-  }
+  ExpectVersion(in, kVersion, "the batch");
   const auto checksum = in.Fixed<uint64_t>();
   WireReader fields(in.String());
   if (checksum != HashBytes(in.rest(), HashBytes(fields.rest()))) {

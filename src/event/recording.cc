@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "base/wire.h"
 
 namespace stitch {
@@ -48,10 +49,8 @@ RecordingReader::RecordingReader(const std::filesystem::path& path)
                 : start.starts_with("\x1f\x8b") ? "this is a gzip file; unpack it first"
                                                 : "this is not a stitch recording");
   }
-  if (start.back() != kVersion) {
-    throw Error("{}: the recording has format version {}, and this program reads {}", Place(),
-                static_cast<uint8_t>(start.back()), int{kVersion});
-  }
+  WireReader version(std::string_view(start).substr(kMagic.size()));
+  ExpectVersion(version, kVersion, Place() + ": the recording");
   end_ = start.size();
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/testing.h"
 
 namespace stitch {
 namespace {
@@ -13,8 +14,6 @@ using ::testing::HasSubstr;
 
 class Recording : public ::testing::Test {
  protected:
-  ~Recording() override { std::filesystem::remove(path_); }
-
   std::string Write(const std::vector<uint64_t>& sequences) {
     RecordingWriter writer(path_);
     for (const uint64_t sequence : sequences) {
@@ -38,7 +37,8 @@ class Recording : public ::testing::Test {
     }
   }
 
-  std::string path_ = ::testing::TempDir() + std::to_string(getpid()) + ".stitch";
+  const ScratchFolder folder_;
+  std::string path_ = folder_.path() / "a.stitch";
 };
 
 TEST_F(Recording, IsReadWhole) { EXPECT_EQ(Read(Write({0, 1, 2})), "3"); }

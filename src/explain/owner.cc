@@ -1,25 +1,11 @@
 #include "explain/owner.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <array>
 
 namespace stitch {
-
-std::string EndpointText(const Endpoint& endpoint) {
-  if (endpoint == Endpoint{}) return "unix";
-  constexpr std::array<uint8_t, 12> kMapped = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
-  const auto& address = endpoint.address;
-  if (std::equal(kMapped.begin(), kMapped.end(), address.begin())) {
-    return fmt::format("{}.{}.{}.{}:{}", address[12], address[13], address[14], address[15],
-                       endpoint.port);
-  }
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  inet_ntop(AF_INET6, address.data(), text.data(), text.size());
-  return fmt::format("[{}]:{}", text.data(), endpoint.port);
-}
 
 std::string_view LastTier(std::string_view route) {
   if (route.ends_with(kRouteEnd)) route.remove_suffix(1);

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "event/endpoint.h"
 #include "graph/request.h"
 
 namespace stitch {
@@ -33,9 +34,6 @@ struct BasicOwner {
 using Owner = BasicOwner<std::string_view>;
 
 inline constexpr char kRouteEnd = '\0';
-
-// "10.0.0.1:80" or "[::1]:80"; "unix" for a Unix socket.
-std::string EndpointText(const Endpoint& endpoint);
 
 // The last tier of a route. A tier's name alone will do as a route.
 std::string_view LastTier(std::string_view route);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "explain/summary_tables.h"
 
 namespace stitch {
@@ -9,7 +10,7 @@ namespace {
 
 using Key = BasicOwner<NameId>;
 
-constexpr uint64_t kVersion = 1;
+constexpr uint8_t kVersion = 1;
 constexpr uint64_t kMaxBlockShift = 40;
 
 // The fields of an owner that are often 0, in the order of their bits in the mask.
@@ -37,7 +38,7 @@ class Encoder {
     }
 
     WireWriter out;
-    out.Varint(kVersion);
+    out.Fixed(kVersion);
     out.Varint(used_.size());
     for (const NameId id : used_) out.String(names_[id]);
     out.Varint(examples_.size());
@@ -134,9 +135,7 @@ class Decoder {
   Decoder(std::string_view encoded, SummaryTables& tables) : in_(encoded), tables_(tables) {}
 
   void Merge() {
-    if (const uint64_t version = in_.Varint(); version != kVersion) {
-      throw Error("a summary has version {}, and this program reads {}", version, kVersion);
-    }
+    ExpectVersion(in_, kVersion, "a summary");
     for (size_t left = in_.Count(); left > 0; --left) {
       names_.push_back(tables_.names.Intern(in_.String()));
     }

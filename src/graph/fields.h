@@ -4,8 +4,8 @@
 #include <cstring>
 #include <string_view>
 
-#include "base/error.h"
 #include "base/wire.h"
+#include "event/endpoint.h"
 #include "graph/ledger.h"
 
 namespace stitch {
@@ -21,16 +21,8 @@ constexpr Nanos WrappingDifference(Nanos a, Nanos b) {
   return static_cast<Nanos>(static_cast<uint64_t>(a) - static_cast<uint64_t>(b));
 }
 
-inline void ExpectVersion(WireReader& in, uint8_t version, std::string_view format) {
-  if (const auto found = in.Fixed<uint8_t>(); found != version) {
-    throw Error("{} has format version {}; this program reads version {}", format, found, version);
-  }
-}
-
-inline constexpr std::array<uint8_t, 12> kMappedIpv4 = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255};
-
 inline void EncodeEndpoint(const Endpoint& endpoint, WireWriter& out) {
-  const bool ipv4 = std::memcmp(endpoint.address.data(), kMappedIpv4.data(), 12) == 0;
+  const bool ipv4 = IsIpv4(endpoint);
   const std::string_view address(reinterpret_cast<const char*>(endpoint.address.data()), 16);
   out.Fixed<uint8_t>(ipv4 ? 4 : 6);
   out.Raw(ipv4 ? address.substr(12) : address);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "graph/fields.h"
 #include "graph/packed_hop.h"
 

@@ -1,1 +1,1 @@
-stitch_library(join DEPS graph explain ext_absl ext_lz4)
+stitch_library(join DEPS graph explain ext_absl)

@@ -1,8 +1,8 @@
 #include "join/graphs.h"
 
-#include <lz4.h>
-
 #include "base/hash.h"
+#include "base/lz4_block.h"
+#include "base/version.h"
 #include "graph/fields.h"
 #include "join/blame.h"
 #include "join/piece.h"
@@ -13,8 +13,6 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 constexpr size_t kBlockBytes = 64 << 10;
-// Nothing that LZ4 makes expands further.
-constexpr size_t kMaxExpansion = 256;
 
 class GraphsReader {
  public:
@@ -41,12 +39,7 @@ class GraphsReader {
 
  private:
   void Open(std::string_view compressed, size_t size) {
-    const bool possible = size <= compressed.size() * kMaxExpansion && size <= LZ4_MAX_INPUT_SIZE;
-    if (possible) block_.resize(size);
-    if (!possible || LZ4_decompress_safe(compressed.data(), block_.data(), compressed.size(),
-                                         size) != static_cast<int>(size)) {
-      throw Error("a block of stored requests is damaged");
-    }
+    DecompressLz4(compressed, size, "a block of stored requests", block_);
     trees_ = WireReader(block_);
   }
 
@@ -77,14 +70,9 @@ void GraphsWriter::Flush() {
     out_.Fixed(kVersion);
     out_.Signed(window_);
   }
-  const std::string_view block = block_.view();
-  const int bound = LZ4_compressBound(block.size());
-  if (std::ssize(compressed_) < bound) compressed_.resize(bound);
-  const int size = LZ4_compress_default(block.data(), compressed_.data(), block.size(), bound);
-  STITCH_CHECK(size > 0);
   out_.Fixed(last_hash_);
   out_.Varint(block_.size());
-  out_.String(std::string_view(compressed_).substr(0, size));
+  out_.String(CompressLz4(block_.view(), compressed_));
   block_.Clear();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "graph/fields.h"
 
 namespace stitch::join {

@@ -1,5 +1,6 @@
 #include "join/residue.h"
 
+#include "base/version.h"
 #include "graph/fields.h"
 #include "join/partition.h"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/version.h"
 #include "graph/fields.h"
 #include "graph/host_window.h"
 #include "join/keys.h"

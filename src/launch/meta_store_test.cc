@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/testing.h"
 #include "launch/child.h"
 #include "launch/etcd_member.h"
 #include "launch/ports.h"

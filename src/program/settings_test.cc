@@ -4,8 +4,8 @@
 
 #include <fstream>
 
+#include "base/testing.h"
 #include "program/flags.h"
-#include "system/testing.h"
 
 namespace stitch {
 namespace {

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <vector>
 
+#include "event/endpoint.h"
+
 namespace stitch {
 namespace {
 

@@ -1,9 +1,9 @@
 #include "results/seat.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <map>
+
+#include "base/lz4_block.h"
 
 namespace stitch::results {
 namespace {
@@ -12,13 +12,10 @@ void Expand(Letter<wire::DeliverRequest>& letter) {
   if (!letter.head.compressed()) return;
   for (Bytes& part : letter.parts) {
     WireReader in(part.view());
-    const auto size = static_cast<int>(std::min<uint64_t>(in.Varint(), LZ4_MAX_INPUT_SIZE));
-    const std::shared_ptr<char[]> plain = std::make_unique_for_overwrite<char[]>(size);
-    const std::string_view packed = in.rest();
-    if (LZ4_decompress_safe(packed.data(), plain.get(), packed.size(), size) != size) {
-      throw Error("a compressed delivery is damaged");
-    }
-    part = Bytes(plain, {plain.get(), static_cast<size_t>(size)});
+    const size_t size = in.Varint();
+    std::string plain;
+    DecompressLz4(in.rest(), size, "a compressed delivery", plain);
+    part = Bytes(std::move(plain));
   }
 }
 
@@ -94,15 +91,11 @@ std::vector<Block> Seat::Output::Blocks(const Block& sums) const {
 
 void CompressParts(Letter<wire::DeliverRequest>& letter) {
   letter.head.set_compressed(true);
+  std::string room;
   for (Bytes& part : letter.parts) {
-    const int bound = LZ4_compressBound(part.size());
-    const auto room = std::make_unique_for_overwrite<char[]>(bound);
-    const std::string_view plain = part.view();
-    const int size = LZ4_compress_default(plain.data(), room.get(), plain.size(), bound);
-    if (size <= 0) throw Error("a delivery of {} bytes is too large", part.size());
     WireWriter out;
     out.Varint(part.size());
-    out.Raw({room.get(), static_cast<size_t>(size)});
+    out.Raw(CompressLz4(part.view(), room));
     part = Bytes(out.Take());
   }
 }

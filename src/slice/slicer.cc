@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "slice/archive.h"
 #include "slice/filing.h"
 #include "slice/markers.h"
@@ -156,10 +157,7 @@ Slicer::~Slicer() = default;
 
 std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
   WireReader in(checkpoint);
-  if (const auto version = in.Fixed<uint8_t>(); version != kCheckpointVersion) {
-    throw Error("the checkpoint has format version {}, and this program reads {}", version,
-                kCheckpointVersion);
-  }
+  ExpectVersion(in, kCheckpointVersion, "the checkpoint");
   const auto checksum = in.Fixed<uint64_t>();
   if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
   auto slicer = std::make_unique<Slicer>(0);

@@ -3,7 +3,8 @@
 
 #include <csignal>
 
-#include "system/testing.h"
+#include "base/testing.h"
+#include "system/system.h"
 
 namespace stitch {
 namespace {

@@ -1,29 +1,12 @@
 // For tests of the real runtime.
 #pragma once
 
-#include <cstdlib>
 #include <future>
 
 #include "base/error.h"
 #include "system/system.h"
 
 namespace stitch {
-
-class ScratchFolder {
- public:
-  ScratchFolder() {
-    std::string name = std::filesystem::temp_directory_path() / "stitch-test-XXXXXX";
-    STITCH_CHECK(mkdtemp(name.data()) != nullptr);
-    path_ = name;
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ~ScratchFolder() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 // A loop and a network that can serve a few methods, and call them from the test's thread.
 struct TestPeer {
