@@ -1,5 +1,7 @@
 #include "program/flags.h"
 
+#include "base/duration.h"
+
 namespace stitch {
 namespace {
 
@@ -52,11 +54,14 @@ CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Nanos& 
                        {"m", 60 * kSecond},
                        {"s", kSecond},
                        {"ms", kMillisecond}};
-  const CLI::AsNumberWithUnit with_unit(std::map(units.begin(), units.end()),
-                                        CLI::AsNumberWithUnit::UNIT_REQUIRED);
+  const auto to_nanos = [](std::string text) {
+    std::erase(text, ' ');
+    const std::optional<Nanos> nanos = ParseDuration(text);
+    if (!nanos) throw CLI::ValidationError(text + " is not a duration such as 90s, 1h30m or 2d");
+    return std::to_string(*nanos);
+  };
   return command.add_option(name, duration, help)
-      ->transform(with_unit.description(""))
-      ->check(CLI::NonNegativeNumber.description(""))
+      ->transform(to_nanos)
       ->type_name("TIME")
       ->default_str(Shortest(duration, units));
 }

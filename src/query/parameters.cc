@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/duration.h"
 #include "query/words.h"
 
 namespace stitch {
@@ -20,16 +21,15 @@ bool ParseNumber(std::string_view text, T& value) {
 }
 
 // Through durations, since a double cannot hold Unix seconds to the nanosecond.
-std::optional<absl::Time> ParseInstant(std::string text, Nanos now) {
+std::optional<absl::Time> ParseInstant(const std::string& text, Nanos now) {
   if (text == "now") return absl::FromUnixNanos(now);
-  absl::Duration duration;
   if (text.starts_with('-')) {
-    const bool days = text.ends_with('d');
-    if (days) text.back() = 'h';
-    if (!absl::ParseDuration(text, &duration)) return std::nullopt;
-    return absl::FromUnixNanos(now) + duration * (days ? 24 : 1);
+    const std::optional<Nanos> ago = ParseDuration(text.substr(1));
+    if (!ago) return std::nullopt;
+    return absl::FromUnixNanos(now) - absl::Nanoseconds(*ago);
   }
   if (text.find_first_not_of("0123456789.") == std::string::npos) {
+    absl::Duration duration;
     if (!absl::ParseDuration(text + "s", &duration)) return std::nullopt;
     return absl::UnixEpoch() + duration;
   }
@@ -80,11 +80,11 @@ std::optional<uint64_t> Parameters::Count(const std::string& name, uint64_t most
 std::optional<Nanos> Parameters::Duration(const std::string& name) const {
   const auto text = Text(name);
   if (!text) return std::nullopt;
-  absl::Duration duration;
-  if (!absl::ParseDuration(*text, &duration) || duration < absl::ZeroDuration()) {
+  const std::optional<Nanos> duration = ParseDuration(*text);
+  if (!duration) {
     throw UsageError("{}: \"{}\" is not a duration such as 50ms", name, Printable(*text));
   }
-  return absl::ToInt64Nanoseconds(duration);
+  return duration;
 }
 
 double Parameters::Percentile() const {
