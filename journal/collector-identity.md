@@ -87,3 +87,16 @@ older kernels. Booting Debian's 6.1 under QEMU and running the tests there found
 In one run the emulated kernel reported a soft lockup with a collector as the current task, and its
 stack was not logged. It did not return in three more runs of the tests, nor ever without
 emulation, and we do not know its cause.
+
+## The stitcher traced itself
+
+Installing the package on a bare Debian 12 with nginx and a Python back end showed it. With the
+default scope the collector traced the stitcher beside it, whose calls from that same collector then
+counted as nearly ten requests a second of 100 ms each. `why` kept the entry tiers apart, but the
+latency metric gave a p99 of 110 ms, above the 77 ms of the incident itself.
+
+Leaving out a program by its name was set aside, since names decide nothing else. The kernel side now
+compares a task's executable with the collector's own by inode, which it notes during the self-test.
+It checks again at exec, since the service manager that forks a stitcher is itself traced. In the
+same trial afterwards, p99 was 2 ms before the incident and 78 ms in it. This change has not been
+loaded on 6.1.

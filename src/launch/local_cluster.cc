@@ -27,6 +27,7 @@ using Json = nlohmann::ordered_json;
 constexpr const char* kClusterFile = "cluster.json";
 // Its presence says that etcd has been bootstrapped, at these ports.
 constexpr const char* kLayoutFile = "layout.json";
+constexpr int kLayoutVersion = 1;
 constexpr int kEtcdMembers = 3;
 constexpr Nanos kPollPeriod = 50 * kMillisecond;
 constexpr Nanos kStartLimit = 300 * kSecond;
@@ -36,7 +37,9 @@ LocalClusterOptions Resume(LocalClusterOptions options) {
   std::ifstream file(options.data / kLayoutFile);
   if (!file) return options;
   const Json layout = Json::parse(file, nullptr, false);
-  if (!layout.is_object()) throw Error("{} is damaged", (options.data / kLayoutFile).string());
+  if (!layout.is_object() || layout.value("version", 0) != kLayoutVersion) {
+    throw Error("{} is damaged, or of another version", (options.data / kLayoutFile).string());
+  }
   const int nodes = layout.value("nodes", 0);
   const int port = layout.value("port", 0);
   const bool tls = layout.value("tls", false);
@@ -71,9 +74,10 @@ class LocalCluster {
     const Json etcd = StartEtcd();
     const auto healthy = [&](auto& member) { return EtcdHasQuorum(member, SecurityOf(kEtcdRole)); };
     if (!Await("etcd", [&] { return std::ranges::all_of(EtcdAddresses(), healthy); })) return;
-    Publish(
-        kLayoutFile,
-        {{"nodes", options_.nodes}, {"port", ports_.first()}, {"tls", !options_.certs.empty()}});
+    Publish(kLayoutFile, {{"version", kLayoutVersion},
+                          {"nodes", options_.nodes},
+                          {"port", ports_.first()},
+                          {"tls", !options_.certs.empty()}});
     const Json nodes = StartNodes();
     const std::vector<std::string> addresses = Addresses(0, options_.nodes);
     const auto ready = [&](const std::string& node) { return SeesEveryNode(node); };
