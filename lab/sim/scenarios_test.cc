@@ -140,7 +140,7 @@ TEST(Scenario, AStitcherThatHearsOnlyEtcdKnowsWhatAnyOtherHasCalledFinal) {
 TEST(Scenario, ARolledBackEtcdStopsEveryStitcher) {
   Play({}, [](Rig& rig, Checker& checker) {
     checker.Watch(8 * kSecond);
-    const sim::MetaTable old = rig.world.etcd;
+    const MetaTable old = rig.world.etcd;
     checker.Watch(8 * kSecond);
     rig.world.etcd = old;
     for (int restarts = 0; restarts < 2; ++restarts) {

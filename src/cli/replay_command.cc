@@ -1,7 +1,7 @@
-#include <charconv>
 #include <limits>
 
 #include "base/error.h"
+#include "base/number.h"
 #include "program/flags.h"
 #include "program/program.h"
 #include "replay/replay.h"
@@ -12,8 +12,7 @@ namespace {
 double ParseSpeed(const std::string& text) {
   if (text == "max") return std::numeric_limits<double>::infinity();
   double speed = 0;
-  const char* const end = text.data() + text.size();
-  if (std::from_chars(text.data(), end, speed).ptr != end || !(speed > 0)) {
+  if (!ParseNumber(text, speed) || !(speed > 0)) {
     throw UsageError("--speed takes a factor above 0, or max, not '{}'", text);
   }
   return speed;

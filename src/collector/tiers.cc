@@ -3,10 +3,10 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <charconv>
 #include <istream>
 
 #include "base/error.h"
+#include "base/number.h"
 #include "event/batch.h"
 
 namespace stitch {
@@ -29,10 +29,9 @@ TierRules::Rule TierRules::Parse(const std::string& text) {
     rule.by = By::kCgroup;
     if (by == "cgroup") return rule;
     rule.by = By::kPort;
-    const char* end = text.data() + text.size();
-    if (by == "port" && std::from_chars(&text[colon + 1], end, rule.port).ptr == end &&
-        rule.port != 0)
+    if (by == "port" && ParseNumber(text.substr(colon + 1), rule.port) && rule.port != 0) {
       return rule;
+    }
   }
   throw UsageError(
       "the tier rule '{}' is not TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER", text);

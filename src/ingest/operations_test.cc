@@ -256,7 +256,7 @@ TEST(MetaStore, EveryNodeStopsIfItHasGoneBack) {
     for (const bool restart : {false, true}) {
       Rig rig({});
       rig.world.RunFor(3 * kSecond);
-      const sim::MetaTable old = wiped ? sim::MetaTable() : rig.world.etcd;
+      const MetaTable old = wiped ? MetaTable() : rig.world.etcd;
       rig.world.RunFor(4 * kSecond);
       rig.world.etcd = old;
       for (int i = 0; restart && i < rig.nodes(); ++i) rig.node(i).Restart();

@@ -4,21 +4,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/duration.h"
+#include "base/number.h"
 #include "query/words.h"
 
 namespace stitch {
 namespace {
 
 constexpr Nanos kLatest = 9'000'000'000 * kSecond;
-
-template <typename T>
-bool ParseNumber(std::string_view text, T& value) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end();
-}
 
 // Through durations, since a double cannot hold Unix seconds to the nanosecond.
 std::optional<absl::Time> ParseInstant(const std::string& text, Nanos now) {

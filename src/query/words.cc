@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <charconv>
 #include <cmath>
 #include <map>
 
 #include "base/error.h"
+#include "base/number.h"
 
 namespace stitch {
 namespace {
@@ -33,11 +33,6 @@ size_t PrintableLength(std::string_view text) {
   const bool surrogate = code >= 0xd800 && code < 0xe000;
   const bool reorders = (code >= 0x2028 && code <= 0x202e) || (code >= 0x2066 && code <= 0x2069);
   return code < least || code > 0x10ffff || surrogate || reorders ? 0 : length;
-}
-
-bool ParseHex(std::string_view text, uint64_t& value) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, 16);
-  return error == std::errc() && end == text.end();
 }
 
 }  // namespace
@@ -126,8 +121,9 @@ std::string IdText(RequestId id) { return fmt::format("{:08x}{:016x}", id.window
 std::optional<RequestId> ParseId(std::string_view text) {
   uint64_t window = 0;
   uint64_t hash = 0;
-  if (text.size() < 24 || text.size() > 25 || !ParseHex(text.substr(0, text.size() - 16), window) ||
-      !ParseHex(text.substr(text.size() - 16), hash)) {
+  if (text.size() < 24 || text.size() > 25 ||
+      !ParseNumber(text.substr(0, text.size() - 16), window, 16) ||
+      !ParseNumber(text.substr(text.size() - 16), hash, 16)) {
     return std::nullopt;
   }
   return RequestId{static_cast<Window>(window), hash};

@@ -14,8 +14,8 @@
 #include <string>
 #include <utility>
 
+#include "runtime/meta_table.h"
 #include "sim/fake_disk.h"
-#include "sim/meta_table.h"
 #include "sim/process.h"
 #include "sim/scheduler.h"
 
@@ -101,7 +101,7 @@ class World : public Scheduler {
 
   Faults faults;
   std::set<std::pair<std::string, std::string>> blocked;  // Nothing passes from first to second.
-  MetaTable etcd;
+  MetaTable etcd;       // To roll it back, assign it an earlier copy.
   std::string running;  // The machine whose task ran last, for logs.
   // These see, and may change, each request as it is sent and each transaction as it is applied.
   std::function<void(const std::string& from, const std::string& to, std::string_view method,

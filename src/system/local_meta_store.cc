@@ -1,12 +1,12 @@
 // The metadata of a stitcher on its own: one small file, replaced whole by each change.
 #include <deque>
 #include <limits>
-#include <map>
 
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/wire.h"
+#include "runtime/meta_table.h"
 #include "system/system.h"
 
 namespace stitch {
@@ -17,12 +17,7 @@ constexpr const char* kFile = "meta";
 constexpr const char* kNextFile = "meta.next";
 constexpr Nanos kDeadline = 1900 * kMillisecond;
 
-struct State {
-  int64_t revision = 1;
-  std::map<std::string, MetaStore::Entry> entries;
-};
-
-std::string Encode(const State& state) {
+std::string Encode(const MetaTable& state) {
   WireWriter writer;
   writer.Raw(kMagic);
   writer.Signed(state.revision);
@@ -36,10 +31,10 @@ std::string Encode(const State& state) {
   return writer.Take();
 }
 
-State Decode(std::string_view bytes) {
+MetaTable Decode(std::string_view bytes) {
   WireReader reader(bytes);
   if (reader.Raw(kMagic.size()) != kMagic) throw Error("it is of another program or version");
-  State state{reader.Signed()};
+  MetaTable state{reader.Signed()};
   for (size_t count = reader.Count(); count > 0; --count) {
     const MetaStore::Entry entry{std::string(reader.String()), std::string(reader.String()),
                                  reader.Signed()};
@@ -99,32 +94,13 @@ class LocalMetaStore final : public MetaStore {
   }
 
   Outcome Apply(const Transaction& transaction) {
-    Outcome outcome;
-    outcome.applied = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
-      const auto found = state_.entries.find(condition.key);
-      return condition.revision == (found == state_.entries.end() ? 0 : found->second.revision);
-    });
-    if (outcome.applied && !transaction.writes.empty()) Commit(transaction.writes);
-    outcome.revision = state_.revision;
-    for (const std::string& prefix : transaction.reads) {
-      for (auto at = state_.entries.lower_bound(prefix);
-           at != state_.entries.end() && at->first.starts_with(prefix); ++at) {
-        outcome.entries.push_back(at->second);
-      }
-    }
+    MetaTable next = state_;
+    Outcome outcome = next.Apply(transaction);
+    if (next.revision != state_.revision) Commit(std::move(next));
     return outcome;
   }
 
-  void Commit(const std::vector<Transaction::Write>& writes) {
-    State next = state_;
-    ++next.revision;
-    for (const auto& [key, value] : writes) {
-      if (value) {
-        next.entries[key] = {key, *value, next.revision};
-      } else {
-        next.entries.erase(key);
-      }
-    }
+  void Commit(MetaTable next) {
     disk_->Remove(kNextFile);
     disk_->Append(kNextFile, {Bytes(Encode(next))});
     disk_->Sync(kNextFile);
@@ -136,7 +112,7 @@ class LocalMetaStore final : public MetaStore {
   Loop& loop_;
   const std::unique_ptr<Disk> disk_;
   std::deque<std::shared_ptr<Job>> jobs_;  // The first is running, and alone uses `state_`.
-  State state_;
+  MetaTable state_;
 };
 
 }  // namespace

@@ -2,9 +2,8 @@
 
 #include <arpa/inet.h>
 
-#include <charconv>
-
 #include "base/error.h"
+#include "base/number.h"
 
 namespace stitch {
 
@@ -18,10 +17,8 @@ bool MayCall(std::string_view role, std::string_view method) {
 HostPort SplitAddress(const std::string& address) {
   const size_t colon = address.rfind(':');
   HostPort parts{address.substr(0, colon)};
-  const char* const end = address.data() + address.size();
-  const auto parsed = std::from_chars(address.data() + (colon + 1), end, parts.port);
   const bool bracketed = parts.host.starts_with('[') && parts.host.ends_with(']');
-  if (colon == std::string::npos || parsed.ec != std::errc() || parsed.ptr != end ||
+  if (colon == std::string::npos || !ParseNumber(address.substr(colon + 1), parts.port) ||
       parts.host.empty() || (!bracketed && parts.host.find_first_of(":/ ") != std::string::npos)) {
     throw UsageError("'{}' is not an address of the form HOST:PORT", address);
   }

@@ -1,10 +1,10 @@
-#include "sim/meta_table.h"
+#include "runtime/meta_table.h"
 
 #include <algorithm>
 
 #include "base/error.h"
 
-namespace stitch::sim {
+namespace stitch {
 
 MetaStore::Outcome MetaTable::Apply(const MetaStore::Transaction& transaction) {
   STITCH_CHECK(transaction.writes.size() <= 100);
@@ -33,4 +33,4 @@ MetaStore::Outcome MetaTable::Apply(const MetaStore::Transaction& transaction) {
   return outcome;
 }
 
-}  // namespace stitch::sim
+}  // namespace stitch

@@ -5,9 +5,9 @@
 
 #include "runtime/runtime.h"
 
-namespace stitch::sim {
+namespace stitch {
 
-// The contents of the simulated etcd. To roll it back, assign it an earlier copy.
+// What etcd would hold: a lone stitcher's metadata, or the simulator's etcd.
 struct MetaTable {
   MetaStore::Outcome Apply(const MetaStore::Transaction& transaction);
 
@@ -15,4 +15,4 @@ struct MetaTable {
   std::map<std::string, MetaStore::Entry> entries;
 };
 
-}  // namespace stitch::sim
+}  // namespace stitch
