@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 
 from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
+from lab.suite.run import free_address
 
 ROOT = Path(__file__).resolve().parents[1]
 TOOLS = ROOT / "build/test-tools"
@@ -94,11 +95,6 @@ def running(*command, **options):
     finally:
         process.terminate()
         process.wait()
-
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def test_why_opens_with_the_verdict(recordings):
