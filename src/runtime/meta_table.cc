@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-
 namespace stitch {
 
 MetaStore::Outcome MetaTable::Apply(const MetaStore::Transaction& transaction) {
-  STITCH_CHECK(transaction.writes.size() <= 100);
   MetaStore::Outcome outcome;
   outcome.applied = std::ranges::all_of(transaction.conditions, [&](const auto& condition) {
     const auto found = entries.find(condition.key);

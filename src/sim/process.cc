@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "sim/world.h"
 
 namespace stitch::sim {
@@ -136,6 +137,7 @@ void Process::Handle(std::string_view method, Handler handler) {
 
 void Process::Run(Transaction transaction, std::function<void(std::optional<Outcome>)> done) {
   if (!alive_) return;
+  STITCH_CHECK(transaction.writes.size() <= 100);  // etcd takes 128 operations.
   const World::Faults& faults = world_.faults;
   const bool arrives = !faults.etcd_away && !Lost(address_, kEtcd, faults.lose_request);
   const bool straggles = world_.Chance(faults.straggle);
