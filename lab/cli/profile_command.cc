@@ -24,7 +24,8 @@ struct Profile {
   Nanos GapAt(double quantile) const {
     double left = quantile * events;
     for (const auto& [gap, count] : gaps) {
-      if ((left -= count) <= 0) return gap;
+      left -= count;
+      if (left <= 0) return gap;
     }
     return 0;
   }
