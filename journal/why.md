@@ -77,6 +77,15 @@ Still wrong: two neighbours, where a kernel thread or another process had the CP
 A Go mutex, graded apart, misses its share on three of four seeds: its released backlog crowds the ledger's CPUs,
 and the queue multiplies that. Folding this in would fix the share of a verdict that names no lock anyway, so it stays.
 
+## The backlog that a lock leaves
+
+`stitch-lab fleet --hosts 1000 --seconds 8 --seed 1` gave its lock 76%, and 22% to a queue "behind cpu" on the
+same host. That was the lock's backlog draining. The workers were no slower then, so the chain kept it as a pool
+that is too small, and at 29% of the lock it was just over the quarter allowed for an aftermath. Raising that
+quarter would have hidden unrelated queues too. Instead the queue that the cause already holds up is the evidence
+and the limit. The lock now gets 99%, and no verdict in the 119 runs of seed 11 changed. A wrong guess: that the blocked
+Node.js loop's low share (88% on seed 13) was the same thing. Its remainder is the burst of calls after the stall.
+
 ## One host of a thousand
 
 `stitch-lab fleet --hosts 1000 --rate 3000 --incident disk` was reported as a miss. It slows about 15 of

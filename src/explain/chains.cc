@@ -15,7 +15,6 @@ namespace {
 // Excess over ordinary work: below the first nothing is handed over, from the second on all is.
 constexpr double kNoiseExcess = 0.25;
 constexpr double kPlainExcess = 0.75;
-constexpr double kNoticeableLoad = 1.25;
 constexpr double kLeading = 0.3;
 constexpr double kMostWaiters = 64;
 constexpr double kNegligible = 0.001;

@@ -6,6 +6,9 @@
 
 namespace stitch {
 
+// From this `load_ratio` on, more load may itself be why a queue grew.
+inline constexpr double kNoticeableLoad = 1.25;
+
 struct Comparison {
   const Profile& range;
   const Profile& baseline;

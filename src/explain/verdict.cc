@@ -74,16 +74,21 @@ double Rate(const Period& period, const Verdict::Side& side) {
   return static_cast<double>(side.requests) / static_cast<double>(std::max<Window>(end - begin, 1));
 }
 
+// Whether the wait is behind the stalled thread, its process at large, or no one in particular.
+bool IsBehindNoStranger(const Owner& wait, const Owner& stall) {
+  if (wait.holder_tid != 0 && wait.holder_tid == stall.tid) return true;
+  return wait.holder.empty() ||
+         (wait.holder_tid == 0 && wait.holder_pid != 0 && wait.holder_pid == stall.pid);
+}
+
 // When a stall ends, all that it held up runs at once and contends with itself. So a small rise in
 // the wait for a CPU or a worker on the stalled host belongs to the stall, unless it is behind one
 // thread that had no part in it.
 bool IsAftermath(const Cause& cause, const Cause& stall) {
   const Owner& owner = cause.owner;
-  const bool peers = owner.holder.empty() || (owner.holder_tid == 0 && owner.holder_pid != 0 &&
-                                              owner.holder_pid == stall.owner.pid);
-  const bool itself = owner.holder_tid != 0 && owner.holder_tid == stall.owner.tid;
   return (owner.kind == Kind::kRunqueue || owner.kind == Kind::kQueue) &&
-         owner.kind != stall.owner.kind && (peers || itself) && cause.ns <= stall.ns / 4;
+         owner.kind != stall.owner.kind && IsBehindNoStranger(owner, stall.owner) &&
+         cause.ns <= stall.ns / 4;
 }
 
 // A request that holds a lock for long is slow itself, for the same reason as those that wait.
@@ -92,23 +97,49 @@ bool IsHolderOf(const Owner& work, const Owner& wait) {
          wait.holder_tid == work.tid && wait.holder == work.thread;
 }
 
-// Folds into the first cause those on its host that are the same trouble, seen from another side.
-void AbsorbSideEffects(std::vector<Cause>& causes) {
-  if (causes.empty() || causes[0].owner.host.empty()) return;
-  Cause first = causes[0];
+// Those who queued during a stall go on queueing after it, behind workers that do their ordinary
+// work. That cannot be told from a pool that is too small, so it may at most double the stall's
+// queue.
+bool IsBacklog(const Cause& cause, const Cause& stall) {
+  const Owner& owner = cause.owner;
+  if (owner.kind != Kind::kQueue || !IsBehindNoStranger(owner, stall.owner)) return false;
+  double queued = 0;
+  for (const Cause& via : stall.via) {
+    const bool same = via.owner.kind == Kind::kQueue && via.owner.host == owner.host &&
+                      TierOf(via.owner) == TierOf(owner);
+    queued += same ? via.ns : 0;
+  }
+  return cause.ns <= queued;
+}
+
+// Folds into the cause at `index` the smaller ones on its host that pass `test`.
+template <typename Test>
+void Absorb(std::vector<Cause>& causes, size_t index, Test test) {
+  Cause& stall = causes[index];
+  if (stall.owner.host.empty()) return;
   const auto absorbed =
-      std::stable_partition(causes.begin() + 1, causes.end(), [&](const Cause& cause) {
-        return cause.owner.host != first.owner.host ||
-               !(IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
-                 IsHolderOf(first.owner, cause.owner));
+      std::stable_partition(causes.begin() + index + 1, causes.end(), [&](const Cause& cause) {
+        return cause.owner.host != stall.owner.host || !test(cause, stall);
       });
   for (auto cause = absorbed; cause != causes.end(); ++cause) {
-    first.ns += cause->ns;
-    first.via.push_back({.owner = cause->owner, .ns = cause->ns});
+    stall.ns += cause->ns;
+    stall.via.push_back({.owner = cause->owner, .ns = cause->ns});
   }
-  std::ranges::stable_sort(first.via, std::greater(), &Cause::ns);
+  std::ranges::stable_sort(stall.via, std::greater(), &Cause::ns);
   causes.erase(absorbed, causes.end());
-  causes[0] = std::move(first);
+}
+
+// Joins causes that are the same trouble, seen from another side.
+void AbsorbSideEffects(std::vector<Cause>& causes, double load_ratio) {
+  if (causes.empty()) return;
+  if (load_ratio < kNoticeableLoad) {
+    for (size_t i = 0; i < causes.size(); ++i) Absorb(causes, i, IsBacklog);
+    std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
+  }
+  Absorb(causes, 0, [](const Cause& cause, const Cause& first) {
+    return IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
+           IsHolderOf(first.owner, cause.owner);
+  });
 }
 
 void Scale(Cause& cause, double factor) {
@@ -170,15 +201,16 @@ Verdict Explain(const Period& range, const Period& baseline, double percentile, 
     AddBlameAround(baseline.profile, verdict.baseline, percentile, -static_cast<double>(before),
                    rise);
     KeepGains(rise);
+    const double load_ratio = Rate(range, verdict.range) / Rate(baseline, verdict.baseline);
     FollowChains({.range = range.profile,
                   .baseline = baseline.profile,
                   .slow = before + verdict.rise / 3,
-                  .load_ratio = Rate(range, verdict.range) / Rate(baseline, verdict.baseline)},
+                  .load_ratio = load_ratio},
                  rise);
     // What got faster leaves the gains larger than the rise, so they share it in proportion.
     const double gains = Total(rise);
     verdict.causes = Narrow(rise, hosts);
-    AbsorbSideEffects(verdict.causes);
+    AbsorbSideEffects(verdict.causes, load_ratio);
     for (Cause& cause : verdict.causes) {
       cause.share = std::min(cause.ns / gains, 1.0);
       for (Cause& via : cause.via) via.share = via.ns / gains;

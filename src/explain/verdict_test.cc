@@ -132,6 +132,48 @@ TEST(Why, CountsTheBacklogOfAStalledThreadWithItsStall) {
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
+// Spends `locked` behind a lock on ledger-0, nearly all of it in the queue, and `draining` in that
+// queue on `host` behind workers that do their ordinary work.
+auto Backlog(Nanos locked, Nanos draining, std::string_view host) {
+  return [=](Nanos now, Request& request) {
+    if (now % kSecond > 100 * kMillisecond) return;
+    if (request.nodes[2].hop.host == host) {
+      Workload::Spend(request, 2,
+                      {.duration = draining, .kind = Kind::kQueue, .doing = Kind::kCpu});
+    }
+    if (request.nodes[2].hop.host != "ledger-0") return;
+    Workload::Spend(request, 2, {.duration = locked, .kind = Kind::kQueue, .doing = Kind::kLock});
+    Workload::Spend(request, 2,
+                    {.duration = 2 * kMillisecond,
+                     .kind = Kind::kLock,
+                     .actor = 0,
+                     .lock = 0,
+                     .holder = 1,
+                     .doing = Kind::kDisk});
+  };
+}
+
+TEST(Why, CountsADrainingBacklogWithTheLockThatLeftIt) {
+  const auto trouble = Backlog(30 * kMillisecond, 15 * kMillisecond, "ledger-0");
+  const Why why({}, {.workers = 128, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kLock, "ledger", "ledger-0"));
+  EXPECT_GT(why.Causes().at(0).share, 0.95);
+}
+
+TEST(Why, KeepsAQueueThatTheLockDoesNotAccountFor) {
+  constexpr Nanos kLocked = 30 * kMillisecond;
+  for (const Workload& incident :
+       {Workload{.workers = 128, .trouble = Backlog(kLocked, kLocked + 2'000'000, "ledger-1")},
+        Workload{.workers = 128, .trouble = Backlog(kLocked, 3 * kLocked, "ledger-0")},
+        Workload{
+            .workers = 128, .rate = 2000, .trouble = Backlog(kLocked, kLocked / 2, "ledger-0")}}) {
+    const Why why({}, incident);
+    EXPECT_TRUE(std::ranges::any_of(why.Causes(), [](const Cause& cause) {
+      return cause.owner.kind == Kind::kQueue && cause.share > 0.2;
+    }));
+  }
+}
+
 TEST(Why, FindsOneHostAmongAThousand) {
   Workload fleet{.orders = 300, .ledgers = 700, .rate = 20'000};
   Workload incident = fleet;

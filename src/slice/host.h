@@ -64,9 +64,10 @@ struct Thread {
   Nanos resumed = 0;      // When the thread last went back to work, if it has looked for any.
   Tally idle_events;      // Those before `resumed`.
   std::vector<Input> inputs;
-  uint64_t round = 0;  // Inputs with a later ticket came since it last looked for work.
-  uint32_t turn = 0;   // How often it has looked for work.
-  Id inbox = 0;        // The channel on which it was last handed finished work.
+  uint64_t round = 0;      // Inputs with a later ticket came since it last looked for work.
+  uint32_t turn = 0;       // How often it has looked for work.
+  bool timed_out = false;  // Its last poll did, and it has taken in nothing since.
+  Id inbox = 0;            // The channel on which it was last handed finished work.
 
   absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
   Ref<Job> last_handed_back;
@@ -76,7 +77,8 @@ struct Thread {
   Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
-  bool juggles = false;  // It has had several requests in hand at once.
+  bool juggles = false;    // It has had several requests in hand at once.
+  bool has_timer = false;  // It has made a call while `timed_out`.
   bool replies = false;
   bool piped = false;   // It reads what another process on the host writes.
   bool posts = false;   // Hands work on through a pipe.

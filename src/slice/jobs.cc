@@ -125,6 +125,7 @@ void MarkInput(Host& host, Thread& thread, Job& job, Nanos since) {
   thread.forked &= thread.job == job.self;
   thread.job = job.self;
   thread.attached = true;
+  thread.timed_out = false;
   job.thread = thread.id;
   job.last = host.now;
 }
@@ -140,6 +141,7 @@ void MarkOutput(Host& host, Thread& thread, Job& job) {
 void MarkPause(Host& host, Thread& thread, Nanos since) {
   thread.round = host.tickets;
   ++thread.turn;
+  thread.timed_out = false;
   if (thread.resumed != 0) return;
   since = std::max(since, thread.marked);
   Cut(host, thread, since);

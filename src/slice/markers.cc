@@ -91,7 +91,8 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 }
 
 void ExitPoll(Thread& thread, const Event& event) {
-  if (event.value == 0) Reclassify(thread, State::kPoll, State::kTimer);
+  thread.timed_out = event.value == 0;
+  if (thread.timed_out) Reclassify(thread, State::kPoll, State::kTimer);
   MarkResume(thread, std::max(thread.entered, thread.woken));
 }
 

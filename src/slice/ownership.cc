@@ -54,8 +54,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   const bool usual = continues
                          ? fan_out == Odds::kLikely
                          : rhythm.OddsOf(Output::kCall, PaceOf(thread, *best)) == Odds::kLikely;
+  const bool loops = thread.juggles || thread.has_timer;
   const bool direct =
-      best == current && (continues || best->ticket > thread.round) && (usual || !thread.juggles);
+      best == current && (continues || best->ticket > thread.round) && (usual || !loops);
   best->ticket = 0;
   return {best, direct && thread.serving <= 1, candidates == 0};
 }
@@ -75,6 +76,7 @@ Choice ChooseJob(Host& host, Thread& thread) {
 }
 
 Job* JobForCall(Host& host, Thread& thread) {
+  thread.has_timer |= thread.timed_out;
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);
   if (Job* job = JobForHelper(host, thread)) return job;

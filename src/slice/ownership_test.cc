@@ -244,6 +244,34 @@ TEST_F(TwoRequests, ATimersCallIsForNoRequest) {
   ExpectEachHasItsCall(Evidence::kInferred);
 }
 
+TEST_F(TwoRequests, ATimersWriteBehindAnUnansweredCallIsNeverProven) {
+  trace.At(10).Poll(front).Receive(front, a).Write(front, for_a).Block(front, Op::kPoll);
+  trace.At(50).Unblock(front, 0).Write(front, for_a).Block(front, Op::kPoll);
+  trace.At(70).Unblock(front).Receive(front, for_a).Write(front, a);
+  EXPECT_EQ(trace.Slice().hops.at(0).calls.at(0).evidence, Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, ACallThatAWorkersTimerMakesIsNeverProven) {
+  trace.At(10).Receive(front, a).Block(worker, Op::kPoll);
+  trace.At(50).Unblock(worker, 0).Write(worker, for_b).At(60).Receive(worker, for_b);
+  trace.At(70).Write(worker, a);
+  EXPECT_EQ(trace.Slice().hops.at(0).calls.at(0).evidence, Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, AQuietLoopWithATimerProvesOnlyItsUsualCalls) {
+  const Id probe = trace.Outbound();
+  trace.At(0).Block(front, Op::kPoll).At(5).Unblock(front, 0).Write(front, probe);
+  trace.At(6).Poll(front).Receive(front, probe);
+  for (Nanos time = 10; time <= 200; time += 10) {
+    trace.At(time).Poll(front).Receive(front, a).Write(front, for_a);
+    if (time == 200) trace.Write(front, probe).Poll(front).Receive(front, probe);
+    trace.At(time + 5).Poll(front).Receive(front, for_a).Write(front, a);
+  }
+  sliced = trace.Slice();
+  EXPECT_EQ(sliced.hops.end()[-2].calls.at(0).evidence, Evidence::kProven);
+  EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
+}
+
 TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
   for (Nanos time = 0; time < 40; time += 10) {
     trace.At(time).Receive(time % 20 == 0 ? front : worker, a).Write(front, for_a);
