@@ -74,6 +74,15 @@ loopback that is rare. With packets steered to the CPU of a busy, untraced Unix 
 card would, 104 of 6,000 arrivals were lost. A second program on the same tracepoint now handles
 what the first one missed, and the same test loses none.
 
+## Multipath listeners
+
+Go listens with Multipath TCP from 1.24 on, and such a socket has protocol 262, so it was not taken
+for a listener. The kernel's `mptcp_stream_accept` hands a plain client a plain TCP socket, so all
+that was missing were the arrivals before the accept: a test with such a listener found none. It is
+now a listener like any other. The subflows of a true multipath client are TCP sockets on the same
+port that no call ever reads, so they are left out by `is_mptcp`. We tested with Python's sockets,
+not with a Go server.
+
 ## Linux 6.1
 
 The programs loaded on 7.3 at nearly the first try, in 3,000 verifier steps, which said nothing of

@@ -88,9 +88,6 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
     if (const ptrdiff_t index = holder->timeline.Before(end); index >= 0) {
       run = holder->timeline[index];
       if (run.activity.state != State::kRunning) break;
-    } else if (const Thread* first = host_.threads.Find(wait.object);
-               first != nullptr && !first->info.traced) {
-      last = first->id;
     }
     const Nanos from = std::max(begin, run.start);
     Add(from, end,

@@ -151,6 +151,13 @@ TEST_F(Holders, TheCpuIsFollowedBackPastItsLastOwner) {
   EXPECT_EQ(Spent(hop, Kind::kRunqueue, "quick"), 20);
 }
 
+TEST_F(Holders, TheBusiestNeighbourIsBlamedRatherThanTheFirst) {
+  const Id busy = trace.Neighbour("busy");
+  trace.Off(waiter, Off::kPreempted, trace.Neighbour("brief"));
+  trace.At(9010).Add({.thread = waiter, .object = busy, .type = Type::kSwitchIn});
+  EXPECT_EQ(Spent(Reply(), Kind::kRunqueue, "busy"), 9000);
+}
+
 TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
   trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);
   trace.Off(waiter, Off::kThrottled).At(9010).On(waiter);

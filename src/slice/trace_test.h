@@ -97,6 +97,11 @@ class Trace {
     Add({.thread = id, .type = Type::kSwitchIn});
     return id;
   }
+  Id Neighbour(std::string name) {
+    const Id id = ++ids_;
+    threads_.push_back({id, id, id, id, false, std::move(name), ""});
+    return id;
+  }
   // Its key is its id, and a futex's address 64 times that.
   Id Object(ObjectKind kind, bool accepted = false) {
     const Id id = ++ids_;

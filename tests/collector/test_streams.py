@@ -85,6 +85,34 @@ def test_data_arrives_before_accept_and_a_fin_is_no_data(record):
     assert trace.ranges("read", server) == [(0, 5)]
 
 
+@pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6])
+def test_a_multipath_listener_has_arrivals_from_plain_clients_only(record, family):
+    def scenario():
+        with open("/proc/sys/net/mptcp/enabled", "w") as setting:
+            setting.write("1")
+        with socket.socket(family, proto=socket.IPPROTO_MPTCP) as listener:
+            listener.bind(("", 0))
+            listener.listen()
+            for protocol in socket.IPPROTO_MPTCP, socket.IPPROTO_TCP:
+                with socket.socket(proto=protocol) as client:
+                    client.connect(("127.0.0.1", listener.getsockname()[1]))
+                    client.send(b"hello")
+                    assert listener.accept()[0].recv(5) == b"hello"
+                    port = client.getsockname()[1]
+        return port
+
+    if not os.path.exists("/proc/sys/net/mptcp"):
+        pytest.skip("this kernel has no Multipath TCP")
+    with record() as recorder:
+        port = in_new_network(scenario)
+    trace = recorder.trace
+    server = trace.sockets(port)[1]
+    (arrival,) = [e for e in trace.find(type="arrive") if e["object"]["kind"] == "tcp"]
+    (accept,) = trace.find(type="exit", op="accept", object=server)
+    assert arrival["object"] == server and arrival["time"] < accept["time"]
+    assert trace.ranges("read", server) == [(0, 5)]
+
+
 def test_packets_that_interrupt_unix_writes_are_not_lost(record, workload):
     needs("sk_data_ready")
     cpus = sorted(os.sched_getaffinity(0))[:2]

@@ -218,6 +218,41 @@ def test_the_neighbour_that_took_the_cpu_is_named(record, workload):
     assert all(e["thread"]["traced"] for e in trace.find(type="enter"))
 
 
+def test_a_brief_task_after_a_busy_neighbour_is_not_named(record):
+    """By their priorities the three get the CPU in turn, when the first lets go of it."""
+
+    def await_turn(priority, gate):
+        os.sched_setaffinity(0, {int(CPU)})
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+        os.read(gate[0], 1)
+
+    def burn():
+        await_turn(3, start)
+        os.write(turn[1], b"1")
+        os.write(first[1], b"1")
+        end = time.monotonic() + 0.05
+        while time.monotonic() < end:
+            pass
+        os.read(finish[0], 1)
+
+    enter, start, first, turn, finish = (os.pipe() for _ in range(5))
+    busy = in_child(burn)
+    brief = in_child(lambda: (await_turn(2, first), os.read(finish[0], 1)))
+    victim = in_child(lambda: (await_turn(1, enter), os.read(turn[0], 1)))
+    for pid, gate in (busy, start), (brief, first), (victim, enter):
+        wait_blocked(pid, SYS_READ, gate[0])
+    with record("--pid", victim) as recorder:
+        os.write(enter[1], b"1")  # It is traced from its next call on.
+        wait_blocked(victim, SYS_READ, turn[0])
+        released = time.monotonic_ns()
+        os.write(start[1], b"1")
+        reap(victim)
+    os.write(finish[1], b"12")
+    reap(busy, brief)
+    switches = [e for e in recorder.trace.find(type="switch_in") if e["time"] > released]
+    assert switches[0]["object"]["pid"] == busy
+
+
 def test_throttling(record, workload, cgroup):
     unified = os.path.exists("/sys/fs/cgroup/cgroup.controllers")
     group = cgroup("cgroup2" if unified else "cpu")

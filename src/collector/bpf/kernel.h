@@ -16,7 +16,8 @@ typedef __u32 u32;
 typedef __u64 u64;
 typedef __s32 s32;
 
-enum { AF_UNIX = 1, AF_INET = 2, AF_INET6 = 10, SOCK_DGRAM = 2, SOCK_STREAM = 1, IPPROTO_TCP = 6 };
+enum { AF_UNIX = 1, AF_INET = 2, AF_INET6 = 10, SOCK_DGRAM = 2, SOCK_STREAM = 1 };
+enum { IPPROTO_TCP = 6, IPPROTO_MPTCP = 262 };
 enum {
   TCP_SYN_SENT = 2,
   TCP_CLOSE = 7,
@@ -208,6 +209,7 @@ struct inet_sock {
 struct tcp_sock {
   u32 snd_una, rcv_nxt, write_seq, copied_seq;
   u64 bytes_acked, bytes_received;
+  bool is_mptcp;
 };
 typedef struct {
   int counter;

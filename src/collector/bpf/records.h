@@ -86,7 +86,11 @@ struct cpu_state {
   __u64 lost_since;    // The time of the first loss since user space cleared this.
   __u64 last_arrival;  // The socket that was just handled.
   __u64 rescued;       // Arrivals that the first program missed and the second did not.
-  __u64 padding[9];
+  __u64 leader;        // The untraced task that leads the vote of neighbours.h, or 0.
+  __u64 leader_born;
+  __u64 lead;
+  __u64 voted;  // The time up to which votes are counted.
+  __u64 padding[5];
 };
 
 // Says that the object with this tag has this id, and is defined in this epoch. It is written once

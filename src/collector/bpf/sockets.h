@@ -57,8 +57,9 @@ static __always_inline struct listener_key listener_key(u64 sk, u8 kind) {
   return key;
 }
 
+// A Multipath TCP listener, which Go makes by default, gives plain clients plain TCP sockets.
 __noinline int add_listener(u64 sk) {
-  u8 kind = socket_kind(sk);
+  u8 kind = READ(sock, sk, sk_protocol) == IPPROTO_MPTCP ? KIND_TCP : socket_kind(sk);
   if (kind == KIND_OTHER || READ(sock, sk, __sk_common.skc_state) != TCP_LISTEN) return 0;
   struct listener_key key = listener_key(sk, kind);
   struct listener listener = {sk, socket_inode(sk)};
@@ -67,7 +68,14 @@ __noinline int add_listener(u64 sk) {
   return bpf_map_update_elem(&listeners, &key, &listener, BPF_ANY);
 }
 
+// One path of a Multipath TCP connection. No call ever reads from it.
+static __always_inline bool is_subflow(u64 sk) {
+  return bpf_core_field_exists(struct tcp_sock, is_mptcp) &&
+         BPF_CORE_READ((struct tcp_sock*)sk, is_mptcp);
+}
+
 __noinline int has_traced_listener(u64 sk, u32 kind) {
+  if (kind == KIND_TCP && is_subflow(sk)) return false;
   struct listener_key key = listener_key(sk, kind);
   struct listener* listener = bpf_map_lookup_elem(&listeners, &key);
   if (listener && socket_inode(listener->sock) == listener->inode) return true;

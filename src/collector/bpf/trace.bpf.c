@@ -1,5 +1,6 @@
 // The kernel side of the collector. Every program hangs on a tracepoint and only observes.
 #include "arrivals.h"
+#include "neighbours.h"
 #include "syscalls.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
@@ -39,6 +40,11 @@ int on_sched_switch(u64* arguments) {
   u32 state = arguments[3];
   struct thread* leaving = from->pid ? find_thread(from) : 0;
   struct thread* coming = to->pid ? find_thread(to) : 0;
+  struct cpu_state* cpu = this_cpu();
+  if (!cpu) return 0;
+  u64 neighbour = from->pid && !leaving ? address_of(from) : 0;
+  if (!from->pid) cpu->leader = cpu->lead = 0;
+  if (neighbour || (to->pid && !coming)) vote(cpu, neighbour);
   if (leaving && (state & TASK_DEAD)) {
     emit_for(from, leaving, EV_END);
   } else if (leaving) {
@@ -49,7 +55,8 @@ int on_sched_switch(u64* arguments) {
   }
   if (coming) {
     struct event_record event = {.thread = coming->id, .type = EV_SWITCH_IN};
-    if (from->pid) event.object = party_id(from, leaving);
+    if (leaving) event.object = party_id(from, leaving);
+    if (neighbour) event.object = busiest_neighbour(cpu, neighbour);
     emit(&event, define_thread(to, coming));
   }
   return 0;
