@@ -37,7 +37,7 @@ LocalClusterOptions Resume(LocalClusterOptions options) {
   std::ifstream file(options.data / kLayoutFile);
   if (!file) return options;
   const Json layout = Json::parse(file, nullptr, false);
-  if (!layout.is_object() || layout.value("version", 0) != kLayoutVersion) {
+  if (!layout.is_object() || layout.value("version", 1) != kLayoutVersion) {
     throw Error("{} is damaged, or of another version", (options.data / kLayoutFile).string());
   }
   const int nodes = layout.value("nodes", 0);
