@@ -70,6 +70,14 @@ and just after a request's call on a loop that had never held two requests. The 
 the suspect, was safe already. Now nothing is proven after a poll that timed out, and a thread that has once called there counts as a
 loop, so it proves only its usual calls. Of the 119 runs of seed 11, only Apache's changed: from 0.43% of links proven to 0.38%.
 
+That flag also served the timer's calls that share a turn with a request's. Such a call is now set aside if it is unusual and goes to the server that
+the timer last called. The first attempt gained nothing and made 35 false proofs in two runs: a later fallback gave the call back to the last job, with its
+proof intact. With that closed, and the job in hand no longer proven, Node.js with its own timer went from 86% to 100% of 1,573 requests, and has 100% of
+2,452 on three new seeds. The price, on seeds 11 and 12, is two missing links a run in asyncio's fan-out (99.91%).
+
+The 200 ms that HTTP/2 clients saw beyond stitch's latency was no fault of multiplexing. It is the length of the kernel's cork timer; `strace` showed
+HAProxy sending replies with `MSG_MORE`, and `option http-no-delay` cut the gap to 0.1 ms. No event marks when bytes leave, so it stays a stated limit.
+
 ## Other seeds
 
 Seed 2, graded at 953d161 after two of its failures had been looked at: 99.96% on blocking servers, 99.96% on proxies, 99.88% on Node.js

@@ -79,6 +79,7 @@ struct Thread {
   bool reads_requests = false;
   bool juggles = false;    // It has had several requests in hand at once.
   bool has_timer = false;  // It has made a call while `timed_out`.
+  Endpoint timer_peer;     // Whom it last called then.
   bool replies = false;
   bool piped = false;   // It reads what another process on the host writes.
   bool posts = false;   // Hands work on through a pipe.

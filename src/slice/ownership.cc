@@ -12,6 +12,12 @@ bool Any(const Job&) { return true; }
 // The loop's own work, as far as is known. It competes for a call only right after its own input.
 bool IsStray(const Job& job) { return !job.hop && !job.parent && job.finished == 0; }
 
+// The server that the thread is now writing or connecting to.
+Endpoint PeerOfCall(Host& host, const Thread& thread) {
+  const Object* object = host.objects.Find(thread.object);
+  return object != nullptr ? object->info.remote : Endpoint{};
+}
+
 // As ChooseJob, for a thread that reads requests and may have several in hand.
 Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   Job* const current = CurrentJob(host, thread);
@@ -37,13 +43,19 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   const bool rivalled = best_rank >= 2 * static_cast<int>(Odds::kPossible);
   const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
                                      (fan_out == Odds::kPossible && !rivalled));
+  const bool like_timer = thread.has_timer && PeerOfCall(host, thread) == thread.timer_peer;
   if (continues) {
     if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
+    // A timer that is due runs in whatever turn comes next, after that turn's inputs.
+    if (like_timer && fan_out != Odds::kLikely) {
+      current->sure = false;  // The call before this one may have been the timer's instead.
+      return {.timer = true};
+    }
     best = current;
-  } else if (!rivalled && thread.juggles && thread.resumed != 0) {
+  } else if (!rivalled && (like_timer || (thread.juggles && thread.resumed != 0))) {
     // With no input since the poll, a timer made this call. If it is for a request, the reply will
     // say.
-    return {};
+    return {.timer = true};
   } else if (best == nullptr) {
     return ChooseJob(host, thread);
   } else if (--candidates == 0 && fan_out != Odds::kPossible) {
@@ -76,13 +88,16 @@ Choice ChooseJob(Host& host, Thread& thread) {
 }
 
 Job* JobForCall(Host& host, Thread& thread) {
-  thread.has_timer |= thread.timed_out;
+  if (thread.timed_out) {
+    thread.has_timer = true;
+    thread.timer_peer = PeerOfCall(host, thread);
+  }
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);
   if (Job* job = JobForHelper(host, thread)) return job;
-  const auto [job, sure, alone] = thread.serving > 0
-                                      ? ChooseOnLoop(host, thread, process.habits.rhythm)
-                                      : ChooseJob(host, thread);
+  const auto [job, sure, alone, timer] = thread.serving > 0
+                                             ? ChooseOnLoop(host, thread, process.habits.rhythm)
+                                             : ChooseJob(host, thread);
   if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     job->sure &= sure && job->thread == thread.id;
@@ -95,7 +110,7 @@ Job* JobForCall(Host& host, Thread& thread) {
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.
-  Job* last = thread.resumed == 0 ? host.jobs.Find(thread.job) : nullptr;
+  Job* last = thread.resumed == 0 && !timer ? host.jobs.Find(thread.job) : nullptr;
   const OpenHop* hop = last != nullptr ? HopOf(host, *last) : nullptr;
   if (hop != nullptr && hop->reader == thread.id) {
     if (!last->hop && !last->confirmed) return last;

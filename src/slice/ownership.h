@@ -12,6 +12,7 @@ struct Choice {
   Job* job = nullptr;
   bool sure = false;
   bool alone = false;  // No other input was waiting to be acted on.
+  bool timer = false;  // The output looks like a timer's, so the last job is no candidate either.
 };
 Choice ChooseJob(Host& host, Thread& thread);
 

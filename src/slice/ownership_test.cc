@@ -269,7 +269,8 @@ TEST_F(TwoRequests, AQuietLoopWithATimerProvesOnlyItsUsualCalls) {
   }
   sliced = trace.Slice();
   EXPECT_EQ(sliced.hops.end()[-2].calls.at(0).evidence, Evidence::kProven);
-  EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
+  EXPECT_EQ(sliced.hops.back().calls.at(0).evidence, Evidence::kInferred);
+  EXPECT_EQ(Callees(sliced.hops.back()), std::vector<uint64_t>{for_a});
 }
 
 TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
