@@ -48,10 +48,13 @@ void BlockStore::RetryUnread() {
 }
 
 void BlockStore::Adopt(const Disk::Entry& file) {
+  // The last run may have ended before a sync, or after one that failed. The pages of that one
+  // count as clean and no sync writes them, so they are dropped, and we read what the disk really
+  // has.
+  disk_.Sync(file.name);
+  disk_.Uncache(file.name);
   // A file with no whole block holds nothing, and goes with the next sweep.
   const SegmentInfo info = InspectSegment(disk_, file).value_or(SegmentInfo{.bytes = file.size});
-  // The last run may have ended between a write and its sync.
-  if (info.series.durable()) disk_.Sync(file.name);
   const std::lock_guard lock(mutex_);
   Row& row = rows_[info.series];
   row.segments.emplace(info.windows.begin, std::make_shared<Segment>(file.name, info));

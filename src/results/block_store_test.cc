@@ -121,6 +121,25 @@ TEST_F(BlockStoreTest, ABlockWhoseSyncFailedIsNotHeldEvenAfterARestart) {
   EXPECT_EQ(Held(), Set(0, 1));
 }
 
+TEST_F(BlockStoreTest, WhatIsHeldAfterAFailedSyncAndACrashSurvivesAPowerCut) {
+  Append({0, 1});
+  std::optional<sim::FakeDisk> crashed;
+  int writes = 0;
+  disk_.faults.before_write = [&] {
+    disk_.faults.error = ++writes == 2 ? 1 : 0;
+    if (writes == 3) crashed.emplace(disk_);  // Before the block is withdrawn.
+  };
+  EXPECT_THROW(Append({1, 2}), Error);
+  ASSERT_TRUE(crashed);
+  crashed->faults = {};
+  Reopen(*crashed);
+  const WindowSet claimed = Readable(2);
+  EXPECT_EQ(claimed & Set(0, 1), Set(0, 1));
+  crashed->LosePower();
+  Reopen(*crashed);
+  EXPECT_EQ(Readable(2), claimed);
+}
+
 TEST_F(BlockStoreTest, AReadErrorThatPassesLosesNothing) {
   Append({0, 3});
   disk_.faults.error = 1;

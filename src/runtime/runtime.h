@@ -55,8 +55,8 @@ class Disk {
   virtual void Remove(const std::string& name) = 0;
   virtual void SyncFolder() = 0;
   virtual uint64_t FreeBytes() = 0;
-  // A hint that the file will not be read soon, so that its memory can serve the next writes.
-  virtual void Uncache(const std::string& /*name*/) {}
+  // Frees the memory that caches a synced file. Later reads show what is on the disk.
+  virtual void Uncache(const std::string& name) = 0;
 };
 
 struct Message {

@@ -64,6 +64,11 @@ void FakeDisk::Sync(const std::string& name) {
   }
 }
 
+void FakeDisk::Uncache(const std::string& name) {
+  if (const auto found = folder_.find(name); found != folder_.end())
+    found->second->ForgetUnwritten();
+}
+
 void FakeDisk::Rename(const std::string& from, const std::string& to) {
   BeforeWrite();
   Find(from);
@@ -128,10 +133,14 @@ void FakeDisk::Tear(File& file) {
     const auto hole = scheduler_->Between(synced, kept);
     file.never_written.emplace_back(hole, scheduler_->Between(hole, kept));
   }
-  for (const auto& [begin, end] : std::exchange(file.never_written, {})) {
-    std::fill_n(file.data.data() + begin, end - begin, '\0');
-  }
+  file.ForgetUnwritten();
   file.synced = file.data.size();
+}
+
+void FakeDisk::File::ForgetUnwritten() {
+  for (const auto& [begin, end] : std::exchange(never_written, {})) {
+    std::fill_n(data.data() + begin, end - begin, '\0');
+  }
 }
 
 }  // namespace stitch::sim

@@ -31,6 +31,8 @@ class FakeDisk : public Disk {
   Bytes Read(const std::string& name, uint64_t offset, size_t size) override;
   // As on Linux, a failed sync leaves its data readable, and no later sync makes that data durable.
   void Sync(const std::string& name) override;
+  // What a failed sync left readable becomes the zeros that the disk has.
+  void Uncache(const std::string& name) override;
   void Rename(const std::string& from, const std::string& to) override;
   void Remove(const std::string& name) override;
   void SyncFolder() override;
@@ -49,6 +51,8 @@ class FakeDisk : public Disk {
     std::string data;
     size_t synced = 0;
     std::vector<std::pair<size_t, size_t>> never_written;  // [begin, end) of each failed sync.
+
+    void ForgetUnwritten();
   };
   using Folder = std::map<std::string, std::shared_ptr<File>>;
 
