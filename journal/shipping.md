@@ -36,3 +36,17 @@ A machine image made while a collector runs holds the mark of a stream that is s
 unclean end would cut the original off. The machine id is cloned too, and the boot id also differs after a plain reboot,
 so neither tells the cases apart. The cluster can: the clone watches the stream for about a second, and leaves it if it
 advances. If it guesses wrong, the original goes on under a new stream id, which is also how it survives a damaged spool.
+
+## Why nothing behind damage is sent
+
+A batch has a magic and a checksum, so the next good one in a damaged file could be found. But a stream has no holes, and
+each way of closing this one was turned down, on paper:
+
+| Way | Why not |
+|---|---|
+| A gap batch, and renumbering the rest | The damaged batch may have been sent, and be on one stitcher with no acknowledgement. Two copies would then differ, which replication rules out |
+| A stand-in with the same numbers | The same. It is safe for a batch that was never sent, but the spool does not record that |
+| The rest as a new stream | The cluster may already have some of it, which would count twice, and its windows may seal once the old stream ends |
+
+With either of the first two, the later batches also lack any definitions that the damaged one held. So the stream ends,
+and the collector logs how many batches it gave up.

@@ -49,6 +49,11 @@ void Backlog::Clear() {
   while (!fresh_.empty()) PopFresh();
 }
 
+uint64_t Backlog::size() const {
+  if (!fresh_.empty()) return fresh_.back().header.sequence + 1 - next_sequence_;
+  return files_.empty() ? 0 : files_.back().segment.end - next_sequence_;
+}
+
 void Backlog::PopFresh() {
   memory_bytes_ -= fresh_.front().bytes.size();
   fresh_.pop_front();

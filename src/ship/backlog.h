@@ -29,6 +29,8 @@ class Backlog {
   const std::deque<QueuedBatch>* Oldest();
 
   bool empty() const { return files_.empty() && fresh_.empty(); }
+  // How many batches wait, with any that are damaged or missing.
+  uint64_t size() const;
   uint64_t next_sequence() const { return next_sequence_; }
   // These two know only of batches that went through Add.
   uint64_t acknowledged_events() const { return acknowledged_.events; }

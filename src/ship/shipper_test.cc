@@ -1,6 +1,7 @@
 // The shipper against a stand-in for the cluster that checks everything it is sent.
 #include "ship/shipper.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -305,8 +306,13 @@ TEST_P(Shipping, ADamagedSpoolEndsTheStreamUncleanlyAndAnotherBegins) {
   world_.RunFor(20 * kSecond);
   host_.disk().FlipBit(host_.disk().List().at(5).name);
   CutOff(false);
+  ::testing::internal::CaptureStderr();
   world_.RunFor(20 * kSecond);
-  EXPECT_GT(Close(host_).lost, 0);
+  const std::string log = ::testing::internal::GetCapturedStderr();
+  // One more is dropped, so that the new stream begins with its definitions.
+  const uint64_t given_up = Close(host_).lost / kEvents - 1;
+  EXPECT_GT(given_up, 0);
+  EXPECT_NE(log.find(fmt::format("(batches given up: {})", given_up)), std::string::npos) << log;
   ASSERT_EQ(cluster_.streams.size(), 2);
   for (const auto& [id, stream] : cluster_.streams) {
     EXPECT_EQ(stream.unclean_end, id == producer.stream);

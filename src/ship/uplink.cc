@@ -229,9 +229,10 @@ void Uplink::Pause(Nanos delay) {
 void Uplink::Break(const std::string& why) {
   broken_ = true;
   orphan_ = true;
+  const uint64_t given_up = backlog_.size();
   backlog_.Clear();
   context_.loop.Post([this] { Step(); });
-  context_.broken(stream_, why);
+  context_.broken(stream_, fmt::format("{} (batches given up: {})", why, given_up));
 }
 
 void Uplink::Finish() {
