@@ -20,3 +20,11 @@ takes about 2 us an event, in the command and not in a stitcher.
 
 The first version called a hop that no graph held `unclaimed`, so it would have passed with every graph
 missing. That came to light in writing the test for it. Each window's graphs must now add up to its ledger.
+
+## Missing batches are not wrong results
+
+After two lost disks the audit printed FAILED for results that were whole. It noticed only a missing start, and took
+a stream with a hole, a lost tail or no batch at all for complete. Now a stream that has not ended must reach the seal
+or the end of the margin, and each host of the range's graphs must have some batch. If not, and all that differs could
+come from that, there is an error and no verdict. An event with two owners, or graphs that differ from their ledger,
+still fail, since no missing batch can cause those.

@@ -17,9 +17,8 @@ struct Found {
   pb::CheckpointHead head;
   std::map<uint64_t, Bytes> batches;
 
-  uint64_t first_sequence() const {
-    return (checkpoint.empty() ? tenure->start() : head.mark()).next_sequence();
-  }
+  const pb::Mark& start() const { return checkpoint.empty() ? tenure->start() : head.mark(); }
+  uint64_t first_sequence() const { return start().next_sequence(); }
 };
 
 class LogReader {
@@ -38,7 +37,10 @@ class LogReader {
       found.head = head;
       found.checkpoint = Bytes(std::string(bytes.view()));
     });
-    std::erase_if(found_, [](const auto& entry) { return entry.second.head.finished(); });
+    std::erase_if(found_, [](const auto& entry) {
+      const Found& found = entry.second;
+      return found.head.finished() || (!found.tenure && found.checkpoint.empty());
+    });
   }
 
   void ReadBatches(const RawQuery& query) {
@@ -97,7 +99,18 @@ void RequireStart(const Found& found, Nanos from) {
               last.host);
 }
 
-RawStream StreamOf(const Found& found) {
+// The time that the batches before `end` reach, unless the stream closes there.
+std::optional<Nanos> StopOf(const Found& found, uint64_t end) {
+  if (end == found.first_sequence()) {
+    if (found.start().last()) return std::nullopt;
+    return found.checkpoint.empty() ? StartOf(found.tenure->first_window())
+                                    : found.start().progress();
+  }
+  const BatchHeader header = ReadBatchHeader(found.batches.at(end - 1).view());
+  return header.last ? std::nullopt : std::optional(header.progress + header.clock_offset);
+}
+
+RawStream StreamOf(const Found& found, Nanos from) {
   RawStream stream;
   stream.slicer =
       found.checkpoint.empty()
@@ -108,6 +121,8 @@ RawStream StreamOf(const Found& found) {
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))
     ++end;
   stream.truncated = ended && end == found.tenure->end().next_sequence();
+  const bool over = ended && found.tenure->end().progress() <= from;
+  if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
   stream.next = [&found, end, at = found.first_sequence()]() mutable {
     return at == end ? std::nullopt : std::optional(found.batches.at(at++));
   };
@@ -123,7 +138,7 @@ RawSource ClusterSource(ClusterClient& client) {
     reader.ReadBatches(query);
     for (const auto& [owner, found] : reader.found()) {
       RequireStart(found, query.from);
-      if (!query.host || !found.batches.empty()) visit(StreamOf(found));
+      if (!query.host || !found.batches.empty()) visit(StreamOf(found, query.from));
     }
   };
 }

@@ -2,7 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "audit/provenance.h"
+#include "base/error.h"
 #include "graph/host_window.h"
 #include "graph/packed_hop.h"
 
@@ -55,6 +58,11 @@ class Claims {
 
   const Tally& InGraphs(Window window) { return in_graphs_[window]; }
 
+  // Every stream that goes on has acknowledged batches up to here.
+  Window final_before() const { return extent_.final_before; }
+  // Those with a hop that slicing the range must give.
+  const std::set<std::string>& hosts() const { return hosts_; }
+
   uint64_t unexplained() const {
     return std::ranges::count_if(claims_, [](const auto& entry) { return entry.second.expected; });
   }
@@ -76,6 +84,7 @@ class Claims {
           if (node.open || hop.events.count == 0 || (host_ && *host_ != hop.host)) continue;
           const bool inside =
               window < range_.end && WindowOf(hop.end + hop.clock_offset) > range_.begin;
+          if (inside) hosts_.emplace(hop.host);
           const auto [at, added] =
               claims_.emplace(hop.events.checksum, Claim{{request.id}, inside});
           if (!added) at->second.verdict = {.reason = kSeveral};
@@ -91,11 +100,13 @@ class Claims {
   Window next_;
   absl::flat_hash_map<uint64_t, Claim> claims_;
   std::map<Window, Tally> in_graphs_;
+  std::set<std::string> hosts_;
 };
 
 // One stream, sliced again.
 struct Sliced {
   std::vector<SlicedWindow> windows;
+  std::string host;      // Empty if there was no batch.
   BatchHeader header;    // Of the first batch that overlaps the range.
   uint64_t skipped = 0;  // Events that were listed before it,
   uint64_t events = 0;   // and in the range.
@@ -122,6 +133,7 @@ Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& pr
     std::erase_if(sliced.windows, [&](const auto& one) {
       return StartOf(one.window) < StartOf(range.begin) - kRunUp;
     });
+    sliced.host = header.host;
     sliced.ended = header.last;
   }
   if (!sliced.ended && !batch && stream.truncated) {
@@ -140,6 +152,9 @@ class Auditor {
   void Audit(RawStream stream) {
     std::optional<Provenance> provenance;
     const Sliced sliced = Slice(stream, range_, provenance);
+    const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.final_before()));
+    cut_short_ |= stream.stops_at && *stream.stops_at < needed;
+    if (!sliced.host.empty()) hosts_.insert(sliced.host);
     std::vector<Tally> owners;
     std::vector<Verdict> verdicts;
     for (const SlicedWindow& one : sliced.windows) {
@@ -177,9 +192,19 @@ class Auditor {
     audit_.hops_not_in_log = claims_.unexplained();
     std::map<Window, Ledger> booked;
     for (const WindowInfo& info : windows) booked[info.window] = info.head.ledger;
+    // Missing batches cannot explain these faults.
+    bool certain = audit_.without_owner + audit_.with_several_owners > 0;
     for (Window window = range_.begin; window < range_.end; ++window) {
-      audit_.windows_differing += booked[window].in_graphs != claims_.InGraphs(window) ||
-                                  (every_host && booked[window].arrived != arrived_[window]);
+      const bool graphs_differ = booked[window].in_graphs != claims_.InGraphs(window);
+      certain |= graphs_differ;
+      audit_.windows_differing +=
+          graphs_differ || (every_host && booked[window].arrived != arrived_[window]);
+    }
+    const bool missing = cut_short_ || !std::ranges::includes(hosts_, claims_.hosts());
+    if (missing && !certain && !audit_.passed()) {
+      throw Error(
+          "some raw batches of that range have expired or went with a disk, so it cannot be "
+          "checked; see --keep-events");
     }
     return audit_;
   }
@@ -199,6 +224,8 @@ class Auditor {
   Claims claims_;
   const std::function<void(const OwnedEvents&)>& list_;
   std::map<Window, Tally> arrived_;
+  std::set<std::string> hosts_;  // With any batch.
+  bool cut_short_ = false;       // Some stream lacks batches that it must have had.
   DeepAudit audit_;
 };
 

@@ -1,10 +1,11 @@
 #include "audit/deep_audit.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <filesystem>
 
 #include "audit/provenance.h"
+#include "base/error.h"
 #include "base/testing.h"
 #include "event/recording.h"
 #include "offline/offline.h"
@@ -103,6 +104,29 @@ TEST_F(DeepAuditTest, CatchesOtherEventsOfTheSameNumber) {
   EXPECT_EQ(audit.events, results_->GetAudit().acknowledged);
   EXPECT_GT(audit.hops_not_in_log, 0);
   EXPECT_GT(audit.windows_differing, 0);
+}
+
+TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
+  const RawSource absent = [](const RawQuery&, const auto&) {};
+  const RawSource cut_short = [&](const RawQuery& query, const auto& visit) {
+    RecordingsSource({path_})(query, [&](RawStream stream) {
+      const Bytes first = *stream.next();
+      const BatchHeader header = ReadBatchHeader(first.view());
+      stream.next = [rest = std::optional(first)]() mutable { return std::exchange(rest, {}); };
+      stream.truncated = false;
+      stream.stops_at = header.progress + header.clock_offset;
+      visit(std::move(stream));
+    });
+  };
+  for (const RawSource& source : {absent, cut_short}) {
+    const auto run = [&](Results& results) {
+      return RunDeepAudit(results, source, results.GetExtent().windows, {}, [](const auto&) {});
+    };
+    EXPECT_THAT([&] { run(*results_); },
+                ::testing::ThrowsMessage<Error>(::testing::HasSubstr("expired")));
+    Tampered twice(*results_, 2);
+    EXPECT_FALSE(run(twice).passed());
+  }
 }
 
 TEST(Provenance, TellsOfEventsWithNoOwnerOrTwo) {

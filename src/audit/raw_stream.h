@@ -17,6 +17,8 @@ struct RawStream {
   std::unique_ptr<Slicer> slicer;
   std::function<std::optional<Bytes>()> next;  // Nothing after the last batch that there is.
   bool truncated = false;                      // The stream was ended there without its consent.
+  // The cluster time at which the batches stop although the stream goes on, if they do.
+  std::optional<Nanos> stops_at;
 };
 
 struct RawQuery {

@@ -60,7 +60,7 @@ std::string Describe(const DeepAudit& audit, WindowRange range, bool as_json) {
   row(audit.hops_not_in_log, "HOPS OF FINAL GRAPHS ARE NOT IN THE RAW LOG");
   row(audit.windows_differing, "WINDOWS' LEDGERS DIFFER FROM THE RAW LOG OR THE GRAPHS");
   if (audit.hops_not_in_log + audit.windows_differing > 0) {
-    out += "This is expected if some of the range's raw batches have expired; try a later range.\n";
+    out += "A stream that has expired without a trace can cause this too; try a later range.\n";
   }
   return out;
 }
