@@ -17,6 +17,8 @@ were single stored versions of each file, some of them years old, and not those 
 | 4,096 spans make a small request | The same repository, `OTEL_BSP_MAX_EXPORT_BATCH_SIZE`: 512 | Up to 5.4 MB on recordings of locks. That is within the 64 MiB that OTLP suggests, but a proxy may allow less, and a 413 is final | 512 spans: at most 0.9 MB on the same recordings |
 | A refusal has an `ExportTraceServiceResponse` or nothing | open-telemetry/opentelemetry-proto `docs/specification.md`, Failures | It has a `Status`, so the receiver's reason was never logged; nor was a warning | Both are logged |
 | Any host may be a TLS server name | RFC 6066, section 3, from memory | An address was passed as one | Only names are |
+| A sync at start makes stored results durable | torvalds/linux `lib/errseq.c` | On the simulated disk, a block whose sync failed just before a crash was held by the next run, and gone after a power cut | A start drops each file from the page cache, and so reads what the disk has. Rewriting, as the raw log does, would copy every series' last file. That Linux drops such pages was not tried on a failing device |
+| The cluster's counters in `/metrics` never fall | Our `Peers::Totals` | With three stitchers killed and one restarted, its `events_acknowledged_total` fell. `events_lost_total` was the same sum | Both come from the audit, which answers only when every owner has |
 
 The trial for musl was one C program, built against glibc and against musl 1.2.3: a dispatcher, a
 queue, four workers and a back end, with 600 requests. Those with a proven hand-over:
@@ -38,9 +40,7 @@ the fix called every word on the stack no lock, which would have hidden a mutex 
 | All data is announced by `sk_data_ready` | torvalds/linux `net/ipv4/tcp_fastopen.c`, `tcp_fastopen_add_skb` | Not the data in a Fast Open SYN: tried, no arrival. Keys and positions are right |
 | `RCV_SHUTDOWN` means that a FIN came | Tried | After `shutdown(SHUT_RD)` an arrival ends one byte early. Reads are right |
 | Futexes are used through `futex` | torvalds/linux `kernel/futex/syscalls.c` | The newer `futex_wait` and `futex_wake` calls have no rule, and are plain calls |
-| A sync at start makes stored results durable | torvalds/linux `lib/errseq.c` | Not if the last run saw a sync fail and died before it withdrew the block. The raw log rewrites its last segment for this reason; the block store does not. Not tried |
 | The control state fits in one etcd request | etcd-io/etcd `server/embed/config.go`: 1.5 MiB | By arithmetic, a full roster of 4,096 comes near it only if every name has 255 bytes that do not compress. Not tried |
-| The cluster's counters in `/metrics` never fall | Our `Peers::Totals` | They are sums of the owners' reports, so they may dip on a stitcher that has just restarted, which Prometheus takes for a reset. Not tried |
 | etcd takes its settings from our flags | Tried with 3.4.23 | It inherits `ETCD_*` variables, and ends with a clear message if one collides with a flag |
 
 ## What held

@@ -1,8 +1,9 @@
-"""retire, drain and deep-audit, on real processes."""
+"""retire, drain, deep-audit and restarts, on real processes."""
 
 import json
 import signal
 import subprocess
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -72,3 +73,47 @@ def test_retiring_silent_hosts_lets_their_windows_seal(tmp_path: Path, recording
             cluster.run("drain", cluster.nodes[0].listen)
         with pytest.raises(RuntimeError, match="no stitcher is at"):
             cluster.run("drain", "127.0.0.1:1")
+
+
+def test_a_deep_audit_says_that_batches_have_expired(tmp_path: Path, recordings: Path) -> None:
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        cluster.run("replay", str(recordings))
+        cluster.settle()
+        windows = final_windows(cluster)
+        everything = f"--range={windows[0]['end_ns'] // 10**9}..{windows[-1]['end_ns'] // 10**9}"
+        assert cluster.json("deep-audit", everything)["passed"]
+        newest = max(cluster.nodes[0].data.rglob("batches-*"), key=lambda file: file.name)
+        with newest.open("r+b") as file:
+            file.truncate(newest.stat().st_size // 2)
+        with pytest.raises(RuntimeError, match="have expired"):
+            cluster.run("deep-audit", everything)
+
+
+def test_the_counters_of_the_cluster_do_not_fall_at_a_restart(
+    tmp_path: Path, recordings: Path
+) -> None:
+    with Cluster(tmp_path / "cluster", nodes=3) as cluster:
+        node = cluster.nodes[0]
+
+        def scrape(name: str) -> list[float]:
+            try:
+                with urllib.request.urlopen(f"http://{node.http}/metrics") as reply:
+                    lines = reply.read().decode().splitlines()
+            except OSError:
+                return []
+            return [float(line.split()[1]) for line in lines if line.startswith(name + " ")]
+
+        replay = [STITCH, "replay", f"--cluster={cluster.address}", str(recordings)]
+        with subprocess.Popen(replay, stdout=subprocess.DEVNULL) as sending:
+            wait_until(lambda: final_windows(cluster), "a final window")
+            sending.send_signal(signal.SIGKILL)
+        counter = "stitch_events_acknowledged_total"
+        [before] = wait_until(lambda: scrape(counter), "the counter")
+        for member in cluster.nodes:
+            member.kill()
+        node.start()
+        wait_until(lambda: scrape("stitch_ready") == [1], "the restart")
+        assert all(value >= before for value in scrape(counter))
+        for member in cluster.nodes[1:]:
+            member.start()
+        assert wait_until(lambda: scrape(counter), "the counter")[0] >= before

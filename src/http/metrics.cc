@@ -82,10 +82,6 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(status["results_lost"] == true);
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
-  out.Family("events_acknowledged_total", "Events acknowledged by the cluster.")
-      .Sample(status["acknowledged"]);
-  out.Family("events_lost_total", "Events that collectors dropped; unclean_end counts ends.")
-      .Reasons(status["lost"]);
   std::map<std::string, double> lags;  // A host may have had several streams.
   size_t short_of_copies = 0;
   for (const Json& host : status["hosts"]) {
@@ -108,7 +104,13 @@ void Latency(const Json& minute, Exposition& out) {
   }
 }
 
+// The cluster's counters come from here. Those of the status fall on a stitcher that has restarted
+// and not yet heard every owner, and Prometheus would count their return as new events.
 void Audit(const Json& audit, Exposition& out) {
+  out.Family("events_acknowledged_total", "Events acknowledged by the cluster.")
+      .Sample(audit["acknowledged"]);
+  out.Family("events_lost_total", "Events that collectors dropped; unclean_end counts ends.")
+      .Reasons(audit["lost"]);
   out.Family("events_in_graphs_total", "Events in final request graphs.")
       .Sample(audit["in_graphs"]);
   out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(audit["unmatched"]);
