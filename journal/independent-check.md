@@ -17,9 +17,10 @@ Seeds 2 to 6, with about 135 faults each. No event was lost or counted twice, an
 The deep audit failed only for ranges after whose start two or more disks were harmed, and in none of the five rounds
 with one. That fits batches that are no longer needed not being copied again.
 
-Of four later runs (seeds 1, 7, 2, 3), one failed, and that is not mended. After every stream had closed and before the
+Of four later runs (seeds 1, 7, 2, 3), one failed. After every stream had closed and before the
 last windows were sealed, `why` cut its range off at the seal and called the verdict final. The same question 0.6 s
-later gave another final verdict, with 108 requests instead of 97.
+later gave another final verdict, with 108 requests instead of 97. Such a verdict is now provisional until the last
+stream is sealed.
 
 ## Wrong guesses
 

@@ -39,6 +39,7 @@ def test_a_drained_node_leaves_and_the_deep_audit_matches_the_recordings(
         assert sending.returncode == 0
         assert cluster.settle()["balanced"]
         assert len(cluster.json("status")["nodes"]) == 3
+        assert cluster.json("why")["final"]
 
         # So late in the streams, slicing starts from checkpoints.
         end = final_windows(cluster)[-1]["end_ns"] // 10**9
@@ -62,6 +63,7 @@ def test_retiring_silent_hosts_lets_their_windows_seal(tmp_path: Path, recording
         for host in hosts:
             assert host["host"] in cluster.run("retire", host["host"])
         assert cluster.settle()["balanced"]
+        assert cluster.json("why")["final"]
         summary = cluster.json("deep-audit")
         assert summary["passed"] and summary["events"] > 0 and summary["open"] == 0
 

@@ -52,7 +52,8 @@ class Claims {
       at->second.expected = false;
       return at->second.verdict;
     }
-    if (extent_.live && extent_.final_before < horizon) return {.reason = kOpen};
+    if ((extent_.live || extent_.draining) && extent_.final_before < horizon)
+      return {.reason = kOpen};
     return {.reason = NameOf(hop.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kUnclaimed)};
   }
 

@@ -75,6 +75,17 @@ TEST(Why, ComparesALiveClustersLatestMinuteWithTheCalmBeforeTheIncident) {
               HasSubstr("on ledger-0 waiting on lock 0x7f3a, held by compactor (in fdatasync)"));
 }
 
+TEST(Why, ARangeCutOffAtTheSealIsNotFinalUntilEndedStreamsAreSealed) {
+  FakeResults results;
+  results.Add(kCalm, 0, 8).Add(kLocked, 8, 16);
+  results.extent.final_before = results.extent.windows.end;
+  results.extent.live = false;
+  for (const bool draining : {true, false}) {
+    results.extent.draining = draining;
+    EXPECT_EQ(results.Why({{"range", "-4s..now"}})["final"], !draining);
+  }
+}
+
 TEST(Why, FindsARiseThatIsTooNewToMoveTheMinute) {
   const Json why = FakeResults().Add(kCalm, 0, 100).Add(kLocked, 100, 104).Why();
   EXPECT_EQ(Seconds(why["range"]["from_ns"]), 100);

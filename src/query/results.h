@@ -25,6 +25,7 @@ struct Extent {
   Window graphs_from = 0;   // Earlier windows have only their slow graphs left.
   bool expired = false;     // Windows before `windows.begin` were deleted.
   bool live = false;        // A stream is open, so the latest minute is the default range.
+  bool draining = false;    // Some events are not settled yet, even if every stream has ended.
 };
 
 struct Audit {

@@ -284,10 +284,11 @@ class Inquiry {
     json.Optional("note", note_);
   }
 
-  // A range that was cut off at the newest result will grow while streams are open.
+  // A range that was cut off at the newest result will grow until every stream is ended and sealed.
   bool ReachesPastFinal(const Finding& finding) const {
     const Window end = std::max(finding.periods.range.end, finding.periods.baseline.end);
-    return end > extent_.final_before || (extent_.live && end == extent_.windows.end);
+    const bool growing = extent_.live || extent_.draining;
+    return end > extent_.final_before || (growing && end == extent_.windows.end);
   }
 
   void WriteGaps(JsonWriter& json, WindowRange range) const {

@@ -19,6 +19,8 @@ constexpr Window kWaitingWindows = 4096;
 Extent ExtentOf(const Gatherer& gatherer) {
   const auto& [sealed, provisional] = gatherer.catalogs();
   Extent extent{.final_before = EndOf(sealed), .live = !gatherer.home().hosts().empty()};
+  extent.draining = gatherer.home().data_before() > extent.final_before ||
+                    (extent.final_before != 0 && !sealed.drained());
   const Window end = std::max(extent.final_before, EndOf(provisional));
   Window first = end;
   if (sealed.data_from() != 0) {

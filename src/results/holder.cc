@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "join/piece.h"
 #include "results/rollup.h"
+#include "results/schedule.h"
 
 namespace stitch::results {
 namespace {
@@ -94,6 +95,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
   survey.set_now(site_.loop.Wall());
   survey.set_unverified(!scrubber_.verified() || Failing());
   if (request.with_hosts()) {
+    survey.set_data_before(Front::Of(site_.view).data_before);
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
       survey.add_live_addresses(address);
     }
