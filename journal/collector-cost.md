@@ -45,14 +45,32 @@ profile may overstate our cost; we did not measure by how much.
 We expected the locked instruction to wait for the stores of the system call before it. It does not
 show.
 
+## The floor
+
+A profile of nginx, spoilt by other collectors, put the kernel's dispatch first and showed the lookup
+of a thread's task storage. So we tried a plain array by tid in its place, with no care for
+collisions, as an upper bound; and entry and exit programs that only read the clock, as a floor.
+Neither was committed. A loop of `getppid`, in 15 shuffled rounds at a load average of 36 to 56:
+
+| | Untraced | Only the clock | An array by tid | Task storage |
+|---|--:|--:|--:|--:|
+| Median ns for a call, which is two events | 222 | 477 | 507 | 538 |
+
+Of the 158 ns that such an event costs the thread, 128 are there before we record anything. The array
+would save about 15, within the spread of the rounds and 3% of an event's whole cost, and would need
+a second table for collisions. Task storage stays.
+
 ## Where it stands
 
-[The manual](../docs/collector.md#cost) has the figures. Its nginx columns were measured at 373f479,
-before the second arrival program, and the payments column at 99c9c0c; memory is from later. A
-last run of the whole command met a load average of up to 91 and as many as 34 other collectors, and
-gave 365, 1,596 and 232 ns, 0.33, 0.32 and 0.15 of perf's cost, and 12% and 15% of nginx's
-throughput. Other collectors also flatter every figure, since they keep the tracepoints switched on
-in the untraced rounds. All of it needs a quiet machine.
+[The manual](../docs/collector.md#cost) has the figures, measured just after d1d913c. Its first column is
+from a second, quieter run; the first, at a load average of 20 to 44, gave 472 ns (284 to 1,123), 0.46
+of perf's cost and 15% of the throughput.
+
+We expected a quieter machine to lower the figures, and it raised them: at a load average of 30 to 45
+they had been 487, 720 and 380 ns, and 0.34, 0.69 and 0.17 of perf's. Other collectors keep the
+tracepoints switched on in the untraced rounds, which hides part of the cost. The vote among
+neighbours came in between too; it reads the clock at switches of untraced tasks, and its cost was not
+measured alone.
 
 In the calmest profiles the kernel side was about 300 ns and the collector's process 90. Dispatch and
 the clock are about 125 of that, so 250 ns is not within reach of tuning on this

@@ -40,7 +40,9 @@ the machine is short of CPUs. Counting all of it would blame a lock for a noisy 
   records whom it followed, and the walk goes back along that CPU.
 - **An untraced neighbour** has no timeline, so a kernel worker that runs just after it gets its time, on two of three later seeds. Refusing to name
   a thread that had only been seen to run briefly was tried: the neighbour also runs briefly between its bursts, so the two good runs lost their
-  name too and neither bad one gained it. It was dropped. The cure is for the collector to report the CPU's longest recent owner, not its last.
+  name too and neither bad one gained it. It was dropped. The collector now holds a majority vote by time on each CPU
+  and names its leader (d1d913c). At a load average of 66 the neighbour was named in 8 of 9 runs, one of them with a share of only 77%; the ninth
+  found no rise over a noisy baseline. At 13, six new seeds were all right.
 - **A fast sync** sleeps for under half of the call (21 of 44 ms in one hold; the rest was CPU and wake-ups), so no activity stood out and the
   verdict lost its "in fdatasync". A holder inside a sync now counts as on disk throughout: 36 of the 44 ms.
 - **A long hold** was read through 256 of its holder's spans. One that alternates writes and syncs has more, and its `doing` came out unknown.
