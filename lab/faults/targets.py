@@ -16,7 +16,7 @@ from typing import Any
 
 from lab.bench.watch import spread
 from lab.cluster import STITCH, STITCH_LAB, Cluster, Member, wait_until
-from lab.faults.load import Fleet
+from lab.faults.load import Fleet, differences
 from lab.faults.observe import ask, is_whole, status
 
 Row = dict[str, Any]
@@ -171,6 +171,7 @@ def overload(folder: Path, hosts: int) -> Row:
         cluster.run("replay", "--speed=max", str(recordings))
         cluster.settle(600)
         speed = 3 * seconds / (time.time() - begun)
+        wrong = differences(cluster, recordings)
     with Cluster(folder / "cluster", flags=limits) as cluster:
         confine(cluster)
         flags = [
@@ -191,6 +192,7 @@ def overload(folder: Path, hosts: int) -> Row:
         audit = cluster.settle(600)
         return {
             "capacity_m_events_per_s": round(events / seconds * speed / 3e6, 1),
+            "differences_at_capacity": wrong,
             "when_the_load_ends": at_end,
             "adds_up": all(
                 events == counts["acknowledged"] + counts["waiting"] + counts["lost"]
