@@ -32,3 +32,9 @@ stream is sealed.
 - One listing of a window was expected to be all final or all provisional. A slow one that is sealed between two pages
   had 205 provisional requests and then 6 final ones, where the final window has 202. Each was flagged rightly. Such a
   listing's final requests are now checked one by one.
+
+## The repeat on the last commit
+
+Seed 41 passed and seed 42 did not: a final `why` over a range with no request changed. Its figures were the same, but its
+note quoted the span of all results, which keeps growing. The note is now given only with a provisional answer. The check
+was left as it was.

@@ -63,7 +63,9 @@ class Inquiry {
     }
     if (!finding.note.empty()) AddNote(note_, finding.note);
     if (finding.verdict.causes.empty()) HintAtRise(finding);
-    if (finding.verdict.range.requests == 0 && extent_.windows.begin < extent_.windows.end) {
+    // The extent moves on, so a final answer may not quote it.
+    if (finding.verdict.range.requests == 0 && !IsFinal(finding) &&
+        extent_.windows.begin < extent_.windows.end) {
       AddNote(note_, fmt::format("There are results for {}.", RangeText(extent_.windows)));
     }
     Page page;
@@ -267,7 +269,7 @@ class Inquiry {
         .Field("percentile", percentile_)
         .Optional("entry", finding.entry.value_or(""))
         .Values("entries", finding.entries)
-        .Field("final", range.begin < range.end && !ReachesPastFinal(finding))
+        .Field("final", IsFinal(finding))
         .Field("coverage", Rounded(verdict.coverage))
         .Field("rise_ns", verdict.rise)
         .Field("z", Rounded(verdict.test.z));
@@ -289,6 +291,10 @@ class Inquiry {
     const Window end = std::max(finding.periods.range.end, finding.periods.baseline.end);
     const bool growing = extent_.live || extent_.draining;
     return end > extent_.final_before || (growing && end == extent_.windows.end);
+  }
+
+  bool IsFinal(const Finding& finding) const {
+    return finding.periods.range.begin < finding.periods.range.end && !ReachesPastFinal(finding);
   }
 
   void WriteGaps(JsonWriter& json, WindowRange range) const {
