@@ -38,3 +38,4 @@ stream is sealed.
 Seed 41 passed and seed 42 did not: a final `why` over a range with no request changed. Its figures were the same, but its
 note quoted the span of all results, which keeps growing. The note is now given only with a provisional answer. The check
 was left as it was.
+Seeds 42, 43 and 44 then passed, with 405 faults among them.
