@@ -27,6 +27,9 @@ BUSY = "import time\nwhile True: time.sleep(0.002)"
 def stored(request, tmp_path):
     with tarfile.open(request.param) as archive:
         archive.extractall(tmp_path)
+    # `up` goes back to the ports that the folder was made with, which may be taken here.
+    layout = tmp_path / "cluster/layout.json"
+    layout.write_text(json.dumps(json.loads(layout.read_text()) | {"port": 0}))
     return tmp_path, json.loads((tmp_path / "expected.json").read_text())
 
 

@@ -91,6 +91,8 @@ class Cluster:
         try:
             file = data / "cluster.json"
             wait_until(lambda: file.exists() or self.up.poll() is not None, "stitch up")
+            if self.up.returncode is not None:
+                raise RuntimeError(f"stitch up ended with {self.up.returncode}")
             description = json.loads(file.read_text())
         except BaseException:
             self.close()

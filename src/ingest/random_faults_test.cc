@@ -60,9 +60,12 @@ class Storm {
   // The promise covers the loss of one copy, so the last such fault must have been repaired.
   void HarmDisk(sim::Machine& node) {
     if (rig_.nodes() == 1) return;
-    Heal();
-    rig_.stops.clear();
-    if (!world_.RunUntil([&] { return rig_.Whole(); }, 10 * kSecond)) return;
+    const auto repaired = [&] {
+      Heal();  // Again and again, since a power cut may still be due.
+      rig_.stops.clear();
+      return rig_.Whole();
+    };
+    ASSERT_TRUE(world_.RunUntil(repaired, 20 * kSecond)) << "no repair after\n" << history_;
     if (const int kind = world_.Random() % 3; kind == 0 || !backups_.contains(&node)) {
       Note(node, "is wiped");
       node.ReplaceDisk(sim::FakeDisk(world_));
@@ -168,7 +171,8 @@ TEST(RandomFaults, LoseNothingAndChangeNoRecord) {
   unsigned count = 60;
   if (const char* seeds = std::getenv("STITCH_SEEDS")) std::sscanf(seeds, "%u:%u", &first, &count);
   for (unsigned seed = first; seed < first + count; ++seed) {
-    EXPECT_TRUE(Storm(seed).Run()) << "seed " << seed;
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    EXPECT_TRUE(Storm(seed).Run());
   }
 }
 

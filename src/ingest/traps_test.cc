@@ -320,7 +320,8 @@ TEST(Trap14, ALateHostCostsDiskAndNotMemory) {
     EXPECT_TRUE(rig.Finish(20 * kSecond));
     return while_waiting;
   };
-  EXPECT_LT(peak_memory(600 * kSecond), 1.5 * peak_memory(30 * kSecond));
+  // Only the accounts that a lag can swell are summed. They hold a few seconds before they spill.
+  EXPECT_LT(peak_memory(600 * kSecond), 1.1 * peak_memory(10 * kSecond));
 }
 
 TEST(Trap14, ALateHostAndAFullDiskDoNotDeadlock) {
