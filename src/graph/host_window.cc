@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 constexpr size_t kMaxServers = 64;
+constexpr size_t kMaxDialled = 16;
 
 }  // namespace
 
@@ -21,6 +22,8 @@ HostWindow HostWindow::Decode(std::string_view bytes) {
   window.ledger = DecodeLedger(in);
   window.servers.resize(in.Count());
   for (Endpoint& server : window.servers) server = DecodeEndpoint(in);
+  window.dialled.resize(in.Count());
+  for (Dialled& dialled : window.dialled) dialled = {in.Fixed<uint64_t>(), DecodeEndpoint(in)};
   window.open_calls = in.String();
   window.open_hops = in.String();
   window.hops = in.String();
@@ -29,6 +32,7 @@ HostWindow HostWindow::Decode(std::string_view bytes) {
 
 void HostWindowWriter::AddHop(const Hop& hop) {
   AddServer(hop.server);
+  for (const Call& call : hop.calls) AddDialled(call);
   PackedHop::Encode(hop, hops_);
 }
 
@@ -50,6 +54,7 @@ std::string HostWindowWriter::Finish() {
   Encode(out);
   ledger_ = {};
   servers_.clear();
+  dialled_.clear();
   for (WireWriter* part : {&open_calls_, &open_hops_, &hops_}) part->Clear();
   return out.Take();
 }
@@ -65,6 +70,7 @@ void HostWindowWriter::Load(WireReader& in) {
   *this = {};
   ledger_ = window.ledger;
   servers_ = std::move(window.servers);
+  dialled_ = std::move(window.dialled);
   open_calls_.Raw(window.open_calls);
   open_hops_.Raw(window.open_hops);
   hops_.Raw(window.hops);
@@ -76,11 +82,24 @@ void HostWindowWriter::AddServer(const Endpoint& server) {
   if (std::ranges::find(servers_, server) == servers_.end()) servers_.push_back(server);
 }
 
+void HostWindowWriter::AddDialled(const Call& call) {
+  const bool exchanged = call.answered && call.size > 0 && call.link.connection != 0;
+  if (dialled_.size() == kMaxDialled || !exchanged || call.server.port == 0) return;
+  if (std::ranges::find(dialled_, call.server, &Dialled::server) == dialled_.end()) {
+    dialled_.push_back({call.link.connection, call.server});
+  }
+}
+
 void HostWindowWriter::Encode(WireWriter& out) const {
   out.Fixed(kVersion);
   EncodeLedger(ledger_, out);
   out.Varint(servers_.size());
   for (const Endpoint& server : servers_) EncodeEndpoint(server, out);
+  out.Varint(dialled_.size());
+  for (const Dialled& dialled : dialled_) {
+    out.Fixed(dialled.connection);
+    EncodeEndpoint(dialled.server, out);
+  }
   out.String(open_calls_.view());
   out.String(open_hops_.view());
   out.String(hops_.view());

@@ -11,10 +11,17 @@
 
 namespace stitch {
 
+// A connection that a host called on, and the address by which it knew the other end.
+struct Dialled {
+  uint64_t connection = 0;
+  Endpoint server;
+};
+
 // The parts of an encoded host window, as views into it.
 struct HostWindow {
   Ledger ledger;
   std::vector<Endpoint> servers;  // Where this stream's hops were received.
+  std::vector<Dialled> dialled;   // One for each of the first few servers that they called.
   std::string_view open_calls;    // For CallRange::Decode.
   std::string_view open_hops;     // For PackedHop::Read.
   std::string_view hops;          // Likewise.
@@ -50,10 +57,12 @@ class HostWindowWriter {
 
  private:
   void AddServer(const Endpoint& server);
+  void AddDialled(const Call& call);
   void Encode(WireWriter& out) const;
 
   Ledger ledger_;
   std::vector<Endpoint> servers_;
+  std::vector<Dialled> dialled_;
   WireWriter open_calls_;
   WireWriter open_hops_;
   WireWriter hops_;

@@ -80,6 +80,7 @@ class Tangle {
     for (int calls = Below(4); calls > 0; --calls) {
       builder.Spend(static_cast<Kind>(Below(kKindNames.size())), Below(100));
       builder.Send(AnyLink(), Below(300), Below(4) == 0 ? Below(30) : 5, Below(4) != 0);
+      if (Below(3) == 0) builder.hop().calls.back().server = testing::ServerOf(100 + Below(9));
       if (Below(4) != 0) builder.Await(builder.hop().calls.size() - 1);
     }
     builder.hop().events = {1 + Below(100), random_()};

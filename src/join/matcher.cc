@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "join/share.h"
-
 namespace stitch::join {
 namespace {
 
@@ -97,11 +95,13 @@ void Matcher::Read(Window window, std::vector<Bytes> shares) {
   Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(shares)});
   shelves_by_window_.emplace(window, &shelf);
   std::vector<Cover> covers;
+  std::vector<Probe> probes;
   for (const Bytes& bytes : shelf.buffers) {
     const Share share = Share::Decode(bytes.view());
     shelf.ledger += share.ledger;
     shelf.open_calls.push_back(share.open_calls);
     for (const uint64_t server : share.servers) servers_.Add({server, window});
+    for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     for (WireReader in(share.calls); !in.done();) {
       const TaggedCall call = TaggedCall::Decode(in);
       AddCovers(call.range, IdOf(call, window), window, covers);
@@ -114,6 +114,7 @@ void Matcher::Read(Window window, std::vector<Bytes> shares) {
     }
   }
   std::ranges::sort(shelf.open_hops, {}, LinkOrder);
+  FindAliases(shelf, probes);
 
   callers_.Retire(window - 1, {});
   const CoverIndex& calls = callers_.Add(window, covers);
@@ -124,6 +125,23 @@ void Matcher::Read(Window window, std::vector<Bytes> shares) {
   });
   MatchNewHops(shelf);
   callers_.Retire(window, shelf.open_hops);
+}
+
+// It reads one window alone, so that reading it again after a restart finds the same.
+void Matcher::FindAliases(const Shelf& shelf, const std::vector<Probe>& probes) {
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> unknown;
+  for (const Probe& probe : probes) {
+    if (!servers_.SeenIn({probe.server, shelf.window})) {
+      unknown[probe.connection].push_back(probe.server);
+    }
+  }
+  for (auto held = shelf.hops.begin(); held != shelf.hops.end() && !unknown.empty(); ++held) {
+    const auto served = unknown.extract(held->hop.link().connection);
+    if (served.empty()) continue;
+    for (const uint64_t server : served.mapped()) {
+      if (servers_.Add({server, shelf.window})) aliases_.push_back({server, shelf.window});
+    }
+  }
 }
 
 void Matcher::MatchNewHops(Shelf& shelf) {

@@ -12,6 +12,7 @@
 #include "join/callers.h"
 #include "join/piece_builder.h"
 #include "join/run.h"
+#include "join/share.h"
 #include "join/traced_servers.h"
 
 namespace stitch::join {
@@ -48,7 +49,9 @@ class Matcher {
   Buckets<Child> Children();
   std::optional<PackedHop> FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
-  const TracedServers& servers() const { return servers_; }
+  TracedServers& servers() { return servers_; }
+  // Other addresses of traced servers, which only this partition has found so far.
+  std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
   // Books the run's ledgers, open hops and expired hops, and frees what is settled.
   void Close(const Run& run, PieceBuilders& pieces);
@@ -70,6 +73,7 @@ class Matcher {
 
   void LoadResidues();
   void Read(Window window, std::vector<Bytes> shares);
+  void FindAliases(const Shelf& shelf, const std::vector<Probe>& probes);
   void MatchNewHops(Shelf& shelf);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   void Shed(Window window, std::vector<Root>& roots);
@@ -88,6 +92,7 @@ class Matcher {
   std::vector<HeldHop*> undecided_;                   // During a run: pending hops and orphans.
   Callers callers_;
   TracedServers servers_;
+  std::vector<SeenServer> aliases_;
 };
 
 }  // namespace stitch::join

@@ -111,6 +111,23 @@ TEST_F(JoinTest, MissingCalleeOfATracedServerIsUnknown) {
   EXPECT_THAT(Settle(), ElementsAre("0: b.cpu=1", "50: a.unknown=50 incomplete"));
 }
 
+TEST_F(JoinTest, MissingCalleeBehindATranslatedAddressIsUnknown) {
+  const auto call = [&](Window window, uint64_t connection, uint16_t port) {
+    HopBuilder caller = HopBuilder("a", {100 + connection, 0}).Call({connection, 0}, 50);
+    caller.hop().calls[0].server = {.address = {0xfe}, .port = port};
+    Add(window, caller);
+  };
+  call(0, 2, 80);
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 50));
+  for (uint64_t connection = 3; connection < 9; ++connection) call(50, connection, 80);
+  call(51, 9, 81);
+  call(1 + kHorizonWindows, 10, 80);
+  std::vector<std::string> expected(6, "50: a.unknown=50 incomplete");
+  expected.insert(expected.begin(), "0: b.cpu=50");
+  expected.insert(expected.end(), {"51: a.external=50", "121: a.external=50"});
+  EXPECT_EQ(Settle(), expected);
+}
+
 TEST_F(JoinTest, CalleeWaitsWhileItsCallerIsOpen) {
   Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
   Notice({1, 100}, {2, 0});

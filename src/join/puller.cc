@@ -101,6 +101,9 @@ void Puller::Deliver(const Callee& callee, uint32_t home) {
 void Puller::Receive(const Bytes& message) {
   WireReader in(message.view());
   ExpectVersion(in, kVersion, "a message between join partitions");
+  for (size_t left = in.Count(); left > 0; --left) {
+    matcher_.servers().Add({in.Fixed<uint64_t>(), GetWindow(in, run_)});
+  }
   for (WireReader pulls(in.String()); !pulls.done();) {
     Pull pull{TaggedCall::Decode(pulls), GetWindow(pulls, run_), {GetWindow(pulls, run_)}};
     Errand& errand = pull.errand;
@@ -195,12 +198,18 @@ std::vector<Bytes> Puller::EndRound() {
       Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
     }
   }
+  const std::vector<SeenServer> aliases = matcher_.TakeAliases();
   std::vector<Bytes> messages(outbox_.size());
   for (size_t to = 0; to < outbox_.size(); ++to) {
     auto& [pulls, callees] = outbox_[to];
-    if (pulls.size() + callees.size() == 0) continue;
+    if (pulls.size() + callees.size() + aliases.size() == 0 || to == index_) continue;
     WireWriter head;
     head.Fixed(kVersion);
+    head.Varint(aliases.size());
+    for (const SeenServer& alias : aliases) {
+      head.Fixed(alias.key);
+      head.Signed(alias.window - run_.windows.begin);
+    }
     head.Varint(pulls.size());
     std::string message;
     message.reserve(head.size() + pulls.size() + callees.size());

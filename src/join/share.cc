@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 
-enum Section : uint8_t { kCalls, kOpenCalls, kOpenHops, kHops, kSections };
+enum Section : uint8_t { kProbes, kCalls, kOpenCalls, kOpenHops, kHops, kSections };
 
 // Calls `put(connection, section, bytes)` for each record that goes to one partition.
 template <typename Put>
@@ -29,6 +29,11 @@ void Route(const HostWindow& window, Put put) {
     put(hop.link().connection, kOpenHops, hop.bytes());
   }
   WireWriter packed;
+  for (const Dialled& dialled : window.dialled) {
+    packed.Clear();
+    packed.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
+    put(dialled.connection, kProbes, packed.view());
+  }
   for (WireReader in(window.hops); !in.done();) {
     const PackedHop hop = PackedHop::Read(in);
     put(hop.link().connection, kHops, hop.bytes());
@@ -88,6 +93,7 @@ Share Share::Decode(std::string_view bytes) {
   for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
   std::array<size_t, kSections> sizes{};
   for (size_t& size : sizes) size = in.Varint();
+  share.probes = in.Raw(sizes[kProbes]);
   share.calls = in.Raw(sizes[kCalls]);
   share.open_calls = in.Raw(sizes[kOpenCalls]);
   share.open_hops = in.Raw(sizes[kOpenHops]);

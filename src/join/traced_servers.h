@@ -9,11 +9,14 @@
 
 namespace stitch::join {
 
-// The endpoints at which traced hosts received requests within the horizon. A call to one of them
-// that finds no callee has lost it; a call to any other went to an untraced peer.
+// The endpoints at which traced hosts received requests within the horizon, and the addresses that
+// were translated to them. A call to one of them that finds no callee has lost it; a call to any
+// other went to an untraced peer.
 class TracedServers {
  public:
-  void Add(SeenServer server) { seen_.emplace(server.key, server.window); }
+  // False if it was known.
+  bool Add(SeenServer server) { return seen_.emplace(server.key, server.window).second; }
+  bool SeenIn(SeenServer server) const { return seen_.contains({server.key, server.window}); }
 
   // For a request of `window`, which reads the records up to `visible`.
   bool Contains(const Endpoint& server, Window window, Window visible) const {
