@@ -57,6 +57,19 @@ number of every task outside the collector's PID namespace. About one start in a
 machine took in a foreign process, with all its descendants. The scope is now written once, its kind
 last, and the self-test has a word of its own.
 
+## A tier from another process's cgroup
+
+A test failed once with the parent in the tier of a cgroup that only its child had moved into. The
+kernel side sent the address of a task's set of cgroups, and user space read `/proc/PID/cgroup` up to
+10 ms later and kept the answer under that address. If the process had moved meanwhile, all others in
+its old set took its new tier. With the collector frozen during the move this happened every time.
+Two more faults lay in the same place: a process that had ended got no cgroup at all, and the kernel
+frees a set with its last task and may give the address to another.
+
+Checking the answer of `/proc` against the cgroups' ids would have needed every hierarchy mounted, and
+would not have helped an ended process. The kernel side now reads the paths itself, once an epoch for
+each set, and only if a rule asks for cgroups.
+
 ## Wakes from interrupts
 
 `sched_waking` runs in whichever task an interrupt landed on, and this kernel does not let a program

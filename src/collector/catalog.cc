@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <fstream>
-
-#include "collector/proc.h"
 
 namespace stitch {
 namespace {
@@ -51,14 +48,8 @@ void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
   if (!entry.on_ruled_port) told_[entry.info.id % told_.size()] = entry.info.id;
 }
 
-// A short-lived process may be gone from /proc, but one in the same cgroups has usually been seen.
-std::vector<std::string> Catalog::CgroupsOf(const thread_record& record) {
-  auto& note = cgroups_[record.cgroups];
-  if (note.value.empty() || note.epoch != epoch_) {
-    std::ifstream file(ProcFolder(record.pid) / "cgroup");
-    if (auto paths = ParseCgroupPaths(file); !paths.empty()) note = {std::move(paths), epoch_};
-  }
-  return note.value;
+void Catalog::Define(const cgroups_record& record) {
+  cgroups_[record.id] = {CgroupPaths({record.names, record.bytes}), epoch_};
 }
 
 void Catalog::Define(const thread_record& record) {
@@ -70,7 +61,7 @@ void Catalog::Define(const thread_record& record) {
     epoch = epoch_;
     if (record.program[0] != 0) facts.program = Text(record.program);
     if (facts.program.empty()) facts.program = info.name;
-    if (tiers_.uses_cgroups()) facts.cgroups = CgroupsOf(record);
+    if (record.cgroups != 0) facts.cgroups = cgroups_[record.cgroups].value;
     info.tier = tiers_.TierOf(facts);
     tids_[{record.process, record.own_tid}] = {record.tid, epoch_};
   }
@@ -174,7 +165,7 @@ void Catalog::NextEpoch() {
   DropOlder(objects_, epoch_, kDefinitionEpochs);
   DropNotes(processes_, epoch_);
   DropNotes(labels_, epoch_);
-  DropNotes(cgroups_, epoch_);
+  DropOlder(cgroups_, epoch_, kDefinitionEpochs);
   DropNotes(tids_, epoch_);
 }
 

@@ -19,6 +19,9 @@ class Catalog {
   // `salt` is the same for all collectors on a machine, and differs between machines.
   Catalog(TierRules tiers, uint64_t salt) : tiers_(std::move(tiers)), salt_(salt) {}
 
+  const TierRules& tiers() const { return tiers_; }
+
+  void Define(const cgroups_record& record);
   void Define(const thread_record& record);
   void Define(const object_record& record);
   void Label(Id object, std::string label);
@@ -66,7 +69,6 @@ class Catalog {
   void IntroduceSlowly(Event& event, Batch& batch);
   void IntroduceThread(Id id, Batch& batch);
   void NoteServing(Id thread, uint16_t port);
-  std::vector<std::string> CgroupsOf(const thread_record& record);
 
   TierRules tiers_;
   uint64_t salt_;
@@ -74,7 +76,7 @@ class Catalog {
   absl::flat_hash_map<Id, Entry<ObjectInfo>> objects_;
   absl::flat_hash_map<Id, Note<ProcessFacts>> processes_;
   absl::flat_hash_map<Id, Note<std::string>> labels_;
-  absl::flat_hash_map<uint64_t, Note<std::vector<std::string>>> cgroups_;
+  absl::flat_hash_map<Id, Note<std::vector<std::string>>> cgroups_;
   // From a process and a tid in its own PID namespace, to that in ours.
   absl::flat_hash_map<std::pair<Id, uint32_t>, Note<uint32_t>> tids_;
   std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables.

@@ -59,7 +59,7 @@ Collector::Collector(const CollectorOptions& options)
       catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
-      probe_(std::make_unique<Probe>(options.ring_bytes)) {
+      probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
   RunSelfTest(*probe_);
   malloc_trim(0);  // Loading took several copies of the kernel's types.
 }
@@ -104,6 +104,7 @@ int Collector::Trace(const BatchSink& sink) {
 
 void Collector::Step(Batcher& batcher) {
   probe_->Poll(harvest_);
+  for (const cgroups_record& record : harvest_.cgroups) catalog_.Define(record);
   for (const thread_record& record : harvest_.threads) catalog_.Define(record);
   for (const object_record& record : harvest_.objects) catalog_.Define(record);
   for (const site_record& site : harvest_.sites) {

@@ -72,19 +72,19 @@ bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
 
 }  // namespace
 
-Probe::Probe(size_t ring_bytes)
+Probe::Probe(size_t ring_bytes, bool wants_cgroups)
     : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
       clock_shift_(TimeNamespaceShift()),
       programs_(nullptr, trace_bpf__destroy) {
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
-  Load(std::bit_ceil(ring_bytes));
+  Load(std::bit_ceil(ring_bytes), wants_cgroups);
   Attach();
 }
 
 Probe::~Probe() = default;
 
-void Probe::Load(size_t ring_bytes) {
+void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
   const KernelFeatures features = ReadKernelFeatures();
   // Both builds have the same programs, maps and variables, so one skeleton describes either.
   programs_.reset(features.casts ? trace_bpf__open()
@@ -94,6 +94,7 @@ void Probe::Load(size_t ring_bytes) {
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
+  programs_->rodata->wants_cgroups = wants_cgroups;
   FillSyscallRules(programs_->rodata->rules);
 
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
@@ -167,6 +168,7 @@ uint32_t Probe::verified_instructions() const {
 }
 
 void Probe::Poll(Harvest& harvest) {
+  harvest.cgroups.clear();
   harvest.threads.clear();
   harvest.objects.clear();
   harvest.sites.clear();
@@ -184,7 +186,7 @@ void Probe::DrainRings(Harvest& harvest) {
   const bool all_events = events_->Drain(clock_shift_, merger_.pending());
   const bool all_definitions = definitions_->Drain([&](std::span<const std::byte> bytes) {
     STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
-                 TakeIf(bytes, harvest.sites));
+                 TakeIf(bytes, harvest.sites) || TakeIf(bytes, harvest.cgroups));
   });
   if (all_events && all_definitions) progress_ = before;
 }

@@ -18,6 +18,7 @@ namespace stitch {
 
 // What the kernel reported since the last poll.
 struct Harvest {
+  std::vector<cgroups_record> cgroups;
   std::vector<thread_record> threads;
   std::vector<object_record> objects;
   std::vector<site_record> sites;
@@ -33,7 +34,7 @@ struct Harvest {
 class Probe {
  public:
   // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
-  explicit Probe(size_t ring_bytes);
+  explicit Probe(size_t ring_bytes, bool wants_cgroups = false);
   ~Probe();
 
   // Once only.
@@ -62,7 +63,7 @@ class Probe {
     uint64_t missed_transfers = 0;
   };
 
-  void Load(size_t ring_bytes);
+  void Load(size_t ring_bytes, bool wants_cgroups);
   void Attach();
   void AttachForUring();
   void DrainRings(Harvest& harvest);

@@ -69,8 +69,10 @@ TEST(Records, AnEventRecordIsAnEvent) {
 }
 
 TEST(Records, TheOthersDifferInSize) {
-  EXPECT_EQ((std::set{sizeof(thread_record), sizeof(object_record), sizeof(site_record)}).size(),
-            3);
+  EXPECT_EQ((std::set{sizeof(thread_record), sizeof(object_record), sizeof(site_record),
+                      sizeof(cgroups_record)})
+                .size(),
+            4);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <istream>
+#include <utility>
 
 #include "base/error.h"
 #include "base/number.h"
@@ -61,10 +61,15 @@ bool TierRules::UsesPort(uint16_t port) const {
   return port != 0 && std::ranges::count(rules_, port, &Rule::port) != 0;
 }
 
-std::vector<std::string> ParseCgroupPaths(std::istream& text) {
+std::vector<std::string> CgroupPaths(std::string_view names) {
   std::vector<std::string> paths;
-  for (std::string line; std::getline(text, line);) {
-    paths.push_back(line.substr(line.find(':', line.find(':') + 1) + 1));
+  std::string path;
+  for (size_t end = 0; (end = names.find('\0')) != names.npos; names.remove_prefix(end + 1)) {
+    if (end == 0) {
+      paths.push_back(path.empty() ? "/" : std::exchange(path, ""));
+    } else {
+      path = fmt::format("/{}{}", names.substr(0, end), path);
+    }
   }
   return paths;
 }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace stitch {
@@ -41,7 +42,7 @@ class TierRules {
   std::string fallback_;
 };
 
-// The paths in the text of a /proc/PID/cgroup file.
-std::vector<std::string> ParseCgroupPaths(std::istream& text);
+// The paths in the names of a cgroups_record. One that was cut off is left out.
+std::vector<std::string> CgroupPaths(std::string_view names);
 
 }  // namespace stitch

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <sstream>
+#include <algorithm>
 
 #include "base/error.h"
 
@@ -18,15 +18,15 @@ TEST(TierRules, TheFirstMatchWins) {
 
 TEST(TierRules, ReadsEveryLayoutOfCgroups) {
   const TierRules rules({"db=cgroup:*/postgres*.service", "pod=cgroup:/kubepods/pod7"}, "");
-  const auto tier = [&](const char* text) {
-    std::istringstream file(text);
-    return rules.TierOf({.program = "own", .cgroups = ParseCgroupPaths(file)});
+  const auto tier = [&](std::string names) {
+    std::ranges::replace(names, ' ', '\0');
+    return rules.TierOf({.program = "own", .cgroups = CgroupPaths(names)});
   };
-  EXPECT_EQ(tier("0::/system.slice/postgresql.service\n"), "db");
-  EXPECT_EQ(tier("3:cpu,cpuacct:/kubepods/pod7/cri:containerd:1\n2:memory:/\n"), "pod");
-  EXPECT_EQ(tier("2:cpu:/\n1:name=systemd:/system.slice/postgres.service\n0::/\n"), "db");
-  EXPECT_EQ(tier("0::/../../postgres.service/worker\n"), "db");  // From a private namespace.
-  EXPECT_EQ(tier("0::/kubepods/pod70\n"), "own");
+  EXPECT_EQ(tier("postgresql.service system.slice  "), "db");
+  EXPECT_EQ(tier("cri:containerd:1 pod7 kubepods   "), "pod");
+  EXPECT_EQ(tier(" postgres.service system.slice   "), "db");
+  EXPECT_EQ(tier("pod70 kubepods  "), "own");
+  EXPECT_EQ(tier(" pod7 kubepods "), "own");  // Cut off before its root.
   EXPECT_EQ(tier(""), "own");
 }
 

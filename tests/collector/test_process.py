@@ -126,6 +126,27 @@ def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload)
     assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
 
 
+def test_no_start_takes_in_a_process_from_outside_its_pid_namespace(tmp_path, workload):
+    """Outsiders have no number in the collector's namespace. These ask about their scope all the
+    time, while it is being set: at each system call in a new epoch, and after each exec."""
+    starts = 12
+    script = f"""
+      for i in 1 2; do {workload} calls 2000000000 & done
+      while :; do {workload} calls 1; done &
+      for i in $(seq {starts}); do
+        unshare --pid --fork --mount-proc sh -c "
+          {STITCH} record --ring-size 64K --output $i 2>log$i &
+          until grep -qs tracing log$i; do sleep 0.01; done
+          kill \\$!; wait \\$!" || exit
+      done"""
+    command = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script]
+    subprocess.run(command, check=True, timeout=600, cwd=tmp_path)
+    for start in range(1, starts + 1):
+        trace = Trace(tmp_path / str(start))
+        assert 1 in trace.traced("pid") and 0 not in trace.traced("pid")
+        assert trace.traced("name") <= {"sh", "grep", "sleep"}
+
+
 def test_a_stitcher_on_the_traced_host_is_left_out(tmp_path, workload):
     serve = f"{STITCH} serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --data"
     script = f"""
@@ -183,13 +204,51 @@ def test_tiers_by_program_port_and_cgroup(record, cgroup, workload):
         db, web = in_child(database), in_child(listener.accept)
         batch = in_child(lambda: os.execv(workload, [workload, "calls"]))
         socket.create_connection(listener.getsockname())
-        wait_until(
-            lambda: 'tier="db"' in stitch("dump", "--no-events", recorder.path).stdout, "the tier"
-        )
+        recorder.await_text('tier="db"')
         os.write(gate[1], b"1")
         reap(db, web, batch)
     tiers = [recorder.trace.thread(pid)["tier"] for pid in (db, web, batch, os.getpid())]
     assert tiers == ["db", "web", "batch", "rest"]
+
+
+@pytest.mark.parametrize("hierarchy", ["cgroup2", "pids"])
+def test_a_tier_goes_by_the_cgroup_at_the_event(record, cgroup, hierarchy):
+    """The collector reads late: one process has moved by then, and another has ended."""
+    groups = {name: cgroup(hierarchy, name) for name in ("start", "a", "b", "b/deep")}
+    rules = [f"--tier-rule={name}=cgroup:/{groups[name].name}" for name in "ab"]
+    moved, gate = os.pipe(), os.pipe()
+
+    def move(pid, name):
+        (groups[name] / "cgroup.procs").write_text(str(pid))
+
+    def start():
+        pid = in_child(lambda: (move(0, "start"), os.write(moved[1], b"1"), os.read(gate[0], 1)))
+        os.read(moved[0], 1)
+        return pid
+
+    with record("--tier", "rest", *rules) as recorder:
+        recorder.freeze()
+        reap(brief := in_child(lambda: move(0, "b/deep")))
+        moves, stays = start(), start()
+        move(moves, "a")
+        recorder.process.send_signal(signal.SIGCONT)
+        try:
+            recorder.await_text(f"tid={stays} ")
+        finally:
+            os.write(gate[1], b"11")
+            reap(moves, stays)
+    tiers = [recorder.trace.thread(pid)["tier"] for pid in (moves, stays, brief, os.getpid())]
+    assert tiers == ["a", "rest", "b", "rest"]
+
+
+def test_cgroup_rules_start_at_the_collectors_cgroup_namespace(tmp_path, cgroup, workload):
+    top, inner = cgroup("cgroup2"), cgroup("cgroup2", "a/inner")
+    script = f"""
+      echo 0 > {top}/cgroup.procs
+      exec unshare --cgroup {STITCH} record --output {tmp_path}/a --tier-rule db=cgroup:/inner -- \\
+        sh -c 'echo 0 > {inner}/cgroup.procs; exec {workload} calls 1'"""
+    subprocess.run(["sh", "-c", script], check=True, timeout=60)
+    assert Trace(tmp_path / "a").find(type="end")[-1]["thread"]["tier"] == "db"
 
 
 def test_a_renamed_thread(record):
@@ -210,11 +269,10 @@ def test_a_frozen_collector_counts_what_it_loses(record, workload):
         shell.stdout.readline()
 
     with record("--ring-size", "64K", "--pid", shell.pid) as recorder:
-        recorder.process.send_signal(signal.SIGSTOP)
-        os.waitpid(recorder.process.pid, os.WUNTRACED)
+        recorder.freeze()
         call(calls)
         recorder.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: "\ngap" in stitch("dump", recorder.path).stdout, "the gap")
+        recorder.await_text("\ngap")
         call(3)
     shell.communicate()
     trace = recorder.trace

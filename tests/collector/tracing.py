@@ -86,6 +86,15 @@ class Recorder:
         self.process.terminate()
         self.finish(check=not failure)
 
+    def freeze(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+
+    def await_text(self, text):
+        """Waits until the dump of what has been written so far holds this."""
+        dump = [STITCH, "dump", self.path]
+        wait_until(lambda: text.encode() in subprocess.run(dump, capture_output=True).stdout, text)
+
     def finish(self, check=True):
         self.log += self.process.communicate(timeout=60)[1]
         if check:

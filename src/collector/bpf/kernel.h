@@ -107,6 +107,7 @@ struct pid {
 
 struct kernfs_node {
   u64 id;
+  const char* name;
 };
 struct cgroup_root {
   int hierarchy_id;
@@ -126,6 +127,13 @@ struct cgrp_cset_link {
 };
 struct css_set {
   struct list_head cgrp_links;
+};
+
+struct cgroup_namespace {
+  struct css_set* root_cset;
+};
+struct nsproxy {
+  struct cgroup_namespace* cgroup_ns;
 };
 
 struct cfs_rq {
@@ -152,6 +160,7 @@ struct task_struct {
   struct mm_struct* mm;
   struct files_struct* files;
   struct css_set* cgroups;
+  struct nsproxy* nsproxy;
 };
 
 struct in6_addr {

@@ -5,6 +5,8 @@
 
 enum { IN, OUT };
 
+static __always_inline u64 spread(u64 value) { return value * 0x9e3779b97f4a7c15; }
+
 struct object_key {
   u64 address;  // Of the kernel's structure, or of a futex.
   u64 within;   // 0, WITHIN_FILES, or for a futex its process or its place in a shared file.

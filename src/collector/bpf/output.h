@@ -7,6 +7,7 @@
 const volatile struct syscall_rule rules[SYSCALL_SLOTS];
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
+const volatile u32 wants_cgroups;
 const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.

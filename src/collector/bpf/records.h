@@ -124,9 +124,19 @@ struct thread_record {
   __u32 pid;
   __u32 own_tid;  // In the thread's own PID namespace.
   __u32 traced;
-  __u64 cgroups;  // Equal for threads that are in the same cgroups.
+  __u32 cgroups;  // The id of an earlier cgroups_record, if those are wanted.
   char name[16];
   char program[NAME_BYTES];
+};
+
+enum { CGROUP_TEXT_BYTES = 4096, CGROUP_NAME_BYTES = 256 };
+
+// For each hierarchy, the names from a cgroup up to the root, and then an empty one. Each ends in a
+// zero byte. The root is that of the collector's cgroup namespace, for what lies below that.
+struct cgroups_record {
+  __u32 id;
+  __u32 bytes;
+  char names[CGROUP_TEXT_BYTES + CGROUP_NAME_BYTES];
 };
 
 struct object_record {

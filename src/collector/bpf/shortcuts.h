@@ -6,8 +6,6 @@
 enum { SHORTCUT_BITS = 14 };
 struct shortcut shortcuts[1 << SHORTCUT_BITS] __attribute__((aligned(64)));
 
-static __always_inline u64 spread(u64 value) { return value * 0x9e3779b97f4a7c15; }
-
 static __always_inline volatile struct shortcut* shortcut_slot(u64 tag) {
   u64 index = spread(tag) >> (64 - SHORTCUT_BITS);
   barrier_var(index);

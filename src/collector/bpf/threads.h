@@ -1,7 +1,7 @@
 // Which threads are traced, and their ids.
 #pragma once
 
-#include "objects.h"
+#include "cgroups.h"
 
 // The object that a system call in progress acts on.
 struct target {
@@ -95,36 +95,12 @@ static __always_inline bool descends_from_root(u64 task) {
   return false;
 }
 
-__noinline int is_under_scope_cgroup(u64 address) {
-  struct cgroup* cgroup = (void*)address;
-  for (int depth = 0; depth < 32 && cgroup; depth++) {
-    if (BPF_CORE_READ(cgroup, kn, id) == scope.cgroup) return true;
-    cgroup = BPF_CORE_READ(cgroup, self.parent, cgroup);
-  }
-  return false;
-}
-
-// A task has one cgroup in each hierarchy, v1 or v2.
-static __always_inline bool in_scope_cgroup(u64 task) {
-  u64 head = (u64)BPF_CORE_READ((struct task_struct*)task, cgroups) + OFFSET(css_set, cgrp_links);
-  u64 node = head;
-  for (int hierarchies = 0; hierarchies < 24; hierarchies++) {
-    node = (u64)BPF_CORE_READ((struct list_head*)node, next);
-    if (node == head) break;
-    struct cgroup* cgroup =
-        BPF_CORE_READ((struct cgrp_cset_link*)(node - OFFSET(cgrp_cset_link, cgrp_link)), cgrp);
-    if (BPF_CORE_READ(cgroup, root, hierarchy_id) == scope.hierarchy) {
-      return is_under_scope_cgroup((u64)cgroup);
-    }
-  }
-  return false;
-}
-
 // A thread that is taken in stays in, with its descendants, so this must never see half a scope.
 __noinline int in_scope(u64 task) {
   u32 tester = *(volatile u32*)&self_test_tid;
   if (tester != 0 && task_number(task, false) == tester) {
     own_program = program_of(task);
+    own_cgroup_root = (u64)BPF_CORE_READ((struct task_struct*)task, nsproxy, cgroup_ns, root_cset);
     return true;
   }
   u32 kind = *(volatile u32*)&scope.kind;
@@ -133,7 +109,7 @@ __noinline int in_scope(u64 task) {
   u32 pid = process_number(task);
   if (pid == own_pid || is_left_out(task)) return false;
   if (kind == SCOPE_PROCESS) return descends_from_root(task);
-  if (kind == SCOPE_CGROUP) return in_scope_cgroup(task);
+  if (kind == SCOPE_CGROUP) return is_under_scope_cgroup(READ_ADDRESS(task_struct, task, cgroups));
   return pid != 0;
 }
 
@@ -169,7 +145,6 @@ static __always_inline struct thread* add_thread(struct task_struct* task, u32 p
 static __always_inline void describe_task(struct thread_record* record, u64 address) {
   struct task_struct* task = (void*)address;
   __builtin_memset(record, 0, sizeof(*record));
-  record->cgroups = (u64)BPF_CORE_READ(task, cgroups);
   BPF_CORE_READ_STR_INTO(&record->name, task, comm);
 }
 
@@ -183,6 +158,8 @@ __noinline int number_task(u64 task, struct thread* thread) {
 
 static __noinline bool send_thread(u64 task, struct thread* thread) {
   number_task(task, thread);
+  u32 cgroups = wants_cgroups ? cgroups_id(READ_ADDRESS(task_struct, task, cgroups)) : 0;
+  if (wants_cgroups && !cgroups) return false;
   struct thread_record* record = reserve(sizeof(*record));
   if (!record) return false;
   describe_task(record, task);
@@ -192,6 +169,7 @@ static __noinline bool send_thread(u64 task, struct thread* thread) {
   record->pid = thread->pid;
   record->own_tid = thread->own_tid;
   record->traced = true;
+  record->cgroups = cgroups;
   bpf_probe_read_kernel_str(
       record->program, sizeof(record->program),
       BPF_CORE_READ((struct task_struct*)task, mm, exe_file, f_path.dentry, d_name.name));
