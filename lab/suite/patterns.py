@@ -380,7 +380,13 @@ def node_thread_pool(run: Run) -> None:
 
 @on_node
 def node_background_calls(run: Run) -> None:
-    run.load(middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])], polls=True), rate=200)
+    run.load(middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])], polls=7), rate=200)
+
+
+@on_node
+def node_timer_in_place_of_a_call(run: Run) -> None:
+    """A timer's call may come just where a request usually makes its own, and that makes none."""
+    run.load(middle.node(run, [stores.redis(run)], polls=2, skips=4), rate=300, seconds=8)
 
 
 @on_node

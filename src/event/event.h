@@ -39,7 +39,8 @@ enum class Op : uint8_t {
   kAccept,     // Exit: `object` is the new socket.
   kConnect,    // `object` is the socket; it may be 0 on entry.
   kClose,      // A descriptor of `object` is closed. Others may remain.
-  kPoll,       // Waits for any of several descriptors.
+  kPoll,       // Waits for any of several descriptors. Enter: if kTimed, `value` is at most the
+               // timeout in milliseconds. Exit: how many are ready.
   kFutexWait,  // Enter: `value` is the expected word. `position` is the owner's tid, if hinted.
   kFutexWake,  // Enter: `value` is how many to wake. Exit: how many were woken.
   kSleep,

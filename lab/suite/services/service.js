@@ -1,7 +1,8 @@
 // A middle tier in Node.js, over HTTP and Redis back ends.
 // `hashes`: each request first has libuv's pool of threads hash a password.
 // `timers`: each request first waits for a timer.
-// `polls`: a timer calls the first back end, for no request.
+// `polls`: a timer calls the first back end every so many milliseconds, for no request.
+// `skips`: one request in so many waits for a timer in place of its calls.
 // `http2`: it serves HTTP/2, without TLS.
 // `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
 'use strict';
@@ -63,7 +64,9 @@ async function answer(incoming, reply) {
   if (config.hashes) await new Promise((done) => crypto.pbkdf2('a', 'b', 1000, 32, 'sha256', done));
   if (config.timers) await new Promise((done) => setTimeout(done, 2));
   let child = hop * HOP_BASE;
-  for (const stage of config.stages) {
+  const skips = request % config.skips === 0;
+  if (skips) await new Promise((done) => setTimeout(done, 2));
+  for (const stage of skips ? [] : config.stages) {
     await Promise.all(stage.map((backend) => {
       const call = backend.kind === 'http' ? callHttp : callRedis;
       return call(backend, request, ++child, account);
@@ -84,7 +87,7 @@ const [host, port] = config.listen.split(':');
     .createServer({keepAliveTimeout: 60000, noDelay: true}, answer)
     .listen(port, host);
 setInterval(flush, 200);
-if (config.polls) setInterval(() => callRedis(config.stages[0][0], 0, 1, 0), 7);
+if (config.polls) setInterval(() => callRedis(config.stages[0][0], 0, 1, 0), config.polls);
 if (config.trouble) setInterval(makeTrouble, 300);
 process.on('SIGTERM', () => {
   flush();

@@ -57,12 +57,31 @@ static __always_inline void begin_record_lock(struct thread* thread, struct pt_r
   open_target(&thread->target, regs->di, USE_LOCKED);
 }
 
+// In milliseconds. The microseconds of `select` are read as nanoseconds, which errs on the low
+// side.
+static __always_inline u32 timeout_at(u64 address) {
+  u64 time[2] = {};
+  bpf_probe_read_user(time, sizeof(time), (void*)address);
+  return time[0] >> 20 ? 1 << 30 : time[0] * 1000 + time[1] / 1000000;
+}
+
+static __always_inline u32 highest_bit(u32 bits) {
+  for (int shift = 1; shift < 32; shift *= 2) bits |= bits >> shift;
+  return bits - (bits >> 1);
+}
+
 static __always_inline void begin_poll(struct thread* thread, struct pt_regs* regs,
-                                       struct syscall_rule rule) {
+                                       struct syscall_rule rule, struct event_record* event) {
   u64 timeout = argument(regs, rule.argument);
-  if (rule.shape == SHAPE_POLL_MILLIS ? (s32)timeout >= 0 : timeout != 0)
-    thread->flags = FLAG_TIMED;
-  if (thread->flags && (u32)argument(regs, rule.watched) == 0) thread->op = OP_SLEEP;
+  bool millis = rule.shape == SHAPE_POLL_MILLIS;
+  if (millis ? (s32)timeout < 0 : timeout == 0) return;
+  thread->flags = FLAG_TIMED;
+  if ((u32)argument(regs, rule.watched) == 0) {
+    thread->op = OP_SLEEP;
+  } else {
+    // A loop's timeout differs at every turn. Rounded, it costs next to nothing in a batch.
+    event->value = highest_bit(millis ? timeout : timeout_at(timeout));
+  }
 }
 
 // Notes the call in `thread`, and fills in the entry's `value` and `position`.
@@ -112,7 +131,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       break;
     case SHAPE_POLL_MILLIS:
     case SHAPE_POLL_POINTER:
-      begin_poll(thread, regs, rule);
+      begin_poll(thread, regs, rule, event);
       break;
   }
 }
