@@ -4,12 +4,12 @@ groups:
     rules:
       - alert: StitchLatencyRose
         expr: |
-          max by (job) (stitch_latency_p99_seconds)
-            > 1.5 * max by (job) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
+          max by (job, entry) (stitch_latency_p99_seconds)
+            > 1.5 * max by (job, entry) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "p99 is {{ $value | humanizeDuration }}, over 1.5 times its usual; run `stitch why`"
+          summary: "p99 at {{ $labels.entry }} is {{ $value | humanizeDuration }}, over 1.5 times its usual; run `stitch why --entry {{ $labels.entry }}`"
       - alert: StitchHostLags
         expr: max by (job, host) (stitch_host_lag_seconds) > 30
         for: 1m

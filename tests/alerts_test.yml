@@ -4,7 +4,8 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
-      - {series: 'stitch_latency_p99_seconds{job="s"}', values: 0.01x40 0.05x10}
+      - {series: 'stitch_latency_p99_seconds{job="s", entry="web"}', values: 0.01x40 0.05x10}
+      - {series: 'stitch_latency_p99_seconds{job="s", entry="batch"}', values: 2x50}
       - {series: 'stitch_host_lag_seconds{job="s", host="h"}', values: 1x40 45x10}
       - {series: 'stitch_events_lost_total{job="s", reason="ring_full"}', values: 0x40 0+7x10}
       - {series: 'stitch_streams_short_of_copies{job="s"}', values: 0x40 3x10}

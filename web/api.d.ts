@@ -82,6 +82,8 @@ interface Heatmap extends Period {
   newest_ns: number;
   final_before_ns: number;
   live: boolean;
+  entry: string|null;
+  entries: {entry: string}[];
   columns: Column[];
 }
 

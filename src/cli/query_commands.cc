@@ -91,6 +91,7 @@ Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
   printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
+  printer->AddEntry();
   printer->AddSlowerThan();
   command.footer(
       "Example:\n  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10");
@@ -107,6 +108,7 @@ Command::Run DeclareShow(CLI::App& command) {
 Command::Run DeclareWindows(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, WindowRow);
   printer->AddRange();
+  printer->AddEntry();
   command.footer("Example:\n  stitch windows --cluster 127.0.0.1:7400 --range -10s..now");
   return Printing(printer, kWindowsHeading);
 }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/container/flat_map.hpp>
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "base/wire.h"
@@ -22,51 +22,35 @@ class Histogram {
     return bucket < 32 ? bucket : Nanos{16 + bucket % 16} << (bucket / 16 - 1);
   }
 
-  void Add(Nanos latency) { ++counts_[BucketOf(latency)]; }
-  Histogram& operator+=(const Histogram& other) {
-    for (const auto& [bucket, count] : other.counts_) counts_[bucket] += count;
-    return *this;
+  void Add(Nanos latency) {
+    const int bucket = BucketOf(latency);
+    if (bucket < first_ || bucket >= end()) Cover(bucket, bucket + 1);
+    ++counts_[bucket - first_];
+    ++total_;
   }
-  const boost::container::flat_map<int, uint64_t>& counts() const { return counts_; }
+  Histogram& operator+=(const Histogram& other);
 
-  uint64_t CountFrom(int first_bucket) const {
-    uint64_t total = 0;
-    for (auto at = counts_.lower_bound(first_bucket); at != counts_.end(); ++at)
-      total += at->second;
-    return total;
+  // Calls `visit` with each bucket that is not empty and its count, in order.
+  void ForEach(const auto& visit) const {
+    for (int bucket = first_; bucket < end(); ++bucket) {
+      if (const uint64_t count = counts_[bucket - first_]) visit(bucket, count);
+    }
   }
-  uint64_t Count() const { return CountFrom(0); }
+  uint64_t CountFrom(int first_bucket) const;
+  uint64_t Count() const { return total_; }
   // Interpolated within its bucket; 0 if there are no counts.
-  Nanos Percentile(double percentile) const {
-    double rank = static_cast<double>(Count()) * percentile / 100;
-    for (const auto& [bucket, count] : counts_) {
-      if (count > 0 && rank <= static_cast<double>(count)) {
-        const auto width = static_cast<double>(Nanos{1} << std::max(bucket / 16 - 1, 0));
-        return LowerBound(bucket) + static_cast<Nanos>((width - 1) * rank / count);
-      }
-      rank -= static_cast<double>(count);
-    }
-    return counts_.empty() ? 0 : LowerBound(counts_.rbegin()->first);
-  }
+  Nanos Percentile(double percentile) const;
 
-  void Encode(WireWriter& out) const {
-    out.Varint(counts_.size());
-    for (const auto& [bucket, count] : counts_) {
-      out.Varint(bucket);
-      out.Varint(count);
-    }
-  }
-  static Histogram Decode(WireReader& in) {
-    Histogram histogram;
-    for (size_t left = in.Count(); left > 0; --left) {
-      const auto bucket = static_cast<int>(std::min<uint64_t>(in.Varint(), BucketOf(INT64_MAX)));
-      histogram.counts_[bucket] += in.Varint();
-    }
-    return histogram;
-  }
+  void Encode(WireWriter& out) const;
+  static Histogram Decode(WireReader& in);
 
  private:
-  boost::container::flat_map<int, uint64_t> counts_;
+  int end() const { return first_ + static_cast<int>(counts_.size()); }
+  void Cover(int first, int last);
+
+  int first_ = 0;  // The bucket of counts_[0].
+  uint64_t total_ = 0;
+  std::vector<uint64_t> counts_;
 };
 
 }  // namespace stitch

@@ -96,11 +96,13 @@ void Cluster(const Json& status, Exposition& out) {
 }
 
 void Latency(const Json& minute, Exposition& out) {
-  out.Family("last_minute_requests", "Requests of the last minute.").Sample(minute["requests"]);
-  if (minute["requests"] == 0) return;
+  out.Family("last_minute_requests", "Requests of the last minute, by the tier that they entered.");
+  for (const Json& tier : minute["entries"]) out.Sample("entry", tier["entry"], tier["requests"]);
   for (const std::string percentile : {"p50", "p90", "p99"}) {
-    out.Family("latency_" + percentile + "_seconds", "The " + percentile + " of the last minute.")
-        .Sample(Seconds(minute[percentile + "_ns"]));
+    out.Family("latency_" + percentile + "_seconds", "The " + percentile + " of the last minute.");
+    for (const Json& tier : minute["entries"]) {
+      out.Sample("entry", tier["entry"], Seconds(tier[percentile + "_ns"]));
+    }
   }
 }
 

@@ -20,7 +20,7 @@ void PieceHead::Encode(WireWriter& out) const {
 }
 
 PieceHead PieceHead::Decode(WireReader& in) {
-  return {in.Fixed<uint64_t>(), in.Varint(), DecodeLedger(in), Histogram::Decode(in)};
+  return {in.Fixed<uint64_t>(), in.Varint(), DecodeLedger(in), EntryLatencies::Decode(in)};
 }
 
 }  // namespace stitch

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/wire.h"
-#include "explain/histogram.h"
+#include "explain/entry_latencies.h"
 #include "graph/ledger.h"
 #include "graph/request.h"
 
@@ -20,7 +20,7 @@ struct PieceHead {
   uint64_t digest = 0;  // A sum over requests and the ledger.
   uint64_t requests = 0;
   Ledger ledger;
-  Histogram latencies;
+  EntryLatencies latencies;
 
   PieceHead& operator+=(const PieceHead& other);
   void Encode(WireWriter& out) const;

@@ -27,7 +27,7 @@ void PieceBuilder::Add(const Tree& tree, const Request& request, bool keep_long)
   head_.digest += (keep_long ? slow_ : other_).Add(tree);
   ++head_.requests;
   head_.ledger.in_graphs += request.events;
-  head_.latencies.Add(request.latency);
+  head_.latencies.Add(request.nodes.front().hop.tier, request.latency);
   summary_.Add(request);
 }
 

@@ -25,12 +25,21 @@ class FakeResults : public Results {
     workload.Run(from, to, [&](const Request& request) {
       auto& [head, summary] = windows_[request.id.window];
       ++head.requests;
-      head.latencies.Add(request.latency);
+      head.latencies.Add(request.nodes.front().hop.tier, request.latency);
       summary.Add(request);
     });
     extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
     extent.final_before = extent.windows.end - 4;
     return *this;
+  }
+  // A nightly job's calls straight to the last tier, as slow as `latency`.
+  FakeResults& AddBatch(double rate, Nanos latency, double from, double to) {
+    Workload batch{.workers = 1000, .rate = rate, .seed = 9};
+    batch.trouble = [&](Nanos, Request& request) {
+      request.nodes[0].hop.tier = "batch";
+      Workload::Spend(request, 2, {latency, Kind::kDisk, 0});
+    };
+    return Add(batch, from, to);
   }
   Json Why(std::map<std::string, std::string> parameters = {}) {
     return Json::parse(
@@ -141,6 +150,41 @@ TEST(Why, FindsARiseAmongFewRequests) {
     EXPECT_EQ(FakeResults().Add(calm, 0, 8).Add(locked, 8, 16).Why()["causes"][0]["kind"], "lock")
         << seed;
   }
+}
+
+TEST(Why, SearchesEachEntryTierByItself) {
+  FakeResults results;
+  results.Add(kCalm, 0, 12)
+      .Add(kLocked, 12, 18)
+      .Add(kCalm, 18, 30)
+      .AddBatch(20, 800 * kMillisecond, 0, 29);
+  const Json why = results.Why();
+  EXPECT_EQ(why["entry"], "gateway");
+  EXPECT_EQ(Seconds(why["range"]["from_ns"]), 12);
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  EXPECT_EQ(results.Why({{"entry", "batch"}})["causes"], Json::array());
+}
+
+TEST(Why, FindsTheRiseOfAMinorEntryTierThatIsAskedFor) {
+  FakeResults results;
+  results.Add({.rate = 4000}, 0, 24)
+      .AddBatch(20, kMillisecond, 0, 15)
+      .AddBatch(20, 90 * kMillisecond, 15, 20);
+  const Json why = results.Why({{"entry", "batch"}});
+  EXPECT_NEAR(Seconds(why["range"]["from_ns"]), 15, 1);
+  EXPECT_EQ(why["causes"][0]["kind"], "disk");
+}
+
+TEST(Heatmap, KeepsEntryTiersApart) {
+  FakeResults results;
+  results.Add(kCalm, 0, 10).AddBatch(20, 800 * kMillisecond, 0, 9);
+  const Json map =
+      Json::parse(AnswerHeatmap(results, {"heatmap", {{"entry", "gateway"}}}, 0).lines);
+  EXPECT_LT(map["p99_ns"], 10 * kMillisecond);
+  for (const Json& column : map["columns"]) EXPECT_LT(column["p99_ns"], 10 * kMillisecond);
+  EXPECT_EQ(map["entries"][0]["entry"], "batch");
+  EXPECT_GT(map["entries"][0]["p50_ns"], 700 * kMillisecond);
+  EXPECT_EQ(map["entries"][1]["requests"], map["requests"]);
 }
 
 TEST(Why, AnswersWithNoResultsAtAll) {

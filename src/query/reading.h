@@ -19,7 +19,7 @@ uint64_t LostEvents(const LossCounts& lost);
 
 // In order, until `visit` returns false. A long range is read in parts.
 void ForEachWindow(Results& results, WindowRange range,
-                   const std::function<bool(const WindowInfo&)>& visit);
+                   const std::function<bool(WindowInfo&)>& visit);
 
 // Throws NotFound, with the reason.
 void WithRequest(Results& results, RequestId id,

@@ -34,23 +34,31 @@ Place PlaceOf(const Request& request) {
   return {request.id.window, request.start, request.id.hash};
 }
 
-// Graphs that hold every request of the window from `least` on: the slow ones, if they will do.
-std::vector<Bytes> GraphsFrom(Results& results, const WindowInfo& info, Nanos least) {
-  const int bucket = Histogram::BucketOf(least);
-  const uint64_t wanted = info.head.latencies.CountFrom(bucket);
+struct Filter {
+  bool Passes(const Request& request) const {
+    return request.latency >= least && (!entry || request.nodes.front().hop.tier == *entry);
+  }
+
+  Nanos least = 0;
+  std::optional<std::string> entry;
+};
+
+// Graphs that hold every request of the window that passes: the slow ones, if they will do.
+std::vector<Bytes> GraphsFrom(Results& results, const WindowInfo& info, Filter filter) {
+  const int bucket = Histogram::BucketOf(filter.least);
+  const uint64_t wanted = info.head.latencies.Of(filter.entry).CountFrom(bucket);
+  filter.least = Histogram::LowerBound(bucket);
   if (wanted == 0) return {};
   if (wanted < info.head.requests) {
     std::vector<Bytes> slow = results.Graphs(info.window, true);
     uint64_t found = 0;
-    ForEachIn(slow, [&](const Request& request) {
-      found += Histogram::BucketOf(request.latency) >= bucket ? 1 : 0;
-    });
+    ForEachIn(slow, [&](const Request& request) { found += filter.Passes(request) ? 1 : 0; });
     if (found >= wanted) return slow;
   }
   return results.Graphs(info.window, false);
 }
 
-Page ListAll(Results& results, WindowRange range, Nanos least,
+Page ListAll(Results& results, WindowRange range, const Filter& filter,
              const std::optional<std::string>& after) {
   Place last{INT64_MIN, 0, 0};
   if (after) {
@@ -65,10 +73,10 @@ Page ListAll(Results& results, WindowRange range, Nanos least,
   Page page;
   const Nanos deadline = SteadyClock() + kPageTime;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
-    const std::vector<Bytes> graphs = GraphsFrom(results, info, least);
+    const std::vector<Bytes> graphs = GraphsFrom(results, info, filter);
     std::map<Place, std::string> lines;
     ForEachIn(graphs, [&](const Request& request) {
-      if (request.latency >= least && PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
+      if (filter.Passes(request) && PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
       if (lines.size() > kPageRequests) lines.erase(std::prev(lines.end()));
     });
     if (lines.empty()) return true;
@@ -88,28 +96,28 @@ Page ListAll(Results& results, WindowRange range, Nanos least,
 }
 
 // The windows' histograms say where the slowest are, so few graphs are read.
-Page ListSlowest(Results& results, WindowRange range, Nanos floor, size_t count) {
+Page ListSlowest(Results& results, WindowRange range, Filter filter, size_t count) {
   std::vector<WindowInfo> windows;
   Histogram all;
-  int least = Histogram::BucketOf(floor);
+  int least = Histogram::BucketOf(filter.least);
   const auto none_slow = [&](const WindowInfo& info) {
-    return info.head.latencies.CountFrom(least) == 0;
+    return info.head.latencies.Of(filter.entry).CountFrom(least) == 0;
   };
   ForEachWindow(results, range, [&](const WindowInfo& info) {
     if (none_slow(info)) return true;
-    all += info.head.latencies;
+    all += info.head.latencies.Of(filter.entry);
     windows.push_back(info);
     while (all.CountFrom(least + 1) >= count) ++least;
     if (windows.size() % kMaxSlowest == 0) std::erase_if(windows, none_slow);
     return true;
   });
-  floor = std::max(floor, Histogram::LowerBound(least));
+  filter.least = std::max(filter.least, Histogram::LowerBound(least));
 
   std::map<std::pair<Nanos, RequestId>, std::string> slowest;
   for (const WindowInfo& info : windows) {
-    ForEachIn(GraphsFrom(results, info, floor), [&](const Request& request) {
+    ForEachIn(GraphsFrom(results, info, filter), [&](const Request& request) {
       const std::pair key(-request.latency, request.id);
-      if (request.latency < floor || (slowest.size() == count && key > slowest.rbegin()->first))
+      if (!filter.Passes(request) || (slowest.size() == count && key > slowest.rbegin()->first))
         return;
       slowest[key] = LineOf(request, info.final);
       if (slowest.size() > count) slowest.erase(std::prev(slowest.end()));
@@ -123,9 +131,9 @@ Page ListSlowest(Results& results, WindowRange range, Nanos floor, size_t count)
 }  // namespace
 
 Page AnswerRequests(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "slowest", "slower_than", "after"}, now);
+  const Parameters parameters(question, {"range", "slowest", "slower_than", "entry", "after"}, now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
-  const Nanos least = parameters.Duration("slower_than").value_or(0);
+  const Filter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry")};
   const Extent extent = results.GetExtent();
   std::string note;
   const WindowRange range =
@@ -134,8 +142,8 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(extent.graphs_from))));
   }
-  Page page = slowest ? ListSlowest(results, range, least, *slowest)
-                      : ListAll(results, range, least, parameters.Text("after"));
+  Page page = slowest ? ListSlowest(results, range, filter, *slowest)
+                      : ListAll(results, range, filter, parameters.Text("after"));
   page.note = note;
   return page;
 }

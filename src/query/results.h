@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,12 @@ class Results {
   // Windows that have nothing and wait for nobody may be left out.
   virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
   virtual Summary Summarize(WindowRange range) = 0;
+  // The same for several ranges, which a cluster reads at the same time.
+  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges) {
+    std::vector<Summary> summaries;
+    for (const WindowRange range : ranges) summaries.push_back(Summarize(range));
+    return summaries;
+  }
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
   virtual std::optional<Bytes> Graph(RequestId id) = 0;

@@ -22,17 +22,27 @@ constexpr size_t kLeastHistory = kMinute / 6;   // Before the latest minute.
 // Other entry tiers are looked at only as a part of all requests.
 constexpr double kMainEntry = 0.1;
 
-// A verdict, with the summaries that its names are views into.
 struct Finding {
   Periods periods;
-  std::string note;  // How the periods were chosen, if that needs saying.
-  Summary range;
-  Summary baseline;
-  Summary waits;
-  std::vector<std::string_view> entries;  // The busiest first.
-  std::optional<std::string_view> entry;
+  std::string note;                       // How the periods were chosen, if that needs saying.
+  std::vector<std::string_view> entries;  // Of both periods, the busiest first.
+  EntryFilter entry;
   Verdict verdict;
 };
+
+using EntryCounts = std::map<std::string_view, uint64_t>;
+
+std::vector<std::string_view> BusiestFirst(const EntryCounts& counts) {
+  std::vector<std::string_view> names;
+  std::ranges::copy(counts | std::views::keys, std::back_inserter(names));
+  std::ranges::sort(names, {}, [&](auto name) { return std::pair(~counts.at(name), name); });
+  return names;
+}
+
+NotFound NoSuchEntry(std::string_view asked, const std::vector<std::string_view>& entries) {
+  return NotFound("no request entered at tier \"{}\"; they entered at: {}", Printable(asked),
+                  Printable(fmt::to_string(fmt::join(entries, ", "))));
+}
 
 // How well a verdict answers: not at all, with time that nothing explains, or with a cause.
 int Worth(const Verdict& verdict) {
@@ -44,7 +54,7 @@ class Inquiry {
   Inquiry(Results& results, const Parameters& parameters)
       : results_(results),
         percentile_(parameters.Percentile()),
-        entry_(parameters.Text("entry")),
+        asked_entry_(parameters.Text("entry")),
         extent_(results.GetExtent()) {
     if (const auto range = parameters.Range("range", extent_.windows)) {
       range_ = Kept(*range, extent_, note_);
@@ -55,11 +65,11 @@ class Inquiry {
   }
 
   Page Answer() {
-    const Finding finding = range_ ? OfRange(*range_) : extent_.live ? OfLatest() : OfRecording();
-    if (entry_ && !finding.entries.empty() &&
-        std::ranges::find(finding.entries, *entry_) == finding.entries.end()) {
-      throw NotFound("no request entered at tier \"{}\"; they entered at: {}", Printable(*entry_),
-                     Printable(fmt::to_string(fmt::join(finding.entries, ", "))));
+    Scan();
+    const Finding finding = BestOfEntries();
+    if (asked_entry_ && !finding.entries.empty() &&
+        std::ranges::find(finding.entries, *asked_entry_) == finding.entries.end()) {
+      throw NoSuchEntry(*asked_entry_, finding.entries);
     }
     if (!finding.note.empty()) AddNote(note_, finding.note);
     if (finding.verdict.causes.empty()) HintAtRise(finding);
@@ -75,14 +85,90 @@ class Inquiry {
   }
 
  private:
-  void Scan(WindowRange range) {
-    scanned_ = {std::max(range.begin, extent_.windows.begin), range.end};
-    ForEachWindow(results_, scanned_, [&](const WindowInfo& info) {
-      if (info.head.requests > 0) timeline_[info.window] = info.head.latencies;
+  WindowRange LatestMinute() const {
+    return {std::max(extent_.windows.begin, extent_.windows.end - kMinute), extent_.windows.end};
+  }
+
+  void Scan() {
+    scanned_ = {extent_.windows.end - kLongestScan, extent_.windows.end};
+    if (range_ || extent_.live) {
+      const WindowRange range = range_.value_or(LatestMinute());
+      scanned_ = {range.begin - (baseline_ ? 0 : kLookBack),
+                  std::min(range.end, range.begin + kLongestScan)};
+    }
+    scanned_.begin = std::max(scanned_.begin, extent_.windows.begin);
+    ForEachWindow(results_, scanned_, [&](WindowInfo& info) {
+      if (info.head.requests > 0) latencies_[info.window] = std::move(info.head.latencies);
       if (const uint64_t lost = LostEvents(info.head.ledger.lost)) lost_[info.window] = lost;
-      if (!info.waiting_for.empty()) waiting_[info.window] = info.waiting_for;
+      if (!info.waiting_for.empty()) waiting_[info.window] = std::move(info.waiting_for);
       return true;
     });
+  }
+
+  // Percentiles of unlike entry tiers do not mix: a batch job's slow calls to the last tier would
+  // stand beside the users' requests that they delay, or be taken for the rise.
+  std::vector<EntryFilter> EntriesToTry() const {
+    EntryCounts counts;
+    double total = 0;
+    for (const auto& [window, latencies] : latencies_) {
+      for (const auto& [name, histogram] : latencies.entries()) {
+        counts[name] += histogram.Count();
+        total += static_cast<double>(histogram.Count());
+      }
+    }
+    if (asked_entry_ && !counts.empty() && !counts.contains(*asked_entry_) && !baseline_) {
+      throw NoSuchEntry(*asked_entry_, BusiestFirst(counts));
+    }
+    if (asked_entry_) return {*asked_entry_};
+    std::vector<EntryFilter> chosen;
+    for (const std::string_view name : BusiestFirst(counts)) {
+      if (counts[name] >= kMainEntry * total) chosen.emplace_back(name);
+    }
+    if (counts.size() != 1) chosen.emplace_back();
+    return chosen;
+  }
+
+  void Select(EntryFilter entry) {
+    entry_ = entry;
+    timeline_.clear();
+    for (const auto& [window, latencies] : latencies_) {
+      Histogram own = latencies.Of(entry);
+      if (own.Count() > 0) timeline_.emplace_hint(timeline_.end(), window, std::move(own));
+    }
+  }
+
+  // Leaves the entry of the result selected.
+  Finding BestOfEntries() {
+    std::optional<Finding> best;
+    EntryFilter best_entry;
+    for (const EntryFilter entry : EntriesToTry()) {
+      Select(entry);
+      Finding finding = range_ ? OfRange(*range_) : extent_.live ? OfLatest() : OfScanned("");
+      if (!best || Worth(finding.verdict) > Worth(best->verdict)) {
+        best = std::move(finding);
+        best_entry = entry;
+      }
+      if (Worth(best->verdict) == 2) break;
+    }
+    if (best_entry != entry_) Select(best_entry);
+    return std::move(*best);
+  }
+
+  // Those that are not at hand yet are fetched together.
+  void Fetch(std::initializer_list<WindowRange> ranges) {
+    std::vector<WindowRange> missing;
+    std::ranges::copy_if(ranges, std::back_inserter(missing), [&](WindowRange range) {
+      return !summaries_.contains({range.begin, range.end});
+    });
+    std::vector<Summary> fetched = results_.SummarizeEach(missing);
+    for (size_t i = 0; i < missing.size(); ++i) {
+      summaries_.try_emplace({missing[i].begin, missing[i].end}, std::move(fetched[i]));
+    }
+  }
+
+  Period Read(WindowRange range) {
+    Fetch({range});
+    return {range, summaries_.at({range.begin, range.end}).Read(entry_)};
   }
 
   // A short incident is lost in a long range, and one host of a thousand has too few of the
@@ -118,75 +204,37 @@ class Inquiry {
             fmt::format("But {}. Ask with --percentile {}.", Sentence(tail.verdict, kTail), kTail));
   }
 
-  Finding Compare(Periods periods, bool searched, std::string note = "") const {
+  Finding Compare(Periods periods, bool searched, std::string note = "") {
     Finding finding = CompareAt(percentile_, periods, searched);
     finding.note = std::move(note);
     return finding;
   }
 
-  Finding CompareAt(double percentile, Periods periods, bool searched) const {
-    Finding finding{periods, "", results_.Summarize(periods.range),
-                    results_.Summarize(periods.baseline)};
-    Period range{periods.range, finding.range.Read()};
-    Period baseline{periods.baseline, finding.baseline.Read()};
-    AddEarlierWaits(finding.waits, range, baseline);
-    bool first = true;
-    for (const auto& entry : ChooseEntries(range, baseline, finding.entries)) {
-      const auto only = [&](const Period& all, const Summary& summary) {
-        if (!entry || finding.entries.size() == 1) return all;
-        Period period{all.windows, summary.Read(entry)};
-        period.profile.open = all.profile.open;
-        return period;
-      };
-      Verdict verdict = Explain(only(range, finding.range), only(baseline, finding.baseline),
-                                percentile, searched);
-      if (std::exchange(first, false) || Worth(verdict) > Worth(finding.verdict)) {
-        finding.entry = entry;
-        finding.verdict = std::move(verdict);
-      }
-      if (Worth(finding.verdict) == 2) break;
-    }
-    return finding;
+  Finding CompareAt(double percentile, Periods periods, bool searched) {
+    Fetch({periods.range, periods.baseline});
+    Period range = Read(periods.range);
+    Period baseline = Read(periods.baseline);
+    AddEarlierWaits(range, baseline);
+    EntryCounts counts = range.profile.entries;
+    for (const auto& [name, count] : baseline.profile.entries) counts[name] += count;
+    return {periods, "", BusiestFirst(counts),
+            !entry_ && counts.size() == 1 ? counts.begin()->first : entry_,
+            Explain(range, baseline, percentile, searched)};
   }
 
   // Requests that were cut off after seconds are in the range, but the hang that they were in was
   // reported before it.
-  void AddEarlierWaits(Summary& waits, Period& range, Period& baseline) const {
+  void AddEarlierWaits(Period& range, Period& baseline) {
     const Nanos slowest = range.profile.series.Total().Percentile(100);
     if (slowest < kSecond) return;
     const Window begin = std::max(extent_.windows.begin, range.windows.begin - WindowOf(slowest));
-    waits = results_.Summarize({begin, range.windows.end});
-    range.profile.open = waits.Read().open;
+    range.profile.open = Read({begin, range.windows.end}).profile.open;
     std::erase_if(baseline.profile.open, [&](const OpenWait& wait) {
       return wait.window >= begin && wait.window < range.windows.end;
     });
   }
 
-  // Percentiles of unlike entry tiers do not mix: a batch job's slow calls to the last tier would
-  // stand beside the users' requests that they delay. Nothing stands for all entries together.
-  std::vector<std::optional<std::string_view>> ChooseEntries(
-      const Period& range, const Period& baseline, std::vector<std::string_view>& entries) const {
-    auto counts = range.profile.entries;
-    for (const auto& [name, count] : baseline.profile.entries) counts[name] += count;
-    std::multimap<uint64_t, std::string_view, std::greater<>> busiest;
-    double total = 0;
-    for (const auto& [name, count] : counts) {
-      busiest.emplace(count, name);
-      total += static_cast<double>(count);
-    }
-    std::vector<std::optional<std::string_view>> chosen;
-    for (const auto& [count, name] : busiest) {
-      entries.push_back(name);
-      if (count >= kMainEntry * total) chosen.emplace_back(name);
-    }
-    if (entry_) return {*entry_};
-    if (entries.size() != 1) chosen.emplace_back();
-    return chosen;
-  }
-
   Finding OfRange(WindowRange range) {
-    Scan({range.begin - (baseline_ ? 0 : kLookBack),
-          std::min(range.end, range.begin + kLongestScan)});
     if (baseline_) return Compare({range, *baseline_}, false);
     if (const auto calm = CalmBefore(timeline_, range, percentile_)) {
       return Compare({range, *calm}, false);
@@ -204,10 +252,8 @@ class Inquiry {
   }
 
   Finding OfLatest() {
-    const Window end = extent_.windows.end;
-    const WindowRange minute{std::max(extent_.windows.begin, end - kMinute), end};
+    const WindowRange minute = LatestMinute();
     if (baseline_) return OfRange(minute);
-    Scan({minute.begin - kLookBack, end});
     const auto history = std::distance(timeline_.begin(), timeline_.lower_bound(minute.begin));
     if (static_cast<size_t>(history) < kLeastHistory) {
       return OfScanned("There is too little history before the latest minute. ");
@@ -218,11 +264,6 @@ class Inquiry {
     const auto rise = FindRise(timeline_, minute.begin, percentile_);
     if (!rise) return finding;
     return Compare(*rise, true, "The latest minute as a whole did not rise, but this range did.");
-  }
-
-  Finding OfRecording() {
-    Scan({extent_.windows.end - kLongestScan, extent_.windows.end});
-    return OfScanned("");
   }
 
   Finding OfScanned(const std::string& why) {
@@ -311,16 +352,21 @@ class Inquiry {
 
   Results& results_;
   double percentile_;
-  std::optional<std::string> entry_;
+  std::optional<std::string> asked_entry_;
   Extent extent_;
   std::string note_;
   std::optional<WindowRange> range_;
   std::optional<WindowRange> baseline_;
 
   WindowRange scanned_;
-  Timeline timeline_;
+  std::map<Window, EntryLatencies> latencies_;
   std::map<Window, uint64_t> lost_;
   std::map<Window, std::vector<std::string>> waiting_;
+  // By the ends of their ranges. The names in findings are views into them.
+  std::map<std::pair<Window, Window>, Summary> summaries_;
+
+  EntryFilter entry_;  // The one that is being tried,
+  Timeline timeline_;  // and its latencies.
 };
 
 }  // namespace

@@ -42,7 +42,8 @@ WindowRange DefaultHeatmap(const Extent& extent) {
 }  // namespace
 
 Page AnswerWindows(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "after"}, now);
+  const Parameters parameters(question, {"range", "entry", "after"}, now);
+  const auto entry = parameters.Text("entry");
   const Extent extent = results.GetExtent();
   Page page;
   WindowRange range = parameters.Range("range", extent.windows).value_or(extent.windows);
@@ -59,7 +60,7 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
           .Field("end_ns", StartOf(info.window + 1))
           .Field("final", info.final)
           .Field("digest", fmt::format("{:016x}", info.head.digest));
-      WriteLatencies(json, info.head.latencies);
+      WriteLatencies(json, info.head.latencies.Of(entry));
       json.Field("events", info.head.ledger.arrived.count)
           .Field("lost", LostEvents(info.head.ledger.lost))
           .Values("waiting_for", info.waiting_for);
@@ -84,7 +85,8 @@ Page AnswerExtent(Results& results, const Question& question, Nanos now) {
 }
 
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "columns"}, now);
+  const Parameters parameters(question, {"range", "columns", "entry"}, now);
+  const auto entry = parameters.Text("entry");
   const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
   const Extent extent = results.GetExtent();
   std::string note;
@@ -100,11 +102,11 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     Histogram latencies;
   };
   std::map<Window, Column> columns;
-  Histogram all;
+  EntryLatencies all;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
     Column& column = columns[info.window / step * step];
     column.final &= info.final;
-    column.latencies += info.head.latencies;
+    column.latencies += info.head.latencies.Of(entry);
     all += info.head.latencies;
     return true;
   });
@@ -114,13 +116,17 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   json.Line([&] {
     WriteExtent(json, range, extent, note);
     json.Field("step_ns", StartOf(step));
-    WriteLatencies(json, all);
-    json.Objects("columns", columns, [&](const auto& entry) {
-      const auto& [first, column] = entry;
+    json.Optional("entry", entry.value_or(""));
+    WriteLatencies(json, all.Of(entry));
+    json.Objects("entries", all.entries(), [&](const auto& each) {
+      WriteLatencies(json.Field("entry", each.first), each.second);
+    });
+    json.Objects("columns", columns, [&](const auto& each) {
+      const auto& [first, column] = each;
       json.Field("start_ns", StartOf(first)).Field("final", column.final);
       WriteLatencies(json, column.latencies);
       std::map<int, uint64_t> bands;
-      for (const auto& [bucket, count] : column.latencies.counts()) bands[bucket / 4] += count;
+      column.latencies.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
       json.Array("cells", bands, [&](const auto& band) {
         const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
                                            Histogram::LowerBound(4 * band.first + 4),

@@ -24,7 +24,7 @@ const including = (options, value, text) =>
  * @type {(route: import('./route.js').Route, live: boolean, entries: string[]) => HTMLElement[]}
  */
 function menus({span = '', percentile = '', entry = ''}, live, entries) {
-  const tiers = [['', 'All tiers'], ...entries.filter(Boolean).map(name => [name, name])];
+  const tiers = [['', 'Automatic'], ...entries.filter(Boolean).map(name => [name, name])];
   return [
     menu('Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span, span => go({span})),
     menu(
@@ -86,7 +86,8 @@ export function latencyView(route) {
   const chart =
       new HeatmapChart((period, shift) => go({[shift ? 'baseline' : 'range']: rangeText(period)}));
   const opened = new Map();
-  let listed = '';  // The final range whose slowest requests are shown.
+  let listed = '';                // The final range whose slowest requests are shown.
+  let shown = route.entry ?? '';  // The entry tier, or none for all together.
   const slots = {
     verdict: slot(el('div'), verdict),
 
@@ -108,24 +109,31 @@ export function latencyView(route) {
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     const {span, range, baseline, percentile, entry} = route;
-    const mapped = ask('heatmap', {range: span}, signal);
     const explained = ask('why', {range, baseline, percentile, entry}, signal);
+    /** @type {() => Promise<Heatmap>} */
+    const mapOfEntry = () => ask('heatmap', {range: span, entry: shown}, signal);
+    const mapped = mapOfEntry();
     // The map is drawn even if the verdict is refused, so that another range can be dragged.
     await Promise.allSettled([mapped, explained]);
-    /** @type {Heatmap} */
-    const map = await mapped;
+    let map = await mapped;
     results.hidden = map.newest_ns <= map.oldest_ns;
     empty.hidden = !results.hidden;
     chart.show(map, {});
     /** @type {Why} */
     const why = await explained;
+    // The map and the slowest requests follow the verdict's entry tier.
+    if (shown !== (why.entry ?? '')) {
+      shown = why.entry ?? '';
+      listed = '';
+      if (map.entry || map.entries.length > 1) map = await mapOfEntry();
+    }
     chart.show(map, {baseline: why.baseline, range: why.range});
     slots.verdict.show(why, map.newest_ns - map.final_before_ns > HELD_UP_NS);
-    fill(date, dateline(map));
+    fill(date, map.entries.length > 1 && `at ${map.entry ?? 'all tiers'}, `, dateline(map));
     slots.menus.show(route, map.live, why.entries);
     slots.actions.show(route, rangeText(map), why);
     slots.causes.show(why);
-    const slow = {range: rangeText(why.range), slowest: String(SLOWEST)};
+    const slow = {range: rangeText(why.range), slowest: String(SLOWEST), entry: shown};
     if (slow.range !== listed) {
       slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);
       listed = why.final ? slow.range : '';
