@@ -56,6 +56,7 @@ BatchHeader FirstHeader(const std::string& host) {
 Collector::Collector(const CollectorOptions& options)
     : has_command_(!options.command.empty()),
       host_(HostName(options.host)),
+      cgroup_(options.cgroup),
       catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
@@ -118,12 +119,22 @@ void Collector::Step(Batcher& batcher) {
   }
   batcher.Add(harvest_.events, harvest_.progress);
   const Nanos age = harvest_.progress - epoch_began_;
-  if (age >= kEpochTime || (age >= Batcher::kBatchTime && catalog_.fresh() >= kEpochDefinitions)) {
+  if (FollowCgroup() || age >= kEpochTime ||
+      (age >= Batcher::kBatchTime && catalog_.fresh() >= kEpochDefinitions)) {
     probe_->NextEpoch();
     catalog_.NextEpoch();
     epoch_began_ = SteadyClock();
   }
   ReportLoss(batcher);
+}
+
+// Returns whether the scope has changed.
+bool Collector::FollowCgroup() {
+  const uint64_t successor = cgroup_.empty() ? 0 : SuccessorCgroup(scope_, cgroup_);
+  if (successor == 0) return false;
+  scope_.cgroup = successor;
+  probe_->TraceCgroup(successor);
+  return true;
 }
 
 void Collector::ReportLoss(const Batcher& batcher) {

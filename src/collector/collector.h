@@ -38,10 +38,12 @@ class Collector {
  private:
   int Trace(const BatchSink& sink);
   void Step(Batcher& batcher);
+  bool FollowCgroup();
   void ReportLoss(const Batcher& batcher);
 
   bool has_command_;
   std::string host_;
+  std::string cgroup_;
   Catalog catalog_;
   Watch watch_;
   Scope scope_;

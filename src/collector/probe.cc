@@ -144,6 +144,8 @@ void Probe::Trace(Scope scope) {
   NextEpoch();
 }
 
+void Probe::TraceCgroup(uint64_t id) { std::atomic_ref(programs_->bss->scope.cgroup) = id; }
+
 void Probe::TraceOwnThread() {
   const std::atomic_ref tid(programs_->bss->self_test_tid);
   tid = gettid();

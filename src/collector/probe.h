@@ -40,6 +40,9 @@ class Probe {
   // Once only.
   void Trace(Scope scope);
 
+  // Replaces the scope's cgroup by another of its hierarchy, from the next epoch at the latest.
+  void TraceCgroup(uint64_t id);
+
   // For the self-test: the calling thread, until it ends.
   void TraceOwnThread();
 

@@ -9,7 +9,9 @@
 
 namespace stitch {
 
-std::filesystem::path ProcFolder(uint32_t pid) {
+namespace fs = std::filesystem;
+
+fs::path ProcFolder(uint32_t pid) {
   std::string number = "0";
   if (const int fd = syscall(SYS_pidfd_open, pid, 0); fd >= 0) {
     const Descriptor process(fd, "");
@@ -18,7 +20,14 @@ std::filesystem::path ProcFolder(uint32_t pid) {
       if (word == "Pid:") info >> number;
     }
   }
-  return "/proc/" + number;
+  fs::path process = "/proc/" + number;
+  // The process's own folder is that of its first thread, which may have ended before the others.
+  std::error_code gone;
+  for (fs::directory_iterator thread(process / "task", gone), end; thread != end;
+       thread.increment(gone)) {
+    if (fs::exists(thread->path() / "root", gone)) return thread->path();
+  }
+  return process;
 }
 
 }  // namespace stitch

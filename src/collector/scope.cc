@@ -66,4 +66,15 @@ Scope CgroupScope(const std::filesystem::path& path) {
           .hierarchy = v1 ? V1Hierarchy(path, folder.st_dev) : 0};
 }
 
+uint64_t SuccessorCgroup(const Scope& scope, const std::filesystem::path& path) {
+  struct stat folder{};
+  if (stat(path.c_str(), &folder) != 0 || folder.st_ino == scope.cgroup) return 0;
+  try {
+    const Scope successor = CgroupScope(path);
+    return successor.hierarchy == scope.hierarchy ? successor.cgroup : 0;
+  } catch (const Error&) {
+    return 0;  // It has gone again.
+  }
+}
+
 }  // namespace stitch

@@ -14,9 +14,9 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_recvfrom}, {OP_READ, SHAPE_RECEIVE, 3});
   set({SYS_recvmsg}, {OP_READ, SHAPE_RECEIVE, 2});
   set({SYS_recvmmsg}, {OP_READ, SHAPE_MESSAGES, 3});
-  set({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendto, SYS_sendmsg,
-       SYS_vmsplice},
+  set({SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendto, SYS_sendmsg},
       {OP_WRITE, SHAPE_FD});
+  set({SYS_vmsplice}, {OP_WRITE, SHAPE_EITHER_WAY});
   set({SYS_sendmmsg}, {OP_WRITE, SHAPE_MESSAGES});
   set({SYS_splice, SYS_copy_file_range}, {OP_WRITE, SHAPE_SPLICE});
   set({SYS_sendfile}, {OP_WRITE, SHAPE_SENDFILE});

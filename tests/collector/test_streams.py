@@ -11,16 +11,11 @@ import struct
 import subprocess
 
 import pytest
-from tracing import LIBC, Task, in_child, in_new_network, reap, wait_blocked
+from tracing import LIBC, Task, in_child, in_new_network, needs, reap, wait_blocked
 
 from lab.cluster import STITCH, wait_until
 
 SYS_READ, SYS_RECVFROM = 0, 45
-
-
-def needs(tracepoint):
-    if f"without  tracepoint {tracepoint}" in subprocess.getoutput(f"{STITCH} doctor"):
-        pytest.skip(f"this kernel has no {tracepoint}")
 
 
 def steer_packets_to(cpu):

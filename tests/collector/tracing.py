@@ -8,6 +8,8 @@ import subprocess
 import threading
 from concurrent.futures import Future
 
+import pytest
+
 from lab.cluster import STITCH, wait_until
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -121,6 +123,11 @@ class Task(threading.Thread):
     def result(self):
         self.join(60)
         return self._outcome.result(0)
+
+
+def needs(tracepoint):
+    if f"without  tracepoint {tracepoint}" in subprocess.getoutput(f"{STITCH} doctor"):
+        pytest.skip(f"this kernel has no {tracepoint}")
 
 
 def in_child(function):

@@ -1,5 +1,5 @@
-// usage: workload locks | local | uring | unix | calls N | connections N | pingpong N | blocked N |
-// spin MILLISECONDS
+// usage: workload locks | leaderless | local | uring | unix | calls N | connections N | pingpong N
+// | blocked N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -36,7 +36,6 @@ static void locks(void) {
     pthread_create(&thread, 0, commit_entries, i % 2 ? unnamed : &ledger_mutex);
   printf("%p %p\n", (void*)&ledger_mutex, (void*)unnamed);
   fflush(stdout);
-  getchar();
 }
 
 // Sleeps on a 2 in its own stack, as musl's condition variable does, and then on one elsewhere.
@@ -151,7 +150,8 @@ static void spin(void) {
 
 int main(int argc, char** argv) {
   count = argc > 2 ? atoi(argv[2]) : 0;
-  if (strcmp(argv[1], "locks") == 0) locks();
+  if (strcmp(argv[1], "locks") == 0) locks(), getchar();
+  if (strcmp(argv[1], "leaderless") == 0) locks(), pthread_exit(0);
   if (strcmp(argv[1], "local") == 0) local();
   if (strcmp(argv[1], "blocked") == 0) blocked();
   if (strcmp(argv[1], "uring") == 0) uring();

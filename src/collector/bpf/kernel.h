@@ -16,7 +16,14 @@ typedef __u32 u32;
 typedef __u64 u64;
 typedef __s32 s32;
 
-enum { AF_UNIX = 1, AF_INET = 2, AF_INET6 = 10, SOCK_DGRAM = 2, SOCK_STREAM = 1 };
+enum {
+  AF_UNIX = 1,
+  AF_INET = 2,
+  AF_INET6 = 10,
+  SOCK_STREAM = 1,
+  SOCK_DGRAM = 2,
+  SOCK_SEQPACKET = 5
+};
 enum { IPPROTO_TCP = 6, IPPROTO_MPTCP = 262 };
 enum {
   TCP_SYN_SENT = 2,
@@ -37,6 +44,7 @@ enum {
   S_IFIFO = 010000
 };
 enum { TASK_UNINTERRUPTIBLE = 2, TASK_DEAD = 0x80, PF_EXITING = 4, PF_KTHREAD = 0x200000 };
+enum { PF_IO_WORKER = 0x10, FMODE_WRITE = 2 };
 enum { TS_COMPAT = 2, VM_MAYSHARE = 0x80, PAGE_SHIFT = 12, ANON_INODE_FS_MAGIC = 0x09041934 };
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
@@ -70,6 +78,7 @@ struct file {
   struct inode* f_inode;
   void* private_data;
   const void* f_op;
+  unsigned f_mode;
   struct path f_path;
 };
 struct fdtable {

@@ -3,10 +3,16 @@
 
 #include "files.h"
 
+// Whether bytes can leave a Unix socket uncounted. A short read drops the rest of a packet, and
+// io_uring's first transfers are not seen.
+static __always_inline bool may_lose_count(u64 sk) {
+  return uring_in_use || READ(sock, sk, sk_type) == SOCK_SEQPACKET;
+}
+
 // The entry that counts what is written to this one's end, if its counts may need repair.
 static __always_inline struct object* writer_to_align(u64 address, struct object* reader) {
   if (reader->kind == KIND_PIPE) return reader;
-  if (reader->kind != KIND_UNIX || reader->exact[IN]) return 0;
+  if (reader->kind != KIND_UNIX || (reader->exact[IN] && !may_lose_count(address))) return 0;
   u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)address, peer);
   struct object* writer = find_object(peer, 0);
   return writer && writer->kind == KIND_UNIX && writer->token == socket_inode(peer) ? writer : 0;
@@ -19,6 +25,8 @@ static __always_inline bool realign(u64 address, struct object* reader, u32 read
   if (!writer) return false;
   u32 written = writer->bytes[OUT];
   if ((read == written && reader->exact[IN]) || writer->calls[OUT] != 0) return false;
+  // A write by io_uring is counted only when its bytes can have been read.
+  if (reader->kind == KIND_UNIX && reader->exact[IN] && (s32)(read - written) > 0) return false;
   bool empty = reader->kind == KIND_PIPE ? is_pipe_empty(address)
                                          : READ(sock, address, sk_receive_queue.qlen) == 0;
   if (!empty || writer->calls[OUT] != 0 || writer->bytes[OUT] != written) return false;
@@ -36,7 +44,7 @@ static __always_inline void count_bytes(const struct target* target, struct obje
   u32 direction = target->direction & 1;
   event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
   bool alone = object->calls[direction] == 1 && event->position == target->start;
-  bool sure = alone && object->exact[direction];
+  bool sure = alone && object->exact[direction] && !target->late;
   if (alone && bytes > 0 && direction == IN &&
       realign(target->address, object, event->position + bytes))
     sure = false;

@@ -41,15 +41,16 @@ enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_ST
 
 // How to read a system call's arguments.
 enum {
-  SHAPE_PLAIN,     // They do not matter.
-  SHAPE_FD,        // The first is the descriptor that it acts on.
-  SHAPE_RECEIVE,   // The same, and `argument` holds MSG_ flags.
-  SHAPE_MESSAGES,  // recvmmsg and sendmmsg, which return a count of messages.
-  SHAPE_SPLICE,    // From the first to the third.
-  SHAPE_SENDFILE,  // From the second to the first.
-  SHAPE_LISTEN,    // The first is a listener: listen and accept.
-  SHAPE_PAIR,      // socketpair.
-  SHAPE_NEW_FD,    // Returns a new descriptor that has no inode of its own.
+  SHAPE_PLAIN,       // They do not matter.
+  SHAPE_FD,          // The first is the descriptor that it acts on.
+  SHAPE_RECEIVE,     // The same, and `argument` holds MSG_ flags.
+  SHAPE_MESSAGES,    // recvmmsg and sendmmsg, which return a count of messages.
+  SHAPE_SPLICE,      // From the first to the third.
+  SHAPE_SENDFILE,    // From the second to the first.
+  SHAPE_EITHER_WAY,  // Its descriptor is read unless it is open for writing.
+  SHAPE_LISTEN,      // The first is a listener: listen and accept.
+  SHAPE_PAIR,        // socketpair.
+  SHAPE_NEW_FD,      // Returns a new descriptor that has no inode of its own.
   SHAPE_URING,
   SHAPE_FUTEX,
   SHAPE_FLOCK,

@@ -110,6 +110,10 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
     case SHAPE_SPLICE:
       begin_transfer(thread, regs->di, regs->dx);
       break;
+    case SHAPE_EITHER_WAY:
+      if (!(READ(file, file_of(regs->di), f_mode) & FMODE_WRITE)) thread->op = OP_READ;
+      open_target(&thread->target, regs->di, use_of(thread->op));
+      break;
     case SHAPE_SENDFILE:
       begin_transfer(thread, regs->si, regs->di);
       break;
@@ -230,6 +234,10 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
 // io_uring moves a socket's bytes with no call of their own, so a call is made up for them.
 static __always_inline void note_uring_transfer(u64 sk, int result, u8 op) {
   struct task_struct* task = bpf_get_current_task_btf();
+  // A thread that is not known yet may be in an ordinary call, whose exit will report the bytes.
+  if (!find_thread(task) && !(task->flags & PF_IO_WORKER) &&
+      ((struct pt_regs*)bpf_task_pt_regs(task))->orig_ax != SYS_IO_URING_ENTER)
+    return;
   struct thread* thread = result < 0 ? 0 : current_thread(task);
   if (!thread || (thread->in_call && thread->op != OP_URING)) return;
   struct target target = {.late = true};
