@@ -106,6 +106,7 @@ template <typename Head>
 struct Replies {
   std::vector<Letter<Head>> each;  // In the order of the requests.
   std::string error;               // The first.
+  std::string slowest;             // The address that answered last.
 };
 
 // Makes all the calls at once. With none, `done` is called before this returns.
@@ -122,7 +123,8 @@ void CallAll(Network& network, const M& method, Addressed<typename M::Request> r
   all->replies.each.resize(requests.size());
   for (size_t i = 0; i < requests.size(); ++i) {
     Call(network, requests[i].first, method, std::move(requests[i].second), timeout,
-         [all, i](Letter<typename M::Reply> reply) {
+         [all, i, address = requests[i].first](Letter<typename M::Reply> reply) {
+           all->replies.slowest = address;
            if (all->replies.error.empty()) all->replies.error = reply.head.error();
            all->replies.each[i] = std::move(reply);
            if (--all->left == 0) all->finished(std::move(all->replies));

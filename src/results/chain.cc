@@ -14,6 +14,7 @@ constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kProbation = 20 * kSecond;
+constexpr Nanos kLogInterval = 5 * kSecond;
 constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
@@ -110,6 +111,7 @@ void Chain::Join(Goal goal) {
   STITCH_CHECK(!std::exchange(joining_, true));
   plan_ = {.after = {.roster_revision = site_.view.state().roster_revision()},
            .began = site_.loop.Steady()};
+  phase_began_ = plan_.began;
   if (!ChooseSources(goal.reach)) return Postpone();
   Addressed<wire::MeasureRequest> requests;
   for (const auto& [address, tenures] : plan_.sources) {
@@ -142,6 +144,7 @@ bool Chain::ChooseSources(Window reach) {
 
 void Chain::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   if (!sizes.error.empty()) return Postpone();
+  NotePhase("measure", sizes.slowest);
   const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 16,
                                   site_.budget.limit(Budget::kResultDisk) / 64});
   const Window least = std::max(position_.next, options_.keep_from) + 1;
@@ -230,6 +233,7 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
   // Streams move between owners with no change of members, and that should not end an era.
   CallAll(site_.network, kLoad, std::move(requests), 2 * patience_,
           IfAlive([this](const Replies<wire::Status>& replies) {
+            NotePhase("load", replies.slowest);
             failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
             if (failed_loads_ == 0) return Round(true);
             failed_loads_ < kMostFailedLoads ? Postpone() : Fail(replies.error);
@@ -248,6 +252,7 @@ void Chain::Round(bool first) {
     position_ = plan_.after;
   }
   Command(kRound, ToEach(addresses_, request), [this](const Replies<wire::RoundReply>& replies) {
+    NotePhase("round", replies.slowest);
     const auto sent = [](const auto& reply) { return reply.head.sent(); };
     std::ranges::any_of(replies.each, sent) ? Round(false) : Finish();
   });
@@ -263,6 +268,8 @@ void Chain::Finish() {
     joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
                     plan_.after,
                     site_.loop.Steady() - plan_.began};
+    NotePhase("finish", replies.slowest);
+    LogIfSlow(joined->step);
     Attempt(
         site_.loop, Loop::Pool::kCompute,
         [joined, replies, now = site_.loop.Wall()] {
@@ -298,6 +305,21 @@ std::optional<Chain::Step> Chain::Store() {
     options_.changed();
   });
   return std::nullopt;
+}
+
+void Chain::NotePhase(std::string_view name, const std::string& slowest) {
+  const Nanos now = site_.loop.Steady();
+  plan_.phases += fmt::format(", {} {} ms ({})", name,
+                              (now - std::exchange(phase_began_, now)) / kMillisecond, slowest);
+}
+
+void Chain::LogIfSlow(const Step& step) {
+  const Nanos now = site_.loop.Steady();
+  if (step.join_time < kWindowLength / 2 || now < quiet_until_) return;
+  quiet_until_ = now + kLogInterval;
+  Log("a {} join of {} windows took {} ms; its phases and their slowest nodes{}",
+      options_.provisional ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
+      step.join_time / kMillisecond, plan_.phases.replace(0, 1, ":"));
 }
 
 void Chain::Postpone() {

@@ -57,6 +57,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   const Position& position() const { return position_; }
   // It has no step under way.
   bool Idle() const { return !joining_ && joined_.empty(); }
+  // The nodes are at work on a step.
+  bool Working() const { return joining_ && !Empty(plan_.windows); }
   bool failed() const { return failed_; }
   // It failed after a long wait, so its steps may just need more time.
   bool timed_out() const { return timed_out_; }
@@ -69,6 +71,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
     Position after;
     WindowRange windows;
     Nanos began = 0;
+    std::string phases;  // For the log.
   };
   struct Joined {
     enum class State : uint8_t { kWaiting, kStoring, kStored };
@@ -86,6 +89,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   void Load(const std::map<std::string, std::vector<Series>>& residues);
   void Round(bool first);
   void Finish();
+  void NotePhase(std::string_view name, const std::string& slowest);
+  void LogIfSlow(const Step& step);
   void Postpone();
   void Fail(const std::string& error);
   // A callback that does nothing once the chain is gone.
@@ -114,6 +119,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   Nanos asked_at_ = 0;
   bool outdated_ = false;
   Nanos not_before_ = 0;
+  Nanos phase_began_ = 0;
+  Nanos quiet_until_ = 0;
   Plan plan_;
   std::deque<Joined> joined_;
 };

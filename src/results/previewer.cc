@@ -8,15 +8,14 @@ namespace {
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
 // A new chain joins this many windows again, since a node that died took its pieces with it.
 constexpr Window kRedoWindows = WindowOf(8 * kSecond);
-// Live answers that are further behind than this skip ahead, and leave the gap to the final chain.
-constexpr Window kMostBehind = WindowOf(30 * kSecond);
 constexpr int kMostEras = 64;
 
 }  // namespace
 
-void Previewer::Poke(const Front& front) {
+void Previewer::Poke(const Front& front, bool final_working) {
   const Nanos now = site_.loop.Steady();
-  pacer_.Observe(front, EndOf(site_.catalogs.sealed), now);
+  pacer_.Observe(
+      front, {EndOf(site_.catalogs.sealed), EndOf(site_.catalogs.provisional), final_working}, now);
   if (chain_ && chain_->failed()) {
     timeouts_ += chain_->timed_out();
     not_before_ = now + kRetryDelay * std::min(++failures_, 20);

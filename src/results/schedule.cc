@@ -60,15 +60,21 @@ Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed) {
       .next = seal.sealed_before(), .read_before = seal.read_before(), .drained = sealed.drained()};
 }
 
-void Pacer::Observe(const Front& front, Window sealed_before, Nanos steady) {
-  if (!samples_.empty() && steady - samples_.back().time < kSamplePeriod) return;
+void Pacer::Observe(const Front& front, const Chains& chains, Nanos steady) {
+  if (!samples_.empty()) {
+    const Sample& last = samples_.back();
+    if (steady - last.time < kSamplePeriod) return;
+    if (!chains.final_working) seal_waited_ += steady - last.time;
+    if (chains.sealed_before != last.sealed_before) seal_waited_ = 0;
+  }
   const auto passed = [&](size_t rank) {
     return front.passed.empty() ? front.lead : std::min(front.passed[rank], front.lead);
   };
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
-  samples_.push_back({steady, passed(0), passed(middle), front.lead, sealed_before});
+  samples_.push_back({steady, passed(0), passed(middle), front.lead, chains.sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
-  if (HeldUp() || (Backlogged() && steady >= yield_until_)) wanted_until_ = steady + kLinger;
+  if (HeldUp() || (Backlogged(chains.previewed_before) && steady >= yield_until_))
+    wanted_until_ = steady + kLinger;
 }
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {
@@ -94,15 +100,17 @@ bool Pacer::HeldUp() const {
     const Sample* then = Before(age);
     return then != nullptr && now.slowest - kSkewWindows < then->*others;
   };
-  const Sample* then = Before(kSealStuck);
   // One host whose clock is ahead takes the lead, so that gets more time.
   return behind(late, &Sample::majority) || behind(late + kLate, &Sample::lead) ||
-         (then != nullptr && then->sealed_before == now.sealed_before);
+         seal_waited_ >= kSealStuck;
 }
 
-bool Pacer::Backlogged() const {
+bool Pacer::Backlogged(Window previewed_before) const {
+  const Sample& now = samples_.back();
   const Sample* then = Before(kBacklog);
-  return then != nullptr && samples_.back().sealed_before < then->slowest - kSkewWindows;
+  return then != nullptr && now.sealed_before < then->slowest - kSkewWindows &&
+         (previewed_before - now.sealed_before >= WindowOf(kBacklog) ||
+          now.slowest - now.sealed_before > kMostBehind);
 }
 
 const Pacer::Sample* Pacer::Before(Nanos age) const {

@@ -24,12 +24,23 @@ std::optional<Goal> FinalGoal(const Front& front, const Chain::Position& from, W
 
 Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
+// A live preview that is further behind than this skips ahead, and leaves the gap to the final
+// chain.
+inline constexpr Window kMostBehind = WindowOf(30 * kSecond);
+
+// Where the two chains stand.
+struct Chains {
+  Window sealed_before = 0;
+  Window previewed_before = 0;
+  bool final_working = false;  // Its nodes are at a step, and the last one did not fail.
+};
+
 // Decides how far provisional results should go. They cost a second join, so there are none while
 // final ones come in time.
 class Pacer {
  public:
   // Call it several times a second.
-  void Observe(const Front& front, Window sealed_before, Nanos steady);
+  void Observe(const Front& front, const Chains& chains, Nanos steady);
   // Windows from `from` to the result are due. It waits briefly for hosts that have kept up so far,
   // and not at all for the rest.
   Window Due(const Front& front, Window from, Window clock) const;
@@ -52,9 +63,11 @@ class Pacer {
   bool InRealTime() const;
   // The final chain waits for a host or for the seal, and not for its own work.
   bool HeldUp() const;
-  bool Backlogged() const;
+  // The final chain is behind, and a preview would not merely repeat its next step.
+  bool Backlogged(Window previewed_before) const;
 
   std::deque<Sample> samples_;
+  Nanos seal_waited_ = 0;  // Since it last moved, less the time spent joining.
   int slow_steps_ = 0;
   Nanos yield_until_ = 0;
   Nanos wanted_until_ = 0;

@@ -48,7 +48,7 @@ class PacerTest : public ::testing::Test {
       for (size_t i = 0; i < lags.size(); ++i) passed[i] = WindowOf(data_ - lags[i]);
       std::ranges::sort(passed);
       if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
-      pacer_.Observe(Open(passed), sealed_, now_);
+      pacer_.Observe(Open(passed), {sealed_, end_, working_}, now_);
       const Window from = std::max(sealed_, end_);
       const Window due = pacer_.Due(Open(passed), from, WindowOf(data_ + age_));
       if (due > from) previewed += (end_ = due) - from;
@@ -63,6 +63,7 @@ class PacerTest : public ::testing::Test {
   Nanos age_ = 0;
   int speed_ = 1;
   bool sealing_ = true;
+  bool working_ = false;
   Window backlog_ = 0;
   Window sealed_ = 0;
   Window end_ = 0;
@@ -83,6 +84,23 @@ TEST_F(PacerTest, PreviewsWhileTheSealIsStuck) {
   Run(5 * kSecond, {0, 0});
   sealing_ = false;
   Run(1500 * kMillisecond, {0, 0});
+  EXPECT_TRUE(Fresh());
+}
+
+TEST_F(PacerTest, AddsNoSecondJoinToAFinalChainThatIsMerelySlow) {
+  working_ = true;
+  for (int step = 0; step < 5; ++step) {
+    sealing_ = true;
+    EXPECT_EQ(Run(100 * kMillisecond, {0, 0}), 0);
+    sealing_ = false;
+    EXPECT_EQ(Run(3 * kSecond, {0, 0}), 0);
+  }
+}
+
+TEST_F(PacerTest, KeepsItsLeadWhileTheFinalChainCatchesUp) {
+  backlog_ = 20;
+  Run(5 * kSecond, {0, 0, 10 * kSecond});
+  Run(10 * kSecond, {0, 0, 0});
   EXPECT_TRUE(Fresh());
 }
 

@@ -19,6 +19,8 @@ class Sealer {
   void Poke(const Front& front);
   // This node no longer coordinates.
   void Stop();
+  // It is joining a step, and has no recent failure to suggest that this is in vain.
+  bool Working() const { return chain_ && chain_->Working() && failures_ == 0; }
   void Want(const wire::Floors& floors) { Raise(wanted_, floors); }
 
  private:
