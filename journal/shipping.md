@@ -37,16 +37,20 @@ unclean end would cut the original off. The machine id is cloned too, and the bo
 so neither tells the cases apart. The cluster can: the clone watches the stream for about a second, and leaves it if it
 advances. If it guesses wrong, the original goes on under a new stream id, which is also how it survives a damaged spool.
 
-## Why nothing behind damage is sent
+## Going on behind damage
 
-A batch has a magic and a checksum, so the next good one in a damaged file could be found. But a stream has no holes, and
-each way of closing this one was turned down, on paper:
+At first a damaged spool file ended its stream, and all behind it was given up. A batch has a magic and a checksum, so
+the next good one is easy to find. The difficulty is that a stream has no holes, and that the damaged batch may have been
+sent and be on one stitcher with no acknowledgement. The ways to close the hole were weighed on paper:
 
 | Way | Why not |
 |---|---|
-| A gap batch, and renumbering the rest | The damaged batch may have been sent, and be on one stitcher with no acknowledgement. Two copies would then differ, which replication rules out |
-| A stand-in with the same numbers | The same. It is safe for a batch that was never sent, but the spool does not record that |
-| The rest as a new stream | The cluster may already have some of it, which would count twice, and its windows may seal once the old stream ends |
+| A gap batch, or a stand-in with the same numbers | Two copies could then differ, which replication rules out. An old disk can bring the original back much later |
+| A stand-in only for batches that were never sent | The spool would need a sync before each send, and the rest would still be lost behind a batch that was |
+| The rest as a new stream | The cluster may already have some of it, which would count twice |
 
-With either of the first two, the later batches also lack any definitions that the damaged one held. So the stream ends,
-and the collector logs how many batches it gave up.
+The cluster already had what was needed: a stream may have several tenures, whose records never mix, and etcd records
+exactly where each ends. So damage ends the tenure, and the stream is opened again behind it with its bytes unchanged.
+The loss is the difference of two event numbers. The old slicer is not finished until the new tenure is on the roster, or
+the windows would seal in between and the rest would be `late`. The price is a new slicer, which knows no definitions
+for up to 10 s. `lab/sim/spool_damage_test.cc` holds the count.

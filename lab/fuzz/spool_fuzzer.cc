@@ -1,4 +1,4 @@
-// A damaged spool file gives some of its true batches, from the first on, and nothing else.
+// A damaged spool file gives some of its true batches, and nothing else.
 #include "base/error.h"
 #include "lab/fuzz/arbitrary.h"
 #include "ship/spool.h"
@@ -15,15 +15,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const Bytes& part : EncodeSegment(batches)) file += part.view();
   const std::string sound = file;
   Damage(input, file);
-  std::vector<QueuedBatch> read;
-  try {
-    DecodeSegment({batches[0].header.stream, 0, batches.size()}, Bytes(file), read);
-    STITCH_CHECK(read.size() == batches.size());
-  } catch (const Error&) {
-    STITCH_CHECK(file != sound);
-  }
-  for (size_t i = 0; i < read.size(); ++i) {
-    STITCH_CHECK(read[i].bytes.view() == batches.at(i).bytes.view());
+  const auto read = DecodeSegment({batches[0].header.stream, 0, batches.size()}, Bytes(file));
+  STITCH_CHECK(file != sound || read.size() == batches.size());
+  for (const auto& [header, bytes] : read) {
+    STITCH_CHECK(bytes.view() == batches.at(header.sequence).bytes.view());
   }
   return 0;
 }

@@ -31,6 +31,7 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
     if (const pb::Tenure* tenure = open_tenure(stream.stream())) {
       answer.set_owner(AddressOf(state, tenure->owner()));
       answer.set_next_sequence(tenure->start().next_sequence());
+      answer.set_damaged_events(tenure->damaged_events());
       if (answer.owner().empty()) return Reply(pb::OpenReply::RETRY, "its owner is changing");
     } else {
       answer.set_next_sequence(past.at(stream.stream()).end().next_sequence());
@@ -103,6 +104,11 @@ class Admission {
     tenure.set_host(stream.host());
     pb::Mark& start = *tenure.mutable_start();
     start = past_.at(stream.stream()).end();
+    if (stream.first_sequence() > start.next_sequence() &&
+        stream.behind_damage() > start.next_event()) {
+      tenure.set_damaged_events(stream.behind_damage() - start.next_event());
+      start.set_next_event(stream.behind_damage());
+    }
     start.set_next_sequence(std::max(start.next_sequence(), stream.first_sequence()));
     start.set_events(0);
     tenure.set_first_window(std::max(WindowOf(stream.begin()), seal_.read_before()));

@@ -10,7 +10,8 @@
 namespace stitch {
 namespace {
 
-constexpr std::string_view kMagic = "STB";
+// Damage is found after a batch is made, so only the cluster counts it.
+constexpr auto kHeaderLosses = static_cast<size_t>(Loss::kSpoolDamaged);
 constexpr uint8_t kVersion = 1;
 // Sums and differences of times below this cannot overflow.
 constexpr Nanos kEndOfTime = Nanos{1} << 62;
@@ -39,11 +40,11 @@ std::string Assemble(const BatchHeader& header, std::string_view body) {
   fields.Varint(header.begin / kTick);
   fields.Varint(header.progress / kTick - header.begin / kTick);
   fields.Signed(header.clock_offset);
-  for (const uint64_t count : header.lost) fields.Varint(count);
+  for (size_t i = 0; i < kHeaderLosses; ++i) fields.Varint(header.lost[i]);
   fields.String(header.host);
 
   WireWriter out;
-  out.Raw(kMagic);
+  out.Raw(kBatchMagic);
   out.Fixed(kVersion);
   out.Fixed(HashBytes(body, HashBytes(fields.view())));
   out.String(fields.view());
@@ -55,8 +56,8 @@ std::string Assemble(const BatchHeader& header, std::string_view body) {
 // Returns the body.
 std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   if (bytes.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
-  if (!bytes.starts_with(kMagic)) throw Error("this is not a batch");
-  WireReader in(bytes.substr(kMagic.size()));
+  if (!bytes.starts_with(kBatchMagic)) throw Error("this is not a batch");
+  WireReader in(bytes.substr(kBatchMagic.size()));
   ExpectVersion(in, kVersion, "the batch");
   const auto checksum = in.Fixed<uint64_t>();
   WireReader fields(in.String());
@@ -74,7 +75,7 @@ std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   header.begin = ticks();
   header.progress = header.begin + ticks();
   header.clock_offset = fields.Signed();
-  for (uint64_t& count : header.lost) count = fields.Varint();
+  for (size_t i = 0; i < kHeaderLosses; ++i) header.lost[i] = fields.Varint();
   header.host = fields.String();
   Validate(header);
   return in.rest();

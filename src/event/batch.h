@@ -15,12 +15,20 @@ namespace stitch {
 // One run of one collector. Random, so that a cloned image starts a stream of its own.
 using StreamId = uint64_t;
 
-enum class Loss : uint8_t { kRingFull, kRecursion, kTableFull, kSpoolFull, kUncleanEnd };
+enum class Loss : uint8_t {
+  kRingFull,
+  kRecursion,
+  kTableFull,
+  kSpoolFull,
+  kUncleanEnd,
+  kSpoolDamaged
+};
 // An unclean end loses an unknown number of events, so that entry counts ends.
-inline constexpr std::array<std::string_view, 5> kLossNames = {
-    "ring_full", "recursion", "table_full", "spool_full", "unclean_end"};
+inline constexpr std::array<std::string_view, 6> kLossNames = {
+    "ring_full", "recursion", "table_full", "spool_full", "unclean_end", "spool_damaged"};
 using LossCounts = std::array<uint64_t, kLossNames.size()>;
 
+inline constexpr std::string_view kBatchMagic = "STB";
 inline constexpr size_t kMaxBatchEvents = 1 << 17;
 inline constexpr size_t kMaxBatchBytes = 3 << 20;
 inline constexpr size_t kMaxNameBytes = 255;

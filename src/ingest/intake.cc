@@ -83,7 +83,7 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
   Dismiss();
   call_ = {std::move(respond), context_.loop.Steady() + kCreditWait, batches.empty()};
   if (!replicator_.active()) {
-    if (!batches.empty() || request.unclean_end()) Dismiss();
+    if (!batches.empty() || request.unclean_end() || request.damaged_before() != 0) Dismiss();
     return;
   }
   if (request.first_sequence() > copy_.received().next_sequence()) {
@@ -91,6 +91,8 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
     Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
     Close(pb::UNCLEAN_END);
+  } else if (request.damaged_before() > copy_.received().next_sequence()) {
+    Close(pb::SPOOL_DAMAGED);
   }
   if (!batches.empty() && Closing() == pb::NOT_ENDED) Take(batches, call_->reply);
   call_->wants_committed = copy_.received().next_sequence();

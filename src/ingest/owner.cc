@@ -3,6 +3,11 @@
 #include "base/log.h"
 
 namespace stitch {
+namespace {
+
+constexpr Nanos kReopenPatience = 10 * kSecond;
+
+}  // namespace
 
 Owner::Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
              Task on_progress)
@@ -51,7 +56,8 @@ void Owner::Advance() {
   const uint64_t limit = ended ? acknowledged : std::max(acknowledged, replicator_.committed());
   const uint64_t durable = copy_->durable().next_sequence();
   // If it is active and still short of the end, the rest was destroyed.
-  slicing_.Advance(std::min(limit, durable), ended && (durable >= limit || replicator_.active()));
+  const bool complete = ended && (durable >= limit || replicator_.active());
+  slicing_.Advance(std::min(limit, durable), complete && !AwaitsSuccessor());
   intake_.Advance();
 
   if (const Window window = slicing_.progress().complete_before; window != reported_window_) {
@@ -62,6 +68,15 @@ void Owner::Advance() {
   const bool proposing = (replicator_.whole() && tenure_.whole_epoch() != tenure_.epoch()) ||
                          (!ended && intake_.Proposal() != pb::NOT_ENDED);
   if (!std::exchange(proposing_, proposing) && proposing) context_.peers.TellPlanner();
+}
+
+// An unfinished slicer holds the windows open for the batches behind the damage.
+bool Owner::AwaitsSuccessor() {
+  const pb::Tenure* latest = context_.control.TenureOf(tenure_.stream());
+  if (tenure_.ending() != pb::SPOOL_DAMAGED || !latest || latest->id() != tenure_.id())
+    return false;
+  if (!awaits_until_) awaits_until_ = context_.loop.Steady() + kReopenPatience;
+  return context_.loop.Steady() < *awaits_until_;
 }
 
 pb::Report Owner::Report() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "ingest/intake.h"
 #include "ingest/replicator.h"
@@ -28,6 +29,8 @@ class Owner {
   const Slicing& slicing() const { return slicing_; }
 
  private:
+  bool AwaitsSuccessor();
+
   IngestContext& context_;
   std::shared_ptr<Copy> copy_;
   pb::Tenure tenure_;
@@ -37,6 +40,7 @@ class Owner {
   Intake intake_;
   Window reported_window_ = 0;
   bool proposing_ = false;
+  std::optional<Nanos> awaits_until_;
 };
 
 }  // namespace stitch

@@ -162,8 +162,8 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
     if (job->restore) {
       inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
     } else {
-      job->engine.slicer =
-          std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()));
+      job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()),
+                                                    tenure_.damaged_events());
     }
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {

@@ -29,6 +29,10 @@ void Backlog::Add(QueuedBatch batch, Nanos now) {
 
 void Backlog::Acknowledge(uint64_t sequence) {
   next_sequence_ = std::max(next_sequence_, sequence);
+  for (; !spent_.empty() && spent_.front().segment.end <= next_sequence_; spent_.pop_front()) {
+    acknowledged_ = spent_.front().extent;
+    spool_->Remove(spent_.front().segment);
+  }
   for (; !files_.empty() && files_.front().segment.end <= next_sequence_; files_.pop_front()) {
     acknowledged_ = files_.front().extent;
     spool_->Remove(files_.front().segment);
@@ -38,12 +42,18 @@ void Backlog::Acknowledge(uint64_t sequence) {
     acknowledged_ = Through(loaded_->front());
     loaded_->pop_front();
   }
+  if (loaded_ && loaded_->empty()) {
+    spent_.push_back(files_.front());
+    files_.pop_front();
+    loaded_.reset();
+  }
   for (; !fresh_.empty() && fresh_.front().header.sequence < next_sequence_; PopFresh()) {
     acknowledged_ = Through(fresh_.front());
   }
 }
 
 void Backlog::Clear() {
+  for (const File& file : std::exchange(spent_, {})) spool_->Remove(file.segment);
   for (const File& file : std::exchange(files_, {})) spool_->Remove(file.segment);
   loaded_.reset();
   while (!fresh_.empty()) PopFresh();
@@ -99,7 +109,6 @@ void Backlog::Load() {
   spool_->Read(segment, [this, first = segment.first](std::vector<QueuedBatch> batches) {
     loading_ = false;
     if (!files_.empty() && files_.front().segment.first == first) {
-      if (first > next_sequence_) batches.clear();  // The file before this one is missing.
       loaded_.emplace(batches.begin(), batches.end());
       Acknowledge(next_sequence_);
     }

@@ -24,8 +24,8 @@ class Backlog {
   // Starts to write what is in memory, if any of it came before `before`.
   void Spill(Nanos before);
 
-  // The oldest batches: all, or those of one file. Null while that is being read. Empty, although
-  // the backlog is not, if the next batch is damaged or missing.
+  // The oldest sound batches: all, or those of one file. Null while that is being read. Damaged
+  // ones leave holes, also before the first.
   const std::deque<QueuedBatch>* Oldest();
 
   bool empty() const { return files_.empty() && fresh_.empty(); }
@@ -54,6 +54,9 @@ class Backlog {
   Spool* const spool_;
   uint64_t& memory_bytes_;
   const Task changed_;
+  // Files with only damaged batches left. They stay until the cluster has passed them, so that a
+  // later process finds the damage too.
+  std::deque<File> spent_;
   std::deque<File> files_;
   std::optional<std::deque<QueuedBatch>> loaded_;  // What is left of the first file.
   std::deque<QueuedBatch> fresh_;

@@ -154,8 +154,9 @@ uint64_t Shipper::progress() const {
 ShipCounts Shipper::counts() const {
   ShipCounts counts{.lost = dropped_events_};
   for (const Uplink& uplink : uplinks_) {
-    const uint64_t acknowledged = uplink.backlog().acknowledged_events();
-    const uint64_t given_up = uplink.broken() ? uplink.added_events() - acknowledged : 0;
+    const uint64_t acknowledged = uplink.acknowledged_events();
+    const uint64_t given_up =
+        uplink.broken() ? uplink.added_events() - acknowledged : uplink.damaged_events();
     counts.sent += uplink.added_events() - given_up;
     counts.acknowledged += acknowledged;
     counts.lost += given_up;

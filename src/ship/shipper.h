@@ -17,7 +17,7 @@ namespace stitch {
 struct ShipCounts {
   uint64_t sent = 0;
   uint64_t acknowledged = 0;
-  uint64_t lost = 0;  // Dropped for lack of room, or given up with a broken stream.
+  uint64_t lost = 0;  // Dropped for lack of room, damaged, or given up with a broken stream.
 };
 
 class Shipper {

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kMagic = "STSPOOL";
 constexpr uint8_t kVersion = 1;
 constexpr uint64_t kBlockBytes = 4096;
+constexpr size_t kMaxLengthBytes = 4;
 
 uint64_t Footprint(const SpoolSegment& segment) {
   return (segment.bytes / kBlockBytes + 1) * kBlockBytes;
@@ -53,6 +54,19 @@ std::optional<Nanos> DecodeNote(std::string_view file) {
   return file == EncodeNote(offset) ? std::optional(offset) : std::nullopt;
 }
 
+// The batch that starts at `at`, if it and the length before it are sound.
+std::optional<QueuedBatch> BatchAt(const Bytes& file, size_t at) {
+  for (size_t width = 1; width <= std::min(kMaxLengthBytes, at); ++width) {
+    try {
+      const Bytes bytes = file.Share(WireReader(file.view().substr(at - width)).String());
+      if (bytes.view().data() != &file.view()[at]) continue;
+      return QueuedBatch{ReadBatchHeader(bytes.view()), bytes};
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the length may be wider.
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches) {
@@ -65,19 +79,17 @@ std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches) {
   return parts;
 }
 
-void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
-                   std::vector<QueuedBatch>& batches) {
-  WireReader reader(file.view());
-  const WireWriter start = StartFile();
-  if (reader.Raw(start.size()) != start.view()) throw Error("it is not of this version");
-  for (uint64_t sequence = segment.first; sequence < segment.end; ++sequence) {
-    const Bytes bytes = file.Share(reader.String());
-    BatchHeader header = ReadBatchHeader(bytes.view());
-    if (header.stream != segment.stream || header.sequence != sequence) {
-      throw Error("the batch belongs elsewhere");
-    }
-    batches.push_back({std::move(header), bytes});
+std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file) {
+  std::vector<QueuedBatch> batches;
+  uint64_t next = segment.first;
+  for (size_t at = 0; (at = file.view().find(kBatchMagic, at)) != std::string_view::npos;) {
+    std::optional<QueuedBatch> batch = BatchAt(file, at);
+    at += batch ? batch->bytes.size() : 1;
+    if (!batch || batch->header.stream != segment.stream) continue;
+    if (batch->header.sequence < next || batch->header.sequence >= segment.end) continue;
+    next = batches.emplace_back(std::move(*batch)).header.sequence + 1;
   }
+  return batches;
 }
 
 Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes)
@@ -129,11 +141,10 @@ void Spool::Read(const SpoolSegment& segment, std::function<void(std::vector<Que
   auto batches = std::make_shared<std::vector<QueuedBatch>>();
   Queue(
       [=, this] {
-        try {
-          DecodeSegment(segment, disk_.Read(SegmentName(segment), 0, segment.bytes), *batches);
-        } catch (const Error& error) {
-          Log("spool file {}, batch {}: {}", SegmentName(segment), segment.first + batches->size(),
-              error.what());
+        *batches = DecodeSegment(segment, disk_.Read(SegmentName(segment), 0, segment.bytes));
+        if (const uint64_t damaged = segment.end - segment.first - batches->size()) {
+          Log("spool file {} is damaged (batches that cannot be read: {})", SegmentName(segment),
+              damaged);
         }
       },
       [=](bool) { done(std::move(*batches)); });

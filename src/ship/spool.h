@@ -39,9 +39,8 @@ struct QueuedBatch {
 };
 
 std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches);
-// Throws Error at the first damage, with the batches before it in `batches`.
-void DecodeSegment(const SpoolSegment& segment, const Bytes& file,
-                   std::vector<QueuedBatch>& batches);
+// The sound batches, in order, those behind damage too.
+std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file);
 
 // Does one thing at a time, in the order asked, and calls back on the loop.
 class Spool {

@@ -55,6 +55,7 @@ void Uplink::Add(QueuedBatch batch) {
   upcoming_ = batch.header;
   upcoming_->begin = batch.header.progress;
   added_events_ = batch.header.first_event + batch.header.events;
+  closed_ = batch.header.last;
   backlog_.Add(std::move(batch), context_.loop.Steady());
   Step();
 }
@@ -73,15 +74,21 @@ Nanos Uplink::OffsetOf(const BatchHeader& header) const {
   return header.clock_offset == 0 ? early_.offset : header.clock_offset;
 }
 
+uint64_t Uplink::acknowledged_events() const {
+  return std::max(
+      acknowledged_before_damage_,
+      backlog_.acknowledged_events() - std::min(backlog_.acknowledged_events(), damaged_events_));
+}
+
 void Uplink::Step() {
   if (finished_ || !early_saved_) return;
   if (backlog_.last_acknowledged() || (ended_ && orphan_)) return Finish();
   if (ended_ && !backlog_.empty()) return Break("the cluster has ended it");
+  if (closed_ && backlog_.empty() && !orphan_ && !ended_) return Break("its last batch is damaged");
   if (enrolling_ && !enrolled_) return Locate();
   if (busy_ || (backlog_.empty() && !orphan_)) return;
   const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
   if (oldest == nullptr) return;
-  if (oldest->empty() && !backlog_.empty()) return Break("its spool is damaged");
   if (owner_.empty()) {
     if (!backlog_.empty()) return Locate();
     owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.
@@ -94,6 +101,10 @@ void Uplink::Locate() {
                                    [this](const pb::OpenReply::Stream& reply) {
                                      enrolled_ = true;
                                      ended_ |= reply.owner().empty();
+                                     if (reply.next_sequence() > backlog_.next_sequence()) {
+                                       acknowledged_before_damage_ = acknowledged_events();
+                                       damaged_events_ += reply.damaged_events();
+                                     }
                                      backlog_.Acknowledge(reply.next_sequence());
                                      Redirect(reply.owner());
                                      Step();
@@ -110,6 +121,10 @@ bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
   stream.set_stream(stream_);
   stream.set_host(header.host);
   stream.set_first_sequence(backlog_.next_sequence());
+  if (!oldest->empty() && header.sequence > backlog_.next_sequence()) {
+    stream.set_first_sequence(header.sequence);
+    stream.set_behind_damage(header.first_event);
+  }
   stream.set_begin(header.begin + OffsetOf(header));
   return true;
 }
@@ -128,9 +143,13 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_stream(stream_);
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(certainly_dead_);
+  if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {
+    request.set_damaged_before(oldest.front().header.sequence);
+  }
   Message message = Pack(request);
   uint64_t size = 0;
   for (const auto& [header, bytes] : oldest) {
+    if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
     Bytes part = bytes;
     if (OffsetOf(header) != header.clock_offset) {
       BatchHeader stamped = header;

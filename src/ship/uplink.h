@@ -40,6 +40,8 @@ class Uplink {
   bool broken() const { return broken_; }
   // Of the batches that went through Add.
   uint64_t added_events() const { return added_events_; }
+  uint64_t acknowledged_events() const;
+  uint64_t damaged_events() const { return damaged_events_; }
 
  private:
   Uplink(Context& context, StreamId stream);
@@ -64,6 +66,9 @@ class Uplink {
   bool early_saved_ = false;
   std::optional<BatchHeader> upcoming_;  // Its host, begin and offset stand for the next batch.
   uint64_t added_events_ = 0;
+  uint64_t damaged_events_ = 0;  // As the cluster has counted them.
+  uint64_t acknowledged_before_damage_ = 0;
+  bool closed_ = false;  // The last batch was added.
 
   std::string owner_;
   uint64_t credit_ = 0;

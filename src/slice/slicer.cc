@@ -147,10 +147,12 @@ void Slicer::State::Finish(std::vector<SlicedWindow>& out) {
   ended = true;
 }
 
-Slicer::Slicer(Window first, const LossCounts& lost_before) : state_(std::make_unique<State>()) {
+Slicer::Slicer(Window first, const LossCounts& lost_before, uint64_t damaged_events)
+    : state_(std::make_unique<State>()) {
   state_->first = first;
   state_->lost = lost_before;
   state_->filing.Begin(first);
+  state_->host.ledger.lost[static_cast<size_t>(Loss::kSpoolDamaged)] = damaged_events;
 }
 
 Slicer::~Slicer() = default;

@@ -24,7 +24,7 @@ class Slicer {
  public:
   // Events from before `first` are unmatched as late, and booked in it. `lost_before` is the loss
   // that an earlier slicer of this stream has booked.
-  explicit Slicer(Window first, const LossCounts& lost_before = {});
+  explicit Slicer(Window first, const LossCounts& lost_before = {}, uint64_t damaged_events = 0);
   ~Slicer();
 
   static std::unique_ptr<Slicer> Restore(std::string_view checkpoint);
