@@ -5,6 +5,7 @@ import signal
 import socket
 import threading
 import time
+from contextlib import ExitStack
 from typing import Callable, Optional, Sequence
 
 from lab.grade.truth import Json
@@ -398,3 +399,27 @@ def calm_real_servers(run: Run) -> None:
     ledger = payments.host(run, "ledger-1", options={"decoys": 3})
     back = middle.python(run, [stores.redis(run)], [http(ledger)])
     run.load_through_incident(proxies.nginx(run, [back]), front=FRONT, rate=300)
+
+
+@scenario(Purpose.CALM, Shape.PROXY)
+def calm_one_way_messages(run: Run) -> None:
+    """Clients send two servers what needs no reply, and hang up seconds later."""
+    cache = stores.redis(run)
+    front = proxies.nginx(run, [middle.python(run, [cache])])
+
+    def send() -> None:
+        with ExitStack() as clients:
+            for address, message in [
+                (front, b"\r\n"),
+                (cache["address"], b"CLIENT REPLY OFF\r\n"),
+            ] * 20:
+                clients.enter_context(socket.create_connection(split_address(address))).send(
+                    message
+                )
+                time.sleep(0.01)
+            time.sleep(INCIDENT_SECONDS / 2)
+
+    timer = threading.Timer(CALM_SECONDS, send)
+    timer.start()
+    run.load_through_incident(front, front=FRONT, rate=300)
+    timer.join()

@@ -169,6 +169,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
 void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
   thread.replies = true;
   thread.forked = false;
+  thread.freed = host.now;
   hop.writer = thread.id;
   // The peer may have the bytes, and be running on this very CPU, long before the write returns.
   hop.end = host.now;
@@ -177,7 +178,10 @@ void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
 
 void StopServing(Host& host, OpenHop& hop) {
   if (!std::exchange(hop.serving, false)) return;
-  if (Thread* reader = host.threads.Find(hop.reader)) reader->serving -= reader->serving > 0;
+  if (Thread* reader = host.threads.Find(hop.reader)) {
+    reader->serving -= reader->serving > 0;
+    if (hop.writer != 0) reader->answered = std::max(reader->answered, hop.read);
+  }
   std::vector<Ref<OpenHop>>& serving = host.processes[hop.process].serving;
   if (const auto found = std::ranges::find(serving, hop.self); found != serving.end()) {
     serving.erase(found);

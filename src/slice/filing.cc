@@ -4,6 +4,7 @@
 
 #include "slice/jobs.h"
 #include "slice/lifetime.h"
+#include "slice/one_way.h"
 #include "slice/stuck.h"
 
 namespace stitch::slice {
@@ -57,6 +58,7 @@ void Filing::File(OpenHop& open) {
 }
 
 void Filing::FileClosedHops() {
+  FindOneWayMessages(host_);
   std::vector<std::pair<Nanos, Ref<OpenHop>>> closed;
   host_.hops.ForEach([&](OpenHop& hop) {
     if (!hop.closed) CloseIfQuiet(host_, hop);

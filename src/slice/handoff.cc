@@ -6,6 +6,7 @@
 #include "slice/helpers.h"
 #include "slice/inputs.h"
 #include "slice/ownership.h"
+#include "slice/timers.h"
 
 namespace stitch::slice {
 namespace {
@@ -30,6 +31,7 @@ Job* Finish(Host& host, Thread& helper) {
   MarkOutput(host, helper, *job);
   job->sure = false;
   job->ticket = 0;
+  helper.freed = host.now;
   if (!helper.forked) helper.job = {};
   return job;
 }
@@ -79,7 +81,7 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   } else {
     job = &AddJob(host, thread, job);
     job->sure = !thread.reads_requests;
-    thread.began = host.now;
+    thread.began = thread.freed = host.now;
   }
   MarkInput(host, thread, *job, thread.entered);
   job->thread = message.finished ? message.writer : thread.id;
@@ -140,6 +142,7 @@ void ExitChannelWrite(Thread& thread, Object& channel, const Event& event) {
 
 void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& event) {
   channel.channel.reader = thread.id;
+  if (!thread.reads_requests) NoteWork(thread);
   thread.piped = channel.channel.writer != 0 && channel.channel.writer != thread.info.process;
   std::vector<Message>& messages = channel.channel.messages;
   const bool counted =
@@ -209,6 +212,8 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   thread.job = {};
   thread.forked = false;
   thread.began = 0;
+  thread.freed = host.now;
+  thread.loops = false;
   thread.tasks.clear();
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
   if (!IsHelper(thread) || thread.posts) return;

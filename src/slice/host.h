@@ -64,22 +64,29 @@ struct Thread {
   Nanos resumed = 0;      // When the thread last went back to work, if it has looked for any.
   Tally idle_events;      // Those before `resumed`.
   std::vector<Input> inputs;
-  uint64_t round = 0;      // Inputs with a later ticket came since it last looked for work.
-  uint32_t turn = 0;       // How often it has looked for work.
-  bool timed_out = false;  // Its last poll did, and it has taken in nothing since.
-  Id inbox = 0;            // The channel on which it was last handed finished work.
+  uint64_t round = 0;              // Inputs with a later ticket came since it last looked for work.
+  uint32_t turn = 0;               // How often it has looked for work.
+  bool timed_out = false;          // Its last poll did, and it has taken in nothing since.
+  Nanos polled = 0;                // When its last poll ended.
+  Nanos undivided_until = kNever;  // See timers.h.
+  Id drained = 0;                  // What it last found empty, if it has read no request since.
+  Nanos answered = 0;              // When it read the latest of its requests that have a reply.
+  Id inbox = 0;                    // The channel on which it was last handed finished work.
 
   absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
   Ref<Job> last_handed_back;
   Nanos began = 0;  // As a worker: when it last came to a new job.
+  Nanos freed = 0;  // And when it was last seen between two jobs.
 
   // What it has been seen to do.
   Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
+  bool loops = true;       // It may, for all that is known: see timers.h.
   bool juggles = false;    // It has had several requests in hand at once.
   bool has_timer = false;  // It has made a call while `timed_out`.
   Endpoint timer_peer;     // Whom it last called then.
+  bool own_timer = false;  // It has called there with no request in hand, too.
   bool replies = false;
   bool piped = false;   // It reads what another process on the host writes.
   bool posts = false;   // Hands work on through a pipe.

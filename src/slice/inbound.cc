@@ -8,13 +8,17 @@
 #include "slice/inputs.h"
 #include "slice/lifetime.h"
 #include "slice/multiplex.h"
+#include "slice/one_way.h"
 #include "slice/socket.h"
+#include "slice/timers.h"
 
 namespace stitch::slice {
 namespace {
 
 // Input that goes on for this long in small parts, with no reply, is a stream and not a request.
 constexpr Nanos kLongestRequest = kSecond;
+// A part of a request that was lost and sent again comes sooner than this.
+constexpr Nanos kPauseBetweenMessages = 300 * kMillisecond;
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,
 // the first was no request.
@@ -57,6 +61,16 @@ bool EndsAsStream(Host& host, Socket& socket, OpenHop& hop, const Event& event) 
   return true;
 }
 
+// Whether the hop was a message that needed no reply, and the read is of the next one.
+bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& arrived) {
+  if (arrived.first - hop.last_read < kPauseBetweenMessages ||
+      hop.request_size >= uint32_t{kSmallMessage} || (hop.flags & kHopSetUp)) {
+    return false;
+  }
+  NoteListening(thread, hop);
+  return LetGoAt(host, hop) != 0;
+}
+
 void NoteFarewell(const Socket& socket, OpenHop& hop) {
   if (socket.tls == Tls::kYes && MayBeTlsAlert(hop.request_size)) hop.flags |= kHopSetUp;
 }
@@ -65,6 +79,7 @@ void NoteFarewell(const Socket& socket, OpenHop& hop) {
 
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = object.socket;
+  NoteWork(thread);
   if (!socket.has_read && event.position == 0 && socket.replied == 0) socket.tls = Tls::kPossible;
   if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, socket, event);
   if (ReadMultiplexed(host, thread, object, event)) return;
@@ -72,16 +87,22 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   if (socket.unanswered >= kOneWayTurns) return;
 
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop != nullptr && EndsAsStream(host, socket, *hop, event)) return;
-  if (hop == nullptr || !hop->serving || arrived.skipped || hop->last_read <= host.last_gap) {
+  if (hop == nullptr || !hop->serving || arrived.skipped || hop->last_read <= host.last_gap ||
+      WasOneWay(host, thread, *hop, arrived)) {
     if (hop != nullptr) CloseHop(host, *hop);
     hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
     if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
+  } else if (EndsAsStream(host, socket, *hop, event)) {
+    return;
   }
   SkipHandshake(socket, *hop, event, arrived);
   if (!(hop->flags & kHopSetUp)) socket.handshake_end = 0;
   hop->request_size = socket.read - hop->link.position;
   TakeRequest(host, thread, socket, *hop);
+}
+
+void ReadEnd(Host& host, const Thread& thread, const Object& object) {
+  if (OpenHop* hop = host.hops.Find(object.socket.hop)) NoteListening(thread, *hop);
 }
 
 void EnterReply(Host& host, Thread& thread, Object& object) {

@@ -6,6 +6,8 @@
 namespace stitch::slice {
 
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event);
+// A read found the connection closed or broken.
+void ReadEnd(Host& host, const Thread& thread, const Object& object);
 
 // A reply is noted on entry, since the client may send again before the write returns.
 void EnterReply(Host& host, Thread& thread, Object& object);

@@ -4,6 +4,7 @@
 
 #include "slice/claim.h"
 #include "slice/inputs.h"
+#include "slice/one_way.h"
 
 namespace stitch::slice {
 namespace {
@@ -47,6 +48,8 @@ OpenHop& OpenHopOn(Host& host, Thread& thread, Object& object, uint32_t position
 
 void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
   hop.last_read = host.now;
+  hop.overtaken = kNever;
+  hop.let_go = thread.drained = 0;
   Job& job = *host.jobs.Find(hop.job);
   job.events += std::exchange(socket.events, {});
   MarkInput(host, thread, job, thread.entered);
@@ -60,6 +63,7 @@ void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
 void CloseHop(Host& host, OpenHop& hop) {
   if (hop.serving) {
     hop.flags |= kHopNoReply;
+    if (hop.end == 0) hop.end = LetGoAt(host, hop);
     if (hop.end == 0) hop.end = hop.hung_up != 0 ? hop.hung_up : host.now;
     StopServing(host, hop);
   }

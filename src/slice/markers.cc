@@ -9,6 +9,7 @@
 #include "slice/jobs.h"
 #include "slice/outbound.h"
 #include "slice/socket.h"
+#include "slice/timers.h"
 
 namespace stitch::slice {
 namespace {
@@ -40,6 +41,7 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
 void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
   object.closed = false;
   object.user = thread.info.process;
+  if (object.info.kind == ObjectKind::kOther) return NoteOtherInput(thread);
   if (IsChannel(object.info)) {
     Object* source = object.info.paired ? host.objects.Find(object.channel.peer) : &object;
     if (source != nullptr) ExitChannelRead(host, thread, *source, event);
@@ -76,6 +78,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     EnterWrite(host, thread, event);
   } else if constexpr (op == Op::kPoll) {
     MarkPause(host, thread, event.time);
+    NoteTimeout(thread, event);
   } else if constexpr (op == Op::kSync) {
     NoteSync(thread, event.time, event.syscall);
   } else if constexpr (op == Op::kUring) {
@@ -91,6 +94,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 }
 
 void ExitPoll(Thread& thread, const Event& event) {
+  NoteReady(thread, event);
   thread.timed_out = event.value == 0;
   if (thread.timed_out) Reclassify(thread, State::kPoll, State::kTimer);
   MarkResume(thread, std::max(thread.entered, thread.woken));
@@ -105,8 +109,11 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   }
   thread.events += {1, checksum};
   if constexpr (op == Op::kRead) {
-    Object* object = event.value > 0 ? Touch(host, event.object) : nullptr;
-    if (object != nullptr) ExitRead(host, thread, *object, event);
+    if (event.value == -EAGAIN) {
+      thread.drained = event.object;
+    } else if (Object* object = Touch(host, event.object)) {
+      event.value > 0 ? ExitRead(host, thread, *object, event) : ReadEnd(host, thread, *object);
+    }
   } else if constexpr (op == Op::kWrite) {
     if (Object* object = Touch(host, event.object)) ExitWrite(host, thread, *object, event);
   } else if constexpr (op == Op::kConnect) {

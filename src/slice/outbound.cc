@@ -7,6 +7,7 @@
 #include "slice/migrating.h"
 #include "slice/ownership.h"
 #include "slice/socket.h"
+#include "slice/timers.h"
 
 namespace stitch::slice {
 namespace {
@@ -29,7 +30,7 @@ void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start
   call.thread = thread.id;
   call.turn = thread.turn;
   job.worker = 0;
-  job.sure &= !thread.timed_out;
+  job.sure &= Undivided(host, thread);
   call.call = {.start = start, .answered = false, .server = object.info.remote};
   call.shared = Multiplexed(host, object.socket);
   job.calls.push_back(call.self);
@@ -110,7 +111,7 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     last->call.answered = false;
     // A connection that one request opened may go to another.
     if (thread.serving > 1 || last->thread != thread.id) job.sure = false;
-    job.sure &= !thread.timed_out;
+    job.sure &= Undivided(host, thread);
     job.ticket = 0;
     return MarkOutput(host, thread, job);
   }

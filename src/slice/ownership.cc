@@ -52,6 +52,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
       return {.timer = true};
     }
     best = current;
+  } else if (like_timer && thread.own_timer && best != nullptr && PaceOf(thread, *best).lag > 0 &&
+             rhythm.ActsAtOnce(best->calls.size())) {
+    return {.timer = true};
   } else if (!rivalled && (like_timer || (thread.juggles && thread.resumed != 0))) {
     // With no input since the poll, a timer made this call. If it is for a request, the reply will
     // say.
@@ -90,7 +93,9 @@ Choice ChooseJob(Host& host, Thread& thread) {
 Job* JobForCall(Host& host, Thread& thread) {
   if (thread.timed_out) {
     thread.has_timer = true;
-    thread.timer_peer = PeerOfCall(host, thread);
+    const Endpoint peer = PeerOfCall(host, thread);
+    thread.own_timer = thread.serving == 0 || (thread.own_timer && peer == thread.timer_peer);
+    thread.timer_peer = peer;
   }
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);

@@ -45,6 +45,15 @@ struct TwoRequests : testing::Test {
     for (const Call& call : sliced.hops[1].calls) EXPECT_EQ(call.evidence, evidence);
   }
 
+  // Requests with one call each come to a loop until `end`. At that last one it also calls `probe`.
+  void ServeOneAtATime(Nanos end, Id probe = 0) {
+    for (Nanos time = 10; time <= end; time += 10) {
+      trace.At(time).Poll(front).Receive(front, a).Write(front, for_a);
+      if (time == end && probe != 0) trace.Write(front, probe).Poll(front).Receive(front, probe);
+      trace.At(time + 5).Poll(front).Receive(front, for_a).Write(front, a);
+    }
+  }
+
   Trace trace;
   const Id front = trace.Thread("front");
   const Id worker = trace.Thread("worker");
@@ -223,11 +232,7 @@ TEST_F(TwoRequests, ALoopThatActsTwoPollsLaterIsFollowed) {
 TEST_F(TwoRequests, ALoopsHealthCheckIsNeverProven) {
   const Id probe = trace.Outbound();
   trace.At(1).Receive(front, a).Receive(front, b).Write(front, a).Write(front, b);
-  for (Nanos time = 10; time <= 200; time += 10) {
-    trace.At(time).Poll(front).Receive(front, a).Write(front, for_a);
-    if (time == 200) trace.Write(front, probe).Poll(front).Receive(front, probe);
-    trace.At(time + 5).Poll(front).Receive(front, for_a).Write(front, a);
-  }
+  ServeOneAtATime(200, probe);
   sliced = trace.Slice();
   EXPECT_EQ(sliced.hops.end()[-2].calls.at(0).evidence, Evidence::kProven);
   EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
@@ -262,11 +267,7 @@ TEST_F(TwoRequests, AQuietLoopWithATimerProvesOnlyItsUsualCalls) {
   const Id probe = trace.Outbound();
   trace.At(0).Block(front, Op::kPoll).At(5).Unblock(front, 0).Write(front, probe);
   trace.At(6).Poll(front).Receive(front, probe);
-  for (Nanos time = 10; time <= 200; time += 10) {
-    trace.At(time).Poll(front).Receive(front, a).Write(front, for_a);
-    if (time == 200) trace.Write(front, probe).Poll(front).Receive(front, probe);
-    trace.At(time + 5).Poll(front).Receive(front, for_a).Write(front, a);
-  }
+  ServeOneAtATime(200, probe);
   sliced = trace.Slice();
   EXPECT_EQ(sliced.hops.end()[-2].calls.at(0).evidence, Evidence::kProven);
   EXPECT_EQ(sliced.hops.back().calls.at(0).evidence, Evidence::kInferred);
@@ -375,6 +376,39 @@ TEST_F(TwoRequests, ALoadGeneratorBesideTheServerMakesNoCalls) {
   ASSERT_EQ(sliced.hops.size(), 1);
   EXPECT_TRUE(sliced.hops[0].calls.empty());
   EXPECT_TRUE(sliced.open_calls.empty());
+}
+
+// A loop that has served requests one at a time, each with one call.
+struct QuietLoop : TwoRequests {
+  // The last request is read `after` its poll began, in a turn with `ready` descriptors.
+  Evidence EvidenceOfCall(int32_t timeout_ms, Nanos after, int32_t ready, Id also_read = 0) {
+    ServeOneAtATime(200);
+    trace.At(300).Block(front, Op::kPoll, 0, timeout_ms, timeout_ms < 0 ? 0 : kTimed);
+    trace.At(300 + after).Unblock(front, ready);
+    if (also_read != 0) trace.Read(front, also_read, 8);
+    trace.Receive(front, a).Write(front, for_a).Poll(front).Receive(front, for_a).Write(front, a);
+    return trace.Slice().hops.back().calls.at(0).evidence;
+  }
+};
+
+TEST_F(QuietLoop, ProvesACallBeforeItsNextTimer) {
+  EXPECT_EQ(EvidenceOfCall(64, 40'000, 1), Evidence::kProven);
+}
+
+TEST_F(QuietLoop, ProvesACallIfItHasNoTimer) {
+  EXPECT_EQ(EvidenceOfCall(-1, 400'000, 1), Evidence::kProven);
+}
+
+TEST_F(QuietLoop, ProvesNoCallOnceATimerMayBeDue) {
+  EXPECT_EQ(EvidenceOfCall(64, 60'000, 1), Evidence::kInferred);
+}
+
+TEST_F(QuietLoop, ProvesNoCallIfSomethingElseWasReady) {
+  EXPECT_EQ(EvidenceOfCall(-1, 10, 2), Evidence::kInferred);
+}
+
+TEST_F(QuietLoop, ProvesNoCallAfterReadingATimersDescriptor) {
+  EXPECT_EQ(EvidenceOfCall(-1, 10, 1, trace.Object(ObjectKind::kOther)), Evidence::kInferred);
 }
 
 }  // namespace

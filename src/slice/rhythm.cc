@@ -41,6 +41,12 @@ Odds Rhythm::OddsOf(Output output, Pace pace) const {
   return count >= stage.counts[1 - kind][lag] ? Odds::kLikely : Odds::kPossible;
 }
 
+bool Rhythm::ActsAtOnce(size_t calls) const {
+  const Stage& stage = stages_[std::min(calls, kStages - 1)];
+  const auto call = static_cast<size_t>(Output::kCall);
+  return stage.counts[call][0] * 2 > stage.totals[call];
+}
+
 bool Rhythm::CallsAgain(size_t calls) const {
   const Stage& stage = stages_[std::min(calls, kStages - 1)];
   return stage.totals[0] * kRare >= stage.totals[1];

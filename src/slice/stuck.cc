@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "slice/jobs.h"
+#include "slice/one_way.h"
 
 namespace stitch::slice {
 namespace {
@@ -29,7 +30,8 @@ bool LooksIdle(const Thread& thread, const Job* job) {
 std::vector<Stuck> FindStuckHops(Host& host) {
   std::vector<Stuck> stuck;
   host.hops.ForEach([&](OpenHop& hop) {
-    if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter)
+    if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter &&
+        LetGoAt(host, hop) == 0)
       stuck.push_back({&hop});
   });
   if (stuck.empty()) return stuck;

@@ -8,6 +8,8 @@
 
 namespace stitch::slice {
 
+inline constexpr Nanos kNever = INT64_MAX;
+
 struct Job;
 struct OpenHop;
 
@@ -73,7 +75,9 @@ struct OpenHop {
   Nanos read = 0;  // When the first read returned.
   Nanos last_read = 0;
   Nanos end = 0;
-  Nanos hung_up = 0;  // When its socket was closed with no reply.
+  Nanos hung_up = 0;         // When its socket was closed with no reply.
+  Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
+  Nanos let_go = 0;          // See one_way.h.
 };
 
 }  // namespace stitch::slice

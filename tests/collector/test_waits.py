@@ -4,6 +4,7 @@ import ctypes
 import fcntl
 import mmap
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -304,6 +305,18 @@ def test_a_timed_wait_stays_one_after_a_stop(record):
     (wake,) = trace.find(type="enter", value=77)
     waits = trace.find(type="exit", op="futex_wait", object=wake["object"])
     assert [e["value"] for e in waits] == [-ERESTART_RESTARTBLOCK, 0]
+
+
+def test_a_poll_has_its_timeout_rounded_down(record):
+    with record() as recorder, open(os.eventfd(1)) as ready:
+        poller = select.poll()
+        poller.register(ready)
+        for milliseconds in 5000, 3, None:
+            poller.poll(milliseconds)
+        select.select([ready], [], [], 70)
+    polls = recorder.trace.find(type="enter", op="poll")
+    timeouts = [e["value"] if "timed" in e["flags"] else None for e in polls]
+    assert [4096, 2, None, 65536] in (timeouts[i : i + 4] for i in range(len(polls)))
 
 
 def test_a_word_in_the_waiters_own_stack_is_marked(record, workload):
