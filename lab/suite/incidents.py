@@ -19,7 +19,7 @@ from lab.suite.services.python_backends import connect_database, split_address
 blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
 proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
 unsplit = scenario(Purpose.INCIDENT, Shape.UNSPLIT)
-WAITING = ["lock", "wait"]  # Where nothing in the kernel's record tells the two apart.
+WAITING = ["lock", "wait"]  # For what is no lock, but looks like one in the kernel's record.
 BUSY_LOOP = ["cpu", "queue"]
 
 
@@ -60,7 +60,7 @@ def _inject(
 
 
 def _in_service(host: str, **more: object) -> Json:
-    return {"host": host, "tier": host, "kind": WAITING, "holder": {"thread": "report"}, **more}
+    return {"host": host, "tier": host, "kind": "lock", "holder": {"thread": "report"}, **more}
 
 
 @proxied
@@ -162,7 +162,7 @@ def full_worker_pool(run: Run) -> None:
     orders = payments.tiers(run, {"order": {"threads": 2, "work_us": 2000}}, ["ledger", "order"])
     busy = run.random.randrange(2)
     names = (f"burst-{number}" for number in range(1000))
-    truth = {"host": f"order-{busy + 1}", "tier": "order", "kind": BUSY_LOOP}
+    truth = {"host": f"order-{busy + 1}", "tier": "order", "kind": "queue"}
 
     def burst() -> None:
         run.start_load([orders[busy]], next(names), rate=5000, seconds=0.01).wait()
@@ -233,7 +233,7 @@ def small_rise(run: Run) -> None:
 def slow_queries(run: Run) -> None:
     database = stores.postgres(run) | {"slow_while": str(trouble_file(run))}
     front = proxies.nginx(run, [middle.gunicorn(run, "gthread", [database])])
-    _inject(run, [front], {"host": "postgres", "kind": ["sleep", "wait"]}, front=FRONT)
+    _inject(run, [front], {"host": "postgres", "kind": "sleep"}, front=FRONT)
 
 
 @proxied
@@ -264,7 +264,7 @@ def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) ->
         cursor.execute("commit")
 
     front = proxies.nginx(run, [middle.python(run, [database | {"pool": 16}])])
-    truth = {"host": database["host"], "kind": WAITING, "holder": holder}
+    truth = {"host": database["host"], "kind": "lock", "holder": holder}
     _inject(run, [front], truth, hold, front=FRONT, zipf=1.3)
 
 
@@ -311,13 +311,13 @@ def python_lock(run: Run) -> None:
 @blocking
 def python_request_holds_lock(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], trouble="request")
-    _inject(run, [service], {"host": "python", "kind": [*WAITING, "sleep"]})
+    _inject(run, [service], {"host": "python", "kind": "lock"})
 
 
 @blocking
 def python_connections_exhausted(run: Run) -> None:
     service = middle.python(run, [stores.postgres(run) | {"pool": 4}], trouble="connections")
-    _inject(run, [service], _in_service("python"))
+    _inject(run, [service], _in_service("python", kind=WAITING))
 
 
 def _java(run: Run, trouble: str, truth: Json) -> None:
@@ -338,13 +338,13 @@ def java_reentrant_lock(run: Run) -> None:
 
 @blocking
 def java_connections_exhausted(run: Run) -> None:
-    _java(run, "connections", _in_service("java"))
+    _java(run, "connections", _in_service("java", kind=WAITING))
 
 
 @blocking
 def java_collection_pause(run: Run) -> None:
     collectors = ["VM Thread", "GC Thread#0", "GC Thread#1"]
-    _java(run, "gc", _in_service("java", holder={"thread": collectors}))
+    _java(run, "gc", _in_service("java", kind=WAITING, holder={"thread": collectors}))
 
 
 @scenario(Purpose.INCIDENT, Shape.NODE)
