@@ -44,6 +44,9 @@ void ForEachWindow(Results& results, WindowRange range,
 
 void WithRequest(Results& results, RequestId id,
                  const std::function<void(const Request&, bool final)>& visit) {
+  if (const std::optional<Bytes> graph = results.FinalGraph(id)) {
+    return ForEachRequest(graph->view(), [&](const Request& request) { visit(request, true); });
+  }
   const Extent extent = results.GetExtent();
   const std::optional<Bytes> graph = results.Graph(id);
   if (graph) {

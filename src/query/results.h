@@ -42,6 +42,7 @@ class Results {
  public:
   virtual ~Results() = default;
 
+  // The calls that follow answer as of this one, or later.
   virtual Extent GetExtent() = 0;
   // Windows that have nothing and wait for nobody may be left out.
   virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
@@ -55,6 +56,8 @@ class Results {
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
+  // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
+  virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }
   virtual Audit GetAudit() = 0;
 };
 

@@ -45,6 +45,7 @@ class Damage : public Error {
 enum class Field : uint8_t { kHead, kSummary, kSlowGraphs, kOtherGraphs, kResidue };
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
+inline constexpr uint32_t kGraphFields = Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs);
 inline constexpr uint32_t kAllFields = 2 * Bit(Field::kResidue) - 1;
 
 struct Entry {

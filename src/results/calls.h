@@ -30,6 +30,9 @@ inline constexpr Network::Lane kBulk = Network::Lane::kBulk;
 inline constexpr Method<wire::PublishRequest, wire::Status> kPublish{"peer.results.publish"};
 inline constexpr Method<wire::SurveyRequest, wire::Survey> kSurvey{"peer.results.survey"};
 inline constexpr Method<wire::ReadRequest, wire::ReadReply> kRead{"peer.results.read", kBulk};
+// The same call, for replies that are small and that a user waits for.
+inline constexpr Method<wire::ReadRequest, wire::ReadReply> kReadReduced{kRead.name};
+inline constexpr Method<wire::FindRequest, wire::Status> kFind{"peer.results.find"};
 inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put", kBulk};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};

@@ -12,6 +12,7 @@ using namespace results;
 namespace {
 
 constexpr int kAttempts = 4;
+constexpr Nanos kFindTimeout = 300 * kMillisecond;
 constexpr Nanos kRetryDelay = 20 * kMillisecond;
 // So many of the latest windows are listed even if they have nothing, while they wait for a host.
 constexpr Window kWaitingWindows = 4096;
@@ -74,7 +75,7 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
                               bool slow_only) {
   std::vector<Bytes> graphs;
   const auto keep = [&](const Entry& entry) { graphs.push_back(entry.bytes); };
-  query.fields = Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs);
+  query.fields = kGraphFields;
   gatherer.Read(query, {window, window + 1}, keep);
   if (slow_only || (query.reduction == wire::ReadRequest::FIND && !graphs.empty())) return graphs;
   query.shelf = Shelf::kGraphs;
@@ -87,51 +88,89 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
 ClusterResults::ClusterResults(Loop& loop, Network& network, std::string home, Wait wait)
     : loop_(loop), network_(network), home_(std::move(home)), wait_(std::move(wait)) {}
 
+std::shared_ptr<const Gatherer> ClusterResults::Take(Survey survey, int attempt) {
+  std::unique_lock lock(mutex_);
+  if (survey == Survey::kLatest && latest_) return latest_;
+  const uint64_t number = ++surveys_;
+  const wire::Catalog known = latest_ ? latest_->catalogs().sealed : wire::Catalog();
+  lock.unlock();
+  auto taken = std::make_shared<const Gatherer>(Caller{loop_, network_, wait_}, home_, known, attempt);
+  lock.lock();
+  if (const std::pair rank(taken->catalogs().sealed.version(), number); rank > latest_rank_) {
+    latest_ = taken;
+    latest_rank_ = rank;
+  }
+  return taken;
+}
+
 // Whatever went wrong, the next survey shows it: a dead node is silent, and damage is not held.
 template <typename F>
-auto ClusterResults::Retrying(WindowRange windows, F answer) {
-  const Caller caller{loop_, network_, wait_};
-  for (int attempt = 0;; ++attempt) {
+auto ClusterResults::Retrying(Survey survey, F answer) {
+  for (int attempt = 0;;) {
     try {
-      return answer(caller, Gatherer(caller, home_, windows, attempt));
+      return answer(*Take(survey, attempt));
     } catch (const UsageError&) {
       throw;
     } catch (const Error&) {
       if (attempt + 1 == kAttempts) throw;
     }
-    caller.Sleep(kRetryDelay << (2 * attempt));
+    if (std::exchange(survey, Survey::kNew) == Survey::kLatest) continue;
+    Caller{loop_, network_, wait_}.Sleep(kRetryDelay << (2 * attempt++));
   }
 }
 
-Extent ClusterResults::GetExtent() {
-  return Retrying({}, [](const Caller&, const Gatherer& gatherer) { return ExtentOf(gatherer); });
-}
+Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
 
 std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
-  return Retrying(
-      range, [&](const Caller&, const Gatherer& gatherer) { return ListWindows(gatherer, range); });
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) { return ListWindows(gatherer, range); });
 }
 
 Summary ClusterResults::Summarize(WindowRange range) {
-  return Retrying(range, [&](const Caller&, const Gatherer& gatherer) {
-    Summary summary;
-    gatherer.Read({.reduction = wire::ReadRequest::SUMMARIZE}, range, [&](const Entry& entry) {
-      if (!entry.bytes.empty()) summary.Merge(entry.bytes.view());
-    });
-    return summary;
+  return std::move(SummarizeEach({&range, 1})[0]);
+}
+
+std::vector<Summary> ClusterResults::SummarizeEach(std::span<const WindowRange> ranges) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::vector<Summary> summaries(ranges.size());
+    gatherer.ReadEach({.reduction = wire::ReadRequest::SUMMARIZE}, ranges,
+                      [&](size_t range, const Entry& entry) {
+                        if (!entry.bytes.empty()) summaries[range].Merge(entry.bytes.view());
+                      });
+    return summaries;
   });
 }
 
 std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
-  return Retrying({window, window + 1}, [&](const Caller&, const Gatherer& gatherer) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     return ReadGraphs(gatherer, {}, window, slow_only);
   });
 }
 
+// Every node looks through what it holds, and the first of the two holders to reply ends the wait.
+std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
+  const auto addresses = Retrying(Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });
+  if (addresses.empty()) return std::nullopt;
+  wire::FindRequest request;
+  request.set_window(id.window);
+  request.set_hash(id.hash);
+  const auto ask = [&network = network_, addresses, request](const auto& done) {
+    const auto awaited = std::make_shared<int>(addresses.size());
+    for (const std::string& address : addresses) {
+      results::Call(network, address, kFind, {request}, kFindTimeout,
+           [awaited, done](const Letter<wire::Status>& reply) {
+             if (*awaited == 0) return;
+             *awaited = reply.parts.empty() ? *awaited - 1 : 0;
+             if (*awaited == 0) done(reply.parts);
+           });
+    }
+  };
+  const auto found = Caller{loop_, network_, wait_}.Await<Parts>(ask);
+  return found.empty() ? std::nullopt : std::optional(found[0]);
+}
+
 std::optional<Bytes> ClusterResults::Graph(RequestId id) {
-  // A provisional result may file a request one window later than the final one does.
-  const WindowRange windows{id.window - 1, id.window + 1};
-  return Retrying(windows, [&](const Caller&, const Gatherer& gatherer) -> std::optional<Bytes> {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) -> std::optional<Bytes> {
+    // A provisional result may file a request one window later than the final one does.
     for (const Window window : {id.window, id.window - 1}) {
       const Gatherer::Query query{.reduction = wire::ReadRequest::FIND, .hash = id.hash};
       const std::vector<Bytes> found = ReadGraphs(gatherer, query, window, false);
@@ -142,7 +181,8 @@ std::optional<Bytes> ClusterResults::Graph(RequestId id) {
 }
 
 Audit ClusterResults::GetAudit() {
-  return Retrying({}, [&](const Caller& caller, const Gatherer& gatherer) {
+  return Retrying(Survey::kNew, [&](const Gatherer& gatherer) {
+    const Caller caller{loop_, network_, wait_};
     const wire::AuditReply reply =
         caller.CallAll(kAudit, ToEach({home_}, wire::Status()), 10 * kSecond).each[0].head;
     if (reply.sealed().version() < gatherer.catalogs().sealed.version()) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/view.h"
 #include "results/rollup.h"
 
 namespace stitch::results {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Nanos kFirstSurveyTimeout = 300 * kMillisecond;
 constexpr Nanos kReadTimeout = 5 * kSecond;
-constexpr size_t kReadsAtOnce = 64;
+constexpr size_t kReadsAtOnce = 256;
 
 }  // namespace
 
@@ -20,48 +21,57 @@ void Caller::Sleep(Nanos duration) const {
       [&loop = loop, duration](auto done) { loop.After(duration, [done] { done(true); }); });
 }
 
-Gatherer::Gatherer(const Caller& caller, const std::string& home, WindowRange windows, int attempt)
-    : caller_(caller), attempt_(attempt) {
+Gatherer::Gatherer(Caller caller, const std::string& home, const wire::Catalog& known, int attempt)
+    : caller_(std::move(caller)), home_address_(home), attempt_(attempt) {
   wire::SurveyRequest request;
   request.set_with_hosts(true);
-  home_ = caller.CallAll(kSurvey, ToEach({home}, request), kReadTimeout).each[0].head;
+  home_ = caller_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout).each[0].head;
   catalogs_ = {home_.sealed(), home_.provisional()};
+  catalogs_.Learn(known, {});
   const std::vector addresses(home_.live_addresses().begin(), home_.live_addresses().end());
-  const auto survey = [&] {
-    atlas_ =
-        caller.Await<Atlas>([&network = caller.network, addresses, windows, attempt](auto done) {
-          TakeSurvey(network, addresses, windows, kFirstSurveyTimeout << attempt, std::move(done));
-        });
-  };
-  survey();
+  atlas_ = caller_.Await<Atlas>([&network = caller_.network, addresses, attempt](auto done) {
+    TakeSurvey(network, addresses, {0, kEndOfTime}, kFirstSurveyTimeout << attempt, std::move(done));
+  });
   if (atlas_.nodes.size() < home_.members()) {
     // A member that was not heard may know of a later seal.
     request.set_with_hosts(false);
     request.set_read_seal(true);
-    const auto again = caller.CallAll(kSurvey, ToEach({home}, request), kReadTimeout);
+    const auto again = caller_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout);
     atlas_.catalogs.Learn(again.each[0].head.sealed(), again.each[0].head.provisional());
   }
-  // What any node has called final stays so, whichever is asked next. But a survey shows only what
-  // was stored before it began.
-  if (atlas_.catalogs.sealed.version() > catalogs_.sealed.version()) {
-    catalogs_ = atlas_.catalogs;
-    if (!Empty(windows)) survey();
-  }
+  // What any node has called final stays so, whichever is asked next. A step is stored well before
+  // it is sealed, so the survey nearly always shows it; if not, a read fails and the next one will.
+  catalogs_.Learn(atlas_.catalogs.sealed, {});
 }
 
 void Gatherer::Read(const Query& query, WindowRange windows,
                     const std::function<void(const Entry&)>& visit) const {
+  ReadEach(query, {&windows, 1}, [&](size_t, const Entry& entry) { visit(entry); });
+}
+
+void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
+                        const std::function<void(size_t, const Entry&)>& visit) const {
   std::vector<Item> items;
-  for (const Span& span : catalogs_.Spans(query.shelf, windows)) {
-    const uint32_t partitions = query.one_partition ? 1 : span.partitions;
-    for (uint32_t i = 0; i < partitions; ++i) items.push_back({span, i});
+  for (size_t range = 0; range < ranges.size(); ++range) {
+    for (const Span& span : catalogs_.Spans(query.shelf, ranges[range])) {
+      const uint32_t partitions = query.one_partition ? 1 : span.partitions;
+      for (uint32_t i = 0; i < partitions; ++i) items.push_back({span, i, range});
+    }
   }
   for (std::span rest(items); !rest.empty();) {
     const std::span wave = rest.first(std::min(rest.size(), kReadsAtOnce));
     rest = rest.subspan(wave.size());
     ReadAll(query, wave);
-    for (Item& item : wave) std::ranges::for_each(std::exchange(item.entries, {}), visit);
+    for (Item& item : wave) {
+      for (const Entry& entry : std::exchange(item.entries, {})) visit(item.range, entry);
+    }
   }
+}
+
+std::vector<Letter<wire::ReadReply>> Gatherer::Send(const Query& query,
+                                                    Addressed<wire::ReadRequest> requests) const {
+  const auto& method = query.reduction == wire::ReadRequest::NONE ? kRead : kReadReduced;
+  return caller_.CallAll(method, std::move(requests), kReadTimeout << attempt_).each;
 }
 
 void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
@@ -75,9 +85,9 @@ void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
       }
     }
     if (asked.empty()) return;
-    const auto replies = caller_.CallAll(kRead, std::move(requests), kReadTimeout << attempt_);
+    const auto replies = Send(query, std::move(requests));
     for (size_t i = 0; i < asked.size(); ++i) {
-      Block block = DecodeBlock(replies.each[i].parts);
+      Block block = DecodeBlock(replies[i].parts);
       asked[i]->span.windows.begin = block.windows.end;
       std::ranges::move(block.entries, std::back_inserter(asked[i]->entries));
     }
@@ -104,6 +114,14 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
 
 std::pair<Series, Atlas::Source> Gatherer::Choose(const Query& query, const Item& item) const {
   const uint32_t choices = query.one_partition ? item.span.partitions : 1;
+  const auto home = std::ranges::find(atlas_.nodes, home_address_, &Atlas::Node::address);
+  if (query.one_partition && attempt_ == 0 && home != atlas_.nodes.end()) {
+    for (uint32_t i = 0; i < choices; ++i) {
+      const Series series = item.span.Of(i, query.shelf);
+      const Window reach = Reach(home->Held(series), item.span.windows.begin);
+      if (reach >= item.span.windows.end) return {series, {&*home, item.span.windows.end}};
+    }
+  }
   std::pair best(item.span.Of(item.partition, query.shelf), Atlas::Source());
   for (uint32_t i = 0; i < choices; ++i) {
     const Series series = item.span.Of(item.partition + (attempt_ + i) % choices, query.shelf);
@@ -131,9 +149,8 @@ Bytes Gatherer::SummarizeSplit(const Query& query, const Series& series,
     const Atlas::Source source = atlas_.Find(series, span, attempt_);
     if (source.node == nullptr) throw Unknown(span.begin);
     if (source.reach < span.end) return std::nullopt;
-    const auto replies = caller_.CallAll(kRead, {RequestFor(query, series, span.begin, source)},
-                                         kReadTimeout << attempt_);
-    return DecodeBlock(replies.each[0].parts).entries.at(0).bytes;
+    const auto replies = Send(query, {RequestFor(query, series, span.begin, source)});
+    return DecodeBlock(replies[0].parts).entries.at(0).bytes;
   };
   return SummarizeAcross(ask, windows);
 }

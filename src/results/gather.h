@@ -46,7 +46,7 @@ struct Caller {
   ClusterResults::Wait wait;
 };
 
-// One try at an answer: a consistent pair of catalogs, and who holds what they name.
+// One survey of the cluster: a pair of catalogs, and who holds what they name. Any thread may read.
 class Gatherer {
  public:
   struct Query {
@@ -57,13 +57,16 @@ class Gatherer {
     bool one_partition = false;  // Each has the same, so any will do.
   };
 
-  // Later tries wait longer, and prefer other holders.
-  Gatherer(const Caller& caller, const std::string& home, WindowRange windows, int attempt);
+  // Its seal is at least `known`. Later tries wait longer, and prefer other holders.
+  Gatherer(Caller caller, const std::string& home, const wire::Catalog& known, int attempt);
 
   // Visits the entries of the windows by era, partition and window, whoever holds them. Throws
   // Error if any final ones cannot be had. Provisional ones have one copy, and may be missing.
   void Read(const Query& query, WindowRange windows,
             const std::function<void(const Entry&)>& visit) const;
+  // The same for several ranges at once. `visit` is told which an entry is for.
+  void ReadEach(const Query& query, std::span<const WindowRange> ranges,
+                const std::function<void(size_t range, const Entry&)>& visit) const;
 
   const Catalogs& catalogs() const { return catalogs_; }
   const wire::Survey& home() const { return home_; }
@@ -72,11 +75,13 @@ class Gatherer {
   struct Item {
     Span span;  // Its windows are those still to be read.
     uint32_t partition = 0;
+    size_t range = 0;
     std::vector<Entry> entries;
   };
 
   using Request = std::pair<std::string, Letter<wire::ReadRequest>>;
 
+  std::vector<Letter<wire::ReadReply>> Send(const Query& query, Addressed<wire::ReadRequest> requests) const;
   void ReadAll(const Query& query, std::span<Item> items) const;
   // Nothing, once the item has no more that can be read.
   std::optional<Request> NextRead(const Query& query, Item& item) const;
@@ -87,7 +92,8 @@ class Gatherer {
   Error Unknown(Window window) const;
   void SkipMissing(const Series& series, WindowRange& windows) const;
 
-  const Caller& caller_;
+  Caller caller_;
+  std::string home_address_;
   int attempt_;
   wire::Survey home_;
   Catalogs catalogs_;

@@ -44,6 +44,9 @@ Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::k
   });
   Serve(site.network, kRead,
         [this](const auto& request, const auto& respond) { Read(request.head, respond); });
+  Serve(site.network, kFind, [this](const auto& request, const auto& respond) {
+    Find({request.head.window(), request.head.hash()}, respond);
+  });
   Serve(site.network, kPut, [this](auto request, const auto& respond) {
     site_.RequireOpen();
     Put(std::move(request.parts), request.head.seal(), [this, respond](const std::string& error) {
@@ -127,16 +130,42 @@ void Holder::SurveyAfterRefresh(const wire::SurveyRequest& request,
 }
 
 void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {
+  const auto read = [this, request] {
+    const Block block = Reduce(site_.store, request);
+    wire::ReadReply head;
+    head.set_end(block.windows.end);
+    return Pack(head, EncodeBlock(block));
+  };
+  ReplyFromDisk(read, respond);
+}
+
+void Holder::Find(RequestId id, const Network::Respond& respond) {
+  const WindowRange window{id.window, id.window + 1};
+  std::vector<Series> places;
+  for (const Shelf shelf : {Shelf::kKept, Shelf::kGraphs}) {
+    for (const Span& span : site_.catalogs.Spans(shelf, window)) {
+      if (span.provisional) continue;
+      for (uint32_t i = 0; i < span.partitions; ++i) places.push_back(span.Of(i, shelf));
+    }
+  }
+  const auto find = [this, id, window, places] {
+    for (const Series& series : places) {
+      for (const Entry& entry : site_.store.Read(series, window, {.fields = kGraphFields}).entries) {
+        if (auto found = FindRequest(entry.bytes.view(), id)) {
+          return Message{.parts = {Bytes(std::move(*found))}};
+        }
+      }
+    }
+    return Message();
+  };
+  ReplyFromDisk(find, respond);
+}
+
+void Holder::ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond) {
   site_.RequireOpen();
   const auto reply = std::make_shared<Message>();
   Attempt(
-      site_.loop, Loop::Pool::kDisk,
-      [this, request, reply] {
-        const Block block = Reduce(site_.store, request);
-        wire::ReadReply head;
-        head.set_end(block.windows.end);
-        *reply = Pack(head, EncodeBlock(block));
-      },
+      site_.loop, Loop::Pool::kDisk, [read = std::move(read), reply] { *reply = read(); },
       [reply, respond](const std::string& error) {
         respond(error.empty() ? std::move(*reply) : Failure(error));
       });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "graph/request.h"
 #include "results/calls.h"
 #include "results/retention.h"
 #include "results/scrubber.h"
@@ -29,6 +30,9 @@ class Holder {
   void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
   void SurveyAfterRefresh(const wire::SurveyRequest& request, const Network::Respond& respond);
   void Read(const wire::ReadRequest& request, const Network::Respond& respond);
+  void Find(RequestId id, const Network::Respond& respond);
+  // Replies with what `read` returns off the loop.
+  void ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond);
   // Runs `work` on the store off the loop, and then takes note of what the store uses.
   void Change(Task work, Finished done);
   void Upkeep();
