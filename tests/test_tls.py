@@ -1,6 +1,7 @@
 """A cluster under mutual TLS, and what each role's certificate is good for."""
 
 import http.client
+import re
 import ssl
 import subprocess
 
@@ -10,11 +11,13 @@ from lab.cluster import STITCH, Cluster, wait_until
 from lab.faults.harm import empty
 from lab.faults.load import Fleet, differences
 
+TOKEN = "0123456789abcdef"
+
 
 @pytest.fixture(scope="module")
 def certs(tmp_path_factory):
     folder = tmp_path_factory.mktemp("certs")
-    subprocess.run([STITCH, "certs", f"--output={folder}"], check=True)
+    subprocess.run([STITCH, "certs", f"--output={folder}", "--http-hosts=127.0.0.1"], check=True)
     return folder
 
 
@@ -58,3 +61,46 @@ def test_only_stitchers_reach_etcd_and_a_wiped_member_rejoins(cluster, certs):
     wait_until(lambda: etcd_serves(member, certs, "stitcher/etcd"), "the member to rejoin")
     for role in "collector", "reader", None:
         assert not etcd_serves(member, certs, role)
+
+
+@pytest.fixture
+def serve(tmp_path):
+    """A lone stitcher whose page has a token and is not on a loopback address."""
+    (tmp_path / "token").write_text(TOKEN)
+    flags = f"--data={tmp_path}/data", "--listen=127.0.0.1:0", "--http=0.0.0.0:0"
+    return [STITCH, "serve", *flags, f"--token-file={tmp_path}/token"]
+
+
+def test_beyond_loopback_the_token_travels_only_under_tls(serve, certs):
+    with subprocess.Popen(
+        [*serve, f"--certs={certs}/stitcher"], stderr=subprocess.PIPE, text=True
+    ) as stitcher:
+        try:
+            line = next(line for line in stitcher.stderr if "the page is at" in line)
+            address = "127.0.0.1:" + re.search(r"https://0.0.0.0:(\d+)", line)[1]
+            context = ssl.create_default_context(cafile=certs / "reader/ca.pem")
+            secure = http.client.HTTPSConnection(address, context=context, timeout=60)
+            plain = http.client.HTTPConnection(address, timeout=60)
+
+            def ask(connection, token):
+                connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
+                reply = connection.getresponse()
+                return reply.status, reply.read().decode()
+
+            assert ask(secure, TOKEN[::-1])[0] == 401
+            assert "stitch_build_info" in ask(secure, TOKEN)[1]
+            assert ask(plain, TOKEN) == (400, '{"error":"this port serves https, not http"}\n')
+        finally:
+            stitcher.kill()
+
+
+def test_the_page_does_not_start_beyond_loopback_without_a_good_certificate(serve, certs, tmp_path):
+    (tmp_path / "cert.pem").symlink_to(certs / "stitcher/cert.pem")
+    (tmp_path / "key.pem").symlink_to(certs / "reader/key.pem")
+    for flags, message in [
+        ([], "would travel in clear"),
+        ([f"--http-certs={certs}"], "cannot serve HTTPS"),
+        ([f"--http-certs={tmp_path}"], "cannot serve HTTPS"),
+    ]:
+        result = subprocess.run([*serve, *flags], capture_output=True, text=True, timeout=60)
+        assert result.returncode == 2 and message in result.stderr, result.stderr

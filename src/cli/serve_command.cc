@@ -60,6 +60,9 @@ int RunStitcher(Flags flags) {
   CheckAddress(flags.listen, flags.security);
   if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
   flags.http.insecure = flags.security.insecure;
+  if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
+    flags.http.certs = flags.security.certs;
+  }
   std::atomic<bool> failed = false;
   flags.node.on_ready = [&] { Log("ready at {}", flags.node.address); };
   flags.node.on_stop = [&](bool failure, const std::string& message) {
@@ -89,7 +92,7 @@ int RunStitcher(Flags flags) {
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
-  Log("the page is at http://{}", http.address());
+  Log("the page is at {}", http.url());
   while (!WaitForStop(3600 * kSecond)) continue;
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.

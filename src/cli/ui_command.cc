@@ -19,14 +19,14 @@ Command::Run Declare(CLI::App& command) {
       ->required();
   AddHttpFlags(command, flags->http);
   command.add_flag("--insecure", flags->http.insecure,
-                   "Allow an address beyond loopback with no token");
+                   "Allow an address beyond loopback with no token or TLS");
   command.footer("Example:\n  stitch ui --input recordings/");
   return [flags] {
     const std::unique_ptr<Results> results = StitchRecordings(flags->inputs);
     LocalAnswerer answerer(*results);
     CatchStopSignals();
     const HttpServer server(flags->http, answerer, [] { return true; });
-    Log("serving on http://{}/", server.address());
+    Log("serving on {}/", server.url());
     while (!WaitForStop(60 * kSecond)) {
     }
     return 0;

@@ -82,9 +82,16 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
       ready_(std::move(ready)),
       token_(options.token_file.empty() ? "" : ReadToken(options.token_file)),
       check_host_(token_.empty() && IsLoopback(options.address)) {
-  if (token_.empty() && !options.insecure && !IsLoopback(options.address)) {
+  if (options.insecure || IsLoopback(options.address)) return;
+  if (token_.empty()) {
     throw UsageError("{} is not a loopback address: give --token-file or --insecure",
                      options.address);
+  }
+  if (options.certs.empty()) {
+    throw UsageError(
+        "{} is not a loopback address, and the token would travel in clear: give --http-certs or "
+        "--insecure",
+        options.address);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "http/server.h"
 
 #include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/beast.hpp>
 #include <thread>
 
@@ -28,6 +29,24 @@ tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
   return *tcp::resolver(io).resolve(host, std::to_string(port)).begin();
 }
 
+std::optional<asio::ssl::context> TlsOf(const std::filesystem::path& certs) try {
+  if (certs.empty()) return std::nullopt;
+  asio::ssl::context tls(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  // Or OpenSSL would ask the terminal for an encrypted key's password.
+  tls.set_password_callback([](size_t, auto) { return std::string(); });
+  // In this order, so that a key which is not the certificate's is an error.
+  tls.use_certificate_chain_file(certs / "cert.pem");
+  tls.use_private_key_file(certs / "key.pem", asio::ssl::context::pem);
+  if (SSL_CTX_check_private_key(tls.native_handle()) != 1) {
+    throw UsageError("in {}, key.pem is not the key of cert.pem", certs.string());
+  }
+  return tls;
+} catch (const boost::system::system_error& error) {
+  throw UsageError("cannot serve HTTPS with cert.pem and key.pem in {}: {}", certs.string(),
+                   error.what());
+}
+
 http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version, bool keep_alive) {
   http::response<http::empty_body> head(static_cast<http::status>(reply.status), version);
   head.set(http::field::content_type, reply.type);
@@ -51,14 +70,14 @@ http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version
 class HttpServer::Listener {
  public:
   Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
-      : routes_(options, answerer, std::move(ready)) {
+      : routes_(options, answerer, std::move(ready)), tls_(TlsOf(options.certs)) {
     try {
       acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
     } catch (const boost::system::system_error& error) {
       throw Error("cannot serve HTTP on {}: {}", options.address, error.code().message());
     }
-    address_ =
-        fmt::format("{}:{}", SplitAddress(options.address).host, acceptor_.local_endpoint().port());
+    url_ = fmt::format("{}://{}:{}", tls_ ? "https" : "http", SplitAddress(options.address).host,
+                       acceptor_.local_endpoint().port());
     asio::co_spawn(io_, Accept(), asio::detached);
     thread_ = std::thread([this] { io_.run(); });
   }
@@ -72,7 +91,7 @@ class HttpServer::Listener {
     }
   }
 
-  const std::string& address() const { return address_; }
+  const std::string& url() const { return url_; }
 
  private:
   awaitable<void> Accept() {
@@ -84,24 +103,41 @@ class HttpServer::Listener {
         ++connections_;
 
         // Whatever ends a connection is the client's doing, or has been told to it by the cut.
-        asio::co_spawn(io_, Serve(beast::tcp_stream(std::move(socket))),
+        asio::co_spawn(io_, Greet(beast::tcp_stream(std::move(socket))),
                        [this](const std::exception_ptr&) { --connections_; });
       }
     }
   }
 
-  awaitable<void> Serve(beast::tcp_stream stream) {
+  awaitable<void> Greet(beast::tcp_stream stream) {
     stream.socket().set_option(tcp::no_delay(true));
+    stream.expires_after(kIdle);
     beast::flat_buffer buffer;
+    if (!tls_ || !co_await beast::async_detect_ssl(stream, buffer, use_awaitable)) {
+      co_return co_await Serve(stream, buffer, tls_.has_value());
+    }
+    asio::ssl::stream<beast::tcp_stream> secure(std::move(stream), *tls_);
+    buffer.consume(co_await secure.async_handshake(asio::ssl::stream_base::server, buffer.data(),
+                                                   use_awaitable));
+    co_await Serve(secure, buffer, false);
+    co_await secure.async_shutdown(use_awaitable);
+  }
+
+  static void ResetTimeout(auto& stream) { beast::get_lowest_layer(stream).expires_after(kIdle); }
+
+  template <typename Stream>
+  awaitable<void> Serve(Stream& stream, beast::flat_buffer& buffer, bool lacks_tls) {
     for (bool open = true; open;) {
       http::request_parser<http::string_body> parser;
       parser.body_limit(1024);
-      stream.expires_after(kIdle);
+      ResetTimeout(stream);
       co_await http::async_read(stream, buffer, parser, use_awaitable);
       const auto& message = parser.get();
       const HttpRequest request{message.method_string(), message.target(),
                                 message[http::field::host], message[http::field::authorization]};
-      std::optional<HttpReply> reply = routes_.AnswerAtOnce(request);
+      std::optional<HttpReply> reply = lacks_tls
+                                           ? ErrorReply(400, "this port serves https, not http")
+                                           : routes_.AnswerAtOnce(request);
       if (!reply) {
         // Slow questions must not make the node look unready or unscraped.
         asio::thread_pool& pool = request.target.starts_with("/api/")      ? answers_
@@ -111,17 +147,18 @@ class HttpServer::Listener {
       }
       const auto head = HeadOf(*reply, message.version(), message.keep_alive());
       http::response_serializer<http::empty_body> serializer(head);
-      stream.expires_after(kIdle);
+      ResetTimeout(stream);
       co_await http::async_write_header(stream, serializer, use_awaitable);
       if (request.method != "HEAD") co_await WriteBody(stream, std::move(*reply), head.chunked());
       open = head.keep_alive();
     }
   }
 
-  awaitable<void> WriteBody(beast::tcp_stream& stream, HttpReply reply, bool chunked) {
+  template <typename Stream>
+  awaitable<void> WriteBody(Stream& stream, HttpReply reply, bool chunked) {
     while (true) {
       const auto body = asio::buffer(reply.body);
-      stream.expires_after(kIdle);
+      ResetTimeout(stream);
       if (!chunked) {
         co_await asio::async_write(stream, body, use_awaitable);
       } else if (body.size() > 0) {
@@ -141,6 +178,7 @@ class HttpServer::Listener {
   }
 
   Routes routes_;
+  std::optional<asio::ssl::context> tls_;
   size_t connections_ = 0;
   asio::io_context io_;
   // After `io_`: their waiting jobs hold connections, which must end first.
@@ -148,7 +186,7 @@ class HttpServer::Listener {
   asio::thread_pool scrapes_{2};
   asio::thread_pool probes_{1};
   tcp::acceptor acceptor_{io_};
-  std::string address_;
+  std::string url_;
   std::thread thread_;
 };
 
@@ -156,6 +194,6 @@ HttpServer::HttpServer(const HttpOptions& options, Answerer& answerer, std::func
     : listener_(std::make_unique<Listener>(options, answerer, std::move(ready))) {}
 HttpServer::~HttpServer() = default;
 
-std::string HttpServer::address() const { return listener_->address(); }
+std::string HttpServer::url() const { return listener_->url(); }
 
 }  // namespace stitch

@@ -13,7 +13,8 @@ namespace stitch {
 struct HttpOptions {
   std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
   std::filesystem::path token_file;
-  bool insecure = false;  // Allows an address beyond loopback with no token.
+  std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
+  bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
 };
 
 // Serves on threads of its own from construction. The destructor waits for answers under way.
@@ -24,8 +25,8 @@ class HttpServer {
   HttpServer(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready);
   ~HttpServer();
 
-  // With the port filled in.
-  std::string address() const;
+  // With the scheme and the port filled in.
+  std::string url() const;
 
  private:
   class Listener;

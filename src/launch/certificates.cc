@@ -112,17 +112,18 @@ std::string AlternativeName(const std::string& host) {
 
 }  // namespace
 
-void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts,
-                      int days) {
+void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts, int days,
+                      const std::vector<std::string>& http_hosts) {
   for (const char* role : {kStitcherRole, kCollectorRole, kReaderRole, kEtcdRole}) {
     if (fs::exists(folder / role)) throw Error("{} exists already", (folder / role).string());
   }
   std::string etcd_names = "IP:127.0.0.1,DNS:localhost,DNS:" + ServerName(kEtcdRole);
   for (const std::string& host : etcd_hosts) etcd_names += "," + AlternativeName(host);
+  std::string stitcher_names = "DNS:" + ServerName(kStitcherRole);
+  for (const std::string& host : http_hosts) stitcher_names += "," + AlternativeName(host);
 
   const Identity cluster = IssueAuthority("stitch cluster authority", days);
-  WriteRole(folder / kStitcherRole, kStitcherRole, cluster, "DNS:" + ServerName(kStitcherRole),
-            days);
+  WriteRole(folder / kStitcherRole, kStitcherRole, cluster, stitcher_names, days);
   WriteRole(folder / kCollectorRole, kCollectorRole, cluster, "", days);
   WriteRole(folder / kReaderRole, kReaderRole, cluster, "", days);
   // etcd admits every holder of a certificate from its authority, so it has one of its own.
