@@ -1,1 +1,1 @@
-stitch_library(cluster DEPS protocol store graph)
+stitch_library(cluster DEPS protocol store graph TEST_DEPS sim)

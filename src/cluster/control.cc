@@ -43,6 +43,12 @@ pb::ControlState ParseState(const std::string& value) {
   return state;
 }
 
+// etcd 3.4.20 to 3.4.41 can answer a read from the past when a member was paused. A write goes
+// through its log, and cannot be answered so. This one is always refused: no key has revision 1.
+MetaStore::Transaction LoggedRead() {
+  return {.conditions = {{kStampKey, 1}}, .writes = {{kStampKey, ""}}};
+}
+
 void RequireAtLeast(const char* what, uint64_t found, uint64_t seen) {
   if (found >= seen) return;
   throw Error(
@@ -180,13 +186,28 @@ void Control::ReadDepartures(const std::vector<StreamId>& streams,
 
 void Control::Exchange(MetaStore::Transaction transaction, bool read_state,
                        std::function<void(Result)> done) {
+  if (transaction.writes.empty() || answered_revision_ >= seen_.meta_revision()) {
+    return Send(std::move(transaction), read_state, std::move(done));
+  }
+  // A peer has seen more. Only a store that has lost that would take our write, and would then be
+  // at the revision that the peer saw, with other contents.
+  Send({}, read_state,
+       [=](Result read) { done(read == Result::kUnknown ? read : Result::kRefused); });
+}
+
+void Control::Send(MetaStore::Transaction transaction, bool read_state,
+                   std::function<void(Result)> done) {
   if (stopped_) return;
   transaction.reads = {read_state ? kAllPrefix : kHeadPrefix};
+  const bool logged = !transaction.writes.empty();
   // An answer may be older than one that overtook it, but not than what was seen before it began.
-  meta_.Run(std::move(transaction), [this, done = std::move(done),
+  meta_.Run(std::move(transaction), [this, done = std::move(done), logged, read_state,
                                      floor = seen_](std::optional<MetaStore::Outcome> outcome) {
     if (stopped_) return;
     if (!outcome) return done(Result::kUnknown);
+    if (!logged && outcome->revision < floor.meta_revision()) {
+      return Send(LoggedRead(), read_state, done);
+    }
     const Result result = outcome->applied ? Result::kApplied : Result::kRefused;
     bool adopted = false;
     try {
@@ -210,6 +231,7 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor
                  floor.state_version());
   if (silence() >= kPatience) present_since_ = loop_.Steady();
   answered_at_ = loop_.Steady();
+  answered_revision_ = std::max(answered_revision_, outcome.revision);
   NoteRevision(outcome.revision);
 
   const bool new_state = stamp.revision > stamp_revision_;

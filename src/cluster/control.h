@@ -82,6 +82,7 @@ class Control {
   // Runs the transaction, and brings this copy up to date with the store as it left it.
   void Exchange(MetaStore::Transaction transaction, bool read_state,
                 std::function<void(Result)> done);
+  void Send(MetaStore::Transaction transaction, bool read_state, std::function<void(Result)> done);
   // Returns false if the outcome has a stamp without its state. Throws Error for a bad store.
   bool Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor);
   void IndexRoster();
@@ -100,6 +101,7 @@ class Control {
   pb::Seal seal_;
   int64_t stamp_revision_ = 0;
   int64_t seal_revision_ = 0;
+  int64_t answered_revision_ = 0;  // The highest that the store itself has told this run.
   std::unordered_map<StreamId, const pb::Tenure*> by_stream_;
   Window first_window_ = 0;  // The least on the roster.
 

@@ -39,7 +39,7 @@ Child::Child(const std::vector<std::string>& command, std::filesystem::path log)
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(output, STDOUT_FILENO);
     dup2(output, STDERR_FILENO);
-    if (getppid() == parent) execv(arguments[0], arguments.data());
+    if (getppid() == parent) execvp(arguments[0], arguments.data());
     _exit(127);
   }
   const int error = errno;

@@ -61,14 +61,49 @@ std::string PeerUrl(const std::string& member, const Security& security) {
   return Url(host, port + 1, security);
 }
 
-// Returns whether the member at `address` has added us as new.
-bool Replace(const std::string& address, const EtcdMemberOptions& options, int folder) {
+// The reverse of PeerUrl.
+std::string AddressOf(const std::string& peer_url) {
+  const auto [host, port] = SplitAddress(peer_url.substr(peer_url.find("//") + 2));
+  return fmt::format("{}:{}", host, port - 1);
+}
+
+using Members = google::protobuf::RepeatedPtrField<etcd::Member>;
+using Addresses = std::vector<std::string>;
+
+Addresses AddressesOf(const Members& members) {
+  Addresses addresses;
+  for (const etcd::Member& member : members) {
+    for (const std::string& url : member.peer_urls()) addresses.push_back(AddressOf(url));
+  }
+  return addresses;
+}
+
+// A newcomer beside a dead member raises the majority, and the dead one would count for ever.
+void CheckRoll(const Addresses& roll, const EtcdMemberOptions& options) {
+  if (std::ranges::count(roll, options.listen) != 0) return;
+  for (const std::string& member : roll) {
+    if (member == options.replaces) {
+      if (!EtcdHasQuorum(member, options.members.security)) continue;
+      throw Error("{} is still running: stop it before it is replaced", member);
+    }
+    if (std::ranges::count(options.members.addresses, member) != 0) continue;
+    throw Error(
+        "{0} is a member of the cluster, but not among --members. Add it there, or if this member "
+        "takes its place, give --replaces {0}",
+        member);
+  }
+}
+
+// Has the member at `address` add us as new. Returns all the members then, or nothing on failure.
+std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOptions& options,
+                                 int folder) {
   constexpr Nanos kTimeout = 5 * kSecond;
   Admin admin(address, options.members.security);
-  const std::string url = PeerUrl(options.listen, options.members.security);
   const auto list = admin.Call<etcd::MemberListResponse>("Cluster/MemberList",
                                                          etcd::MemberListRequest(), kTimeout);
-  if (!list) return false;
+  if (!list) return std::nullopt;
+  const Addresses roll = AddressesOf(list->members());
+  CheckRoll(roll, options);
   // First, and in one step: etcd ends at once if it is started with an identity that was removed.
   const fs::path discarded = options.data / "discarded";
   if (fs::exists(options.data / "member")) {
@@ -76,28 +111,39 @@ bool Replace(const std::string& address, const EtcdMemberOptions& options, int f
     fs::rename(options.data / "member", discarded);
     if (fsync(folder) != 0) throw Error("cannot sync {}", options.data.string());
   }
+  const std::string& leaver =
+      std::ranges::count(roll, options.listen) != 0 ? options.listen : options.replaces;
   for (const etcd::Member& member : list->members()) {
-    if (std::ranges::count(member.peer_urls(), url) == 0) continue;
+    if (std::ranges::none_of(member.peer_urls(),
+                             [&](auto& url) { return AddressOf(url) == leaver; }))
+      continue;
     etcd::MemberRemoveRequest remove;
     remove.set_id(member.id());
-    admin.Call("Cluster/MemberRemove", remove, kTimeout);
+    if (!admin.Call("Cluster/MemberRemove", remove, kTimeout)) return std::nullopt;
   }
   etcd::MemberAddRequest add;
-  add.add_peer_urls(url);
-  if (!admin.Call("Cluster/MemberAdd", add, kTimeout)) return false;
+  add.add_peer_urls(PeerUrl(options.listen, options.members.security));
+  const auto added = admin.Call<etcd::MemberAddResponse>("Cluster/MemberAdd", add, kTimeout);
+  if (!added) return std::nullopt;
   fs::remove_all(discarded);
-  return true;
+  return AddressesOf(added->members());
 }
 
-// Returns whether we were added as new. Otherwise we start from our own disk.
-bool Rejoin(const EtcdMemberOptions& options, int folder) {
+bool HasData(const EtcdMemberOptions& options) { return fs::exists(options.data / "member/wal"); }
+
+// Returns the members to start with. etcd ends unless a new member names exactly those that the
+// cluster has, whatever --members says.
+Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
   for (int round = 0;; ++round) {
     for (const std::string& other : options.members.addresses) {
       if (other == options.listen || !EtcdHasQuorum(other, options.members.security)) continue;
-      if (Replace(other, options, folder)) return true;
+      if (const auto roll = Replace(other, options, folder)) {
+        Log("joining the other members as a new one");
+        return *roll;
+      }
     }
     // The others cannot go on without us. If this disk is old, the stitchers notice and stop.
-    if (fs::exists(options.data / "member/wal")) return false;
+    if (HasData(options)) return options.members.addresses;
     if (round % 50 == 0) {
       Log("{} is empty: waiting for a majority of the others, to join as a new member. For a new "
           "cluster, give --bootstrap",
@@ -107,7 +153,7 @@ bool Rejoin(const EtcdMemberOptions& options, int folder) {
   }
 }
 
-std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options) {
+std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Addresses& members) {
   const Security& security = options.members.security;
   const auto [host, port] = SplitAddress(options.listen);
   // etcd binds only to numbers.
@@ -115,8 +161,8 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options) {
   const bool numeric = host.starts_with('[') || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
   const std::string bound = numeric ? host : IsLoopback(options.listen) ? "127.0.0.1" : "0.0.0.0";
   std::vector<std::string> peers;
-  peers.reserve(options.members.addresses.size());
-  for (const std::string& member : options.members.addresses) {
+  peers.reserve(members.size());
+  for (const std::string& member : members) {
     peers.push_back(fmt::format("{}={}", member, PeerUrl(member, security)));
   }
   std::vector<std::string> command = {
@@ -149,18 +195,14 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options) {
   return command;
 }
 
-}  // namespace
-
-bool EtcdHasQuorum(const std::string& address, const Security& security) {
-  etcd::TxnRequest read;
-  read.add_success()->mutable_read()->set_key("health");
-  return Admin(address, security).Call("KV/Txn", read, kSecond).has_value();
-}
-
-void BecomeEtcdMember(const EtcdMemberOptions& options) {
+// Checks the options and locks the folder, which it returns open.
+int Prepare(const EtcdMemberOptions& options) {
   const auto& [members, security] = options.members;
   if (std::ranges::count(members, options.listen) != 1) {
     throw UsageError("--listen {} must be among --members, once", options.listen);
+  }
+  if (std::ranges::count(members, options.replaces) != 0) {
+    throw UsageError("--replaces {} must not be among --members", options.replaces);
   }
   for (const std::string& member : members) CheckAddress(member, security);
   PrepareGrpc();
@@ -170,9 +212,43 @@ void BecomeEtcdMember(const EtcdMemberOptions& options) {
   if (flock(folder, LOCK_EX | LOCK_NB) != 0) {
     throw Error("cannot lock {}", options.data.string());
   }
-  if (!options.bootstrap && Rejoin(options, folder)) Log("joining the other members as a new one");
-  Execute(EtcdCommand(options));
+  return folder;
+}
+
+}  // namespace
+
+bool EtcdHasQuorum(const std::string& address, const Security& security) {
+  etcd::TxnRequest read;
+  read.add_success()->mutable_read()->set_key("health");
+  return Admin(address, security).Call("KV/Txn", read, kSecond).has_value();
+}
+
+void BecomeEtcdMember(const EtcdMemberOptions& options) {
+  const int folder = Prepare(options);
+  Execute(EtcdCommand(options,
+                      options.bootstrap ? options.members.addresses : Rejoin(options, folder)));
   throw Error("cannot run etcd: {}. Debian's package is etcd-server", std::strerror(errno));
+}
+
+void RecoverEtcdMember(const EtcdMemberOptions& options) {
+  Prepare(options);
+  const auto& [members, security] = options.members;
+  if (!HasData(options))
+    throw Error("{} is empty: it has nothing to recover", options.data.string());
+  for (const std::string& other : members) {
+    if (!EtcdHasQuorum(other, security)) continue;
+    throw Error("{} has a majority, so nothing is lost: start this member without --recover",
+                other);
+  }
+  std::vector<std::string> command = EtcdCommand(options, members);
+  command.emplace_back("--force-new-cluster");
+  Child etcd(command, options.data / "recovery.log");
+  while (!EtcdHasQuorum(options.listen, security)) {
+    if (!etcd.Running())
+      throw Error("etcd ended with {}: see {}", etcd.Ending(), etcd.log().string());
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  Log("this member is now the whole cluster: start it, and then the others with empty folders");
 }
 
 }  // namespace stitch
