@@ -80,9 +80,7 @@ int Run(const Flags& flags) {
   for (const auto& [window, hosts] : records) {
     for (const Bytes& host : hosts) {
       bytes += host.size();
-      for (WireReader in(HostWindow::Decode(host.view()).hops); !in.done(); ++hops) {
-        PackedHop::Read(in);
-      }
+      HostWindow::Decode(host.view()).ForEachHop([&](PackedHop, bool open) { hops += !open; });
     }
   }
   if (hops == 0) throw Error("these recordings have no requests");

@@ -40,11 +40,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const HostWindow parts = HostWindow::Decode(window.records.view());
     arrived += parts.ledger.arrived;
     for (const Tally& unmatched : parts.ledger.unmatched) booked += unmatched;
-    for (WireReader hops(parts.hops); !hops.done();) {
-      const PackedHop packed = PackedHop::Read(hops);
+    parts.ForEachHop([&](PackedHop packed, bool open) {
       packed.Decode(hop);
-      booked += packed.outline().events;
-    }
+      if (!open) booked += packed.outline().events;
+    });
   }
   STITCH_CHECK(arrived == sent);
   STITCH_CHECK(booked == sent);

@@ -165,12 +165,12 @@ class Auditor {
         owners.push_back(window.ledger.unmatched[reason]);
         verdicts.push_back({.reason = kUnmatchedNames[reason]});
       }
-      for (WireReader in(window.hops); !in.done();) {
-        const PackedHop::Outline hop = PackedHop::Read(in).outline();
-        if (hop.events.count == 0) continue;
+      window.ForEachHop([&](PackedHop packed, bool open) {
+        const PackedHop::Outline hop = packed.outline();
+        if (open || hop.events.count == 0) return;
         owners.push_back(hop.events);
         verdicts.push_back(claims_.Of(hop, one.window));
-      }
+      });
     }
     if (sliced.events == 0) return;
     const std::vector<int32_t> found = provenance->Resolve(owners);

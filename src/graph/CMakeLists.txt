@@ -1,1 +1,1 @@
-stitch_library(graph DEPS event)
+stitch_library(graph DEPS event ext_absl)

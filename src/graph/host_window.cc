@@ -9,7 +9,7 @@
 namespace stitch {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxServers = 64;
 constexpr size_t kMaxDialled = 16;
 
@@ -25,15 +25,13 @@ HostWindow HostWindow::Decode(std::string_view bytes) {
   window.dialled.resize(in.Count());
   for (Dialled& dialled : window.dialled) dialled = {in.Fixed<uint64_t>(), DecodeEndpoint(in)};
   window.open_calls = in.String();
-  window.open_hops = in.String();
-  window.hops = in.String();
+  window.bundle = in.String();
   return window;
 }
 
 void HostWindowWriter::AddHop(const Hop& hop) {
-  AddServer(hop.server);
   for (const Call& call : hop.calls) AddDialled(call);
-  PackedHop::Encode(hop, hops_);
+  Pack(hop, false);
 }
 
 void HostWindowWriter::AddOpenCall(Link link, uint32_t size) {
@@ -41,12 +39,11 @@ void HostWindowWriter::AddOpenCall(Link link, uint32_t size) {
 }
 
 void HostWindowWriter::AddOpenHop(const Hop& hop) {
-  AddServer(hop.server);
-  PackedHop::Encode(hop, open_hops_);
+  Pack(hop, true);
 }
 
 bool HostWindowWriter::empty() const {
-  return hops_.size() + open_hops_.size() + open_calls_.size() == 0 && ledger_ == Ledger();
+  return hops_.size() + open_calls_.size() == 0 && ledger_ == Ledger();
 }
 
 std::string HostWindowWriter::Finish() {
@@ -55,7 +52,9 @@ std::string HostWindowWriter::Finish() {
   ledger_ = {};
   servers_.clear();
   dialled_.clear();
-  for (WireWriter* part : {&open_calls_, &open_hops_, &hops_}) part->Clear();
+  open_calls_.Clear();
+  hops_.Clear();
+  labels_.Clear();
   return out.Take();
 }
 
@@ -72,8 +71,16 @@ void HostWindowWriter::Load(WireReader& in) {
   servers_ = std::move(window.servers);
   dialled_ = std::move(window.dialled);
   open_calls_.Raw(window.open_calls);
-  open_hops_.Raw(window.open_hops);
-  hops_.Raw(window.hops);
+  WireReader bundle(window.bundle);
+  hops_.Raw(bundle.Raw(bundle.Fixed<uint32_t>()));
+  const Labels labels(bundle);
+  for (const Label& label : labels.all()) labels_.IndexOf(label.number, label.text);
+}
+
+void HostWindowWriter::Pack(const Hop& hop, bool open) {
+  AddServer(hop.server);
+  hops_.Varint(open ? 1 : 0);
+  PackedHop::Encode(hop, labels_, hops_);
 }
 
 void HostWindowWriter::AddServer(const Endpoint& server) {
@@ -101,8 +108,12 @@ void HostWindowWriter::Encode(WireWriter& out) const {
     EncodeEndpoint(dialled.server, out);
   }
   out.String(open_calls_.view());
-  out.String(open_hops_.view());
-  out.String(hops_.view());
+  WireWriter labels;
+  labels_.Encode(labels);
+  out.Varint(sizeof(uint32_t) + hops_.size() + labels.size());
+  out.Fixed<uint32_t>(hops_.size());
+  out.Raw(hops_.view());
+  out.Raw(labels.view());
 }
 
 }  // namespace stitch

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/wire.h"
+#include "graph/bundle.h"
 #include "graph/hop.h"
 #include "graph/ledger.h"
 
@@ -23,11 +24,15 @@ struct HostWindow {
   std::vector<Endpoint> servers;  // Where this stream's hops were received.
   std::vector<Dialled> dialled;   // One for each of the first few servers that they called.
   std::string_view open_calls;    // For CallRange::Decode.
-  std::string_view open_hops;     // For PackedHop::Read.
-  std::string_view hops;          // Likewise.
+  std::string_view bundle;  // Its hops. The tag of one that is still open is 1, and else 0.
 
-  // Throws Error.
+  // These throw Error.
   static HostWindow Decode(std::string_view bytes);
+  // Calls `visit(hop, open)`. The packed hop is valid during the call.
+  template <typename Visit>
+  void ForEachHop(Visit visit) const {
+    BundleReader().Read(bundle, [&](PackedHop hop, uint64_t tag) { visit(hop, tag % 2 == 1); });
+  }
 };
 
 class HostWindowWriter {
@@ -56,6 +61,7 @@ class HostWindowWriter {
   void Load(WireReader& in);
 
  private:
+  void Pack(const Hop& hop, bool open);
   void AddServer(const Endpoint& server);
   void AddDialled(const Call& call);
   void Encode(WireWriter& out) const;
@@ -64,8 +70,8 @@ class HostWindowWriter {
   std::vector<Endpoint> servers_;
   std::vector<Dialled> dialled_;
   WireWriter open_calls_;
-  WireWriter open_hops_;
   WireWriter hops_;
+  LabelWriter labels_;
 };
 
 }  // namespace stitch

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "graph/fields.h"
 
 namespace stitch {
@@ -94,40 +95,21 @@ void PutSegment(const Segment& segment, const Hop& hop, int shift, WireWriter& o
   if (details & kHasSyscall) segment.syscall = in.Varint();
 }
 
-void PutNames(const Hop& hop, WireWriter& out) {
-  out.String(hop.host);
-  out.String(hop.tier);
-  EncodeEndpoint(hop.client, out);
-  EncodeEndpoint(hop.server, out);
-  out.Varint(hop.workers);
-  out.Varint(hop.actors.size());
-  for (int64_t pid = 0; const Actor& actor : hop.actors) {
-    out.String(actor.name);
-    out.Signed(actor.pid - std::exchange(pid, actor.pid));
-    out.Signed(actor.tid - pid);
-  }
-  out.Varint(hop.locks.size());
-  for (const LockName& lock : hop.locks) {
-    out.Fixed(lock.address);
-    out.String(lock.label);
-  }
+// Most tids are a little above their pid.
+uint64_t NumberOf(const Actor& actor) { return uint64_t{actor.tid - actor.pid} << 32 | actor.pid; }
+Actor ActorOf(const Label& label) {
+  const auto pid = static_cast<uint32_t>(label.number);
+  return {label.text, pid + static_cast<uint32_t>(label.number >> 32), pid};
 }
 
-[[gnu::always_inline]] void GetNames(WireReader& in, Hop& hop) {
-  hop.host = in.String();
-  hop.tier = in.String();
-  hop.client = DecodeEndpoint(in);
-  hop.server = DecodeEndpoint(in);
-  const uint64_t workers = in.Varint();
-  hop.actors.resize(in.Count());
-  hop.workers = std::min<uint64_t>(workers, hop.actors.size());
-  for (uint32_t pid = 0; Actor & actor : hop.actors) {
-    actor.name = in.String();
-    actor.pid = pid += static_cast<uint32_t>(in.Signed());
-    actor.tid = pid + static_cast<uint32_t>(in.Signed());
-  }
-  hop.locks.resize(in.Count());
-  for (LockName& lock : hop.locks) lock = {in.Fixed<uint64_t>(), in.String()};
+void PutReferences(const Hop& hop, LabelWriter& labels, WireWriter& place, WireWriter& out) {
+  place.Fixed<uint32_t>(hop.start >> 32);
+  EncodeEndpoint(hop.server, place);
+  place.String(hop.host);
+  place.Raw(hop.tier);
+  out.Varint(labels.IndexOf(hop.clock_offset, place.view()));
+  for (const Actor& actor : hop.actors) out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
+  for (const LockName& lock : hop.locks) out.Varint(labels.IndexOf(lock.address, lock.label));
 }
 
 [[gnu::always_inline]] void GetSegments(WireReader& in, int shift, Nanos left, Hop& hop) {
@@ -141,17 +123,23 @@ void PutNames(const Hop& hop, WireWriter& out) {
   if (left > 0 || hop.segments.empty()) hop.segments.push_back({.duration = left});
 }
 
-void PutBody(const Hop& hop, WireWriter& out) {
+void PutBody(const Hop& hop, WireWriter& ranges, WireWriter& out) {
   const int shift = ShiftOf(hop);
   STITCH_CHECK(hop.flags < kInferred);
+  out.Fixed(hop.link.connection);
+  out.Fixed(hop.link.position);
+  out.Fixed(hop.events.checksum);
+  for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(ranges);
+  out.String(ranges.view());
   out.Fixed<uint8_t>(hop.flags | (hop.evidence == Evidence::kInferred ? kInferred : 0) |
                      (shift > 0 ? kInTicks : 0));
-  out.Fixed(hop.clock_offset);
-  out.Fixed(hop.start);
+  out.Fixed<uint32_t>(hop.start);
   PutDuration(WrappingDifference(hop.end, hop.start), shift, out);
   out.Varint(hop.events.count);
   out.Varint(hop.request_size);
-  PutNames(hop, out);
+  EncodeEndpoint(hop.client, out);
+  out.Varint(hop.workers);
+  out.Varint(hop.actors.size());
   for (const Call& call : hop.calls) {
     out.Fixed(call.evidence);
     out.Signed(WrappingDifference(call.start, hop.start) >> shift);
@@ -161,12 +149,12 @@ void PutBody(const Hop& hop, WireWriter& out) {
   for (const Segment& segment : hop.segments) PutSegment(segment, hop, shift, out);
 }
 
+// The fields that follow the prefix.
 struct Opening {
-  [[gnu::always_inline]] explicit Opening(WireReader& in)
+  [[gnu::always_inline]] Opening(WireReader& place, WireReader& in)
       : bits(in.Fixed<uint8_t>()),
         shift(bits & kInTicks ? kTickBits : 0),
-        clock_offset(in.Fixed<Nanos>()),
-        start(in.Fixed<Nanos>()),
+        start(static_cast<Nanos>(uint64_t{place.Fixed<uint32_t>()} << 32 | in.Fixed<uint32_t>())),
         duration(GetDuration(in, shift)),
         events(in.Varint()) {}
 
@@ -174,74 +162,99 @@ struct Opening {
 
   uint8_t bits;
   int shift;
-  Nanos clock_offset;
   Nanos start;
   Nanos duration;
   uint64_t events;
 };
 
-}  // namespace
-
-void CallRange::Encode(WireWriter& out) const {
-  out.Fixed(link.connection);
-  out.Fixed(link.position);
-  out.Fixed<uint32_t>(std::min<uint32_t>(size, INT32_MAX) << 1 | (answered ? 1 : 0));
+[[gnu::always_inline]] void GetActorsAndLocks(WireReader& in, WireReader& references,
+                                              const Labels& labels, Hop& hop) {
+  const uint64_t workers = in.Varint();
+  hop.actors.clear();
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    hop.actors.push_back(ActorOf(labels[references.Varint()]));
+  }
+  hop.workers = std::min<uint64_t>(workers, hop.actors.size());
+  hop.locks.clear();
+  while (!references.done()) {
+    const Label& lock = labels[references.Varint()];
+    hop.locks.push_back({lock.number, lock.text});
+  }
 }
 
-void PackedHop::Encode(const Hop& hop, WireWriter& out) {
-  thread_local WireWriter body;
-  body.Clear();
-  PutBody(hop, body);
-  const size_t rest = hop.calls.size() * CallRange::kPackedBytes + body.size();
-  const bool is_long = hop.calls.size() > UINT8_MAX || kShortPrefix + rest > UINT16_MAX;
-  out.Fixed(hop.link.connection);
-  out.Fixed(hop.link.position);
-  out.Fixed(hop.events.checksum);
-  out.Fixed<uint8_t>(is_long ? 0 : hop.calls.size());
-  out.Fixed<uint16_t>(is_long ? 0 : kShortPrefix + rest);
-  if (is_long) {
-    out.Fixed<uint32_t>(hop.calls.size());
-    out.Fixed<uint32_t>(kLongPrefix + rest);
+[[gnu::always_inline]] void GetCalls(WireReader& in, WireReader ranges, int shift, Hop& hop) {
+  hop.calls.clear();
+  while (!ranges.done()) {
+    const CallRange range = CallRange::Decode(ranges);
+    Call& call = hop.calls.emplace_back();
+    call.link = range.link;
+    call.size = range.size;
+    call.answered = range.answered;
+    call.evidence = in.Fixed<uint8_t>() != 0 ? Evidence::kInferred : Evidence::kProven;
+    call.start = WrappingSum(hop.start, in.Signed() << shift);
+    call.end = WrappingSum(call.start, GetDuration(in, shift));
+    call.server = DecodeEndpoint(in);
   }
-  for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(out);
-  out.Raw(body.view());
+}
+
+}  // namespace
+
+void PackedHop::Encode(const Hop& hop, LabelWriter& labels, WireWriter& out) {
+  thread_local struct {
+    WireWriter place, references, ranges, whole;
+  } room;
+  auto& [place, references, ranges, whole] = room;
+  for (WireWriter* part : {&place, &references, &ranges, &whole}) part->Clear();
+  PutReferences(hop, labels, place, references);
+  whole.String(references.view());
+  PutBody(hop, ranges, whole);
+  out.String(whole.view());
+}
+
+uint64_t PackedHop::Fingerprint() const {
+  WireReader in(bytes_);
+  uint64_t hash = 0;
+  for (WireReader references(in.String()); !references.done();) {
+    hash = hash * 31 + labels()[references.Varint()].hash;
+  }
+  return Mix(hash, HashBytes(in.rest()));
 }
 
 PackedHop::Outline PackedHop::outline() const {
-  WireReader in(body());
-  const Opening opening(in);
-  return {{opening.events, checksum()},
-          WrappingSum(opening.start, opening.clock_offset),
+  WireReader in(bytes_);
+  const Label& label = labels()[WireReader(in.String()).Varint()];
+  const Prefix prefix = ReadPrefix(in);
+  WireReader place(label.text);
+  const Opening opening(place, in);
+  return {prefix,
+          {opening.events, prefix.checksum},
+          WrappingSum(opening.start, static_cast<Nanos>(label.number)),
           opening.duration,
           opening.flags()};
 }
 
 void PackedHop::Decode(Hop& hop) const {
-  WireReader in(body());
-  const Opening opening(in);
-  hop.link = link();
+  WireReader in(bytes_);
+  WireReader references(in.String());
+  const Label& label = labels()[references.Varint()];
+  const Prefix prefix = ReadPrefix(in);
+  WireReader place(label.text);
+  const Opening opening(place, in);
+  hop.link = prefix.link;
   hop.evidence = opening.bits & kInferred ? Evidence::kInferred : Evidence::kProven;
-  hop.clock_offset = opening.clock_offset;
+  hop.clock_offset = static_cast<Nanos>(label.number);
   hop.start = opening.start;
   hop.end = WrappingSum(hop.start, opening.duration);
-  hop.events = {opening.events, checksum()};
+  hop.events = {opening.events, prefix.checksum};
   hop.flags = opening.flags();
+  hop.server = DecodeEndpoint(place);
+  hop.host = place.String();
+  hop.tier = place.rest();
   hop.request_size = in.Varint();
-  GetNames(in, hop);
-  hop.calls.resize(calls());
-  for (uint32_t index = 0; Call & decoded : hop.calls) {
-    const CallRange range = call(index++);
-    decoded.link = range.link;
-    decoded.size = range.size;
-    decoded.answered = range.answered;
-    decoded.evidence = in.Fixed<uint8_t>() != 0 ? Evidence::kInferred : Evidence::kProven;
-    decoded.start = WrappingSum(hop.start, in.Signed() << opening.shift);
-    decoded.end = WrappingSum(decoded.start, GetDuration(in, opening.shift));
-    decoded.server = DecodeEndpoint(in);
-  }
+  hop.client = DecodeEndpoint(in);
+  GetActorsAndLocks(in, references, labels(), hop);
+  GetCalls(in, WireReader(prefix.calls), opening.shift, hop);
   GetSegments(in, opening.shift, opening.duration, hop);
 }
-
-void PackedHop::Damaged() { throw Error("a hop is shorter than its list of calls"); }
 
 }  // namespace stitch

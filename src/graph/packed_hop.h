@@ -1,13 +1,14 @@
 // A hop as it is stored and sent: docs/formats/hops.md. All that routing and matching need stands
-// in a fixed prefix, so a hop is decoded only where its request is put together.
+// near its start, so a hop is decoded only where its request is put together.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
-#include <cstring>
 #include <string_view>
 
 #include "base/wire.h"
 #include "graph/hop.h"
+#include "graph/labels.h"
 
 namespace stitch {
 
@@ -17,49 +18,55 @@ struct CallRange {
   uint32_t size = 0;
   bool answered = true;
 
-  static constexpr size_t kPackedBytes = 16;
-  void Encode(WireWriter& out) const;
-  static CallRange Decode(WireReader& in) {
-    const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
-    const auto size = in.Fixed<uint32_t>();
-    return {link, size >> 1, (size & 1) != 0};
+  void Encode(WireWriter& out) const {
+    out.Fixed(link.connection);
+    out.Fixed(link.position);
+    out.Varint(std::min<uint32_t>(size, INT32_MAX) << 1 | (answered ? 1 : 0));
   }
-  static CallRange Decode(std::string_view packed) {
-    WireReader in(packed);
-    return Decode(in);
+  [[gnu::always_inline]] static CallRange Decode(WireReader& in) {
+    const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    const auto size = static_cast<uint32_t>(in.Varint());
+    return {link, size >> 1, (size & 1) != 0};
   }
 };
 
-// A view of one packed hop.
+// A view of one packed hop and its labels. Whatever reads it throws Error if it is damaged.
 class PackedHop {
  public:
   PackedHop() = default;
 
-  static void Encode(const Hop& hop, WireWriter& out);
-  // Takes the next hop, checking its prefix alone. Throws Error.
-  static PackedHop Read(WireReader& in) {
-    // No hop is shorter than the long prefix.
-    const PackedHop hop(in.Raw(kLongPrefix));
-    if (hop.size() < std::max(hop.body_offset(), kLongPrefix)) Damaged();
-    in.Raw(hop.size() - kLongPrefix);
-    return hop;
-  }
+  static void Encode(const Hop& hop, LabelWriter& labels, WireWriter& out);
+  static PackedHop Read(WireReader& in, const Labels& labels) { return {in.String(), labels}; }
 
-  std::string_view bytes() const { return {data_, size()}; }
+  std::string_view bytes() const { return bytes_; }
+  const Labels& labels() const { return *labels_; }
+  // The indexes of its labels, as varints. They differ with the other hops of its host window.
+  std::string_view references() const { return WireReader(bytes_).String(); }
+  // All the rest, which depends on this hop alone.
+  std::string_view body() const {
+    WireReader in(bytes_);
+    in.String();
+    return in.rest();
+  }
+  // Equal for equal hops, in whichever bundles.
+  uint64_t Fingerprint() const;
+
   // Most hops are within this many bytes.
   void Prefetch() const {
-    for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(data_ + offset);
-  }
-  Link link() const { return {Field<uint64_t>(0), Field<uint32_t>(8)}; }
-  uint64_t checksum() const { return Field<uint64_t>(12); }
-  uint32_t calls() const { return is_long() ? Field<uint32_t>(kShortPrefix) : Field<uint8_t>(20); }
-  CallRange call(uint32_t index) const {
-    return CallRange::Decode(
-        {data_ + prefix() + index * CallRange::kPackedBytes, CallRange::kPackedBytes});
+    for (int offset = 0; offset < 192; offset += 64) __builtin_prefetch(bytes_.data() + offset);
   }
 
-  // These read the first fields of the body. They throw Error, as does Decode.
-  struct Outline {
+  struct Prefix {
+    Link link;
+    uint64_t checksum = 0;
+    std::string_view calls;  // For CallRange::Decode.
+  };
+  Prefix prefix() const {
+    WireReader in(body());
+    return ReadPrefix(in);
+  }
+
+  struct Outline : Prefix {
     Tally events;
     Nanos cluster_start = 0;
     Nanos duration = 0;
@@ -67,32 +74,18 @@ class PackedHop {
   };
   Outline outline() const;
 
-  // Reuses the memory of `hop`, whose names then point into these bytes. Its indexes are in range,
+  // Reuses the memory of `hop`, whose names then point into the bundle. Its indexes are in range,
   // it has a segment, and its segments add up: any excess is cut, and any lack is kUnknown.
   void Decode(Hop& hop) const;
 
  private:
-  static constexpr size_t kShortPrefix = 23;
-  // For a hop whose size or count of calls the short one cannot hold.
-  static constexpr size_t kLongPrefix = kShortPrefix + 8;
-
-  explicit PackedHop(std::string_view prefix) : data_(&prefix.front()) {}
-  [[noreturn]] static void Damaged();
-  bool is_long() const { return Field<uint16_t>(21) == 0; }
-  size_t prefix() const { return is_long() ? kLongPrefix : kShortPrefix; }
-  uint32_t size() const {
-    return is_long() ? Field<uint32_t>(kShortPrefix + 4) : Field<uint16_t>(21);
-  }
-  size_t body_offset() const { return prefix() + size_t{calls()} * CallRange::kPackedBytes; }
-  std::string_view body() const { return bytes().substr(body_offset()); }
-  template <typename T>
-  T Field(size_t offset) const {
-    T value;
-    std::memcpy(&value, data_ + offset, sizeof value);
-    return value;
+  PackedHop(std::string_view bytes, const Labels& labels) : bytes_(bytes), labels_(&labels) {}
+  [[gnu::always_inline]] static Prefix ReadPrefix(WireReader& in) {
+    return {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.Fixed<uint64_t>(), in.String()};
   }
 
-  const char* data_ = nullptr;
+  std::string_view bytes_;
+  const Labels* labels_ = nullptr;
 };
 
 }  // namespace stitch

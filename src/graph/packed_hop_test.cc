@@ -49,12 +49,15 @@ auto Fields(const Segment& segment) {
                     segment.holder, segment.doing, segment.syscall);
 }
 
+// The names are views into `out`.
 Hop RoundTrip(const Hop& hop, WireWriter& out) {
-  PackedHop::Encode(hop, out);
-  WireReader in(out.view());
+  HostWindowWriter writer;
+  writer.AddHop(hop);
+  out.Raw(writer.Finish());
   Hop decoded;
-  PackedHop::Read(in).Decode(decoded);
-  EXPECT_TRUE(in.done());
+  HostWindow::Decode(out.view()).ForEachHop([&](PackedHop packed, bool) {
+    packed.Decode(decoded);
+  });
   return decoded;
 }
 
@@ -96,6 +99,34 @@ TEST(PackedHopTest, SegmentsAlwaysAddUp) {
   EXPECT_EQ(RoundTrip(hop, shorter).segments.back().duration, 25);
 }
 
+TEST(BundleTest, CopiesOnlyTheLabelsInUseAndKeepsTheFingerprint) {
+  const std::string unused(1000, 'x');
+  Hop other = FullHop(1);
+  other.actors[0].name = unused;
+  HostWindowWriter crowded;
+  crowded.AddHop(other);
+  crowded.AddHop(FullHop(1));
+  HostWindowWriter alone;
+  alone.AddHop(FullHop(1));
+  const std::string bytes[] = {crowded.Finish(), alone.Finish()};
+
+  BundleReader reader;
+  std::vector<PackedHop> hops;
+  const auto keep = [&](PackedHop hop, uint64_t) { hops.push_back(hop); };
+  for (const std::string& window : bytes) reader.Read(HostWindow::Decode(window).bundle, keep);
+  BundleWriter copy;
+  copy.Add(hops.at(1), 0);
+  EXPECT_LT(copy.Finish().size(), unused.size());
+  reader.Read(copy.Finish(), keep);
+
+  ASSERT_EQ(hops.size(), 4);
+  EXPECT_NE(hops[0].Fingerprint(), hops[1].Fingerprint());
+  EXPECT_EQ(hops[2].Fingerprint(), hops[1].Fingerprint());
+  Hop decoded;
+  hops[3].Decode(decoded);
+  EXPECT_EQ(Fields(decoded), Fields(FullHop(1)));
+}
+
 TEST(HostWindowTest, SurvivesACheckpoint) {
   HostWindowWriter writer;
   EXPECT_TRUE(writer.empty());
@@ -109,13 +140,15 @@ TEST(HostWindowTest, SurvivesACheckpoint) {
   WireReader in(checkpoint.view());
   restored.Load(in);
 
+  for (HostWindowWriter* one : {&writer, &restored}) one->AddHop(FullHop(2));
   const std::string bytes = restored.Finish();
   EXPECT_EQ(bytes, writer.Finish());
   EXPECT_TRUE(writer.empty());
   const HostWindow window = HostWindow::Decode(bytes);
   EXPECT_EQ(window.ledger.lost[1], 3);
   EXPECT_EQ(window.servers, std::vector{FullHop(1).server});
-  EXPECT_EQ(CallRange::Decode(window.open_calls).size, 7);
+  WireReader open_calls(window.open_calls);
+  EXPECT_EQ(CallRange::Decode(open_calls).size, 7);
 }
 
 TEST(HostWindowTest, RefusesAnotherVersionAndAnyCut) {

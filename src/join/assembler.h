@@ -1,13 +1,16 @@
 #pragma once
 
+#include <span>
+
 #include "join/piece_builder.h"
-#include "join/puller.h"
+#include "join/run.h"
 #include "join/traced_servers.h"
 
 namespace stitch::join {
 
-// Puts each of the puller's requests together, blames it and adds it to its window's piece. The
-// result does not depend on the order in which roots were found or callees arrived.
-void AssembleRequests(const Puller& puller, const TracedServers& servers, PieceBuilders& pieces);
+// Puts together the requests whose hops are in `parcels`, blames them and adds them to the piece of
+// `window`. Its head does not depend on the order in which roots were found or callees arrived.
+void AssembleRequests(std::span<const Bytes> parcels, Window window, const Run& run,
+                      const TracedServers& servers, PieceBuilder& piece);
 
 }  // namespace stitch::join

@@ -10,7 +10,7 @@ const CoverIndex& Callers::Add(Window window, const std::vector<Cover>& covers) 
   return recent_.insert(place, {window, CoverIndex(covers)})->index;
 }
 
-void Callers::Retire(Window through, std::span<const PackedHop> open_hops) {
+void Callers::Retire(Window through, std::span<const HeldHop> open_hops) {
   if (through <= through_) return;
   through_ = through;
   const auto in_time = [&](const Cover& cover) { return cover.window + kHorizonWindows > through; };
@@ -21,8 +21,8 @@ void Callers::Retire(Window through, std::span<const PackedHop> open_hops) {
   for (; !recent_.empty() && recent_.front().window + life_ <= through; recent_.pop_front()) {
     const CoverIndex& index = recent_.front().index;
     absl::flat_hash_set<const Cover*> awaited;
-    for (const PackedHop hop : open_hops) {
-      if (const Cover* cover = index.Find(hop.link())) awaited.insert(cover);
+    for (const HeldHop& hop : open_hops) {
+      if (const Cover* cover = index.Find(hop.key.link)) awaited.insert(cover);
     }
     for (const Cover& cover : index.covers()) {
       if ((cover.lingers || awaited.contains(&cover)) && in_time(cover)) lingering.push_back(cover);

@@ -24,7 +24,7 @@ class Callers {
   // Windows come in order. The result is valid until the next call that is not const.
   const CoverIndex& Add(Window window, const std::vector<Cover>& covers);
   // Every hop up to window `through` has been matched, and these are open at its end.
-  void Retire(Window through, std::span<const PackedHop> open_hops);
+  void Retire(Window through, std::span<const HeldHop> open_hops);
 
   // The fate of a hop that begins at `link`. The newest call that covers it wins.
   Fate Match(Link link) const;

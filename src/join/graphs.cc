@@ -1,101 +1,129 @@
 #include "join/graphs.h"
 
-#include "base/hash.h"
+#include <algorithm>
+
 #include "base/lz4_block.h"
 #include "base/version.h"
-#include "graph/fields.h"
 #include "join/blame.h"
+#include "join/concatenation.h"
 #include "join/piece.h"
 
 namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 1;
-constexpr size_t kBlockBytes = 64 << 10;
+constexpr uint8_t kVersion = 2;
+constexpr std::string_view kWhat = "a block of stored requests";
 
-class GraphsReader {
- public:
-  explicit GraphsReader(std::string_view graphs) : in_(graphs) {
-    if (graphs.empty()) return;
-    ExpectVersion(in_, kVersion, "a block of stored requests");
-    window_ = in_.Signed();
+void PutHead(Window window, std::span<const uint32_t> others, std::span<const Unserved> unserved,
+             WireWriter& out) {
+  out.Fixed(kVersion);
+  out.Signed(window);
+  out.Varint(others.size());
+  for (const uint32_t request : others) out.Varint(request);
+  out.Varint(unserved.size());
+  for (const auto& [request, call] : unserved) {
+    for (const uint32_t field : {request, call.node, call.call}) out.Varint(field);
+  }
+}
+
+std::span<const Unserved> Of(uint32_t request, std::span<const Unserved> unserved) {
+  return std::ranges::equal_range(unserved, request, {}, &Unserved::request);
+}
+
+struct Stored {
+  explicit Stored(std::string_view graphs) : in(graphs) {
+    ExpectVersion(in, kVersion, kWhat);
+    window = in.Signed();
+    const auto number = [&] { return static_cast<uint32_t>(in.Varint()); };
+    others.resize(in.Count());
+    std::ranges::generate(others, number);
+    unserved.resize(in.Count());
+    for (Unserved& one : unserved) one = {number(), {number(), number()}};
   }
 
-  Window window() const { return window_; }
-
-  // The next tree, in a block that reaches `hash`. It is valid until the next call.
-  const Tree* Next(uint64_t hash) {
-    while (trees_.done()) {
-      if (in_.done()) return nullptr;
-      const auto last_hash = in_.Fixed<uint64_t>();
-      const size_t size = in_.Varint();
-      const std::string_view compressed = in_.String();
-      if (last_hash >= hash) Open(compressed, size);
+  // Once only. The forest is valid as long as this is.
+  Forest Open() {
+    std::string_view bundles;
+    if (const size_t size = in.Varint(); size > 0) {
+      DecompressLz4(in.rest(), size, kWhat, plain);
+      bundles = plain;
+    } else {
+      bundles = in.rest();
     }
-    tree_.Decode(trees_);
-    return &tree_;
+    return Forest({&bundles, 1});
   }
+  bool Has(uint32_t request) const { return !std::ranges::binary_search(others, request); }
 
- private:
-  void Open(std::string_view compressed, size_t size) {
-    DecompressLz4(compressed, size, "a block of stored requests", block_);
-    trees_ = WireReader(block_);
-  }
-
-  WireReader in_;
-  Window window_ = 0;
-  std::string block_;
-  WireReader trees_{{}};
-  Tree tree_;
+  WireReader in;
+  Window window = 0;
+  std::vector<uint32_t> others;
+  std::vector<Unserved> unserved;
+  std::string plain;
 };
 
 }  // namespace
 
-uint64_t GraphsWriter::Add(const Tree& tree) {
-  if (block_.size() >= kBlockBytes) Flush();
-  const size_t begin = block_.size();
-  tree.Encode(block_);
-  last_hash_ = tree.hash;
-  return HashBytes(block_.view().substr(begin), window_);
+Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
+                  std::span<const std::string_view> bundles, std::span<const Unserved> unserved) {
+  Concatenation graphs;
+  PutHead(window, others, unserved, graphs.fields());
+  graphs.fields().Varint(0);
+  for (const std::string_view some : bundles) graphs.Raw(some);
+  return graphs.Finish();
 }
 
-std::string GraphsWriter::Finish() {
-  if (block_.size() > 0) Flush();
-  return out_.Take();
-}
-
-void GraphsWriter::Flush() {
-  if (out_.size() == 0) {
-    out_.Fixed(kVersion);
-    out_.Signed(window_);
+Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
+                std::span<const Unserved> unserved) {
+  std::vector<Unserved> renumbered;
+  for (uint32_t number = 0; number < requests.size(); ++number) {
+    for (const Unserved& one : Of(requests[number], unserved)) {
+      renumbered.push_back({number, one.call});
+    }
   }
-  out_.Fixed(last_hash_);
-  out_.Varint(block_.size());
-  out_.String(CompressLz4(block_.view(), compressed_));
-  block_.Clear();
+  BundleWriter writer;
+  forest.Copy(requests, writer);
+  const std::string_view bundles = writer.Finish();
+  std::string room;
+  Concatenation graphs;
+  PutHead(window, {}, renumbered, graphs.fields());
+  graphs.fields().Varint(bundles.size());
+  graphs.Raw(CompressLz4(bundles, room));
+  return graphs.Finish();
 }
 
 }  // namespace join
 
 void ForEachRequest(std::string_view graphs, const std::function<void(const Request&)>& visit) {
-  join::GraphsReader reader(graphs);
+  if (graphs.empty()) return;
+  join::Stored stored(graphs);
+  join::Forest forest = stored.Open();
   join::Blamer blamer;
-  while (const join::Tree* tree = reader.Next(0)) {
-    blamer.DecodeHops(*tree);
-    visit(blamer.Blame(*tree, reader.window()));
+  for (uint32_t request = 0; request < forest.size(); ++request) {
+    if (!stored.Has(request)) continue;
+    join::Tree& tree = forest.Link(request);
+    const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
+    for (const auto& [index, call] : join::Of(request, stored.unserved)) {
+      if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
+        throw Error("{} is damaged", join::kWhat);
+      }
+      tree.lost.push_back(call);
+    }
+    visit(blamer.Blame(tree, stored.window));
   }
 }
 
 std::optional<std::string> FindRequest(std::string_view graphs, RequestId id) {
-  join::GraphsReader reader(graphs);
-  if (reader.window() != id.window) return std::nullopt;
-  const join::Tree* tree = reader.Next(id.hash);
-  while (tree != nullptr && tree->hash < id.hash) tree = reader.Next(id.hash);
-  if (tree == nullptr || tree->hash != id.hash) return std::nullopt;
-  join::GraphsWriter writer(id.window);
-  writer.Add(*tree);
-  return writer.Finish();
+  if (graphs.empty()) return std::nullopt;
+  join::Stored stored(graphs);
+  if (stored.window != id.window) return std::nullopt;
+  const join::Forest forest = stored.Open();
+  for (uint32_t request = 0; request < forest.size(); ++request) {
+    if (join::Forest::HashOf(forest.root(request).prefix()) == id.hash && stored.Has(request)) {
+      return std::string(join::StoreOnly({&request, 1}, id.window, forest, stored.unserved).view());
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace stitch

@@ -1,30 +1,30 @@
-// Stored requests, in compressed blocks that are indexed by id: docs/formats/graphs.md.
+// Stored requests: docs/formats/graphs.md.
 #pragma once
 
-#include <string>
+#include <span>
+#include <string_view>
+#include <vector>
 
-#include "base/wire.h"
-#include "join/tree.h"
+#include "base/bytes.h"
+#include "graph/window.h"
+#include "join/forest.h"
 
 namespace stitch::join {
 
-class GraphsWriter {
- public:
-  explicit GraphsWriter(Window window) : window_(window) {}
-
-  // Trees come in the order of their hashes. Returns a hash of all that is stored for this one.
-  uint64_t Add(const Tree& tree);
-  // Empty if nothing was added.
-  std::string Finish();
-
- private:
-  void Flush();
-
-  Window window_;
-  uint64_t last_hash_ = 0;
-  WireWriter block_;
-  std::string compressed_;
-  WireWriter out_;
+// A call to a traced server that no callee served. It is all of a tree that its hops do not say.
+struct Unserved {
+  uint32_t request = 0;
+  Tree::CallRef call;
 };
+
+// Lists are in the order of their requests.
+
+// All the requests of `bundles` but `others`. The bytes are kept as they came.
+Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
+                  std::span<const std::string_view> bundles, std::span<const Unserved> unserved);
+
+// These requests alone. They have few labels in common, so they are compressed.
+Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
+                std::span<const Unserved> unserved);
 
 }  // namespace stitch::join

@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
-#include "graph/packed_hop.h"
 #include "graph/window.h"
 #include "join/keys.h"
+#include "join/share.h"
 
 namespace stitch::join {
 
@@ -23,10 +23,18 @@ struct Fate {
   bool undecided() const { return state == kPending || state == kOrphan; }
 };
 
-struct HeldHop {
-  PackedHop hop;
+struct Lot {
+  Origin origin;
   Window window = 0;
+};
+
+// A hop at the partition of its connection.
+struct HeldHop {
+  HopKey key;
+  const Lot* lot = nullptr;
   Fate fate;
+
+  Window window() const { return lot->window; }
 };
 
 }  // namespace stitch::join

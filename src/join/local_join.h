@@ -27,13 +27,14 @@ class LocalJoin {
   std::vector<Bytes> Residues() const;
   bool idle() const;
 
-  // Rounds in which a message was sent, and the bytes of shares and messages.
+  // Calls of Begin and Step on each partition, and the bytes that went from one to another.
   uint64_t rounds() const { return rounds_; }
   uint64_t bytes() const { return bytes_; }
 
  private:
   std::deque<Partition> partitions_;
   ForEach for_each_;
+  uint64_t lots_ = 0;
   uint64_t rounds_ = 0;
   uint64_t bytes_ = 0;
 };

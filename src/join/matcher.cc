@@ -6,23 +6,11 @@
 namespace stitch::join {
 namespace {
 
-// With no lookahead, clocks may differ by this much before a hop near a window's end is decided
-// without its peer.
-constexpr Nanos kProvisionalSkew = 20 * kMillisecond;
+// A key takes at least this many bytes of a share.
+constexpr size_t kLeastKeyBytes = 14;
 
-// A residue's hops are from any settled window.
-constexpr Window kResidueWindow = INT64_MIN;
-
-auto LinkOrder(PackedHop hop) {
-  return std::tuple(hop.link().connection, hop.link().position, hop.bytes());
-}
-
-// A waiting hop keeps its callees waiting too. They are in other partitions, so each is taken to be
-// as large as it.
-size_t Weight(PackedHop hop) { return hop.bytes().size() * (1 + size_t{hop.calls()}); }
-
-bool EndsNearEdge(const PackedHop::Outline& hop, Window window) {
-  return hop.cluster_start > StartOf(window + 1) - kProvisionalSkew - hop.duration;
+auto LinkOrder(const HeldHop& held) {
+  return std::pair(held.key.link.connection, held.key.link.position);
 }
 
 template <typename T>
@@ -30,32 +18,24 @@ void Append(std::vector<T>& to, const std::vector<T>& from) {
   to.insert(to.end(), from.begin(), from.end());
 }
 
-Residue Sum(const std::vector<Bytes>& shares) {
-  Residue sum;
-  for (const Bytes& share : shares) {
-    const Residue part = Residue::Decode(share.view());
-    Append(sum.hops, part.hops);
-    Append(sum.marks, part.marks);
-    Append(sum.recent_covers, part.recent_covers);
-    Append(sum.lingering_covers, part.lingering_covers);
-    Append(sum.spent, part.spent);
-    Append(sum.servers, part.servers);
-  }
-  return sum;
-}
-
 }  // namespace
 
-void Matcher::AddRecords(Window window, Bytes share) {
-  if (!share.empty()) unread_[window].push_back(std::move(share));
-}
+void Matcher::AddRecords(Window window, Bytes share) { unread_[window].push_back(std::move(share)); }
 
-void Matcher::AddResidue(Bytes share) {
-  if (!share.empty()) residues_.push_back(std::move(share));
+void Matcher::AddWaiting(Window window, Bytes share) { waiting_[window].push_back(std::move(share)); }
+
+void Matcher::AddResidue(const Residue& residue) {
+  for (const Mark& mark : residue.marks) {
+    marks_[{mark.link.connection, mark.link.position, mark.window}] = mark.fate;
+  }
+  for (const SeenServer& server : residue.servers) servers_.Add(server);
+  Append(residue_.recent_covers, residue.recent_covers);
+  Append(residue_.lingering_covers, residue.lingering_covers);
+  Append(residue_.spent, residue.spent);
 }
 
 std::vector<Root> Matcher::FindRoots(const Run& run) {
-  if (!residues_.empty()) LoadResidues();
+  if (frontier_ == INT64_MIN) LoadResidues();
   for (Shelf& shelf : shelves_) {
     shelves_by_window_.emplace(shelf.window, &shelf);
     for (HeldHop& held : shelf.hops) {
@@ -76,51 +56,74 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     Shed(window, roots);
   }
   callers_.Retire(run.last() + run.lookahead, {});
-  marks_.clear();
+  for (const HeldHop* held : std::exchange(settled_before_, {})) {
+    roots.push_back({held, run.windows.begin, kDrop});
+  }
+  marks_ = {};
   undecided_.clear();
   return roots;
 }
 
 void Matcher::LoadResidues() {
-  Residue residue = Sum(residues_);
-  callers_.Load(residue);
-  for (const SeenServer& server : residue.servers) servers_.Add(server);
-  for (const Mark& mark : residue.marks) {
-    marks_[{mark.link.connection, mark.link.position, mark.window}] = mark.fate;
+  callers_.Load(std::exchange(residue_, {}));
+  for (auto& [window, buffers] : std::exchange(waiting_, {})) {
+    std::vector<Share> shares;
+    for (HeldHop& held : Shelve(window, std::move(buffers), shares).hops) {
+      if (const Fate* fate = MarkOf(held)) held.fate = *fate;
+    }
   }
-  shelves_.push_back({kResidueWindow, std::exchange(residues_, {}), std::move(residue.hops)});
 }
 
-void Matcher::Read(Window window, std::vector<Bytes> shares) {
-  Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(shares)});
+const Fate* Matcher::MarkOf(const HeldHop& held) const {
+  if (marks_.empty()) return nullptr;
+  const auto mark = marks_.find({held.key.link.connection, held.key.link.position, held.window()});
+  return mark == marks_.end() ? nullptr : &mark->second;
+}
+
+// Decodes `buffers` into `shares`, and their keys onto a new shelf.
+Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers,
+                                std::vector<Share>& shares) {
+  Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(buffers)});
+  size_t bytes = 0;
+  for (const Bytes& buffer : shelf.buffers) {
+    bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
+    shelf.lots.push_back({shares.back().origin, window});
+  }
+  shelf.hops.reserve(bytes / kLeastKeyBytes);
+  for (size_t i = 0; i < shares.size(); ++i) {
+    HopKey key;
+    for (WireReader in(shares[i].keys); !in.done();) {
+      key.ReadNext(in);
+      (key.open() ? shelf.open_hops : shelf.hops).push_back({key, &shelf.lots[i]});
+    }
+  }
+  std::ranges::sort(shelf.open_hops, {}, LinkOrder);
+  return shelf;
+}
+
+void Matcher::Read(Window window, std::vector<Bytes> buffers) {
+  std::vector<Share> shares;
+  Shelf& shelf = Shelve(window, std::move(buffers), shares);
   shelves_by_window_.emplace(window, &shelf);
   std::vector<Cover> covers;
+  covers.reserve(shelf.hops.size());
   std::vector<Probe> probes;
-  for (const Bytes& bytes : shelf.buffers) {
-    const Share share = Share::Decode(bytes.view());
-    shelf.ledger += share.ledger;
+  for (const Share& share : shares) {
     shelf.open_calls.push_back(share.open_calls);
     for (const uint64_t server : share.servers) servers_.Add({server, window});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     for (WireReader in(share.calls); !in.done();) {
-      const TaggedCall call = TaggedCall::Decode(in);
-      AddCovers(call.range, IdOf(call, window), window, covers);
-    }
-    for (WireReader in(share.open_hops); !in.done();) {
-      shelf.open_hops.push_back(PackedHop::Read(in));
-    }
-    for (WireReader in(share.hops); !in.done();) {
-      shelf.hops.push_back({PackedHop::Read(in), window});
+      const CallRange call = CallRange::Decode(in);
+      AddCovers(call, IdOf(call, window), window, covers);
     }
   }
-  std::ranges::sort(shelf.open_hops, {}, LinkOrder);
   FindAliases(shelf, probes);
 
   callers_.Retire(window - 1, {});
   const CoverIndex& calls = callers_.Add(window, covers);
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->fate.state != Fate::kPending) return false;
-    if (const Cover* cover = calls.Find(held->hop.link())) held->fate = callers_.FateUnder(*cover);
+    if (const Cover* cover = calls.Find(held->key.link)) held->fate = callers_.FateUnder(*cover);
     return held->fate.state == Fate::kChild;
   });
   MatchNewHops(shelf);
@@ -136,7 +139,7 @@ void Matcher::FindAliases(const Shelf& shelf, const std::vector<Probe>& probes) 
     }
   }
   for (auto held = shelf.hops.begin(); held != shelf.hops.end() && !unknown.empty(); ++held) {
-    const auto served = unknown.extract(held->hop.link().connection);
+    const auto served = unknown.extract(held->key.link.connection);
     if (served.empty()) continue;
     for (const uint64_t server : served.mapped()) {
       if (servers_.Add({server, shelf.window})) aliases_.push_back({server, shelf.window});
@@ -146,10 +149,9 @@ void Matcher::FindAliases(const Shelf& shelf, const std::vector<Probe>& probes) 
 
 void Matcher::MatchNewHops(Shelf& shelf) {
   for (HeldHop& held : shelf.hops) {
-    const Link link = held.hop.link();
-    const auto mark =
-        marks_.empty() ? marks_.end() : marks_.find({link.connection, link.position, held.window});
-    held.fate = mark != marks_.end() ? mark->second : callers_.Match(link);
+    const Fate* marked = MarkOf(held);
+    held.fate = marked != nullptr ? *marked : callers_.Match(held.key.link);
+    if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
     if (held.fate.undecided()) undecided_.push_back(&held);
   }
 }
@@ -158,18 +160,17 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   const bool flush = run.Flushes(window);
   const CoverIndex open_calls = OpenCalls(run.Visible(window));
   std::erase_if(undecided_, [&](HeldHop* held) {
-    if (held->window > window && !flush) return false;
-    std::optional<Unmatched> unmatched = Unmatched::kUnclaimed;
+    if (held->window() > window && !flush) return false;
+    Purpose purpose = BookAs(Unmatched::kUnclaimed);
     if (held->fate.state == Fate::kPending) {
-      // One that waits until the horizon is booked by Close.
-      if (open_calls.Find(held->hop.link())) return held->window + kHorizonWindows <= window;
-      const PackedHop::Outline outline = held->hop.outline();
-      const bool edge = held->window == window && EndsNearEdge(outline, window);
+      // One that waits until the horizon is booked by its home.
+      if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
+      const bool edge = held->window() == window && held->key.near_edge();
       if (edge && run.lookahead == 0 && !flush) return false;
-      unmatched = outline.flags & kHopSetUp ? std::optional(Unmatched::kSetUp) : std::nullopt;
+      purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;
-    roots.push_back({held->hop, held->window, window, unmatched});
+    roots.push_back({held, window, purpose});
     return true;
   });
 }
@@ -179,26 +180,27 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
 void Matcher::Shed(Window window, std::vector<Root>& roots) {
   std::array<size_t, kShards> weights{};
   const auto weight = [&](const HeldHop* held) -> size_t& {
-    return weights[ShardOf(held->hop.link().connection)];
+    return weights[ShardOf(held->key.link.connection)];
   };
-  const auto waits = [&](const HeldHop* held) { return held->window <= window; };
+  const auto waits = [&](const HeldHop* held) { return held->window() <= window; };
   bool full = false;
   for (const HeldHop* held : undecided_) {
-    if (waits(held)) full |= (weight(held) += Weight(held->hop)) > waiting_bytes_;
+    if (waits(held)) full |= (weight(held) += held->key.weight()) > waiting_bytes_;
   }
   if (!full) return;
   std::vector<HeldHop*> crowded;
   std::ranges::copy_if(undecided_, std::back_inserter(crowded), [&](const HeldHop* held) {
     return waits(held) && weight(held) > waiting_bytes_;
   });
-  std::ranges::sort(crowded, std::greater(), [](const HeldHop* held) {
-    return std::pair(held->window, LinkOrder(held->hop));
-  });
-  for (HeldHop* held : crowded) {
-    if (weight(held) <= waiting_bytes_) continue;
-    weight(held) -= Weight(held->hop);
+  const auto age = [](const HeldHop* held) { return std::pair(held->window(), LinkOrder(*held)); };
+  std::ranges::sort(crowded, std::greater(), age);
+  for (const HeldHop* last = nullptr; HeldHop * held : crowded) {
+    // Hops that the order does not tell apart go together.
+    if (weight(held) <= waiting_bytes_ && (last == nullptr || age(last) != age(held))) continue;
+    last = held;
+    weight(held) -= held->key.weight();
     held->fate.state = Fate::kSettled;
-    roots.push_back({held->hop, held->window, window, Unmatched::kOverLimit});
+    roots.push_back({held, window, BookAs(Unmatched::kOverLimit)});
   }
   std::erase_if(undecided_, [](const HeldHop* held) { return !held->fate.undecided(); });
 }
@@ -222,44 +224,42 @@ const Matcher::Shelf* Matcher::ShelfOf(Window window) const {
 
 Buckets<Matcher::Child> Matcher::Children() {
   std::vector<Child> children;
+  size_t hops = 0;
+  for (const Shelf& shelf : shelves_) hops += shelf.hops.size();
+  children.reserve(hops);
   for (Shelf& shelf : shelves_) {
     for (HeldHop& held : shelf.hops) {
-      if (held.fate.state == Fate::kChild) children.push_back({held.fate.parent, &held, held.hop});
+      if (held.fate.state == Fate::kChild) children.push_back({held.fate.parent, &held});
     }
   }
   return {children, children.size(), [](const Child& child) { return child.parent; }};
 }
 
-std::optional<PackedHop> Matcher::FindOpenHop(const CallRange& call, Window window) const {
+const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const {
   const Shelf* shelf = ShelfOf(window);
-  if (shelf == nullptr) return std::nullopt;
+  if (shelf == nullptr) return nullptr;
+  const std::vector<HeldHop>& open = shelf->open_hops;
   // The second try is for a call whose positions wrap.
   for (const uint32_t from : {call.link.position, uint32_t{0}}) {
-    const auto found = std::ranges::lower_bound(
-        shelf->open_hops, std::tuple(call.link.connection, from, std::string_view()), {},
-        LinkOrder);
-    if (found != shelf->open_hops.end() && found->link().connection == call.link.connection &&
-        found->link().position - call.link.position < call.size) {
-      return *found;
+    const auto found =
+        std::ranges::lower_bound(open, std::pair(call.link.connection, from), {}, LinkOrder);
+    if (found != open.end() && found->key.link.connection == call.link.connection &&
+        found->key.link.position - call.link.position < call.size) {
+      const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);
+      return alone ? &*found : nullptr;
     }
   }
-  return std::nullopt;
+  return nullptr;
 }
 
-void Matcher::Close(const Run& run, PieceBuilders& pieces) {
+void Matcher::Close(const Run& run) {
   for (Shelf& shelf : shelves_) {
     if (!run.Reaches(shelf.window)) continue;
-    if (shelf.ledger != Ledger()) {
-      pieces[run.Booking(shelf.window)].ledger() += std::exchange(shelf.ledger, {});
-    }
-    for (const PackedHop hop : shelf.open_hops) pieces[run.Booking(shelf.window)].AddOpenHop(hop);
-    std::erase_if(shelf.hops, [&](const HeldHop& held) {
-      if (held.fate.state == Fate::kSettled) return true;
-      const Window expiry = held.window + kHorizonWindows;
-      if (run.Reaches(expiry)) pieces[run.Booking(expiry)].Book(held.hop, Unmatched::kOverLimit);
-      return run.Reaches(expiry);
+    const bool expired = run.Reaches(shelf.window + kHorizonWindows);
+    const size_t gone = std::erase_if(shelf.hops, [&](const HeldHop& held) {
+      return expired || held.fate.state == Fate::kSettled;
     });
-    Compact(shelf);
+    if (gone > 0 || shelf.window >= frontier_) Compact(shelf);
   }
   std::erase_if(shelves_, [&](const Shelf& shelf) {
     return run.Reaches(shelf.window) && shelf.hops.empty();
@@ -271,35 +271,26 @@ void Matcher::Close(const Run& run, PieceBuilders& pieces) {
 
 // A few waiting hops must not keep all the bytes of their window alive.
 void Matcher::Compact(Shelf& shelf) {
-  shelf.open_hops = {};
+  shelf.open_hops = std::vector<HeldHop>();
   shelf.open_calls.clear();
-  size_t live = 0;
-  size_t held = 0;
-  for (const HeldHop& hop : shelf.hops) live += hop.hop.bytes().size();
-  for (const Bytes& buffer : shelf.buffers) held += buffer.size();
-  if (2 * live >= held) return;
-  std::string copy;
-  copy.reserve(live);
-  for (const HeldHop& hop : shelf.hops) copy += hop.hop.bytes();
-  shelf.buffers = {Bytes(std::move(copy))};
+  std::string calls;
+  for (const HeldHop& held : shelf.hops) calls += held.key.calls;
+  shelf.buffers = {Bytes(std::move(calls))};
   WireReader in(shelf.buffers.front().view());
-  for (HeldHop& hop : shelf.hops) hop.hop = PackedHop::Read(in);
+  for (HeldHop& held : shelf.hops) held.key.calls = in.Raw(held.key.calls.size());
   shelf.hops.shrink_to_fit();
 }
 
 Residue Matcher::Save() const {
-  if (!residues_.empty()) return Sum(residues_);
   Residue residue;
   for (const Shelf& shelf : shelves_) {
     for (const HeldHop& held : shelf.hops) {
       const Fate& fate = held.fate;
       // Reading a later window again repeats whatever its own and later calls decided.
-      const bool repeats = fate.state == Fate::kPending ||
-                           (fate.state == Fate::kChild && fate.parent_window >= frontier_);
-      if (held.window < frontier_) {
-        residue.hops.push_back(held);
-      } else if (!repeats) {
-        residue.marks.push_back({held.hop.link(), held.window, fate});
+      const bool repeats = shelf.window >= frontier_ && fate.state == Fate::kChild &&
+                           fate.parent_window >= frontier_;
+      if (fate.state != Fate::kPending && !repeats) {
+        residue.marks.push_back({held.key.link, shelf.window, fate});
       }
     }
   }
@@ -308,14 +299,14 @@ Residue Matcher::Save() const {
   return residue;
 }
 
-bool Matcher::idle() const { return unread_.empty() && residues_.empty() && shelves_.empty(); }
+bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && shelves_.empty(); }
 
 size_t Matcher::MemoryBytes() const {
   size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes();
   const auto add = [&](const std::vector<Bytes>& buffers) {
     for (const Bytes& buffer : buffers) bytes += buffer.size();
   };
-  add(residues_);
+  for (const auto& [window, shares] : waiting_) add(shares);
   for (const auto& [window, shares] : unread_) add(shares);
   for (const Shelf& shelf : shelves_) {
     add(shelf.buffers);

@@ -2,15 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
+#include <list>
 #include <map>
-#include <optional>
 #include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
 #include "join/callers.h"
-#include "join/piece_builder.h"
+#include "join/message.h"
 #include "join/run.h"
 #include "join/share.h"
 #include "join/traced_servers.h"
@@ -19,13 +18,12 @@ namespace stitch::join {
 
 // A hop whose tree is to be pulled in `window`: for a request, or else to be booked as unmatched.
 struct Root {
-  PackedHop hop;
-  Window hop_window = 0;
+  const HeldHop* held = nullptr;  // Valid until Matcher::Close.
   Window window = 0;
-  std::optional<Unmatched> unmatched;
+  Purpose purpose = kRoot;
 };
 
-// Holds one partition's hops, and gives each its parent or makes it a root.
+// Holds the keys of the hops on one partition's connections, and gives each its parent or makes it a root.
 //
 // It reads the records window by window, and needs no message. Pulls never change what it decides,
 // except that a late callee is an orphan, so a whole run can be matched before any pull.
@@ -35,7 +33,9 @@ class Matcher {
       : waiting_bytes_(waiting_bytes), callers_(std::max(lookahead, kSkewWindows)) {}
 
   void AddRecords(Window window, Bytes share);
-  void AddResidue(Bytes share);
+  // The keys of a residue's hops, and the rest of a residue.
+  void AddWaiting(Window window, Bytes share);
+  void AddResidue(const Residue& residue);
 
   // Reads every record that the run can see.
   std::vector<Root> FindRoots(const Run& run);
@@ -44,35 +44,36 @@ class Matcher {
   struct Child {
     CallId parent = 0;
     HeldHop* held = nullptr;
-    PackedHop hop;  // A copy, to be prefetched without `held`.
   };
   Buckets<Child> Children();
-  std::optional<PackedHop> FindOpenHop(const CallRange& call, Window window) const;
+  const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   TracedServers& servers() { return servers_; }
   // Other addresses of traced servers, which only this partition has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
-  // Books the run's ledgers, open hops and expired hops, and frees what is settled.
-  void Close(const Run& run, PieceBuilders& pieces);
+  // Frees what is settled or has expired.
+  void Close(const Run& run);
 
   Residue Save() const;
   bool idle() const;
   size_t MemoryBytes() const;
 
  private:
-  // The records of one window, or a residue.
+  // The records of one window.
   struct Shelf {
     Window window = 0;
     std::vector<Bytes> buffers;
+    std::vector<Lot> lots;  // One for each share.
     std::vector<HeldHop> hops;
-    std::vector<PackedHop> open_hops;  // By link.
+    std::vector<HeldHop> open_hops;  // By link.
     std::vector<std::string_view> open_calls;
-    Ledger ledger;
   };
 
   void LoadResidues();
-  void Read(Window window, std::vector<Bytes> shares);
+  Shelf& Shelve(Window window, std::vector<Bytes> buffers, std::vector<Share>& shares);
+  void Read(Window window, std::vector<Bytes> buffers);
+  const Fate* MarkOf(const HeldHop& held) const;
   void FindAliases(const Shelf& shelf, const std::vector<Probe>& probes);
   void MatchNewHops(Shelf& shelf);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
@@ -83,13 +84,16 @@ class Matcher {
 
   const size_t waiting_bytes_;
   std::map<Window, std::vector<Bytes>> unread_;
-  std::vector<Bytes> residues_;
+  // Of residues, until the first run.
+  std::map<Window, std::vector<Bytes>> waiting_;
+  Residue residue_;
   absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;
 
   Window frontier_ = INT64_MIN;  // Earlier windows are settled.
-  std::deque<Shelf> shelves_;
+  std::list<Shelf> shelves_;
   std::map<Window, const Shelf*> shelves_by_window_;  // During a run.
   std::vector<HeldHop*> undecided_;                   // During a run: pending hops and orphans.
+  std::vector<const HeldHop*> settled_before_;        // During a run: ones that were added again.
   Callers callers_;
   TracedServers servers_;
   std::vector<SeenServer> aliases_;

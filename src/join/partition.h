@@ -3,8 +3,8 @@
 //
 // To settle window W, a driver does this with every partition:
 //   1. Add each share of each stream's records, for the windows up to W + lookahead.
-//   2. Begin, then deliver every message and call Step, until a round in which none is sent.
-//   3. Finish.
+//   2. Begin, then deliver every message and call Step, until a round in which none asks.
+//   3. Deliver that round's messages to Finish.
 #pragma once
 
 #include <memory>
@@ -17,17 +17,27 @@
 
 namespace stitch {
 
-// Splits encoded host windows of one window, or residues, into a share for each partition.
-std::vector<Bytes> SplitRecords(std::span<const Bytes> host_windows, size_t partitions);
-std::vector<Bytes> SplitResidue(const Bytes& residue, size_t partitions);
+// Where the hops that are split together stay, until their requests take them.
+struct Origin {
+  uint32_t home = 0;  // Its share is by far the largest, so it had best be the splitter's own.
+  uint64_t lot = 0;   // Differs between all that is split for one home and window. Best if small.
+};
+
+// Splits encoded host windows of one window, or a residue, into a share for each partition.
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+                                size_t partitions);
+std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions);
 
 // The weight of the hops that may wait for open callers in each shard: docs/join.md.
 inline constexpr size_t kWaitingBytes = 2 << 20;
 
 class Partition {
  public:
-  // A message for each partition. Empty bytes are no message, and this one's own is always empty.
-  using Outbox = std::vector<Bytes>;
+  struct Outbox {
+    // One for each partition. Empty bytes are no message, and this one's own is always empty.
+    std::vector<Bytes> messages;
+    bool asks = false;  // A partition that reads its message will have more to send.
+  };
 
   // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
   Partition(size_t index, size_t partitions, Window lookahead,
@@ -44,9 +54,9 @@ class Partition {
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Step(std::span<const Bytes> inbox);
   // A piece for each window of the run that has anything, in order.
-  std::vector<Piece> Finish();
+  std::vector<Piece> Finish(std::span<const Bytes> inbox);
 
-  // What is unsettled from the finished windows, and what was claimed from later ones. New
+  // After Finish: what is unsettled from the finished windows, and what was claimed from later ones. New
   // partitions that get every residue, and the records of the later windows, go on as these would.
   Bytes Residue() const;
 

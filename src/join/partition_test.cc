@@ -31,7 +31,7 @@ class JoinTest : public ::testing::Test {
       testing::AddPieces(join.Settle({window, window + 1}, false), settled_);
     }
     EXPECT_TRUE(join.idle());
-    rounds_ = join.rounds();
+    extra_rounds_ = join.rounds() - 3 * kHorizonWindows;
     std::vector<std::string> described;
     for (const auto& [window, settled] : settled_) {
       for (const Bytes& graphs : settled.graphs) {
@@ -61,7 +61,7 @@ class JoinTest : public ::testing::Test {
   std::map<Window, Bytes> records_;
   std::map<Window, testing::Settled> settled_;
   std::vector<Request> requests_;  // Their names dangle.
-  uint64_t rounds_ = 0;
+  uint64_t extra_rounds_ = 0;      // After the first of each window.
 };
 
 TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
@@ -73,7 +73,7 @@ TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
                                     "b.network=5 a.network=10 a.cpu=3"));
   EXPECT_EQ(requests_[0].events.count, 3);
   EXPECT_EQ(requests_[0].nodes[2].offset, 30);
-  EXPECT_LE(rounds_, 3);
+  EXPECT_LE(extra_rounds_, 3);
 }
 
 TEST_F(JoinTest, ParallelCallThatDelayedNothingGetsNothing) {
@@ -143,10 +143,9 @@ TEST_F(JoinTest, CalleeStopsWaitingAtTheHorizon) {
 }
 
 TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {
-  const std::string label(kWaitingBytes / 5, 'x');
   for (const uint32_t i : {0, 1, 2}) {
     HopBuilder middle = HopBuilder("b", {2, 10 * i}).Call({3, 10 * i}, 10);
-    middle.hop().locks = {{1, label}};
+    middle.hop().segments.resize(kWaitingBytes / 5 / 2);  // Two bytes each.
     Add(1 + i, middle);
     Add(1 + i, HopBuilder("c", {3, 10 * i}).Spend(Kind::kCpu, 10));
     Notice({1 + i, 9}, {2, 10 * i});
@@ -246,7 +245,7 @@ TEST_F(JoinTest, DeepChainIsCutAtTheDepthLimit) {
   EXPECT_THAT(Settle(), ElementsAre("0: a.unknown=10 incomplete"));
   EXPECT_EQ(requests_[0].nodes.size(), join::kMaxDepth + 1);
   EXPECT_EQ(Booked(kHorizonWindows, Unmatched::kOverLimit), 1000 - join::kMaxDepth - 1);
-  EXPECT_LE(rounds_, join::kMaxDepth + 1);
+  EXPECT_LE(extra_rounds_, join::kMaxDepth + 1);
 }
 
 TEST_F(JoinTest, WideTreeIsCutAtTheSizeLimit) {
@@ -263,7 +262,7 @@ TEST_F(JoinTest, WideTreeIsCutAtTheSizeLimit) {
   EXPECT_EQ(Booked(0, Unmatched::kOverLimit), 100);
 }
 
-TEST_F(JoinTest, FindsEachRequestAmongManyBlocks) {
+TEST_F(JoinTest, FindsEachRequestAmongMany) {
   for (uint32_t i = 0; i < 9000; ++i) Add(1, HopBuilder("a", {1, i}).Spend(Kind::kCpu, i));
   Settle();
   for (size_t i = 0; i < requests_.size(); i += 37) {

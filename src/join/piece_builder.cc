@@ -23,12 +23,17 @@ uint64_t Digest(const Ledger& ledger, Window window) {
 
 }  // namespace
 
-void PieceBuilder::Add(const Tree& tree, const Request& request, bool keep_long) {
-  head_.digest += (keep_long ? slow_ : other_).Add(tree);
+void PieceBuilder::Add(const Request& request, uint64_t fingerprint) {
+  head_.digest += Mix(window_, fingerprint);
   ++head_.requests;
   head_.ledger.in_graphs += request.events;
   head_.latencies.Add(request.nodes.front().hop.tier, request.latency);
   summary_.Add(request);
+}
+
+void PieceBuilder::SetGraphs(Bytes slow, Bytes other) {
+  slow_ = std::move(slow);
+  other_ = std::move(other);
 }
 
 void PieceBuilder::AddOpenHop(PackedHop hop) {
@@ -42,8 +47,7 @@ void PieceBuilder::Book(PackedHop hop, Unmatched reason) {
 
 Piece PieceBuilder::Finish() {
   head_.digest += Digest(head_.ledger, window_);
-  return {window_, std::move(head_), Bytes(summary_.Encode()), Bytes(slow_.Finish()),
-          Bytes(other_.Finish())};
+  return {window_, std::move(head_), Bytes(summary_.Encode()), slow_, other_};
 }
 
 std::vector<Piece> PieceBuilders::Finish() {

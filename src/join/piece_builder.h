@@ -4,17 +4,17 @@
 #include <vector>
 
 #include "explain/summary.h"
-#include "join/graphs.h"
+#include "graph/packed_hop.h"
 #include "join/piece.h"
 
 namespace stitch::join {
 
 class PieceBuilder {
  public:
-  explicit PieceBuilder(Window window) : window_(window), slow_(window), other_(window) {}
+  explicit PieceBuilder(Window window) : window_(window) {}
 
-  // Requests come in the order of their ids.
-  void Add(const Tree& tree, const Request& request, bool keep_long);
+  void Add(const Request& request, uint64_t fingerprint);
+  void SetGraphs(Bytes slow, Bytes other);
   void AddOpenHop(PackedHop hop);
   void Book(PackedHop hop, Unmatched reason);
   Ledger& ledger() { return head_.ledger; }
@@ -25,8 +25,8 @@ class PieceBuilder {
   Window window_;
   PieceHead head_;
   Summary summary_;
-  GraphsWriter slow_;
-  GraphsWriter other_;
+  Bytes slow_;
+  Bytes other_;
   Hop open_hop_;
 };
 

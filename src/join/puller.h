@@ -1,80 +1,53 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
+#include "join/depot.h"
 #include "join/matcher.h"
+#include "join/message.h"
+#include "join/partition.h"
 
 namespace stitch::join {
 
-// A hop that was pulled for one of this partition's requests.
-struct Callee {
-  PackedHop hop;
-  CallId call = 0;
-  Window window = 0;  // The one that holds the hop.
-  uint32_t root = 0;  // Index in Puller::requests().
-  bool open = false;
-};
-
-// One partition's part in the rounds of one run: docs/formats/join.md.
+// One partition's part in the rounds of one run.
 //
-// Whoever holds a callee sends it to the root's partition and, at once, pulls the callee's own
-// calls on the root's behalf. Each hop has one parent, so pulls never compete, in any order.
+// Whoever matched a callee has its home send it to the root's partition and, at once, pulls the
+// callee's own calls on the root's behalf. Each hop has one parent, so pulls never compete, in any
+// order. Damaged messages make it throw Error.
 class Puller {
  public:
-  Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, PieceBuilders& pieces);
+  Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, Depot& depot,
+         PieceBuilders& pieces);
 
-  // Each returns a message for each partition.
-  std::vector<Bytes> Begin();
-  std::vector<Bytes> Step(std::span<const Bytes> inbox);
+  Partition::Outbox Begin();
+  Partition::Outbox Step(std::span<const Bytes> inbox);
+  // The bundles that hold this partition's requests, by window.
+  std::map<Window, std::vector<Bytes>> Finish(std::span<const Bytes> inbox);
 
   const Run& run() const { return run_; }
-  const std::vector<Root>& requests() const { return requests_; }
-  const std::vector<Callee>& callees() const { return callees_; }
   size_t MemoryBytes() const;
 
  private:
-  // On whose behalf a pull is made.
-  struct Errand {
-    Window window = 0;
-    uint32_t home = 0;  // The root's partition.
-    uint32_t root = 0;
-    uint8_t depth = 0;
-    bool open_only = false;  // Under an open hop, which claims nothing.
-    std::optional<Unmatched> unmatched;
-  };
-  struct Pull {
-    TaggedCall call;
-    Window call_window = 0;
-    Errand errand;
-  };
-  struct Message {
-    WireWriter pulls;
-    WireWriter callees;
-  };
-
+  void Receive(std::span<const Bytes> inbox);
   void Start(const Root& root);
-  void PullCalls(PackedHop hop, Window window, Errand errand);
-  void Send(const Pull& pull);
+  void Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth);
+  void Send(const Fetch& fetch, uint32_t home);
   void Serve(std::span<const Pull> pulls);
   bool ClaimChildren(const Pull& pull, CallId call);
-  void FollowOpenHop(const Pull& pull, CallId call);
-  void Deliver(const Callee& callee, uint32_t home);
-  void Receive(const Bytes& message);
-  std::vector<Bytes> EndRound();
+  Partition::Outbox EndRound();
 
-  const size_t index_;
+  const uint32_t index_;
   const Run run_;
   Matcher& matcher_;
+  Depot& depot_;
   PieceBuilders& pieces_;
   Buckets<Matcher::Child> children_;
-  std::vector<Root> requests_;
-  std::vector<Callee> callees_;
-  std::vector<Bytes> received_;  // Keeps the callees' bytes.
-  std::vector<Pull> queue_;
-  std::vector<Message> outbox_;
+  std::map<Window, uint32_t> requests_;  // How many there are.
+  Mail mail_;
+  std::vector<MessageWriter> outbox_;
 };
 
 }  // namespace stitch::join

@@ -1,5 +1,7 @@
 #include "join/residue.h"
 
+#include <map>
+
 #include "base/version.h"
 #include "graph/fields.h"
 #include "join/partition.h"
@@ -8,7 +10,7 @@ namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
 void Put(const Fate& fate, Window window, WireWriter& out) {
   out.Fixed(fate.state);
@@ -25,14 +27,8 @@ Fate GetFate(WireReader& in, Window window) {
 }
 
 // Each item's window is written before it, by PutAll.
-void Put(const HeldHop& held, WireWriter& out) {
-  Put(held.fate, held.window, out);
-  out.Raw(held.hop.bytes());
-}
-void Get(WireReader& in, HeldHop& held) {
-  held.fate = GetFate(in, held.window);
-  held.hop = PackedHop::Read(in);
-}
+void Put(const WindowBytes& some, WireWriter& out) { out.String(some.bytes); }
+void Get(WireReader& in, WindowBytes& some) { some.bytes = in.String(); }
 
 void Put(const Mark& mark, WireWriter& out) {
   Put(mark.fate, mark.window, out);
@@ -92,7 +88,8 @@ void GetAll(WireReader& in, std::vector<Item>& items) {
 
 template <typename Self, typename Visit>
 void ForEachList(Self& residue, Visit visit) {
-  visit(residue.hops);
+  visit(residue.waiting);
+  visit(residue.shares);
   visit(residue.marks);
   visit(residue.recent_covers);
   visit(residue.lingering_covers);
@@ -123,14 +120,23 @@ Residue Residue::Decode(std::string_view bytes) {
 
 }  // namespace join
 
-std::vector<Bytes> SplitResidue(const Bytes& residue, size_t partitions) {
+std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions) {
   using namespace join;
   const Residue whole = Residue::Decode(residue.view());
   std::vector<Residue> parts(partitions, {.servers = whole.servers});
   const auto part = [&](uint64_t connection) -> Residue& {
     return parts[PartitionOf(connection, partitions)];
   };
-  for (const HeldHop& held : whole.hops) part(held.hop.link().connection).hops.push_back(held);
+  std::map<Window, Splitter> lots;
+  for (const auto& [bundles, window] : whole.waiting) {
+    lots.try_emplace(window, window, origin, partitions).first->second.AddWaiting(bundles);
+  }
+  std::vector<Bytes> kept;
+  for (auto& [window, lot] : lots) {
+    for (auto to = parts.begin(); Bytes& share : lot.Finish()) {
+      to++->shares.push_back({kept.emplace_back(std::move(share)).view(), window});
+    }
+  }
   for (const Mark& mark : whole.marks) part(mark.link.connection).marks.push_back(mark);
   for (const Cover& cover : whole.recent_covers) {
     part(cover.connection).recent_covers.push_back(cover);

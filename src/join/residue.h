@@ -10,7 +10,8 @@
 
 namespace stitch::join {
 
-// The fate of the hops at `link` in a later window, whose records will be added again.
+// The fate of the hops at `link` that wait, or that are in a later window, whose records will be
+// added again.
 struct Mark {
   Link link;
   Window window = 0;
@@ -29,8 +30,14 @@ struct SeenServer {
   Window window = 0;
 };
 
+struct WindowBytes {
+  std::string_view bytes;
+  Window window = 0;
+};
+
 struct Residue {
-  std::vector<HeldHop> hops;
+  std::vector<WindowBytes> waiting;  // Bundles of hops. SplitResidue turns them into `shares`.
+  std::vector<WindowBytes> shares;
   std::vector<Mark> marks;
   std::vector<Cover> recent_covers;
   std::vector<Cover> lingering_covers;
@@ -39,7 +46,7 @@ struct Residue {
 
   // Empty if there is nothing.
   std::string Encode() const;
-  // The hops are views into `bytes`. Throws Error.
+  // It has views into `bytes`. Throws Error.
   static Residue Decode(std::string_view bytes);
 };
 

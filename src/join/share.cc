@@ -1,135 +1,151 @@
 #include "join/share.h"
 
 #include <algorithm>
-#include <array>
+#include <bit>
 
 #include "base/version.h"
 #include "graph/fields.h"
-#include "graph/host_window.h"
+#include "join/concatenation.h"
 #include "join/keys.h"
-#include "join/partition.h"
 
 namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 
-enum Section : uint8_t { kProbes, kCalls, kOpenCalls, kOpenHops, kHops, kSections };
+// With no lookahead, clocks may differ by this much before a hop near a window's end is decided
+// without its peer.
+constexpr Nanos kProvisionalSkew = 20 * kMillisecond;
 
-// Calls `put(connection, section, bytes)` for each record that goes to one partition.
-template <typename Put>
-void Route(const HostWindow& window, Put put) {
-  for (WireReader in(window.open_calls); !in.done();) {
-    const std::string_view call = in.Raw(CallRange::kPackedBytes);
-    put(CallRange::Decode(call).link.connection, kOpenCalls, call);
-  }
-  for (WireReader in(window.open_hops); !in.done();) {
-    const PackedHop hop = PackedHop::Read(in);
-    put(hop.link().connection, kOpenHops, hop.bytes());
-  }
-  WireWriter packed;
-  for (const Dialled& dialled : window.dialled) {
-    packed.Clear();
-    packed.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
-    put(dialled.connection, kProbes, packed.view());
-  }
-  for (WireReader in(window.hops); !in.done();) {
-    const PackedHop hop = PackedHop::Read(in);
-    put(hop.link().connection, kHops, hop.bytes());
-    for (uint32_t index = 0; index < hop.calls(); ++index) {
-      const TaggedCall call = TaggedCall::Of(hop, index);
-      if (!WroteBytes(call.range)) continue;
-      packed.Clear();
-      call.Encode(packed);
-      put(call.range.link.connection, kCalls, packed.view());
-    }
-  }
+bool EndsNearEdge(const PackedHop::Outline& hop, Window window) {
+  return hop.cluster_start > StartOf(window + 1) - kProvisionalSkew - hop.duration;
 }
 
-// A share whose sections' sizes are known, so that each record is copied once, into its place.
-class ShareBuffer {
- public:
-  void Expect(Section section, size_t size) { sizes_[section] += size; }
-
-  void Allocate(const Ledger& ledger, const std::vector<uint64_t>& servers) {
-    size_t records = 0;
-    for (const size_t size : sizes_) records += size;
-    if (records == 0 && servers.empty() && ledger == Ledger()) return;
-    WireWriter head;
-    head.Fixed(kVersion);
-    EncodeLedger(ledger, head);
-    head.Varint(servers.size());
-    for (const uint64_t server : servers) head.Fixed(server);
-    for (const size_t size : sizes_) head.Varint(size);
-
-    const auto room = std::make_shared_for_overwrite<char[]>(head.size() + records);
-    bytes_ = Bytes(room, {room.get(), head.size() + records});
-    char* at = std::ranges::copy(head.view(), room.get()).out;
-    for (size_t section = 0; section < kSections; at += sizes_[section++]) next_[section] = at;
-  }
-
-  void Put(Section section, std::string_view record) {
-    std::memcpy(next_[section], record.data(), record.size());
-    next_[section] += record.size();
-  }
-
-  const Bytes& bytes() const { return bytes_; }
-
- private:
-  std::array<size_t, kSections> sizes_{};
-  std::array<char*, kSections> next_{};
-  Bytes bytes_;
-};
+// A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
+// large as it.
+uint8_t WeightBits(PackedHop hop, size_t calls) {
+  const size_t weight = hop.body().size() * (1 + calls);
+  return std::min<int>(std::bit_width(weight / HopKey::kLeastWeight), 15) << HopKey::kWeightShift;
+}
 
 }  // namespace
 
 Share Share::Decode(std::string_view bytes) {
   WireReader in(bytes);
   ExpectVersion(in, kVersion, "a share of records");
-  Share share;
-  share.ledger = DecodeLedger(in);
+  Share share{{static_cast<uint32_t>(in.Varint()), in.Varint()}};
   share.servers.resize(in.Count());
   for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
-  std::array<size_t, kSections> sizes{};
-  for (size_t& size : sizes) size = in.Varint();
-  share.probes = in.Raw(sizes[kProbes]);
-  share.calls = in.Raw(sizes[kCalls]);
-  share.open_calls = in.Raw(sizes[kOpenCalls]);
-  share.open_hops = in.Raw(sizes[kOpenHops]);
-  share.hops = in.Raw(sizes[kHops]);
+  for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys}) {
+    *section = in.String();
+  }
+  share.cargo = in.rest();
   return share;
+}
+
+Splitter::Splitter(Window window, Origin origin, size_t partitions)
+    : window_(window), origin_(origin), sections_(partitions) {
+  STITCH_CHECK(origin.home < partitions);
+}
+
+Splitter::Sections& Splitter::To(uint64_t connection) {
+  return sections_[PartitionOf(connection, sections_.size())];
+}
+
+void Splitter::Add(const HostWindow& host) {
+  ledger_ += host.ledger;
+  for (const Endpoint& server : host.servers) servers_.push_back(ServerKey(server));
+  for (const Dialled& dialled : host.dialled) {
+    To(dialled.connection).probes.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
+  }
+  for (WireReader in(host.open_calls); !in.done();) {
+    const CallRange call = CallRange::Decode(in);
+    call.Encode(To(call.link.connection).open_calls);
+  }
+  AddBundles(host.bundle, true);
+}
+
+void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
+  bundles_.push_back(bundles);
+  BundleReader().Read(bundles, [&](PackedHop hop, uint64_t tag) {
+    tag_.ReadNext(tag);
+    if (tag_.open) return AddOpenHop(hop);
+    const PackedHop::Outline outline = hop.outline();
+    const uint8_t bits = WeightBits(hop, AddCalls(outline.calls, with_calls)) |
+                         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0) |
+                         (EndsNearEdge(outline, window_) ? HopKey::kNearEdge : 0);
+    AddKey(outline.link, bits, outline.calls);
+  });
+}
+
+// Returns how many there are.
+size_t Splitter::AddCalls(std::string_view calls, bool send) {
+  size_t count = 0;
+  for (WireReader in(calls); !in.done(); ++count) {
+    const CallRange call = CallRange::Decode(in);
+    if (send && WroteBytes(call)) call.Encode(To(call.link.connection).calls);
+  }
+  return count;
+}
+
+// Only the call that an open hop now waits for is followed, so a cycle cannot multiply the pulls.
+void Splitter::AddOpenHop(PackedHop hop) {
+  hop.Decode(open_hop_);
+  awaited_.Clear();
+  if (const uint32_t index = open_hop_.segments.back().call; index != kNone) {
+    const Call& call = open_hop_.calls[index];
+    CallRange{call.link, call.size, call.answered}.Encode(awaited_);
+  }
+  AddKey(open_hop_.link, HopKey::kOpen, awaited_.view());
+}
+
+void Splitter::AddKey(Link link, uint8_t bits, std::string_view calls) {
+  Sections& to = To(link.connection);
+  to.keys.Varint(tag_.id - std::exchange(to.last_id, tag_.id));
+  to.keys.Fixed(link.connection);
+  to.keys.Fixed(link.position);
+  to.keys.Fixed<uint8_t>(bits | (calls.empty() ? 0 : HopKey::kHasCalls));
+  if (!calls.empty()) to.keys.String(calls);
+}
+
+std::vector<Bytes> Splitter::Finish() {
+  std::ranges::sort(servers_);
+  servers_.erase(std::ranges::unique(servers_).begin(), servers_.end());
+  WireWriter head;
+  head.Fixed(kVersion);
+  head.Varint(origin_.home);
+  head.Varint(origin_.lot);
+  head.Varint(servers_.size());
+  for (const uint64_t server : servers_) head.Fixed(server);
+  WireWriter ledger;
+  EncodeLedger(ledger_, ledger);
+
+  std::vector<Bytes> shares;
+  for (const auto& [probes, calls, open_calls, keys, last_id] : sections_) {
+    Concatenation share;
+    share.Raw(head.view());
+    for (const WireWriter* section : {&probes, &calls, &open_calls, &keys}) {
+      share.String(section->view());
+    }
+    const bool home = shares.size() == origin_.home;
+    if (home) {
+      share.Raw(ledger.view());
+      for (const std::string_view bundles : bundles_) share.Raw(bundles);
+    }
+    const size_t records = probes.size() + calls.size() + open_calls.size() + keys.size();
+    shares.push_back(home || records + servers_.size() > 0 ? share.Finish() : Bytes());
+  }
+  return shares;
 }
 
 }  // namespace join
 
-std::vector<Bytes> SplitRecords(std::span<const Bytes> host_windows, size_t partitions) {
-  using namespace join;
-  std::vector<HostWindow> windows;
-  std::vector<ShareBuffer> buffers(partitions);
-  Ledger ledger;
-  std::vector<uint64_t> servers;
-  for (const Bytes& bytes : host_windows) {
-    const HostWindow& window = windows.emplace_back(HostWindow::Decode(bytes.view()));
-    ledger += window.ledger;
-    for (const Endpoint& server : window.servers) servers.push_back(ServerKey(server));
-    Route(window, [&](uint64_t connection, Section section, std::string_view record) {
-      buffers[PartitionOf(connection, partitions)].Expect(section, record.size());
-    });
-  }
-  std::ranges::sort(servers);
-  servers.erase(std::ranges::unique(servers).begin(), servers.end());
-
-  for (ShareBuffer& buffer : buffers) buffer.Allocate(std::exchange(ledger, {}), servers);
-  for (const HostWindow& window : windows) {
-    Route(window, [&](uint64_t connection, Section section, std::string_view record) {
-      buffers[PartitionOf(connection, partitions)].Put(section, record);
-    });
-  }
-  std::vector<Bytes> shares;
-  shares.reserve(partitions);
-  for (const ShareBuffer& buffer : buffers) shares.push_back(buffer.bytes());
-  return shares;
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+                                size_t partitions) {
+  join::Splitter splitter(window, origin, partitions);
+  for (const Bytes& bytes : host_windows) splitter.Add(HostWindow::Decode(bytes.view()));
+  return splitter.Finish();
 }
 
 }  // namespace stitch

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/wire.h"
 #include "graph/packed_hop.h"
 #include "graph/request.h"
 
@@ -15,7 +14,7 @@ inline constexpr int kMaxDepth = 32;
 inline constexpr size_t kMaxTreeHops = 16384;
 inline constexpr size_t kMaxTreeBytes = 32 << 20;
 
-// A request as it is stored: its packed hops and their links. Its blame follows from these.
+// A request's packed hops and their links. Its blame follows from these.
 struct Tree {
   struct Branch {
     PackedHop hop;
@@ -31,11 +30,11 @@ struct Tree {
   uint64_t hash = 0;
   // Breadth first: by parent, then by call, then in the order of the call's bytes.
   std::vector<Branch> branches;
-  std::vector<CallRef> lost;  // Calls whose callee should be here, and is not.
+  std::vector<CallRef> lost;        // Calls whose callee should be here, and is not.
+  std::vector<PackedHop> left_out;  // Closed hops that came for it, and are past a limit.
 
-  void Encode(WireWriter& out) const;
-  // Reuses this tree's memory. Throws Error.
-  void Decode(WireReader& in);
+  // Of its branches and lost calls.
+  uint64_t Fingerprint() const;
 };
 
 }  // namespace stitch::join

@@ -253,8 +253,8 @@ void Chain::Round(bool first) {
   }
   Command(kRound, ToEach(addresses_, request), [this](const Replies<wire::RoundReply>& replies) {
     NotePhase("round", replies.slowest);
-    const auto sent = [](const auto& reply) { return reply.head.sent(); };
-    std::ranges::any_of(replies.each, sent) ? Round(false) : Finish();
+    const auto asked = [](const auto& reply) { return reply.head.asked(); };
+    std::ranges::any_of(replies.each, asked) ? Round(false) : Finish();
   });
 }
 
@@ -262,6 +262,7 @@ void Chain::Finish() {
   const WindowRange kept{std::max(plan_.windows.begin, options_.keep_from), plan_.windows.end};
   wire::FinishRequest request;
   request.set_era(era_);
+  request.set_round(++round_);
   *request.mutable_windows() = ToWire(kept);
   Command(kFinish, ToEach(addresses_, request), [this, kept](const Replies<wire::Status>& replies) {
     const auto joined = std::make_shared<Joined>();

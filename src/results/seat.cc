@@ -3,21 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "base/lz4_block.h"
-
 namespace stitch::results {
 namespace {
-
-void Expand(Letter<wire::DeliverRequest>& letter) {
-  if (!letter.head.compressed()) return;
-  for (Bytes& part : letter.parts) {
-    WireReader in(part.view());
-    const size_t size = in.Varint();
-    std::string plain;
-    DecompressLz4(in.rest(), size, "a compressed delivery", plain);
-    part = Bytes(std::move(plain));
-  }
-}
 
 Entry HeadEntry(Window window, const PieceHead& head) {
   WireWriter out;
@@ -34,7 +21,6 @@ Seat::Seat(const Series& series, size_t partitions)
 
 Partition::Outbox Seat::Begin(Mail mail, WindowRange windows, bool everything) {
   for (auto& letter : mail) {
-    Expand(letter);
     for (int i = 0; Bytes & part : letter.parts) {
       if (i < letter.head.windows_size()) {
         partition_.AddRecords(letter.head.windows(i++), std::move(part));
@@ -46,20 +32,21 @@ Partition::Outbox Seat::Begin(Mail mail, WindowRange windows, bool everything) {
   return partition_.Begin(windows, everything);
 }
 
-Partition::Outbox Seat::Step(Mail mail) {
+Partition::Outbox Seat::Step(Mail mail) { return partition_.Step(Inbox(std::move(mail))); }
+
+std::vector<Bytes> Seat::Inbox(Mail mail) const {
   std::vector<Bytes> inbox(partitions_);
   for (auto& letter : mail) {
     if (letter.head.from() >= partitions_ || letter.parts.size() != 1) {
       throw Error("a malformed delivery");
     }
-    Expand(letter);
     inbox[letter.head.from()] = std::move(letter.parts[0]);
   }
-  return partition_.Step(inbox);
+  return inbox;
 }
 
-Seat::Output Seat::Finish(WindowRange windows) {
-  Output output{.heads = {series_, windows}, .pieces = partition_.Finish()};
+Seat::Output Seat::Finish(Mail mail, WindowRange windows) {
+  Output output{.heads = {series_, windows}, .pieces = partition_.Finish(Inbox(std::move(mail)))};
   std::erase_if(output.pieces, [&](const Piece& piece) { return piece.window < windows.begin; });
   for (const Piece& piece : output.pieces) {
     output.heads.entries.push_back(HeadEntry(piece.window, piece.head));
@@ -87,17 +74,6 @@ std::vector<Block> Seat::Output::Blocks(const Block& sums) const {
     blocks.push_back(on(Shelf::kResidue, {{sums.windows.end - 1, Field::kResidue, residue}}));
   }
   return blocks;
-}
-
-void CompressParts(Letter<wire::DeliverRequest>& letter) {
-  letter.head.set_compressed(true);
-  std::string room;
-  for (Bytes& part : letter.parts) {
-    WireWriter out;
-    out.Varint(part.size());
-    out.Raw(CompressLz4(part.view(), room));
-    part = Bytes(out.Take());
-  }
 }
 
 Block SumHeads(std::span<const Block> blocks) {

@@ -31,17 +31,17 @@ class Seat {
   Partition::Outbox Begin(Mail mail, WindowRange windows, bool everything);
   Partition::Outbox Step(Mail mail);
   // Ends the step, and drops its pieces of earlier windows than these.
-  Output Finish(WindowRange windows);
+  Output Finish(Mail mail, WindowRange windows);
 
   size_t MemoryBytes() const { return partition_.MemoryBytes(); }
 
  private:
+  std::vector<Bytes> Inbox(Mail mail) const;
+
   Series series_;
   size_t partitions_;
   Partition partition_;
 };
-
-void CompressParts(Letter<wire::DeliverRequest>& letter);
 
 // The sum of each window's heads, over the partitions.
 Block SumHeads(std::span<const Block> blocks);

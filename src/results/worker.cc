@@ -10,6 +10,12 @@ namespace stitch::results {
 
 // This node's place in a chain.
 struct Worker::Member {
+  Seat::Mail TakeMail(uint64_t round) {
+    Seat::Mail taken = std::move(mail[round]);
+    mail.erase(mail.begin(), mail.upper_bound(round));
+    return taken;
+  }
+
   Series series;
   std::vector<std::string> addresses;
   Seat seat;
@@ -67,7 +73,16 @@ std::vector<std::string> Candidates(std::vector<std::string> addresses, const Se
   return addresses;
 }
 
-Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request,
+// Hops stay on the node that has them. One that is leaving has no partition, and picks another's.
+Origin OriginOf(const wire::LoadRequest& request, const std::string& self) {
+  const auto& addresses = request.addresses();
+  if (addresses.empty()) throw Error("a chain has no partition");
+  const auto own = std::ranges::find(addresses, self);
+  const uint64_t lot = own != addresses.end() ? own - addresses.begin() : HashBytes(self);
+  return {static_cast<uint32_t>(lot % addresses.size()), lot};
+}
+
+Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Origin origin,
                                             const std::vector<TenureWindow>& records,
                                             BlockStore& store) {
   wire::DeliverRequest head;
@@ -84,12 +99,17 @@ Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request,
 
   std::map<Window, std::vector<Bytes>> by_window;
   for (const TenureWindow& record : records) by_window[record.window].push_back(record.records);
-  for (const auto& [window, hosts] : by_window) add(SplitRecords(hosts, letters.size()), window);
+  for (const auto& [window, hosts] : by_window) {
+    add(SplitRecords(window, hosts, origin, letters.size()), window);
+  }
   for (const wire::Series& series : request.residues()) {
     const Window window = request.residue_window();
     const Block block = store.Read(FromWire(series), {window, window + 1}, {});
     if (Empty(block.windows)) throw Error("a residue is not held here");
-    for (const Entry& entry : block.entries) add(SplitResidue(entry.bytes, letters.size()), {});
+    for (const Entry& entry : block.entries) {
+      origin.lot += letters.size();
+      add(SplitResidue(entry.bytes, origin, letters.size()), {});
+    }
   }
   std::erase_if(letters, [](const auto& letter) { return letter.second.parts.empty(); });
   return letters;
@@ -161,7 +181,8 @@ void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
     Send(
         request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
         [this, request, records = std::move(*records)] {
-          return SplitShares(request, records, site_.store);
+          return SplitShares(request, OriginOf(request, site_.options.address), records,
+                             site_.store);
         },
         request.timeout_ns(), [done](const auto& replies) { done(replies.error); });
   };
@@ -171,14 +192,13 @@ void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
 
 void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
-  Seat::Mail mail = std::move(member->mail[request.round()]);
-  member->mail.erase(member->mail.begin(), member->mail.upper_bound(request.round()));
-
-  auto work = [member, request, mail = std::move(mail)]() mutable {
-    Partition::Outbox outbox =
+  const auto asked = std::make_shared<bool>();
+  auto work = [member, request, asked, mail = member->TakeMail(request.round())]() mutable {
+    const auto [outbox, asks] =
         request.has_begin()
             ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
             : member->seat.Step(std::move(mail));
+    *asked = asks;
     wire::DeliverRequest head;
     head.set_era(request.era());
     head.set_round(request.round() + 1);
@@ -190,9 +210,9 @@ void Worker::Round(const wire::RoundRequest& request, const Network::Respond& re
     return letters;
   };
   Send(Loop::Pool::kCompute, std::move(work), request.timeout_ns(),
-       [respond](const Replies<wire::Status>& replies) {
+       [respond, asked](const Replies<wire::Status>& replies) {
          wire::RoundReply reply;
-         reply.set_sent(!replies.each.empty());
+         reply.set_asked(*asked);
          reply.set_error(replies.error);
          respond(Pack(reply));
        });
@@ -200,23 +220,11 @@ void Worker::Round(const wire::RoundRequest& request, const Network::Respond& re
 
 void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
                   std::function<void(const Replies<wire::Status>&)> done) {
-  const auto written = std::make_shared<std::pair<Letters, uint64_t>>();
-  auto work = [this, written, write = std::move(write), compress = gauge_.slow()] {
-    auto& [letters, bytes] = *written;
-    letters = write();
-    for (auto& [address, letter] : letters) {
-      if (address == site_.options.address) continue;
-      if (compress) CompressParts(letter);
-      for (const Bytes& part : letter.parts) bytes += part.size();
-    }
-  };
+  const auto letters = std::make_shared<Letters>();
+  auto work = [letters, write = std::move(write)] { *letters = write(); };
   Attempt(site_.loop, pool, std::move(work), [=, this](const std::string& error) {
     if (!error.empty()) return done({.error = error});
-    CallAll(site_.network, kDeliver, std::move(written->first), timeout,
-            [this, done, bytes = written->second, began = site_.loop.Steady()](auto replies) {
-              if (replies.error.empty()) gauge_.NoteTransfer(bytes, site_.loop.Steady() - began);
-              done(replies);
-            });
+    CallAll(site_.network, kDeliver, std::move(*letters), timeout, done);
   });
 }
 
@@ -225,8 +233,9 @@ void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& 
   const auto result = std::make_shared<std::pair<Seat::Output, size_t>>();
   Attempt(
       site_.loop, Loop::Pool::kCompute,
-      [member, result, windows = FromWire(request.windows())] {
-        result->first = member->seat.Finish(windows);
+      [member, result, mail = member->TakeMail(request.round()),
+       windows = FromWire(request.windows())]() mutable {
+        result->first = member->seat.Finish(std::move(mail), windows);
         result->second = member->seat.MemoryBytes();
       },
       [this, member, result, respond](const std::string& error) {

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "results/calls.h"
-#include "results/link_gauge.h"
 #include "results/site.h"
 
 namespace stitch::results {
@@ -31,7 +30,6 @@ class Worker {
   std::shared_ptr<Member> Find(uint64_t era) const;
 
   Site& site_;
-  LinkGauge gauge_;
   std::array<std::shared_ptr<Member>, 2> members_;  // Final, then provisional.
 };
 

@@ -34,7 +34,7 @@ TEST_F(Turns, OneRequestThenSilenceIsFiledInItsOwnWindow) {
   trace.At(10).Receive(thread, client).At(20).Write(thread, client);
   const Sliced sliced = trace.Block(thread, Op::kRead, client).At(5'000'000).Slice();
   EXPECT_EQ(sliced.windows[0].window, WindowOf(kOrigin));
-  EXPECT_FALSE(HostWindow::Decode(sliced.windows[0].records.view()).hops.empty());
+  EXPECT_FALSE(Sliced({sliced.windows[0]}).hops.empty());
 }
 
 TEST_F(Turns, PositionsWrap) {

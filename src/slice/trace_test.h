@@ -29,10 +29,8 @@ struct Sliced {
     for (const SlicedWindow& sliced_window : windows) {
       const HostWindow window = HostWindow::Decode(sliced_window.records.view());
       ledger += window.ledger;
-      for (WireReader in(window.hops); !in.done();) PackedHop::Read(in).Decode(hops.emplace_back());
-      for (WireReader in(window.open_hops); !in.done();) {
-        PackedHop::Read(in).Decode(open_hops.emplace_back());
-      }
+      window.ForEachHop(
+          [&](PackedHop hop, bool open) { hop.Decode((open ? open_hops : hops).emplace_back()); });
       for (WireReader in(window.open_calls); !in.done(); CallRange::Decode(in)) {
         ++open_calls[sliced_window.window];
       }

@@ -1,0 +1,63 @@
+// What many hops of a host have in common is stored once, and referred to by index.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/wire.h"
+
+namespace stitch {
+
+// A thread, a lock, or the place where a hop was served.
+struct Label {
+  uint64_t number = 0;
+  std::string_view text;
+  uint64_t hash = 0;  // Of both.
+};
+
+// Some or all of one host window's labels. Each keeps its index, so that a hop's bytes never change.
+class Labels {
+ public:
+  // The texts are views into the reader's bytes. Throws Error.
+  explicit Labels(WireReader& in);
+
+  // Throws Error if it is absent.
+  const Label& operator[](uint64_t index) const {
+    if (index >= places_.size() || places_[index] == kAbsent) Absent();
+    return labels_[places_[index]];
+  }
+  std::span<const Label> all() const { return labels_; }
+
+  // A bitmap that is long enough for any index has this many bytes.
+  size_t bitmap_bytes() const { return places_.size() / 8; }
+  // Writes the labels whose bits are set.
+  void Encode(std::string_view bitmap, WireWriter& out) const;
+
+  size_t MemoryBytes() const { return places_.size() * 4 + labels_.size() * sizeof(Label); }
+
+ private:
+  static constexpr uint32_t kAbsent = UINT32_MAX;
+  [[noreturn]] static void Absent();
+
+  std::vector<uint32_t> places_;  // In `labels_`, by index.
+  std::vector<Label> labels_;
+};
+
+// Numbers labels in the order of their first use.
+class LabelWriter {
+ public:
+  uint32_t IndexOf(uint64_t number, std::string_view text);
+
+  void Encode(WireWriter& out) const;
+  void Clear();
+
+ private:
+  absl::flat_hash_map<uint64_t, uint32_t, std::identity> by_hash_;
+  WireWriter labels_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/bundle.h"
+#include "join/message.h"
+#include "join/piece_builder.h"
+#include "join/residue.h"
+#include "join/run.h"
+
+namespace stitch::join {
+
+// The lots that one partition is the home of. It keeps each hop until the partition that matched it
+// says where it goes, or until the horizon.
+class Depot {
+ public:
+  // These throw Error.
+  void Add(Window window, uint64_t lot, Bytes cargo);
+  void Take(const Fetch& fetch, PieceBuilders& pieces);
+  // Puts the hops that were taken for requests into the messages to those requests' partitions.
+  void Ship(std::vector<MessageWriter>& messages);
+
+  // Books the run's ledgers, open hops and expired hops, and frees what is settled.
+  void Close(const Run& run, PieceBuilders& pieces);
+  // After Close. The residue is valid until the next change.
+  void Save(Residue& residue) const;
+
+  bool idle() const { return stocks_.empty(); }
+  size_t MemoryBytes() const;
+
+ private:
+  struct Slot {
+    PackedHop hop;
+    uint32_t id = 0;
+    bool open = false;
+    bool taken = false;
+  };
+  struct Order {
+    uint32_t slot = 0;
+    uint32_t to = 0;
+    Window window = 0;
+    uint64_t tag = 0;
+  };
+  struct Stock {
+    void Load(Bytes bytes);
+    Slot& Find(uint32_t id);
+
+    Ledger ledger;
+    Bytes bundles;
+    BundleReader reader;
+    std::vector<Slot> slots;  // By id.
+    std::vector<Order> orders;
+    bool closed = false;
+  };
+  using Stocks = std::map<std::pair<Window, uint64_t>, Stock>;
+
+  Stock& StockOf(const Fetch& fetch);
+
+  Stocks stocks_;
+  Stocks::value_type* latest_ = nullptr;  // Fetches come in runs for one lot.
+};
+
+}  // namespace stitch::join
