@@ -147,7 +147,9 @@ def test_one_click_leads_from_the_verdict_to_the_holder(page, cluster, url):
     request = cluster.json("show", cause["examples"][0])
     assert len(page.texts(".row:not(.axis, .holder)")) == len(request["hops"])
     assert len(page.texts(".row:not(.holder) .step")) == len(request["path"])
-    assert re.search(r"wrote bytes [\d,]+ to [\d,]+ of connection", page.see(".evidence"))
+    wake, link = page.texts(".evidence")
+    assert re.search(f"commit-.* futex at {cause['lock']} when compactor .* released it", wake)
+    assert re.search(r"wrote bytes [\d,]+ to [\d,]+ of connection", link)
 
     page.click("Download for Perfetto")
     trace = page.downloads / f"{request['id']}.json"

@@ -116,6 +116,7 @@ interface Hop {
 }
 
 interface Step extends Stretch {
+  holder_evidence: 'release'|'wake'|'switch'|'arrival'|'unreleased'|null;
   hop: number;
   segment: number;
 }

@@ -27,6 +27,15 @@ std::vector<std::string_view> FlagNames(const Node& node) {
   return names;
 }
 
+// The kind of kernel record from which the slicer names this sort of holder.
+std::string_view HolderEvidence(const Owner& owner, const Node& node) {
+  if (owner.holder_tid == 0) return "";
+  if (owner.kind == Kind::kRunqueue) return "switch";
+  if (owner.kind == Kind::kQueue) return "arrival";
+  if (node.open || (node.hop.flags & kHopTruncated) != 0) return "unreleased";
+  return owner.kind == Kind::kLock && owner.lock != 0 ? "release" : "wake";
+}
+
 class RequestWriter {
  public:
   RequestWriter(JsonWriter& json, const Request& request) : json_(json), request_(request) {}
@@ -140,8 +149,10 @@ class RequestWriter {
   void WritePath() {
     Nanos offset = 0;
     json_.Objects("path", request_.path, [&](const Step& step) {
-      WriteOwner(json_, OwnerOfStep(step));
-      json_.Field("hop", step.node)
+      const Owner owner = OwnerOfStep(step);
+      WriteOwner(json_, owner);
+      json_.Optional("holder_evidence", HolderEvidence(owner, request_.nodes[step.node]))
+          .Field("hop", step.node)
           .Field("segment", step.segment)
           .Field("offset_ns", std::exchange(offset, offset + step.duration))
           .Field("ns", step.duration);

@@ -50,6 +50,27 @@ function parties(step) {
       ]));
 }
 
+/**
+ * What the kernel recorded that ties the holder to the waiter.
+ * @param {Step} step
+ */
+function wake(step) {
+  if (!step.holder || !step.holder_evidence) return null;
+  const waiter = threadName(step) || 'The waiter';
+  const holder = threadName(step.holder);
+  const text = {
+    release: `${waiter} was asleep on the futex at ${step.lock} when ${holder} released it with ` +
+        'a wake on that same address. The time since the release before is that thread\'s.',
+    wake: `${holder} woke ${waiter}, itself or through threads that slept in the same queue. ` +
+        'The scheduler names the waker of each wake.',
+    switch: `${waiter} was ready to run, and the scheduler's switches show ${holder} on that CPU.`,
+    arrival: `There was no wake. The bytes had arrived, and ${holder} was busy with other work.`,
+    unreleased: 'The record ends before this hop does, so no wake may have ended the wait. ' +
+        `If none did, ${holder} is only the last thread known to have taken the lock.`,
+  }[step.holder_evidence];
+  return el('p.evidence', 'How the holder is known: ', text);
+}
+
 /** @type {(range: ByteRange) => string} */
 const bytes = ({position, bytes}) =>
     `bytes ${count(position)} to ${count((position + Math.max(bytes, 1) - 1) % 2 ** 32)}`;
@@ -125,7 +146,8 @@ function path(request) {
         details,
         el('div.bar', el('h2', title),
            step >= 0 && el('div.actions', move('← Earlier', step - 1), move('Later →', step + 1))),
-        step >= 0 && parties(steps[step]), evidence(request, request.hops[hop]));
+        step >= 0 && parties(steps[step]), step >= 0 && wake(steps[step]),
+        evidence(request, request.hops[hop]));
   }
   const waterfall = new Waterfall(request, choose);
   const step = firstStep(request);
