@@ -9,6 +9,11 @@ static __always_inline void emit_arrival(u32 id, u32 end, bool defined) {
   emit(&event, defined);
 }
 
+// It belongs to some process, and no traced thread has used it.
+static __always_inline bool is_foreign(u64 sk) {
+  return !may_have_entry(sk) && READ(sock, sk, sk_socket);
+}
+
 static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
   struct object* object = find_object(sk, 0);
   if (!object && READ(sock, sk, sk_socket)) return 0;
@@ -18,7 +23,7 @@ static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
   if (!object || !is_entry_of(object, sk, inode)) {
     if (inode != 0 || !has_traced_listener(sk, kind)) return 0;
     forget_object(sk);
-    object = add_object(sk, 0, 0, kind);
+    object = add_socket(sk, 0, kind);
     if (!object) return 0;
     note_use(object, USE_ACCEPTED);
   }
@@ -31,9 +36,10 @@ static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
 static __always_inline void note_tcp_arrival(u64 sk, u32 end, bool fin) {
   end -= fin;
   if (fin && (s32)(end - READ(tcp_sock, sk, copied_seq)) <= 0) return;
-  u64 tag = tcp_tag(sk);
-  u32 id = take_shortcut(tag, epoch, 0);
-  if (id) return emit_arrival(id, end - (u32)tag, true);
+  u64 inode = READ_ADDRESS(sock, sk, sk_socket) + OFFSET(socket_alloc, vfs_inode);
+  u64 bases;
+  u32 id = READ(sock, sk, sk_socket) ? take_shortcut(inode, inode_tag(inode), epoch, &bases) : 0;
+  if (likely(id)) return emit_arrival(id, end - (u32)bases, true);
   struct object* object = arrival_object(sk, KIND_TCP);
   if (!object) return;
   bool defined = define_object(sk, object, 0, true);
@@ -54,6 +60,7 @@ static __always_inline void note_unix_arrival(u64 sk) {
 }
 
 static __always_inline void note_arrival(u64 sk) {
+  if (is_foreign(sk)) return;
   u8 kind = socket_kind(sk);
   if (kind == KIND_UNIX) note_unix_arrival(sk);
   if (kind != KIND_TCP || READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return;

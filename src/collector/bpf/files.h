@@ -6,10 +6,9 @@
 
 static __always_inline u64 file_of(u32 fd) {
   struct fdtable* table = bpf_get_current_task_btf()->files->fdt;
-  u64 file = 0;
-  if (fd < table->max_fds)
-    bpf_probe_read_kernel(&file, sizeof(file), (void*)(address_of(table->fd) + fd * sizeof(file)));
-  return file;
+  if (unlikely(fd >= table->max_fds)) return 0;
+  // Any structure that begins with a pointer will do.
+  return READ_ADDRESS(list_head, address_of(table->fd) + fd * sizeof(u64), next);
 }
 
 static __always_inline u64 socket_of(u64 file) {
@@ -67,7 +66,7 @@ static __always_inline void aim(struct target* target, struct object* object, u6
 static __always_inline struct object* socket_object(u64 sk, u64 inode) {
   struct object* object = find_object(sk, 0);
   if (object && is_entry_of(object, sk, inode)) return object;
-  return add_object(sk, 0, inode, socket_kind(sk));
+  return add_socket(sk, inode, socket_kind(sk));
 }
 
 static __always_inline struct object* file_object(u64 file, struct target* target) {
@@ -124,30 +123,27 @@ static __always_inline void note_use(struct object* object, u32 use) {
   if (born && object->kind == KIND_UNIX) object->exact[IN] = object->exact[OUT] = true;
 }
 
-// The address of the operations that all sockets' files share, once one has been seen.
-u64 socket_operations;
-
-static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 use) {
-  if (READ_ADDRESS(file, file, f_op) != socket_operations) return false;
-  u64 sk = READ_ADDRESS(socket, READ(file, file, private_data), sk);
-  if (READ(sock, sk, sk_protocol) != IPPROTO_TCP) return false;
-  u64 tag = tcp_tag(sk);
-  target->epoch = epoch;
-  bool accepted;
-  target->id = take_shortcut(tag, target->epoch, &accepted);
-  if (!target->id) return false;
-  target->address = sk;
+static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 direction) {
+  u64 inode = READ_ADDRESS(file, file, f_inode);
+  u32 now = epoch;
+  u64 bases;
+  u32 id = take_shortcut(inode, inode_tag(inode), now, &bases);
+  if (!id) return false;
+  target->id = id;
+  target->epoch = now;
+  target->address = READ_ADDRESS(socket, inode - OFFSET(socket_alloc, vfs_inode), sk);
   target->kind = KIND_TCP;
-  target->direction = use == USE_OUT;
-  target->base = use == USE_IN ? tag : (tag >> 32) + !accepted;
+  target->direction = direction;
+  target->base = direction == IN ? bases : bases >> 32;
   target->start = tcp_sequence(target) - target->base;
   target->moves = target->defined = true;
   return true;
 }
 
 __noinline int open_file(struct target* target, u64 file, u32 use) {
-  if (!target || !file || ((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use)))
-    return 0;
+  if (!target || !file) return 0;
+  u64 inode = READ_ADDRESS(file, file, f_inode);
+  if (use == USE_CONNECTING) shortcut_at(inode)->id_and_epoch = 0;
   struct object* object = file_object(file, target);
   if (!object) return 0;
   // A socket that was disconnected can be connected anew.
@@ -164,8 +160,7 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (!target->moves) return 0;
   if (object->kind == KIND_TCP) {
     target->start = object->key ? tcp_sequence(target) - target->base : 0;
-    if (!socket_operations) socket_operations = READ_ADDRESS(file, file, f_op);
-    leave_tcp_shortcut(object);
+    leave_tcp_shortcut(inode, object);
   } else {
     __sync_fetch_and_add(&object->calls[use == USE_OUT], 1);
     target->start = object->bytes[use == USE_OUT];
@@ -175,4 +170,12 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
 
 static __always_inline void open_target(struct target* target, u32 fd, u32 use) {
   open_file(target, file_of(fd), use);
+}
+
+// The same for the commonest calls, which mostly need no further function.
+static __always_inline void open_target_quickly(struct target* target, u32 fd, u32 use) {
+  u64 file = file_of(fd);
+  if (likely((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use == USE_OUT)))
+    return;
+  open_file(target, file, use);
 }

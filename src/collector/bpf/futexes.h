@@ -91,7 +91,8 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
   // Waits have a tag of their own, so that one in each epoch gets as far as `wants_site`.
   u64 tag = address + spread(thread->process) + (thread->op == OP_FUTEX_WAIT);
   target->epoch = epoch;
-  if (is_private && (target->id = take_shortcut(tag, target->epoch, 0))) {
+  u64 unused;
+  if (is_private && (target->id = take_shortcut(tag, tag, target->epoch, &unused))) {
     target->address = address;
     target->within = thread->process;
     target->kind = KIND_FUTEX;
@@ -111,7 +112,7 @@ __noinline int open_futex(struct thread* thread, u64 address, u32 is_private) {
     object->key = address;
   }
   aim(target, object, 0);
-  if (is_private) leave_shortcut(tag, object);
+  if (is_private) leave_shortcut(tag, tag, object, 0);
   if (thread->op == OP_FUTEX_WAIT && wants_site(object)) send_site(thread, object, address);
   return 0;
 }

@@ -77,7 +77,6 @@ struct path {
 struct file {
   struct inode* f_inode;
   void* private_data;
-  const void* f_op;
   unsigned f_mode;
   struct path f_path;
 };
@@ -149,6 +148,7 @@ struct cfs_rq {
   int throttle_count;
 };
 struct sched_entity {
+  u64 exec_start;
   struct cfs_rq* cfs_rq;
 };
 struct thread_info {
@@ -271,6 +271,9 @@ extern void* bpf_rdonly_cast(const void* pointer, u32 type) __ksym;
   (((struct type*)bpf_rdonly_cast((void*)(pointer), bpf_core_type_id_kernel(struct type)))->field)
 #endif
 #define READ_ADDRESS(type, pointer, field) address_of(READ(type, pointer, field))
+
+#define likely(condition) __builtin_expect(!!(condition), 1)
+#define unlikely(condition) __builtin_expect(!!(condition), 0)
 
 #define OFFSET(type, field) bpf_core_field_offset(((struct type*)0)->field)
 

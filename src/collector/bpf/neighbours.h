@@ -7,11 +7,15 @@
 // No lead outlasts this much of others' time, so a neighbour that has left is soon forgotten.
 enum { LONGEST_LEAD_NS = 16 * 1000 * 1000 };
 
+// The scheduler has just read its own clock for this CPU, and noted it in all tasks but the idle one.
+static __always_inline u64 scheduler_time(struct task_struct* from, struct task_struct* to) {
+  return from->pid ? from->se.exec_start : to->se.exec_start;
+}
+
 // A majority vote over the time since the CPU was idle: the leader's time adds to its lead, and all
 // other time takes from it. `task` had the CPU since the last call; 0 stands for traced threads.
-static __always_inline void vote(struct cpu_state* cpu, u64 task) {
-  u64 now = bpf_ktime_get_ns();
-  u64 time = now - cpu->voted;
+static __always_inline void vote(struct cpu_state* cpu, u64 task, u64 now) {
+  u64 time = now > cpu->voted ? now - cpu->voted : 0;
   cpu->voted = now;
   u64 born = task ? READ(task_struct, task, start_time) : 0;
   if (task == cpu->leader && born == cpu->leader_born) {

@@ -7,6 +7,13 @@ enum { IN, OUT };
 
 static __always_inline u64 spread(u64 value) { return value * 0x9e3779b97f4a7c15; }
 
+// The verifier sees that the result is in range.
+static __always_inline u64 hash_index(u64 value, u32 bits) {
+  u64 index = spread(value) >> (64 - bits);
+  barrier_var(index);
+  return index & ((1 << bits) - 1);
+}
+
 struct object_key {
   u64 address;  // Of the kernel's structure, or of a futex.
   u64 within;   // 0, WITHIN_FILES, or for a futex its process or its place in a shared file.

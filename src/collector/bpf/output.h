@@ -70,7 +70,7 @@ static __always_inline void emit(const struct event_record* event, bool defined)
   u32 bits = ring_bits;
   u32 slots = 1 << bits;
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
-  if (!state || !defined || state->head - state->tail > slots - SPARE_SLOTS) {
+  if (unlikely(!state || !defined || state->head - state->tail > slots - SPARE_SLOTS)) {
     count_loss(true);
     return;
   }

@@ -65,21 +65,27 @@ static __always_inline void place_tcp_bytes(const struct target* target, u32 byt
   event->flags |= FLAG_UNSURE;
 }
 
-// Fills in the position of the call's `bytes`. Returns whether the object is defined.
-__noinline int close_target(struct target* target, u32 bytes, struct event_record* event) {
+__noinline int close_by_table(struct target* target, u32 bytes, struct event_record* event) {
   if (!target || !event) return false;
   bool counted = target->moves && target->kind != KIND_TCP;
-  if (counted || target->epoch != epoch) {
-    struct object* object = find_object(target->address, target->within);
-    if (!object || object->id != target->id) {
-      // The table overflowed meanwhile.
-      if (target->moves) count_loss(false);
-      target->id = 0;
-      return true;
-    }
-    aim(target, object, 0);
-    if (counted) count_bytes(target, object, bytes, event);
+  struct object* object = find_object(target->address, target->within);
+  if (!object || object->id != target->id) {
+    // The table overflowed meanwhile.
+    if (target->moves) count_loss(false);
+    target->id = 0;
+    return true;
   }
+  aim(target, object, 0);
+  if (counted) count_bytes(target, object, bytes, event);
   if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
+  return target->defined;
+}
+
+// Fills in the position of the call's `bytes`. Returns whether the object is defined.
+static __always_inline bool close_target(struct target* target, u32 bytes,
+                                         struct event_record* event) {
+  if (unlikely(target->epoch != epoch || (target->moves && target->kind != KIND_TCP)))
+    return close_by_table(target, bytes, event);
+  if (target->moves) place_tcp_bytes(target, bytes, event);
   return target->defined;
 }

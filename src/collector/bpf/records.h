@@ -94,11 +94,13 @@ struct cpu_state {
   __u64 padding[5];
 };
 
-// Says that the object with this tag has this id, and is defined in this epoch. It is written once
-// an epoch and takes no lock: the halves of two writes that raced would give a wrong epoch.
+// Says that the object with some tag has this id, and is defined in this epoch. It is written once
+// an epoch and takes no lock: a mix of two writes fails the check.
 struct shortcut {
-  __u64 tag;
-  __u64 scrambled;  // tag ^ (id << 32 | epoch << 1 | accepted)
+  __u64 check;  // Of the tag and the two words below.
+  __u64 id_and_epoch;
+  __u64 bases;  // TCP: the sequence number of the first byte out << 32 | that of the first byte in.
+  __u64 padding;
 };
 
 // Laid out as stitch::Event, with `lap` in its padding.

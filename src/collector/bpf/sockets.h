@@ -95,24 +95,36 @@ __noinline u64 tcp_key(u64 sk, u32 accepted) {
   return accepted ? (u64)in << 32 | out : (u64)out << 32 | in;
 }
 
-// The sequence number of the first byte in, in the low half, and about that of the first byte out.
-// It is random and fixed for a connection's life, and made of fields that the kernel is about to
-// use.
-static __always_inline u64 tcp_tag(u64 sk) {
-  u32 in = READ(tcp_sock, sk, rcv_nxt) - READ(tcp_sock, sk, bytes_received);
-  u32 out = READ(tcp_sock, sk, snd_una) - READ(tcp_sock, sk, bytes_acked);
-  return (u64)out << 32 | in;
-}
-
 // The sequence number of the first byte in that direction.
 static __always_inline u32 tcp_base(const struct object* object, u32 direction) {
   return (direction == IN) == object->accepted ? object->key >> 32 : object->key;
 }
 
-static __always_inline void leave_tcp_shortcut(const struct object* object) {
-  if (object->exact[IN])
-    leave_shortcut((u64)(tcp_base(object, OUT) - !object->accepted) << 32 | tcp_base(object, IN),
-                   object);
+// A socket's shortcut goes by its inode, which unlike the socket's own fields no other CPU writes.
+static __always_inline u64 inode_tag(u64 inode) {
+  return spread(inode) + READ(inode, inode, i_ino);
+}
+
+static __always_inline void leave_tcp_shortcut(u64 inode, const struct object* object) {
+  if (!object->exact[IN]) return;
+  leave_shortcut(inode, inode_tag(inode), object,
+                 (u64)tcp_base(object, OUT) << 32 | tcp_base(object, IN));
+}
+
+// A bit is set for each address at which a socket has ever had an entry. Packets for other sockets
+// then cost no search of the table.
+enum { SOCKET_FILTER_BITS = 17 };
+u64 socket_filter[(1 << SOCKET_FILTER_BITS) / 64];
+
+static __always_inline bool may_have_entry(u64 sk) {
+  u64 bit = hash_index(sk, SOCKET_FILTER_BITS);
+  return socket_filter[bit / 64] >> bit % 64 & 1;
+}
+
+static __always_inline struct object* add_socket(u64 sk, u64 inode, u8 kind) {
+  u64 bit = hash_index(sk, SOCKET_FILTER_BITS);
+  if (!may_have_entry(sk)) __sync_fetch_and_or(&socket_filter[bit / 64], 1ULL << bit % 64);
+  return add_object(sk, 0, inode, kind);
 }
 
 static __always_inline bool is_locked(u64 sk) {

@@ -105,7 +105,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
         thread->op = OP_PEEK;
       __attribute__((fallthrough));
     case SHAPE_FD:
-      open_target(&thread->target, regs->di, use_of(thread->op));
+      open_target_quickly(&thread->target, regs->di, use_of(thread->op));
       break;
     case SHAPE_SPLICE:
       begin_transfer(thread, regs->di, regs->dx);
@@ -213,7 +213,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   struct event_record event = {.type = EV_EXIT};
   bool defined = define_thread(task, thread);
   // The call began before tracing did, or in the parent. Its arguments are still in the registers.
-  if (!thread->in_call) {
+  if (unlikely(!thread->in_call)) {
     struct event_record entry;
     begin_call(task, thread, regs, true, &entry);
   }
@@ -221,8 +221,8 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   bool failed = result < 0 && result > -4096;
   event.value = failed ? result : finish_call(thread, regs, result);
   u32 bytes = failed ? 0 : event.value;
-  if (thread->other.id) {
-    close_target(&thread->other, bytes, &event);
+  if (unlikely(thread->other.id)) {
+    close_by_table(&thread->other, bytes, &event);
     event.position = event.flags = 0;
   }
   // What was closed may be gone, and its entry has just defined it.
@@ -250,7 +250,7 @@ static __always_inline void note_uring_transfer(u64 sk, int result, u8 op) {
                                .syscall = SYS_IO_URING_ENTER};
   bool defined = define_thread(task, thread) && target.defined;
   emit(&event, defined);
-  close_target(&target, result, &event);
+  close_by_table(&target, result, &event);
   event.type = EV_EXIT;
   event.value = result;
   emit(&event, defined);

@@ -34,6 +34,24 @@ struct thread {
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
 };
 
+// A thread's state is in the seat that its task's address leads to, which takes no helper call to
+// find. If that seat was taken, it is in the task's storage.
+struct seat {
+  u64 task;      // Holds it from its first event to its last switch. 0 if free.
+  u64 crowded;   // Some thread has found it taken.
+  struct thread thread;
+} __attribute__((aligned(64)));
+
+enum { SEAT_BITS = 11 };
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);  // For its alignment.
+  __uint(max_entries, 1 << SEAT_BITS);
+  __type(key, u32);
+  __type(value, struct seat);
+} seats SEC(".maps");
+
 struct {
   __uint(type, BPF_MAP_TYPE_TASK_STORAGE);
   __uint(map_flags, BPF_F_NO_PREALLOC);
@@ -113,9 +131,36 @@ __noinline int in_scope(u64 task) {
   return pid != 0;
 }
 
+static __always_inline struct seat* seat_of(struct task_struct* task) {
+  u32 index = hash_index(address_of(task), SEAT_BITS);
+  return bpf_map_lookup_elem(&seats, &index);
+}
+
 static __always_inline struct thread* find_thread(struct task_struct* task) {
+  struct seat* seat = seat_of(task);
+  if (!seat) return 0;
+  if (likely(seat->task == address_of(task))) return seat->thread.id ? &seat->thread : 0;
+  if (likely(!seat->crowded)) return 0;
   struct thread* thread = bpf_task_storage_get(&threads, task, 0, 0);
   return thread && thread->id ? thread : 0;
+}
+
+static __always_inline struct thread* place_thread(struct task_struct* task) {
+  struct seat* seat = seat_of(task);
+  if (!seat) return 0;
+  u64 holder = __sync_val_compare_and_swap(&seat->task, 0, address_of(task));
+  if (holder == 0 || holder == address_of(task)) return &seat->thread;
+  seat->crowded = true;
+  return bpf_task_storage_get(&threads, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
+}
+
+// For every task that ends, before another can get its address.
+static __always_inline void leave_seat(struct task_struct* task) {
+  struct seat* seat = seat_of(task);
+  if (!seat || seat->task != address_of(task)) return;
+  __builtin_memset(&seat->thread, 0, sizeof(seat->thread));
+  barrier();
+  seat->task = 0;
 }
 
 // One id for a process and the program that it runs.
@@ -129,7 +174,7 @@ static __noinline u32 process_id(u64 task) {
 
 // Allocates, so it must not be called under the scheduler's locks.
 static __always_inline struct thread* add_thread(struct task_struct* task, u32 process) {
-  struct thread* thread = bpf_task_storage_get(&threads, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
+  struct thread* thread = place_thread(task);
   if (!thread) {
     count_loss(false);
     return 0;
@@ -179,7 +224,7 @@ static __noinline bool send_thread(u64 task, struct thread* thread) {
 }
 
 static __always_inline bool define_thread(struct task_struct* task, struct thread* thread) {
-  return thread->epoch == epoch || send_thread(address_of(task), thread);
+  return likely(thread->epoch == epoch) || send_thread(address_of(task), thread);
 }
 
 // The id of a task that is not traced, but took a traced thread's CPU or woke it. 0 on failure.
@@ -223,7 +268,7 @@ static __always_inline struct thread* current_thread(struct task_struct* task) {
   struct thread* thread = find_thread(task);
   u64 cgroups = address_of(task->cgroups);
   if (thread) {
-    if (thread->cgroups == cgroups) return thread;
+    if (likely(thread->cgroups == cgroups)) return thread;
     thread->cgroups = cgroups;
     thread->epoch = 0;
     if (scope.kind != SCOPE_CGROUP || in_scope(address_of(task))) return thread;
@@ -232,7 +277,7 @@ static __always_inline struct thread* current_thread(struct task_struct* task) {
   }
   u64* outsider = outsider_stamp(task);
   u64 stamp = task->start_time + epoch + cgroups;
-  if (*outsider == stamp) return 0;
+  if (likely(*outsider == stamp)) return 0;
   if (in_scope(address_of(task))) return add_thread(task, 0);
   *outsider = stamp;
   return 0;

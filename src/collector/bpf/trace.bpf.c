@@ -44,7 +44,7 @@ int on_sched_switch(u64* arguments) {
   if (!cpu) return 0;
   u64 neighbour = from->pid && !leaving ? address_of(from) : 0;
   if (!from->pid) cpu->leader = cpu->lead = 0;
-  if (neighbour || (to->pid && !coming)) vote(cpu, neighbour);
+  if (neighbour || (to->pid && !coming)) vote(cpu, neighbour, scheduler_time(from, to));
   if (leaving && (state & TASK_DEAD)) {
     emit_for(from, leaving, EV_END);
   } else if (leaving) {
@@ -59,6 +59,7 @@ int on_sched_switch(u64* arguments) {
     if (neighbour) event.object = busiest_neighbour(cpu, neighbour);
     emit(&event, define_thread(to, coming));
   }
+  if (state & TASK_DEAD) leave_seat(from);
   return 0;
 }
 
@@ -154,6 +155,7 @@ int after_data_ready(u64* arguments) {
 SEC("tp_btf/tcp_probe")
 int on_tcp_segment(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
+  if (is_foreign(sk)) return 0;
   struct sk_buff* segment = (void*)arguments[1];
   struct tcp_skb_cb* control = (void*)(address_of(segment) + OFFSET(sk_buff, cb));
   u32 first = BPF_CORE_READ(control, seq);
