@@ -33,7 +33,11 @@ void Batcher::OpenHole(Nanos begin, Nanos end, Loss reason) {
 }
 
 void Batcher::Add(std::span<const Event> events, Nanos progress) {
-  for (const Event& event : events) {
+  while (!events.empty()) {
+    if (hole_end_ == 0) events = events.subspan(AppendPlain(events));
+    if (events.empty()) break;
+    const Event& event = events.front();
+    events = events.subspan(1);
     if (event.time < start_) continue;
     if (hole_end_ != 0 && event.time >= hole_begin_) {
       if (event.time <= hole_end_) {
@@ -52,6 +56,19 @@ void Batcher::Add(std::span<const Event> events, Nanos progress) {
 }
 
 void Batcher::CloseHole() { Append({.time = std::exchange(hole_end_, 0), .type = Type::kGap}); }
+
+// Most events need nothing but a copy. Returns how many of the first ones were of that kind.
+size_t Batcher::AppendPlain(std::span<const Event> events) {
+  if (events.front().time < batch_.header.progress) return 0;
+  events = events.first(std::min(events.size(), kFullEvents - batch_.events.size()));
+  const Nanos period_end = period_end_;
+  const auto end = std::ranges::find_if(events, [&](const Event& event) {
+    return event.time >= period_end || catalog_.NeedsIntroduction(event);
+  });
+  if (end != events.begin()) batch_.header.progress = end[-1].time;
+  batch_.events.insert(batch_.events.end(), events.begin(), end);
+  return end - events.begin();
+}
 
 void Batcher::Append(const Event& next) {
   if (batch_.events.size() >= kFullEvents ||

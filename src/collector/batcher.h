@@ -40,6 +40,7 @@ class Batcher {
   uint64_t lost() const;
 
  private:
+  size_t AppendPlain(std::span<const Event> events);
   void Append(const Event& next);
   void CloseHole();
   void Cut();

@@ -45,7 +45,8 @@ void Catalog::Store(Entry<Info>& entry, Info info) {
 template <typename Info>
 void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
   if (std::exchange(entry.era, era_) != era_) definitions.push_back(entry.info);
-  if (!entry.on_ruled_port) told_[entry.info.id % told_.size()] = entry.info.id;
+  const size_t slot = entry.info.id % told_.size();
+  if (!entry.on_ruled_port && slot != 0) told_[slot] = entry.info.id;
 }
 
 void Catalog::Define(const cgroups_record& record) {
@@ -125,7 +126,7 @@ void Catalog::IntroduceThread(Id id, Batch& batch) {
     Tell(found->second, batch.threads);
 }
 
-void Catalog::IntroduceSlowly(Event& event, Batch& batch) {
+void Catalog::Introduce(Event& event, Batch& batch) {
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
   } else if (event.object != 0) {

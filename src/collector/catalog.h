@@ -28,9 +28,12 @@ class Catalog {
   bool HasLabel(Id object) const { return labels_.contains(object); }
 
   // Adds to `batch` the definitions that `event` needs. Clears an owner's tid that is none.
-  void Introduce(Event& event, Batch& batch) {
-    const bool hinted = event.op == Op::kFutexWait && event.position != 0;
-    if (!Told(event.thread) || !Told(event.object) || hinted) IntroduceSlowly(event, batch);
+  void Introduce(Event& event, Batch& batch);
+
+  // If false, that would do nothing.
+  bool NeedsIntroduction(const Event& event) const {
+    return Untold(event.thread) | Untold(event.object) |
+           (event.op == Op::kFutexWait ? event.position : 0);
   }
 
   // Adds up to `most` of those that changed after the reader was told.
@@ -65,8 +68,8 @@ class Catalog {
   void Store(Entry<Info>& entry, Info info);
   template <typename Info>
   void Tell(Entry<Info>& entry, std::vector<Info>& definitions);
-  bool Told(Id id) const { return id == 0 || told_[id % told_.size()] == id; }
-  void IntroduceSlowly(Event& event, Batch& batch);
+  // Not 0 if the reader may not know it. Ids come in no pattern, so this takes no branch.
+  Id Untold(Id id) const { return told_[id % told_.size()] ^ id; }
   void IntroduceThread(Id id, Batch& batch);
   void NoteServing(Id thread, uint16_t port);
 
@@ -79,7 +82,7 @@ class Catalog {
   absl::flat_hash_map<Id, Note<std::vector<std::string>>> cgroups_;
   // From a process and a tid in its own PID namespace, to that in ours.
   absl::flat_hash_map<std::pair<Id, uint32_t>, Note<uint32_t>> tids_;
-  std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables.
+  std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables. The first is 0.
   std::vector<Id> changed_;
   uint32_t epoch_ = 0;
   uint32_t era_ = 1;  // A stretch of the stream in which a definition is sent once.

@@ -14,7 +14,6 @@
 namespace stitch {
 namespace {
 
-constexpr Nanos kPollTime = 10 * kMillisecond;
 constexpr Nanos kEpochTime = kSecond;
 // An epoch ends early with this many, which bounds the catalog however fast objects come and go.
 constexpr size_t kEpochDefinitions = 1 << 14;
@@ -27,6 +26,14 @@ std::string HostName(const std::string& given) {
   std::array<char, kMaxNameBytes + 1> name{};
   Must(gethostname(name.data(), kMaxNameBytes), "read the machine's name");
   return name.data();
+}
+
+// Each look costs a dozen system calls. No CPU makes events fast enough to fill its ring in
+// between.
+Nanos PollTime(uint64_t ring_bytes) {
+  constexpr Nanos kShortestEvent = 160;
+  return std::clamp<Nanos>(ring_bytes / sizeof(event_record) * kShortestEvent, 2 * kMillisecond,
+                           20 * kMillisecond);
 }
 
 uint64_t BootSalt() {
@@ -55,6 +62,7 @@ BatchHeader FirstHeader(const std::string& host) {
 
 Collector::Collector(const CollectorOptions& options)
     : has_command_(!options.command.empty()),
+      poll_time_(PollTime(options.ring_bytes)),
       host_(HostName(options.host)),
       cgroup_(options.cgroup),
       catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
@@ -84,7 +92,7 @@ int Collector::Trace(const BatchSink& sink) {
   probe_->Trace(scope_);
   Log("tracing as host {}", host_);
   watch_.StartCommand();
-  while (!(exit_code_ = watch_.Wait(kPollTime))) {
+  while (!(exit_code_ = watch_.Wait(poll_time_))) {
     Step(batcher);
     if (probe_->ids_used() > kMaxIds) {
       batcher.Close();
@@ -92,9 +100,10 @@ int Collector::Trace(const BatchSink& sink) {
     }
   }
   // A process's last event comes just after its parent hears of its end.
-  const Nanos end = SteadyClock() + kPollTime;
+  constexpr Nanos kLinger = 10 * kMillisecond;
+  const Nanos end = SteadyClock() + kLinger;
   while (harvest_.progress < end) {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(kPollTime / 2));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kLinger / 2));
     Step(batcher);
   }
   batcher.Close();

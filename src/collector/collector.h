@@ -42,6 +42,7 @@ class Collector {
   void ReportLoss(const Batcher& batcher);
 
   bool has_command_;
+  Nanos poll_time_;
   std::string host_;
   std::string cgroup_;
   Catalog catalog_;

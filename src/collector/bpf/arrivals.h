@@ -9,9 +9,9 @@ static __always_inline void emit_arrival(u32 id, u32 end, bool defined) {
   emit(&event, defined);
 }
 
-// It belongs to some process, and no traced thread has used it.
+// It belongs to some process, and no traced thread has used it. This spares a search of the table.
 static __always_inline bool is_foreign(u64 sk) {
-  return !may_have_entry(sk) && READ(sock, sk, sk_socket);
+  return !shortcut_at(sk)->ever && READ(sock, sk, sk_socket);
 }
 
 static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
@@ -36,9 +36,8 @@ static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
 static __always_inline void note_tcp_arrival(u64 sk, u32 end, bool fin) {
   end -= fin;
   if (fin && (s32)(end - READ(tcp_sock, sk, copied_seq)) <= 0) return;
-  u64 inode = READ_ADDRESS(sock, sk, sk_socket) + OFFSET(socket_alloc, vfs_inode);
   u64 bases;
-  u32 id = READ(sock, sk, sk_socket) ? take_shortcut(inode, inode_tag(inode), epoch, &bases) : 0;
+  u32 id = take_tcp_shortcut(sk, epoch, &bases);
   if (likely(id)) return emit_arrival(id, end - (u32)bases, true);
   struct object* object = arrival_object(sk, KIND_TCP);
   if (!object) return;

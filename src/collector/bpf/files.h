@@ -124,14 +124,16 @@ static __always_inline void note_use(struct object* object, u32 use) {
 }
 
 static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 direction) {
-  u64 inode = READ_ADDRESS(file, file, f_inode);
+  u64 socket = READ_ADDRESS(file, file, private_data);
+  if (socket + OFFSET(socket_alloc, vfs_inode) != READ_ADDRESS(file, file, f_inode)) return false;
+  u64 sk = READ_ADDRESS(socket, socket, sk);
   u32 now = epoch;
   u64 bases;
-  u32 id = take_shortcut(inode, inode_tag(inode), now, &bases);
+  u32 id = take_tcp_shortcut(sk, now, &bases);
   if (!id) return false;
   target->id = id;
   target->epoch = now;
-  target->address = READ_ADDRESS(socket, inode - OFFSET(socket_alloc, vfs_inode), sk);
+  target->address = sk;
   target->kind = KIND_TCP;
   target->direction = direction;
   target->base = direction == IN ? bases : bases >> 32;
@@ -142,11 +144,10 @@ static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 
 
 __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (!target || !file) return 0;
-  u64 inode = READ_ADDRESS(file, file, f_inode);
-  if (use == USE_CONNECTING) shortcut_at(inode)->id_and_epoch = 0;
   struct object* object = file_object(file, target);
   if (!object) return 0;
   // A socket that was disconnected can be connected anew.
+  if (use == USE_CONNECTING) shortcut_at(target->address)->check = 0;
   if (use == USE_CONNECTING && object->kind == KIND_TCP && object->key != 0 &&
       READ(sock, target->address, __sk_common.skc_state) == TCP_CLOSE) {
     object->id = new_id();
@@ -160,7 +161,7 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (!target->moves) return 0;
   if (object->kind == KIND_TCP) {
     target->start = object->key ? tcp_sequence(target) - target->base : 0;
-    leave_tcp_shortcut(inode, object);
+    leave_tcp_shortcut(target->address, object);
   } else {
     __sync_fetch_and_add(&object->calls[use == USE_OUT], 1);
     target->start = object->bytes[use == USE_OUT];

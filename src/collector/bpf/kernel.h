@@ -213,6 +213,7 @@ struct sock {
   u8 sk_shutdown;
   u32 sk_max_ack_backlog;
   struct socket* sk_socket;
+  unsigned long sk_ino;
 };
 struct socket {
   struct file* file;

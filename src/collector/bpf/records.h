@@ -100,7 +100,7 @@ struct shortcut {
   __u64 check;  // Of the tag and the two words below.
   __u64 id_and_epoch;
   __u64 bases;  // TCP: the sequence number of the first byte out << 32 | that of the first byte in.
-  __u64 padding;
+  __u64 ever;   // Not 0 once any socket whose shortcut would be here has had an entry.
 };
 
 // Laid out as stitch::Event, with `lap` in its padding.

@@ -100,30 +100,26 @@ static __always_inline u32 tcp_base(const struct object* object, u32 direction) 
   return (direction == IN) == object->accepted ? object->key >> 32 : object->key;
 }
 
-// A socket's shortcut goes by its inode, which unlike the socket's own fields no other CPU writes.
-static __always_inline u64 inode_tag(u64 inode) {
-  return spread(inode) + READ(inode, inode, i_ino);
+// Tells a socket from earlier ones at its address, by its inode's number; 0 if it has none. Newer
+// kernels keep a copy in a cache line that they are about to read anyway.
+static __always_inline u64 socket_tag(u64 sk) {
+  return bpf_core_field_exists(struct sock, sk_ino) ? READ(sock, sk, sk_ino) : socket_inode(sk);
 }
 
-static __always_inline void leave_tcp_shortcut(u64 inode, const struct object* object) {
-  if (!object->exact[IN]) return;
-  leave_shortcut(inode, inode_tag(inode), object,
+// The id, or 0. `bases` is as in the shortcut.
+static __always_inline u32 take_tcp_shortcut(u64 sk, u32 now, u64* bases) {
+  return take_shortcut(sk, spread(sk) + socket_tag(sk), now, bases);
+}
+
+static __always_inline void leave_tcp_shortcut(u64 sk, const struct object* object) {
+  u64 tag = socket_tag(sk);
+  if (!object->exact[IN] || tag == 0) return;
+  leave_shortcut(sk, spread(sk) + tag, object,
                  (u64)tcp_base(object, OUT) << 32 | tcp_base(object, IN));
 }
 
-// A bit is set for each address at which a socket has ever had an entry. Packets for other sockets
-// then cost no search of the table.
-enum { SOCKET_FILTER_BITS = 17 };
-u64 socket_filter[(1 << SOCKET_FILTER_BITS) / 64];
-
-static __always_inline bool may_have_entry(u64 sk) {
-  u64 bit = hash_index(sk, SOCKET_FILTER_BITS);
-  return socket_filter[bit / 64] >> bit % 64 & 1;
-}
-
 static __always_inline struct object* add_socket(u64 sk, u64 inode, u8 kind) {
-  u64 bit = hash_index(sk, SOCKET_FILTER_BITS);
-  if (!may_have_entry(sk)) __sync_fetch_and_or(&socket_filter[bit / 64], 1ULL << bit % 64);
+  shortcut_at(sk)->ever = true;
   return add_object(sk, 0, inode, kind);
 }
 
