@@ -24,7 +24,7 @@ constexpr auto kIdle = std::chrono::seconds(30);
 
 tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
   auto [host, port] = SplitAddress(address);
-  if (host.starts_with('[')) host = host.substr(1, host.size() - 2);
+  host = Unbracketed(host);
   if (host == "localhost") host = "127.0.0.1";
   return *tcp::resolver(io).resolve(host, std::to_string(port)).begin();
 }

@@ -124,7 +124,7 @@ void Replicator::Call(const pb::Member& node, std::string_view method, pb::CopyR
   request.set_incarnation(node.incarnation());
   uint64_t bytes = method == kFetchMethod ? context_.flow.Allowance() : 0;
   for (const Bytes& part : parts) bytes += part.size();
-  context_.network.Call(node.address(), Network::Lane::kBulk, method,
+  context_.network.Call(node.address(), Network::Lane::kCopies, method,
                         Pack(request, std::move(parts)), kBaseTimeout + kTimeoutPerByte * bytes,
                         epoch_.Guard([this, on_reply = std::move(on_reply),
                                       retry = std::move(retry)](std::optional<Message> message) {

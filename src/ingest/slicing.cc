@@ -169,7 +169,7 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
     context_.loop.Offload(
-        Loop::Pool::kCompute, [job] { job->Run(); },
+        Loop::Pool::kBacklog, [job] { job->Run(); },
         lifetime_.Guard([this, job] { Sliced(*job); }));
   }));
 }

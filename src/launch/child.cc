@@ -39,6 +39,7 @@ Child::Child(const std::vector<std::string>& command, std::filesystem::path log)
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(output, STDOUT_FILENO);
     dup2(output, STDERR_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, 0);  // Asio does not mark its sockets close-on-exec.
     if (getppid() == parent) execvp(arguments[0], arguments.data());
     _exit(127);
   }

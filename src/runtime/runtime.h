@@ -18,7 +18,8 @@ using Task = std::function<void()>;
 
 class Loop {
  public:
-  enum class Pool : uint8_t { kCompute, kDisk };
+  // kBacklog shares the threads of kCompute, and yields to it: its jobs hold up no other node.
+  enum class Pool : uint8_t { kCompute, kBacklog, kDisk };
 
   virtual ~Loop() = default;
 
@@ -68,8 +69,9 @@ struct Message {
 // readers, and "peer." stitchers, which may call all three.
 class Network {
  public:
-  // Lanes are separate connections, so that bulk data never delays a heartbeat.
-  enum class Lane : uint8_t { kControl, kBulk };
+  // Lanes are separate connections, so that bulk data never delays a heartbeat, nor a copy the
+  // join.
+  enum class Lane : uint8_t { kControl, kBulk, kCopies };
   // Called once, on the loop. No reply means that the outcome is unknown.
   using Done = std::function<void(std::optional<Message> reply)>;
   // Called at most once, on the loop, at any later time.

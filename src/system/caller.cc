@@ -2,14 +2,35 @@
 
 #include <fmt/core.h>
 
-#include "system/credentials.h"
+#include <boost/asio/connect.hpp>
 
 namespace stitch {
+namespace {
 
-void Caller::Connect(std::shared_ptr<grpc::Channel> channel) {
-  stream_ =
-      grpc::GenericStub(std::move(channel)).PrepareCall(&context_, kExchangeMethod, loop_.queue());
-  stream_->StartCall(Tag([this](bool ok) { ok ? Open(kMaxMessageBytes) : Closed(); }));
+constexpr Nanos kConnectLimit = 3 * kSecond;
+
+}  // namespace
+
+void Caller::Connect(const HostPort& address) {
+  OpenWithin(kConnectLimit);
+  ErrorCode not_numeric;
+  const auto numeric = boost::asio::ip::make_address(Unbracketed(address.host), not_numeric);
+  // Names are looked up one at a time, and an address need not wait for them.
+  if (!not_numeric) return Dial({{numeric, address.port}});
+  resolver_.async_resolve(address.host, std::to_string(address.port),
+                          Tcp::resolver::numeric_service,
+                          [this, alive = shared_from_this()](ErrorCode error, const auto& found) {
+                            if (error) Close("cannot resolve its name: " + error.message());
+                            if (!closed()) Dial({found.begin(), found.end()});
+                          });
+}
+
+void Caller::Dial(const std::vector<Tcp::endpoint>& endpoints) {
+  boost::asio::async_connect(link_.socket(), endpoints,
+                             [this, alive = shared_from_this()](ErrorCode error, const auto&) {
+                               if (error) Close("cannot connect: " + error.message());
+                               if (!closed()) Open(Link::Side::kCaller);
+                             });
 }
 
 void Caller::Call(std::string_view method, Message request, Nanos timeout, Network::Done done) {
@@ -23,7 +44,9 @@ void Caller::Call(std::string_view method, Message request, Nanos timeout, Netwo
     trouble_ = fmt::format("no answer within {:g} s", static_cast<double>(timeout) / kSecond);
     pending_.extract(call).mapped().done(std::nullopt);
   });
-  pending_.emplace(call, Pending{std::move(done), timer});
+  Traffic::Flows& flows = traffic_.Of(method);
+  flows.out.Add(request);
+  pending_.emplace(call, Pending{std::move(done), timer, flows.in});
   Send({Frame::Kind::kCall, call, std::string(method), std::move(request)}, timer->first);
 }
 
@@ -31,6 +54,7 @@ void Caller::Receive(Frame frame) {
   const auto found = pending_.extract(frame.call);
   if (!found) return;
   loop_.CancelTimer(found.mapped().timer);
+  found.mapped().replies.Add(frame.message);
   if (frame.kind == Frame::Kind::kReply) {
     found.mapped().done(std::move(frame.message));
   } else {
@@ -39,13 +63,11 @@ void Caller::Receive(Frame frame) {
   }
 }
 
-void Caller::Closed() {
-  stream_->Finish(&status_, Tag([this](bool) {
-    ended_ = true;
-    trouble_ = status_.ok() ? "it closed the connection" : Describe(status_);
-    for (auto& [call, pending] : pending_) loop_.CancelTimer(pending.timer);
-    for (auto& [call, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
-  }));
+void Caller::Closed(const std::string& why) {
+  resolver_.cancel();
+  trouble_ = why;
+  for (auto& [call, pending] : pending_) loop_.CancelTimer(pending.timer);
+  for (auto& [call, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
 }
 
 }  // namespace stitch

@@ -1,11 +1,8 @@
 #include "system/credentials.h"
 
 #include <absl/synchronization/mutex.h>
-#include <grpc/grpc_security_constants.h>
 
-#include <fstream>
 #include <mutex>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -14,19 +11,12 @@
 namespace stitch {
 namespace {
 
-constexpr std::pair<const char*, int> kTransportSettings[] = {
-    // The windows are left to grow. Fixing them also fixes the connection's at 64 KiB, which costs
-    // each batch a round trip. Credits bound what is sent, and we read all that arrives.
-    {GRPC_ARG_HTTP2_MAX_FRAME_SIZE, 1 << 20},
+constexpr std::pair<const char*, int> kSettings[] = {
     // A silent connection is replaced, rather than left to TCP's ever longer retries.
     {GRPC_ARG_KEEPALIVE_TIME_MS, 6000},
     {GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 6000},
     {GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0},
-    {GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0},
     {GRPC_ARG_ENABLE_CHANNELZ, 0},
-};
-
-constexpr std::pair<const char*, int> kClientSettings[] = {
     {GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1},
     {GRPC_ARG_ENABLE_RETRIES, 0},
     {GRPC_ARG_ENABLE_HTTP_PROXY, 0},
@@ -36,18 +26,7 @@ constexpr std::pair<const char*, int> kClientSettings[] = {
     {GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000},  // Despite its name, the time allowed to connect.
 };
 
-std::string ReadPem(const Security& security, const char* name) {
-  const std::filesystem::path path = security.certs / name;
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  if (text.view().find("-----BEGIN ") == std::string_view::npos) {
-    throw Error("cannot read {} as PEM: --certs takes one role's folder from `stitch certs`",
-                path.string());
-  }
-  return text.str();
-}
-
-// Anyone who can connect can make gRPC complain, so it gets a short line now and then.
+// gRPC complains at every attempt, so it gets a short line now and then.
 void LogForGrpc(gpr_log_func_args* entry) {
   static std::mutex mutex;
   static Throttle throttle(10 * kSecond);
@@ -82,28 +61,10 @@ std::shared_ptr<grpc::Channel> Dialer::Dial(const std::string& address,
                                             int max_message_bytes) const {
   CheckAddress(address, security_);
   grpc::ChannelArguments arguments;
-  for (const auto& [name, value] : kTransportSettings) arguments.SetInt(name, value);
-  for (const auto& [name, value] : kClientSettings) arguments.SetInt(name, value);
+  for (const auto& [name, value] : kSettings) arguments.SetInt(name, value);
   arguments.SetMaxReceiveMessageSize(max_message_bytes);
   if (!security_.certs.empty()) arguments.SetSslTargetNameOverride(ServerName(server_role_));
   return grpc::CreateCustomChannel("dns:///" + address, credentials_, arguments);
-}
-
-void AddListener(grpc::ServerBuilder& builder, const std::string& address, const Security& security,
-                 int& port) {
-  CheckAddress(address, security);
-  for (const auto& [name, value] : kTransportSettings) builder.AddChannelArgument(name, value);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 1);
-  auto credentials = grpc::InsecureServerCredentials();
-  if (!security.certs.empty()) {
-    grpc::SslServerCredentialsOptions options(
-        GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-    options.pem_root_certs = ReadPem(security, "ca.pem");
-    options.pem_key_cert_pairs = {{ReadPem(security, "key.pem"), ReadPem(security, "cert.pem")}};
-    credentials = grpc::SslServerCredentials(options);
-  }
-  builder.AddListeningPort(address, credentials, &port);
 }
 
 std::string Describe(const grpc::Status& status) {
@@ -115,12 +76,6 @@ std::string Describe(const grpc::Status& status) {
                        text.find("andshake") != std::string::npos;
   return fmt::format("cannot connect: {}{}", cause,
                      hung_up ? " (do both ends have --certs from one set, or neither?)" : "");
-}
-
-std::string CallerRole(const grpc::ServerContext& context, const Security& security) {
-  if (security.certs.empty()) return kStitcherRole;
-  const auto names = context.auth_context()->FindPropertyValues(GRPC_X509_CN_PROPERTY_NAME);
-  return names.size() == 1 ? std::string(names[0].begin(), names[0].end()) : "";
 }
 
 }  // namespace stitch

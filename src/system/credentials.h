@@ -1,4 +1,4 @@
-// Our settings for gRPC's connections.
+// Our settings for gRPC's connections, which go to etcd.
 #pragma once
 
 #include <grpcpp/grpcpp.h>
@@ -27,14 +27,7 @@ class Dialer {
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
 };
 
-// `port` is set when the server is built.
-void AddListener(grpc::ServerBuilder& builder, const std::string& address, const Security& security,
-                 int& port);
-
 // Why a call failed, in words for a user.
 std::string Describe(const grpc::Status& status);
-
-// Without TLS every caller is a stitcher.
-std::string CallerRole(const grpc::ServerContext& context, const Security& security);
 
 }  // namespace stitch

@@ -2,12 +2,13 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 
 #include <set>
+#include <thread>
 
 #include "base/log.h"
 #include "base/throttle.h"
 #include "system/credentials.h"
 #include "system/etcd.pb.h"
-#include "system/event_loop.h"
+#include "system/system.h"
 
 namespace stitch {
 namespace {
@@ -63,15 +64,18 @@ MetaStore::Outcome Decode(const etcd::TxnResponse& response) {
 
 class Etcd final : public MetaStore {
  public:
-  Etcd(EventLoop& loop, const ClusterAccess& access) : loop_(loop), addresses_(access.addresses) {
+  Etcd(Loop& loop, const ClusterAccess& access) : loop_(loop), addresses_(access.addresses) {
     const Dialer dialer(access.security, kEtcdRole);
     for (const std::string& address : addresses_) {
       members_.emplace_back(dialer.Dial(address, kMaxResponseBytes));
     }
+    thread_ = std::thread([this] { Complete(); });
   }
 
   ~Etcd() override {
     for (Attempt* attempt : attempts_) attempt->context.TryCancel();
+    queue_.Shutdown();
+    thread_.join();
   }
 
   void Run(Transaction transaction, Finished done) override {
@@ -108,11 +112,20 @@ class Etcd final : public MetaStore {
     attempt->context.set_deadline(gpr_time_from_nanos(timeout, GPR_TIMESPAN));
     attempt->context.AddMetadata("hasleader", "true");  // A member that is cut off fails at once.
     attempt->call = members_[current_].PrepareUnaryCall(&attempt->context, "/etcdserverpb.KV/Txn",
-                                                        attempt->job.request, loop_.queue());
+                                                        attempt->job.request, &queue_);
     attempts_.insert(attempt.get());
     attempt->call->StartCall();
     attempt->call->Finish(&attempt->response, &attempt->status,
-                          EventLoop::Tag([this, attempt](bool) { Finish(*attempt); }));
+                          new Task([this, attempt] { Finish(*attempt); }));
+  }
+
+  // gRPC needs a thread that waits in its queue.
+  void Complete() {
+    pthread_setname_np(pthread_self(), "stitch-etcd");
+    void* tag = nullptr;
+    for (bool ok = false; queue_.Next(&tag, &ok);) {
+      loop_.Post(std::move(*std::unique_ptr<Task>(static_cast<Task*>(tag))));
+    }
   }
 
   void Finish(Attempt& attempt) {
@@ -128,18 +141,21 @@ class Etcd final : public MetaStore {
     job.done(std::nullopt);
   }
 
-  EventLoop& loop_;
+  Loop& loop_;
+  grpc::CompletionQueue queue_;
   const std::vector<std::string> addresses_;
   std::vector<Stub> members_;
   size_t current_ = 0;
   std::set<Attempt*> attempts_;
   Throttle complaints_{10 * kSecond};
+  std::thread thread_;
 };
 
 }  // namespace
 
 std::unique_ptr<MetaStore> OpenEtcd(SystemLoop& loop, const ClusterAccess& members) {
-  return std::make_unique<Etcd>(dynamic_cast<EventLoop&>(loop), members);
+  PrepareGrpc();
+  return std::make_unique<Etcd>(loop, members);
 }
 
 }  // namespace stitch

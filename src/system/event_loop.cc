@@ -2,11 +2,12 @@
 
 #include <sched.h>
 
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
 #include <fstream>
 #include <future>
 
 #include "base/log.h"
-#include "system/credentials.h"
 
 namespace stitch {
 namespace {
@@ -37,49 +38,28 @@ int UsableCores() {
 }
 
 std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
-  PrepareGrpc();
   return std::make_unique<EventLoop>(compute_threads);
 }
 
 EventLoop::EventLoop(int compute_threads)
-    : queue_(server_builder_.AddCompletionQueue()),
-      random_(SeededGenerator()),
+    : random_(SeededGenerator()),
       compute_pool_(std::in_place, "stitch-compute", compute_threads),
       disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
       thread_([this] { Run(); }) {}
 
-EventLoop::~EventLoop() {
-  Stop();
-  posted_.clear();
-  timers_.clear();
-  queue_->Shutdown();
-  void* tag = nullptr;
-  bool ok = false;
-  while (queue_->Next(&tag, &ok)) {
-    if (tag != &alarm_) delete static_cast<Completion*>(tag);
-  }
-}
-
-void EventLoop::Post(Task task) {
-  const std::lock_guard lock(mutex_);
-  posted_.push_back(std::move(task));
-  if (sleeping_ && !std::exchange(alarm_set_, true)) {
-    alarm_.Set(queue_.get(), gpr_inf_past(GPR_CLOCK_MONOTONIC), &alarm_);
-  }
-}
+void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }
 
 EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
   return timers_.emplace(Steady() + delay, std::move(task));
 }
 
 void EventLoop::Offload(Pool pool, Task work, Task done) {
-  (pool == Pool::kDisk ? disk_pool_ : compute_pool_)
-      ->Run([this, work = std::move(work), done = std::move(done)]() mutable {
-        work();
-        // `work` goes back too, so that what it holds is destroyed on the loop.
-        Post(
-            [work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
-      });
+  Task job = [this, work = std::move(work), done = std::move(done)]() mutable {
+    work();
+    // `work` goes back too, so that what it holds is destroyed on the loop.
+    Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
+  };
+  (pool == Pool::kDisk ? disk_pool_ : compute_pool_)->Run(std::move(job), pool == Pool::kBacklog);
 }
 
 void EventLoop::Await(const Task& task) {
@@ -100,11 +80,12 @@ void EventLoop::Stop() {
 
 void EventLoop::Run() {
   pthread_setname_np(pthread_self(), "stitch-loop");
+  const auto work = boost::asio::make_work_guard(io_);
   try {
     while (!stopping_) {
       RunDueTimers();
-      RunPosted();
-      Poll();
+      const Nanos wait = timers_.empty() ? kLongestSleep : timers_.begin()->first - Steady();
+      wait > 0 ? io_.run_one_for(std::chrono::nanoseconds(wait)) : io_.poll_one();
     }
   } catch (const std::exception& error) {
     // The task left its state half changed. A restart recovers from the disk, as after a crash.
@@ -117,40 +98,6 @@ void EventLoop::RunDueTimers() {
   const Nanos now = Steady();
   while (!timers_.empty() && timers_.begin()->first < now) {
     timers_.extract(timers_.begin()).mapped()();
-  }
-}
-
-void EventLoop::RunPosted() {
-  std::vector<Task> tasks;
-  {
-    const std::lock_guard lock(mutex_);
-    tasks.swap(posted_);
-  }
-  for (Task& task : tasks) std::exchange(task, nullptr)();
-}
-
-void EventLoop::Poll() {
-  const Nanos wait = timers_.empty() ? kLongestSleep : timers_.begin()->first - Steady();
-  gpr_timespec deadline = gpr_inf_past(GPR_CLOCK_MONOTONIC);
-  {
-    const std::lock_guard lock(mutex_);
-    sleeping_ = posted_.empty() && wait > 0 && !stopping_;
-    if (sleeping_) deadline = gpr_time_from_nanos(wait, GPR_TIMESPAN);
-  }
-  // Takes all that is ready, within reason, so that one turn's replies share their writes.
-  for (int taken = 0; taken < 64; ++taken) {
-    void* tag = nullptr;
-    bool ok = false;
-    const bool got = queue_->AsyncNext(&tag, &ok, deadline) == grpc::CompletionQueue::GOT_EVENT;
-    {
-      const std::lock_guard lock(mutex_);
-      sleeping_ = false;
-      if (got && tag == &alarm_) alarm_set_ = false;
-    }
-    if (!got || tag == &alarm_) return;
-    const std::unique_ptr<Completion> completion(static_cast<Completion*>(tag));
-    (*completion)(ok);
-    deadline = gpr_inf_past(GPR_CLOCK_MONOTONIC);
   }
 }
 

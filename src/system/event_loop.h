@@ -1,13 +1,10 @@
-// The real loop. It sleeps in gRPC's completion queue, so a message reaches its handler on the
-// thread that read it from the socket.
+// The real loop. It sleeps in Asio's reactor, so a message reaches its handler on the thread that
+// read it from the socket.
 #pragma once
 
-#include <grpcpp/alarm.h>
-#include <grpcpp/server_builder.h>
-
 #include <atomic>
+#include <boost/asio/io_context.hpp>
 #include <map>
-#include <mutex>
 #include <random>
 #include <thread>
 
@@ -19,13 +16,9 @@ namespace stitch {
 class EventLoop final : public SystemLoop {
  public:
   using Timer = std::multimap<Nanos, Task>::iterator;
-  using Completion = std::function<void(bool ok)>;
-
-  // The tag for one gRPC operation on `queue()`. `completion` runs on the loop.
-  static void* Tag(Completion completion) { return new Completion(std::move(completion)); }
 
   explicit EventLoop(int compute_threads);
-  ~EventLoop() override;
+  ~EventLoop() override { Stop(); }
 
   Nanos Wall() override { return WallClock(); }
   Nanos Steady() override { return SteadyClock(); }
@@ -40,30 +33,20 @@ class EventLoop final : public SystemLoop {
   // Only before the timer's task has begun.
   void CancelTimer(Timer timer) { timers_.erase(timer); }
 
-  grpc::ServerCompletionQueue* queue() { return queue_.get(); }
-  // A server can only use a queue that its own builder made.
-  grpc::ServerBuilder& server_builder() { return server_builder_; }
+  boost::asio::io_context& io() { return io_; }
 
  private:
   void Run();
   void RunDueTimers();
-  void RunPosted();
-  void Poll();
 
-  grpc::ServerBuilder server_builder_;
-  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  boost::asio::io_context io_{1};
+  // Not Asio's timers, each of which costs system calls. These are the reactor's timeout, which is
+  // in milliseconds, so neighbours share a wake-up.
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
   std::optional<ThreadPool> compute_pool_;
   std::optional<ThreadPool> disk_pool_;
   std::atomic<bool> stopping_ = false;
-
-  std::mutex mutex_;  // Guards the next four.
-  std::vector<Task> posted_;
-  bool sleeping_ = false;
-  bool alarm_set_ = false;
-  grpc::Alarm alarm_;
-
   std::thread thread_;
 };
 

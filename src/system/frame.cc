@@ -75,10 +75,24 @@ void FrameReader::Feed(std::string_view piece, std::vector<Frame>& frames) {
     const size_t taken = piece.copy(body_.get() + filled_, size_ - filled_);
     piece.remove_prefix(taken);
     filled_ += taken;
-    if (filled_ < size_) return;
-    const std::string_view view(body_.get(), size_);
-    frames.push_back(DecodeFrame({std::exchange(body_, nullptr), view}, max_message_bytes_));
+    TakeIfWhole(frames);
   }
+}
+
+std::span<char> FrameReader::Room() {
+  return Direct() ? std::span(body_.get() + filled_, size_ - filled_) : staging_;
+}
+
+void FrameReader::Filled(size_t bytes, std::vector<Frame>& frames) {
+  if (!Direct()) return Feed({staging_.data(), bytes}, frames);
+  filled_ += bytes;
+  TakeIfWhole(frames);
+}
+
+void FrameReader::TakeIfWhole(std::vector<Frame>& frames) {
+  if (filled_ < size_) return;
+  const std::string_view view(body_.get(), size_);
+  frames.push_back(DecodeFrame({std::exchange(body_, nullptr), view}, max_message_bytes_));
 }
 
 }  // namespace stitch

@@ -4,8 +4,6 @@
 
 #include "base/error.h"
 #include "base/log.h"
-#include "system/credentials.h"
-#include "system/pipe.h"
 
 namespace stitch {
 namespace {
@@ -14,32 +12,27 @@ namespace {
 constexpr size_t kMaxClientMessageBytes = 16 << 20;
 // A caller that leaves this much unread is not listened to until it catches up.
 constexpr size_t kMaxUnreadBytes = 16 << 20;
+constexpr Nanos kGreetingLimit = 10 * kSecond;
+// After a failed accept, such as for lack of descriptors.
+constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
 class Callee final : public Pipe {
  public:
-  Callee(EventLoop& loop, const Handlers& handlers) : Pipe(loop), handlers_(handlers) {}
+  Callee(EventLoop& loop, TlsContext tls, const Handlers& handlers, Traffic& traffic)
+      : Pipe(loop, std::move(tls)), handlers_(handlers), traffic_(traffic) {}
 
-  void Request(grpc::AsyncGenericService& service, EventLoop::Completion accepted) {
-    service.RequestCall(&context_, &stream_, loop_.queue(), loop_.queue(),
-                        Tag(std::move(accepted)));
+  void Serve(Tcp::socket socket) {
+    link_.socket() = std::move(socket);
+    OpenWithin(kGreetingLimit);
+    Open(Link::Side::kCallee);
   }
-
-  void Serve(const Security& security) {
-    if (context_.method() != kExchangeMethod) {
-      Finish({grpc::UNIMPLEMENTED,
-              fmt::format("this stitcher speaks only {}: the versions differ", kExchangeMethod)});
-      return;
-    }
-    role_ = CallerRole(context_, security);
-    Open(role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes);
-  }
-
-  void Cancel() override { context_.TryCancel(); }
 
  private:
-  void StartRead(grpc::ByteBuffer& into, void* tag) override { stream_.Read(&into, tag); }
-  void StartWrite(const grpc::ByteBuffer& chunk, void* tag) override { stream_.Write(chunk, tag); }
-  void Closed() override { Finish(grpc::Status::OK); }
+  size_t Greeted() override {
+    role_ = link_.PeerRole();
+    return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
+  }
+  void Closed(const std::string& /*why*/) override {}
   bool WantsInput() const override { return queued_bytes() < kMaxUnreadBytes; }
 
   void Receive(Frame frame) override {
@@ -55,9 +48,12 @@ class Callee final : public Pipe {
   }
 
   void Dispatch(const Network::Handler& handler, Frame frame) {
+    Traffic::Flows& flows = traffic_.Of(frame.text);
+    flows.in.Add(frame.message);
     try {
       handler(std::move(frame.message),
-              [weak = weak_from_this(), call = frame.call](Message reply) {
+              [weak = weak_from_this(), call = frame.call, &flows](Message reply) {
+                flows.out.Add(reply);
                 if (const auto self = weak.lock())
                   static_cast<Callee&>(*self).Reply(call, std::move(reply));
               });
@@ -79,46 +75,51 @@ class Callee final : public Pipe {
     Answer({Frame::Kind::kFailure, call, std::move(reason)});
   }
   void Answer(Frame frame) { Send(std::move(frame), std::numeric_limits<Nanos>::max()); }
-  void Finish(const grpc::Status& status) {
-    stream_.Finish(status, Tag([](bool) {}));
-  }
 
   const Handlers& handlers_;
-  grpc::GenericServerContext context_;
-  grpc::GenericServerAsyncReaderWriter stream_{&context_};
+  Traffic& traffic_;
   std::string role_;
 };
 
+Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try {
+  const auto [host, port] = SplitAddress(address);
+  // Callers try each address of a name, so one is enough.
+  const auto found = Tcp::resolver(io).resolve(Unbracketed(host), std::to_string(port),
+                                               Tcp::resolver::numeric_service);
+  const auto ipv4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
+    return entry.endpoint().address().is_v4();
+  });
+  return {io, ipv4 != found.end() ? *ipv4 : *found.begin()};
+} catch (const boost::system::system_error& error) {
+  throw Error("cannot listen on {}: it is in use, or not an address of this machine ({})", address,
+              error.code().message());
+}
+
 }  // namespace
 
-struct Listener::Server {
-  grpc::AsyncGenericService service;
-  std::unique_ptr<grpc::Server> grpc;
-};
-
-Listener::Listener(EventLoop& loop, const std::string& address, Security security,
-                   const Handlers& handlers)
+Listener::Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+                   const Handlers& handlers, Traffic& traffic)
     : loop_(loop),
-      security_(std::move(security)),
+      tls_(std::move(tls)),
       handlers_(handlers),
-      server_(std::make_shared<Server>()) {
-  grpc::ServerBuilder& builder = loop.server_builder();
-  AddListener(builder, address, security_, port_);
-  builder.SetMaxReceiveMessageSize(kChunkBytes);
-  builder.RegisterAsyncGenericService(&server_->service);
-  server_->grpc = builder.BuildAndStart();
-  if (!server_->grpc) {
-    throw Error("cannot listen on {}: it is in use, or not an address of this machine", address);
-  }
+      traffic_(traffic),
+      acceptor_(Bind(loop.io(), address)) {
   AcceptNext();
 }
 
-Listener::~Listener() { server_->grpc->Shutdown(gpr_inf_past(GPR_CLOCK_MONOTONIC)); }
+Listener::~Listener() {
+  for (const auto& weak : callees_) {
+    if (const auto callee = weak.lock()) callee->Abandon();
+  }
+}
 
 void Listener::AcceptNext() {
-  const auto callee = std::make_shared<Callee>(loop_, handlers_);
-  callee->Request(server_->service, [this, server = server_, callee](bool ok) {
-    if (ok) callee->Serve(security_);
+  acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
+    if (error) return loop_.After(kAcceptPause, [this] { AcceptNext(); });
+    const auto callee = std::make_shared<Callee>(loop_, tls_, handlers_, traffic_);
+    std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
+    callees_.push_back(callee);
+    callee->Serve(std::move(socket));
     AcceptNext();
   });
 }

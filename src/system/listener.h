@@ -5,7 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "system/event_loop.h"
+#include "system/pipe.h"
+#include "system/traffic.h"
 
 namespace stitch {
 
@@ -13,23 +14,22 @@ using Handlers = std::map<std::string, Network::Handler, std::less<>>;
 
 class Listener {
  public:
-  // `handlers` must outlive this. Throws Error.
-  Listener(EventLoop& loop, const std::string& address, Security security,
-           const Handlers& handlers);
+  // `handlers` and `traffic` must outlive this. Throws Error.
+  Listener(EventLoop& loop, const std::string& address, TlsContext tls, const Handlers& handlers,
+           Traffic& traffic);
   ~Listener();
 
-  int port() const { return port_; }
+  int port() const { return acceptor_.local_endpoint().port(); }
 
  private:
-  struct Server;
-
   void AcceptNext();
 
   EventLoop& loop_;
-  const Security security_;
+  const TlsContext tls_;
   const Handlers& handlers_;
-  std::shared_ptr<Server> server_;  // Shared with the pending accept, which outlives this.
-  int port_ = 0;
+  Traffic& traffic_;
+  Tcp::acceptor acceptor_;
+  std::vector<std::weak_ptr<Pipe>> callees_;
 };
 
 }  // namespace stitch

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "system/caller.h"
-#include "system/credentials.h"
 #include "system/listener.h"
 
 namespace stitch {
@@ -24,21 +23,26 @@ std::string ReachableAddress(const std::string& listened, int port) {
   return fmt::format("{}:{}", host, port);
 }
 
-class GrpcNetwork final : public SystemNetwork {
+class TcpNetwork final : public SystemNetwork {
  public:
-  GrpcNetwork(EventLoop& loop, const Security& security)
-      : loop_(loop), security_(security), dialer_(security, kStitcherRole) {}
+  TcpNetwork(EventLoop& loop, const Security& security)
+      : loop_(loop), security_(security), tls_(MakeTlsContext(security)) {
+    handlers_[std::string(kTrafficMethod)] = [this](const Message&, const Respond& respond) {
+      respond({traffic_.Text()});
+    };
+  }
 
-  ~GrpcNetwork() override {
+  ~TcpNetwork() override {
     for (auto& [address, peer] : peers_) {
       for (const auto& caller : peer.lanes) {
-        if (caller) caller->Cancel();
+        if (caller) caller->Abandon();
       }
     }
   }
 
   std::string Listen(const std::string& address, const std::string& advertised) override {
-    listener_.emplace(loop_, address, security_, handlers_);
+    CheckAddress(address, security_);
+    listener_.emplace(loop_, address, tls_, handlers_, traffic_);
     self_ = advertised.empty() ? ReachableAddress(address, listener_->port()) : advertised;
     return self_;
   }
@@ -70,15 +74,14 @@ class GrpcNetwork final : public SystemNetwork {
 
  private:
   struct Peer {
-    std::array<std::shared_ptr<Caller>, 2> lanes;
+    std::array<std::shared_ptr<Caller>, 3> lanes;
     std::string trouble;
   };
 
-  // A new channel each time: an old one would sit out its back-off although the peer is back.
   std::shared_ptr<Caller> Connect(const std::string& address, Nanos pause) {
-    auto channel = dialer_.Dial(address, kChunkBytes);
-    auto caller = std::make_shared<Caller>(loop_, peers_[address].trouble);
-    loop_.After(pause, [caller, channel] { caller->Connect(channel); });
+    CheckAddress(address, security_);
+    auto caller = std::make_shared<Caller>(loop_, tls_, traffic_, peers_[address].trouble);
+    loop_.After(pause, [caller, address] { caller->Connect(SplitAddress(address)); });
     return caller;
   }
 
@@ -110,7 +113,8 @@ class GrpcNetwork final : public SystemNetwork {
 
   EventLoop& loop_;
   const Security security_;
-  const Dialer dialer_;
+  const TlsContext tls_;
+  Traffic traffic_;
   Handlers handlers_;
   std::map<std::string, Peer> peers_;
   std::optional<Listener> listener_;
@@ -120,7 +124,7 @@ class GrpcNetwork final : public SystemNetwork {
 }  // namespace
 
 std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security) {
-  return std::make_unique<GrpcNetwork>(dynamic_cast<EventLoop&>(loop), security);
+  return std::make_unique<TcpNetwork>(dynamic_cast<EventLoop&>(loop), security);
 }
 
 std::unique_ptr<SystemNetwork> OpenClientNetwork(SystemLoop& loop, const ClusterAccess& cluster) {

@@ -6,25 +6,80 @@
 namespace stitch {
 namespace {
 
-grpc::Slice Lend(Bytes bytes) {
-  auto* const owner = new Bytes(std::move(bytes));
-  return {const_cast<char*>(owner->view().data()), owner->size(),
-          [](void* lent) { delete static_cast<Bytes*>(lent); }, owner};
-}
+// Each end sends this first. Its last byte is the version.
+constexpr std::string_view kGreeting = "stitch\n\1";
+// As many as Asio gives to one system call.
+constexpr size_t kWritePieces = 64;
+// A port that accepts and then hangs up or babbles is the only sign that one end lacks TLS.
+constexpr std::string_view kTlsHint = "do both ends have --certs from one set, or neither?";
 
 }  // namespace
 
-void Pipe::Open(size_t max_message_bytes) {
-  reader_.emplace(max_message_bytes);
-  Pump();
+template <typename Then>
+Link::Done Pipe::Step(Then then) {
+  return [self = shared_from_this(), then](ErrorCode error, size_t bytes) {
+    if (error) self->Fail(error);
+    if (!self->closed_) then(bytes);
+  };
+}
+
+void Pipe::Fail(ErrorCode error) {
+  const bool hung_up =
+      error == boost::asio::error::eof || error == boost::asio::ssl::error::stream_truncated;
+  const std::string cause = hung_up ? "it closed the connection" : error.message();
+  Close(reader_ ? cause : fmt::format("cannot connect: {} ({})", cause, kTlsHint));
+}
+
+void Pipe::Abandon() {
+  closed_ = true;
+  link_.Close();
+}
+
+void Pipe::Close(const std::string& why) {
+  if (closed_) return;
+  Abandon();
+  queue_.clear();
+  Closed(why);
+}
+
+void Pipe::OpenWithin(Nanos time) {
+  loop_.After(time, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (self && !self->reader_) self->Close("cannot connect: no answer in time");
+  });
+}
+
+void Pipe::Open(Link::Side side) {
+  link_.Shake(side, Step([this](size_t) {
+                shaken_ = true;
+                leaving_.emplace_back(nullptr, kGreeting);
+                queued_bytes_ += kGreeting.size();
+                Write();
+                greeting_.resize(kGreeting.size());
+                ReadGreeting(0);
+              }));
+}
+
+void Pipe::ReadGreeting(size_t filled) {
+  if (filled < greeting_.size()) {
+    link_.ReadSome(std::span(greeting_).subspan(filled),
+                   Step([this, filled](size_t bytes) { ReadGreeting(filled + bytes); }));
+  } else if (greeting_ == kGreeting) {
+    reader_.emplace(Greeted());
+    Pump();
+  } else if (greeting_.starts_with(kGreeting.substr(0, kGreeting.size() - 1))) {
+    Close(fmt::format("the versions differ: it speaks version {:d}, and this program {:d}",
+                      greeting_.back(), kGreeting.back()));
+  } else {
+    Close(fmt::format("cannot connect: it does not answer as a stitcher ({})", kTlsHint));
+  }
 }
 
 void Pipe::Send(Frame frame, Nanos expiry) {
-  const Nanos now = loop_.Steady();
-  // The first frame may be partly sent. A stalled peer must not pin those behind it for ever.
-  while (queue_.size() > 1 && queue_[1].expiry < now) {
-    for (const Bytes& piece : queue_[1].pieces) queued_bytes_ -= piece.size();
-    queue_.erase(queue_.begin() + 1);
+  if (closed_) return;
+  // A stalled peer must not pin frames for ever.
+  for (; !queue_.empty() && queue_.front().expiry < loop_.Steady(); queue_.pop_front()) {
+    for (const Bytes& piece : queue_.front().pieces) queued_bytes_ -= piece.size();
   }
   queue_.push_back({EncodeFrame(std::move(frame)), expiry});
   for (const Bytes& piece : queue_.back().pieces) queued_bytes_ += piece.size();
@@ -36,72 +91,48 @@ void Pipe::Send(Frame frame, Nanos expiry) {
   });
 }
 
-void* Pipe::Tag(EventLoop::Completion completion) {
-  return EventLoop::Tag(
-      [self = shared_from_this(), completion = std::move(completion)](bool ok) { completion(ok); });
-}
-
 void Pipe::Pump() {
-  if (!reader_) return;
-  if (!broken_) {
-    if (!writing_ && !queue_.empty()) Write();
-    if (!reading_ && WantsInput()) Read();
-  } else if (!reading_ && !writing_) {
-    reader_.reset();
-    Closed();
-  }
+  if (closed_ || !shaken_) return;
+  if (!writing_ && queued_bytes_ > 0) Write();
+  if (reader_ && !reading_ && WantsInput()) Read();
 }
 
 void Pipe::Read() {
   reading_ = true;
-  StartRead(incoming_, Tag([this](bool ok) {
-              reading_ = false;
-              broken_ |= !ok;
-              if (ok) Deliver();
-              Pump();
-            }));
-}
-
-void Pipe::Deliver() {
-  std::vector<grpc::Slice> slices;
-  std::vector<Frame> frames;
-  try {
-    if (!incoming_.Dump(&slices).ok()) throw Error("a message that cannot be read");
-    for (const grpc::Slice& slice : slices) {
-      reader_->Feed({reinterpret_cast<const char*>(slice.begin()), slice.size()}, frames);
-    }
-  } catch (const Error& error) {
-    Log("closing a connection that sent {}", error.what());
-    broken_ = true;
-    Cancel();
-  }
-  incoming_.Clear();
-  for (Frame& frame : frames) Receive(std::move(frame));
+  link_.ReadSome(reader_->Room(), Step([this](size_t bytes) {
+                   std::vector<Frame> frames;
+                   try {
+                     reader_->Filled(bytes, frames);
+                   } catch (const Error& error) {
+                     Log("closing a connection that sent {}", error.what());
+                     return Close(fmt::format("it sent {}", error.what()));
+                   }
+                   for (Frame& frame : frames) Receive(std::move(frame));
+                   reading_ = false;
+                   Pump();
+                 }));
 }
 
 void Pipe::Write() {
+  for (; !queue_.empty() && leaving_.size() < kWritePieces; queue_.pop_front()) {
+    for (Bytes& piece : queue_.front().pieces) {
+      if (!piece.empty()) leaving_.push_back(std::move(piece));
+    }
+  }
+  std::vector<boost::asio::const_buffer> pieces(std::min(leaving_.size(), kWritePieces));
+  for (size_t i = 0; i < pieces.size(); ++i) pieces[i] = boost::asio::buffer(leaving_[i].view());
   writing_ = true;
-  const std::vector<grpc::Slice> slices = TakeChunk();
-  StartWrite({slices.data(), slices.size()}, Tag([this](bool ok) {
-               writing_ = false;
-               broken_ |= !ok;
-               Pump();
-             }));
+  link_.WriteSome(pieces, Step([this](size_t bytes) { Written(bytes); }));
 }
 
-std::vector<grpc::Slice> Pipe::TakeChunk() {
-  std::vector<grpc::Slice> slices;
-  for (size_t room = kChunkBytes; room > 0 && !queue_.empty();) {
-    Outgoing& frame = queue_.front();
-    Bytes& piece = frame.pieces[frame.next];
-    const std::string_view taken = piece.view().substr(0, room);
-    if (!taken.empty()) slices.push_back(Lend(piece.Share(taken)));
-    room -= taken.size();
-    queued_bytes_ -= taken.size();
-    piece = piece.Share(piece.view().substr(taken.size()));
-    if (piece.empty() && ++frame.next == frame.pieces.size()) queue_.pop_front();
+void Pipe::Written(size_t bytes) {
+  writing_ = false;
+  queued_bytes_ -= bytes;
+  for (; !leaving_.empty() && leaving_.front().size() <= bytes; leaving_.pop_front()) {
+    bytes -= leaving_.front().size();
   }
-  return slices;
+  if (bytes > 0) leaving_.front() = leaving_.front().Share(leaving_.front().view().substr(bytes));
+  Pump();
 }
 
 }  // namespace stitch

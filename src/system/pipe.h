@@ -1,68 +1,72 @@
-// One end of a gRPC stream that carries frames both ways.
+// One end of a connection that carries frames both ways.
 #pragma once
-
-#include <grpcpp/generic/async_generic_service.h>
 
 #include <deque>
 #include <memory>
 
 #include "system/event_loop.h"
 #include "system/frame.h"
+#include "system/link.h"
 
 namespace stitch {
-
-// The version is in the name, so a peer of another version is turned away before any frame.
-inline constexpr const char* kExchangeMethod = "/stitch.v1.Transport/Exchange";
-// The most that one gRPC message holds. Small frames share one, and a large frame spans several.
-inline constexpr int kChunkBytes = 1 << 20;
 
 // Pending operations keep a pipe alive.
 class Pipe : public std::enable_shared_from_this<Pipe> {
  public:
   virtual ~Pipe() = default;
 
-  // Makes pending operations fail, and so leads to Closed.
-  virtual void Cancel() = 0;
+  // Closes it with no call to Closed, which suits a loop that has stopped.
+  void Abandon();
 
  protected:
-  explicit Pipe(EventLoop& loop) : loop_(loop) {}
+  Pipe(EventLoop& loop, TlsContext tls) : loop_(loop), link_(loop.io(), std::move(tls)) {}
 
-  void Open(size_t max_message_bytes);
+  // Closes the pipe unless the other end has greeted it by then.
+  void OpenWithin(Nanos time);
+  // For when the socket is connected.
+  void Open(Link::Side side);
+  void Close(const std::string& why);
   // Frames wait here until Open. One that has not begun to leave by `expiry` never does.
   void Send(Frame frame, Nanos expiry);
   size_t queued_bytes() const { return queued_bytes_; }
-  void* Tag(EventLoop::Completion completion);
+  bool closed() const { return closed_; }
 
-  virtual void StartRead(grpc::ByteBuffer& into, void* tag) = 0;
-  virtual void StartWrite(const grpc::ByteBuffer& chunk, void* tag) = 0;
+  // Called when the other end is known. Returns the largest message that it may send.
+  virtual size_t Greeted() = 0;
   virtual void Receive(Frame frame) = 0;
-  // Called once after Open, when no operation is pending any more.
-  virtual void Closed() = 0;
+  // Called once.
+  virtual void Closed(const std::string& why) = 0;
   virtual bool WantsInput() const { return true; }
 
   EventLoop& loop_;
+  Link link_;
 
  private:
   struct Outgoing {
     std::vector<Bytes> pieces;
     Nanos expiry = 0;
-    size_t next = 0;  // The first piece that has not left whole.
   };
 
+  // `then` runs only if the operation succeeded and the pipe is still open.
+  template <typename Then>
+  Link::Done Step(Then then);
+  void Fail(ErrorCode error);
+  void ReadGreeting(size_t filled);
   void Pump();
   void Read();
-  void Deliver();
   void Write();
-  std::vector<grpc::Slice> TakeChunk();
+  void Written(size_t bytes);
 
-  std::optional<FrameReader> reader_;  // Set while the pipe is open.
-  grpc::ByteBuffer incoming_;
+  std::string greeting_;
+  std::optional<FrameReader> reader_;  // Set once the other end has greeted.
   std::deque<Outgoing> queue_;
-  size_t queued_bytes_ = 0;
+  std::deque<Bytes> leaving_;  // What is left of the frames that have begun to leave.
+  size_t queued_bytes_ = 0;    // In both.
+  bool shaken_ = false;
   bool reading_ = false;
   bool writing_ = false;
   bool pump_posted_ = false;
-  bool broken_ = false;
+  bool closed_ = false;
 };
 
 }  // namespace stitch

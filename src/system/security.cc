@@ -2,12 +2,26 @@
 
 #include <arpa/inet.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "base/error.h"
 #include "base/number.h"
 
 namespace stitch {
 
 std::string ServerName(std::string_view role) { return fmt::format("{}.stitch.internal", role); }
+
+std::string ReadPem(const Security& security, const char* name) {
+  const std::filesystem::path path = security.certs / name;
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  if (text.view().find("-----BEGIN ") == std::string_view::npos) {
+    throw Error("cannot read {} as PEM: --certs takes one role's folder from `stitch certs`",
+                path.string());
+  }
+  return text.str();
+}
 
 bool MayCall(std::string_view role, std::string_view method) {
   return role == kStitcherRole || (role == kCollectorRole && method.starts_with("ingest.")) ||
@@ -23,6 +37,10 @@ HostPort SplitAddress(const std::string& address) {
     throw UsageError("'{}' is not an address of the form HOST:PORT", address);
   }
   return parts;
+}
+
+std::string Unbracketed(const std::string& host) {
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
 }
 
 bool IsLoopback(const std::string& address) {

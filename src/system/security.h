@@ -30,6 +30,9 @@ inline constexpr const char* kEtcdRole = "etcd";
 // Servers are known by their role and not by their address, so one certificate serves any host.
 std::string ServerName(std::string_view role);
 
+// One file of the folder. Throws Error.
+std::string ReadPem(const Security& security, const char* name);
+
 bool MayCall(std::string_view role, std::string_view method);
 
 struct HostPort {
@@ -39,6 +42,9 @@ struct HostPort {
 
 // Throws UsageError unless `address` is HOST:PORT.
 HostPort SplitAddress(const std::string& address);
+
+// A HostPort's host as a resolver takes it.
+std::string Unbracketed(const std::string& host);
 
 bool IsLoopback(const std::string& address);
 

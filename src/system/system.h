@@ -50,6 +50,9 @@ std::unique_ptr<Disk> OpenDisk(const std::filesystem::path& folder);
 // The largest message, head and parts together. A larger one fails like a lost one, and is logged.
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 
+// Every listener answers this with a table of what its process has sent and received.
+inline constexpr std::string_view kTrafficMethod = "query.traffic";
+
 class SystemNetwork : public Network {
  public:
   // Starts to serve, and returns the address that others should call: `advertised` if given, or

@@ -1,6 +1,11 @@
 #include "system/thread_pool.h"
 
 namespace stitch {
+namespace {
+
+constexpr int kMostPasses = 4;
+
+}  // namespace
 
 ThreadPool::~ThreadPool() {
   {
@@ -13,7 +18,7 @@ ThreadPool::~ThreadPool() {
   }
 }
 
-void ThreadPool::Run(Task job) {
+void ThreadPool::Run(Task job, bool yields) {
   std::unique_lock lock(mutex_);
   if (!idle_.empty()) {
     Worker& worker = *idle_.back();
@@ -26,7 +31,7 @@ void ThreadPool::Run(Task job) {
     worker.job = std::move(job);
     worker.thread = std::thread([this, &worker] { Work(worker); });
   } else {
-    waiting_.push_back(std::move(job));
+    (yields ? yielding_ : waiting_).push_back(std::move(job));
   }
 }
 
@@ -37,12 +42,15 @@ void ThreadPool::Work(Worker& worker) {
     lock.unlock();
     std::exchange(worker.job, nullptr)();
     lock.lock();
-    if (waiting_.empty()) {
+    if (waiting_.empty() && yielding_.empty()) {
       idle_.push_back(&worker);
       worker.wake.wait(lock, [&] { return worker.job || stopping_; });
     } else {
-      worker.job = std::move(waiting_.front());
-      waiting_.pop_front();
+      const bool pass = !waiting_.empty() && (yielding_.empty() || passes_ < kMostPasses);
+      passes_ = pass && !yielding_.empty() ? passes_ + 1 : 0;
+      std::deque<Task>& queue = pass ? waiting_ : yielding_;
+      worker.job = std::move(queue.front());
+      queue.pop_front();
     }
   }
 }

@@ -18,7 +18,8 @@ class ThreadPool {
   // Waits for the jobs that are running, and drops the rest.
   ~ThreadPool();
 
-  void Run(Task job);
+  // A job that `yields` is passed by others, but by only a few while it is the oldest.
+  void Run(Task job, bool yields);
 
  private:
   struct Worker {
@@ -35,6 +36,8 @@ class ThreadPool {
   std::deque<Worker> workers_;
   std::vector<Worker*> idle_;
   std::deque<Task> waiting_;
+  std::deque<Task> yielding_;
+  int passes_ = 0;
   bool stopping_ = false;
 };
 

@@ -1,0 +1,51 @@
+// A TCP connection, with or without mutual TLS.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+#include "system/security.h"
+
+namespace stitch {
+
+using Tcp = boost::asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+
+// Null without certificates. Throws Error if they cannot be used.
+TlsContext MakeTlsContext(const Security& security);
+
+// The caller keeps the link, and what it reads into or writes from, alive until `done` has run.
+class Link {
+ public:
+  enum class Side : uint8_t { kCaller, kCallee };
+  using Done = std::function<void(ErrorCode, size_t bytes)>;
+
+  Link(boost::asio::io_context& io, TlsContext context)
+      : context_(std::move(context)), socket_(io) {}
+
+  Tcp::socket& socket() { return socket_; }
+  // Comes first, once the socket is connected.
+  void Shake(Side side, Done done);
+  // Without TLS every caller is a stitcher.
+  std::string PeerRole();
+
+  void ReadSome(std::span<char> into, Done done);
+  void WriteSome(const std::vector<boost::asio::const_buffer>& pieces, Done done);
+  // Makes pending operations fail.
+  void Close();
+
+ private:
+  TlsContext context_;
+  Tcp::socket socket_;
+  std::optional<boost::asio::ssl::stream<Tcp::socket&>> tls_;
+  std::string plaintext_;  // What TLS is writing.
+};
+
+}  // namespace stitch
