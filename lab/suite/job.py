@@ -1,7 +1,6 @@
 """Records and grades one run. As a program, it is the part that runs in the new namespaces."""
 
 import importlib
-import os
 import shutil
 import subprocess
 import sys
@@ -17,7 +16,6 @@ from lab.suite.run import Run
 from lab.suite.scenario import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
-NICENESS = -15
 
 for _module in "patterns", "incidents":
     importlib.import_module(f"lab.suite.{_module}")
@@ -64,16 +62,7 @@ class Job:
         (self.folder / "recorded").touch()
 
 
-def _raise_priority() -> None:
-    """Keeps other work on the machine from becoming a second incident."""
-    os.nice(NICENESS)
-    session = Path("/proc/self/autogroup")  # Where it exists, CPUs are shared out by session first.
-    if session.exists():
-        session.write_text(str(NICENESS))
-
-
 if __name__ == "__main__":
-    _raise_priority()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with Run(Path(sys.argv[3]), int(sys.argv[2])) as run:
         SCENARIOS[sys.argv[1]].script(run)
