@@ -63,12 +63,13 @@ def test_a_short_run_may_miss_only_what_chance_explains(target, most):
 
 
 def check(report, exact_target):
-    """A run this short cannot confirm a target, but it can have too many misses to fit it."""
+    """A run this short cannot confirm 99.9%, but it can have too many misses to fit it."""
+    print(report.graph_line())
     assert not report.broken_promises(), report.cases
-    requests = report.counts["requests"]
+    requests, exact = report.counts["requests"], report.counts["exact"]
     assert requests > 100
-    misses = requests - report.counts["exact"]
-    assert chance_of_misses(misses, requests, exact_target) >= LEAST_CHANCE, report.cases
+    assert exact * 100 >= min(exact_target, 99) * requests, report.cases
+    assert chance_of_misses(requests - exact, requests, exact_target) >= LEAST_CHANCE, report.cases
 
 
 @pytest.mark.parametrize("name", QUICK)
