@@ -103,8 +103,13 @@ void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
   if (futex.shared) {
     // A semaphore that the thread last let through is usually the next to post serves as a lock.
     const bool passed_on = std::exchange(futex.last_woken, thread.id) == waker.id;
-    futex.passes = std::clamp(futex.passes + (passed_on ? 1 : -2), 0, kPassesInAConvoy);
-    futex.relay |= futex.passes == kPassesInAConvoy;
+    // A post with nobody waiting is not seen, so a sleeper that came since the last wake is no
+    // test.
+    const bool queued = thread.retry_since < std::exchange(futex.last_wake, host.now);
+    if (futex.passes == kPassesInAConvoy || !(passed_on || queued)) return;
+    futex.passes = std::max(futex.passes + (passed_on ? 1 : -2), 0);
+    futex.missed |= !passed_on;
+    futex.relay = futex.passes >= (futex.missed ? kPassesInAConvoy : 2);
     return;
   }
   Object* earlier = host.objects.Find(std::exchange(waker.relay, 0));

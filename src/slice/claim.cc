@@ -26,8 +26,7 @@ int RankAsAnswer(const Host& host, const Thread& thread, const Habits& habits, J
   const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
   if (!due && job.hop) return thread.inbox == 0 ? 1 : 0;
   if (!due && !own && job.ticket <= thread.round) return 0;
-  const bool fits =
-      habits.KnowsGrowth() && !job.calls.empty() && Growth(host, job, hop) == habits.growth;
+  const bool fits = !job.calls.empty() && habits.growth.Fits(Growth(host, job, hop));
   return (due ? 8 : 0) + (fits ? 4 : 0) + (own ? 2 : 0);
 }
 
@@ -73,6 +72,19 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
                                                                                  : nullptr;
 }
 
+// A request that makes no call may have been given its loop's timer's. The reply shows that, by not
+// coming straight after the answer, where it usually does.
+void DropTimersCall(Host& host, const Thread& thread, const Process& process, const OpenHop& hop) {
+  const Job& first = *host.jobs.Find(hop.job);
+  if (!thread.own_timer || first.children.size() != 1) return;
+  Job& job = *host.jobs.Find(first.children[0]);
+  if (job.suspect && job.calls.size() == 1 && job.waiting == 0 && job.turn != thread.turn &&
+      process.habits.rhythm.ActsAtOnce(Output::kReply, 1)) {
+    job.ticket = 0;
+    Reparent(host, job, nullptr);
+  }
+}
+
 // `job` is the hop's after all. What was taken for the hop's in its place goes where `job` was.
 void Swap(Host& host, Job& job, OpenHop& hop) {
   Job& first = *host.jobs.Find(hop.job);
@@ -101,16 +113,22 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
 }
 
 // Two workers that finish at about the same time may post in either order. A pool takes requests
-// in the order that they were read, so whichever of the two orders has the wider margin decides.
+// in the order that they were read, so unless the calls' sizes decide, the wider margin does.
 void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   Job* earlier = host.jobs.Find(std::exchange(thread.last_handed_back, job.self));
   OpenHop* other = earlier != nullptr ? HopOf(host, *earlier) : nullptr;
   if (other == nullptr || other == &hop || earlier->hop || earlier->worker == job.worker) return;
   if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
-  if (job.last > other->end + kMillisecond) return;
+  // A result is posted between its last step and the write that tells of it.
+  if (job.ready > earlier->finished) return;
   const Nanos lead = (job.began - earlier->began) * (hop.read < other->read ? 1 : -1);
+  const UsualGrowth& usual = host.processes[hop.process].habits.growth;
+  const auto fit = [&](const OpenHop& of_job, const OpenHop& of_earlier) {
+    return usual.Fits(Growth(host, job, of_job)) + usual.Fits(Growth(host, *earlier, of_earlier));
+  };
+  const int gain = fit(*other, hop) - fit(hop, *other);
   if (BeganAfter(host, job, hop) && BeganAfter(host, *earlier, *other) &&
-      lead <= job.finished - earlier->finished) {
+      (gain != 0 ? gain < 0 : lead <= job.finished - earlier->finished)) {
     return;
   }
   Reparent(host, job, host.jobs.Find(other->job));
@@ -139,6 +157,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);
   }
+  if (hop.serving) DropTimersCall(host, thread, process, hop);
   Job* job = FindReplyJob(host, thread, hop);
   if (job == nullptr) {
     // A worker that replies twice in a row may have made the calls for both before either.
@@ -150,11 +169,12 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   }
   job->sure &= job->thread == thread.id && thread.serving <= 1;
   job->confirmed = true;
+  job->prompted = false;
   job->task &= job->thread != thread.id;
   job->ticket = 0;
 
   if (hop.serving) {
-    if (!job->calls.empty()) process.habits.NoteGrowth(Growth(host, *job, hop));
+    if (!job->calls.empty()) process.habits.growth.Note(Growth(host, *job, hop));
     SettleHelpers(host, hop);
     AdoptErrand(host, thread, *job);
     if (job->worker != 0) {

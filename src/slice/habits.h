@@ -23,19 +23,25 @@ struct RecentMean {
   int32_t samples = 0;
 };
 
-struct Habits {
-  // `growth` is by how much a request's first call was longer than the request.
-  void NoteGrowth(int32_t bytes) {
-    agreement = std::clamp(agreement + (bytes == growth ? 1 : -3), 0, 32);
-    if (agreement == 0) growth = bytes;
+// By how much a call is usually longer than its request.
+struct UsualGrowth {
+  void Note(int32_t growth) {
+    agreement = std::clamp(agreement + (growth == bytes ? 1 : -3), 0, 32);
+    if (agreement == 0) bytes = growth;
   }
-  bool KnowsGrowth() const { return agreement >= 8; }
+  bool Fits(int32_t growth) const { return agreement >= 8 && growth == bytes; }
+  bool RulesOut(int32_t growth) const { return agreement >= 8 && growth != bytes; }
 
+  int32_t bytes = 0;
+  int32_t agreement = 0;
+};
+
+struct Habits {
   Rhythm rhythm;
   RecentMean calls;
   RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
-  int32_t growth = 0;
-  int32_t agreement = 0;
+  UsualGrowth growth;       // Of a request's first call.
+  UsualGrowth helper_growth;
 };
 
 }  // namespace stitch::slice

@@ -18,7 +18,7 @@ void Post(Channel& channel, const Thread& writer, const Job& job, bool finished)
   if (channel.messages.size() == kMaxMessages) {
     channel.messages.erase(channel.messages.begin(), channel.messages.begin() + kMaxMessages / 2);
   }
-  channel.messages.push_back({job.self, writer.id, finished});
+  channel.messages.push_back({job.self, writer.id, finished, false, channel.written});
 }
 
 // A helper is done with its job, which may be the first that is known of it.
@@ -28,8 +28,9 @@ Job* Finish(Host& host, Thread& helper) {
     if (host.processes[helper.info.process].serving.empty()) return nullptr;
     job = &AddJob(host, helper, nullptr);
   }
+  job->ready = job->last;
   MarkOutput(host, helper, *job);
-  job->sure = false;
+  job->sure = job->prompted = false;
   job->ticket = 0;
   helper.freed = host.now;
   if (!helper.forked) helper.job = {};
@@ -59,6 +60,7 @@ void ReturnTask(Host& host, Thread& helper, Thread& thread) {
   if (owner != nullptr && (done->calls.empty() || done->waiting > 0)) {
     return ConfirmTask(host, *done, *owner);
   }
+  helper.forked = false;
   Job& task = *Finish(host, helper);
   helper.tasked = host.now;
   if (owner != nullptr) {
@@ -132,6 +134,7 @@ void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
 }
 
 void ExitChannelWrite(Thread& thread, Object& channel, const Event& event) {
+  if (event.value > 0) channel.channel.written = event.position + event.value;
   std::vector<Message>& messages = channel.channel.messages;
   const auto last =
       std::ranges::find(messages.rbegin(), messages.rend(), thread.id, &Message::writer);
@@ -159,10 +162,8 @@ void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& e
   size_t taken = 0;
   for (; taken < messages.size(); ++taken) {
     const Message& message = messages[taken];
-    const bool within = counted && message.placed
-                            ? Ahead(event.position + event.value, message.position) > 0
-                            : taken == 0 || message.finished;
-    if (!within) break;
+    if (counted && Ahead(event.position + event.value, message.position) <= 0) break;
+    if (!(counted && message.placed) && taken > 0 && !message.finished) break;
     Deliver(host, thread, channel, message);
   }
   messages.erase(messages.begin(), messages.begin() + taken);
@@ -219,7 +220,9 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   if (!IsHelper(thread) || thread.posts) return;
   thread.tasked = host.now;
   if (Job* parent = waker.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
-    MarkInput(host, thread, AddJob(host, thread, parent), host.now);
+    Job& task = AddJob(host, thread, parent);
+    task.prompted = true;
+    MarkInput(host, thread, task, host.now);
   }
 }
 

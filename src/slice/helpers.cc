@@ -39,20 +39,52 @@ bool HasOwnThread(Host& host, const OpenHop& hop) {
          (reader->replies || reader->resumed == 0);
 }
 
-// The first job of the oldest request that has had fewer calls from helpers than is usual, or else
-// of the one that has had the fewest.
+// By when the request's thread had handed out its tasks: when it went on to a call of its own, or
+// to wait for them. Under an interpreter's lock, that is not in the order of the reads.
+Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
+  for (const Ref<Job> ref : first.children) {
+    const Job& job = *host.jobs.Find(ref);
+    const OpenCall* call = job.calls.empty() ? nullptr : host.calls.Find(job.calls[0]);
+    if (call != nullptr && call->thread == hop.reader) return call->call.start;
+  }
+  const Thread& reader = *host.threads.Find(hop.reader);
+  const Object* awaited = reader.op == Op::kFutexWait ? host.objects.Find(reader.object) : nullptr;
+  const bool awaits = awaited != nullptr && !reader.wants_lock && !awaited->futex.by_helpers;
+  return awaits ? reader.entered : kNever;
+}
+
+// The first job of the earliest request that has had fewer calls from helpers than is usual, or
+// else of the one that has had the fewest.
 Job* MostOwed(Host& host, const Process& process, size_t usual, Nanos read_by) {
   Job* best = nullptr;
-  size_t fewest = SIZE_MAX;
+  std::pair<size_t, Nanos> best_rank = {SIZE_MAX, 0};
   for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& hop = *host.hops.Find(ref);
     if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
-    if (count < usual) return &first;
-    if (count < fewest) std::tie(best, fewest) = std::pair(&first, count);
+    const std::pair rank(count < usual ? 0 : count, HandedOutBy(host, hop, first));
+    if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
   }
   return best;
+}
+
+// A request with more calls from helpers than is usual gives up those whose helper is still at
+// work.
+void ShedSurplus(Host& host, const Process& process, Job& first, size_t count) {
+  const size_t usual = process.habits.helper_calls.Rounded();
+  const auto unreturned = [&](const Job& job) {
+    const Thread* helper = host.threads.Find(job.thread);
+    return helper != nullptr && std::ranges::find(helper->tasks, job.self) != helper->tasks.end();
+  };
+  for (size_t moves = 0; count > usual + moves && moves < kMaxMoves; ++moves) {
+    Job* task = FindTask(host, first, unreturned);
+    if (task == nullptr) return;
+    const Nanos began = host.calls.Find(task->calls[0])->call.start;
+    Job* owed = MostOwed(host, process, usual, began);
+    if (owed == nullptr || CountHelperCalls(host, *owed) >= usual) return;
+    Reparent(host, *task, owed);
+  }
 }
 
 }  // namespace
@@ -127,24 +159,32 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   if (!process.has_helpers) return;
   Job& first = *host.jobs.Find(hop.job);
   const size_t count = CountHelperCalls(host, first);
+  ShedSurplus(host, process, first, count);
   process.habits.helper_calls.Add(count);
   if (count == 0) return;
+  UsualGrowth& growth = process.habits.helper_growth;
   for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop) continue;
     Job& other_first = *host.jobs.Find(other.job);
     for (size_t moves = 0; moves < kMaxMoves; ++moves) {
-      Job* busy = FindTask(host, first, [&](const Job& job) {
-        return job.waiting > 0 && BeganAfter(host, job, other);
+      Job* doubtful = FindTask(host, first, [&](const Job& job) {
+        const bool misfit =
+            growth.RulesOut(Growth(host, job, hop)) && growth.Fits(Growth(host, job, other));
+        return (job.waiting > 0 || misfit) && BeganAfter(host, job, other);
       });
-      if (busy == nullptr) break;
+      if (doubtful == nullptr) break;
       Job* done = FindTask(host, other_first, [&](const Job& job) {
-        return job.waiting == 0 && BeganAfter(host, job, hop);
+        return job.waiting == 0 && BeganAfter(host, job, hop) &&
+               !growth.RulesOut(Growth(host, job, hop));
       });
       if (done == nullptr) break;
-      Reparent(host, *busy, &other_first);
+      Reparent(host, *doubtful, &other_first);
       Reparent(host, *done, &first);
     }
+  }
+  if (const Job* task = FindTask(host, first, [](const Job&) { return true; })) {
+    growth.Note(Growth(host, *task, hop));
   }
 }
 

@@ -27,7 +27,8 @@ void ConfirmTask(Host& host, Job& task, Job& owner);
 // the owner's thread began to wait, are the owner's too.
 void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since);
 
-// The hop is being answered, so a task that is still under way was probably another request's.
+// The hop is being answered, so a task that is still under way, or of the wrong size, was probably
+// another request's.
 void SettleHelpers(Host& host, OpenHop& hop);
 
 }  // namespace stitch::slice

@@ -103,7 +103,8 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
       if (slice.end <= floor || slice.start >= work_.end) continue;
-      work_.slices.push_back({std::max(slice.start, floor), slice.end, slice.thread});
+      work_.slices.push_back(
+          {std::max(slice.start, floor), slice.end, slice.thread, job->prompted});
     }
     for (const Ref<OpenCall> ref : job->calls) {
       const OpenCall& made = *host_.calls.Find(ref);
@@ -127,7 +128,7 @@ void HopBuilder::Describe(const OpenHop& open) {
   work_.end = std::max(work_.end, work_.start);
   // Ties are broken in full, so that the order does not depend on the library's sort.
   std::ranges::sort(work_.slices, {},
-                    [](const Slice& s) { return std::tie(s.start, s.end, s.thread); });
+                    [](const Slice& s) { return std::tie(s.start, s.end, s.thread, s.aside); });
   std::ranges::sort(calls_, {}, [](const auto& made) {
     const Call& call = made.first;
     return std::tie(call.start, call.link.connection, call.link.position, call.end, made.second);

@@ -68,6 +68,7 @@ struct Thread {
   uint32_t turn = 0;               // How often it has looked for work.
   bool timed_out = false;          // Its last poll did, and it has taken in nothing since.
   Nanos polled = 0;                // When its last poll ended.
+  Nanos idled = 0;                 // And the last poll in which it slept.
   Nanos undivided_until = kNever;  // See timers.h.
   Id drained = 0;                  // What it last found empty, if it has read no request since.
   Nanos answered = 0;              // When it read the latest of its requests that have a reply.
@@ -131,8 +132,10 @@ struct Futex {
   Id acquirer = 0;  // The last to be let through, if it has not released since.
   Id sleeper = 0;
   Id last_woken = 0;
-  int passes = 0;  // Rises when that thread is the next to wake another.
-  Id twin = 0;     // Of two words that are one condition variable, the one that stands for both.
+  Nanos last_wake = 0;
+  int passes = 0;       // Rises when that thread is the next to wake another.
+  bool missed = false;  // It has not always been.
+  Id twin = 0;  // Of two words that are one condition variable, the one that stands for both.
   bool shared = false;   // More than one thread has slept on it.
   bool counter = false;  // It has had values that no lock's word has.
   bool may_be_rwlock = false;
@@ -151,13 +154,14 @@ struct Message {
   Ref<Job> job;
   Id writer = 0;
   bool finished = false;  // The job itself moves on, rather than a part of it.
-  bool placed = false;    // The write has returned, so `position` is known.
+  bool placed = false;    // The write has returned. Until then `position` is the least it can be.
   uint32_t position = 0;
 };
 
 // A pipe, an eventfd or a socket pair.
 struct Channel {
   std::vector<Message> messages;
+  uint32_t written = 0;  // The end of the last write that has returned.
   Id reader = 0;
   Id writer = 0;  // The process that last wrote it.
   Id peer = 0;    // The other end of a socket pair. Each end lists what was written to it.

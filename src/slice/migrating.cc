@@ -39,7 +39,7 @@ std::span<const Ref<OpenHop>> NeighboursOf(const Process& process, const OpenHop
 // How well the job would do as a part of a hop that is being answered.
 int Fitness(const Host& host, const Habits& habits, const Job& job, const OpenHop& hop) {
   if (job.calls.empty() || job.waiting > 0 || !BeganAfter(host, job, hop)) return 0;
-  return habits.KnowsGrowth() && Growth(host, job, hop) != habits.growth ? 1 : 2;
+  return habits.growth.RulesOut(Growth(host, job, hop)) ? 1 : 2;
 }
 
 // The job of another request that would do better for `hop` than its own `job`, if there is one.
@@ -107,7 +107,7 @@ void TradeCalls(Host& host, Thread& thread, Process& process, OpenHop& hop) {
   for (const Ref<Job> ref : std::span(own).first(std::min(own.size(), kMaxCallsTraded))) {
     Job& job = *host.jobs.Find(ref);
     if (job.calls.empty()) continue;
-    if (process.serving.size() == 1) process.habits.NoteGrowth(Growth(host, job, hop));
+    if (process.serving.size() == 1) process.habits.growth.Note(Growth(host, job, hop));
     if (Job* better = FindBetter(host, process, hop, &job)) {
       Reparent(host, job, host.jobs.Find(better->parent));
       Reparent(host, *better, &first);

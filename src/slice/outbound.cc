@@ -23,13 +23,14 @@ void EndWait(Host& host, OpenCall& call, Nanos end) {
   call.call.end = std::max({end, call.call.start, Nanos{1}});
 }
 
-void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
+OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
   OpenCall& call = host.calls.Add();
   call.job = job.self;
 
   call.thread = thread.id;
   call.turn = thread.turn;
   job.worker = 0;
+  job.prompted = false;
   job.sure &= Undivided(host, thread);
   call.call = {.start = start, .answered = false, .server = object.info.remote};
   call.shared = Multiplexed(host, object.socket);
@@ -37,6 +38,17 @@ void BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start
   ++job.waiting;
   object.socket.calls.push_back(call.self);
   MarkOutput(host, thread, job);
+  return call;
+}
+
+// A new connection may have been ready ever since its thread last slept in a poll. If most of the
+// time to the first write came after that, it was the thread's and not the network's.
+void SkipWaitForThread(const Host& host, const Thread& thread, OpenCall& open) {
+  const Nanos connected = std::exchange(open.connected, 0);
+  const Nanos ready = std::max(connected, thread.idled);
+  if (connected != 0 && host.now - ready > std::max(ready - open.call.start, kMillisecond)) {
+    open.call.start = host.now;
+  }
 }
 
 // Whether a write is more of the connection's last call.
@@ -98,7 +110,7 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
 void Connect(Host& host, Thread& thread, Object& object) {
   if (!object.socket.calls.empty() || object.socket.has_read) return;
   Job* job = JobForCall(host, thread);
-  if (job != nullptr) BeginCall(host, thread, object, *job, thread.entered);
+  if (job != nullptr) BeginCall(host, thread, object, *job, thread.entered).connected = host.now;
 }
 
 void EnterCall(Host& host, Thread& thread, Object& object) {
@@ -109,6 +121,7 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     Job& job = *host.jobs.Find(last->job);
     if (std::exchange(last->call.end, 0) != 0) ++job.waiting;
     last->call.answered = false;
+    SkipWaitForThread(host, thread, *last);
     // A connection that one request opened may go to another.
     if (thread.serving > 1 || last->thread != thread.id) job.sure = false;
     job.sure &= Undivided(host, thread);

@@ -3,6 +3,7 @@
 #include "slice/helpers.h"
 #include "slice/inputs.h"
 #include "slice/migrating.h"
+#include "slice/timers.h"
 
 namespace stitch::slice {
 namespace {
@@ -53,7 +54,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
     }
     best = current;
   } else if (like_timer && thread.own_timer && best != nullptr && PaceOf(thread, *best).lag > 0 &&
-             rhythm.ActsAtOnce(best->calls.size())) {
+             rhythm.ActsAtOnce(Output::kCall, best->calls.size())) {
     return {.timer = true};
   } else if (!rivalled && (like_timer || (thread.juggles && thread.resumed != 0))) {
     // With no input since the poll, a timer made this call. If it is for a request, the reply will
@@ -112,6 +113,8 @@ Job* JobForCall(Host& host, Thread& thread) {
     Job& child = AddJob(host, thread, job);
     child.sure = sure && thread.serving == 1;
     child.alone = alone;
+    child.suspect = thread.own_timer && !Undivided(host, thread) &&
+                    PeerOfCall(host, thread) == thread.timer_peer;
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.

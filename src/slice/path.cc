@@ -127,7 +127,7 @@ void PathFinder::WalkQueue(const Timeline* timeline) {
   Id from = thread_;
   size_t call = kNone;
   for (const Slice& slice : RecentSlices()) {
-    if (timeline == nullptr && slice.thread == thread_) continue;
+    if (slice.thread == thread_ ? timeline == nullptr : slice.aside) continue;
     const Nanos end = std::min(slice.end, cursor_);
     if (end > ready) std::tie(ready, from) = std::pair(end, slice.thread);
   }

@@ -41,10 +41,10 @@ Odds Rhythm::OddsOf(Output output, Pace pace) const {
   return count >= stage.counts[1 - kind][lag] ? Odds::kLikely : Odds::kPossible;
 }
 
-bool Rhythm::ActsAtOnce(size_t calls) const {
+bool Rhythm::ActsAtOnce(Output output, size_t calls) const {
   const Stage& stage = stages_[std::min(calls, kStages - 1)];
-  const auto call = static_cast<size_t>(Output::kCall);
-  return stage.counts[call][0] * 2 > stage.totals[call];
+  const auto kind = static_cast<size_t>(output);
+  return stage.counts[kind][0] * 2 > stage.totals[kind];
 }
 
 bool Rhythm::CallsAgain(size_t calls) const {

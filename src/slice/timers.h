@@ -18,6 +18,7 @@ inline void NoteTimeout(Thread& thread, const Event& event) {
 // `event` is the exit from a poll.
 inline void NoteReady(Thread& thread, const Event& event) {
   thread.polled = event.time;
+  if (thread.slept) thread.idled = event.time;
   if (event.value != 1) thread.undivided_until = 0;
 }
 

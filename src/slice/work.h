@@ -18,6 +18,7 @@ struct Slice {
   Nanos start = 0;
   Nanos end = 0;
   Id thread = 0;
+  bool aside = false;  // It is on the path only if another thread slept until it was done.
 };
 
 struct OpenCall {
@@ -26,6 +27,7 @@ struct OpenCall {
   Id thread = 0;        // The one that began it.
   Call call;            // Its end is 0 while the caller still waits.
   uint32_t turn = 0;    // That thread's.
+  Nanos connected = 0;  // When `connect` returned, until the first write.
   bool shared = false;  // It overlapped another call on its connection.
 };
 
@@ -42,13 +44,16 @@ struct Job {
   bool alone = false;      // Its first call had one input to follow from.
   bool confirmed = false;  // A reply followed from it.
   bool task = false;       // A helper did it.
+  bool prompted = false;   // Only a wake began it, and it has neither called nor been returned.
+  bool suspect = false;    // Its first call may have been a timer's.
   uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
   uint32_t turn = 0;       // That thread's, when the entry was made.
   Nanos start = 0;
   Nanos last = 0;
   Nanos began = 0;  // When a worker took it, and when that handed it back, if it did.
   Nanos finished = 0;
-  Id worker = 0;  // Who did, until a loop goes on with it.
+  Nanos ready = 0;  // Its last step before that.
+  Id worker = 0;    // Who did, until a loop goes on with it.
   Tally events;
   absl::InlinedVector<Ref<Job>, 2> children;
   absl::InlinedVector<Slice, 3> slices;
