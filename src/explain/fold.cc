@@ -31,16 +31,6 @@ void ForgetHost(Key& key) {
   key.lock = 0;
 }
 
-// Field by field: hashing the bytes of a key that was just changed stalls on the stores.
-uint64_t HashOf(const Key& key) {
-  const auto pair = [](uint64_t high, uint64_t low) { return high << 32 | low; };
-  const uint64_t kinds =
-      key.syscall | static_cast<uint64_t>(key.kind) << 16 | static_cast<uint64_t>(key.doing) << 24;
-  const uint64_t place = Mix(pair(key.route, key.host), key.lock) + pair(key.label, key.thread);
-  const uint64_t who = Mix(pair(key.tid, key.pid), pair(key.holder, key.holder_tid));
-  return Mix(place, who + pair(key.holder_pid, kinds));
-}
-
 void Absorb(Row& row, const Row& other) {
   row.ns += other.ns;
   row.example = std::max(row.example, other.example);
@@ -56,33 +46,23 @@ void Absorb(OpenRow& row, const OpenRow& other) {
   row.longest = std::max(row.longest, other.longest);
 }
 
-template <typename R>
-class Grouper {
- public:
-  explicit Grouper(size_t expected) {
-    index_.reserve(expected);
-    rows_.reserve(expected);
-  }
-
-  [[gnu::always_inline]] void Add(const R& row) {
-    const auto [at, added] = index_.try_emplace(HashOf(row.owner), rows_.size());
-    added ? rows_.push_back(row) : Absorb(rows_[at->second], row);
-  }
-  std::vector<R> Take() { return std::move(rows_); }
-
- private:
-  ByHash<uint32_t> index_;
-  std::vector<R> rows_;
-};
-
+// Replaces `to`, which may be `rows` itself.
 template <typename R, typename Light>
-std::vector<R> ForgetIf(const std::vector<R>& rows, Forget forget, Light light) {
-  Grouper<R> grouper(std::min<size_t>(rows.size(), 1024));
+void ForgetIf(const std::vector<R>& rows, Forget forget, Light light, std::vector<R>& to) {
+  HashIndex index(std::min<size_t>(rows.size(), 1024));
+  size_t size = 0;
   for (R row : rows) {
     if (light(row)) forget(row.owner);
-    grouper.Add(row);
+    const auto [at, added] = index.Find(HashOf(row.owner), size);
+    if (!added) {
+      Absorb(to[at], row);
+    } else if (size++ < to.size()) {
+      to[at] = row;
+    } else {
+      to.push_back(row);
+    }
   }
-  return grouper.Take();
+  to.resize(size);
 }
 
 // A few stalled workers can keep hundreds of requests waiting. Their time is the root cause, so it
@@ -121,32 +101,38 @@ std::vector<Row> Fold(const BandTable& band) {
       plain.push_back({{.route = route, .kind = static_cast<Kind>(kind)}, sums.light[kind]});
     }
   }
-  std::ranges::sort(plain, {}, &Row::owner);
 
   Scale scale;
-  ByHash<Nanos> by_host;
-  by_host.reserve(std::min<size_t>(band.rows.size(), 4096));
+  HashIndex hosts(std::min<size_t>(band.rows.size(), 256));
+  std::vector<Nanos> by_host;
+  const auto host_time = [&](const Row& row) -> Nanos& {
+    const auto [index, added] = hosts.Find(HostKey(row.owner), by_host.size());
+    return added ? by_host.emplace_back() : by_host[index];
+  };
   for (const Row& row : plain) scale.Add(row);
   for (const Row& row : band.rows) {
     scale.Add(row);
-    by_host[HostKey(row.owner)] += row.ns;
+    host_time(row) += row.ns;
   }
-  std::vector<Row> rows = ForgetIf(band.rows, ForgetHost, [&](const Row& row) {
-    return scale.Light(row.owner, by_host[HostKey(row.owner)]);
-  });
+  std::vector<Row> rows;
+  ForgetIf(
+      band.rows, ForgetHost, [&](const Row& row) { return scale.Light(row.owner, host_time(row)); },
+      rows);
   rows.insert(rows.end(), plain.begin(), plain.end());
   for (const Forget forget : kDetails) {
-    rows = ForgetIf(rows, forget, [&](const Row& row) { return scale.Light(row.owner, row.ns); });
+    ForgetIf(rows, forget, [&](const Row& row) { return scale.Light(row.owner, row.ns); }, rows);
   }
   if (rows.size() <= kMaxBandRows) return rows;
-  return ForgetIf(
+  ForgetIf(
       rows, [](Key& key) { key = {.kind = key.kind}; },
-      [&](const Row& row) { return row.ns < scale.total() / Nanos{2 * kMaxBandRows}; });
+      [&](const Row& row) { return row.ns < scale.total() / Nanos{2 * kMaxBandRows}; }, rows);
+  return rows;
 }
 
 std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits) {
   if (waits.empty()) return {};
-  std::vector<OpenRow> rows = ForgetIf(waits, nullptr, [](const OpenRow&) { return false; });
+  std::vector<OpenRow> rows;
+  ForgetIf(waits, nullptr, [](const OpenRow&) { return false; }, rows);
   // One stuck lock is among thousands of callers that wait for it, and among waits that ended long
   // ago. So each kind is weighed alone, and the present apart from the past.
   const Window latest = std::ranges::max(rows, {}, &OpenRow::window).window;
@@ -157,7 +143,7 @@ std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits) {
   for (const OpenRow& row : rows) total(row) += row.ns;
   const auto light = [&](const OpenRow& row) { return row.ns < total(row) / kHeavyPart; };
   for (const Forget forget : kDetails) {
-    if (rows.size() > kMaxOpenRows) rows = ForgetIf(rows, forget, light);
+    if (rows.size() > kMaxOpenRows) ForgetIf(rows, forget, light, rows);
   }
   return rows;
 }

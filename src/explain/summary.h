@@ -10,8 +10,6 @@
 
 namespace stitch {
 
-struct SummaryTables;
-
 // Mergeable sums of blame by entry tier, latency bucket and cause. Its encoded size is bounded:
 // light causes are folded into coarser ones, so that the sums stay exact.
 class Summary {
@@ -32,7 +30,8 @@ class Summary {
   Profile Read(std::optional<std::string_view> entry = {}) const;
 
  private:
-  std::unique_ptr<SummaryTables> tables_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace stitch

@@ -1,4 +1,6 @@
 // The format is specified in docs/formats/summary.md.
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "base/error.h"

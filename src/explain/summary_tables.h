@@ -1,7 +1,5 @@
-// The inside of a Summary. Rows are appended as they come, and grouped only when they are folded.
+// The inside of a Summary. Rows are summed by owner as requests come, and coarsened when folded.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <deque>
@@ -11,6 +9,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "explain/hash_index.h"
 #include "explain/profile.h"
 
 namespace stitch {
@@ -25,24 +24,23 @@ using TimeByKind = std::array<Nanos, kKindNames.size()>;
 // band, however few of all requests it touches.
 inline constexpr Nanos kHeavyPart = 32;
 
-// For keys that are hashes already.
-template <typename Value>
-using ByHash = absl::flat_hash_map<uint64_t, Value, std::identity>;
-
 class Names {
  public:
   NameId Intern(std::string_view name) {
     if (name.empty()) return 0;
-    const auto [at, added] = ids_.try_emplace(HashBytes(name), names_.size());
-    if (added) names_.emplace_back(name);
-    return at->second;
+    const auto [id, added] = ids_.Find(HashBytes(name), names_.size());
+    if (added) Add(name);
+    return id;
   }
   std::string_view operator[](NameId id) const { return names_[id]; }
   size_t size() const { return names_.size(); }
 
  private:
-  ByHash<NameId> ids_;
-  std::deque<std::string> names_{1};
+  [[gnu::noinline]] void Add(std::string_view name) { names_.push_back(texts_.emplace_back(name)); }
+
+  HashIndex ids_;
+  std::deque<std::string> texts_;
+  std::vector<std::string_view> names_{1};
 };
 
 // `owner` with each name passed through `rename`.
@@ -54,6 +52,16 @@ BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
           owner.doing};
 }
 
+// Field by field: hashing the bytes of a key that was just changed stalls on the stores.
+[[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<NameId>& key) {
+  const auto pair = [](uint64_t high, uint64_t low) { return high << 32 | low; };
+  const uint64_t kinds =
+      key.syscall | static_cast<uint64_t>(key.kind) << 16 | static_cast<uint64_t>(key.doing) << 24;
+  const uint64_t place = Mix(pair(key.route, key.host), key.lock) + pair(key.label, key.thread);
+  const uint64_t who = Mix(pair(key.tid, key.pid), pair(key.holder, key.holder_tid));
+  return Mix(place, who + pair(key.holder_pid, kinds));
+}
+
 struct BandTable {
   struct Route {
     uint64_t hops = 0;
@@ -62,8 +70,9 @@ struct BandTable {
 
   uint64_t requests = 0;
   uint64_t incomplete = 0;
-  absl::flat_hash_map<NameId, Route> routes;
+  std::map<NameId, Route> routes;
   std::vector<Row> rows;
+  HashIndex rows_by_owner;  // Those that came from requests, and not from other summaries.
 };
 
 struct EntryTable {
@@ -72,16 +81,6 @@ struct EntryTable {
 };
 
 struct SummaryTables {
-  // Per request, kept to save allocations.
-  struct Visit {
-    NameId route = 0;
-    NameId host = 0;
-    uint32_t first_on_host = 0;  // The node whose `time` counts for this host.
-    TimeByKind time{};
-    TimeByKind light{};
-    bool on_path = false;
-  };
-
   EntryTable& Entry(std::string_view tier);
   NameId Route(NameId parent, std::string_view tier);
   // Adds to the block that holds `window`, and is followed by LimitBlocks.
@@ -96,8 +95,8 @@ struct SummaryTables {
   int block_shift = 0;
   std::vector<OpenRow> open;
   size_t unfolded = 0;  // Rows appended since all were last folded.
-  ByHash<NameId> routes;
-  std::vector<Visit> visits;
+  HashIndex routes_by_step;
+  std::vector<NameId> routes;
 };
 
 // A bounded number of rows with the band's total, and nearly always its total by route and kind.
