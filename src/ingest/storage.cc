@@ -25,7 +25,7 @@ uint64_t SegmentBytes(const Budget& budget) {
 }  // namespace
 
 Storage::Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention)
-    : batches(loop, disk, "batches", SegmentBytes(budget)),
+    : batches(loop, disk, "batches", SegmentBytes(budget), RecordLog::Reads::kSeldom),
       windows(loop, disk, "windows", SegmentBytes(budget) / 2),
       checkpoints(loop, disk, "checkpoints", SegmentBytes(budget) / 2),
       loop_(loop),

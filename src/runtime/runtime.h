@@ -44,10 +44,12 @@ class Disk {
     uint64_t size = 0;
   };
 
+  static constexpr size_t kBlockBytes = 4096;
+
   virtual ~Disk() = default;
 
   virtual std::vector<Entry> List() = 0;
-  // Creates the file if need be.
+  // Creates the file if need be. Whole blocks at a block's boundary pass by the page cache.
   virtual void Append(const std::string& name, const std::vector<Bytes>& parts) = 0;
   // Fewer bytes come back at the end of the file.
   virtual Bytes Read(const std::string& name, uint64_t offset, size_t size) = 0;

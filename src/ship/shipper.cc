@@ -17,6 +17,7 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
       directory_(loop, network, options_.cluster,
                  {options_.silent, [this](const std::string& error) { Refused(error); }}),
       context_{loop, network, directory_} {
+  context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
   context_.changed = options_.changed;
   context_.broken = [this](StreamId stream, const std::string& why) {
     Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));

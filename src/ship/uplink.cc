@@ -1,6 +1,7 @@
 #include "ship/uplink.h"
 
 #include "base/log.h"
+#include "graph/window.h"
 #include "protocol/methods.h"
 #include "protocol/rpc.h"
 
@@ -14,6 +15,10 @@ constexpr Nanos kSuspectAfter = 2 * kCreditWait;
 constexpr Nanos kSuspectPeriod = 200 * kMillisecond;
 constexpr Nanos kTimeout = 4 * kSecond;
 constexpr Nanos kTimeoutPerByte = 4 * kMicrosecond;
+// No answer depends on a batch until its window is complete, and every call costs both stitchers a
+// sync and several wake-ups. So batches wait for company, within these limits.
+constexpr Nanos kGatherSpan = 250 * kMillisecond;
+constexpr size_t kGatherBytes = 256 << 10;
 // A running collector sends several batches in this time, even when its host is idle.
 constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
 
@@ -93,7 +98,28 @@ void Uplink::Step() {
     if (!backlog_.empty()) return Locate();
     owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.
   }
-  Append(*oldest);
+  if (!Gather(*oldest)) Append(*oldest);
+}
+
+bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
+  if (context_.memory_bytes > context_.gather_bytes || orphan_ || credit_ == 0 ||
+      oldest.size() != backlog_.size())
+    return false;
+  const BatchHeader& first = oldest.front().header;
+  const BatchHeader& newest = oldest.back().header;
+  size_t bytes = 0;
+  for (const QueuedBatch& batch : oldest) bytes += batch.bytes.size();
+  if (newest.last || newest.progress - first.begin >= kGatherSpan ||
+      bytes >= std::min(kGatherBytes, credit_ / 2) ||
+      CompleteBefore(first.begin, OffsetOf(first)) !=
+          CompleteBefore(newest.progress, OffsetOf(newest))) {
+    return false;
+  }
+  if (!gather_until_) {
+    gather_until_ = context_.loop.Steady() + kGatherSpan;
+    context_.loop.After(kGatherSpan, [this] { Step(); });
+  }
+  return context_.loop.Steady() < *gather_until_;
 }
 
 void Uplink::Locate() {
@@ -161,6 +187,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
     message.parts.push_back(std::move(part));
   }
   busy_ = true;
+  gather_until_.reset();
   credit_ = 0;
   const uint64_t call = ++calls_;
   context_.network.Call(owner_, Network::Lane::kBulk, kAppendMethod, std::move(message),

@@ -15,6 +15,7 @@ class Uplink {
     Directory& directory;
     Spool* spool = nullptr;
     uint64_t memory_bytes = 0;
+    uint64_t gather_bytes = 0;  // With more in memory, no batch waits for company.
     Task changed;  // There may be room, or an uplink has been enrolled, broken or finished.
     std::function<void(StreamId, const std::string& why)> broken;
   };
@@ -47,6 +48,8 @@ class Uplink {
   Uplink(Context& context, StreamId stream);
 
   void Step();
+  // Whether these batches should wait for the next.
+  bool Gather(const std::deque<QueuedBatch>& oldest);
   void Locate();
   bool Describe(pb::OpenRequest::Stream& stream);
   void Redirect(const std::string& owner);
@@ -72,6 +75,7 @@ class Uplink {
 
   std::string owner_;
   uint64_t credit_ = 0;
+  std::optional<Nanos> gather_until_;
   uint64_t calls_ = 0;  // A reply to any call but the latest is ignored.
   bool busy_ = false;   // In a call or a pause.
   bool enrolling_ = false;

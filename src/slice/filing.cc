@@ -10,8 +10,6 @@
 namespace stitch::slice {
 namespace {
 
-// Long enough for a hop that ended in a window to have fallen quiet.
-constexpr Nanos kEmitDelay = 150 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.

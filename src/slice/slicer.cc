@@ -15,7 +15,7 @@ namespace {
 constexpr uint8_t kCheckpointVersion = 1;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
-constexpr Nanos kTickPeriod = 50 * kMillisecond;
+constexpr Nanos kTickPeriod = kFilingPeriod;
 // Nothing that was open lasts through a longer stretch with no batch and no event.
 constexpr Nanos kLongestSilence = 90 * kSecond;
 

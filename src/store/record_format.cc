@@ -42,7 +42,7 @@ int ScanRecords(std::string_view segment, uint64_t salt,
   for (size_t at = 0; at < segment.size();) {
     const std::optional<Record> record = ParseRecord(segment.substr(at), salt, at);
     if (record) {
-      visit(*record);
+      if (record->key != kPadding) visit(*record);
       at += kRecordHeaderBytes + record->payload.size();
     } else {
       unsound += in_step;

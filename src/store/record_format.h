@@ -12,7 +12,12 @@ namespace stitch {
 struct RecordKey {
   uint64_t owner = 0;
   int64_t index = 0;
+
+  bool operator==(const RecordKey&) const = default;
 };
+
+// A record of zeros that only fills a block. Scans pass over it.
+inline constexpr RecordKey kPadding{0, INT64_MIN};
 
 inline constexpr size_t kRecordHeaderBytes = 32;
 

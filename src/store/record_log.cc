@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <map>
 
@@ -16,6 +17,7 @@ namespace {
 // A sync costs the same CPU however little it covers, so small groups wait for company.
 constexpr Nanos kCommitInterval = 10 * kMillisecond;
 constexpr uint64_t kLargeGroupBytes = 1 << 20;
+constexpr uint64_t kLeastPaddedBytes = 32 << 10;
 // An open segment that nothing points into is retired at this age, or an idle log would keep it.
 constexpr Nanos kIdleSegmentAge = kSecond;
 
@@ -89,8 +91,12 @@ struct RecordLog::Group {
   }
 };
 
-RecordLog::RecordLog(Loop& loop, Disk& disk, std::string name, uint64_t segment_bytes)
-    : loop_(loop), disk_(disk), name_(std::move(name)), segment_bytes_(segment_bytes) {}
+RecordLog::RecordLog(Loop& loop, Disk& disk, std::string name, uint64_t segment_bytes, Reads reads)
+    : loop_(loop),
+      disk_(disk),
+      name_(std::move(name)),
+      segment_bytes_(segment_bytes),
+      reads_(reads) {}
 
 std::shared_ptr<const LogSegment> RecordLog::SegmentOf(uint64_t number) const {
   return std::make_shared<LogSegment>(
@@ -174,9 +180,20 @@ void RecordLog::Commit() {
     waiting_bytes_ -= file.size - record.offset;
     open_ = file.size < segment_bytes_;
   }
+  Pad(*group, file);
   loop_.Offload(
       Loop::Pool::kDisk, [this, group] { group->error = Try([&] { group->Write(disk_); }); },
       [this, group] { Committed(*group); });
+}
+
+// Ends a large group on a block's boundary, so that the next can be written directly.
+void RecordLog::Pad(Group& group, File& file) {
+  static constexpr std::array<char, Disk::kBlockBytes> kZeros{};
+  if (reads_ == Reads::kSoon || file.size - group.records[0].offset < kLeastPaddedBytes) return;
+  const size_t zeros = -(file.size + kRecordHeaderBytes) % Disk::kBlockBytes;
+  group.records.push_back({kPadding, {nullptr, {kZeros.data(), zeros}}, [](auto) {}, file.size});
+  file.size += kRecordHeaderBytes + zeros;
+  live_bytes_ += kRecordHeaderBytes + zeros;
 }
 
 void RecordLog::Committed(Group& group) {

@@ -40,8 +40,12 @@ class RecordLog {
   // Nothing means that the record may not be on the disk.
   using Stored = std::function<void(std::optional<Location>)>;
 
+  // The page cache is not worth its cost for records that are read only after a failure.
+  enum class Reads : uint8_t { kSoon, kSeldom };
+
   // Files are named "NAME-NUMBER.log", and ".old" once retired.
-  RecordLog(Loop& loop, Disk& disk, std::string name, uint64_t segment_bytes);
+  RecordLog(Loop& loop, Disk& disk, std::string name, uint64_t segment_bytes,
+            Reads reads = Reads::kSoon);
 
   // Blocks, and must come before any other call. Visits the sound records that were written under
   // the same `salt`, all of them synced by now. Returns the number of damaged or torn stretches.
@@ -83,12 +87,14 @@ class RecordLog {
   std::shared_ptr<const LogSegment> SegmentOf(uint64_t number) const;
   void Schedule();
   void Commit();
+  void Pad(Group& group, File& file);
   void Committed(Group& group);
 
   Loop& loop_;
   Disk& disk_;
   const std::string name_;
   const uint64_t segment_bytes_;
+  const Reads reads_;
   uint64_t salt_ = 0;
   uint64_t next_number_ = 0;
 

@@ -32,7 +32,10 @@ struct OpenFile {
     if (fd < 0) Fail("open", path);
   }
   OpenFile(const OpenFile&) = delete;
-  ~OpenFile() { close(fd); }
+  ~OpenFile() {
+    close(fd);
+    if (direct_fd.value_or(-1) >= 0) close(*direct_fd);
+  }
 
   uint64_t Size() const {
     struct stat status{};
@@ -51,6 +54,7 @@ struct OpenFile {
   const fs::path path;
   const int fd;
   std::mutex appending;
+  std::optional<int> direct_fd;  // Under that lock. Negative if the file system has no O_DIRECT.
   std::mutex syncing;
   std::atomic<bool> dirty = false;
   std::atomic<int> failure = 0;
@@ -71,6 +75,17 @@ bool WriteAll(int fd, std::span<iovec> rest) {
     }
   }
   return true;
+}
+
+// Writes with no page of the cache to allocate, clear and free again. Returns false with errno set.
+bool WriteDirectly(int fd, const std::vector<Bytes>& parts, size_t size) {
+  const auto memory = std::make_unique_for_overwrite<char[]>(size + Disk::kBlockBytes);
+  char* const aligned =
+      memory.get() + -reinterpret_cast<uintptr_t>(memory.get()) % Disk::kBlockBytes;
+  char* at = aligned;
+  for (const Bytes& part : parts) at = std::ranges::copy(part.view(), at).out;
+  iovec whole{aligned, size};
+  return WriteAll(fd, {&whole, 1});
 }
 
 void CreateDurably(const fs::path& folder) {
@@ -105,14 +120,24 @@ class FolderDisk final : public Disk {
   void Append(const std::string& name, const std::vector<Bytes>& parts) override {
     std::vector<iovec> vectors;
     vectors.reserve(parts.size());
+    size_t total = 0;
     for (const Bytes& part : parts) {
+      total += part.size();
       vectors.push_back({const_cast<char*>(part.view().data()), part.size()});
     }
     const auto file = Open(name, O_CREAT);
     const std::lock_guard lock(file->appending);
     if (file->failure != 0) Fail("write", file->path, file->failure);
     const uint64_t size = file->Size();
-    const int error = WriteAll(file->fd, vectors) ? 0 : errno;
+    const bool whole_blocks = size % kBlockBytes == 0 && total % kBlockBytes == 0;
+    if (whole_blocks && !file->direct_fd) {
+      file->direct_fd =
+          openat(folder_.fd, name.c_str(), O_WRONLY | O_APPEND | O_DIRECT | O_CLOEXEC);
+    }
+    const bool written = whole_blocks && *file->direct_fd >= 0
+                             ? WriteDirectly(*file->direct_fd, parts, total)
+                             : WriteAll(file->fd, vectors);
+    const int error = written ? 0 : errno;
     file->dirty = true;
     if (error == 0) return;
     if (ftruncate(file->fd, static_cast<off_t>(size)) != 0) file->failure = error;
