@@ -23,6 +23,7 @@ LEAST_CHANCE = 1e-5
 QUICK = [
     "address_translation",
     "connections_older_than_the_collector",
+    "equal_addresses_in_two_namespaces",
     "reused_pids_and_descriptors",
     "server_speaks_first",
     "tls_kept_alive",
@@ -79,6 +80,33 @@ def test_scenario(reports, name):
     assert report.counts["changed_by_clocks"] == 0
     if scenario.purpose is Purpose.INCIDENT:
         assert report.verdict.named, report.verdict.detail
+
+
+def run_scenario(name, folder):
+    report = Job(name, 1, folder / name).run()
+    assert not report.broken_promises(), report.cases
+    assert report.counts["requests"] > 100
+    return report, Source("--input", str(folder / name)).lines("requests")
+
+
+def test_a_timers_call_in_place_of_a_requests_is_never_proven(tracing_works, tmp_path):
+    report, _ = run_scenario("node_timer_in_place_of_a_call", tmp_path)
+    assert report.counts["right"] > 100
+
+
+def test_a_message_that_needs_no_reply_is_no_long_request(tracing_works, tmp_path):
+    _, graphs = run_scenario("calm_one_way_messages", tmp_path)
+    unanswered = [graph for graph in graphs if "no_reply" in graph["hops"][0]["flags"]]
+    assert all(graph["latency_ns"] < 10**9 for graph in unanswered)
+
+
+def test_a_bystander_is_blamed_for_nothing_but_its_cpu(tracing_works, tmp_path):
+    report, graphs = run_scenario("bystander_takes_the_interrupts", tmp_path)
+    check(report, 99.9)
+    assert any(len(graph["hops"]) > 2 for graph in graphs), "no call timed out"
+    for row in (row for graph in graphs for row in graph["blame"]):
+        assert row["thread"] != "bystander"
+        assert row["kind"] == "runqueue" or (row["holder"] or {}).get("thread") != "bystander"
 
 
 def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):

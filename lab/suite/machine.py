@@ -1,5 +1,6 @@
 """What a scenario does to the machine around its hosts, inside the run's own namespaces."""
 
+import ctypes
 import fcntl
 import multiprocessing
 import os
@@ -8,8 +9,9 @@ import struct
 import subprocess
 import time
 from collections import deque
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Callable, Optional
+from typing import Callable, Iterator, Optional
 
 from lab.suite.run import Run, port_of
 
@@ -36,6 +38,24 @@ def reuse_pids(run: Run) -> None:
             time.sleep(0.001)
 
     _beside(run, wind_back)
+
+
+def enter_new_network() -> None:
+    """What is started from now on has a network namespace of its own."""
+    clone_newnet = 0x40000000
+    if ctypes.CDLL(None).unshare(clone_newnet) != 0:
+        raise RuntimeError("cannot make a network namespace")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+@contextmanager
+def client_ports(first: int, count: int) -> Iterator[None]:
+    """Meanwhile, this network namespace has no others for new connections."""
+    setting = Path("/proc/sys/net/ipv4/ip_local_port_range")
+    before = setting.read_text()
+    setting.write_text(f"{first} {first + count - 1}")
+    yield
+    setting.write_text(before)
 
 
 def behind_nat(address: str) -> str:

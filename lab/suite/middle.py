@@ -32,7 +32,7 @@ def _configure(run: Run, host: str, stages: list[list[Json]], settings: Json) ->
     append_lines(truth, [])
     return {
         "host": host,
-        "listen": free_address(),
+        "listen": settings.get("listen") or free_address(),
         "truth": str(truth),
         "stages": stages,
         "trouble": "",

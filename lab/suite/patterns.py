@@ -241,6 +241,31 @@ def address_translation(run: Run) -> None:
 
 
 @blocking
+def equal_addresses_in_two_namespaces(run: Run) -> None:
+    """Two pairs of hosts have connections with the same addresses and ports, at the same time."""
+    loads = []
+    for number in 1, 2:
+        machine.enter_new_network()
+        ledger = payments.host(run, f"ledger-{number}", options={"listen": "127.0.0.1:7001"})
+        with machine.client_ports(7100, 8):
+            service = middle.python(
+                run, [http(ledger)], host=f"python-{number}", listen="127.0.0.1:7002"
+            )
+        loads.append(run.start_load([service], f"load-{number}", rate=200, seconds=8 - 2 * number))
+    if any([load.wait() for load in loads]):
+        raise RuntimeError("requests failed")
+
+
+@blocking
+def bystander_takes_the_interrupts(run: Run) -> None:
+    """The timers that end the service's waits interrupt a traced process that spins."""
+    ledger = _ledgers(run, incident_ms=60, incident_one_in=20)[0]
+    callee = http(ledger, reconnect=True, timeout_ms=25)
+    run.load(middle.python(run, [callee], bystander=True), rate=100)
+    time.sleep(0.2)
+
+
+@blocking
 def connections_older_than_the_collector(run: Run) -> None:
     run.load(payments.traced_late(run))
 

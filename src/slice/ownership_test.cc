@@ -378,6 +378,64 @@ TEST_F(TwoRequests, ALoadGeneratorBesideTheServerMakesNoCalls) {
   EXPECT_TRUE(sliced.open_calls.empty());
 }
 
+TEST_F(TwoRequests, ABackgroundThreadThatARequestWokeIsNotOnItsPath) {
+  trace.Await(worker, queue).At(10).Receive(front, a).Signal(front, queue, worker).Poll(front);
+  trace.At(20).Await(worker, queue).At(50'010).Poll(front).Receive(front, b).Write(front, b);
+  sliced = trace.Write(front, a).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kWait), 0);
+}
+
+// Two workers that hand their results back through a pipe. The second request's is done first.
+struct HandedBack : TwoRequests {
+  HandedBack() {
+    trace.Write(front, done, 1).Read(front, done, 1);
+    trace.Await(worker, queue).Await(other, queue);
+    trace.At(10).Receive(front, a).Signal(front, queue, worker);
+    trace.At(20).Receive(front, b).At(90).Signal(front, queue, other).Poll(front);
+    trace.At(100).Write(worker, for_a).Write(other, for_b);
+    trace.At(110).Receive(other, for_b).Write(other, done, 8);
+  }
+
+  const Id other = trace.Thread("other");
+  const Id done = trace.Object(ObjectKind::kPipe);
+};
+
+TEST_F(HandedBack, KeepsItsOrderIfTheFirstReplyCameBeforeTheOtherAnswer) {
+  trace.At(112).Poll(front).Read(front, done, 8).Write(front, b);
+  trace.At(114).Receive(worker, for_a).Write(worker, done, 8);
+  sliced = trace.Poll(front).Read(front, done, 8).Write(front, a).Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, ARelayDoesNotTakeAResultThatIsStillBeingWritten) {
+  const Id second = trace.Thread("second");
+  const Id relay = trace.Thread("relay");
+  const Id first_child = trace.Thread("child", 2);
+  const Id second_child = trace.Thread("child", 3);
+  const Id tasks = trace.Object(ObjectKind::kPipe);
+  const Id results = trace.Object(ObjectKind::kPipe);
+  const Id future_b = trace.Object(ObjectKind::kFutex);
+  trace.Write(relay, tasks).Write(relay, tasks).Read(first_child, tasks).Read(second_child, tasks);
+  trace.At(10)
+      .Receive(front, a)
+      .Await(front, queue)
+      .At(11)
+      .Receive(second, b)
+      .Await(second, future_b);
+  trace.At(20).Write(first_child, for_a).At(21).Write(second_child, for_b);
+  trace.At(30).Receive(first_child, for_a).Receive(second_child, for_b);
+  trace.Write(first_child, results)
+      .Read(relay, results, 4)
+      .Enter(second_child, Op::kWrite, results);
+  trace.Read(relay, results, 96)
+      .Exit(second_child, 100)
+      .Signal(relay, queue, front)
+      .Write(front, a);
+  trace.At(40).Read(relay, results).Signal(relay, future_b, second).Write(second, b);
+  sliced = trace.Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
 // A loop that has served requests one at a time, each with one call.
 struct QuietLoop : TwoRequests {
   // The last request is read `after` its poll began, in a turn with `ready` descriptors.
@@ -393,6 +451,15 @@ struct QuietLoop : TwoRequests {
 
 TEST_F(QuietLoop, ProvesACallBeforeItsNextTimer) {
   EXPECT_EQ(EvidenceOfCall(64, 40'000, 1), Evidence::kProven);
+}
+
+TEST_F(QuietLoop, GivesBackItsTimersCallIfTheReplyDoesNotFollowTheAnswer) {
+  trace.At(0).Call(front, Op::kPoll).Write(front, for_a).Poll(front).Receive(front, for_a);
+  ServeOneAtATime(200);
+  trace.At(300).Enter(front, Op::kPoll, 0, 1, kTimed).Exit(front, 1).Receive(front, a);
+  trace.Write(front, for_a).At(310).Poll(front).Receive(front, for_a);
+  sliced = trace.At(2000).Call(front, Op::kPoll).Write(front, a).Slice();
+  EXPECT_TRUE(sliced.hops.back().calls.empty());
 }
 
 TEST_F(QuietLoop, ProvesACallIfItHasNoTimer) {

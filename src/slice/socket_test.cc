@@ -137,5 +137,22 @@ TEST_F(Turns, AOneWayStreamIsNoHang) {
   EXPECT_LE(sliced.open_hops.size(), 6);
 }
 
+TEST_F(Turns, ALoopThatIsBusyBetweenConnectAndWriteIsNoSlowNetwork) {
+  trace.At(10)
+      .Receive(thread, client)
+      .Call(thread, Op::kConnect, callee, -EINPROGRESS)
+      .Poll(thread);
+  trace.At(50'010).Poll(thread).Write(thread, callee).Block(thread, Op::kPoll);
+  trace.At(50'110).Arrive(callee).Unblock(thread).Read(thread, callee).Write(thread, client);
+  EXPECT_EQ(Spent(trace.Slice().hops.at(0), Kind::kNetwork), 100);
+}
+
+TEST_F(Turns, ASlowConnectIsPartOfItsCall) {
+  trace.At(10).Receive(thread, client).Call(thread, Op::kConnect, callee, -EINPROGRESS);
+  trace.Block(thread, Op::kPoll).At(50'010).Unblock(thread).At(52'010).Write(thread, callee);
+  trace.Receive(thread, callee).Write(thread, client);
+  EXPECT_EQ(trace.Slice().hops.at(0).calls.at(0).start, kOrigin + 10 * kUnit);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -5,6 +5,7 @@ pool (a poller hands readable connections to `workers` threads).
 `reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
 have many sizes, or the one in `size`.
 `afterwards`: back ends to call once the reply is sent.
+`bystander`: a process of that name spins on the one CPU that the service then has.
 `tls`: a file with a key and certificate. More settings are in python_work.py.
 """
 
@@ -20,6 +21,7 @@ import tempfile
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from lab.grade.truth import Json
@@ -149,6 +151,15 @@ def serve_with_pool(service: Service, listener: socket.socket) -> None:
                 readable.put(fd)
 
 
+def start_bystander() -> None:
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+    if os.fork() == 0:
+        Path("/proc/self/comm").write_text("bystander")
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        while True:
+            pass
+
+
 def _end_all(*_: object) -> None:
     time.sleep(0.5)  # The last requests are logged after their replies.
     os.killpg(0, signal.SIGKILL)
@@ -157,7 +168,10 @@ def _end_all(*_: object) -> None:
 def main() -> None:
     os.setpgid(0, 0)
     signal.signal(signal.SIGTERM, _end_all)
-    service = Service(json.loads(sys.argv[1]))
+    config = json.loads(sys.argv[1])
+    if config.get("bystander"):
+        start_bystander()
+    service = Service(config)
     models = {
         "thread": serve_with_threads,
         "fork": serve_with_forks,
