@@ -37,16 +37,19 @@ def fingerprint(*arguments: str) -> str:
     return digest.hexdigest() if command.returncode == 0 else f"{arguments} failed"
 
 
-def differences(cluster: Cluster, recordings: Path) -> list[str]:
-    """Where a settled cluster's answers differ from those of `--input`."""
+def differences(cluster: Cluster, recordings: Path, kept: str = "0..") -> list[str]:
+    """Where a settled cluster's answers differ from those of `--input`.
+
+    `kept` is the range whose requests cannot have expired. Digests stand for the others.
+    """
     found = []
     for question, nodes in (
-        ("audit", cluster.nodes),
-        ("windows", cluster.nodes),
-        ("requests", cluster.nodes[:1]),
+        (["audit"], cluster.nodes),
+        (["windows"], cluster.nodes),
+        (["requests", f"--range={kept}"], cluster.nodes[:1]),
     ):
-        clean = fingerprint(question, f"--input={recordings}")
+        clean = fingerprint(*question, f"--input={recordings}")
         for node in nodes:
-            if fingerprint(question, f"--cluster={node.listen}", *cluster.client_flags) != clean:
-                found.append(f"`{question}` from {node.data.name} differs from --input")
+            if fingerprint(*question, f"--cluster={node.listen}", *cluster.client_flags) != clean:
+                found.append(f"`{question[0]}` from {node.data.name} differs from --input")
     return found

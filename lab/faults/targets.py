@@ -171,7 +171,7 @@ def overload(folder: Path, hosts: int) -> Row:
         cluster.run("replay", "--speed=max", str(recordings))
         cluster.settle(600)
         speed = 3 * seconds / (time.time() - begun)
-        wrong = differences(cluster, recordings)
+        wrong = differences(cluster, recordings, kept=f"{fleet.start + seconds - 10}..")
     with Cluster(folder / "cluster", flags=limits) as cluster:
         confine(cluster)
         flags = [
