@@ -4,49 +4,65 @@
 
 namespace stitch {
 
-Histogram& EntryLatencies::At(std::string_view entry) {
+EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
+  histogram += other.histogram;
+  slowest = std::max(slowest, other.slowest);
+  return *this;
+}
+
+EntryLatencies::Entry& EntryLatencies::At(std::string_view entry) {
   const auto find = [&] {
-    return std::ranges::lower_bound(entries_, entry, std::less(), &Entry::first);
+    return std::ranges::lower_bound(entries_, entry, std::less(), &Entry::name);
   };
   auto at = find();
-  if (at != entries_.end() && at->first == entry) return at->second;
-  const size_t named = entries_.size() - (!entries_.empty() && entries_[0].first.empty());
+  if (at != entries_.end() && at->name == entry) return *at;
+  const size_t named = entries_.size() - (!entries_.empty() && entries_[0].name.empty());
   if (named == kMostNames && !entry.empty()) {
     if (at == entries_.end()) return At("");
-    const Histogram displaced = std::move(entries_.back().second);
+    const Entry displaced = std::move(entries_.back());
     entries_.pop_back();
     At("") += displaced;
     at = find();
   }
-  return entries_.emplace(at, entry, Histogram())->second;
+  return *entries_.insert(at, {std::string(entry)});
 }
 
 EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
-  for (const auto& [name, latencies] : other.entries_) At(name) += latencies;
+  for (const Entry& entry : other.entries_) At(entry.name) += entry;
   return *this;
 }
 
 Histogram EntryLatencies::Of(EntryFilter entry) const {
   Histogram sum;
-  for (const auto& [name, latencies] : entries_) {
-    if (!entry || name == *entry) sum += latencies;
+  for (const Entry& each : entries_) {
+    if (!entry || each.name == *entry) sum += each.histogram;
   }
   return sum;
 }
 
+Nanos EntryLatencies::SlowestOf(EntryFilter entry) const {
+  Nanos slowest = 0;
+  for (const Entry& each : entries_) {
+    if (!entry || each.name == *entry) slowest = std::max(slowest, each.slowest);
+  }
+  return slowest;
+}
+
 void EntryLatencies::Encode(WireWriter& out) const {
   out.Varint(entries_.size());
-  for (const auto& [name, latencies] : entries_) {
-    out.String(name);
-    latencies.Encode(out);
+  for (const Entry& entry : entries_) {
+    out.String(entry.name);
+    entry.histogram.Encode(out);
+    out.Signed(entry.slowest);
   }
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
   EntryLatencies decoded;
   for (size_t left = in.Count(); left > 0; --left) {
-    Histogram& latencies = decoded.At(in.String());
-    latencies = Histogram::Decode(in);
+    Entry& entry = decoded.At(in.String());
+    entry.histogram = Histogram::Decode(in);
+    entry.slowest = in.Signed();
   }
   return decoded;
 }

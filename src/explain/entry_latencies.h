@@ -3,7 +3,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "explain/histogram.h"
@@ -16,15 +15,26 @@ using EntryFilter = std::optional<std::string_view>;
 // Latencies by entry tier, since percentiles of unlike tiers do not mix.
 class EntryLatencies {
  public:
-  using Entry = std::pair<std::string, Histogram>;
+  struct Entry {
+    Entry& operator+=(const Entry& other);
+
+    std::string name;
+    Histogram histogram;
+    Nanos slowest = 0;
+  };
   // Further ones, by the order of their names, share the empty name. So a sum does not depend on
   // the order of its parts.
   static constexpr size_t kMostNames = 64;
 
-  void Add(std::string_view entry, Nanos latency) { At(entry).Add(latency); }
+  void Add(std::string_view entry, Nanos latency) {
+    Entry& own = At(entry);
+    own.histogram.Add(latency);
+    own.slowest = std::max(own.slowest, latency);
+  }
   EntryLatencies& operator+=(const EntryLatencies& other);
 
   Histogram Of(EntryFilter entry) const;
+  Nanos SlowestOf(EntryFilter entry) const;
   // By name.
   const std::vector<Entry>& entries() const { return entries_; }
 
@@ -32,7 +42,7 @@ class EntryLatencies {
   static EntryLatencies Decode(WireReader& in);
 
  private:
-  Histogram& At(std::string_view entry);
+  Entry& At(std::string_view entry);
 
   std::vector<Entry> entries_;
 };

@@ -50,7 +50,7 @@ std::vector<Bytes> GraphsFrom(Results& results, const WindowInfo& info, Filter f
   filter.least = Histogram::LowerBound(bucket);
   if (wanted == 0) return {};
   if (wanted < info.head.requests) {
-    std::vector<Bytes> slow = results.Graphs(info.window, true);
+    std::vector<Bytes> slow = results.SlowGraphs(info.window, filter.least);
     uint64_t found = 0;
     ForEachIn(slow, [&](const Request& request) { found += filter.Passes(request) ? 1 : 0; });
     if (found >= wanted) return slow;
@@ -95,38 +95,71 @@ Page ListAll(Results& results, WindowRange range, const Filter& filter,
   return page;
 }
 
-// The windows' histograms say where the slowest are, so few graphs are read.
-Page ListSlowest(Results& results, WindowRange range, Filter filter, size_t count) {
-  std::vector<WindowInfo> windows;
-  Histogram all;
-  int least = Histogram::BucketOf(filter.least);
-  const auto none_slow = [&](const WindowInfo& info) {
-    return info.head.latencies.Of(filter.entry).CountFrom(least) == 0;
-  };
-  ForEachWindow(results, range, [&](const WindowInfo& info) {
-    if (none_slow(info)) return true;
-    all += info.head.latencies.Of(filter.entry);
-    windows.push_back(info);
-    while (all.CountFrom(least + 1) >= count) ++least;
-    if (windows.size() % kMaxSlowest == 0) std::erase_if(windows, none_slow);
-    return true;
-  });
-  filter.least = std::max(filter.least, Histogram::LowerBound(least));
+// Heads say how slow the slowest request of a span of windows is. So spans are opened, and windows
+// read, slowest first, until none can have a request for the list.
+class SlowestSearch {
+ public:
+  SlowestSearch(Results& results, Filter filter, size_t count)
+      : results_(results), filter_(std::move(filter)), count_(count) {}
 
-  std::map<std::pair<Nanos, RequestId>, std::string> slowest;
-  for (const WindowInfo& info : windows) {
-    ForEachIn(GraphsFrom(results, info, filter), [&](const Request& request) {
-      const std::pair key(-request.latency, request.id);
-      if (!filter.Passes(request) || (slowest.size() == count && key > slowest.rbegin()->first))
-        return;
-      slowest[key] = LineOf(request, info.final);
-      if (slowest.size() > count) slowest.erase(std::prev(slowest.end()));
+  Page List(WindowRange range) {
+    const Histogram all = Open(range);
+    int least = Histogram::BucketOf(filter_.least);
+    while (all.CountFrom(least + 1) >= count_) ++least;
+    filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
+    while (!spans_.empty() && -spans_.begin()->first.first >= filter_.least) {
+      const Span span = std::move(spans_.extract(spans_.begin()).mapped());
+      span.windows.end - span.windows.begin == 1 ? Read(span) : void(Open(span.windows));
+    }
+    Page page;
+    for (const auto& [key, line] : slowest_) page.lines += line;
+    return page;
+  }
+
+ private:
+  static constexpr Window kMostParts = 512;
+
+  struct Span {
+    WindowRange windows;
+    WindowInfo total;
+  };
+
+  // Returns the latencies of the whole range.
+  Histogram Open(WindowRange range) {
+    Window length = 1;
+    while ((range.end - range.begin) / length > kMostParts) length *= kSpanFactor;
+    Histogram all;
+    for (WindowInfo& total : results_.Totals(range, length)) {
+      const Histogram latencies = total.head.latencies.Of(filter_.entry);
+      all += latencies;
+      const Nanos slowest = total.head.latencies.SlowestOf(filter_.entry);
+      if (latencies.Count() == 0 || slowest < filter_.least) continue;
+      const WindowRange windows{std::max(total.window, range.begin),
+                                std::min(total.window + length, range.end)};
+      total.window = windows.begin;
+      spans_.emplace(std::pair(-slowest, windows.begin), Span{windows, std::move(total)});
+      // Each span has a request as slow as its key, so those before the last fill the list.
+      if (spans_.size() > count_) spans_.erase(std::prev(spans_.end()));
+    }
+    return all;
+  }
+
+  void Read(const Span& window) {
+    ForEachIn(GraphsFrom(results_, window.total, filter_), [&](const Request& request) {
+      if (!filter_.Passes(request)) return;
+      slowest_[{-request.latency, request.id}] = LineOf(request, window.total.final);
+      if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
+      if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
     });
   }
-  Page page;
-  for (const auto& [key, line] : slowest) page.lines += line;
-  return page;
-}
+
+  Results& results_;
+  Filter filter_;  // Its `least` rises as the list fills.
+  size_t count_;
+  // Both in the order of the list: by the negative of the latency, and then by time.
+  std::map<std::pair<Nanos, Window>, Span> spans_;
+  std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
+};
 
 }  // namespace
 
@@ -142,7 +175,7 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(extent.graphs_from))));
   }
-  Page page = slowest ? ListSlowest(results, range, filter, *slowest)
+  Page page = slowest ? SlowestSearch(results, filter, *slowest).List(range)
                       : ListAll(results, range, filter, parameters.Text("after"));
   page.note = note;
   return page;

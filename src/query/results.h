@@ -13,6 +13,9 @@
 
 namespace stitch {
 
+// Each level of roll-ups covers this many of the level below.
+inline constexpr Window kSpanFactor = 8;
+
 struct WindowInfo {
   Window window = 0;
   bool final = false;
@@ -46,15 +49,18 @@ class Results {
   virtual Extent GetExtent() = 0;
   // Windows that have nothing and wait for nobody may be left out.
   virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
+  // The sums of the range's windows in each aligned `span`, under its first window. A cluster is
+  // quick with a multiple of a power of kSpanFactor.
+  virtual std::vector<WindowInfo> Totals(WindowRange range, Window span);
   virtual Summary Summarize(WindowRange range) = 0;
   // The same for several ranges, which a cluster reads at the same time.
-  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges) {
-    std::vector<Summary> summaries;
-    for (const WindowRange range : ranges) summaries.push_back(Summarize(range));
-    return summaries;
-  }
+  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges);
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
+  // The slow ones, perhaps without those that took under `least`.
+  virtual std::vector<Bytes> SlowGraphs(Window window, Nanos /*least*/) {
+    return Graphs(window, true);
+  }
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }

@@ -111,7 +111,7 @@ class Inquiry {
     EntryCounts counts;
     double total = 0;
     for (const auto& [window, latencies] : latencies_) {
-      for (const auto& [name, histogram] : latencies.entries()) {
+      for (const auto& [name, histogram, slowest] : latencies.entries()) {
         counts[name] += histogram.Count();
         total += static_cast<double>(histogram.Count());
       }

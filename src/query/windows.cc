@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kPageWindows = 4096;
 constexpr uint64_t kMaxColumns = 2000;
 constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
-constexpr Window kLongestHeatmap = 86400 * kSecond / kWindowLength;
 
 void WriteLatencies(JsonWriter& json, const Histogram& latencies) {
   json.Field("requests", latencies.Count())
@@ -37,6 +36,28 @@ void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
 WindowRange DefaultHeatmap(const Extent& extent) {
   const Window length = extent.live ? kDefaultHeatmap : 8 * kDefaultHeatmap;
   return {std::max(extent.windows.begin, extent.windows.end - length), extent.windows.end};
+}
+
+// Widened by up to a quarter, to a width that is quick to sum.
+Window ColumnWidth(WindowRange range, Window columns) {
+  const Window least = std::max<Window>((range.end - range.begin + columns - 1) / columns, 1);
+  Window unit = 1;
+  while (4 * kSpanFactor * unit <= least) unit *= kSpanFactor;
+  return (least + unit - 1) / unit * unit;
+}
+
+void WriteColumn(JsonWriter& json, const WindowInfo& column, EntryFilter entry) {
+  const Histogram latencies = column.head.latencies.Of(entry);
+  json.Field("start_ns", StartOf(column.window)).Field("final", column.final);
+  WriteLatencies(json, latencies);
+  std::map<int, uint64_t> bands;
+  latencies.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
+  json.Array("cells", bands, [&](const auto& band) {
+    const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
+                                       Histogram::LowerBound(4 * band.first + 4),
+                                       static_cast<Nanos>(band.second)};
+    json.Array(cell, [&](Nanos value) { json.Value(value); });
+  });
 }
 
 }  // namespace
@@ -92,24 +113,11 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   std::string note;
   const WindowRange range = Kept(
       parameters.Range("range", extent.windows).value_or(DefaultHeatmap(extent)), extent, note);
-  if (range.end - range.begin > kLongestHeatmap) {
-    throw UsageError("range: a heat map covers at most 24 hours");
-  }
   // Columns stand at multiples of their width, so they stay put while a live range moves on.
-  const Window step = std::max<Window>((range.end - range.begin + most - 1) / most, 1);
-  struct Column {
-    bool final = true;
-    Histogram latencies;
-  };
-  std::map<Window, Column> columns;
+  const Window step = ColumnWidth(range, most);
+  const std::vector<WindowInfo> columns = results.Totals(range, step);
   EntryLatencies all;
-  ForEachWindow(results, range, [&](const WindowInfo& info) {
-    Column& column = columns[info.window / step * step];
-    column.final &= info.final;
-    column.latencies += info.head.latencies.Of(entry);
-    all += info.head.latencies;
-    return true;
-  });
+  for (const WindowInfo& column : columns) all += column.head.latencies;
 
   Page page;
   JsonWriter json(page.lines);
@@ -119,21 +127,10 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     json.Optional("entry", entry.value_or(""));
     WriteLatencies(json, all.Of(entry));
     json.Objects("entries", all.entries(), [&](const auto& each) {
-      WriteLatencies(json.Field("entry", each.first), each.second);
+      WriteLatencies(json.Field("entry", each.name), each.histogram);
     });
-    json.Objects("columns", columns, [&](const auto& each) {
-      const auto& [first, column] = each;
-      json.Field("start_ns", StartOf(first)).Field("final", column.final);
-      WriteLatencies(json, column.latencies);
-      std::map<int, uint64_t> bands;
-      column.latencies.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
-      json.Array("cells", bands, [&](const auto& band) {
-        const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
-                                           Histogram::LowerBound(4 * band.first + 4),
-                                           static_cast<Nanos>(band.second)};
-        json.Array(cell, [&](Nanos value) { json.Value(value); });
-      });
-    });
+    json.Objects("columns", columns,
+                 [&](const WindowInfo& column) { WriteColumn(json, column, entry); });
   });
   return page;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "results/gather.h"
-#include "results/seat.h"
+#include "results/heads.h"
 
 namespace stitch {
 
@@ -45,16 +45,34 @@ std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
   return hosts;
 }
 
+std::map<Window, WindowInfo> SumHeads(const Gatherer& gatherer, WindowRange range, Window span) {
+  const Window final_before = EndOf(gatherer.catalogs().sealed);
+  std::map<Window, WindowInfo> sums;
+  const auto add = [&](Window window, PieceHead head) {
+    const Window first = RoundDown(window, span);
+    if (!sums.empty() && sums.rbegin()->first == first)
+      return void(sums.rbegin()->second.head += head);
+    if (sums.size() == ClusterResults::kMostWindows) {
+      throw UsageError("the range has more than {} windows", sums.size());
+    }
+    const bool final = std::min(first + span, range.end) <= final_before;
+    sums.emplace_hint(sums.end(), first, WindowInfo{first, final, std::move(head)});
+  };
+  gatherer.Read({.reduction = wire::ReadRequest::HEADS, .span = span}, range,
+                [&](const Entry& run) { ForEachHead(run, add); });
+  return sums;
+}
+
+std::vector<WindowInfo> InOrder(std::map<Window, WindowInfo> windows) {
+  std::vector<WindowInfo> list;
+  list.reserve(windows.size());
+  for (auto& [window, info] : windows) list.push_back(std::move(info));
+  return list;
+}
+
 std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range) {
   const Extent extent = ExtentOf(gatherer);
-  std::map<Window, WindowInfo> windows;
-  gatherer.Read(
-      {.fields = Bit(Field::kHead), .one_partition = true}, range, [&](const Entry& entry) {
-        if (windows.size() == ClusterResults::kMostWindows) {
-          throw UsageError("the range has more than {} windows", windows.size());
-        }
-        windows[entry.window] = {entry.window, entry.window < extent.final_before, HeadOf(entry)};
-      });
+  std::map<Window, WindowInfo> windows = SumHeads(gatherer, range, 1);
   range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
@@ -65,10 +83,7 @@ std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range)
     WindowInfo empty{.window = window, .waiting_for = WaitingFor(gatherer.home(), window)};
     if (!empty.waiting_for.empty()) windows[window] = std::move(empty);
   }
-  std::vector<WindowInfo> list;
-  list.reserve(windows.size());
-  for (auto& [window, info] : windows) list.push_back(std::move(info));
-  return list;
+  return InOrder(std::move(windows));
 }
 
 std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, Window window,
@@ -94,7 +109,8 @@ std::shared_ptr<const Gatherer> ClusterResults::Take(Survey survey, int attempt)
   const uint64_t number = ++surveys_;
   const wire::Catalog known = latest_ ? latest_->catalogs().sealed : wire::Catalog();
   lock.unlock();
-  auto taken = std::make_shared<const Gatherer>(Caller{loop_, network_, wait_}, home_, known, attempt);
+  auto taken =
+      std::make_shared<const Gatherer>(Caller{loop_, network_, wait_}, home_, known, attempt);
   lock.lock();
   if (const std::pair rank(taken->catalogs().sealed.version(), number); rank > latest_rank_) {
     latest_ = taken;
@@ -122,7 +138,14 @@ auto ClusterResults::Retrying(Survey survey, F answer) {
 Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
 
 std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
-  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) { return ListWindows(gatherer, range); });
+  return Retrying(Survey::kLatest,
+                  [&](const Gatherer& gatherer) { return ListWindows(gatherer, range); });
+}
+
+std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return InOrder(SumHeads(gatherer, range, span));
+  });
 }
 
 Summary ClusterResults::Summarize(WindowRange range) {
@@ -146,9 +169,17 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
   });
 }
 
+std::vector<Bytes> ClusterResults::SlowGraphs(Window window, Nanos least) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return ReadGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, window,
+                      true);
+  });
+}
+
 // Every node looks through what it holds, and the first of the two holders to reply ends the wait.
 std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
-  const auto addresses = Retrying(Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });
+  const auto addresses = Retrying(
+      Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });
   if (addresses.empty()) return std::nullopt;
   wire::FindRequest request;
   request.set_window(id.window);
@@ -157,11 +188,11 @@ std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
     const auto awaited = std::make_shared<int>(addresses.size());
     for (const std::string& address : addresses) {
       results::Call(network, address, kFind, {request}, kFindTimeout,
-           [awaited, done](const Letter<wire::Status>& reply) {
-             if (*awaited == 0) return;
-             *awaited = reply.parts.empty() ? *awaited - 1 : 0;
-             if (*awaited == 0) done(reply.parts);
-           });
+                    [awaited, done](const Letter<wire::Status>& reply) {
+                      if (*awaited == 0) return;
+                      *awaited = reply.parts.empty() ? *awaited - 1 : 0;
+                      if (*awaited == 0) done(reply.parts);
+                    });
     }
   };
   const auto found = Caller{loop_, network_, wait_}.Await<Parts>(ask);

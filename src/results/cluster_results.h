@@ -28,9 +28,11 @@ class ClusterResults : public Results {
   Extent GetExtent() override;
   // Throws UsageError for more than kMostWindows that have anything.
   std::vector<WindowInfo> Windows(WindowRange range) override;
+  std::vector<WindowInfo> Totals(WindowRange range, Window span) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
+  std::vector<Bytes> SlowGraphs(Window window, Nanos least) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
   Audit GetAudit() override;

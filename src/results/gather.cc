@@ -30,7 +30,8 @@ Gatherer::Gatherer(Caller caller, const std::string& home, const wire::Catalog& 
   catalogs_.Learn(known, {});
   const std::vector addresses(home_.live_addresses().begin(), home_.live_addresses().end());
   atlas_ = caller_.Await<Atlas>([&network = caller_.network, addresses, attempt](auto done) {
-    TakeSurvey(network, addresses, {0, kEndOfTime}, kFirstSurveyTimeout << attempt, std::move(done));
+    TakeSurvey(network, addresses, {0, kEndOfTime}, kFirstSurveyTimeout << attempt,
+               std::move(done));
   });
   if (atlas_.nodes.size() < home_.members()) {
     // A member that was not heard may know of a later seal.
@@ -54,7 +55,7 @@ void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
   std::vector<Item> items;
   for (size_t range = 0; range < ranges.size(); ++range) {
     for (const Span& span : catalogs_.Spans(query.shelf, ranges[range])) {
-      const uint32_t partitions = query.one_partition ? 1 : span.partitions;
+      const uint32_t partitions = query.one_partition() ? 1 : span.partitions;
       for (uint32_t i = 0; i < partitions; ++i) items.push_back({span, i, range});
     }
   }
@@ -70,7 +71,9 @@ void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
 
 std::vector<Letter<wire::ReadReply>> Gatherer::Send(const Query& query,
                                                     Addressed<wire::ReadRequest> requests) const {
-  const auto& method = query.reduction == wire::ReadRequest::NONE ? kRead : kReadReduced;
+  const bool small =
+      query.reduction == wire::ReadRequest::SUMMARIZE || query.reduction == wire::ReadRequest::FIND;
+  const auto& method = small ? kReadReduced : kRead;
   return caller_.CallAll(method, std::move(requests), kReadTimeout << attempt_).each;
 }
 
@@ -113,9 +116,9 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
 }
 
 std::pair<Series, Atlas::Source> Gatherer::Choose(const Query& query, const Item& item) const {
-  const uint32_t choices = query.one_partition ? item.span.partitions : 1;
+  const uint32_t choices = query.one_partition() ? item.span.partitions : 1;
   const auto home = std::ranges::find(atlas_.nodes, home_address_, &Atlas::Node::address);
-  if (query.one_partition && attempt_ == 0 && home != atlas_.nodes.end()) {
+  if (query.one_partition() && attempt_ == 0 && home != atlas_.nodes.end()) {
     for (uint32_t i = 0; i < choices; ++i) {
       const Series series = item.span.Of(i, query.shelf);
       const Window reach = Reach(home->Held(series), item.span.windows.begin);
@@ -139,6 +142,8 @@ Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series,
   request.set_fields(query.fields);
   request.set_reduction(query.reduction);
   request.set_hash(query.hash);
+  request.set_span(query.span);
+  request.set_least_ns(query.least);
   return {source.node->address, {request}};
 }
 

@@ -54,7 +54,11 @@ class Gatherer {
     uint32_t fields = 0;
     wire::ReadRequest::Reduction reduction = wire::ReadRequest::NONE;
     uint64_t hash = 0;
-    bool one_partition = false;  // Each has the same, so any will do.
+    Window span = 1;
+    Nanos least = 0;
+
+    // Each partition has the same heads, so any will do.
+    bool one_partition() const { return reduction == wire::ReadRequest::HEADS; }
   };
 
   // Its seal is at least `known`. Later tries wait longer, and prefer other holders.
@@ -81,7 +85,8 @@ class Gatherer {
 
   using Request = std::pair<std::string, Letter<wire::ReadRequest>>;
 
-  std::vector<Letter<wire::ReadReply>> Send(const Query& query, Addressed<wire::ReadRequest> requests) const;
+  std::vector<Letter<wire::ReadReply>> Send(const Query& query,
+                                            Addressed<wire::ReadRequest> requests) const;
   void ReadAll(const Query& query, std::span<Item> items) const;
   // Nothing, once the item has no more that can be read.
   std::optional<Request> NextRead(const Query& query, Item& item) const;

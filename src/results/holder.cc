@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "join/piece.h"
+#include "results/heads.h"
 #include "results/rollup.h"
 #include "results/schedule.h"
 
@@ -12,6 +13,13 @@ constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
 constexpr Nanos kRefreshWait = 100 * kMillisecond;
 constexpr Nanos kShunAfterFailure = 5 * kSecond;
 
+Nanos Slowest(const Entry& graphs) {
+  Nanos slowest = 0;
+  ForEachRequest(graphs.bytes.view(),
+                 [&](const Request& request) { slowest = std::max(slowest, request.latency); });
+  return slowest;
+}
+
 Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   const Series series = FromWire(request.series());
   const WindowRange windows = FromWire(request.windows());
@@ -19,6 +27,8 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
     const Bytes summary = SummarizeSeries(store, series, windows);
     return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
   }
+  if (request.reduction() == wire::ReadRequest::HEADS)
+    return ReadHeads(store, series, windows, request.span());
   Block block = store.Read(series, windows, {.fields = request.fields()});
   if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
   if (request.reduction() == wire::ReadRequest::FIND) {
@@ -27,6 +37,10 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
         block.entries.push_back({entry.window, entry.field, Bytes(std::move(*found))});
       }
     }
+  }
+  if (request.reduction() == wire::ReadRequest::SLOW) {
+    std::erase_if(block.entries,
+                  [&](const Entry& entry) { return Slowest(entry) < request.least_ns(); });
   }
   return block;
 }
@@ -150,7 +164,8 @@ void Holder::Find(RequestId id, const Network::Respond& respond) {
   }
   const auto find = [this, id, window, places] {
     for (const Series& series : places) {
-      for (const Entry& entry : site_.store.Read(series, window, {.fields = kGraphFields}).entries) {
+      for (const Entry& entry :
+           site_.store.Read(series, window, {.fields = kGraphFields}).entries) {
         if (auto found = FindRequest(entry.bytes.view(), id)) {
           return Message{.parts = {Bytes(std::move(*found))}};
         }

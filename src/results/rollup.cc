@@ -2,21 +2,14 @@
 
 #include "base/error.h"
 #include "explain/summary.h"
+#include "results/heads.h"
 
 namespace stitch::results {
 namespace {
 
 using Visitor = std::function<void(const Entry&)>;
 
-constexpr Window SpanOf(int level) { return Window{1} << (3 * level); }
-
-Series AtLevel(const Series& kept, int level) {
-  return level == 0 ? kept : kept.On(Shelf(static_cast<int>(Shelf::kRollup) + level - 1));
-}
-
-WindowRange Within(WindowRange windows, int level) {
-  return {RoundUp(windows.begin, SpanOf(level)), RoundDown(windows.end, SpanOf(level))};
-}
+constexpr uint32_t kRolledUp = Bit(Field::kSummary) | Bit(Field::kHead) | Bit(Field::kHeadRun);
 
 // The sum of a single summary is that summary, byte for byte.
 class Sum {
@@ -116,6 +109,17 @@ WindowRange FirstMissing(const Holdings& held, const Series& kept, int level, Wi
           RoundUp(missing.begin()->upper(), SpanOf(level))};
 }
 
+// `below` are the entries of one span.
+void AddRollUp(std::span<const Entry> below, int level, std::vector<Entry>& entries) {
+  std::ranges::move(RollUpHeads(below, level), std::back_inserter(entries));
+  const Visitor keep = [&](const Entry& entry) { entries.push_back(entry); };
+  Merger merger(level, keep);
+  for (const Entry& entry : below) {
+    if (entry.field == Field::kSummary) merger.Add(entry);
+  }
+  merger.Flush();
+}
+
 }  // namespace
 
 Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows) {
@@ -138,15 +142,15 @@ void RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowR
     const WindowRange missing = FirstMissing(held, kept, level, windows);
     if (Empty(missing)) continue;
     const Block page = store.Read(AtLevel(kept, level - 1), missing,
-                                  {.fields = Bit(Field::kSummary), .stride = SpanOf(level)});
+                                  {.fields = kRolledUp, .stride = SpanOf(level)});
     Block block{AtLevel(kept, level), Within(page.windows, level), page.written};
     if (Empty(block.windows)) continue;
-    const Visitor keep = [&](const Entry& entry) { block.entries.push_back(entry); };
-    Merger merger(level, keep);
-    for (const Entry& entry : page.entries) {
-      if (entry.window < block.windows.end) merger.Add(entry);
+    for (auto at = page.entries.begin();
+         at != page.entries.end() && at->window < block.windows.end;) {
+      const Window end = RoundUp(at->window + 1, SpanOf(level));
+      const auto next = std::ranges::lower_bound(page.entries, end, {}, &Entry::window);
+      AddRollUp({std::exchange(at, next), next}, level, block.entries);
     }
-    merger.Flush();
     store.Append({&block, 1}, 0);
   }
 }

@@ -6,9 +6,21 @@
 #include <functional>
 #include <optional>
 
+#include "query/results.h"
 #include "results/block_store.h"
 
 namespace stitch::results {
+
+constexpr Window SpanOf(int level) { return level == 0 ? 1 : kSpanFactor * SpanOf(level - 1); }
+
+inline Series AtLevel(const Series& kept, int level) {
+  return level == 0 ? kept : kept.On(Shelf(static_cast<int>(Shelf::kRollup) + level - 1));
+}
+
+// The whole spans of `level` in `windows`.
+inline WindowRange Within(WindowRange windows, int level) {
+  return {RoundUp(windows.begin, SpanOf(level)), RoundDown(windows.end, SpanOf(level))};
+}
 
 // The encoded summary of `windows` of a series on Shelf::kKept, or empty bytes if they have none.
 // Throws Error unless they are all held.

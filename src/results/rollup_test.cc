@@ -4,6 +4,7 @@
 
 #include "explain/summary.h"
 #include "join/testing.h"
+#include "results/heads.h"
 #include "sim/fake_disk.h"
 
 namespace stitch::results {
@@ -33,6 +34,12 @@ Bytes SummaryOfOneRequest(Window window) {
   return Bytes(summary.Encode());
 }
 
+Bytes HeadOfOneRequest(Window window) {
+  WireWriter out;
+  PieceHead{.digest = Mix(window), .requests = 1}.Encode(out);
+  return Bytes(out.Take());
+}
+
 uint64_t RequestsIn(std::string_view encoded) {
   Summary summary;
   summary.Merge(encoded);
@@ -49,6 +56,7 @@ class RollupTest : public ::testing::Test {
   RollupTest() {
     Block block{kSeries, {0, kData.end}};
     for (Window window = kData.begin; window < kData.end; ++window) {
+      block.entries.push_back({window, Field::kHead, HeadOfOneRequest(window)});
       block.entries.push_back({window, Field::kSummary, SummaryOfOneRequest(window)});
     }
     store_.Append({&block, 1}, 1);
@@ -57,6 +65,16 @@ class RollupTest : public ::testing::Test {
   void RollAll() {
     for (int i = 0; i < 2 * kRollupLevels; ++i)
       RollUp(store_, store_.Held(), kSeries, {0, kData.end});
+  }
+
+  std::map<Window, uint64_t> DigestsBySpan(WindowRange range, Window span) {
+    const Block block = ReadHeads(store_, kSeries, range, span);
+    EXPECT_EQ(block.windows.end, range.end);
+    std::map<Window, uint64_t> digests;
+    ForEachHead(block.entries.at(0), [&](Window window, const PieceHead& head) {
+      digests[window / span] += head.digest;
+    });
+    return digests;
   }
 
   sim::Scheduler scheduler_{1};
@@ -96,17 +114,37 @@ TEST_F(RollupTest, HoldersOfPartsGiveTheSameBytesAsOneOfTheWhole) {
   }
 }
 
+TEST_F(RollupTest, HeadsAddUpWithRollupsWithoutAndWithDamagedOnes) {
+  for (int round = 0; round < 4; ++round) {
+    for (const Window span : {1, 3, 8, 24, 64, 512, 32768}) {
+      const Window begin = scheduler_.Between(kData.begin, kData.end - 1);
+      const WindowRange range{round == 1 ? 0 : begin, scheduler_.Between(begin + 1, kData.end)};
+      std::map<Window, uint64_t> expected;
+      for (Window at = std::max(range.begin, kData.begin); at < range.end; ++at) {
+        expected[at / span] += Mix(at);
+      }
+      EXPECT_EQ(DigestsBySpan(range, span), expected);
+    }
+    RollAll();
+    for (int flip = 0; flip < 100 * round; ++flip) disk_.FlipBit("result-rollup");
+  }
+}
+
 TEST_F(RollupTest, FifteenMinutesTakeAFewDozenReads) {
   RollAll();
   SummarizeSeries(store_, kSeries, kData);
   disk_.reads = 0;
   EXPECT_EQ(RequestsIn(SummarizeSeries(store_, kSeries, kData).view()), 1800);
   EXPECT_LT(disk_.reads, 45);
+  disk_.reads = 0;
+  EXPECT_EQ(DigestsBySpan(kData, 1).size(), 1800);
+  EXPECT_LT(disk_.reads, 60);
 }
 
 TEST_F(RollupTest, ARangeThatIsNotAllHeldIsRefused) {
   RollAll();
   EXPECT_THROW(SummarizeSeries(store_, kSeries, {kData.begin, kData.end + 1}), Error);
+  EXPECT_THROW(ReadHeads(store_, kSeries, {kData.begin, kData.end + 1}, 8), Error);
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
 // Requests by time and latency. The cells are on a canvas; axes, lines and periods are over it.
 import {el, fill, styled} from './dom.js';
-import {clock, counted, duration} from './format.js';
+import {clock, counted, day, duration} from './format.js';
 
 const HEIGHT = 280;
+const DAY_MS = 86400e3;
 const MARGIN = {
   top: 22,
   right: 30,
@@ -109,7 +110,11 @@ export class HeatmapChart {
   drawAxes(width) {
     const domain = this.x.domain().map((/** @type {number} */ ns) => ns / 1e6);
     const times = d3.axisBottom(d3.scaleUtc(domain, this.x.range())).ticks(width / 130);
-    times.tickFormat((/** @type {Date} */ time) => clock(time.getTime() * 1e6)).tickSizeOuter(0);
+    /** @param {Date} time */
+    const label = time =>
+        (time.getTime() % DAY_MS === 0 && +domain[1] - +domain[0] > DAY_MS / 2 ? day : clock)(
+            time.getTime() * 1e6);
+    times.tickFormat(label).tickSizeOuter(0);
     this.marks.append('g').attr('transform', `translate(0,${BOTTOM})`).call(times);
 
     const [low, high] = this.y.domain();

@@ -12,7 +12,7 @@ const HELD_UP_NS = 3e9;
 const STALE_NS = 15e9;
 const SPANS = [
   ['', 'Latest'], ['-1m..', '1 minute'], ['-5m..', '5 minutes'], ['-1h..', '1 hour'],
-  ['-6h..', '6 hours'], ['-23h59m..', '24 hours']
+  ['-6h..', '6 hours'], ['-1d..', '24 hours'], ['-7d..', '7 days']
 ];
 const PERCENTILES = [['50', 'p50'], ['90', 'p90'], ['', 'p99'], ['99.9', 'p99.9']];
 

@@ -1,0 +1,23 @@
+#include "query/results.h"
+
+namespace stitch {
+
+std::vector<WindowInfo> Results::Totals(WindowRange range, Window span) {
+  std::vector<WindowInfo> totals;
+  for (const WindowInfo& info : Windows(range)) {
+    const Window first = info.window / span * span;
+    if (totals.empty() || totals.back().window != first) totals.push_back({first, true});
+    totals.back().final &= info.final;
+    totals.back().head += info.head;
+  }
+  return totals;
+}
+
+std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges) {
+  std::vector<Summary> summaries;
+  summaries.reserve(ranges.size());
+  for (const WindowRange range : ranges) summaries.push_back(Summarize(range));
+  return summaries;
+}
+
+}  // namespace stitch
