@@ -32,16 +32,21 @@ class ProcessSymbols {
     uint64_t size;
     const char* name;
   };
+  // Unsorted: a sort would take longer than all the searches that follow it.
+  struct Tables {
+    std::vector<Symbol> functions;
+    std::vector<Symbol> variables;
+  };
 
-  const Symbol* SymbolAt(Dwfl_Module* module, uint64_t address);
+  const Symbol* SymbolAt(Dwfl_Module* module, uint64_t address, bool function);
 
   std::string Variable(uint64_t address);
   std::string Caller(const site_record& site);
 
   std::filesystem::path proc_folder_;
   std::unique_ptr<Dwfl, void (*)(Dwfl*)> modules_;
-  // By start. libdw would read a whole table for each address.
-  absl::flat_hash_map<Dwfl_Module*, std::vector<Symbol>> symbols_;
+  // libdw would decode a whole table again for each address.
+  absl::flat_hash_map<Dwfl_Module*, Tables> symbols_;
   const site_record* unwinding_ = nullptr;
 };
 

@@ -72,7 +72,7 @@ def test_a_unix_socket_is_counted_again_after_io_uring(record, workload):
 
 
 def test_a_read_older_than_the_collector_is_not_taken_for_io_urings(record, workload):
-    needs("sock_recv_length")
+    needs("sock_send_length")
     old, echoed = socket.socketpair(), socket.socketpair()
     reader = Task(os.read, old[1].fileno(), 2000)
     wait_blocked(reader.native_id, SYS_READ)

@@ -69,6 +69,10 @@ static __always_inline struct object* socket_object(u64 sk, u64 inode) {
   return add_socket(sk, inode, socket_kind(sk));
 }
 
+static __always_inline u64 inode_token(u64 inode) {
+  return READ(inode, inode, i_ino) + ((u64)READ(inode, inode, i_generation) << 32);
+}
+
 static __always_inline struct object* file_object(u64 file, struct target* target) {
   struct inode* inode = READ(file, file, f_inode);
   u16 type = READ(inode, inode, i_mode) & S_IFMT;
@@ -79,7 +83,7 @@ static __always_inline struct object* file_object(u64 file, struct target* targe
     target->address = READ_ADDRESS(socket, data, sk);
     return target->address ? socket_object(target->address, number) : 0;
   }
-  u64 token = number + ((u64)READ(inode, inode, i_generation) << 32);
+  u64 token = inode_token(address_of(inode));
   u8 kind = type == S_IFREG || type == S_IFBLK || type == S_IFDIR ? KIND_FILE : KIND_OTHER;
   target->address = address_of(inode);
   target->within = WITHIN_FILES;
@@ -142,6 +146,23 @@ static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 
   return true;
 }
 
+// For a read or write of a regular file, whose bytes are not counted.
+static __always_inline bool open_known_file(struct target* target, u64 file) {
+  u64 inode = READ_ADDRESS(file, file, f_inode);
+  if ((READ(inode, inode, i_mode) & S_IFMT) != S_IFREG) return false;
+  u32 now = epoch;
+  u64 unused;
+  u32 id = take_shortcut(inode, spread(inode) + inode_token(inode), now, &unused);
+  if (!id) return false;
+  target->id = id;
+  target->epoch = now;
+  target->address = inode;
+  target->within = WITHIN_FILES;
+  target->kind = KIND_FILE;
+  target->defined = true;
+  return true;
+}
+
 __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (!target || !file) return 0;
   struct object* object = file_object(file, target);
@@ -158,6 +179,8 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
   aim(target, object, file);
   target->moves = (use == USE_IN || use == USE_OUT) && object->kind <= KIND_EVENTFD;
 
+  if (object->kind == KIND_FILE)
+    leave_shortcut(target->address, spread(target->address) + object->token, object, 0);
   if (!target->moves) return 0;
   if (object->kind == KIND_TCP) {
     target->start = object->key ? tcp_sequence(target) - target->base : 0;
@@ -176,7 +199,8 @@ static __always_inline void open_target(struct target* target, u32 fd, u32 use) 
 // The same for the commonest calls, which mostly need no further function.
 static __always_inline void open_target_quickly(struct target* target, u32 fd, u32 use) {
   u64 file = file_of(fd);
-  if (likely((use == USE_IN || use == USE_OUT) && open_known_tcp(target, file, use == USE_OUT)))
+  if (likely(use == USE_IN || use == USE_OUT) &&
+      (likely(open_known_tcp(target, file, use == USE_OUT)) || open_known_file(target, file)))
     return;
   open_file(target, file, use);
 }

@@ -60,6 +60,12 @@ static __always_inline void* table_for(u64 within) {
 
 static __always_inline struct object* find_object(u64 address, u64 within) {
   struct object_key key = {address, within};
+  // The kernel makes the call a direct one only where the table is always the same.
+  if (within == 0) {
+    struct object* object = bpf_map_lookup_elem(&objects, &key);
+    barrier_var(object);
+    return object;
+  }
   return bpf_map_lookup_elem(table_for(within), &key);
 }
 
