@@ -119,29 +119,14 @@ std::string ProcessSymbols::Variable(uint64_t address) {
     return DWARF_CB_OK;
   };
   dwfl_getmodules(modules_.get(), consider, &search, 0);
-  const Symbol* symbol = SymbolAt(search.module, address, false);
-  if (symbol == nullptr) return "";
-  const uint64_t offset = address - symbol->start;
-  return Readable(symbol->name) + (offset == 0 ? "" : fmt::format("+{:#x}", offset));
+  const auto symbol = TableOf(search.module).VariableAt(address);
+  if (!symbol) return "";
+  return Readable(symbol->name.c_str()) +
+         (symbol->offset == 0 ? "" : fmt::format("+{:#x}", symbol->offset));
 }
 
-const ProcessSymbols::Symbol* ProcessSymbols::SymbolAt(Dwfl_Module* module, uint64_t address,
-                                                       bool function) {
-  const auto [entry, added] = symbols_.try_emplace(module);
-  auto& tables = entry->second;
-  for (int index = added ? dwfl_module_getsymtab(module) - 1 : 0; index > 0; --index) {
-    GElf_Sym symbol{};
-    GElf_Addr start = 0;
-    const char* name =
-        dwfl_module_getsym_info(module, index, &symbol, &start, nullptr, nullptr, nullptr);
-    if (name == nullptr || symbol.st_size == 0) continue;
-    const bool variable = GELF_ST_TYPE(symbol.st_info) == STT_OBJECT;
-    (variable ? tables.variables : tables.functions).push_back({start, symbol.st_size, name});
-  }
-  const std::vector<Symbol>& symbols = function ? tables.functions : tables.variables;
-  const auto found = std::ranges::find_if(
-      symbols, [&](const Symbol& symbol) { return address - symbol.start < symbol.size; });
-  return found == symbols.end() ? nullptr : &*found;
+const SymbolTable& ProcessSymbols::TableOf(Dwfl_Module* module) {
+  return tables_.try_emplace(module, module).first->second;
 }
 
 std::string ProcessSymbols::Caller(const site_record& site) {
@@ -162,9 +147,9 @@ std::string ProcessSymbols::Caller(const site_record& site) {
   const bool linked_statically = std::ranges::all_of(frames, in_library);
   for (const uint64_t pc : frames) {
     if (!linked_statically && in_library(pc)) continue;
-    const Symbol* symbol = SymbolAt(dwfl_addrmodule(modules_.get(), pc), pc, true);
-    if (symbol == nullptr) break;
-    if (const std::string function = Readable(symbol->name); !IsStandard(function))
+    const auto symbol = TableOf(dwfl_addrmodule(modules_.get(), pc)).FunctionAt(pc);
+    if (!symbol) break;
+    if (const std::string function = Readable(symbol->name.c_str()); !IsStandard(function))
       return "in " + function;
   }
   return "";

@@ -5,12 +5,11 @@
 #include <filesystem>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "collector/bpf/records.h"
+#include "collector/symbol_table.h"
 
 struct Dwfl;
-struct Dwfl_Module;
 
 namespace stitch {
 
@@ -27,26 +26,14 @@ class ProcessSymbols {
 
  private:
   struct Callbacks;
-  struct Symbol {
-    uint64_t start;
-    uint64_t size;
-    const char* name;
-  };
-  // Unsorted: a sort would take longer than all the searches that follow it.
-  struct Tables {
-    std::vector<Symbol> functions;
-    std::vector<Symbol> variables;
-  };
 
-  const Symbol* SymbolAt(Dwfl_Module* module, uint64_t address, bool function);
-
+  const SymbolTable& TableOf(Dwfl_Module* module);
   std::string Variable(uint64_t address);
   std::string Caller(const site_record& site);
 
   std::filesystem::path proc_folder_;
   std::unique_ptr<Dwfl, void (*)(Dwfl*)> modules_;
-  // libdw would decode a whole table again for each address.
-  absl::flat_hash_map<Dwfl_Module*, Tables> symbols_;
+  absl::flat_hash_map<Dwfl_Module*, SymbolTable> tables_;
   const site_record* unwinding_ = nullptr;
 };
 

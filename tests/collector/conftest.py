@@ -1,9 +1,8 @@
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
-from tracing import Recorder
+from tracing import Recorder, compile_workload
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -31,10 +30,7 @@ def record(tmp_path):
 @pytest.fixture(scope="session")
 def workload(tmp_path_factory):
     """The program of workload.c, for what Python cannot do."""
-    program = tmp_path_factory.mktemp("workload") / "workload"
-    source = Path(__file__).with_name("workload.c")
-    subprocess.run(["clang-19", "-O2", "-pthread", source, "-o", program], check=True)
-    return program
+    return compile_workload(tmp_path_factory.mktemp("workload"))
 
 
 @pytest.fixture

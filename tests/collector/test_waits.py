@@ -17,6 +17,7 @@ from tracing import (
     FUTEX_WAKE,
     SYS_FUTEX,
     Task,
+    compile_workload,
     futex,
     in_child,
     reap,
@@ -141,7 +142,9 @@ def test_a_shared_futex_is_one_at_any_address(record):
     assert trace.find(type="exit", op="futex_wait", thread=trace.thread(waiter), object=woken)
 
 
-def test_a_lock_gets_its_symbol_or_call_site_and_its_owner(record, workload):
+@pytest.mark.parametrize("build", [[], ["-no-pie"], ["-s", "-rdynamic"]])
+def test_a_lock_gets_its_symbol_or_call_site_and_its_owner(record, tmp_path, build):
+    workload = compile_workload(tmp_path, *build)
     with record() as recorder:
         program = subprocess.Popen(
             [workload, "locks"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import Future
+from pathlib import Path
 
 import pytest
 
@@ -123,6 +124,12 @@ class Task(threading.Thread):
     def result(self):
         self.join(60)
         return self._outcome.result(0)
+
+
+def compile_workload(folder, *flags):
+    source, program = Path(__file__).with_name("workload.c"), folder / "workload"
+    subprocess.run(["clang-19", "-O2", "-pthread", *flags, source, "-o", program], check=True)
+    return program
 
 
 def needs(tracepoint):

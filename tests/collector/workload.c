@@ -16,11 +16,11 @@
 #include <time.h>
 #include <unistd.h>
 
-static pthread_mutex_t ledger_mutex = PTHREAD_MUTEX_INITIALIZER;
+pthread_mutex_t ledger_mutex = PTHREAD_MUTEX_INITIALIZER;
 static atomic_int turn;
 static int count;
 
-static void* commit_entries(void* mutex) {
+void* commit_entries(void* mutex) {
   for (;;) {
     pthread_mutex_lock(mutex);
     usleep(1000);
