@@ -12,7 +12,7 @@ from typing import Optional
 from lab.cluster import STITCH, Cluster
 from lab.grade.product import Source, time_range
 from lab.grade.report import grade
-from lab.grade.truth import Truth, append_lines, read_lines
+from lab.grade.truth import Truth, thin_out
 from lab.suite import payments
 from lab.suite.run import CALM_SECONDS, INCIDENT_SECONDS, Run
 
@@ -40,10 +40,7 @@ def run_application(folder: Path, options: argparse.Namespace, cluster: Optional
 def save_recording(folder: Path, options: argparse.Namespace) -> None:
     """Keeps the truth of one request in ten, since it is larger than the recordings."""
     run_application(folder, options, None)
-    for path in folder.glob("*.truth.jsonl"):
-        lines = [line for line in read_lines(path) if line.get("request", 0) % 10 == 0]
-        path.unlink()
-        append_lines(path, [{"type": "sampled"}, *lines])
+    thin_out(folder, 10)
     with tarfile.open(SHIPPED, "w:xz") as archive:
         for path in sorted([*folder.glob("*.stitch"), *folder.glob("*.truth.jsonl")]):
             archive.add(path, path.name)

@@ -26,6 +26,14 @@ def append_lines(path: Path, lines: Iterable[Json]) -> None:
         file.writelines(json.dumps(line) + "\n" for line in lines)
 
 
+def thin_out(folder: Path, every: int) -> None:
+    """Keeps the truth of one request in so many."""
+    for path in folder.glob("*.truth.jsonl"):
+        lines = [line for line in read_lines(path) if line.get("request", 0) % every == 0]
+        path.unlink()
+        append_lines(path, [{"type": "sampled"}, *lines])
+
+
 class Truth:
     """A run's truth, by type of line."""
 
