@@ -97,7 +97,7 @@ class ResultsPlane::Plane {
     }
     Publish();
     const Front front = Front::Of(site_.view);
-    previewer_.Poke(front, sealer_.Working());
+    previewer_.Poke(front, sealer_.Standing());
     sealer_.Poke(front);
   }
 

@@ -12,10 +12,10 @@ constexpr int kMostEras = 64;
 
 }  // namespace
 
-void Previewer::Poke(const Front& front, bool final_working) {
+void Previewer::Poke(const Front& front, Chains chains) {
   const Nanos now = site_.loop.Steady();
-  pacer_.Observe(
-      front, {EndOf(site_.catalogs.sealed), EndOf(site_.catalogs.provisional), final_working}, now);
+  chains.previewed_before = EndOf(site_.catalogs.provisional);
+  pacer_.Observe(front, chains, now);
   if (chain_ && chain_->failed()) {
     timeouts_ += chain_->timed_out();
     not_before_ = now + kRetryDelay * std::min(++failures_, 20);

@@ -17,6 +17,8 @@ constexpr Nanos kBacklog = 2 * kSecond;
 constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the chain.
 constexpr Nanos kStall = 2 * kSecond;
 constexpr Nanos kPaceSpan = 4 * kSecond;
+constexpr Nanos kMostCost = 2500 * kMillisecond;
+static_assert(kSkewWindows * kWindowLength + 2 * kLate + kMostCost < kPaceSpan);
 constexpr int kSlowSteps = 3;
 constexpr Nanos kYieldTime = 30 * kSecond;
 // Data this close to the clock is live.
@@ -73,7 +75,8 @@ void Pacer::Observe(const Front& front, const Chains& chains, Nanos steady) {
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
   samples_.push_back({steady, passed(0), passed(middle), front.lead, chains.sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
-  if (HeldUp() || (Backlogged(chains.previewed_before) && steady >= yield_until_))
+  const Nanos cost = std::min(chains.final_step, kMostCost);
+  if (HeldUp(cost) || (Backlogged(chains.previewed_before, cost) && steady >= yield_until_))
     wanted_until_ = steady + kLinger;
 }
 
@@ -93,9 +96,9 @@ void Pacer::NoteStep(Window windows, Nanos duration) {
   if (slow_steps_ >= kSlowSteps) yield_until_ = samples_.back().time + kYieldTime;
 }
 
-bool Pacer::HeldUp() const {
+bool Pacer::HeldUp(Nanos cost) const {
   const Sample& now = samples_.back();
-  const Nanos late = kSkewWindows * kWindowLength + kLate;
+  const Nanos late = kSkewWindows * kWindowLength + kLate + cost;
   const auto behind = [&](Nanos age, Window Sample::* others) {
     const Sample* then = Before(age);
     return then != nullptr && now.slowest - kSkewWindows < then->*others;
@@ -105,11 +108,11 @@ bool Pacer::HeldUp() const {
          seal_waited_ >= kSealStuck;
 }
 
-bool Pacer::Backlogged(Window previewed_before) const {
+bool Pacer::Backlogged(Window previewed_before, Nanos cost) const {
   const Sample& now = samples_.back();
   const Sample* then = Before(kBacklog);
   return then != nullptr && now.sealed_before < then->slowest - kSkewWindows &&
-         (previewed_before - now.sealed_before >= WindowOf(kBacklog) ||
+         (previewed_before - now.sealed_before >= WindowOf(kBacklog + 2 * cost) ||
           now.slowest - now.sealed_before > kMostBehind);
 }
 

@@ -32,7 +32,8 @@ inline constexpr Window kMostBehind = WindowOf(30 * kSecond);
 struct Chains {
   Window sealed_before = 0;
   Window previewed_before = 0;
-  bool final_working = false;  // Its nodes are at a step, and the last one did not fail.
+  bool final_working = false;  // It waits for its own join alone, and the last did not fail.
+  Nanos final_step = 0;        // How long its last join took.
 };
 
 // Decides how far provisional results should go. They cost a second join, so there are none while
@@ -62,9 +63,10 @@ class Pacer {
   bool Stalled() const;
   bool InRealTime() const;
   // The final chain waits for a host or for the seal, and not for its own work.
-  bool HeldUp() const;
+  // A second join would slow the first by about `cost`, so a host must be later than that.
+  bool HeldUp(Nanos cost) const;
   // The final chain is behind, and a preview would not merely repeat its next step.
-  bool Backlogged(Window previewed_before) const;
+  bool Backlogged(Window previewed_before, Nanos cost) const;
 
   std::deque<Sample> samples_;
   Nanos seal_waited_ = 0;  // Since it last moved, less the time spent joining.

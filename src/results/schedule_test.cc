@@ -48,7 +48,7 @@ class PacerTest : public ::testing::Test {
       for (size_t i = 0; i < lags.size(); ++i) passed[i] = WindowOf(data_ - lags[i]);
       std::ranges::sort(passed);
       if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
-      pacer_.Observe(Open(passed), {sealed_, end_, working_}, now_);
+      pacer_.Observe(Open(passed), {sealed_, end_, working_, step_}, now_);
       const Window from = std::max(sealed_, end_);
       const Window due = pacer_.Due(Open(passed), from, WindowOf(data_ + age_));
       if (due > from) previewed += (end_ = due) - from;
@@ -64,6 +64,7 @@ class PacerTest : public ::testing::Test {
   int speed_ = 1;
   bool sealing_ = true;
   bool working_ = false;
+  Nanos step_ = 0;
   Window backlog_ = 0;
   Window sealed_ = 0;
   Window end_ = 0;
@@ -95,6 +96,13 @@ TEST_F(PacerTest, AddsNoSecondJoinToAFinalChainThatIsMerelySlow) {
     sealing_ = false;
     EXPECT_EQ(Run(3 * kSecond, {0, 0}), 0);
   }
+}
+
+TEST_F(PacerTest, ABusyClusterPreviewsOnlyWhenAHostIsLaterThanAStepIsLong) {
+  step_ = 2 * kSecond;
+  EXPECT_EQ(Run(10 * kSecond, {0, 0, 1500 * kMillisecond}), 0);
+  Run(5 * kSecond, {0, 0, 30 * kSecond});
+  EXPECT_TRUE(Fresh());
 }
 
 TEST_F(PacerTest, KeepsItsLeadWhileTheFinalChainCatchesUp) {

@@ -29,6 +29,12 @@ void Sealer::Poke(const Front& front) {
   }
 }
 
+Chains Sealer::Standing() const {
+  return {.sealed_before = EndOf(site_.catalogs.sealed),
+          .final_working = chain_ && chain_->Working() && failures_ == 0 && !proposal_,
+          .final_step = step_time_};
+}
+
 void Sealer::Stop() {
   chain_.reset();
   proposal_.reset();
@@ -50,6 +56,7 @@ void Sealer::CheckChain() {
 
 void Sealer::Seal(const Chain::Step& step) {
   failures_ = timeouts_ = 0;
+  step_time_ = step.join_time;
   wire::Catalog catalog = site_.catalogs.sealed;
   Extend(catalog, step.settled);
   catalog.set_drained(step.after.drained);

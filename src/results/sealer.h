@@ -19,8 +19,8 @@ class Sealer {
   void Poke(const Front& front);
   // This node no longer coordinates.
   void Stop();
-  // It is joining a step, and has no recent failure to suggest that this is in vain.
-  bool Working() const { return chain_ && chain_->Working() && failures_ == 0; }
+  // The final chain's part of it.
+  Chains Standing() const;
   void Want(const wire::Floors& floors) { Raise(wanted_, floors); }
 
  private:
@@ -49,6 +49,7 @@ class Sealer {
   bool litter_ = false;  // Blocks may be stored for the next seal, which will not name them.
   int failures_ = 0;     // In a row, like the next.
   int timeouts_ = 0;
+  Nanos step_time_ = 0;
   Nanos not_before_ = 0;
 };
 
