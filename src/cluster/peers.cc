@@ -54,11 +54,21 @@ void Peers::Tick() {
   if (late > kBeatInterval) {
     for (auto& [id, peer] : peers_) peer.heard_at = std::min(peer.heard_at + late, ticked_at_);
   }
+  MeasureEffort();
   const Message beat = OwnBeat();
   for (const pb::Member& member : control_.state().members()) {
     // The reply is a beat too, so one of each pair is enough.
     if (member.id() > control_.self()) Exchange(member, beat, [](bool) {});
   }
+}
+
+void Peers::MeasureEffort() {
+  double work = 0;
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    if (tenure.ending() != pb::NOT_ENDED || !Serves(tenure, control_.self())) continue;
+    work += (tenure.owner() == control_.self() ? 1 : kFollowerWork) * ReportOf(tenure.id()).load();
+  }
+  meter_.Observe(loop_.Steady(), loop_.CpuPerCore(), work);
 }
 
 void Peers::BeatAll(Control::Done done) {
@@ -109,6 +119,7 @@ Message Peers::OwnBeat() {
   beat.set_seal_number(control_.seal().number());
   beat.set_meta_silence(control_.silence());
   beat.set_planner(Planner());
+  *beat.mutable_effort() = meter_.effort();
   for (const auto& [id, peer] : peers_) {
     if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(peer.incarnation);
   }

@@ -8,6 +8,7 @@
 
 #include "cluster/beat.pb.h"
 #include "cluster/control.h"
+#include "cluster/effort.h"
 
 namespace stitch {
 
@@ -51,6 +52,7 @@ class Peers {
 
   void Tick();
   void FollowState();
+  void MeasureEffort();
   Message OwnBeat();
   void Exchange(const pb::Member& member, Message beat, Control::Done done);
   bool Receive(pb::Beat beat);
@@ -65,6 +67,7 @@ class Peers {
   uint64_t proposals_ = 0;
   Nanos ticked_at_ = 0;
   bool telling_ = false;
+  EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.
   std::unordered_map<TenureId, pb::Report> reports_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/placement.h"
 
+#include "cluster/effort.h"
+
 namespace stitch {
 namespace {
 
@@ -22,13 +24,15 @@ void MarkWhole(const pb::ControlState& state, pb::Tenure& tenure) {
   }
 }
 
-Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of)
+Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of,
+                     const std::map<NodeId, double>& slowness)
     : state_(state), load_of_(std::move(load_of)), copies_(CopiesOf(state)) {
   for (const bool take_failing : {false, true}) {
     if (possible()) break;
     for (const pb::Member& member : state.members()) {
       if (member.live() && !member.draining() && (take_failing || !failing.contains(member.id()))) {
-        nodes_[member.id()];
+        const auto known = slowness.find(member.id());
+        nodes_[member.id()].slowness = known == slowness.end() ? 1 : known->second;
       }
     }
   }
@@ -40,6 +44,13 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
   }
   if (known > 0) usual_load_ = sum / known;
   for (const pb::Tenure& tenure : state.roster()) Count(tenure, 1);
+  for (const auto& [node, load] : nodes_) {
+    shared_load_ += load.owned * kSharedWork / (1 - kSharedWork) / std::ssize(nodes_);
+  }
+}
+
+double Placement::Burden(const Load& load, int64_t Load::* role) const {
+  return load.*role + (load.slowness - 1) * (load.*role + shared_load_);
 }
 
 int64_t Placement::Weight(const pb::Tenure& tenure) const {
@@ -64,7 +75,8 @@ void Placement::Assign(pb::Tenure& tenure, NodeId owner, NodeId follower) {
 }
 
 NodeId Placement::Idlest(int64_t Load::* role) const {
-  return std::ranges::min_element(nodes_, {}, [&](const auto& node) { return node.second.*role; })
+  return std::ranges::min_element(nodes_, {},
+                                  [&](const auto& node) { return Burden(node.second, role); })
       ->first;
 }
 
@@ -80,13 +92,14 @@ NodeId Placement::ChooseOwner(const pb::Tenure& tenure) const {
 NodeId Placement::ChooseFollower(const pb::Tenure& tenure, NodeId owner) const {
   if (copies_ == 1) return 0;
   NodeId best = 0;
-  std::pair<bool, int64_t> least;
+  std::pair<bool, double> least;
   for (const auto& [node, load] : nodes_) {
     if (node == owner) continue;
     // The pair's load is what this node takes over if the owner dies, so it is spread above all.
     const auto pair = pairs_.find({owner, node});
-    const std::pair cost(!Involves(tenure, node),
-                         load.followed + (pair == pairs_.end() ? 0 : 4 * pair->second));
+    const std::pair cost(
+        !Involves(tenure, node),
+        Burden(load, &Load::followed) + (pair == pairs_.end() ? 0 : 4 * pair->second));
     if (best == 0 || cost < least) std::tie(best, least) = std::pair(node, cost);
   }
   return best;
@@ -120,16 +133,17 @@ bool Placement::Balance() {
 bool Placement::MoveOne(int64_t Load::* role) {
   const bool owning = role == &Load::owned;
   const NodeId to = Idlest(role);
-  const auto& [from, most] =
-      *std::ranges::max_element(nodes_, {}, [&](const auto& node) { return node.second.*role; });
-  const int64_t gap = most.*role - nodes_[to].*role;
-  if (gap <= kImbalance * most.*role) return false;
+  const auto& [from, most] = *std::ranges::max_element(
+      nodes_, {}, [&](const auto& node) { return Burden(node.second, role); });
+  const double gap = Burden(most, role) - Burden(nodes_[to], role);
+  if (gap <= kImbalance * Burden(most, role)) return false;
+  const double slowness = (most.slowness + nodes_[to].slowness) / 2;
   pb::Tenure* best = nullptr;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
     if ((owning ? tenure.owner() : tenure.follower()) != from) continue;
     if (tenure.whole_epoch() != tenure.epoch() || (!owning && tenure.owner() == to)) continue;
     // The move must narrow the gap by a good part, or noise in the loads would move it back.
-    if (Weight(tenure) == 0 || 3 * Weight(tenure) > 2 * gap) continue;
+    if (Weight(tenure) == 0 || 3 * slowness * Weight(tenure) > 2 * gap) continue;
     if (!best || Weight(tenure) > Weight(*best)) best = &tenure;
   }
   if (!best) return false;

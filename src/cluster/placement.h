@@ -18,8 +18,10 @@ class Placement {
   // A tenure's measured load, or 0 if it is unknown.
   using LoadOf = std::function<uint64_t(TenureId)>;
 
-  // Nodes in `failing` are used only if there are too few others.
-  Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of);
+  // Nodes in `failing` are used only if there are too few others. A node that `slowness` leaves out
+  // is of average speed.
+  Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of,
+            const std::map<NodeId, double>& slowness = {});
 
   // Whether there are enough nodes for every copy. If not, nothing below may be called.
   bool possible() const { return std::ssize(nodes_) >= copies_; }
@@ -35,9 +37,12 @@ class Placement {
   struct Load {
     int64_t owned = 0;
     int64_t followed = 0;
+    double slowness = 1;
   };
 
   int64_t Weight(const pb::Tenure& tenure) const;
+  // The load that would keep a node of average speed as busy.
+  double Burden(const Load& load, int64_t Load::* role) const;
   void Count(const pb::Tenure& tenure, int sign);
   void Assign(pb::Tenure& tenure, NodeId owner, NodeId follower);
   NodeId Idlest(int64_t Load::* role) const;
@@ -49,6 +54,8 @@ class Placement {
   LoadOf load_of_;
   int copies_;
   int64_t usual_load_ = 1;
+  double shared_load_ =
+      0;  // The load that costs as much as what each node does beside its streams.
   std::map<NodeId, Load> nodes_;  // Those that can serve.
   std::map<std::pair<NodeId, NodeId>, int64_t> pairs_;
 };

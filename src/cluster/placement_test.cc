@@ -25,7 +25,7 @@ class PlacementTest : public ::testing::Test {
     member.set_live(true);
   }
 
-  Placement Place() { return {state_, failing_, load_of_}; }
+  Placement Place() { return {state_, failing_, load_of_, slowness_}; }
 
   // Returns the number of rounds that moved anything.
   int Settle() {
@@ -50,6 +50,7 @@ class PlacementTest : public ::testing::Test {
 
   pb::ControlState state_;
   std::set<NodeId> failing_;
+  std::map<NodeId, double> slowness_;
   Placement::LoadOf load_of_ = [](TenureId) { return 0; };
 };
 
@@ -77,6 +78,15 @@ TEST_F(PlacementTest, UnevenLoadsAreEvenedOutAndThenLeftAlone) {
   EXPECT_GT(Imbalance(), 2);
   EXPECT_LT(Settle(), 60);
   EXPECT_LT(Imbalance(), 1.15);
+}
+
+TEST_F(PlacementTest, ASlowNodeShedsStreamsUntilItIsNoBusierThanTheRest) {
+  Make(10, 200);
+  slowness_ = {{3, 1.5}};
+  EXPECT_LT(Settle(), 10);
+  // With 9 of its 20 it would be exactly as busy.
+  EXPECT_NEAR(std::ranges::count(state_.roster(), 3, &pb::Tenure::owner), 11, 2);
+  EXPECT_NEAR(std::ranges::count(state_.roster(), 3, &pb::Tenure::follower), 11, 2);
 }
 
 TEST_F(PlacementTest, AFailingDiskIsUsedOnlyIfThereIsNoOther) {

@@ -14,10 +14,14 @@ constexpr Nanos kMetaSilenceLimit = 3 * kSecond;
 
 Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
   std::set<NodeId> failing;
+  std::map<NodeId, pb::Effort> efforts;
   for (const pb::Member& member : state.members()) {
-    if (peers.BeatOf(member.id()).disk() == pb::DISK_FAILING) failing.insert(member.id());
+    const pb::Beat& beat = peers.BeatOf(member.id());
+    if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
+    if (member.live()) efforts[member.id()] = beat.effort();
   }
-  return {state, failing, [&peers](TenureId tenure) { return peers.ReportOf(tenure).load(); }};
+  return {state, failing, [&peers](TenureId tenure) { return peers.ReportOf(tenure).load(); },
+          SlownessOf(efforts)};
 }
 
 Planner::Planner(Loop& loop, Control& control, Peers& peers)

@@ -13,7 +13,7 @@
 
 namespace stitch {
 
-// A placement of `state` under the loads and disks that `peers` has heard of.
+// A placement of `state` under the loads, speeds and disks that `peers` has heard of.
 Placement PlacementOf(pb::ControlState& state, const Peers& peers);
 
 class Planner {

@@ -23,8 +23,9 @@ class Loop {
 
   virtual ~Loop() = default;
 
-  virtual Nanos Wall() = 0;    // Unix time. It may step.
-  virtual Nanos Steady() = 0;  // For timeouts.
+  virtual Nanos Wall() = 0;        // Unix time. It may step.
+  virtual Nanos Steady() = 0;      // For timeouts.
+  virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it may use.
   virtual uint64_t Random() = 0;
 
   // Runs `task` on the loop. This is the one call that any thread may make.

@@ -24,6 +24,7 @@ class Process : public Loop,
   ~Process() override;
 
   Nanos Wall() override;
+  Nanos CpuPerCore() override { return 0; }
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }

@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <ctime>
 #include <fstream>
 #include <future>
 
@@ -46,6 +47,11 @@ EventLoop::EventLoop(int compute_threads)
       compute_pool_(std::in_place, "stitch-compute", compute_threads),
       disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
       thread_([this] { Run(); }) {}
+
+Nanos EventLoop::CpuPerCore() {
+  static const int kCores = UsableCores();
+  return std::clock() * (kSecond / CLOCKS_PER_SEC) / kCores;
+}
 
 void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }
 

@@ -21,6 +21,7 @@ class EventLoop final : public SystemLoop {
   ~EventLoop() override { Stop(); }
 
   Nanos Wall() override { return WallClock(); }
+  Nanos CpuPerCore() override;
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
