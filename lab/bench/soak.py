@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from urllib.request import urlopen
 
 from lab.bench.inputs import fleet_command
 from lab.cluster import Cluster, Member
@@ -20,7 +21,10 @@ ALLOWED_GROWTH = 1.10
 def sample(node: Member) -> dict[str, int]:
     proc = Path(f"/proc/{node.pid}")
     status = dict(line.split(":", 1) for line in (proc / "status").read_text().splitlines())
+    with urlopen(f"http://{node.http}/metrics") as reply:
+        heap = reply.read().decode().partition("\nstitch_heap_bytes ")[2].split()[0]
     return {
+        "heap_mb": int(float(heap)) >> 20,
         "anon_mb": int(status["RssAnon"].split()[0]) >> 10,
         "file_mb": int(status["RssFile"].split()[0]) >> 10,
         "threads": int(status["Threads"]),
@@ -84,7 +88,8 @@ def main() -> int:
     ):
         rows = soak(cluster, options)
         balanced = cluster.settle()["balanced"]
-    quarters = {field: by_quarter(rows, field) for field in ("anon_mb", "file_mb", "open_files")}
+    fields = "heap_mb", "anon_mb", "file_mb", "open_files"
+    quarters = {field: by_quarter(rows, field) for field in fields}
     flat = all(values[3] <= ALLOWED_GROWTH * values[1] for values in quarters.values())
     unanswered = sum(not row["answered"] for row in rows)
     print(json.dumps(quarters | {"flat": flat, "balanced": balanced, "unanswered": unanswered}))

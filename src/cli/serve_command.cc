@@ -23,6 +23,7 @@ constexpr uint64_t kLeastMemory = 64 << 20;
 constexpr uint64_t kLeastDisk = 8 << 20;
 // A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
 constexpr uint64_t kMemoryPerThread = 128 << 20;
+constexpr Nanos kTrimPeriod = 20 * kSecond;
 
 struct Flags {
   std::filesystem::path data;
@@ -93,7 +94,8 @@ int RunStitcher(Flags flags) {
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
-  while (!WaitForStop(3600 * kSecond)) continue;
+  // Else the resident memory would stay at that of the worst moment, such as a failover.
+  while (!WaitForStop(kTrimPeriod)) malloc_trim(0);
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.
   std::_Exit(failed ? 1 : 0);

@@ -9,7 +9,9 @@ namespace stitch::results {
 namespace {
 
 constexpr std::string_view kPrefix = "result-";
-constexpr size_t kCachedIndexes = 96;
+// Of all cached indexes together: about 2.5 MB, or an hour of two partitions' results.
+constexpr size_t kCachedPlaces = 1 << 16;
+constexpr size_t kPlacesForAnIndex = 256;  // At least, so that their list stays short.
 
 // Short-lived series get short segments, since space is freed by whole files.
 size_t EntriesPerSegment(const Series& series) {
@@ -207,10 +209,15 @@ std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) 
   } catch (const Error& error) {
     MarkUnusable(segment, {index.end, segment.info.windows.end}, error);
   }
+  index.places.shrink_to_fit();
   const std::lock_guard lock(mutex_);
   indexes_.remove_if(named);
   indexes_.emplace_front(segment.name, std::make_shared<const SegmentIndex>(std::move(index)));
-  if (indexes_.size() > kCachedIndexes) indexes_.pop_back();
+  size_t places = 0;
+  indexes_.remove_if([&](const auto& cached) {
+    const size_t own = std::max(cached.second->places.size(), kPlacesForAnIndex);
+    return std::exchange(places, places + own) >= kCachedPlaces;
+  });
   return indexes_.front().second;
 }
 
@@ -243,6 +250,8 @@ void BlockStore::RemoveIf(const std::function<bool(const SegmentInfo&)>& unwante
       if (removed > 0) Recount(row);
     }
     std::erase_if(rows_, [](const auto& row) { return row.second.segments.empty(); });
+    indexes_.remove_if(
+        [&](const auto& cached) { return std::ranges::count(names, cached.first) > 0; });
   }
   for (const std::string& name : names) disk_.Remove(name);
 }
