@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -17,9 +18,13 @@ def etcdctl(member, *arguments):
     return json.loads(result.stdout) if result.returncode == 0 else None
 
 
+def read(member):
+    return wait_until(lambda: etcdctl(member, "get", "key"), f"{member.data.name} to serve")
+
+
 def await_majority(*members):
     for member in members:
-        wait_until(lambda: etcdctl(member, "get", "key"), f"{member.data.name} to serve")
+        read(member)
 
 
 def roll(member):
@@ -74,19 +79,21 @@ def test_a_cluster_goes_on_from_one_members_disk(cluster, tmp_path):
     # It is as if the survivor had missed nothing, which is nearly always so.
     for node in cluster.nodes:
         node.signal(signal.SIGSTOP)
-    assert etcdctl(survivor, "put", "key", "1")
+    wait_until(lambda: etcdctl(survivor, "put", "key", "1"), "a write")
     lost[1].kill()
     for node in cluster.nodes:
         node.signal(signal.SIGCONT)
     for member in lost:
         empty(member.data)
     assert "is empty" in refusal(lost[0], "--recover")
-    survivor.signal(signal.SIGTERM)
-    wait_until(lambda: not survivor.alive(), "the survivor to end")
+    # Its database has that write by now, but its log does not say that it was committed.
+    time.sleep(0.3)
+    survivor.kill()
     subprocess.run([*survivor.command, "--recover"], check=True, timeout=120)
     for member in cluster.etcd:
         member.start()
     await_majority(*cluster.etcd)
+    assert len({str(read(member).get("kvs")) for member in cluster.etcd}) == 1
 
     survivor.kill()
     Fleet(hosts=3, seconds=2, seed=2, rate=30_000, start=1767225700).record(tmp_path / "later")

@@ -11,6 +11,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/error.h"
@@ -24,6 +25,8 @@ namespace stitch {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::chrono::milliseconds kRest(200);
 
 // Blocking calls to one member.
 class Admin {
@@ -131,6 +134,12 @@ std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOpt
 
 bool HasData(const EtcdMemberOptions& options) { return fs::exists(options.data / "member/wal"); }
 
+bool HasSnapshot(const EtcdMemberOptions& options) {
+  std::error_code none;
+  return std::ranges::any_of(fs::directory_iterator(options.data / "member/snap", none),
+                             [](const auto& file) { return file.path().extension() == ".snap"; });
+}
+
 // Returns the members to start with. etcd ends unless a new member names exactly those that the
 // cluster has, whatever --members says.
 Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
@@ -149,7 +158,7 @@ Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
           "cluster, give --bootstrap",
           options.data.string());
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    std::this_thread::sleep_for(kRest);
   }
 }
 
@@ -241,13 +250,17 @@ void RecoverEtcdMember(const EtcdMemberOptions& options) {
                 other);
   }
   std::vector<std::string> command = EtcdCommand(options, members);
-  command.emplace_back("--force-new-cluster");
+  // This cuts off the log's last entries, which after a crash the database may hold all the same.
+  // Members that replayed that log would differ for ever. After a snapshot they get the database.
+  command.insert(command.end(), {"--force-new-cluster", "--snapshot-count=1"});
   Child etcd(command, options.data / "recovery.log");
-  while (!EtcdHasQuorum(options.listen, security)) {
+  while (!EtcdHasQuorum(options.listen, security) || !HasSnapshot(options)) {
     if (!etcd.Running())
       throw Error("etcd ended with {}: see {}", etcd.Ending(), etcd.log().string());
-    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    std::this_thread::sleep_for(kRest);
   }
+  kill(etcd.pid(), SIGTERM);  // It finishes the snapshot first.
+  while (etcd.Running()) std::this_thread::sleep_for(kRest);
   Log("this member is now the whole cluster: start it, and then the others with empty folders");
 }
 
