@@ -10,6 +10,9 @@
 namespace stitch::slice {
 namespace {
 
+// The next few replies may still show that some of a closed hop's work was another's.
+constexpr Nanos kSettlingTime = 2 * kMillisecond;
+constexpr Nanos kCachedFor = 20 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
@@ -55,29 +58,43 @@ void Filing::File(OpenHop& open) {
   }
 }
 
+void Filing::FileSettledHops() {
+  const auto recent = std::ranges::find_if(
+      host_.closed, [&](const Closed& closed) { return host_.now - closed.time < kSettlingTime; });
+  FileFirstClosed(recent - host_.closed.begin());
+}
+
 void Filing::FileClosedHops() {
   FindOneWayMessages(host_);
-  std::vector<std::pair<Nanos, Ref<OpenHop>>> closed;
+  const size_t earlier = host_.closed.size();
   host_.hops.ForEach([&](OpenHop& hop) {
     if (!hop.closed) CloseIfQuiet(host_, hop);
-    if (hop.closed) closed.emplace_back(hop.end, hop.self);
   });
   // In order of time, the hops' paths read each timeline from front to back.
-  std::ranges::sort(closed);
+  const auto quiet = std::span(host_.closed).subspan(earlier);
+  for (Closed& closed : quiet) closed.time = host_.hops.Find(closed.hop)->end;
+  std::ranges::sort(quiet);
+  FileFirstClosed(host_.closed.size());
+}
+
+void Filing::FileFirstClosed(size_t count) {
+  std::vector<Closed>& closed = host_.closed;
   const auto job_of = [&](size_t index) -> const Job& {
-    return *host_.jobs.Find(
-        host_.hops.Find(closed[std::min(index, closed.size() - 1)].second)->job);
+    return *host_.jobs.Find(host_.hops.Find(closed[std::min(index, count - 1)].hop)->job);
   };
-  for (size_t i = 0; i < closed.size(); ++i) {
-    // Their work has long left the cache. Each level of it is fetched one hop sooner than the next.
-    Prefetch(job_of(i + 3));
-    for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
-    for (const Ref<Job> child : job_of(i + 1).children) {
-      for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
-        Prefetch(*host_.calls.Find(call));
+  for (size_t i = 0; i < count; ++i) {
+    if (host_.now - closed[i].time > kCachedFor) {
+      // Each level of its work is fetched one hop sooner than the next.
+      Prefetch(job_of(i + 3));
+      for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
+      for (const Ref<Job> child : job_of(i + 1).children) {
+        for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
+          Prefetch(*host_.calls.Find(call));
+      }
     }
-    File(*host_.hops.Find(closed[i].second));
+    File(*host_.hops.Find(closed[i].hop));
   }
+  closed.erase(closed.begin(), closed.begin() + count);
 }
 
 void Filing::FileEverything(Unmatched reason) {
@@ -86,6 +103,7 @@ void Filing::FileEverything(Unmatched reason) {
     CloseHop(host_, hop);
     File(hop);
   });
+  host_.closed.clear();
   host_.jobs.ForEach([&](Job& job) {
     Tally events = RemoveJob(host_, job);
     Unmatch(host_, reason, events);

@@ -18,6 +18,8 @@ class Filing {
   void Begin(Window first) { next_ = first; }
   void Follow(const BatchHeader& header);
 
+  // Files the hops that were closed a moment ago, while their work is still in the cache.
+  void FileSettledHops();
   // Files the hops that are closed, or that have been quiet for long enough.
   void FileClosedHops();
   // Closes and files every hop, and leaves no work behind.
@@ -36,6 +38,7 @@ class Filing {
   }
 
  private:
+  void FileFirstClosed(size_t count);
   void File(OpenHop& open);
   void Stamp(Hop& hop) const;
   void AddNotices(HostWindowWriter& writer, Nanos until);

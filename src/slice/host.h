@@ -201,6 +201,13 @@ struct Interval {
   Nanos end = 0;
 };
 
+struct Closed {
+  Nanos time = 0;
+  Ref<OpenHop> hop;
+
+  auto operator<=>(const Closed&) const = default;
+};
+
 struct Host {
   Nanos now = 0;
   IdTable<Thread> threads;
@@ -213,6 +220,7 @@ struct Host {
   size_t spans = 0;   // In all timelines, as of the last upkeep.
   uint32_t upkeeps = 0;
   uint64_t tickets = 0;
+  std::vector<Closed> closed;  // Hops that are yet to be filed, in order.
   std::vector<Id> unread;      // Sockets that may have arrivals.
   std::vector<Id> lone_ends;   // Of socket pairs whose other end has not been seen.
   std::vector<Interval> gaps;  // The latest, in order.

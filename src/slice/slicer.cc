@@ -116,6 +116,7 @@ void Slicer::State::Consume(const Batch& batch, std::vector<SlicedWindow>& out) 
     host.now = run.back().time;
     index += run.size();
     events = events.subspan(run.size());
+    filing.FileSettledHops();
     if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
   }
 }

@@ -72,7 +72,7 @@ struct OpenHop {
   Evidence evidence = Evidence::kProven;
   uint8_t flags = 0;
   bool serving = true;  // It has no reply and is not closed.
-  bool closed = false;  // It takes no more bytes, and is reported at the next tick.
+  bool closed = false;  // It takes no more bytes, and is about to be filed.
 
   Endpoint client;
   Endpoint server;
