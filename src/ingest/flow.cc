@@ -24,6 +24,7 @@ void Flow::Tick(Nanos now) {
   const Window sealed = control_.seal().sealed_before();
   // The first seal jumps from 1970.
   seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
+  seal_moves_ = sealed > sealed_then_;
   measured_at_ = now;
   sealed_then_ = sealed;
 }

@@ -19,6 +19,8 @@ class Flow {
 
   // The batches that one stream may have in memory, and so the size of a transfer or a slicing job.
   uint64_t Allowance() const;
+  // The size of a reply to a fetch. It is small, since the wait for a lost one grows with it.
+  uint64_t FetchBytes() const { return std::min<uint64_t>(Allowance(), 1 << 20); }
   // The batches that one stream may have on disk and not yet sliced, or not yet checkpointed.
   uint64_t DiskAllowance() const;
 
@@ -28,6 +30,7 @@ class Flow {
   bool FarAhead(const pb::Tenure& tenure) const;
   // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
   bool SealGains() const { return seal_gains_; }
+  bool SealMoves() const { return seal_moves_; }
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
@@ -44,6 +47,7 @@ class Flow {
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
   bool seal_gains_ = false;
+  bool seal_moves_ = false;
 };
 
 }  // namespace stitch

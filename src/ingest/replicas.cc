@@ -87,7 +87,7 @@ void Replicas::Store(const pb::CopyRequest& request, std::vector<Bytes> parts,
 
 void Replicas::Fetch(const pb::CopyRequest& request, std::vector<Bytes> /*parts*/,
                      Network::Respond respond) {
-  Copy::Parcel parcel = Admit(request)->Beyond(request.holdings(), context_.flow.Allowance());
+  Copy::Parcel parcel = Admit(request)->Beyond(request.holdings(), context_.flow.FetchBytes());
   pb::CopyReply reply;
   reply.set_ok(true);
   *reply.mutable_chunk() = parcel.chunk;

@@ -122,7 +122,7 @@ void Replicator::Call(const pb::Member& node, std::string_view method, pb::CopyR
   request.set_tenure(tenure_.id());
   request.set_epoch(tenure_.epoch());
   request.set_incarnation(node.incarnation());
-  uint64_t bytes = method == kFetchMethod ? context_.flow.Allowance() : 0;
+  uint64_t bytes = method == kFetchMethod ? context_.flow.FetchBytes() : 0;
   for (const Bytes& part : parts) bytes += part.size();
   context_.network.Call(node.address(), Network::Lane::kCopies, method,
                         Pack(request, std::move(parts)), kBaseTimeout + kTimeoutPerByte * bytes,

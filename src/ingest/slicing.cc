@@ -7,9 +7,11 @@
 namespace stitch {
 namespace {
 
-// A new owner slices again from the last stored checkpoint, so these two bound its work.
-constexpr Nanos kSnapshotInterval = 5 * kSecond;
+// A new owner slices again from the last stored checkpoint, so these bound its work.
+constexpr Nanos kSnapshotInterval = 10 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
+// A seal that moves but lags is short of CPU or network, and a spill would take more of both.
+constexpr Nanos kSlowSealPatience = 20 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
@@ -199,8 +201,11 @@ void Slicing::StoreSnapshot() {
   pb::CheckpointHead& head = snapshot_->head;
   const auto open_end = records_.lower_bound(head.next_window());
   const bool sealed = open_end == records_.begin();
+  const Nanos waited = now - snapshot_->taken_at;
   const bool overdue =
-      now - snapshot_->taken_at >= kSealPatience || (spilling_ && !context_.flow.Urgent(tenure_));
+      context_.flow.SealMoves()
+          ? waited >= kSlowSealPatience
+          : waited >= kSealPatience || (spilling_ && !context_.flow.Urgent(tenure_));
   const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
                         copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
   if (!sealed && can_wait) return;

@@ -15,7 +15,7 @@ namespace stitch {
 namespace {
 
 // A sync costs the same CPU however little it covers, so small groups wait for company.
-constexpr Nanos kCommitInterval = 10 * kMillisecond;
+constexpr Nanos kCommitInterval = 20 * kMillisecond;
 constexpr uint64_t kLargeGroupBytes = 1 << 20;
 constexpr uint64_t kLeastPaddedBytes = 32 << 10;
 // An open segment that nothing points into is retired at this age, or an idle log would keep it.
