@@ -41,24 +41,28 @@ void RequestAdder::Add(const Request& request, BandTable& band, SummaryTables& t
   for (const Step& step : request.path) {
     const Visit& visit = visits_[step.node];
     if (host_times_[visit.host_time].time[Index(step.kind)] >= heavy[Index(step.kind)]) {
-      AddHeavyStep(request, step, tables);
+      AddHeavyStep(request, step, band, tables);
     } else {
       visit.sums->light[Index(step.kind)] += step.duration;
     }
   }
 
-  for (const Part& part : parts_) band.rows_by_owner.Prefetch(part.hash);
+  AddParts(request.id, band, tables);
+}
+
+// In two passes, so that the rows' cache misses are side by side.
+void RequestAdder::AddParts(RequestId id, BandTable& band, SummaryTables& tables) {
+  for (Part& part : parts_) {
+    const auto [row, added] = band.rows_by_owner.Find(part.hash, band.rows.size());
+    if (added) band.rows.emplace_back().owner = part.owner;
+    tables.unfolded += added ? 1 : 0;
+    part.row = row;
+    __builtin_prefetch(&band.rows[row].example);
+  }
   for (const Part& part : parts_) {
-    const Example example{part.ns, request.id};
-    const auto [index, added] = band.rows_by_owner.Find(part.hash, band.rows.size());
-    if (added) {
-      band.rows.push_back({part.owner, part.ns, example});
-      ++tables.unfolded;
-    } else {
-      Row& row = band.rows[index];
-      row.ns += part.ns;
-      if (example.ns >= row.example.ns) row.example = std::max(row.example, example);
-    }
+    Row& row = band.rows[part.row];
+    row.ns += part.ns;
+    if (part.ns >= row.example.ns) row.example = std::max(row.example, {part.ns, id});
   }
 }
 
@@ -83,32 +87,39 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
 }
 
 // Inlined, so that `owner` goes from registers straight into its part.
-[[gnu::always_inline]] inline void RequestAdder::AddPart(const BasicOwner<NameId>& owner,
+[[gnu::always_inline]] inline void RequestAdder::AddPart(const BandTable& band,
+                                                         const BasicOwner<NameId>& owner,
                                                          Nanos ns) {
   const uint64_t hash = HashOf(owner);
   for (size_t i = parts_.size(); i > 0 && i + kPartsCompared > parts_.size(); --i) {
     if (parts_[i - 1].hash == hash) return void(parts_[i - 1].ns += ns);
   }
   parts_.emplace_back() = {hash, ns, owner};
+  band.rows_by_owner.Prefetch(hash);
 }
 
-void RequestAdder::AddHeavyStep(const Request& request, const Step& step, SummaryTables& tables) {
-  const Visit& visit = visits_[step.node];
+void RequestAdder::AddHeavyStep(const Request& request, const Step& step, const BandTable& band,
+                                SummaryTables& tables) {
+  Visit& visit = visits_[step.node];
   const Hop& hop = request.nodes[step.node].hop;
   auto owner =
       OwnerOf<NameId>(hop, hop.segments[step.segment], step.kind, [&](std::string_view name) {
-        const bool host = name.data() == hop.host.data() && name.size() == hop.host.size();
-        return host ? visit.host : tables.names.Intern(name);
+        const auto is = [&](std::string_view known) {
+          return name.data() == known.data() && name.size() == known.size();
+        };
+        if (is(hop.host)) return visit.host;
+        if (!is(visit.last_name)) visit.last_id = tables.names.Intern(visit.last_name = name);
+        return visit.last_id;
       });
   owner.route = visit.route;
   const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request, step) : kNone;
-  if (callee == kNone) return AddPart(owner, step.duration);
+  if (callee == kNone) return AddPart(band, owner, step.duration);
   // Either end may be the slow one. Each gets half, and the one that many calls share stands out.
-  AddPart(owner, step.duration / 2);
+  AddPart(band, owner, step.duration / 2);
   const Visit& other = Name(request, callee, tables);
   owner.route = other.route;
   owner.host = other.host;
-  AddPart(owner, step.duration - step.duration / 2);
+  AddPart(band, owner, step.duration - step.duration / 2);
 }
 
 }  // namespace stitch

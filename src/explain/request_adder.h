@@ -16,7 +16,9 @@ class RequestAdder {
   struct Visit {
     NameId route = 0;  // 0 if it is no such node.
     NameId host = 0;
-    uint32_t host_time = 0;            // In `host_times_`.
+    uint32_t host_time = 0;  // In `host_times_`.
+    NameId last_id = 0;      // Of `last_name`, since most steps are one thread's.
+    std::string_view last_name;
     BandTable::Route* sums = nullptr;  // If it is on the path.
   };
   struct HostTime {
@@ -28,12 +30,15 @@ class RequestAdder {
     uint64_t hash = 0;
     Nanos ns = 0;
     BasicOwner<NameId> owner;
+    uint32_t row = 0;
   };
 
   Visit& Name(const Request& request, uint32_t node, SummaryTables& tables);
   void EnterPath(Visit& visit, BandTable& band);
-  void AddHeavyStep(const Request& request, const Step& step, SummaryTables& tables);
-  void AddPart(const BasicOwner<NameId>& owner, Nanos ns);
+  void AddHeavyStep(const Request& request, const Step& step, const BandTable& band,
+                    SummaryTables& tables);
+  void AddPart(const BandTable& band, const BasicOwner<NameId>& owner, Nanos ns);
+  void AddParts(RequestId id, BandTable& band, SummaryTables& tables);
 
   std::vector<Visit> visits_;
   std::vector<HostTime> host_times_;

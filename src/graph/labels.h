@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <span>
@@ -19,7 +20,8 @@ struct Label {
   uint64_t hash = 0;  // Of both.
 };
 
-// Some or all of one host window's labels. Each keeps its index, so that a hop's bytes never change.
+// Some or all of one host window's labels. Each keeps its index, so that a hop's bytes never
+// change.
 class Labels {
  public:
   // The texts are views into the reader's bytes. Throws Error.
@@ -43,7 +45,7 @@ class Labels {
   static constexpr uint32_t kAbsent = UINT32_MAX;
   [[noreturn]] static void Absent();
 
-  std::vector<uint32_t> places_;  // In `labels_`, by index.
+  absl::InlinedVector<uint32_t, 64> places_;  // In `labels_`, by index.
   std::vector<Label> labels_;
 };
 

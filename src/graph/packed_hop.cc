@@ -172,13 +172,13 @@ struct Opening {
   const uint64_t workers = in.Varint();
   hop.actors.clear();
   for (uint64_t left = in.Varint(); left > 0; --left) {
-    hop.actors.push_back(ActorOf(labels[references.Varint()]));
+    hop.actors.emplace_back() = ActorOf(labels[references.Varint()]);
   }
   hop.workers = std::min<uint64_t>(workers, hop.actors.size());
   hop.locks.clear();
   while (!references.done()) {
     const Label& lock = labels[references.Varint()];
-    hop.locks.push_back({lock.number, lock.text});
+    hop.locks.emplace_back() = {lock.number, lock.text};
   }
 }
 

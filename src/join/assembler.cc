@@ -58,7 +58,7 @@ void AssembleRequests(std::span<const Bytes> parcels, Window window, const Run& 
     }
     const Request& request = blamer.Blame(tree, window);
     piece.Add(request, tree.Fingerprint());
-    ranks.push_back({request.latency, tree.hash, index});
+    ranks.emplace_back() = {request.latency, tree.hash, index};
   }
   const std::vector<uint32_t> kept = KeptForLong(std::move(ranks));
   piece.SetGraphs(

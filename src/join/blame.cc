@@ -29,10 +29,10 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
     node.open = branch.open;
     node.evidence = node.hop.evidence;
     node.offset = 0;
-    cursors_.push_back({static_cast<uint32_t>(served_.size())});
+    cursors_.emplace_back() = {static_cast<uint32_t>(served_.size())};
     for (const Call& call : node.hop.calls) {
       const bool wrote = WroteBytes({call.link, call.size});
-      served_.push_back({.rest = wrote ? Kind::kExternal : Kind::kNetwork});
+      served_.emplace_back() = {.rest = wrote ? Kind::kExternal : Kind::kNetwork};
     }
     if (branch.parent != kNone) {
       const Call& call = request_.nodes[branch.parent].hop.calls[branch.call];
@@ -107,7 +107,7 @@ void Blamer::Walk(uint32_t node, Nanos from, Nanos to) {
     const Nanos until = std::min(to, segment_end);
     if (from < until) {
       if (segment.call == kNone) {
-        request_.path.push_back({until - from, segment.kind, node, cursor.segment});
+        request_.path.emplace_back() = {until - from, segment.kind, node, cursor.segment};
       } else {
         WalkCall(node, cursor.segment, from, until);
       }
@@ -121,7 +121,7 @@ void Blamer::WalkCall(uint32_t node, uint32_t segment, Nanos from, Nanos to) {
   Served& served = Callees({node, request_.nodes[node].hop.segments[segment].call});
   const auto rest_until = [&](Nanos until) {
     if (from >= until) return;
-    request_.path.push_back({until - from, served.rest, node, segment});
+    request_.path.emplace_back() = {until - from, served.rest, node, segment};
     from = until;
   };
   for (; served.next < served.end; ++served.next) {

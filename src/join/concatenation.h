@@ -13,6 +13,8 @@ namespace stitch::join {
 // Writes large parts with one allocation and one copy. They must last until Finish.
 class Concatenation {
  public:
+  Concatenation() { parts_.reserve(8); }
+
   // For the small fields between the parts.
   WireWriter& fields() { return fields_; }
   void Raw(std::string_view part) { parts_.push_back({fields_.size(), part}); }
@@ -29,7 +31,7 @@ class Concatenation {
     char* at = room.get();
     for (size_t field = 0; const Part& part : parts_) {
       at = std::ranges::copy(fields_.view().substr(field, part.after - field), at).out;
-      at = std::ranges::copy(part.bytes, at).out;
+      at = std::copy(part.bytes.begin(), part.bytes.end(), at);
       field = part.after;
     }
     return {room, {room.get(), size}};

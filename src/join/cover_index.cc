@@ -34,8 +34,9 @@ void AddCovers(const CallRange& range, CallId call, Window window, std::vector<C
   const auto [connection, first] = range.link;
   const uint32_t last = first + range.size - 1;
   const bool wraps = last < first;
-  covers.push_back({connection, first, wraps ? UINT32_MAX : last, call, window, !range.answered});
-  if (wraps) covers.push_back({connection, 0, last, call, window, !range.answered});
+  covers.emplace_back() = {connection, first,  wraps ? UINT32_MAX : last,
+                           call,       window, !range.answered};
+  if (wraps) covers.emplace_back() = {connection, 0, last, call, window, !range.answered};
 }
 
 CoverIndex::CoverIndex(const std::vector<Cover>& covers)

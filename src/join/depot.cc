@@ -10,6 +10,8 @@
 namespace stitch::join {
 namespace {
 
+constexpr size_t kHopsAhead = 12;
+
 [[noreturn]] void NotHere() { throw Error("a join partition was asked for a hop that it lacks"); }
 
 }  // namespace
@@ -22,7 +24,7 @@ void Depot::Stock::Load(Bytes bytes) {
   LotTag tag;
   reader.Read(bundles.view(), [&](PackedHop hop, uint64_t next) {
     tag.ReadNext(next);
-    slots.push_back({hop, tag.id, tag.open});
+    slots.emplace_back() = {hop, tag.id, tag.open};
   });
 }
 
@@ -62,8 +64,9 @@ void Depot::Take(const Fetch& fetch, PieceBuilders& pieces) {
     return;
   }
   const Role role = purpose == kRoot ? Role::kRoot : purpose == kOpen ? Role::kOpen : Role::kCallee;
-  stock.orders.push_back({static_cast<uint32_t>(&slot - stock.slots.data()), fetch.root.partition,
-                          fetch.context.window, TagOf(fetch.root.index, role)});
+  stock.orders.emplace_back() = {static_cast<uint32_t>(&slot - stock.slots.data()),
+                                 fetch.root.partition, fetch.context.window,
+                                 TagOf(fetch.root.index, role)};
 }
 
 void Depot::Ship(std::vector<MessageWriter>& messages) {
@@ -73,6 +76,7 @@ void Depot::Ship(std::vector<MessageWriter>& messages) {
     const Buckets<Order> orders(stock.orders, stock.slots.size(),
                                 [](const Order& order) { return order.slot; });
     for (const Order& order : orders.items()) {
+      stock.slots[std::min<size_t>(order.slot + kHopsAhead, stock.slots.size() - 1)].hop.Prefetch();
       Slot& slot = stock.slots[order.slot];
       slot.taken = true;
       messages[order.to].Parcel(order.window).Add(slot.hop, order.tag);

@@ -22,7 +22,7 @@ Forest::Forest(std::span<const std::string_view> bundles) {
   size_t roots = 0;
   for (const std::string_view some : bundles) {
     reader_.Read(some, [&](PackedHop hop, uint64_t tag) {
-      members_.push_back({hop, static_cast<uint32_t>(tag / 3), static_cast<Role>(tag % 3)});
+      members_.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), static_cast<Role>(tag % 3)};
       roots += members_.back().role == Role::kRoot ? 1 : 0;
     });
   }
@@ -49,9 +49,11 @@ Tree& Forest::Link(uint32_t request) {
   SortCallees(request);
   const PackedHop::Prefix root = roots_[request].prefix();
   tree_.hash = HashOf(root);
-  tree_.branches.assign(1, {roots_[request]});
+  tree_.branches.resize(1);
+  tree_.branches[0] = {roots_[request]};
   tree_.lost.clear();
-  callers_.assign(1, {root.calls});
+  callers_.resize(1);
+  callers_[0] = {root.calls};
   bytes_ = 0;
   for (uint32_t node = 0; node < callers_.size(); ++node) {
     uint32_t index = 0;
@@ -85,7 +87,7 @@ void Forest::SortCallees(uint32_t request) {
   callees_.clear();
   for (const Member* member : by_request_[request]) {
     const PackedHop::Prefix prefix = member->hop.prefix();
-    callees_.push_back({prefix.link, member, prefix.calls});
+    callees_.emplace_back() = {prefix.link, member, prefix.calls};
   }
   std::ranges::sort(callees_, [](const Callee& a, const Callee& b) {
     if (Order(a.link) != Order(b.link)) return Order(a.link) < Order(b.link);
@@ -118,8 +120,8 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
     bytes_ += member.hop.body().size();
     if (tree_.branches.size() == kMaxTreeHops || bytes_ > kMaxTreeBytes) return false;
     callee.next_free = ++index;
-    tree_.branches.push_back({member.hop, call.node, call.call, member.role == Role::kOpen});
-    callers_.push_back({callee.calls, depth});
+    tree_.branches.emplace_back() = {member.hop, call.node, call.call, member.role == Role::kOpen};
+    callers_.emplace_back() = {callee.calls, depth};
   }
   return true;
 }

@@ -20,9 +20,13 @@ void Append(std::vector<T>& to, const std::vector<T>& from) {
 
 }  // namespace
 
-void Matcher::AddRecords(Window window, Bytes share) { unread_[window].push_back(std::move(share)); }
+void Matcher::AddRecords(Window window, Bytes share) {
+  unread_[window].push_back(std::move(share));
+}
 
-void Matcher::AddWaiting(Window window, Bytes share) { waiting_[window].push_back(std::move(share)); }
+void Matcher::AddWaiting(Window window, Bytes share) {
+  waiting_[window].push_back(std::move(share));
+}
 
 void Matcher::AddResidue(const Residue& residue) {
   for (const Mark& mark : residue.marks) {
@@ -57,7 +61,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
   }
   callers_.Retire(run.last() + run.lookahead, {});
   for (const HeldHop* held : std::exchange(settled_before_, {})) {
-    roots.push_back({held, run.windows.begin, kDrop});
+    roots.emplace_back() = {held, run.windows.begin, kDrop};
   }
   marks_ = {};
   undecided_.clear();
@@ -94,7 +98,7 @@ Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers,
     HopKey key;
     for (WireReader in(shares[i].keys); !in.done();) {
       key.ReadNext(in);
-      (key.open() ? shelf.open_hops : shelf.hops).push_back({key, &shelf.lots[i]});
+      (key.open() ? shelf.open_hops : shelf.hops).emplace_back() = {key, &shelf.lots[i]};
     }
   }
   std::ranges::sort(shelf.open_hops, {}, LinkOrder);
@@ -170,7 +174,7 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
       purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;
-    roots.push_back({held, window, purpose});
+    roots.emplace_back() = {held, window, purpose};
     return true;
   });
 }
@@ -200,7 +204,7 @@ void Matcher::Shed(Window window, std::vector<Root>& roots) {
     last = held;
     weight(held) -= held->key.weight();
     held->fate.state = Fate::kSettled;
-    roots.push_back({held, window, BookAs(Unmatched::kOverLimit)});
+    roots.emplace_back() = {held, window, BookAs(Unmatched::kOverLimit)};
   }
   std::erase_if(undecided_, [](const HeldHop* held) { return !held->fate.undecided(); });
 }
@@ -229,7 +233,7 @@ Buckets<Matcher::Child> Matcher::Children() {
   children.reserve(hops);
   for (Shelf& shelf : shelves_) {
     for (HeldHop& held : shelf.hops) {
-      if (held.fate.state == Fate::kChild) children.push_back({held.fate.parent, &held});
+      if (held.fate.state == Fate::kChild) children.emplace_back() = {held.fate.parent, &held};
     }
   }
   return {children, children.size(), [](const Child& child) { return child.parent; }};

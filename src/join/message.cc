@@ -59,22 +59,26 @@ class Reader {
 };
 
 void ReadPulls(Reader reader, std::vector<Pull>& pulls) {
-  for (Pull pull; !reader.in.done(); pulls.push_back(pull)) {
+  for (Pull::Context context; !reader.in.done();) {
+    Pull& pull = pulls.emplace_back();
     if (reader.GetRoot(pull.root)) {
-      pull.context = {reader.GetWindow(), reader.GetWindowOfRun(), reader.GetPurpose(),
-                      reader.in.Fixed<uint8_t>()};
-      if (pull.context.depth > kMaxDepth) Damaged();
+      context = {reader.GetWindow(), reader.GetWindowOfRun(), reader.GetPurpose(),
+                 reader.in.Fixed<uint8_t>()};
+      if (context.depth > kMaxDepth) Damaged();
     }
+    pull.context = context;
     pull.call = CallRange::Decode(reader.in);
   }
 }
 
 void ReadFetches(Reader reader, std::vector<Fetch>& fetches) {
-  for (Fetch fetch; !reader.in.done(); fetches.push_back(fetch)) {
+  for (Fetch::Context context; !reader.in.done();) {
+    Fetch& fetch = fetches.emplace_back();
     if (reader.GetRoot(fetch.root)) {
-      fetch.context = {reader.GetWindow(), reader.GetWindowOfRun(), reader.GetPurpose(),
-                       reader.in.Varint()};
+      context = {reader.GetWindow(), reader.GetWindowOfRun(), reader.GetPurpose(),
+                 reader.in.Varint()};
     }
+    fetch.context = context;
     fetch.hop = reader.in.Varint();
   }
 }

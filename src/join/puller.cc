@@ -25,7 +25,10 @@ Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher
 Partition::Outbox Puller::Begin() {
   const std::vector<Root> roots = matcher_.FindRoots(run_);
   children_ = matcher_.Children();
-  for (const Root& root : roots) Start(root);
+  for (size_t i = 0; i < roots.size(); ++i) {
+    __builtin_prefetch(roots[std::min(i + kBatch, roots.size() - 1)].held->key.calls.data());
+    Start(roots[i]);
+  }
   return EndRound();
 }
 
@@ -76,7 +79,7 @@ void Puller::Send(const Fetch& fetch, uint32_t home) {
   home == index_ ? depot_.Take(fetch, pieces_) : outbox_[home].Add(fetch);
 }
 
-// A pull costs three cache misses, one after the other. A batch of pulls has them side by side.
+// A pull costs four cache misses, one after the other. A batch of pulls has them side by side.
 void Puller::Serve(std::span<const Pull> pulls) {
   std::array<CallId, kBatch> ids{};
   const std::span<CallId> calls(ids.data(), pulls.size());
@@ -90,6 +93,10 @@ void Puller::Serve(std::span<const Pull> pulls) {
       __builtin_prefetch(&child.held->key);
       __builtin_prefetch(&child.held->fate);
     }
+  }
+  for (const CallId call : calls) {
+    for (const Matcher::Child& child : children_[call])
+      __builtin_prefetch(child.held->key.calls.data());
   }
   for (size_t i = 0; i < pulls.size(); ++i) {
     const auto& [call, root, context] = pulls[i];
