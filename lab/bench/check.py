@@ -13,8 +13,8 @@ from lab.grade.truth import Json, Truth
 from lab.grade.verdict import judge
 
 
-def stream_requests(address: str) -> Iterator[Json]:
-    command = [str(STITCH), "requests", "--json", "--cluster", address]
+def stream_requests(address: str, *flags: str) -> Iterator[Json]:
+    command = [str(STITCH), "requests", "--json", "--cluster", address, *flags]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.stdout
         yield from map(json.loads, process.stdout)
