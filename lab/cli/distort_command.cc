@@ -36,6 +36,7 @@ int Run(const Distortion& distortion) {
   RecordingReader reader(distortion.input);
   RecordingWriter writer(distortion.output);
   Batch batch;
+  KnownFiles files;
   BatchHeader& header = batch.header;
   Nanos start = 0;
   uint64_t removed = 0;
@@ -50,7 +51,7 @@ int Run(const Distortion& distortion) {
     header.begin = distortion.Warp(header.begin);
     header.progress = distortion.Warp(header.progress);
     for (Event& event : batch.events) event.time = distortion.Warp(event.time);
-    writer.Append(EncodeBatch(batch));
+    writer.Append(EncodeBatch(batch, files));
   }
   return 0;
 }

@@ -13,6 +13,7 @@ namespace {
 struct Profile {
   double events = 0;
   double bytes = 0;
+  double markers = 0;
   double sockets = 0;
   double futexes = 0;
   double scheduler = 0;
@@ -41,11 +42,15 @@ double CpuTime(const Work& work) {
 void Add(const std::filesystem::path& path, Profile& profile) {
   RecordingReader reader(path);
   Batch batch;
+  MarkedBatch marked;
+  KnownFiles files;
   absl::flat_hash_set<Id> sockets;
   while (const auto bytes = reader.Next()) {
     profile.bytes += static_cast<double>(bytes->size());
-    profile.decode_ns += CpuTime([&] { DecodeBatch(bytes->view(), batch); });
-    profile.encode_ns += CpuTime([&] { EncodeBatch(batch); });
+    profile.decode_ns += CpuTime([&] { DecodeBatch(bytes->view(), marked); });
+    profile.markers += static_cast<double>(marked.runs.size());
+    DecodeBatch(bytes->view(), batch);
+    profile.encode_ns += CpuTime([&] { EncodeBatch(batch, files); });
     for (const ObjectInfo& object : batch.objects) {
       if (object.kind == ObjectKind::kTcp || object.kind == ObjectKind::kUnix)
         sockets.insert(object.id);
@@ -65,16 +70,16 @@ void Add(const std::filesystem::path& path, Profile& profile) {
 
 int Run(const std::vector<std::string>& paths) {
   fmt::print(
-      "| Input | M events | Socket | Futex | Scheduler | Thread changes | Gap p50, p90 (ns) "
-      "| Bytes/event | Decode ns | Encode ns |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
+      "| Input | M events | Markers | Socket | Futex | Scheduler | Thread changes | Gap p50, p90 (ns) "
+      "| Bytes/event | Decode ns | Encode ns |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
   for (const std::string& path : paths) {
     Profile all;
     for (const auto& file : FindRecordings({path})) Add(file, all);
     const double percent = 100 / all.events;
     fmt::print(
-        "| {} | {:.1f} | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {}, {} | {:.2f} | {:.1f} | {:.1f} "
+        "| {} | {:.1f} | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {}, {} | {:.2f} | {:.1f} | {:.1f} "
         "|\n",
-        path, all.events / 1e6, all.sockets * percent, all.futexes * percent,
+        path, all.events / 1e6, all.markers * percent, all.sockets * percent, all.futexes * percent,
         all.scheduler * percent, all.thread_changes * percent, all.GapAt(0.5), all.GapAt(0.9),
         all.bytes / all.events, all.decode_ns / all.events, all.encode_ns / all.events);
   }

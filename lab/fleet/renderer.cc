@@ -82,7 +82,7 @@ std::string Renderer::Render(Tape& tape, Nanos end, bool last) {
   batch.header = header_;
   ++header_.sequence;
   header_.first_event += batch.events.size();
-  return EncodeBatch(batch);
+  return EncodeBatch(batch, files_);
 }
 
 void Renderer::Define(Id id, uint32_t period, Batch& batch) {

@@ -35,6 +35,7 @@ class Renderer {
   void Define(Id id, uint32_t period, Batch& batch);
 
   BatchHeader header_;
+  KnownFiles files_;
   HostClock clock_;
   Random random_;
   Nanos begin_ = 0;

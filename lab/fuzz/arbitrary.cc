@@ -58,7 +58,13 @@ std::vector<Batch> ArbitraryStream(FuzzedDataProvider& input, int most_batches, 
     Define(input, batch);
     for (int left = input.ConsumeIntegralInRange(0, most_events); left > 0; --left) {
       next.progress += kTick << input.ConsumeIntegralInRange(0, 255) % 40 * input.ConsumeBool();
-      batch.events.push_back(ArbitraryEvent(input, next.progress));
+      Event event = ArbitraryEvent(input, next.progress);
+      if (event.type == Type::kExit && !batch.events.empty() && input.ConsumeBool()) {
+        // It ends the call of the event before, so that both may be quiet.
+        const Event& entry = batch.events.back();
+        event = {event.time, entry.thread, entry.object, 0, event.value, Type::kExit, entry.op, entry.flags};
+      }
+      batch.events.push_back(event);
       next.events += batch.events.back().type == Type::kGap ? 0 : 1;
     }
     batch.header = next;

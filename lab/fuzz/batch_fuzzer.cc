@@ -1,8 +1,8 @@
 // Damages a batch's columns beneath their compression. It is refused, or else well formed.
-#include "base/compress.h"
 #include "base/error.h"
 #include "base/wire.h"
 #include "event/body.h"
+#include "event/columns.h"
 #include "lab/fuzz/arbitrary.h"
 
 namespace stitch::fuzz {
@@ -11,16 +11,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const Batch original = ArbitraryStream(input, 1, 60).front();
   Batch batch;
-  DecodeBatch(EncodeBatch(original), batch);
+  KnownFiles files;
+  DecodeBatch(EncodeBatch(original, files), batch);
   STITCH_CHECK(batch == original);
 
-  const std::string body = EncodeBody(original);
+  const std::string body = EncodeBody(original, files);
   WireWriter damaged;
-  std::string column;
+  std::string room;
   for (WireReader columns(body); !columns.done();) {
-    Decompress(columns.String(), kMaxBatchBytes, column);
-    if (input.ConsumeIntegralInRange(0, 5) == 1) Damage(input, column);
-    damaged.String(Compress(column));
+    std::string column(body::ReadColumn(columns, room).rest());
+    if (input.ConsumeIntegralInRange(0, 12) == 1) Damage(input, column);
+    body::WriteColumn(column, body::Texture::kRepetitive, damaged);
   }
   try {
     DecodeBody(damaged.view(), batch);

@@ -3,6 +3,51 @@
 #include "base/error.h"
 
 namespace stitch {
+namespace {
+
+struct Numbered {
+  Id thread = 0;
+  uint32_t place = 0;  // Its serial number, less the batch's first.
+};
+
+std::vector<Numbered> InSerialOrder(const MarkedBatch& batch) {
+  std::vector<Numbered> events;
+  const auto add = [&](Id thread, uint32_t count) {
+    for (; count > 0; --count) events.push_back({thread, static_cast<uint32_t>(events.size())});
+  };
+  for (size_t i = 0; i < batch.runs.size(); ++i) {
+    const Event& marker = batch.markers.events[i];
+    add(marker.thread, batch.runs[i].events() + (marker.type == Type::kGap ? 0 : 1));
+  }
+  for (const MarkedBatch::Tail& tail : batch.tails) add(tail.thread, tail.run.events());
+  return events;
+}
+
+// In the order of time, as far as the batch is well formed.
+std::vector<Numbered> ListEvents(std::string_view bytes, uint32_t count) {
+  std::vector<Numbered> events;
+  Batch whole;
+  try {
+    MarkedBatch marked;
+    DecodeBatch(bytes, marked);
+    events = InSerialOrder(marked);
+    DecodeBatch(bytes, whole);
+  } catch (const Error&) {
+    for (uint32_t place = events.size(); place < count; ++place) events.push_back({0, place});
+    return events;
+  }
+  absl::flat_hash_map<Id, std::vector<Numbered>> latest_first;
+  for (; !events.empty(); events.pop_back()) latest_first[events.back().thread].push_back(events.back());
+  for (const Event& event : whole.events) {
+    if (event.type == Type::kGap) continue;
+    std::vector<Numbered>& own = latest_first[event.thread];
+    events.push_back(own.back());
+    own.pop_back();
+  }
+  return events;
+}
+
+}  // namespace
 
 void Provenance::Added(uint64_t first, uint64_t second) {
   if (first != 0 && second != 0) sums_.try_emplace(first + second, first, second);
@@ -23,21 +68,12 @@ void Provenance::Subtracted(uint64_t whole, uint64_t part) {
 }
 
 void Provenance::AddBatch(std::string_view bytes) {
-  Batch batch;
-  try {
-    DecodeBatch(bytes, batch);
-  } catch (const Error&) {
-    batch = {ReadBatchHeader(bytes)};
-    batch.events.resize(batch.header.events);
+  const BatchHeader header = ReadBatchHeader(bytes);
+  batches_.push_back({events_.size(), events_.size() + header.events,
+                      RangeChecksum(header.stream, header.first_event, header.events)});
+  for (const auto [thread, place] : ListEvents(bytes, header.events)) {
+    events_.push_back({EventChecksum(header.stream, header.first_event + place), thread});
   }
-  ListedBatch& listed = batches_.emplace_back(ListedBatch{.begin = events_.size()});
-  uint64_t index = batch.header.first_event;
-  for (const Event& event : batch.events) {
-    if (event.type == Type::kGap) continue;
-    events_.push_back({EventChecksum(batch.header.stream, index++), event.thread});
-    listed.checksum += events_.back().checksum;
-  }
-  listed.end = events_.size();
 }
 
 Provenance::Leaves Provenance::LeavesOf(std::span<const Tally> owners) const {

@@ -93,7 +93,7 @@ void Batcher::Close() {
 void Batcher::Cut() {
   catalog_.AddChanges(kFullDefinitions, batch_);
   const uint64_t events = batch_.events.size() - std::exchange(gaps_, 0);
-  if (!sink_(EncodeBatch(batch_))) {
+  if (!sink_(EncodeBatch(batch_, files_))) {
     dropped_ += events;
     catalog_.ForgetWhatWasSent();
   }

@@ -48,6 +48,7 @@ class Batcher {
   Catalog& catalog_;
   BatchSink sink_;
   Batch batch_;
+  KnownFiles files_;
   uint32_t gaps_ = 0;  // In this batch.
   uint64_t dropped_ = 0;
   Nanos start_;

@@ -12,7 +12,7 @@ namespace {
 
 // Damage is found after a batch is made, so only the cluster counts it.
 constexpr auto kHeaderLosses = static_cast<size_t>(Loss::kSpoolDamaged);
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 // Sums and differences of times below this cannot overflow.
 constexpr Nanos kEndOfTime = Nanos{1} << 62;
 
@@ -87,10 +87,16 @@ uint32_t CountEvents(const std::vector<Event>& events) {
 
 }  // namespace
 
-std::string EncodeBatch(const Batch& batch) {
+std::string EncodeBatch(const Batch& batch, KnownFiles& files) {
+  for (const ObjectInfo& object : batch.objects) files.Learn(object);
   BatchHeader header = batch.header;
   header.events = CountEvents(batch.events);
-  return Assemble(header, EncodeBody(batch));
+  return Assemble(header, EncodeBody(batch, files));
+}
+
+std::string EncodeBatch(const Batch& batch) {
+  KnownFiles files;
+  return EncodeBatch(batch, files);
 }
 
 BatchHeader ReadBatchHeader(std::string_view bytes) {
@@ -101,6 +107,11 @@ BatchHeader ReadBatchHeader(std::string_view bytes) {
 
 void DecodeBatch(std::string_view bytes, Batch& batch) {
   DecodeBody(Disassemble(bytes, batch.header), batch);
+}
+
+void DecodeBatch(std::string_view bytes, MarkedBatch& batch) {
+  WireReader body(Disassemble(bytes, batch.markers.header));
+  DecodeMarkers(body, batch);
 }
 
 std::string ReplaceBatchHeader(std::string_view bytes, const BatchHeader& header) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <optional>
 #include <random>
 
 #include "base/error.h"
@@ -62,6 +63,70 @@ TEST(Batch, ComesBackAsItWent) {
       EXPECT_TRUE(decoded == batch) << events << " events, spread " << spread;
     }
   }
+}
+
+constexpr Id kFile = 20;
+
+// Threads that mostly make whole calls, many of them within one tick.
+Batch BatchOfCalls(uint64_t seed, uint32_t threads, uint32_t longest_step) {
+  Batch batch = RandomBatch(seed, 20'000, 3);
+  batch.objects.push_back({.id = kFile, .kind = ObjectKind::kFile});
+  std::mt19937_64 random(seed);
+  std::vector<std::optional<Event>> entries(threads);
+  Nanos time = batch.header.begin;
+  for (Event& event : batch.events) {
+    event.time = time += kTick * static_cast<Nanos>(random() % (longest_step + 1));
+    event.thread = random() % threads;
+    if (event.type == Type::kGap || random() % 10 == 0) continue;
+    constexpr std::array kOps = {Op::kOther, Op::kRead, Op::kWrite, Op::kFutexWake};
+    if (const std::optional<Event> entry = std::exchange(entries[event.thread], {})) {
+      event = {time, event.thread, entry->object, event.position, event.value, Type::kExit, entry->op};
+    } else {
+      event = {.time = time, .thread = event.thread, .object = kFile + (random() % 8 == 0),
+               .op = kOps[random() % kOps.size()]};
+      entries[event.thread] = event;
+    }
+  }
+  batch.header.progress = time;
+  return batch;
+}
+
+TEST(Batch, QuietEventsComeBackInTheirPlaces) {
+  Batch decoded;
+  MarkedBatch marked;
+  for (const uint32_t threads : {1U, 4U, 600U}) {
+    for (const uint32_t longest_step : {0U, 1U, 20U, 100'000U}) {
+      const Batch batch = BatchOfCalls(threads + longest_step, threads, longest_step);
+      const std::string bytes = EncodeBatch(batch);
+      DecodeBatch(bytes, decoded);
+      EXPECT_TRUE(decoded == batch) << threads << " threads, steps to " << longest_step;
+      DecodeBatch(bytes, marked);
+      EXPECT_LT(marked.markers.events.size(), batch.events.size() * 2 / 3);
+    }
+  }
+}
+
+TEST(Batch, CallsOnFilesAreQuietOnceTheFileIsKnown) {
+  const auto write = [](Type type, Id object) {
+    return Event{.thread = 1, .object = object, .type = type, .op = Op::kWrite};
+  };
+  Batch batch{.header = {.host = "h"},
+              .objects = {{.id = kFile, .kind = ObjectKind::kFile}}};
+  KnownFiles files;
+  EncodeBatch(batch, files);
+  batch.objects.clear();
+  batch.events = {{.thread = 1, .type = Type::kSwitchIn}, write(Type::kEnter, kFile),
+                  write(Type::kExit, kFile), write(Type::kEnter, kFile + 1),
+                  write(Type::kExit, kFile + 1)};
+  MarkedBatch marked;
+  DecodeBatch(EncodeBatch(batch, files), marked);
+  ASSERT_EQ(marked.markers.events, (std::vector{batch.events[0], batch.events[3], batch.events[4]}));
+  EXPECT_EQ(marked.runs[1].events(), 2);
+  EXPECT_TRUE(marked.runs[1].wrote());
+
+  batch.objects = {{.id = kFile, .kind = ObjectKind::kTcp}};
+  DecodeBatch(EncodeBatch(batch, files), marked);
+  EXPECT_EQ(marked.markers.events, batch.events);
 }
 
 TEST(Batch, AnyDamageIsRefused) {

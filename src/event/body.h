@@ -4,13 +4,17 @@
 #include <string>
 #include <string_view>
 
+#include "base/wire.h"
 #include "event/batch.h"
 
 namespace stitch {
 
-std::string EncodeBody(const Batch& batch);
+std::string EncodeBody(const Batch& batch, const KnownFiles& files);
 
-// `batch.header` must be filled in. Throws Error.
+// These need the header filled in, and throw Error.
+
+// Reads the first part of a body.
+void DecodeMarkers(WireReader& body, MarkedBatch& batch);
 void DecodeBody(std::string_view body, Batch& batch);
 
 }  // namespace stitch

@@ -1,279 +1,151 @@
-// Events of different threads and types alternate at random, so a branch on either would often be
-// mispredicted. The loops here select with masks instead, and branch only on damage.
-#include <array>
-#include <cstring>
-#include <span>
+// Reads a whole body: puts the quiet events back among the markers.
+#include <absl/container/flat_hash_map.h>
 
-#include "base/compress.h"
-#include "base/error.h"
-#include "base/wire.h"
+#include <numeric>
+
 #include "event/body.h"
-#include "event/body_format.h"
-#include "event/definitions.h"
+#include "event/lane_decoder.h"
 
 namespace stitch {
 namespace {
 
 using namespace body;
 
-constexpr size_t kMaxRows = 2 * kMaxBatchEvents;  // Gap markers are rows too.
-constexpr size_t kMaxTableBytes = 16 << 20;
+// A run has a row for each exit. If its events are odd in number, the first exit has no entry.
+uint32_t RowsOf(QuietRun run) { return (run.events() + 1) / 2; }
 
-[[noreturn]] void Malformed() { throw Error("the batch's columns disagree with each other"); }
-
-struct Thread {
-  Id id;
-  uint32_t next;  // In the column of forms.
-  uint32_t end;
-  uint32_t last_listed;
-};
-
-// A Form, laid out for the inner loops.
-struct alignas(64) Recipe {
+struct Entry {
   Event event;
-  uint32_t object;
-  uint32_t varies;  // 1 or 0.
-  uint32_t track;
-  uint32_t other_object;  // This and the rest are masks.
-  uint32_t listed_object;
-  uint32_t listed_value;
-  uint32_t any_position;
-  uint32_t listed_position;
+  uint32_t thread = 0;
+  uint32_t rank = 0;  // In the order of threads, and then of each thread's own events.
+  bool quiet = false;
 };
 
-// An event that is not a plain copy of its form.
-struct Varying {
-  uint32_t row;
-  uint32_t form;
-  uint32_t thread;
-};
-
-Recipe Prepare(const Form& form, std::span<const Id> objects) {
-  if (form.type > Type::kGap || form.op > Op::kUring) throw Error("unknown type of event");
-  if (form.object >= objects.size()) Malformed();
-  const auto has = [&](uint8_t bits) { return Mask((form.varies & bits) != 0); };
-  return {.event = {.object = objects[form.object],
-                    .value = form.value,
-                    .type = form.type,
-                    .op = form.op,
-                    .flags = form.flags,
-                    .syscall = static_cast<uint16_t>(form.syscall)},
-          .object = form.object,
-          .varies = form.varies != 0,
-          .track = TrackOf(form.type, form.op),
-          .other_object = has(kObjectListed | kObjectRepeated),
-          .listed_object = has(kObjectListed),
-          .listed_value = has(kValueListed),
-          .any_position = has(kPositionListed | kPositionPredicted),
-          .listed_position = has(kPositionListed)};
-}
-
-constexpr uint32_t Select(uint32_t mask, uint32_t chosen, uint32_t otherwise) {
-  return otherwise ^ ((otherwise ^ chosen) & mask);
-}
-
-size_t ReadCount(WireReader& in) {
-  const size_t count = in.Count();
-  if (count > kMaxRows + 1) Malformed();
-  return count;
-}
-
-void ReadVarints(std::string_view column, uint64_t bound, std::vector<uint32_t>& numbers) {
-  numbers.resize(column.size());
-  uint32_t* out = numbers.data();
-  uint64_t number = 0;
-  uint32_t shift = 0;
-  uint64_t greatest = 0;
-  for (const char byte : column) {
-    const uint32_t more = Mask(byte < 0);
-    number |= static_cast<uint64_t>(byte & 0x7f) << (shift & 63);
-    greatest = std::max(greatest, number);
-    *out = number;
-    out += more + 1;
-    number &= static_cast<int32_t>(more);
-    shift = (shift + 7) & more;
-  }
-  if (shift != 0 || greatest >= bound) Malformed();
-  numbers.resize(out - numbers.data());
-}
-
-// A column of a byte for each number, whose overflows come in order.
-class ByteColumn {
+class QuietDecoder {
  public:
-  ByteColumn(std::string_view bytes, WireReader& overflows)
-      : bytes_(bytes.data()), overflows_(&overflows) {}
+  QuietDecoder(WireReader& in, const MarkedBatch& marked) : marked_(marked) {
+    GroupMarkers();
+    std::vector<LaneDecoder::Thread> threads;
+    std::vector<uint32_t> thread_of;
+    size_t entries = 0;
+    for (const MarkedBatch::Tail& tail : marked.tails) {
+      uint32_t rows = RowsOf(tail.run);
+      entries += tail.run.events() / 2;
+      for (const uint32_t marker : markers_of_[threads.size()]) {
+        rows += RowsOf(marked.runs[marker]);
+        entries += marked.runs[marker].events() / 2;
+      }
+      thread_of.insert(thread_of.end(), rows, threads.size());
+      threads.push_back({tail.thread, rows});
+    }
+    exits_.resize(thread_of.size());
+    waits_ = wait_column_.Read(in, entries);
+    lengths_ = length_column_.Read(in, exits_.size());
+    std::vector<QuietRun> runs(exits_.size());
+    const auto place_of = [&](size_t i) { return LaneDecoder::Place{0, thread_of[i]}; };
+    LaneDecoder().Decode(in, threads, place_of, exits_, runs.data());
+    ties_.Read(in, uint64_t{1} << 32, marked.markers.events.size() + entries + exits_.size());
+  }
 
-  uint64_t operator[](size_t i) const {
-    const auto byte = static_cast<uint8_t>(bytes_[i]);
-    if (byte == kOverflow) [[unlikely]]
-      return Overflow(*overflows_);
-    return byte;
+  void Merge(std::vector<Event>& events) {
+    for (const Event& marker : marked_.markers.events) all_.push_back({marker});
+    for (uint32_t thread = 0; thread < markers_of_.size(); ++thread) {
+      Nanos time = marked_.markers.header.begin;
+      for (const uint32_t marker : markers_of_[thread]) {
+        Expand(marked_.runs[marker], thread, time, all_[marker].event.time);
+        all_[marker].thread = thread;
+        all_[marker].rank = rank_++;
+        time = all_[marker].event.time;
+      }
+      Expand(marked_.tails[thread].run, thread, time, marked_.markers.header.progress);
+    }
+    // The markers are in order already, and keep it within a tick.
+    const auto by_time = [](const Entry& a, const Entry& b) { return a.event.time < b.event.time; };
+    const auto quiet = all_.begin() + std::ssize(marked_.markers.events);
+    std::sort(quiet, all_.end(), by_time);
+    std::vector<Entry> merged(all_.size());
+    std::merge(all_.begin(), quiet, quiet, all_.end(), merged.begin(), by_time);
+    all_ = std::move(merged);
+    next_tie_ = ties_.data();
+    for (auto begin = all_.begin(), end = begin; begin != all_.end(); begin = end) {
+      while (end != all_.end() && end->event.time == begin->event.time) ++end;
+      if (end - begin > 1 && std::ranges::any_of(begin, end, &Entry::quiet)) BreakTie({begin, end});
+    }
+    events.clear();
+    for (const Entry& entry : all_) events.push_back(entry.event);
   }
 
  private:
-  [[gnu::noinline]] static uint64_t Overflow(WireReader& in) {
-    return kOverflow + std::min(in.Varint(), uint64_t{1} << 54);
+  void GroupMarkers() {
+    absl::flat_hash_map<Id, uint32_t> numbers;
+    for (const MarkedBatch::Tail& tail : marked_.tails) {
+      if (!numbers.emplace(tail.thread, numbers.size()).second) Malformed();
+    }
+    markers_of_.resize(numbers.size());
+    const std::vector<Event>& markers = marked_.markers.events;
+    for (uint32_t i = 0; i < markers.size(); ++i) markers_of_[numbers[markers[i].thread]].push_back(i);
   }
 
-  const char* bytes_;
-  WireReader* overflows_;
-};
-
-class Decoder {
- public:
-  void Decode(std::string_view body, Batch& batch) {
-    WireReader in(body);
-    for (size_t column = 0; column < kColumns; ++column) {
-      Decompress(in.String(), column == kTables ? kMaxTableBytes : 10 * kMaxRows, columns_[column]);
+  // Adds the next events of the lane, which lie between `time` and `until`.
+  void Expand(QuietRun run, uint32_t thread, Nanos time, Nanos until) {
+    const auto add = [&](Event event, uint64_t ticks) {
+      if (ticks > static_cast<uint64_t>(until - time) / kTick) Malformed();
+      event.time = time += static_cast<Nanos>(ticks) * kTick;
+      all_.push_back({event, thread, rank_++, true});
+    };
+    for (uint32_t row = 0; row < RowsOf(run); ++row) {
+      const Event& exit = exits_[next_exit_];
+      if (exit.type != Type::kExit) Malformed();
+      if (row > 0 || run.events() % 2 == 0) {
+        Event entry = exit;
+        entry.type = Type::kEnter;
+        entry.position = entry.value = 0;
+        add(entry, waits_[next_entry_++]);
+      }
+      add(exit, lengths_[next_exit_++]);
     }
-    const size_t rows = columns_[kTimes].size();
-    if (rows > kMaxRows || columns_[kThreads].size() != rows || columns_[kForms].size() != rows)
-      Malformed();
-    WireReader tables(columns_[kTables]);
-    ReadDefinitions(tables, batch);
-    ReadTables(tables, rows);
-    WireReader overflows(columns_[kOverflows]);
-    WireReader long_gaps(overflows.String());
-    WireReader many_threads(overflows.String());
-    WireReader many_forms(overflows.String());
-    const ByteColumn ticks(columns_[kTimes], long_gaps);
-    const ByteColumn codes(columns_[kThreads], many_threads);
-    if (ReadForms({columns_[kForms], many_forms}, rows) != batch.header.events) {
-      throw Error("the batch's count of events is wrong");
-    }
-    ReadVarints(columns_[kObjects], object_ids_.size(), objects_);
-    ReadVarints(columns_[kValues], uint64_t{1} << 32, values_);
-    ReadVarints(columns_[kPositions], uint64_t{1} << 32, positions_);
-    batch.events.resize(rows);
-    Vary(CopyForms(ticks, codes, batch), batch.events.data());
   }
 
- private:
-  void ReadTables(WireReader& in, size_t rows) {
-    threads_.resize(ReadCount(in));
-    uint32_t next = 0;
-    for (Thread& thread : threads_) {
-      thread.id = in.Varint();
-      thread.last_listed = 0;
-      thread.next = next;
-      thread.end = next += std::min<uint64_t>(in.Varint(), rows + 1);
-      if (next > rows) Malformed();
+  void BreakTie(std::span<Entry> tick) {
+    const size_t listed = tick.size() == 2 ? 1 : tick.size();
+    if (std::cmp_less(ties_.end() - next_tie_, listed)) Malformed();
+    const uint32_t* const order = std::exchange(next_tie_, next_tie_ + listed);
+    std::ranges::sort(tick, {}, &Entry::rank);
+    if (listed == 1) {
+      if (*order != 0) std::swap(tick[0], tick[1]);
+      return;
     }
-    object_ids_.resize(ReadCount(in));
-    if (next != rows || object_ids_.empty()) Malformed();
-    for (Id& id : object_ids_) id = in.Varint();
-    recipes_.resize(ReadCount(in));
-    for (Recipe& recipe : recipes_) recipe = Prepare(in.Fixed<Form>(), object_ids_);
+    std::vector<uint32_t> places(listed);
+    std::iota(places.begin(), places.end(), 0);
+    std::ranges::sort(places, {}, [&](uint32_t place) { return std::pair(order[place], place); });
+    const std::vector<Entry> by_thread(tick.begin(), tick.end());
+    for (size_t i = 0; i < listed; ++i) tick[places[i]] = by_thread[i];
   }
 
-  // Returns how many of the rows are events.
-  size_t ReadForms(ByteColumn column, size_t rows) {
-    // A thread that runs past its end stays within this room, and is found out afterwards.
-    forms_.resize(2 * rows);
-    uint32_t* __restrict const forms = forms_.data();
-    const std::string_view bytes = columns_[kForms];
-    std::copy_n(reinterpret_cast<const uint8_t*>(bytes.data()), rows, forms);
-    std::fill_n(forms + rows, rows, 0);
-    constexpr auto kMark = static_cast<char>(kOverflow);
-    for (size_t at = bytes.find(kMark); at < rows; at = bytes.find(kMark, at + 1)) {
-      forms[at] = std::min<uint64_t>(column[at], recipes_.size());
-    }
-    const uint32_t count = recipes_.size();
-    uint32_t unknown = 0;
-    for (size_t i = 0; i < rows; ++i) unknown |= Mask(forms[i] >= count);
-    if (unknown != 0) Malformed();
-    const auto is_gap = [](const Recipe& recipe) { return recipe.event.type == Type::kGap; };
-    if (std::ranges::none_of(recipes_, is_gap)) return rows;
-    return rows - std::count_if(forms, forms + rows,
-                                [&](uint32_t form) { return is_gap(recipes_[form]); });
-  }
-
-  [[gnu::noinline]] std::span<const Varying> CopyForms(ByteColumn ticks, ByteColumn codes,
-                                                       Batch& batch) {
-    varying_.resize(std::max(varying_.size(), batch.events.size()));
-    Varying* varying = varying_.data();
-    const std::span events(batch.events);
-    const std::span threads(threads_);
-    const Recipe* const recipes = recipes_.data();
-    const uint32_t* const forms = forms_.data();
-    const Nanos progress = batch.header.progress;
-    uint64_t time = batch.header.begin;
-    uint64_t current = 0;
-    for (size_t i = 0; i < events.size(); ++i) {
-      time += ticks[i] * kTick;
-      const uint64_t code = codes[i];
-      current = __builtin_unpredictable(code == 0) ? current : code - 1;
-      if (time > static_cast<uint64_t>(progress) || current >= threads.size()) Malformed();
-      Thread& thread = threads[current];
-      const uint32_t form = forms[thread.next++];
-      const Id id = thread.id;
-      const Recipe& recipe = recipes[form];
-      *varying = {static_cast<uint32_t>(i), form, static_cast<uint32_t>(current)};
-      varying += recipe.varies;
-      std::memcpy(&events[i].thread, &recipe.event.thread, sizeof(Event) - sizeof(Nanos));
-      events[i].time = static_cast<Nanos>(time);
-      events[i].thread = id;
-    }
-    for (const Thread& thread : threads) {
-      if (thread.next != thread.end) Malformed();
-    }
-    return {varying_.data(), varying};
-  }
-
-  [[gnu::noinline]] void Vary(std::span<const Varying> all, Event* events) {
-    predictions_.assign(object_ids_.size() * kTracks, 0);
-    uint32_t* const predictions = predictions_.data();
-    Thread* const threads = threads_.data();
-    const Recipe* const recipes = recipes_.data();
-    const Id* const ids = object_ids_.data();
-    // Each event takes at most one entry of each column, so with this room none is overrun.
-    const std::array sizes{objects_.size(), values_.size(), positions_.size()};
-    for (auto* column : {&objects_, &values_, &positions_}) column->resize(all.size());
-    const uint32_t* objects = objects_.data();
-    const uint32_t* values = values_.data();
-    const uint32_t* positions = positions_.data();
-    for (const Varying varying : all) {
-      const Recipe& recipe = recipes[varying.form];
-      uint32_t& last = threads[varying.thread].last_listed;
-      last = Select(recipe.listed_object, *objects, last);
-      const uint32_t object = Select(recipe.other_object, last, recipe.object);
-      const auto value =
-          static_cast<int32_t>(Select(recipe.listed_value, *values, recipe.event.value));
-      uint32_t& prediction = predictions[object * kTracks + recipe.track];
-      const uint32_t position =
-          (prediction + (*positions & recipe.listed_position)) & recipe.any_position;
-      objects += recipe.listed_object & 1;
-      values += recipe.listed_value & 1;
-      positions += recipe.listed_position & 1;
-      prediction = Select(recipe.any_position, Predict(position, value), prediction);
-      Event& event = events[varying.row];
-      event.object = ids[object];
-      event.position = position;
-      event.value = value;
-    }
-    const std::array<size_t, 3> used{static_cast<size_t>(objects - objects_.data()),
-                                     static_cast<size_t>(values - values_.data()),
-                                     static_cast<size_t>(positions - positions_.data())};
-    if (used != sizes) Malformed();
-  }
-
-  std::array<std::string, kColumns> columns_;
-  std::vector<Thread> threads_;
-  std::vector<Id> object_ids_;
-  std::vector<Recipe> recipes_;
-  std::vector<uint32_t> predictions_;
-  std::vector<uint32_t> forms_;
-  std::vector<uint32_t> objects_;
-  std::vector<uint32_t> values_;
-  std::vector<uint32_t> positions_;
-  std::vector<Varying> varying_;
+  const MarkedBatch& marked_;
+  std::vector<std::vector<uint32_t>> markers_of_;  // By thread.
+  std::vector<Event> exits_;
+  SmallNumbers wait_column_;
+  SmallNumbers length_column_;
+  SmallNumbers::Reader waits_{};
+  SmallNumbers::Reader lengths_{};
+  Varints ties_;
+  std::vector<Entry> all_;
+  size_t next_entry_ = 0;
+  size_t next_exit_ = 0;
+  uint32_t rank_ = 0;
+  const uint32_t* next_tie_ = nullptr;
 };
 
 }  // namespace
 
 void DecodeBody(std::string_view body, Batch& batch) {
-  thread_local Decoder decoder;
-  decoder.Decode(body, batch);
+  MarkedBatch marked{{batch.header}};
+  WireReader in(body);
+  DecodeMarkers(in, marked);
+  QuietDecoder(in, marked).Merge(batch.events);
+  batch.threads = std::move(marked.markers.threads);
+  batch.objects = std::move(marked.markers.objects);
 }
 
 }  // namespace stitch

@@ -1,215 +1,222 @@
-#include <absl/container/flat_hash_map.h>
-
+// Parts a batch's events into markers and quiet ones, and writes who made each and when.
 #include <array>
-#include <numeric>
 
-#include "base/compress.h"
-#include "base/error.h"
-#include "base/wire.h"
 #include "event/body.h"
-#include "event/body_format.h"
+#include "event/columns.h"
 #include "event/definitions.h"
+#include "event/lane_encoder.h"
+#include "event/numbering.h"
 
 namespace stitch {
 namespace {
 
 using namespace body;
 
-// Numbers keys in the order of their first use.
-class Numbering {
- public:
-  uint32_t Of(uint64_t key) {
-    Cached& cached = cache_[key * 0x9e3779b97f4a7c15 >> 53];
-    if (cached.number == UINT32_MAX || cached.key != key) [[unlikely]]
-      cached = {key, LookUp(key)};
-    return cached.number;
-  }
-  const std::vector<uint64_t>& keys() const { return keys_; }
+constexpr Nanos TickOf(const Event& event) { return event.time >> std::countr_zero<uint64_t>(kTick); }
 
- private:
-  struct Cached {
-    uint64_t key = 0;
-    uint32_t number = UINT32_MAX;
-  };
-
-  [[gnu::noinline]] uint32_t LookUp(uint64_t key) {
-    const auto [it, fresh] = numbers_.try_emplace(key, keys_.size());
-    if (fresh) keys_.push_back(key);
-    return it->second;
-  }
-
-  std::array<Cached, 2048> cache_;
-  absl::flat_hash_map<uint64_t, uint32_t> numbers_;
-  std::vector<uint64_t> keys_;
-};
-
-// Finds the value that over half of all votes have, if there is one (Boyer and Moore).
-struct Majority {
-  void Vote(uint32_t vote) {
-    value = lead == 0 ? vote : value;
-    lead += vote == value ? 1 : -1;
-  }
-
-  uint32_t value = 0;
-  int32_t lead = 0;
-};
-
-// Events that differ at most in object, position and a value that is not small.
-struct Family {
-  Majority object;
-  Majority value;
-  std::array<uint32_t, kVariations> forms{};  // By Form::varies: the form's number, plus 1.
-};
-
-uint64_t FamilyOf(const Event& event) {
-  const uint64_t small = event.value >= -4095 && event.value <= 2 ? event.value + 4096 : 0;
-  return small << 40 | uint64_t{event.syscall} << 24 | event.flags << 16 |
-         static_cast<int>(event.op) << 8 | static_cast<int>(event.type);
+// What an entry and its exit have in common.
+uint64_t CallOf(const Event& event) {
+  return uint64_t{event.object} << 32 | uint64_t{event.syscall} << 16 | event.flags << 8 |
+         static_cast<int>(event.op);
 }
+constexpr uint64_t kNoCall = UINT64_MAX;
+
+// In place of the run before an event, these say that the event is quiet itself.
+constexpr uint32_t kQuietEntry = UINT32_MAX - 2;
+constexpr uint32_t kLoneExit = UINT32_MAX - 1;
+constexpr uint32_t kPairedExit = UINT32_MAX;
+
+struct Note {
+  uint32_t thread;
+  uint32_t previous;  // That thread's event before this one.
+  uint32_t run;
+};
+
+struct Thread {
+  uint64_t call = kNoCall;  // Its last event entered this, and is quiet if the exit comes next.
+  uint32_t last = 0;
+  uint32_t run = 0;          // Since its last marker.
+  uint32_t earlier_run = 0;  // Before its last event.
+  uint32_t events = 0;
+  uint32_t quiet_events = 0;
+  uint32_t quiet_exits = 0;
+};
 
 class Encoder {
  public:
-  explicit Encoder(const Batch& batch) : batch_(batch) { objects_.Of(0); }
-
-  std::string Encode() {
-    EncodeTimes();
-    EncodeThreads();
-    FindFamilies();
-    EncodeForms();
-    EncodeTables();
+  std::string Encode(const Batch& batch, const KnownFiles& files) {
+    events_ = batch.events;
+    Numbering ids;
+    Classify(batch.header, files, ids);
+    Separate();
     WireWriter out;
-    for (size_t column = 0; column < kColumns; ++column) {
-      const std::string_view bytes = columns_[column].view();
-      out.String(column == kTimes || column == kThreads ? CompressNoise(bytes) : Compress(bytes));
-    }
+    WriteThreads(batch, ids, out);
+    WriteMarkers(batch.header, out);
+    WriteQuietEvents(out);
+    WriteTies(out);
     return out.Take();
   }
 
  private:
-  template <typename Next>
-  void PutAll(Column column, size_t count, Next next) {
-    std::string bytes(count, '\0');
-    char* const out = bytes.data();
-    WireWriter overflows;
-    for (size_t i = 0; i < count; ++i) {
-      const uint64_t number = next(i);
-      out[i] = static_cast<char>(std::min<uint64_t>(number, kOverflow));
-      if (number >= kOverflow) [[unlikely]]
-        overflows.Varint(number - kOverflow);
-    }
-    columns_[column].Raw(bytes);
-    columns_[kOverflows].String(overflows.view());
-  }
-
-  void EncodeTimes() {
-    const Event* const events = batch_.events.data();
-    const Nanos end = batch_.header.progress / kTick;
-    Nanos previous = batch_.header.begin / kTick;
-    PutAll(kTimes, batch_.events.size(), [&](size_t i) {
-      const Nanos tick = events[i].time / kTick;
-      if (tick < previous || tick > end) throw Error("an event's time is out of order");
-      return tick - std::exchange(previous, tick);
-    });
-  }
-
-  void EncodeThreads() {
-    thread_of_.resize(batch_.events.size());
-    for (size_t i = 0; i < thread_of_.size(); ++i)
-      thread_of_[i] = threads_.Of(batch_.events[i].thread);
-    counts_.resize(threads_.keys().size());
-    for (const uint32_t thread : thread_of_) ++counts_[thread];
-    uint32_t last = 0;
-    PutAll(kThreads, thread_of_.size(), [&, threads = thread_of_.data()](size_t i) {
-      return (threads[i] + 1) & Mask(threads[i] != std::exchange(last, threads[i]));
-    });
-  }
-
-  void FindFamilies() {
-    Numbering numbering;
-    family_of_.resize(batch_.events.size());
-    for (size_t i = 0; i < family_of_.size(); ++i) {
-      const Event& event = batch_.events[i];
-      const uint32_t number = family_of_[i] = numbering.Of(FamilyOf(event));
-      Family& family = number == families_.size() ? families_.emplace_back() : families_[number];
-      family.object.Vote(event.object);
-      family.value.Vote(event.value);
-    }
-  }
-
-  void EncodeForms() {
-    std::vector<uint32_t> places(counts_.size());
-    std::exclusive_scan(counts_.begin(), counts_.end(), places.begin(), 0U);
-    last_listed_.resize(counts_.size());
-    std::vector<uint32_t> grouped(family_of_.size());
-    for (size_t i = 0; i < grouped.size(); ++i) {
-      const Event& event = batch_.events[i];
-      Family& family = families_[family_of_[i]];
-      const bool plain = ((event.object ^ family.object.value) |
-                          (event.value ^ family.value.value) | event.position) == 0;
-      const uint8_t varies = plain ? 0 : Vary(event, family, last_listed_[thread_of_[i]]);
-      if (family.forms[varies] == 0) [[unlikely]] {
-        forms_.push_back({event.type, event.op, event.flags, varies, event.syscall,
-                          objects_.Of(family.object.value),
-                          static_cast<int32_t>(family.value.value)});
-        family.forms[varies] = forms_.size();
+  [[gnu::noinline]] void Classify(const BatchHeader& header, const KnownFiles& files,
+                                  Numbering& ids) {
+    const std::span events = events_;
+    Note* const notes = Room(notes_, events.size());
+    uint32_t* tie = Room(tie_room_, events.size());
+    threads_.clear();
+    Nanos previous = header.begin / kTick;
+    Nanos disorder = 0;
+    for (uint32_t i = 0; i < events.size(); ++i) {
+      const Event& event = events[i];
+      const Nanos step = TickOf(event) - std::exchange(previous, TickOf(event));
+      disorder |= step;
+      *tie = i;
+      tie += step == 0;
+      const uint32_t number = ids.Of(event.thread);
+      if (number == threads_.size()) [[unlikely]] {
+        threads_.push_back({.last = i, .events = 1});
+        notes[i] = {number, i, 0};
+        continue;
       }
-      grouped[places[thread_of_[i]]++] = family.forms[varies] - 1;
+      Thread& thread = threads_[number];
+      const bool on_file = files.Has(event.object) & (event.op == Op::kRead | event.op == Op::kWrite);
+      const bool inert = (event.op == Op::kOther) | on_file;
+      const bool exit = event.type == Type::kExit;
+      const uint64_t call = CallOf(event);
+      const uint32_t paired = Mask(exit & (call == thread.call));
+      const uint32_t lone = Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0));
+      const uint32_t quiet = paired | lone;
+      const bool opens = (event.type == Type::kEnter) & inert & ((event.value | event.position) == 0);
+      const uint32_t run = thread.run;
+      const uint32_t last = thread.last;
+      notes[Select(paired, last, i)].run = kQuietEntry;
+      notes[i] = {number, last, Select(quiet, kLoneExit - paired, run)};
+      const uint32_t grown = Select(paired, thread.earlier_run + QuietRun::Of(2).bits, QuietRun::Of(1).bits);
+      thread.call = call | (uint64_t{opens} - 1);
+      thread.last = i;
+      thread.run = (grown | (event.op == Op::kWrite ? QuietRun::kWrote : 0)) & quiet;
+      thread.earlier_run = run;
+      thread.events += 1;
+      thread.quiet_events -= quiet + paired;
+      thread.quiet_exits -= quiet;
     }
-    PutAll(kForms, grouped.size(), [forms = grouped.data()](size_t i) { return forms[i]; });
+    if (disorder < 0 || previous > header.progress / kTick) {
+      throw Error("an event's time is out of order");
+    }
+    ties_ = {tie_room_.data(), tie};
   }
 
-  // Lists the fields that the family does not give, and returns Form::varies.
-  uint8_t Vary(const Event& event, const Family& family, Id& last_listed) {
-    uint8_t varies = 0;
-    const uint32_t object = objects_.Of(event.object);
-    if (event.object != family.object.value) {
-      varies |= event.object == last_listed ? kObjectRepeated : kObjectListed;
-      if (event.object != std::exchange(last_listed, event.object))
-        columns_[kObjects].Varint(object);
+  // Lists the markers in the order of time, and the quiet exits thread by thread.
+  [[gnu::noinline]] void Separate() {
+    marker_starts_.clear();
+    exit_starts_.clear();
+    uint32_t markers = 0;
+    uint32_t exits = 0;
+    for (const Thread& thread : threads_) {
+      marker_starts_.push_back(std::exchange(markers, markers + thread.events - thread.quiet_events));
+      exit_starts_.push_back(std::exchange(exits, exits + thread.quiet_exits));
     }
-    if (const uint32_t value = event.value; value != family.value.value) {
-      varies |= kValueListed;
-      columns_[kValues].Varint(value);
+    // Each event is written to both lists, and to the spare row unless it is a quiet exit.
+    Row* const exit_rows = Room(exit_room_, exits + 1);
+    Row* marker = Room(marker_room_, markers + 1);
+    std::vector<uint32_t> places = exit_starts_;
+    const std::span notes(notes_.data(), events_.size());
+    for (uint32_t i = 0; i < notes.size(); ++i) {
+      const Note note = notes[i];
+      *marker = {i, note.thread, {note.run}};
+      marker += note.run < kQuietEntry;
+      const uint32_t exit = Mask(note.run > kQuietEntry);
+      const uint32_t place = places[note.thread];
+      places[note.thread] = place - exit;
+      exit_rows[Select(exit, place, exits)] = {i, note.thread, {}};
     }
-    if (event.position != 0) {
-      if (predictions_.size() <= object * kTracks) predictions_.resize(2 * (object + 1) * kTracks);
-      uint32_t& prediction = predictions_[object * kTracks + TrackOf(event.type, event.op)];
-      varies |= event.position == prediction ? kPositionPredicted : kPositionListed;
-      if (event.position != prediction) columns_[kPositions].Varint(event.position - prediction);
-      prediction = Predict(event.position, event.value);
-    }
-    return varies;
+    markers_ = {marker_room_.data(), markers};
+    exits_ = {exit_rows, exits};
   }
 
-  void EncodeTables() {
-    WireWriter& tables = columns_[kTables];
-    WriteDefinitions(batch_, tables);
-    tables.Varint(counts_.size());
-    for (size_t thread = 0; thread < counts_.size(); ++thread) {
-      tables.Varint(threads_.keys()[thread]);
-      tables.Varint(counts_[thread]);
+  void WriteThreads(const Batch& batch, const Numbering& ids, WireWriter& out) const {
+    WireWriter table;
+    WriteDefinitions(batch, table);
+    table.Varint(threads_.size());
+    for (size_t i = 0; i < threads_.size(); ++i) {
+      table.Varint(ids.keys()[i]);
+      table.Varint(threads_[i].events - threads_[i].quiet_events);
+      table.Varint(threads_[i].run);
     }
-    tables.Varint(objects_.keys().size());
-    for (const uint64_t id : objects_.keys()) tables.Varint(id);
-    tables.Varint(forms_.size());
-    for (const Form& form : forms_) tables.Fixed(form);
+    WriteColumn(table.view(), Texture::kRepetitive, out);
   }
 
-  const Batch& batch_;
-  std::array<WireWriter, kColumns> columns_;
-  Numbering threads_;
-  Numbering objects_;
-  std::vector<Family> families_;
-  std::vector<Form> forms_;
-  std::vector<uint32_t> thread_of_;  // By event.
-  std::vector<uint32_t> family_of_;
-  std::vector<uint32_t> counts_;  // By thread.
-  std::vector<Id> last_listed_;
-  std::vector<uint32_t> predictions_;  // By object and track.
+  void WriteMarkers(const BatchHeader& header, WireWriter& out) const {
+    const auto step = [rows = markers_, events = events_,
+                       previous = header.begin / kTick](size_t i) mutable {
+      const Nanos tick = TickOf(events[rows[i].event]);
+      return tick - std::exchange(previous, tick);
+    };
+    const auto change = [rows = markers_, last = 0U](size_t i) mutable {
+      const uint32_t thread = rows[i].thread;
+      return (thread + 1) & Mask(thread != std::exchange(last, thread));
+    };
+    WriteSmallNumbers(markers_.size(), step, Texture::kNoisy, out);
+    WriteSmallNumbers(markers_.size(), change, Texture::kNoisy, out);
+    EncodeLane(events_.data(), markers_, marker_starts_, out);
+  }
+
+  void WriteQuietEvents(WireWriter& out) {
+    const auto since_previous = [events = events_.data(), notes = notes_.data()](uint32_t i) {
+      return TickOf(events[i]) - TickOf(events[notes[i].previous]);
+    };
+    uint32_t* const entries = Room(entry_room_, exits_.size());
+    size_t count = 0;
+    for (const Row& row : exits_) {
+      entries[count] = notes_[row.event].previous;
+      count += notes_[row.event].run == kPairedExit;
+    }
+    WriteSmallNumbers(count, [=](size_t i) { return since_previous(entries[i]); }, Texture::kNoisy, out);
+    WriteSmallNumbers(exits_.size(), [=, rows = exits_](size_t i) { return since_previous(rows[i].event); },
+                      Texture::kNoisy, out);
+    EncodeLane(events_.data(), exits_, exit_starts_, out);
+  }
+
+  // The order within each tick that has a quiet event and some other.
+  void WriteTies(WireWriter& out) {
+    std::vector<uint32_t> order;
+    for (size_t i = 0; i < ties_.size();) {
+      const uint32_t begin = std::max(ties_[i], 1U) - 1;
+      uint32_t end = ties_[i++] + 1;
+      for (; i < ties_.size() && ties_[i] == end; ++i) ++end;
+      const std::span tick(notes_.data() + begin, end - begin);
+      if (tick.size() < 2 ||
+          std::ranges::none_of(tick, [](const Note& note) { return note.run >= kQuietEntry; })) {
+        continue;
+      }
+      if (tick.size() == 2) {
+        order.push_back(tick[0].thread > tick[1].thread);
+      } else {
+        for (const Note& note : tick) order.push_back(note.thread);
+      }
+    }
+    WriteVarints(order, Texture::kNoisy, out);
+  }
+
+  std::span<const Event> events_;
+  std::span<const uint32_t> ties_;  // Events with the time of the one before.
+  std::span<const Row> markers_;
+  std::span<const Row> exits_;
+  std::vector<Thread> threads_;
+  std::vector<uint32_t> marker_starts_;  // By thread.
+  std::vector<uint32_t> exit_starts_;
+  std::vector<Note> notes_;  // By event.
+  std::vector<uint32_t> tie_room_;
+  std::vector<uint32_t> entry_room_;
+  std::vector<Row> marker_room_;
+  std::vector<Row> exit_room_;
 };
 
 }  // namespace
 
-std::string EncodeBody(const Batch& batch) { return Encoder(batch).Encode(); }
+std::string EncodeBody(const Batch& batch, const KnownFiles& files) {
+  thread_local Encoder encoder;
+  return encoder.Encode(batch, files);
+}
 
 }  // namespace stitch

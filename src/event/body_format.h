@@ -3,25 +3,14 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
-#include "event/event.h"
+#include "base/error.h"
+#include "event/batch.h"
 
 namespace stitch::body {
 
-// In the order in which they are stored, each as a zstd frame.
-enum Column : uint8_t {
-  kTables,     // Definitions, then the batch's threads, objects and forms.
-  kTimes,      // A byte for each event.
-  kThreads,    // A byte for each event.
-  kForms,      // A byte for each event, grouped by thread.
-  kOverflows,  // The rest of each number that did not fit its byte.
-  kObjects,
-  kValues,
-  kPositions,  // Differences from the prediction.
-  kColumns,
-};
-
-inline constexpr uint8_t kOverflow = 255;
+inline constexpr size_t kMaxRows = 2 * kMaxBatchEvents;  // Gap markers are rows too.
 
 // Bits of Form::varies: the fields that are not as the form gives them.
 inline constexpr uint8_t kObjectListed = 1;
@@ -29,16 +18,17 @@ inline constexpr uint8_t kObjectRepeated = 2;  // The one that was last listed f
 inline constexpr uint8_t kValueListed = 4;
 inline constexpr uint8_t kPositionListed = 8;
 inline constexpr uint8_t kPositionPredicted = 16;
-inline constexpr size_t kVariations = 32;
+inline constexpr uint8_t kRunListed = 32;  // Quiet events come before it.
+inline constexpr size_t kVariations = 64;
 
-// An event less its time and thread. Most events are a plain copy of one.
+// An event less its time and thread. Many events are a plain copy of one.
 struct Form {
   Type type;
   Op op;
   uint8_t flags;
   uint8_t varies;
   uint32_t syscall;
-  uint32_t object;  // An index in the batch's objects.
+  uint32_t object;  // An index in the lane's objects.
   int32_t value;
 };
 
@@ -51,11 +41,27 @@ constexpr uint32_t TrackOf(Type type, Op op) {
   return op == Op::kRead ? 0 : op == Op::kWrite ? 1 : 3;
 }
 
+// Events of different threads and types alternate at random, so a branch on either would often be
+// mispredicted. The loops over events select with masks instead.
 constexpr uint32_t Mask(bool set) { return set ? UINT32_MAX : 0; }
+constexpr uint32_t Select(uint32_t mask, uint32_t chosen, uint32_t otherwise) {
+  return otherwise ^ ((otherwise ^ chosen) & mask);
+}
 
 // Where the next event of this track is expected.
 constexpr uint32_t Predict(uint32_t position, int32_t value) {
   return position + std::max(value, 0);
+}
+
+// Room for `size` entries, with whatever they held before.
+template <typename T>
+T* Room(std::vector<T>& scratch, size_t size) {
+  if (scratch.size() < size) scratch.resize(size);
+  return scratch.data();
+}
+
+[[noreturn]] inline void Malformed() {
+  throw Error("the batch's columns disagree with each other");
 }
 
 }  // namespace stitch::body

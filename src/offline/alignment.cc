@@ -36,7 +36,7 @@ class Sampler {
   explicit Sampler(const std::filesystem::path& path) : reader_(path) {}
 
   void Read(size_t batches) {
-    Batch batch;
+    MarkedBatch batch;
     for (; batches > 0 && !ended(); --batches) {
       const Bytes bytes = *reader_.Next();
       try {
@@ -44,7 +44,7 @@ class Sampler {
       } catch (const Error&) {
         continue;  // The slicer counts it as malformed.
       }
-      Sample(batch);
+      Sample(batch.markers);
     }
   }
 

@@ -21,22 +21,14 @@ struct Input {
   uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
 };
 
-// A run of system calls that mark nothing.
-struct PlainCalls {
-  uint64_t checksum = 0;
-  uint64_t calls = 0;  // Its events above kSyscallBits, and below them the call that it ends in.
-};
-inline constexpr int kSyscallBits = 16;
-
 struct Thread {
   Id id = 0;
   State state = State::kUnknown;
   // The system call that it is in.
   Op op = Op::kOther;
   uint16_t syscall = Segment::kNoSyscall;
-  PlainCalls plain;  // Since its last marker.
   Nanos seen = 0;
-  Tally events;  // Of the open slice, less those.
+  Tally events;  // Of the open slice.
 
   // Of the last system call other than Op::kOther.
   Nanos entered = 0;

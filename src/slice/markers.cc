@@ -72,7 +72,11 @@ void BeginCall(Thread& thread, const Event& event) {
 
 template <Op op>
 void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
-  BeginCall(thread, event);
+  if constexpr (op == Op::kOther) {
+    thread.syscall = event.syscall;
+  } else {
+    BeginCall(thread, event);
+  }
   thread.events += {1, checksum};
   if constexpr (op == Op::kWrite) {
     EnterWrite(host, thread, event);
@@ -103,7 +107,7 @@ void ExitPoll(Thread& thread, const Event& event) {
 template <Op op>
 void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   // A call that was entered before the stream began, or in a gap, is taken to have been instant.
-  if (thread.op != op) [[unlikely]] {
+  if (op != Op::kOther && thread.op != op) [[unlikely]] {
     BeginCall(thread, event);
     if constexpr (op == Op::kWrite) EnterWrite(host, thread, event);
   }
@@ -192,37 +196,6 @@ constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
   return std::array{RuleAt<index>()...};
 }(std::make_index_sequence<kTypes * kOps>());
 
-// An event that may change more than its thread's tally. It has no initialisers, since an array of
-// these is made for every few hundred events.
-struct Marker {
-  const Event* event;
-  Thread* thread;  // The entry for id 0 stands in for an interrupt.
-  uint64_t checksum;
-  uint64_t plain_checksum;  // The thread's PlainCalls before it.
-  uint64_t plain_calls;
-};
-
-// Half of all events are system calls that mark nothing. Adds those to their threads, with no
-// branch that depends on the event, and returns the rest in `room`.
-std::span<const Marker> Sift(Host& host, std::span<const Event> events, uint64_t identity,
-                             Marker* room) {
-  constexpr uint64_t kSyscallMask = (1 << kSyscallBits) - 1;
-  Marker* next = room;
-  for (const Event& event : events) {
-    Thread& thread = host.threads[event.thread];
-    const uint64_t checksum = EventChecksum(0, identity++);
-    const auto [sum, calls] = thread.plain;
-    const auto type = static_cast<uint64_t>(event.type);
-    const uint64_t plain = (static_cast<uint64_t>(event.op) | type >> 1) == 0 ? ~uint64_t{0} : 0;
-    // An exit, whose type is 1, leaves kNoSyscall.
-    const uint16_t syscall = event.syscall | -type;
-    thread.plain = {(sum + checksum) & plain, ((calls | kSyscallMask) + 1 + syscall) & plain};
-    *next = {&event, &thread, checksum, sum, calls};
-    next += 1 + plain;
-  }
-  return {room, next};
-}
-
 }  // namespace
 
 void Define(Host& host, const Batch& batch) {
@@ -248,20 +221,32 @@ void NoteGap(Host& host, Nanos time) {
   host.last_gap = time;
 }
 
-void Apply(Host& host, std::span<const Event> events, uint64_t identity) {
-  std::array<Marker, kMaxEventsPerApply> room;
-  for (const Marker& marker : Sift(host, events, identity, room.data())) {
-    const Event& event = *marker.event;
-    Thread& thread = *marker.thread;
+void ApplyQuietRun(Thread& thread, QuietRun run, uint64_t checksum) {
+  thread.events += {run.events(), checksum};
+  // Markers follow runs at random, so these are masks and not branches.
+  const uint32_t kept = run.empty() ? UINT32_MAX : 0;
+  static_assert(Op::kOther == Op{0} && Segment::kNoSyscall == UINT16_MAX);
+  thread.op = static_cast<Op>(static_cast<uint32_t>(thread.op) & kept);
+  thread.syscall |= ~kept;
+  thread.retry &= static_cast<uint32_t>(run.wrote()) - 1;
+}
+
+uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs, uint64_t serial) {
+  uint64_t before = ChecksumBefore(serial);
+  for (const Event& event : markers) {
+    const QuietRun run = *runs++;
+    const uint64_t after_run = ChecksumBefore(serial += run.events());
+    const uint64_t after = ChecksumBefore(++serial);
+    Thread& thread = host.threads[event.thread];  // That of id 0 stands in for an interrupt.
     host.now = thread.seen = event.time;
-    thread.events += {marker.plain_calls >> kSyscallBits, marker.plain_checksum};
-    thread.syscall = marker.plain_calls != 0 ? marker.plain_calls : thread.syscall;
+    ApplyQuietRun(thread, run, after_run - std::exchange(before, after));
     if (thread.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
       NoteRunning(thread, event.time);
     }
     kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](
-        host, thread, event, marker.checksum);
+        host, thread, event, after - after_run);
   }
+  return serial;
 }
 
 }  // namespace stitch::slice

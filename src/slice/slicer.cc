@@ -12,7 +12,7 @@
 namespace stitch {
 namespace {
 
-constexpr uint8_t kCheckpointVersion = 1;
+constexpr uint8_t kCheckpointVersion = 2;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
 constexpr Nanos kTickPeriod = kFilingPeriod;
@@ -28,19 +28,11 @@ std::span<const Event> FirstRun(std::span<const Event> events, Nanos until, bool
   return {events.begin(), end};
 }
 
-Tally TallyOf(const BatchHeader& header) {
-  Tally tally = {.count = header.events};
-  for (uint64_t i = 0; i < header.events; ++i) {
-    tally.checksum += EventChecksum(header.stream, header.first_event + i);
-  }
-  return tally;
-}
-
 }  // namespace
 
 struct Slicer::State {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
-  void Consume(const Batch& batch, std::vector<SlicedWindow>& out);
+  void Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out);
   void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
   void BookLosses(const BatchHeader& header);
   void Finish(std::vector<SlicedWindow>& out);
@@ -60,15 +52,15 @@ struct Slicer::State {
 
 void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out) {
   // Shared by all the slicers that a thread runs, and so likely to be in its cache.
-  thread_local Batch batch;
+  thread_local MarkedBatch batch;
   bool malformed = false;
   try {
     DecodeBatch(bytes, batch);
   } catch (const Error&) {
-    batch = {ReadBatchHeader(bytes)};
+    batch = {{ReadBatchHeader(bytes)}};
     malformed = true;
   }
-  const BatchHeader& header = batch.header;
+  const BatchHeader& header = batch.markers.header;
   filing.Follow(header);
   if (next_tick == 0) {
     filing.Begin(std::max(first, WindowOf(header.begin + header.clock_offset)));
@@ -78,7 +70,7 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   AdvanceTo(header.begin, out);
   BookLosses(header);
 
-  Tally arrived = TallyOf(header);
+  Tally arrived = {header.events, RangeChecksum(header.stream, header.first_event, header.events)};
   host.ledger.arrived += arrived;
   if (malformed || header.begin < host.now) {
     slice::Unmatch(host, Unmatched::kMalformed, arrived);
@@ -91,34 +83,43 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   if (header.last) Finish(out);
 }
 
-void Slicer::State::Consume(const Batch& batch, std::vector<SlicedWindow>& out) {
-  const BatchHeader& header = batch.header;
-  slice::Define(host, batch);
-  uint64_t index = header.first_event;
-  std::span<const Event> events = batch.events;
-  for (; !events.empty() && events[0].time + header.clock_offset < StartOf(first);
-       events = events.subspan(1)) {
-    if (events[0].type == Type::kGap) continue;
-    Tally late = {1, EventChecksum(header.stream, index++)};
+void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out) {
+  const BatchHeader& header = batch.markers.header;
+  slice::Define(host, batch.markers);
+  uint64_t serial = header.stream + header.first_event;
+  const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
+  const auto book_late = [&](uint32_t count) {
+    Tally late = {count, RangeChecksum(0, std::exchange(serial, serial + count), count)};
     slice::Unmatch(host, Unmatched::kLate, late);
-  }
-  const bool has_gaps = batch.events.size() != header.events;
-  while (!events.empty()) {
-    if (events[0].type == Type::kGap) {
-      slice::NoteGap(host, events[0].time);
-      AdvanceTo(events[0].time, out);
-      events = events.subspan(1);
+  };
+  const auto take = [&](Id thread, QuietRun run, Nanos time) {
+    if (run.empty()) return;
+    if (is_late(time)) return book_late(run.events());
+    slice::ApplyQuietRun(host.threads[thread], run, RangeChecksum(0, serial, run.events()));
+    serial += run.events();
+  };
+  const std::span<const Event> markers = batch.markers.events;
+  for (size_t i = 0; i < markers.size();) {
+    const Event& next = markers[i];
+    const bool gap = next.type == Type::kGap;
+    if (gap || is_late(next.time)) {
+      take(next.thread, batch.runs[i++], next.time);
+      if (!gap) {
+        book_late(1);
+      } else if (!is_late(next.time)) {
+        slice::NoteGap(host, next.time);
+        AdvanceTo(next.time, out);
+      }
       continue;
     }
-    AdvanceTo(events[0].time, out);
-    const std::span<const Event> run = FirstRun(events, next_tick, has_gaps);
-    slice::Apply(host, run, header.stream + index);
-    host.now = run.back().time;
-    index += run.size();
-    events = events.subspan(run.size());
+    AdvanceTo(next.time, out);
+    const std::span<const Event> some = FirstRun(markers.subspan(i), next_tick, batch.has_gaps);
+    serial = slice::Apply(host, some, &batch.runs[i], serial);
+    i += some.size();
     filing.FileSettledHops();
     if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
   }
+  for (const MarkedBatch::Tail& tail : batch.tails) take(tail.thread, tail.run, header.progress);
 }
 
 void Slicer::State::AdvanceTo(Nanos time, std::vector<SlicedWindow>& out) {

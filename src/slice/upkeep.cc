@@ -23,9 +23,6 @@ constexpr Nanos kAbandonedAfter = 5 * kSecond;
 constexpr int kMaxUnclaimedCalls = 1024;
 
 void Loosen(Host& host, Thread& thread) {
-  const PlainCalls plain = std::exchange(thread.plain, {});
-  thread.events += {plain.calls >> kSyscallBits, plain.checksum};
-  if (plain.calls != 0) thread.syscall = static_cast<uint16_t>(plain.calls);
   Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
   if (job != nullptr) job->events += std::exchange(thread.events, {});
   Unmatch(host, Unmatched::kBackground, thread.events);
