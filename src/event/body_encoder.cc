@@ -40,6 +40,7 @@ struct Thread {
   uint32_t events = 0;
   uint32_t quiet_events = 0;
   uint32_t quiet_exits = 0;
+  bool on_cpu = false;  // If not, its next event is news of when it came back.
 };
 
 class Encoder {
@@ -74,19 +75,20 @@ class Encoder {
       tie += step == 0;
       const uint32_t number = ids.Of(event.thread);
       if (number == threads_.size()) [[unlikely]] {
-        threads_.push_back({.last = i, .events = 1});
+        threads_.push_back({.last = i, .events = 1, .on_cpu = event.type != Type::kSwitchOut});
         notes[i] = {number, i, 0};
         continue;
       }
       Thread& thread = threads_[number];
       const bool on_file = files.Has(event.object) & (event.op == Op::kRead | event.op == Op::kWrite);
+      const bool on_cpu = std::exchange(thread.on_cpu, event.type != Type::kSwitchOut);
       const bool inert = (event.op == Op::kOther) | on_file;
       const bool exit = event.type == Type::kExit;
       const uint64_t call = CallOf(event);
       const uint32_t paired = Mask(exit & (call == thread.call));
-      const uint32_t lone = Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0));
+      const uint32_t lone = Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0) & on_cpu);
       const uint32_t quiet = paired | lone;
-      const bool opens = (event.type == Type::kEnter) & inert & ((event.value | event.position) == 0);
+      const bool opens = (event.type == Type::kEnter) & inert & on_cpu & ((event.value | event.position) == 0);
       const uint32_t run = thread.run;
       const uint32_t last = thread.last;
       notes[Select(paired, last, i)].run = kQuietEntry;
