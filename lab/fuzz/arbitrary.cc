@@ -62,7 +62,8 @@ std::vector<Batch> ArbitraryStream(FuzzedDataProvider& input, int most_batches, 
       if (event.type == Type::kExit && !batch.events.empty() && input.ConsumeBool()) {
         // It ends the call of the event before, so that both may be quiet.
         const Event& entry = batch.events.back();
-        event = {event.time, entry.thread, entry.object, 0, event.value, Type::kExit, entry.op, entry.flags};
+        event = {event.time,  entry.thread, entry.object, 0,
+                 event.value, Type::kExit,  entry.op,     entry.flags};
       }
       batch.events.push_back(event);
       next.events += batch.events.back().type == Type::kGap ? 0 : 1;

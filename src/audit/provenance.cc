@@ -37,7 +37,8 @@ std::vector<Numbered> ListEvents(std::string_view bytes, uint32_t count) {
     return events;
   }
   absl::flat_hash_map<Id, std::vector<Numbered>> latest_first;
-  for (; !events.empty(); events.pop_back()) latest_first[events.back().thread].push_back(events.back());
+  for (; !events.empty(); events.pop_back())
+    latest_first[events.back().thread].push_back(events.back());
   for (const Event& event : whole.events) {
     if (event.type == Type::kGap) continue;
     std::vector<Numbered>& own = latest_first[event.thread];

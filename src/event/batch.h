@@ -142,8 +142,8 @@ BatchHeader ReadBatchHeader(std::string_view bytes);
 // in range and whose times are in order and within the header's. Ids may still be undefined.
 void DecodeBatch(std::string_view bytes, Batch& batch);
 
-// The same at a fraction of the cost. It does not unpack the quiet events, and so may accept a batch
-// in which only they are malformed.
+// The same at a fraction of the cost. It does not unpack the quiet events, and so may accept a
+// batch in which only they are malformed.
 void DecodeBatch(std::string_view bytes, MarkedBatch& batch);
 
 // The same body under another header, with the same `events`. Times move with `begin`.

@@ -80,9 +80,12 @@ Batch BatchOfCalls(uint64_t seed, uint32_t threads, uint32_t longest_step) {
     if (event.type == Type::kGap || random() % 10 == 0) continue;
     constexpr std::array kOps = {Op::kOther, Op::kRead, Op::kWrite, Op::kFutexWake};
     if (const std::optional<Event> entry = std::exchange(entries[event.thread], {})) {
-      event = {time, event.thread, entry->object, event.position, event.value, Type::kExit, entry->op};
+      event = {time,        event.thread, entry->object, event.position,
+               event.value, Type::kExit,  entry->op};
     } else {
-      event = {.time = time, .thread = event.thread, .object = kFile + (random() % 8 == 0),
+      event = {.time = time,
+               .thread = event.thread,
+               .object = kFile + (random() % 8 == 0),
                .op = kOps[random() % kOps.size()]};
       entries[event.thread] = event;
     }
@@ -110,17 +113,19 @@ TEST(Batch, CallsOnFilesAreQuietOnceTheFileIsKnown) {
   const auto write = [](Type type, Id object) {
     return Event{.thread = 1, .object = object, .type = type, .op = Op::kWrite};
   };
-  Batch batch{.header = {.host = "h"},
-              .objects = {{.id = kFile, .kind = ObjectKind::kFile}}};
+  Batch batch{.header = {.host = "h"}, .objects = {{.id = kFile, .kind = ObjectKind::kFile}}};
   KnownFiles files;
   EncodeBatch(batch, files);
   batch.objects.clear();
-  batch.events = {{.thread = 1, .type = Type::kSwitchIn}, write(Type::kEnter, kFile),
-                  write(Type::kExit, kFile), write(Type::kEnter, kFile + 1),
+  batch.events = {{.thread = 1, .type = Type::kSwitchIn},
+                  write(Type::kEnter, kFile),
+                  write(Type::kExit, kFile),
+                  write(Type::kEnter, kFile + 1),
                   write(Type::kExit, kFile + 1)};
   MarkedBatch marked;
   DecodeBatch(EncodeBatch(batch, files), marked);
-  ASSERT_EQ(marked.markers.events, (std::vector{batch.events[0], batch.events[3], batch.events[4]}));
+  ASSERT_EQ(marked.markers.events,
+            (std::vector{batch.events[0], batch.events[3], batch.events[4]}));
   EXPECT_EQ(marked.runs[1].events(), 2);
   EXPECT_TRUE(marked.runs[1].wrote());
 

@@ -83,7 +83,8 @@ class QuietDecoder {
     }
     markers_of_.resize(numbers.size());
     const std::vector<Event>& markers = marked_.markers.events;
-    for (uint32_t i = 0; i < markers.size(); ++i) markers_of_[numbers[markers[i].thread]].push_back(i);
+    for (uint32_t i = 0; i < markers.size(); ++i)
+      markers_of_[numbers[markers[i].thread]].push_back(i);
   }
 
   // Adds the next events of the lane, which lie between `time` and `until`.

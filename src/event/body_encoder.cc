@@ -12,7 +12,9 @@ namespace {
 
 using namespace body;
 
-constexpr Nanos TickOf(const Event& event) { return event.time >> std::countr_zero<uint64_t>(kTick); }
+constexpr Nanos TickOf(const Event& event) {
+  return event.time >> std::countr_zero<uint64_t>(kTick);
+}
 
 // What an entry and its exit have in common.
 uint64_t CallOf(const Event& event) {
@@ -80,20 +82,24 @@ class Encoder {
         continue;
       }
       Thread& thread = threads_[number];
-      const bool on_file = files.Has(event.object) & (event.op == Op::kRead | event.op == Op::kWrite);
+      const bool on_file =
+          files.Has(event.object) & (event.op == Op::kRead | event.op == Op::kWrite);
       const bool on_cpu = std::exchange(thread.on_cpu, event.type != Type::kSwitchOut);
       const bool inert = (event.op == Op::kOther) | on_file;
       const bool exit = event.type == Type::kExit;
       const uint64_t call = CallOf(event);
       const uint32_t paired = Mask(exit & (call == thread.call));
-      const uint32_t lone = Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0) & on_cpu);
+      const uint32_t lone =
+          Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0) & on_cpu);
       const uint32_t quiet = paired | lone;
-      const bool opens = (event.type == Type::kEnter) & inert & on_cpu & ((event.value | event.position) == 0);
+      const bool opens =
+          (event.type == Type::kEnter) & inert & on_cpu & ((event.value | event.position) == 0);
       const uint32_t run = thread.run;
       const uint32_t last = thread.last;
       notes[Select(paired, last, i)].run = kQuietEntry;
       notes[i] = {number, last, Select(quiet, kLoneExit - paired, run)};
-      const uint32_t grown = Select(paired, thread.earlier_run + QuietRun::Of(2).bits, QuietRun::Of(1).bits);
+      const uint32_t grown =
+          Select(paired, thread.earlier_run + QuietRun::Of(2).bits, QuietRun::Of(1).bits);
       thread.call = call | (uint64_t{opens} - 1);
       thread.last = i;
       thread.run = (grown | (event.op == Op::kWrite ? QuietRun::kWrote : 0)) & quiet;
@@ -115,7 +121,8 @@ class Encoder {
     uint32_t markers = 0;
     uint32_t exits = 0;
     for (const Thread& thread : threads_) {
-      marker_starts_.push_back(std::exchange(markers, markers + thread.events - thread.quiet_events));
+      marker_starts_.push_back(
+          std::exchange(markers, markers + thread.events - thread.quiet_events));
       exit_starts_.push_back(std::exchange(exits, exits + thread.quiet_exits));
     }
     // Each event is written to both lists, and to the spare row unless it is a quiet exit.
@@ -173,9 +180,11 @@ class Encoder {
       entries[count] = notes_[row.event].previous;
       count += notes_[row.event].run == kPairedExit;
     }
-    WriteSmallNumbers(count, [=](size_t i) { return since_previous(entries[i]); }, Texture::kNoisy, out);
-    WriteSmallNumbers(exits_.size(), [=, rows = exits_](size_t i) { return since_previous(rows[i].event); },
-                      Texture::kNoisy, out);
+    WriteSmallNumbers(
+        count, [=](size_t i) { return since_previous(entries[i]); }, Texture::kNoisy, out);
+    WriteSmallNumbers(
+        exits_.size(), [=, rows = exits_](size_t i) { return since_previous(rows[i].event); },
+        Texture::kNoisy, out);
     EncodeLane(events_.data(), exits_, exit_starts_, out);
   }
 

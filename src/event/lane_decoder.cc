@@ -20,7 +20,8 @@ uint64_t LaneDecoder::Read(WireReader& in, std::span<Thread> threads, size_t row
   values_.Read(in, uint64_t{1} << 32, rows);
   positions_.Read(in, uint64_t{1} << 32, rows);
   runs_.Read(in, uint64_t{1} << 32, rows);
-  for (const uint32_t bits : std::span(runs_.data(), runs_.end())) events += QuietRun{bits}.events();
+  for (const uint32_t bits : std::span(runs_.data(), runs_.end()))
+    events += QuietRun{bits}.events();
   return events;
 }
 
@@ -82,25 +83,25 @@ void LaneDecoder::Vary(std::span<const Varying> all, std::span<Thread> threads, 
   const uint32_t* objects = objects_.data();
   const uint32_t* values = values_.data();
   const uint32_t* positions = positions_.data();
-    for (const Varying varying : all) {
-      const Recipe& recipe = recipes[varying.form];
-      uint32_t& last = threads[varying.thread].last_listed;
-      last = Select(recipe.listed_object, *objects, last);
-      const uint32_t object = Select(recipe.other_object, last, recipe.object);
-      const auto value =
-          static_cast<int32_t>(Select(recipe.listed_value, *values, recipe.event.value));
-      uint32_t& prediction = predictions[object * kTracks + recipe.track];
-      const uint32_t position =
-          (prediction + (*positions & recipe.listed_position)) & recipe.any_position;
-      objects += recipe.listed_object & 1;
-      values += recipe.listed_value & 1;
-      positions += recipe.listed_position & 1;
-      prediction = Select(recipe.any_position, Predict(position, value), prediction);
-      Event& event = events[varying.row];
-      event.object = ids[object];
-      event.position = position;
-      event.value = value;
-    }
+  for (const Varying varying : all) {
+    const Recipe& recipe = recipes[varying.form];
+    uint32_t& last = threads[varying.thread].last_listed;
+    last = Select(recipe.listed_object, *objects, last);
+    const uint32_t object = Select(recipe.other_object, last, recipe.object);
+    const auto value =
+        static_cast<int32_t>(Select(recipe.listed_value, *values, recipe.event.value));
+    uint32_t& prediction = predictions[object * kTracks + recipe.track];
+    const uint32_t position =
+        (prediction + (*positions & recipe.listed_position)) & recipe.any_position;
+    objects += recipe.listed_object & 1;
+    values += recipe.listed_value & 1;
+    positions += recipe.listed_position & 1;
+    prediction = Select(recipe.any_position, Predict(position, value), prediction);
+    Event& event = events[varying.row];
+    event.object = ids[object];
+    event.position = position;
+    event.value = value;
+  }
   if (objects != objects_.end() || values != values_.end() || positions != positions_.end() ||
       std::ranges::any_of(threads, [](const Thread& one) { return one.next != one.end; })) {
     Malformed();

@@ -70,7 +70,8 @@ class LaneEncoder {
     uint32_t* const forms = Room(scratch, 5 * count);
     std::vector<Thread> threads;
     for (const uint32_t start : starts) threads.push_back({start, 0});
-    const Lists first = {{forms + count}, {forms + 2 * count}, {forms + 3 * count}, {forms + 4 * count}};
+    const Lists first = {
+        {forms + count}, {forms + 2 * count}, {forms + 3 * count}, {forms + 4 * count}};
     const Lists last = Describe(threads.data(), forms, first);
 
     WriteTables(out);
