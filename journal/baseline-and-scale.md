@@ -28,24 +28,39 @@ about 5.3 bytes an event on 31 nodes.
 The same run showed that every new connection by name stalled 3 s. gRPC's own resolver asked a DNS server
 that was not there. No test on loopback could have shown it.
 
-## Second bottleneck: the slowest node
+## Second bottleneck: a second join on full nodes
 
 At 600 hosts on 31 two-core nodes, ingest kept up and the seal moved at 0.8 times real time, in steps of
-2.5 s. The stitcher processes used 23 of the 62 cores, and tunnels, the kernel and time stolen by the VMs'
-hosts about as much again. Nodes were busy for 0.95 to 2.0 cores with equal work, and the full ones were those
-with the most stolen time. Every round of the join waits for every partition, and partitions are equal, so
-our reading is that the slowest node sets the pace. Once the seal is late the provisional join starts too, and
-adds to the load. At 420 hosts, which leaves the slowest node a quarter free, it held.
+2.5 s. Nodes were busy for 0.95 to 2.0 cores with equal work. 420 hosts held. We blamed the barrier: every
+round waits for the slowest node, so we expected to need weighted partitions, or the rival join that pushes
+finished subtrees up.
 
-We did not build the remedy. The candidates are to weigh partitions and streams by each node's measured
-speed, to skip the provisional join when the final one is late for lack of CPU, and the rival join that
-pushes finished subtrees up with no barrier.
+That guess was mostly wrong. A log line with each phase's time and the node that it waited for showed two joins
+running side by side, through the same windows, all the time. The provisional join started when the seal had not
+moved for a second, and a final step of over a second looks just like that. It then doubled the load, which kept the steps
+over a second. One slow step at the start was enough, and the cluster never got out again.
 
-On one machine 600 hosts could not be tried fairly: the simulators took almost half of the 32 cores and
-fell 7 to 11 s behind in 30 s.
+All rows are 603 hosts on the same 31 nodes, one run each of one to two minutes, and each includes those above it.
 
-## Not measured
+| Change | Out of each node | A step | Answered, p99 |
+|---|--:|--:|--:|
+| None (3399cea) | 42 MB/s | 1.5 to 3.5 s, for 5 windows | Not timed; the seal barely kept pace |
+| Time spent joining does not count as a stuck seal (8221519) | 21 MB/s | 0.37 to 0.67 s, for one | 3.8 s |
+| Slow stitchers get fewer streams (6a01ed2) | 17 to 31 MB/s | 0.27 to 0.44 s | 2.0 s |
+| Hops move once, plain TCP, slicing yields to the join | 19 MB/s | Under 0.25 s | 1.7 s |
 
-The join during an incident of 500 ms requests at full scale, 1,000 real nodes each with its own
-collector, and memory over an hour. Resident memory nearly doubled between the fourth minute and the tenth
-(84 to 155 MB a node), across a failover, and we do not know how much of that is growth.
+With the third row's code, a killed stitcher brought the state back by another door. Streams on full nodes were sliced
+late, which looked like late hosts, which kept the second join running for the remaining 25 s of the run. The fix
+(9547d9d) is that a host must be later than a step is long, since a preview costs about one step. Under overload the
+steps grow, the bar rises, and the second join stops by itself. A host that is 30 s late still clears it. We first
+added the same allowance to the stuck seal, and the simulation showed answers 2.04 s old with etcd away, so that was taken out.
+
+The barrier was the smaller part, but real: in the second row nearly every phase waited for one node, which had
+0.24 cores idle while others had 1.24. Each node now reports its CPU time and its streams' load, smoothed alike, and
+the planner moves streams until slow and fast nodes are about as busy. Owned streams then ranged from 15 to 24, and idle time from
+0.59 to 1.09 cores. Which node is slow changes from minute to minute, so some of that row's gain may be luck. Two other
+signals were rejected on paper. The machine's idle time is the same for all stitchers that share a machine, so an empty
+one would look slow and get nothing. A feedback loop on stored weights winds up while moves are pending. Partitions
+stay equal, because changing them starts an era.
+
+The rival join was not built, since this one reached the targets.
