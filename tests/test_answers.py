@@ -185,6 +185,21 @@ def test_the_api_mirrors_the_commands(cluster, requests):
     assert sum(count for _, _, count in cells) == heatmap["requests"] == len(requests)
 
 
+@pytest.mark.parametrize("query", ["", "percentile=99.9", "range=..", "entry=gateway"])
+def test_every_interface_gives_the_same_verdict(recordings, cluster, query):
+    flags = [f"--{query}"] if query else []
+    why = cluster.json("why", *flags)
+    for node in cluster.nodes:
+        assert json.loads(get(node.http, f"/api/v1/why?{query}")[1]) == why
+    (offline,) = lines("why", "--input", recordings, *flags)
+    for verdict in why, offline:
+        for cause in verdict["causes"]:
+            del cause["examples"], cause["ns"], cause["via"]
+    for cause in offline["causes"]:
+        cause["share"] = pytest.approx(cause["share"], abs=0.01)
+    assert why == offline
+
+
 def test_the_api_refuses_clearly(cluster):
     address = cluster.nodes[0].http
     assert [get(address, path)[0] for path in ("/healthz", "/readyz", "/")] == [200] * 3

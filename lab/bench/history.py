@@ -8,10 +8,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from lab.bench.inputs import fleet_command
+from lab.bench.questions import time_questions
 from lab.bench.watch import watch
 from lab.cluster import Cluster
-
-HISTORY_SECONDS = 900
 
 
 def stored_per_request(data: Path, requests: int) -> dict[str, int]:
@@ -28,17 +27,20 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=100)
     parser.add_argument("--rate", type=int, default=10_000, help="events/s of a host")
     parser.add_argument("--seconds", type=int, default=60, help="of live ingest")
+    parser.add_argument("--history", type=int, default=900, help="seconds stored before it")
     options = parser.parse_args()
     with TemporaryDirectory() as scratch, Cluster(Path(scratch) / "c", options.nodes) as cluster:
         fleet = dict(cluster=cluster.address, hosts=options.hosts, rate=options.rate, threads=4)
-        start = time.time() - HISTORY_SECONDS
-        past = fleet_command(seconds=HISTORY_SECONDS, start=start, incident="none", **fleet)
+        start = time.time() - options.history
+        past = fleet_command(seconds=options.history, start=start, incident="none", **fleet)
         requests = json.loads(subprocess.check_output([*past, "--flat-out"]))["requests"]
         cluster.settle(600)
         stored = stored_per_request(Path(scratch) / "c", requests)
         live = fleet_command(seconds=options.seconds, seed=2, **fleet)
         with subprocess.Popen(live, stdout=subprocess.DEVNULL):
-            row = watch(cluster.address, options.seconds, since=f"{start:.0f}")
+            since, half = f"{start:.0f}", options.seconds / 2
+            row = watch(cluster.address, half, since)
+            row["busy"] = time_questions(cluster.address, cluster.nodes[0].http, half - 2, since)
         print(json.dumps({"requests": requests, "bytes_per_request": stored} | row))
 
 

@@ -1,6 +1,7 @@
 #include "explain/verdict.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "explain/chains.h"
 #include "explain/hangs.h"
@@ -112,6 +113,19 @@ bool IsBacklog(const Cause& cause, const Cause& stall) {
   return cause.ns <= queued;
 }
 
+// One wait is listed once, even if only a part of it knows the waiter's id.
+void AddVia(const Cause& wait, std::vector<Cause>& via) {
+  const auto place = [](const Owner& owner) {
+    return std::tuple(TierOf(owner), owner.host, owner.kind, owner.thread, owner.holder,
+                      owner.holder_tid, owner.doing);
+  };
+  const auto same = std::ranges::find(via, place(wait.owner),
+                                      [&](const Cause& cause) { return place(cause.owner); });
+  if (same == via.end()) return via.push_back({.owner = wait.owner, .ns = wait.ns});
+  same->ns += wait.ns;
+  if (same->owner.tid != wait.owner.tid) same->owner.tid = 0;
+}
+
 // Folds into the cause at `index` the smaller ones on its host that pass `test`.
 template <typename Test>
 void Absorb(std::vector<Cause>& causes, size_t index, Test test) {
@@ -123,7 +137,7 @@ void Absorb(std::vector<Cause>& causes, size_t index, Test test) {
       });
   for (auto cause = absorbed; cause != causes.end(); ++cause) {
     stall.ns += cause->ns;
-    stall.via.push_back({.owner = cause->owner, .ns = cause->ns});
+    AddVia(*cause, stall.via);
   }
   std::ranges::stable_sort(stall.via, std::greater(), &Cause::ns);
   causes.erase(absorbed, causes.end());

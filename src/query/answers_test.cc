@@ -6,6 +6,7 @@
 
 #include "explain/workload_test.h"
 #include "query/parameters.h"
+#include "query/sentence.h"
 #include "query/words.h"
 
 namespace stitch {
@@ -231,6 +232,17 @@ TEST(Parameters, ReadEveryFormOfTime) {
                           "1..infinite-future"}) {
     EXPECT_THROW(range(bad), UsageError) << bad;
   }
+}
+
+TEST(Words, TellAHolderFromWaitersOfTheSameName) {
+  const std::string route = std::string("postgres") + kRouteEnd;
+  EXPECT_EQ(Describe({.route = route,
+                      .host = "db-1",
+                      .thread = "postgres",
+                      .holder = "postgres",
+                      .holder_tid = 27,
+                      .kind = Kind::kLock}),
+            "postgres threads on db-1 waiting on a lock, held by postgres thread 27");
 }
 
 TEST(Words, KeepTextAndEscapeAllElse) {

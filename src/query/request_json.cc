@@ -29,7 +29,7 @@ std::vector<std::string_view> FlagNames(const Node& node) {
 
 // The kind of kernel record from which the slicer names this sort of holder.
 std::string_view HolderEvidence(const Owner& owner, const Node& node) {
-  if (owner.holder_tid == 0) return "";
+  if (owner.holder.empty() && owner.holder_tid == 0) return "";
   if (owner.kind == Kind::kRunqueue) return "switch";
   if (owner.kind == Kind::kQueue) return "arrival";
   if (node.open || (node.hop.flags & kHopTruncated) != 0) return "unreleased";

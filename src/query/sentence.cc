@@ -25,7 +25,9 @@ std::string_view Activity(Kind kind) { return kActivities[static_cast<size_t>(ki
 
 std::string Who(const Owner& owner) {
   std::string text(TierOf(owner).empty() ? "requests" : TierOf(owner));
-  if (!owner.thread.empty()) {
+  if (owner.thread == text && owner.tid == 0) {
+    text += " threads";
+  } else if (!owner.thread.empty()) {
     text += fmt::format(" {} {}", owner.tid != 0 ? "thread" : "threads named", owner.thread);
   }
   if (!owner.host.empty()) {
@@ -54,8 +56,12 @@ std::string Holder(const Owner& owner) {
   if (owner.holder.empty() && owner.holder_tid == 0) {
     return fmt::format(", {} threads that were {}", role, doing);
   }
-  const std::string name =
-      owner.holder.empty() ? fmt::format("thread {}", owner.holder_tid) : std::string(owner.holder);
+  // Where all threads have one name, only its id tells the holder from the waiters.
+  const bool by_id =
+      owner.holder.empty() || (owner.holder == owner.thread && owner.holder_tid != 0);
+  const std::string name = by_id ? fmt::format("{}{}thread {}", owner.holder,
+                                               owner.holder.empty() ? "" : " ", owner.holder_tid)
+                                 : std::string(owner.holder);
   const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
   return fmt::format(", {} {}{}", role, name, obvious ? "" : " (" + doing + ")");
 }

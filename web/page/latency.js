@@ -35,11 +35,15 @@ function menus({span = '', percentile = '', entry = ''}, live, entries) {
 }
 
 /** @type {(route: import('./route.js').Route, span: string, why: Why) => HTMLElement[]} */
-function actions(route, span, {range, baseline}) {
+function actions(route, span, {range, baseline, entry, entries}) {
   if (range.requests === 0) return route.range ? [link('#', 'a.button', 'Clear selection')] : [];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
-  const fixed = {range: rangeText(range), baseline: baseline.requests ? rangeText(baseline) : ''};
+  const fixed = {
+    range: rangeText(range),
+    baseline: baseline.requests ? rangeText(baseline) : '',
+    entry: entries.length > 1 ? entry ?? '' : route.entry
+  };
   const links = [
     link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'),
     link(changed({...fixed, span}), 'a.button', 'Permalink'),

@@ -25,7 +25,7 @@ export const doing = (owner) =>
 /** @param {Holder} holder */
 export function holderDoing({doing, syscall}) {
   if (doing === 'unknown') return syscall ? `in ${syscall}` : '';
-  const text = doing === 'network' ? 'waiting for a call' : DOING[doing] ?? doing;
+  const text = doing === 'network' ? 'waiting for another tier' : DOING[doing] ?? doing;
   return syscall ? `${text} (${syscall})` : text;
 }
 
