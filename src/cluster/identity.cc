@@ -38,7 +38,7 @@ void SaveIdentity(Disk& disk, const pb::Identity& identity) {
   for (int copy = 0; copy < 2; ++copy) {
     contents += RecordHeader({}, payload, 0, contents.size()) + payload;
   }
-  if (Exists(disk, kDraft)) disk.Remove(kDraft);
+  disk.Remove(kDraft);
   disk.Append(kDraft, {Bytes(std::move(contents))});
   disk.Sync(kDraft);
   disk.Rename(kDraft, kFile);

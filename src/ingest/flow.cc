@@ -20,11 +20,14 @@ uint64_t LimitOf(const Budget& budget, Budget::Account account) {
 }  // namespace
 
 void Flow::Tick(Nanos now) {
+  // Half of the lead, so that hosts a little apart are not taken for late ones.
+  join_lags_ = std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
+    return LeadOf(tenure) >= kUrgentLead / 2;
+  });
   if (now - measured_at_ < kSealSpeedPeriod) return;
   const Window sealed = control_.seal().sealed_before();
   // The first seal jumps from 1970.
   seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
-  seal_moves_ = sealed > sealed_then_;
   measured_at_ = now;
   sealed_then_ = sealed;
 }

@@ -30,7 +30,8 @@ class Flow {
   bool FarAhead(const pb::Tenure& tenure) const;
   // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
   bool SealGains() const { return seal_gains_; }
-  bool SealMoves() const { return seal_moves_; }
+  // Whether every tenure is well past the seal, so that it waits for the join alone.
+  bool JoinLags() const { return join_lags_; }
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
@@ -47,7 +48,7 @@ class Flow {
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
   bool seal_gains_ = false;
-  bool seal_moves_ = false;
+  bool join_lags_ = false;
 };
 
 }  // namespace stitch

@@ -10,8 +10,10 @@ namespace {
 // A new owner slices again from the last stored checkpoint, so these bound its work.
 constexpr Nanos kSnapshotInterval = 10 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
-// A seal that moves but lags is short of CPU or network, and a spill would take more of both.
-constexpr Nanos kSlowSealPatience = 20 * kSecond;
+// A join that lags is short of CPU or network, and a spill would take more of both.
+constexpr Nanos kSlowJoinPatience = 20 * kSecond;
+// Records leave memory with a checkpoint, so those that wait for a late host need one more often.
+constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
@@ -137,10 +139,16 @@ bool Slicing::Pressed() const {
          (context_.flow.RecordsMustSpill() && !records_.empty());
 }
 
+bool Slicing::WaitsForLateHost() const {
+  const Flow& flow = context_.flow;
+  return !records_.empty() && !flow.Urgent(tenure_) && !flow.JoinLags() && !flow.SealGains();
+}
+
 bool Slicing::SnapshotDue() const {
+  const Nanos due = next_snapshot_ - (WaitsForLateHost() ? kSnapshotInterval - kSpillInterval : 0);
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
   return !snapshot_ && uncovered > 0 &&
-         (context_.loop.Steady() >= next_snapshot_ || Pressed() ||
+         (context_.loop.Steady() >= due || Pressed() ||
           uncovered >= context_.flow.DiskAllowance() / 2);
 }
 
@@ -201,15 +209,11 @@ void Slicing::StoreSnapshot() {
   pb::CheckpointHead& head = snapshot_->head;
   const auto open_end = records_.lower_bound(head.next_window());
   const bool sealed = open_end == records_.begin();
-  const Nanos waited = now - snapshot_->taken_at;
-  const bool overdue =
-      context_.flow.SealMoves()
-          ? waited >= kSlowSealPatience
-          : waited >= kSealPatience || (spilling_ && !context_.flow.Urgent(tenure_));
+  const Nanos patience = context_.flow.JoinLags() ? kSlowJoinPatience : kSealPatience;
+  const bool overdue = now - snapshot_->taken_at >= patience || WaitsForLateHost();
   const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
                         copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
   if (!sealed && can_wait) return;
-  spilling_ = !sealed;
 
   pb::Chunk chunk;
   chunk.set_sealed_before(context_.control.seal().sealed_before());

@@ -51,6 +51,7 @@ class Slicing {
   bool MustPack() const;
   void Forget(Window before);
   bool Pressed() const;
+  bool WaitsForLateHost() const;
   bool SnapshotDue() const;
   void Slice(uint64_t limit, bool truncate);
   void Sliced(Job& job);
@@ -76,7 +77,6 @@ class Slicing {
   Nanos next_snapshot_;
   Nanos next_store_ = 0;
   bool storing_ = false;
-  bool spilling_ = false;  // The last snapshot's windows did not seal in time.
 };
 
 }  // namespace stitch
