@@ -43,6 +43,22 @@ TEST_F(Certificates, EachRoleMayCallOnlyItsOwnMethods) {
   EXPECT_EQ(allowed("ours/reader"), "q");
 }
 
+TEST_F(Certificates, LargeMessagesPassWhole) {
+  TestPeer server(Of("ours/stitcher"));
+  TestPeer client(Of("ours/collector"));
+  std::string large(9 << 20, '\0');
+  for (size_t i = 0; i < large.size(); ++i) large[i] = static_cast<char>(i * i >> 7);
+  const auto reply = client.Call(server.Serve(), "ingest.echo", {"", {Bytes(large)}}).get();
+  EXPECT_TRUE(reply.value().parts.at(0).view() == large);
+}
+
+TEST_F(Certificates, AnEndWithoutThemIsPointedOut) {
+  TestPeer secure(Of("ours/stitcher"));
+  TestPeer plain;
+  EXPECT_THAT(plain.Outcome(secure.Serve(), "peer.echo"), HasSubstr("--certs"));
+  EXPECT_THAT(secure.Outcome(plain.Serve(), "peer.echo"), HasSubstr("--certs"));
+}
+
 TEST_F(Certificates, ACallerWithoutOneOfOursIsNotServed) {
   TestPeer server(Of("ours/stitcher"));
   const std::string address = server.Serve();

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "graph/window.h"
 #include "protocol/methods.h"
 #include "sim/world.h"
 
@@ -171,6 +172,24 @@ TEST_P(Shipping, AHealthyCollectorSpoolsNoBatch) {
   world_.RunFor(10 * kSecond);
   host_.disk().faults.before_write = nullptr;
   EXPECT_EQ(Close(host_).lost, 0);
+}
+
+TEST_P(Shipping, BatchesShareACallButNoneDelaysAWindow) {
+  const Producer& producer = Start(host_);
+  world_.RunFor(2 * kSecond);
+  int calls = 0;
+  world_.on_call = [&](auto&, auto&, auto method, auto&) { calls += method == kAppendMethod; };
+  for (int i = 0; i < 100; ++i) {
+    const uint64_t sequence = producer.next.sequence;
+    world_.RunUntil([&] { return producer.next.sequence > sequence; }, kSecond);
+    world_.RunFor(kPeriod / 2);
+    const BatchHeader& stored = cluster_.streams[producer.stream].last;
+    const Nanos offset = stored.clock_offset;
+    // A later batch's offset may differ a little.
+    EXPECT_GE(CompleteBefore(stored.progress, offset + kMillisecond),
+              CompleteBefore(producer.next.progress, offset - kMillisecond));
+  }
+  EXPECT_LE(calls, 45);
 }
 
 TEST_P(Shipping, NothingIsLostOrChangedThroughLostCallsAndNewOwners) {

@@ -82,6 +82,19 @@ TEST_F(RecordLogTest, AppendsThatComeTogetherShareASync) {
   EXPECT_THAT(Open(), ElementsAre("a", "b"));
 }
 
+TEST_F(RecordLogTest, LargeGroupsEndOnABlockAndTheirPaddingIsNoRecord) {
+  log_.emplace(machine_.process(), machine_.disk(), "test", 1 << 20, RecordLog::Reads::kSeldom);
+  log_->Recover(kSalt, {});
+  std::vector<std::string> payloads;
+  for (const size_t size : {40'960 - 64, 40'960 - 63, 40'960 - 32, 50'001}) {
+    ASSERT_TRUE(Append(payloads.emplace_back(size, 'x')));
+    EXPECT_EQ(log_->bytes() % Disk::kBlockBytes, 0);
+  }
+  EXPECT_EQ(log_->bytes(), machine_.disk().UsedBytes());
+  EXPECT_TRUE(Open() == payloads);
+  EXPECT_EQ(unsound_, 0);
+}
+
 TEST_F(RecordLogTest, AFlippedBitCostsItsRecordAlone) {
   for (size_t byte = 0; byte <= kRecordHeaderBytes; ++byte) {
     machine_.ReplaceDisk(sim::FakeDisk(world_));

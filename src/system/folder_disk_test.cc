@@ -28,6 +28,19 @@ TEST(FolderDisk, AppendsReadsRenamesAndRemoves) {
   EXPECT_EQ(disk->Read("b", 0, 99).view(), "new");
 }
 
+TEST(FolderDisk, WholeBlocksMixWithOtherAppendsAndReads) {
+  const ScratchFolder scratch;
+  const auto disk = OpenDisk(scratch.path());
+  std::string expected;
+  for (const size_t size : {8192, 10, 4086, 4096, 4096, 1, 4096}) {
+    const std::string piece(size / 2, static_cast<char>('a' + expected.size() % 23));
+    const std::string rest(size - piece.size(), '-');
+    disk->Append("a", {Bytes(piece), Bytes(rest)});
+    expected += piece + rest;
+    EXPECT_TRUE(disk->Read("a", 0, SIZE_MAX).view() == expected) << expected.size();
+  }
+}
+
 TEST(FolderDisk, HasOneUserAtATime) {
   const ScratchFolder scratch;
   auto first = OpenDisk(scratch.path());

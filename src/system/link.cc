@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
 #include "base/error.h"
@@ -27,7 +28,8 @@ constexpr SocketOption kSocketOptions[] = {
 };
 
 // Four full records.
-constexpr size_t kTlsWriteBytes = 64 << 10;
+constexpr size_t kTlsChunkBytes = 64 << 10;
+constexpr size_t kFirstReadBytes = 4 << 10;
 
 }  // namespace
 
@@ -52,18 +54,55 @@ void Link::Shake(Side side, Done done) {
     setsockopt(socket_.native_handle(), level, name, &value, sizeof value);
   }
   if (!context_) return done({}, 0);
-  tls_.emplace(socket_, *context_);
+  tls_.reset(SSL_new(context_->native_handle()));
+  SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  ciphertext_in_.resize(kFirstReadBytes);
   if (side == Side::kCaller) {
-    STITCH_CHECK(SSL_set1_host(tls_->native_handle(), ServerName(kStitcherRole).c_str()) == 1);
+    STITCH_CHECK(SSL_set1_host(tls_.get(), ServerName(kStitcherRole).c_str()) == 1);
+    SSL_set_connect_state(tls_.get());
+  } else {
+    SSL_set_accept_state(tls_.get());
   }
-  tls_->async_handshake(side == Side::kCaller ? ssl::stream_base::client : ssl::stream_base::server,
-                        [done = std::move(done)](ErrorCode error) { done(error, 0); });
+  Handshake(std::move(done));
+}
+
+void Link::Handshake(Done done) {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(tls_.get());
+  const ErrorCode refusal = result == 1 ? ErrorCode() : TlsError(result);
+  // Also after a refusal, so that the other end learns why.
+  Flush([=, this](ErrorCode error, size_t) {
+    if (refusal || error || result == 1) return done(refusal ? refusal : error, 0);
+    Fill([=, this](ErrorCode error, size_t) { error ? done(error, 0) : Handshake(done); });
+  });
+}
+
+ErrorCode Link::TlsError(int result) {
+  if (SSL_get_error(tls_.get(), result) == SSL_ERROR_WANT_READ) return {};
+  const auto code = static_cast<int>(ERR_get_error());
+  return code != 0 ? ErrorCode(code, asio::error::get_ssl_category()) : asio::error::eof;
+}
+
+void Link::Fill(Done done) {
+  socket_.async_read_some(
+      asio::buffer(ciphertext_in_), [this, done = std::move(done)](ErrorCode error, size_t bytes) {
+        BIO_write(SSL_get_rbio(tls_.get()), ciphertext_in_.data(), static_cast<int>(bytes));
+        if (bytes == ciphertext_in_.size()) ciphertext_in_.resize(kTlsChunkBytes);
+        done(error, bytes);
+      });
+}
+
+void Link::Flush(Done done) {
+  BIO* const out = SSL_get_wbio(tls_.get());
+  ciphertext_out_.resize(BIO_ctrl_pending(out));
+  BIO_read(out, ciphertext_out_.data(), static_cast<int>(ciphertext_out_.size()));
+  const auto all_at_once = [](ErrorCode error, size_t) { return error ? 0 : SIZE_MAX; };
+  asio::async_write(socket_, asio::buffer(ciphertext_out_), all_at_once, std::move(done));
 }
 
 std::string Link::PeerRole() {
   if (!tls_) return kStitcherRole;
-  const X509_NAME* subject =
-      X509_get_subject_name(SSL_get0_peer_certificate(tls_->native_handle()));
+  const X509_NAME* subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
   const int at = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
   if (at < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, at) >= 0) return "";
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at));
@@ -72,17 +111,32 @@ std::string Link::PeerRole() {
 }
 
 void Link::ReadSome(std::span<char> into, Done done) {
-  const auto buffer = asio::buffer(into.data(), into.size());
-  tls_ ? tls_->async_read_some(buffer, std::move(done))
-       : socket_.async_read_some(buffer, std::move(done));
+  if (!tls_)
+    return socket_.async_read_some(asio::buffer(into.data(), into.size()), std::move(done));
+  ERR_clear_error();
+  size_t filled = 0;
+  for (size_t bytes = 0; filled < into.size(); filled += bytes) {
+    if (SSL_read_ex(tls_.get(), &into[filled], into.size() - filled, &bytes) != 1) break;
+  }
+  const ErrorCode failure = filled == into.size() ? ErrorCode() : TlsError(0);
+  if (filled > 0 || failure) {
+    return asio::post(socket_.get_executor(), std::bind_front(std::move(done), failure, filled));
+  }
+  Fill([this, into, done = std::move(done)](ErrorCode error, size_t) {
+    error ? done(error, 0) : ReadSome(into, done);
+  });
 }
 
 void Link::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
   if (!tls_) return socket_.async_write_some(pieces, std::move(done));
-  // Each piece would otherwise be a record and a packet of its own.
-  plaintext_.resize(std::min(asio::buffer_size(pieces), kTlsWriteBytes));
+  // Each piece would otherwise be a record of its own.
+  plaintext_.resize(std::min(asio::buffer_size(pieces), kTlsChunkBytes));
   asio::buffer_copy(asio::buffer(plaintext_), pieces);
-  asio::async_write(*tls_, asio::buffer(plaintext_), std::move(done));
+  size_t bytes = 0;
+  const bool sealed = SSL_write_ex(tls_.get(), plaintext_.data(), plaintext_.size(), &bytes) == 1;
+  Flush([sealed, bytes, done = std::move(done)](ErrorCode error, size_t) {
+    done(sealed ? error : asio::error::connection_aborted, bytes);
+  });
 }
 
 void Link::Close() {

@@ -3,13 +3,11 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
-#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/ssl/error.hpp>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 
-#include "base/bytes.h"
 #include "system/security.h"
 
 namespace stitch {
@@ -42,10 +40,20 @@ class Link {
   void Close();
 
  private:
+  void Handshake(Done done);
+  // Moves ciphertext between the socket and OpenSSL's memory.
+  void Fill(Done done);
+  void Flush(Done done);
+  // Nothing if OpenSSL only needs more input.
+  ErrorCode TlsError(int result);
+
   TlsContext context_;
   Tcp::socket socket_;
-  std::optional<boost::asio::ssl::stream<Tcp::socket&>> tls_;
-  std::string plaintext_;  // What TLS is writing.
+  // Not Asio's TLS stream, which makes a system call and a packet of every 16 KiB.
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  std::string plaintext_;
+  std::string ciphertext_in_;
+  std::string ciphertext_out_;
 };
 
 }  // namespace stitch

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <map>
+
 #include "system/testing.h"
 
 namespace stitch {
@@ -77,6 +80,33 @@ TEST(Network, FailsPendingCallsWhenThePeerEndsAndReconnectsWhenItIsBack) {
   server = std::make_unique<TestPeer>();
   server->Serve(address);
   EXPECT_EQ(client.Outcome(address, "peer.echo"), "answered");
+}
+
+TEST(Network, CountsItsTrafficByMethod) {
+  TestPeer server;
+  TestPeer client;
+  const std::string address = server.Serve();
+  client.Call(address, "peer.echo", {"head", {Bytes("part")}}).get();
+  client.Call(address, "peer.unknown").get();
+  const std::string table = client.Call(address, kTrafficMethod.data()).get().value().head;
+  EXPECT_THAT(table, ::testing::ContainsRegex("^peer.echo +1 +8 +1 +8\nquery.traffic[ 01]*\n$"));
+}
+
+TEST(Network, NamesAnotherVersionOrProgram) {
+  namespace asio = boost::asio;
+  asio::io_context io;
+  asio::ip::tcp::acceptor other(io, {asio::ip::address_v4::loopback(), 0});
+  const std::string address = fmt::format("localhost:{}", other.local_endpoint().port());
+  for (const auto& [greeting, complaint] : std::map<std::string, std::string>{
+           {"stitch\n\2", "it speaks version 2"}, {"HTTP/1.1 400", "not answer as a stitcher"}}) {
+    TestPeer client;
+    auto reply = client.Call(address, "peer.echo");
+    auto socket = other.accept();
+    socket.send(asio::buffer(greeting));
+    EXPECT_FALSE(reply.get());
+    EXPECT_THAT(client.loop->Get([&] { return client.network->Trouble(address); }),
+                HasSubstr(complaint));
+  }
 }
 
 TEST(Network, DoesNotShareAPort) {

@@ -24,8 +24,7 @@ Link::Done Pipe::Step(Then then) {
 }
 
 void Pipe::Fail(ErrorCode error) {
-  const bool hung_up =
-      error == boost::asio::error::eof || error == boost::asio::ssl::error::stream_truncated;
+  const bool hung_up = error == boost::asio::error::eof;
   const std::string cause = hung_up ? "it closed the connection" : error.message();
   Close(reader_ ? cause : fmt::format("cannot connect: {} ({})", cause, kTlsHint));
 }
