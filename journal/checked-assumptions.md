@@ -17,7 +17,7 @@ were single stored versions of each file, some of them years old, and not those 
 | 4,096 spans make a small request | The same repository, `OTEL_BSP_MAX_EXPORT_BATCH_SIZE`: 512 | Up to 5.4 MB on recordings of locks. That is within the 64 MiB that OTLP suggests, but a proxy may allow less, and a 413 is final | 512 spans: at most 0.9 MB on the same recordings |
 | A refusal has an `ExportTraceServiceResponse` or nothing | open-telemetry/opentelemetry-proto `docs/specification.md`, Failures | It has a `Status`, so the receiver's reason was never logged; nor was a warning | Both are logged |
 | Any host may be a TLS server name | RFC 6066, section 3, from memory | An address was passed as one | Only names are |
-| A sync at start makes stored results durable | torvalds/linux `lib/errseq.c` | On the simulated disk, a block whose sync failed just before a crash was held by the next run, and gone after a power cut | A start drops each file from the page cache, and so reads what the disk has. Rewriting, as the raw log does, would copy every series' last file. That Linux drops such pages was not tried on a failing device |
+| A sync at start makes stored results durable | torvalds/linux `lib/errseq.c` | On the simulated disk, a block whose sync failed just before a crash was held by the next run, and gone after a power cut | A start drops each file from the page cache, and so reads what the disk has. Rewriting, as the raw log does, would copy every series' last file. It was tried on a failing device later: see below |
 | The cluster's counters in `/metrics` never fall | Our `Peers::Totals` | With three stitchers killed and one restarted, its `events_acknowledged_total` fell. `events_lost_total` was the same sum | Both come from the audit, which answers only when every owner has |
 
 The trial for musl was one C program, built against glibc and against musl 1.2.3: a dispatcher, a
@@ -65,5 +65,55 @@ the fix called every word on the stack no lock, which would have hidden a mutex 
 | Prometheus: the content type, one group to a family, and JSON's escapes suit printable names | prometheus/docs `content/docs/instrumenting/exposition_formats.md` |
 | Perfetto: `X` and `M` events, with tids that are unique across processes | google/perfetto `src/trace_processor/importers/json/json_trace_parser.cc`, a version without arrows. In 169 traces from 80 recordings of real servers no time was negative, all slices nested and every arrow ended in one. Perfetto itself was not run |
 
-Not read against their source: the scheduler's tracepoints, Unix sockets, pipes, io_uring, cgroups,
-the durability of `rename`, and etcd's changes of membership. Only the tests cover those.
+## The scheduler, Unix sockets, pipes, io_uring, cgroups, disks and etcd's members
+
+This second reading used Debian's sources of Linux 6.1.197 and 6.12.124, and etcd's repository at v3.4.23 and
+its head. No source of a later kernel was to be had, apart from patches on mailing lists, so 7.3 is covered
+by trials alone. Those that found a fault are now in `tests/collector/test_kernel_corners.py`,
+`tests/collector/test_waits.py`, `tests/test_etcd.py` and `src/cluster/control_test.cc`.
+
+### What was wrong
+
+| Assumption | Checked in | What happened | Now |
+|---|---|---|---|
+| A throttled thread shows it in a switch | `kernel/sched/fair.c`, `check_enqueue_throttle` | Before 6.18, not one that is woken into a throttled queue. On 6.1 under QEMU a napping thread beside a spinner had no throttled switch in 15 periods, so its waits were `runqueue` | On those kernels `sched_wakeup` gives it one. The test passes on 6.1 and 6.12 |
+| `/proc/PID` describes a live process | Tried | It describes the first thread. After that had called `pthread_exit`, no lock got a label | A live thread's folder is read |
+| A path names one cgroup | `include/linux/kernfs.h`, `kernfs_id_ino`; tried in v1 and v2 | A cgroup made anew, as for a service's restart, has another id. The collector traced nothing more, and said nothing | It looks at the path every 10 ms |
+| `/proc/PID/cgroup` holds a thread's cgroups | `kernel/cgroup/cgroup.c`, `proc_cgroup_show` | In v1 an ending task shows `/`. One zombie cost another process in its cgroup its tier | Cgroups are read in the kernel, at the event |
+| A read takes from a Unix socket what it returns | `net/unix/af_unix.c`, `__unix_dgram_recvmsg` | On `SOCK_SEQPACKET` it drops the rest of the packet. The next write was at 100 and its read at 10, both marked sure | Counts are repaired when such a socket runs empty |
+| A Unix socket that was seen born has exact counts | Tried | Not after io_uring has read from it unseen: 1,007 against 1,000, both sure | The same repair, and io_uring's own positions are unsure, as the manual said |
+| A thread outside any call that moves bytes is io_uring | `net/socket.c`, `sock_recvmsg_nosec` | A read that began before the collector was reported twice | Unknown threads count only in `io_uring_enter`, or as io_uring's own |
+| `vmsplice` writes | `fs/splice.c`, `vmsplice_type` | On a read end it reads, and was counted as a second write | It goes by the file's mode |
+| A new etcd member can name the members that its operator lists | `etcdserver/api/membership/cluster.go`, `ValidateClusterAndAssignIDs` | They must be exactly the cluster's. In place of a dead member, one at a new address was added as a fourth and then could not start: two of four were up, and etcd was down | See [etcd-members](etcd-members.md) |
+| etcd's reads are linearizable | Its changelog for 3.4.42, and `tests/robustness/README.md` | From 3.4.20, and so in Debian's, a pause can cause a stale read. We got none in 122,038 reads over 244 pauses of the leader. A faked one stopped the stitcher with "it has gone back" | A read that goes back is asked again as a refused write, through etcd's log |
+| A stitcher notices when etcd lacks a write that a peer saw | Our `Control::Exchange`; tried on the simulator | Not if its first call was a write. That took the lost one's revision, and the check passed | It reads first while a peer has seen more |
+
+### Wrong or doubtful, and left
+
+| Assumption | Checked in | Result |
+|---|---|---|
+| A traced thread's state can always be looked up | `kernel/bpf/bpf_task_storage.c`: 6.1 against 6.12 | On 6.1 the lookup fails in an interrupt that broke into another, so that wake is missed uncounted. The wait for a CPU then counts as sleep. Not tried |
+| `sched_switch`'s state says whether the thread sleeps | `kernel/sched/core.c`, `__schedule` | On 6.1 a thread with a signal pending stays runnable, and is reported with the state that it meant to sleep in. The slicer takes a switch in with no wake. Not tried |
+| A thread that waits in a throttled queue was stopped or woken there | `kernel/sched/fair.c` | Before 6.18 one that was queued already gets no event |
+| Tracepoint programs are not preempted | Tried | 4.4 M events with 19,522 preemptions lost none, but the machine ran with `preempt=none`. Other modes are still untested |
+| Every write to a Unix socket is counted | Tried | Not io_uring's first. That is not repaired: its later writes are counted after they can be read, so a reader that is ahead proves nothing |
+| What a failed sync lost reads as damage | Tried, below | On ext4 it gave `EIO`, and the same image read well when mounted elsewhere. By our code, results that give an error are retried, and a log that gives one stops the start. That is the safe side for a last copy |
+| Attaching a program is safe | Seen once | 6.12 under QEMU with two emulated CPUs panicked on an `int3` at `sched_wakeup`'s patch site, between two collectors' runs. That is the kernel's own rewriting of its code, and we take it for the emulator's fault, without proof |
+| A stale read that does not go back is harmless | Our `Control` | Writes are compare-and-swap, so they are safe. A stitcher can be late with the seal for one poll |
+
+### What held
+
+| Assumption | Checked in |
+|---|---|
+| A thread's last switch has `TASK_DEAD`, and a preemption is flagged whatever the state | `do_task_dead` and `__schedule` |
+| A soft interrupt that runs when a system call enables them has its own stack too | `kernel/softirq.c`, `do_softirq` |
+| A thread that calls `exec` takes the leader's tid and start time | `fs/exec.c`, `de_thread`. Tried: it stays in a `--pid` scope, with the new tid and process, and the old leader ends |
+| io_uring's threads are born with no fork event | `kernel/fork.c`, `create_io_thread`. Tried with workers and with `SQPOLL`: each is taken in at its first transfer, and 50 of 50 reads and writes were seen |
+| io_uring's sends and receives pass the sockets' tracepoints; its wait is marked as I/O | `io_uring/net.c`, `io_uring/io_uring.c` |
+| A Unix connection's server end shares its listener's name | `unix_stream_connect` |
+| A pipe's file points to the pipe; bytes from `tee` are repaired when it runs empty | `fs/pipe.c`; tried |
+| An eventfd's read does not pair with one write | `fs/eventfd.c`. The slicer ignores its positions |
+| A cgroup's id is its folder's inode number | `kernfs_id_ino` |
+| `fdatasync` of a folder makes creation, `rename` and `unlink` durable; of a file, its new size after an append or a truncation | `fs/ext4/fsync.c`. Tried on ext4 and XFS, by mounting a copy of a loop device's image. Without the sync, the rename, unlink and truncation were each missing |
+| After a failed sync the next one succeeds, also in a new run, and the lost bytes still read well until they are dropped from the cache | Tried on both, with the loop device's image on a full file system: 4 MiB read well, and none of it after `POSIX_FADV_DONTNEED` |
+| etcd's leases, watches and compaction cannot surprise us | We use no lease or watch, and read only the latest revision. The fall in revision after a crash in compaction, in its `tests/robustness/README.md`, was not tried |

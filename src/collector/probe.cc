@@ -99,6 +99,7 @@ void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
 
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
   bpf_program__set_autoload(programs_->progs.after_data_ready, features.data_ready);
+  bpf_program__set_autoload(programs_->progs.on_sched_wakeup, features.throttled_queues);
   bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
   for (bpf_program* program : {programs_->progs.on_send, programs_->progs.on_receive}) {
     bpf_program__set_autoload(program, features.transfers);
@@ -197,8 +198,9 @@ void Probe::DrainRings(Harvest& harvest) {
 uint64_t Probe::SkippedRuns() const {
   const auto& all = programs_->progs;
   uint64_t skipped = 0;
-  for (const bpf_program* program : {all.on_sys_enter, all.on_sys_exit, all.on_sched_switch,
-                                     all.on_sched_waking, all.on_fork, all.on_exec}) {
+  for (const bpf_program* program :
+       {all.on_sys_enter, all.on_sys_exit, all.on_sched_switch, all.on_sched_waking,
+        all.on_sched_wakeup, all.on_fork, all.on_exec}) {
     skipped += Describe(program).recursion_misses;
   }
   return skipped;

@@ -89,7 +89,8 @@ void RequireKernelAndRights() {
 KernelFeatures ReadKernelFeatures() {
   const KernelTypes kernel;
   return {kernel.HasFunction("bpf_rdonly_cast"), kernel.HasTracepoint("sock_send_length"),
-          kernel.HasTracepoint("sk_data_ready")};
+          kernel.HasTracepoint("sk_data_ready"),
+          kernel.HasFunction("unthrottle_cfs_rq") && !kernel.HasFunction("throttle_cfs_rq_work")};
 }
 
 }  // namespace stitch

@@ -21,9 +21,10 @@ void RequireKernelAndRights();
 
 // Where kernels differ in a way that chooses between programs.
 struct KernelFeatures {
-  bool casts = false;       // bpf_rdonly_cast
-  bool transfers = false;   // The tracepoints sock_send_length and sock_recv_length.
-  bool data_ready = false;  // The tracepoint sk_data_ready.
+  bool casts = false;             // bpf_rdonly_cast
+  bool transfers = false;         // The tracepoints sock_send_length and sock_recv_length.
+  bool data_ready = false;        // The tracepoint sk_data_ready.
+  bool throttled_queues = false;  // A cgroup's quota stops its queue, and not each task.
 };
 
 KernelFeatures ReadKernelFeatures();

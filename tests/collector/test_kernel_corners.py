@@ -130,7 +130,7 @@ def test_locks_get_labels_when_the_first_thread_has_ended(record, workload):
     try:
         wait_until(lambda: is_zombie(program.pid), "the first thread to end")
         with record("--pid", program.pid) as recorder:
-            recorder.await_text('label="ledger_mutex"')
+            recorder.await_text('label="ledger_mutex"', "--no-events")
     finally:
         program.kill()
         program.wait()

@@ -257,12 +257,37 @@ def test_a_brief_task_after_a_busy_neighbour_is_not_named(record):
     assert switches[0]["object"]["pid"] == busy
 
 
-def test_throttling(record, workload, cgroup):
+@pytest.fixture
+def limited(cgroup):
+    """A cgroup that may use a tenth of a CPU."""
     unified = os.path.exists("/sys/fs/cgroup/cgroup.controllers")
     group = cgroup("cgroup2" if unified else "cpu")
     (group / ("cpu.max" if unified else "cpu.cfs_quota_us")).write_text("10000")
-    script = f"echo $$ > {group}/cgroup.procs; exec {workload} spin 50"
+    return group
+
+
+def test_throttling(record, workload, limited):
+    script = f"echo $$ > {limited}/cgroup.procs; exec {workload} spin 50"
     assert record("--", "sh", "-c", script).finish().find(type="switch_out", off="throttled")
+
+
+def test_a_thread_that_wakes_in_a_throttled_cgroup_is_throttled(record, workload, limited):
+    def throttlings():
+        return int((limited / "cpu.stat").read_text().partition("nr_throttled")[2].split()[0])
+
+    modes = ["naps"], ["spin", "60000"]
+    programs = [subprocess.Popen(["taskset", "-c", CPU, workload, *mode]) for mode in modes]
+    try:
+        with record("--pid", programs[0].pid) as recorder:
+            recorder.await_text('traced=true name="workload"', "--no-events")
+            for program in programs:
+                (limited / "cgroup.procs").write_text(str(program.pid))
+            wait_until(lambda: throttlings() >= 15, "the quota to run out often")
+    finally:
+        for program in programs:
+            program.kill()
+            program.wait()
+    assert len(recorder.trace.find(type="switch_out", off="throttled")) >= 5
 
 
 def test_a_sync_waits_for_the_disk(record):

@@ -93,9 +93,9 @@ class Recorder:
         self.process.send_signal(signal.SIGSTOP)
         os.waitpid(self.process.pid, os.WUNTRACED)
 
-    def await_text(self, text):
+    def await_text(self, text, *flags):
         """Waits until the dump of what has been written so far holds this."""
-        dump = [STITCH, "dump", self.path]
+        dump = [STITCH, "dump", *flags, self.path]
         wait_until(lambda: text.encode() in subprocess.run(dump, capture_output=True).stdout, text)
 
     def finish(self, check=True):

@@ -1,5 +1,5 @@
-// usage: workload locks | leaderless | local | uring | unix | calls N | connections N | pingpong N
-// | blocked N | spin MILLISECONDS
+// usage: workload locks | leaderless | naps | local | uring | unix | calls N | connections N |
+// pingpong N | blocked N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -158,6 +158,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "unix") == 0) unix_writes();
   if (strcmp(argv[1], "connections") == 0) connections();
   if (strcmp(argv[1], "spin") == 0) spin();
+  while (strcmp(argv[1], "naps") == 0) usleep(20000);
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);
   if (strcmp(argv[1], "pingpong") == 0) {
     pthread_t other;

@@ -44,7 +44,7 @@ enum {
   S_IFIFO = 010000
 };
 enum { TASK_UNINTERRUPTIBLE = 2, TASK_DEAD = 0x80, PF_EXITING = 4, PF_KTHREAD = 0x200000 };
-enum { PF_IO_WORKER = 0x10, FMODE_WRITE = 2 };
+enum { PF_IO_WORKER = 0x10, FMODE_WRITE = 2, MAX_RT_PRIO = 100 };
 enum { TS_COMPAT = 2, VM_MAYSHARE = 0x80, PAGE_SHIFT = 12, ANON_INODE_FS_MAGIC = 0x09041934 };
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
@@ -161,7 +161,7 @@ struct task_struct {
   struct sched_entity se;
   bool throttled;
   unsigned in_iowait : 1;
-  int pid, tgid;
+  int pid, tgid, prio, on_cpu;
   u64 start_time, self_exec_id;
   char comm[16];
   struct task_struct *real_parent, *group_leader;

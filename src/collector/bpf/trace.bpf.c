@@ -88,6 +88,19 @@ int on_sched_waking(u64* arguments) {
   return 0;
 }
 
+// Before Linux 6.18 a quota stops a whole queue, and a thread that is woken into one does not run
+// and so has no switch to show it. This runs once it is queued.
+SEC("tp_btf/sched_wakeup")
+int on_sched_wakeup(u64* arguments) {
+  struct task_struct* task = (void*)arguments[0];
+  if (!is_throttled(task) || task->on_cpu || task->prio < MAX_RT_PRIO) return 0;
+  struct thread* thread = find_thread(task);
+  if (!thread) return 0;
+  struct event_record event = {.thread = thread->id, .type = EV_SWITCH_OUT, .flags = OFF_THROTTLED};
+  emit(&event, define_thread(task, thread));
+  return 0;
+}
+
 SEC("tp_btf/sched_process_fork")
 int on_fork(u64* arguments) {
   struct task_struct* parent_task = (void*)arguments[0];
