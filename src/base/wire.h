@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -18,6 +19,40 @@ constexpr int64_t Unzigzag(uint64_t value) {
   return static_cast<int64_t>((value >> 1) ^ (0 - (value & 1)));
 }
 
+// Writes into room that is known to be enough. As a local variable it stays in a register.
+class WireCursor {
+ public:
+  explicit WireCursor(char* at) : at_(at) {}
+
+  template <typename T>
+    requires std::has_unique_object_representations_v<T>
+  void Fixed(const T& value) {
+    std::memcpy(std::exchange(at_, at_ + sizeof value), &value, sizeof value);
+  }
+  void Varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *at_++ = static_cast<char>(value | 0x80);
+    *at_++ = static_cast<char>(value);
+  }
+  void Signed(int64_t value) { Varint(Zigzag(value)); }
+  void Raw(std::string_view bytes) { at_ = std::copy(bytes.begin(), bytes.end(), at_); }
+
+  // What is written between these two calls becomes a string.
+  char* BeginString() { return ++at_; }
+  void EndString(char* begin) {
+    const size_t size = at_ - begin;
+    if (const int more = (std::bit_width(size | 1) - 1) / 7; more > 0) [[unlikely]] {
+      std::memmove(begin + more, begin, size);
+      at_ += more;
+    }
+    WireCursor(begin - 1).Varint(size);
+  }
+
+  char* at() const { return at_; }
+
+ private:
+  char* at_;
+};
+
 class WireWriter {
  public:
   template <typename T>
@@ -32,11 +67,9 @@ class WireWriter {
     std::memcpy(buffer_.data() + offset, &value, sizeof value);
   }
   void Varint(uint64_t value) {
-    char* const begin = Room(10);
-    char* out = begin;
-    for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
-    *out++ = static_cast<char>(value);
-    size_ += out - begin;
+    WireCursor out = Open(10);
+    out.Varint(value);
+    Close(out);
   }
   void Signed(int64_t value) { Varint(Zigzag(value)); }
   void Raw(std::string_view bytes) {
@@ -48,6 +81,10 @@ class WireWriter {
     Varint(bytes.size());
     Raw(bytes);
   }
+
+  // For many small fields that together take at most `bytes`, with no other write until Close.
+  WireCursor Open(size_t bytes) { return WireCursor(Room(bytes)); }
+  void Close(WireCursor out) { size_ = out.at() - buffer_.data(); }
 
   size_t size() const { return size_; }
   std::string_view view() const { return {buffer_.data(), size_}; }

@@ -21,11 +21,15 @@ constexpr Nanos WrappingDifference(Nanos a, Nanos b) {
   return static_cast<Nanos>(static_cast<uint64_t>(a) - static_cast<uint64_t>(b));
 }
 
-inline void EncodeEndpoint(const Endpoint& endpoint, WireWriter& out) {
-  const bool ipv4 = IsIpv4(endpoint);
-  const std::string_view address(reinterpret_cast<const char*>(endpoint.address.data()), 16);
-  out.Fixed<uint8_t>(ipv4 ? 4 : 6);
-  out.Raw(ipv4 ? address.substr(12) : address);
+// `out` is a WireWriter or a WireCursor.
+[[gnu::always_inline]] inline void EncodeEndpoint(const Endpoint& endpoint, auto& out) {
+  if (IsIpv4(endpoint)) {
+    out.Fixed(uint8_t{4});
+    out.Fixed(std::bit_cast<std::array<uint32_t, 4>>(endpoint.address)[3]);
+  } else {
+    out.Fixed(uint8_t{6});
+    out.Fixed(endpoint.address);
+  }
   out.Fixed(endpoint.port);
 }
 

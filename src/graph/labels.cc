@@ -52,19 +52,31 @@ void Labels::Encode(std::string_view bitmap, WireWriter& out) const {
 void Labels::Absent() { throw Error("a hop refers to a label that is not there"); }
 
 uint32_t LabelWriter::IndexOf(uint64_t number, std::string_view text) {
-  const auto [at, added] = by_hash_.try_emplace(HashOf(number, text), by_hash_.size());
-  if (added) Put(number, text, labels_);
-  return at->second;
+  Recent& recent = recent_[Mix(number) % recent_.size()];
+  if (recent.text_end != 0 && recent.number == number &&
+      labels_.view().substr(recent.text_end - recent.text_size, recent.text_size) == text) {
+    return recent.index;
+  }
+  const auto [at, added] = by_hash_.try_emplace(HashOf(number, text));
+  if (added) {
+    Put(number, text, labels_);
+    at->second = {number, static_cast<uint32_t>(by_hash_.size() - 1),
+                  static_cast<uint32_t>(labels_.size()), static_cast<uint32_t>(text.size())};
+  }
+  recent = at->second;
+  return recent.index;
 }
 
 void LabelWriter::Encode(WireWriter& out) const {
   std::string bitmap(by_hash_.size() / 8, '\xff');
-  if (const size_t rest = by_hash_.size() % 8; rest != 0) bitmap += static_cast<char>((1 << rest) - 1);
+  if (const size_t rest = by_hash_.size() % 8; rest != 0)
+    bitmap += static_cast<char>((1 << rest) - 1);
   out.String(bitmap);
   out.Raw(labels_.view());
 }
 
 void LabelWriter::Clear() {
+  recent_ = {};
   by_hash_.clear();
   labels_.Clear();
 }

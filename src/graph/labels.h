@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -58,7 +59,16 @@ class LabelWriter {
   void Clear();
 
  private:
-  absl::flat_hash_map<uint64_t, uint32_t, std::identity> by_hash_;
+  // Comparing a text with the last of its number costs less than hashing it.
+  struct Recent {
+    uint64_t number = 0;
+    uint32_t index = 0;
+    uint32_t text_end = 0;  // In `labels_`. 0 for none.
+    uint32_t text_size = 0;
+  };
+
+  std::array<Recent, 128> recent_;
+  absl::flat_hash_map<uint64_t, Recent, std::identity> by_hash_;
   WireWriter labels_;
 };
 

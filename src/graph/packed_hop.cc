@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -25,6 +26,12 @@ constexpr uint8_t kHasSyscall = 8;
 constexpr int kDoingShift = 4;
 constexpr uint8_t kNoDetails = static_cast<uint8_t>(Kind::kUnknown) << kDoingShift;
 
+// The most that each part of a hop can take, with every varint at its longest.
+constexpr size_t kMostFixedBytes = 128;
+constexpr size_t kMostIndexBytes = 5;
+constexpr size_t kMostCallBytes = 64;
+constexpr size_t kMostSegmentBytes = 40;
+
 constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
 
 // How many low bits all of the hop's durations can do without.
@@ -35,7 +42,7 @@ int ShiftOf(const Hop& hop) {
   return (bits & (kTick - 1)) == 0 ? kTickBits : 0;
 }
 
-void PutDuration(Nanos duration, int shift, WireWriter& out) {
+[[gnu::always_inline]] void PutDuration(Nanos duration, int shift, WireCursor& out) {
   out.Varint(std::clamp<Nanos>(duration, 0, kLongest) >> shift);
 }
 [[gnu::always_inline]] Nanos GetDuration(WireReader& in, int shift) {
@@ -58,7 +65,8 @@ Kind ToKind(uint8_t value) {
   return static_cast<Kind>(value);
 }
 
-void PutSegment(const Segment& segment, const Hop& hop, int shift, WireWriter& out) {
+[[gnu::always_inline]] void PutSegment(const Segment& segment, const Hop& hop, int shift,
+                                       WireCursor& out) {
   const uint8_t details = (segment.call != kNone ? kHasCall : 0) |
                           (segment.lock != kNone ? kHasLock : 0) |
                           (segment.holder != kNone ? kHasHolder : 0) |
@@ -102,14 +110,35 @@ Actor ActorOf(const Label& label) {
   return {label.text, pid + static_cast<uint32_t>(label.number >> 32), pid};
 }
 
-void PutReferences(const Hop& hop, LabelWriter& labels, WireWriter& place, WireWriter& out) {
-  place.Fixed<uint32_t>(hop.start >> 32);
-  EncodeEndpoint(hop.server, place);
-  place.String(hop.host);
-  place.Raw(hop.tier);
-  out.Varint(labels.IndexOf(hop.clock_offset, place.view()));
+// The text of the hop's first label. Valid until the next call.
+std::string_view PlaceOf(const Hop& hop) {
+  // It is nearly always the last hop's.
+  thread_local struct {
+    uint32_t era = 0;
+    Endpoint server;
+    std::string host, tier;
+    WireWriter text;
+  } last;
+  const auto era = static_cast<uint32_t>(hop.start >> 32);
+  if (last.text.size() == 0 || std::tie(last.era, last.server, last.host, last.tier) !=
+                                   std::tie(era, hop.server, hop.host, hop.tier)) {
+    std::tie(last.era, last.server, last.host, last.tier) =
+        std::tie(era, hop.server, hop.host, hop.tier);
+    last.text.Clear();
+    last.text.Fixed(era);
+    EncodeEndpoint(hop.server, last.text);
+    last.text.String(hop.host);
+    last.text.Raw(hop.tier);
+  }
+  return last.text.view();
+}
+
+[[gnu::always_inline]] void PutReferences(const Hop& hop, LabelWriter& labels, WireCursor& out) {
+  char* const references = out.BeginString();
+  out.Varint(labels.IndexOf(hop.clock_offset, PlaceOf(hop)));
   for (const Actor& actor : hop.actors) out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
   for (const LockName& lock : hop.locks) out.Varint(labels.IndexOf(lock.address, lock.label));
+  out.EndString(references);
 }
 
 [[gnu::always_inline]] void GetSegments(WireReader& in, int shift, Nanos left, Hop& hop) {
@@ -123,14 +152,15 @@ void PutReferences(const Hop& hop, LabelWriter& labels, WireWriter& place, WireW
   if (left > 0 || hop.segments.empty()) hop.segments.push_back({.duration = left});
 }
 
-void PutBody(const Hop& hop, WireWriter& ranges, WireWriter& out) {
+[[gnu::always_inline]] void PutBody(const Hop& hop, WireCursor& out) {
   const int shift = ShiftOf(hop);
   STITCH_CHECK(hop.flags < kInferred);
   out.Fixed(hop.link.connection);
   out.Fixed(hop.link.position);
   out.Fixed(hop.events.checksum);
-  for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(ranges);
-  out.String(ranges.view());
+  char* const ranges = out.BeginString();
+  for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(out);
+  out.EndString(ranges);
   out.Fixed<uint8_t>(hop.flags | (hop.evidence == Evidence::kInferred ? kInferred : 0) |
                      (shift > 0 ? kInTicks : 0));
   out.Fixed<uint32_t>(hop.start);
@@ -200,15 +230,14 @@ struct Opening {
 }  // namespace
 
 void PackedHop::Encode(const Hop& hop, LabelWriter& labels, WireWriter& out) {
-  thread_local struct {
-    WireWriter place, references, ranges, whole;
-  } room;
-  auto& [place, references, ranges, whole] = room;
-  for (WireWriter* part : {&place, &references, &ranges, &whole}) part->Clear();
-  PutReferences(hop, labels, place, references);
-  whole.String(references.view());
-  PutBody(hop, ranges, whole);
-  out.String(whole.view());
+  WireCursor cursor =
+      out.Open(kMostFixedBytes + kMostIndexBytes * (hop.actors.size() + hop.locks.size()) +
+               kMostCallBytes * hop.calls.size() + kMostSegmentBytes * hop.segments.size());
+  char* const whole = cursor.BeginString();
+  PutReferences(hop, labels, cursor);
+  PutBody(hop, cursor);
+  cursor.EndString(whole);
+  out.Close(cursor);
 }
 
 uint64_t PackedHop::Fingerprint() const {

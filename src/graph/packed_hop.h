@@ -18,7 +18,7 @@ struct CallRange {
   uint32_t size = 0;
   bool answered = true;
 
-  void Encode(WireWriter& out) const {
+  void Encode(auto& out) const {
     out.Fixed(link.connection);
     out.Fixed(link.position);
     out.Varint(std::min<uint32_t>(size, INT32_MAX) << 1 | (answered ? 1 : 0));

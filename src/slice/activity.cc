@@ -14,7 +14,7 @@ constexpr Nanos kLongHold = 500 * kMicrosecond;
 constexpr size_t kMaxSpansPerRetry = 8;
 constexpr ptrdiff_t kMaxSpansPerHold = 4096;
 
-void Become(Thread& thread, Nanos time, const Activity& activity) {
+[[gnu::always_inline]] inline void Become(Thread& thread, Nanos time, Activity activity) {
   thread.state = activity.state;
   thread.timeline.Append(time, activity);
 }

@@ -1,6 +1,7 @@
 #include "slice/hop_builder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "slice/jobs.h"
 
@@ -37,6 +38,11 @@ bool TouchesGap(const Host& host, const Work& work) {
          });
 }
 
+template <typename T, typename Key>
+void SortMostlySorted(std::vector<T>& items, Key key) {
+  if (!std::ranges::is_sorted(items, {}, key)) std::ranges::sort(items, {}, key);
+}
+
 }  // namespace
 
 Hop* HopBuilder::Take(OpenHop& open) {
@@ -54,7 +60,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
-  Gather(open, root);
+  Gather(open);
 
   const bool unanswered = open.flags & kHopNoReply;
   const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
@@ -64,8 +70,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
     if (!(open.flags & kHopSetUp)) host_.processes[open.process].habits.calls.Add(calls_.size());
   }
   hop_.events = {};
-  for (auto job = tree_.rbegin(); job != tree_.rend(); ++job)
-    hop_.events += RemoveJob(host_, **job);
+  for (Job* job : std::views::reverse(tree_)) hop_.events += RemoveJob(host_, *job);
   if (hop == nullptr) {
     Unmatch(host_, open.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kNoReply, hop_.events);
   }
@@ -82,19 +87,22 @@ Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
   if (worker != nullptr && !queued) {
     Job* job = LiveJob(host_, worker->job);
     const bool same = job != nullptr || worker->resumed == 0;
-    work_.slices.push_back({same ? worker->marked : worker->resumed, host_.now, worker->id});
-    if (job != nullptr && HopOf(host_, *job) == nullptr) Gather(open, *job);
+    work_.slices.emplace_back() = {same ? worker->marked : worker->resumed, host_.now, worker->id};
+    if (job != nullptr && HopOf(host_, *job) == nullptr) {
+      CollectTree(host_, *job, tree_);
+      Gather(open);
+    }
   }
-  Gather(open, *host_.jobs.Find(open.job));
+  CollectTree(host_, *host_.jobs.Find(open.job), tree_);
+  Gather(open);
   Describe(open);
   hop_.events = {};
   return hop_;
 }
 
-// Adds the slices and calls under `root`. Work that a reply claimed may have begun before the
+// Adds the slices and calls of `tree_`. Work that a reply claimed may have begun before the
 // request was read, and that part was for something else.
-void HopBuilder::Gather(const OpenHop& open, Job& root) {
-  CollectTree(host_, root, tree_);
+void HopBuilder::Gather(const OpenHop& open) {
   const Process& process = host_.processes[open.process];
   if (process.uses_uring || Migrates(process)) hop_.flags |= kHopUnsplit;
   const Thread* reader = host_.threads.Find(open.reader);
@@ -103,21 +111,20 @@ void HopBuilder::Gather(const OpenHop& open, Job& root) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
       if (slice.end <= floor || slice.start >= work_.end) continue;
-      work_.slices.push_back(
-          {std::max(slice.start, floor), slice.end, slice.thread, job->prompted});
+      work_.slices.emplace_back() = {std::max(slice.start, floor), slice.end, slice.thread,
+                                     job->prompted};
     }
     for (const Ref<OpenCall> ref : job->calls) {
       const OpenCall& made = *host_.calls.Find(ref);
-      Call call = made.call;
+      const Call& call = made.call;
       // What a loop does after a reply is as likely to be its own business.
       if (call.start < open.read || (on_loop && call.start > work_.end)) continue;
-      if (call.end == 0) call.end = std::max(call.start, work_.end);
-      if (call.size == 0 && (call.end == call.start || call.answered)) continue;
+      const Nanos end = call.end != 0 ? call.end : std::max(call.start, work_.end);
+      if (call.size == 0 && (end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
       const bool forced = job->sure && MayProve(process, open) && job->confirmed && call.answered &&
-                          call.end <= work_.end;
-      if (!forced || made.shared) call.evidence = Evidence::kInferred;
-      calls_.emplace_back(call, made.thread);
+                          end <= work_.end;
+      calls_.emplace_back() = {&made, end, forced};
     }
   }
 }
@@ -127,20 +134,24 @@ void HopBuilder::Describe(const OpenHop& open) {
 
   work_.end = std::max(work_.end, work_.start);
   // Ties are broken in full, so that the order does not depend on the library's sort.
-  std::ranges::sort(work_.slices, {},
-                    [](const Slice& s) { return std::tie(s.start, s.end, s.thread, s.aside); });
-  std::ranges::sort(calls_, {}, [](const auto& made) {
-    const Call& call = made.first;
-    return std::tie(call.start, call.link.connection, call.link.position, call.end, made.second);
+  SortMostlySorted(work_.slices,
+                   [](const Slice& s) { return std::tie(s.start, s.end, s.thread, s.aside); });
+  SortMostlySorted(calls_, [](const Made& made) {
+    const Call& call = made.open->call;
+    return std::tie(call.start, call.link.connection, call.link.position, made.end,
+                    made.open->thread);
   });
   if (TouchesGap(host_, work_)) hop_.flags |= kHopTouchesGap;
-  work_.calls.clear();
+  hop_.calls.clear();
   work_.call_threads.clear();
-  for (auto& [call, thread] : calls_) {
-    if (hop_.flags & (kHopTouchesGap | kHopUnsplit)) call.evidence = Evidence::kInferred;
-    work_.calls.push_back(call);
-    work_.call_threads.push_back(thread);
+  for (const auto& [made, end, forced] : calls_) {
+    Call& call = hop_.calls.emplace_back(made->call);
+    call.end = end;
+    if (!forced || (hop_.flags & (kHopTouchesGap | kHopUnsplit)))
+      call.evidence = Evidence::kInferred;
+    work_.call_threads.push_back(made->thread);
   }
+  work_.calls = hop_.calls;
 
   hop_.link = open.link;
   hop_.request_size = open.request_size;
@@ -149,7 +160,6 @@ void HopBuilder::Describe(const OpenHop& open) {
   hop_.server = open.server;
   hop_.start = work_.start;
   hop_.end = work_.end;
-  hop_.calls = work_.calls;
   hop_.actors.clear();
   hop_.locks.clear();
   hop_.segments.clear();
@@ -166,10 +176,15 @@ void HopBuilder::Describe(const OpenHop& open) {
 
   std::vector<Share>& shares = finder_.Find(work_);
   if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
-  for (const auto& [duration, owner, call] : shares) {
-    hop_.segments.push_back({duration, owner.kind, ActorIndex(owner.actor), call,
-                             LockIndex(owner.lock), ActorIndex(owner.holder), owner.doing,
-                             owner.syscall});
+  for (const auto& [duration, owner, call] : std::views::reverse(shares)) {
+    hop_.segments.emplace_back() = {duration,
+                                    owner.kind,
+                                    ActorIndex(owner.actor),
+                                    call,
+                                    LockIndex(owner.lock),
+                                    ActorIndex(owner.holder),
+                                    owner.doing,
+                                    owner.syscall};
   }
 }
 
@@ -215,7 +230,7 @@ uint32_t HopBuilder::FindActor(Id thread) {
   if (known == nullptr) return kNone;
   actor_hints_[thread % actor_hints_.size()] = actors_.size();
   actors_.push_back(thread);
-  hop_.actors.push_back({known->info.name, known->info.tid, known->info.pid});
+  hop_.actors.emplace_back() = {known->info.name, known->info.tid, known->info.pid};
   return actors_.size() - 1;
 }
 

@@ -21,7 +21,13 @@ class HopBuilder {
   Hop& Peek(OpenHop& open, const Thread* worker, bool queued);
 
  private:
-  void Gather(const OpenHop& open, Job& root);
+  struct Made {
+    const OpenCall* open = nullptr;
+    Nanos end = 0;
+    bool forced = false;  // It can have been for no other request.
+  };
+
+  void Gather(const OpenHop& open);
   void Describe(const OpenHop& open);
 
   void KeepHeaviestHolders(std::vector<Share>& shares);
@@ -34,7 +40,7 @@ class HopBuilder {
   Hop hop_;
   Work work_;
   std::vector<Job*> tree_;
-  std::vector<std::pair<Call, Id>> calls_;
+  std::vector<Made> calls_;
   std::vector<Id> actors_;
   std::array<uint16_t, 256> actor_hints_{};  // Where in `actors_` an id may be.
   std::vector<Id> locks_;

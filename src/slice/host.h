@@ -106,6 +106,7 @@ struct Socket {
   bool listed = false;     // In Host::unread.
   Nanos overlapped = 0;    // When it was last seen to carry several exchanges at once.
   uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
+  bool turn_over = false;  // `calls` holds one plain call, which has had an answer.
   Tls tls = Tls::kNo;
   uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
   Ref<OpenCall> first_call;

@@ -31,7 +31,7 @@ void AddInput(Host& host, Thread& thread, Job& job) {
   DropVoidInputs(host, thread.inputs);
   job.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
   job.turn = thread.turn;
-  thread.inputs.push_back({job.self, job.ticket});
+  thread.inputs.emplace_back() = {job.self, job.ticket};
 }
 
 void AdoptErrand(Host& host, Thread& thread, Job& job) {

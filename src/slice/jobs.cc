@@ -28,7 +28,7 @@ void AddSlice(Host& host, Job& job, Id thread, Nanos start, Nanos end) {
   if (!job.slices.empty() && job.slices.back().thread == thread && job.slices.back().end >= start) {
     job.slices.back().end = std::max(job.slices.back().end, end);
   } else if (end > start) {
-    job.slices.push_back({start, end, thread});
+    job.slices.emplace_back() = {start, end, thread};
     ++host.slices;
   }
 }
@@ -108,7 +108,8 @@ Tally RemoveJob(Host& host, Job& job) {
 }
 
 void CollectTree(const Host& host, Job& root, std::vector<Job*>& tree) {
-  tree.assign(1, &root);
+  tree.clear();
+  tree.push_back(&root);
   for (size_t i = 0; i < tree.size(); ++i) {
     for (const Ref<Job> child : tree[i]->children) tree.push_back(host.jobs.Find(child));
   }

@@ -67,7 +67,7 @@ void CloseHop(Host& host, OpenHop& hop) {
     if (hop.end == 0) hop.end = hop.hung_up != 0 ? hop.hung_up : host.now;
     StopServing(host, hop);
   }
-  if (!std::exchange(hop.closed, true)) host.closed.push_back({host.now, hop.self});
+  if (!std::exchange(hop.closed, true)) host.closed.emplace_back() = {host.now, hop.self};
 }
 
 void CloseIfQuiet(Host& host, OpenHop& hop) {

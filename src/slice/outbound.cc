@@ -116,6 +116,8 @@ void Connect(Host& host, Thread& thread, Object& object) {
 void EnterCall(Host& host, Thread& thread, Object& object) {
   Socket& socket = object.socket;
   if (socket.unanswered >= kOneWayTurns) return;
+  // That call has long left the cache, and need not be looked at again.
+  if (std::exchange(socket.turn_over, false)) socket.calls.clear();
   OpenCall* last = LastCall(host, socket);
   if (last != nullptr && Continues(host, thread, socket, *last)) {
     Job& job = *host.jobs.Find(last->job);
@@ -181,6 +183,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
     Job& job = *host.jobs.Find(call->job);
     EndWait(host, *call, arrived.last);
     call->call.answered = true;
+    socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
     if (call->thread != thread.id) job.sure = false;
 
     if (oldest == nullptr) {

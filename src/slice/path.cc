@@ -47,7 +47,6 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
   }
   Add(work.start, cursor_, {});
   Flush();
-  std::ranges::reverse(shares_);
   return shares_;
 }
 
@@ -153,9 +152,8 @@ void PathFinder::AddCall(size_t index) {
   Flush();
   const Nanos start = std::max(work_->calls[index].start, work_->start);
   if (start < cursor_) {
-    shares_.push_back({cursor_ - start,
-                       {.actor = thread_, .kind = Kind::kNetwork},
-                       static_cast<uint32_t>(index)});
+    shares_.emplace_back() = {
+        cursor_ - start, {.actor = thread_, .kind = Kind::kNetwork}, static_cast<uint32_t>(index)};
   }
   cursor_ = std::min(cursor_, start);
   thread_ = work_->call_threads[index];
@@ -239,7 +237,7 @@ void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
   thread_ = child;
 }
 
-void PathFinder::Add(Nanos begin, Nanos end, const Owner& owner) {
+void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
   Nanos duration = end - begin;
   if (begin < host_.last_gap) [[unlikely]] {
     Nanos lost = 0;
@@ -253,7 +251,8 @@ void PathFinder::Add(Nanos begin, Nanos end, const Owner& owner) {
 }
 
 void PathFinder::Flush() {
-  sums_.Drain([&](const Owner& owner, Nanos duration) { shares_.push_back({duration, owner}); });
+  sums_.Drain(
+      [&](const Owner& owner, Nanos duration) { shares_.emplace_back() = {duration, owner}; });
 }
 
 }  // namespace stitch::slice

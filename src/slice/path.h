@@ -1,6 +1,8 @@
 // Walks back from a hop's reply and gives each instant one owner.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -18,10 +20,16 @@ struct Owner {
   Kind kind = Kind::kUnknown;
   Kind doing = Kind::kUnknown;
 
-  bool operator==(const Owner&) const = default;
+  // It is passed by value, in two registers, and compared as those.
+  using Words = std::array<uint64_t, 2>;
+  bool operator==(const Owner& other) const {
+    const auto [a, b] = std::bit_cast<Words>(*this);
+    const auto [c, d] = std::bit_cast<Words>(other);
+    return ((a ^ c) | (b ^ d)) == 0;
+  }
   uint64_t Hash() const {
-    return (uint64_t{holder} << 36) + (uint64_t{actor} << 20) + lock * 977 + (syscall << 8) +
-           (static_cast<uint8_t>(kind) << 4) + static_cast<uint8_t>(doing);
+    const auto [a, b] = std::bit_cast<Words>(*this);
+    return a * 977 + std::rotl(b, 24);
   }
 };
 
@@ -38,7 +46,7 @@ struct Work {
   Nanos end = 0;
   Id last_thread = 0;
   std::vector<Slice> slices;     // By start.
-  std::vector<Call> calls;       // By start.
+  std::span<const Call> calls;   // By start.
   std::vector<Id> call_threads;  // Who began each.
 };
 
@@ -49,7 +57,8 @@ class PathFinder {
  public:
   explicit PathFinder(Host& host) : host_(host) {}
 
-  // The shares in time order, summed by owner between waits for calls. Valid until the next call.
+  // The shares, the latest first, summed by owner between waits for calls. Valid until the next
+  // call.
   std::vector<Share>& Find(const Work& work);
 
  private:
@@ -68,7 +77,7 @@ class PathFinder {
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
-  void Add(Nanos begin, Nanos end, const Owner& owner);
+  void Add(Nanos begin, Nanos end, Owner owner);
   void Flush();
 
   std::span<const Slice> RecentSlices();

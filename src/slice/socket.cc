@@ -20,7 +20,7 @@ void Arrive(Host& host, Object& object, uint32_t end, const Tally& event) {
     return;
   }
   if (socket.arrivals.size() == kMaxArrivals) socket.arrivals.pop_back();
-  socket.arrivals.push_back({host.now, end});
+  socket.arrivals.emplace_back() = {host.now, end};
 }
 
 Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {

@@ -19,7 +19,7 @@ class Sums {
     uint16_t slot = 0;
   };
 
-  void Add(const Owner& owner, Nanos duration) {
+  void Add(Owner owner, Nanos duration) {
     uint16_t slot = (owner.Hash() * 0x9e3779b97f4a7c15) >> (64 - kSlotBits);
     for (; slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
       Entry& entry = entries_[slots_[slot] - 1];
@@ -29,7 +29,7 @@ class Sums {
       }
     }
     if (entries_.size() >= slots_.size() / 2 && owner != Owner{}) return Add({}, duration);
-    entries_.push_back({owner, duration, slot});
+    entries_.emplace_back() = {owner, duration, slot};
     slots_[slot] = entries_.size();
   }
 

@@ -63,9 +63,9 @@ class Timeline {
   static constexpr size_t kFewestSpans = 64;  // Coarsen needs more than this.
 
   // `start` is no earlier than the last span's.
-  void Append(Nanos start, const Activity& activity) {
+  [[gnu::always_inline]] void Append(Nanos start, Activity activity) {
     if (!spans_.empty() && spans_.back().start == start) spans_.pop_back();
-    spans_.push_back({start, activity});
+    spans_.emplace_back() = {start, activity};
     __builtin_prefetch(&spans_.back() + 4, 1);
   }
 
