@@ -52,6 +52,7 @@ interface Side extends Period {
 }
 
 interface Why {
+  entry: string|null;
   verdict: string;
   percentile: number;
   entries: string[];

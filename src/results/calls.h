@@ -33,7 +33,8 @@ inline constexpr Method<wire::ReadRequest, wire::ReadReply> kRead{"peer.results.
 // The same call, for replies that are small and that a user waits for.
 inline constexpr Method<wire::ReadRequest, wire::ReadReply> kReadReduced{kRead.name};
 inline constexpr Method<wire::FindRequest, wire::Status> kFind{"peer.results.find"};
-inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put", Network::Lane::kCopies};
+inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put",
+                                                               Network::Lane::kCopies};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};
 inline constexpr Method<wire::OpenRequest, wire::Status> kOpen{"peer.results.open"};
