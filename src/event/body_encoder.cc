@@ -16,12 +16,13 @@ constexpr Nanos TickOf(const Event& event) {
   return event.time >> std::countr_zero<uint64_t>(kTick);
 }
 
-// What an entry and its exit have in common.
-uint64_t CallOf(const Event& event) {
-  return uint64_t{event.object} << 32 | uint64_t{event.syscall} << 16 | event.flags << 8 |
-         static_cast<int>(event.op);
+// Whether the event is an exit that may be quiet.
+bool IsInertExit(const Event& event, const KnownFiles& files) {
+  const auto bit = [](Op op) { return uint32_t{1} << static_cast<int>(op) % 32; };
+  const uint32_t ops = bit(Op::kOther) | bit(Op::kFutexWake) |
+                       ((bit(Op::kRead) | bit(Op::kWrite)) & Mask(files.Has(event.object)));
+  return (ops & bit(event.op) & Mask(event.type == Type::kExit)) != 0;
 }
-constexpr uint64_t kNoCall = UINT64_MAX;
 
 // In place of the run before an event, these say that the event is quiet itself.
 constexpr uint32_t kQuietEntry = UINT32_MAX - 2;
@@ -29,28 +30,31 @@ constexpr uint32_t kLoneExit = UINT32_MAX - 1;
 constexpr uint32_t kPairedExit = UINT32_MAX;
 
 struct Note {
-  uint32_t thread;
-  uint32_t previous;  // That thread's event before this one.
+  uint32_t previous;  // Its thread's event before this one.
   uint32_t run;
 };
 
+constexpr uint32_t kNoEvent = UINT32_MAX;
+
 struct Thread {
-  uint64_t call = kNoCall;  // Its last event entered this, and is quiet if the exit comes next.
-  uint32_t last = 0;
-  uint32_t run = 0;          // Since its last marker.
-  uint32_t earlier_run = 0;  // Before its last event.
-  uint32_t events = 0;
+  uint32_t last = kNoEvent;
   uint32_t quiet_events = 0;
   uint32_t quiet_exits = 0;
-  bool on_cpu = false;  // If not, its next event is news of when it came back.
+  uint32_t events = 0;
+  uint32_t run = 0;  // Since its last marker.
 };
 
 class Encoder {
  public:
   std::string Encode(const Batch& batch, const KnownFiles& files) {
     events_ = batch.events;
-    Numbering ids;
-    Classify(batch.header, files, ids);
+    Numbering<Id> ids;
+    ids.Number(
+        events_.size(), [events = events_](size_t i) { return events[i].thread; },
+        Room(thread_of_, events_.size()));
+    threads_.assign(ids.keys().size(), {});
+    FindTies(batch.header);
+    Classify(files);
     Separate();
     WireWriter out;
     WriteThreads(batch, ids, out);
@@ -61,57 +65,66 @@ class Encoder {
   }
 
  private:
-  [[gnu::noinline]] void Classify(const BatchHeader& header, const KnownFiles& files,
-                                  Numbering& ids) {
+  [[gnu::noinline]] void FindTies(const BatchHeader& header) {
     const std::span events = events_;
-    Note* const notes = Room(notes_, events.size());
     uint32_t* tie = Room(tie_room_, events.size());
-    threads_.clear();
     Nanos previous = header.begin / kTick;
     Nanos disorder = 0;
     for (uint32_t i = 0; i < events.size(); ++i) {
-      const Event& event = events[i];
-      const Nanos step = TickOf(event) - std::exchange(previous, TickOf(event));
+      const Nanos step = TickOf(events[i]) - std::exchange(previous, TickOf(events[i]));
       disorder |= step;
       *tie = i;
       tie += step == 0;
-      const uint32_t number = ids.Of(event.thread);
-      if (number == threads_.size()) [[unlikely]] {
-        threads_.push_back({.last = i, .events = 1, .on_cpu = event.type != Type::kSwitchOut});
-        notes[i] = {number, i, 0};
-        continue;
-      }
-      Thread& thread = threads_[number];
-      const bool on_file =
-          files.Has(event.object) & (event.op == Op::kRead | event.op == Op::kWrite);
-      const bool on_cpu = std::exchange(thread.on_cpu, event.type != Type::kSwitchOut);
-      const bool inert = (event.op == Op::kOther) | on_file;
-      const bool exit = event.type == Type::kExit;
-      const uint64_t call = CallOf(event);
-      const uint32_t paired = Mask(exit & (call == thread.call));
-      const uint32_t lone =
-          Mask(exit & (inert | (event.op == Op::kFutexWake)) & (thread.run == 0) & on_cpu);
-      const uint32_t quiet = paired | lone;
-      const bool opens =
-          (event.type == Type::kEnter) & inert & on_cpu & ((event.value | event.position) == 0);
-      const uint32_t run = thread.run;
-      const uint32_t last = thread.last;
-      notes[Select(paired, last, i)].run = kQuietEntry;
-      notes[i] = {number, last, Select(quiet, kLoneExit - paired, run)};
-      const uint32_t grown =
-          Select(paired, thread.earlier_run + QuietRun::Of(2).bits, QuietRun::Of(1).bits);
-      thread.call = call | (uint64_t{opens} - 1);
-      thread.last = i;
-      thread.run = (grown | (event.op == Op::kWrite ? QuietRun::kWrote : 0)) & quiet;
-      thread.earlier_run = run;
-      thread.events += 1;
-      thread.quiet_events -= quiet + paired;
-      thread.quiet_exits -= quiet;
     }
     if (disorder < 0 || previous > header.progress / kTick) {
       throw Error("an event's time is out of order");
     }
     ties_ = {tie_room_.data(), tie};
+  }
+
+  // Takes every event for a marker, and lists those that may be quiet exits. Then looks at those.
+  [[gnu::noinline]] void Classify(const KnownFiles& files) {
+    const std::span events = events_;
+    Note* const notes = Room(notes_, events.size());
+    Thread* const threads = threads_.data();
+    const uint32_t* const thread_of = thread_of_.data();
+    uint32_t* const exits = Room(index_room_, events.size());
+    uint32_t* exit = exits;
+    for (uint32_t i = 0; i < events.size(); ++i) {
+      Thread& thread = threads[thread_of[i]];
+      notes[i] = {std::exchange(thread.last, i), 0};
+      ++thread.events;
+      *exit = i;
+      exit += IsInertExit(events[i], files);
+    }
+    uint32_t* kept = exits;
+    for (const uint32_t i : std::span(exits, exit)) {
+      if (Quieten(i)) *kept++ = i;
+    }
+  }
+
+  // Makes this exit quiet if it can be, with its entry if that can be. A thread's first event stays
+  // a marker, and so does one after a switch-out, which tells when the thread came back.
+  bool Quieten(uint32_t i) {
+    const auto on_cpu = [&](uint32_t event) {
+      return event != kNoEvent && events_[event].type != Type::kSwitchOut;
+    };
+    Note* const notes = notes_.data();
+    const uint32_t previous = notes[i].previous;
+    if (!on_cpu(previous) || notes[previous].run >= kQuietEntry) return false;
+    const Event& exit = events_[i];
+    const Event& entry = events_[previous];
+    const uint64_t differences =
+        (KindOf(exit) ^ KindOf(entry) ^ static_cast<uint64_t>(Type::kExit)) |
+        (exit.object ^ entry.object) | static_cast<uint32_t>(entry.value) | entry.position |
+        (exit.op == Op::kFutexWake);
+    const bool paired = on_cpu(notes[previous].previous) && differences == 0;
+    notes[previous].run = kQuietEntry & Mask(paired);
+    notes[i].run = kLoneExit + paired;
+    Thread& thread = threads_[thread_of_[i]];
+    thread.quiet_events += 1 + paired;
+    ++thread.quiet_exits;
+    return true;
   }
 
   // Lists the markers in the order of time, and the quiet exits thread by thread.
@@ -125,25 +138,27 @@ class Encoder {
           std::exchange(markers, markers + thread.events - thread.quiet_events));
       exit_starts_.push_back(std::exchange(exits, exits + thread.quiet_exits));
     }
-    // Each event is written to both lists, and to the spare row unless it is a quiet exit.
-    Row* const exit_rows = Room(exit_room_, exits + 1);
-    Row* marker = Room(marker_room_, markers + 1);
+    markers_ = {Room(marker_room_, markers + 1), markers};
+    exits_ = {Room(exit_room_, exits), exits};
     std::vector<uint32_t> places = exit_starts_;
-    const std::span notes(notes_.data(), events_.size());
-    for (uint32_t i = 0; i < notes.size(); ++i) {
-      const Note note = notes[i];
-      *marker = {i, note.thread, {note.run}};
-      marker += note.run < kQuietEntry;
-      const uint32_t exit = Mask(note.run > kQuietEntry);
-      const uint32_t place = places[note.thread];
-      places[note.thread] = place - exit;
-      exit_rows[Select(exit, place, exits)] = {i, note.thread, {}};
+    for (const uint32_t i : std::span(index_room_.data(), exits)) {
+      exit_room_[places[thread_of_[i]]++] = {i, thread_of_[i], {}};
     }
-    markers_ = {marker_room_.data(), markers};
-    exits_ = {exit_rows, exits};
+    Row* marker = marker_room_.data();
+    const std::span events = events_;
+    Thread* const threads = threads_.data();
+    for (uint32_t i = 0; i < events.size(); ++i) {
+      const uint32_t quiet = Mask(notes_[i].run >= kQuietEntry);
+      const uint32_t thread = thread_of_[i];
+      const uint32_t run = threads[thread].run;
+      threads[thread].run =
+          ((run + QuietRun::Of(1).bits) | (events[i].op == Op::kWrite) * QuietRun::kWrote) & quiet;
+      *marker = {i, thread, {run}};
+      marker += quiet + 1;
+    }
   }
 
-  void WriteThreads(const Batch& batch, const Numbering& ids, WireWriter& out) const {
+  void WriteThreads(const Batch& batch, const Numbering<Id>& ids, WireWriter& out) const {
     WireWriter table;
     WriteDefinitions(batch, table);
     table.Varint(threads_.size());
@@ -174,7 +189,7 @@ class Encoder {
     const auto since_previous = [events = events_.data(), notes = notes_.data()](uint32_t i) {
       return TickOf(events[i]) - TickOf(events[notes[i].previous]);
     };
-    uint32_t* const entries = Room(entry_room_, exits_.size());
+    uint32_t* const entries = Room(index_room_, exits_.size());
     size_t count = 0;
     for (const Row& row : exits_) {
       entries[count] = notes_[row.event].previous;
@@ -201,9 +216,9 @@ class Encoder {
         continue;
       }
       if (tick.size() == 2) {
-        order.push_back(tick[0].thread > tick[1].thread);
+        order.push_back(thread_of_[begin] > thread_of_[begin + 1]);
       } else {
-        for (const Note& note : tick) order.push_back(note.thread);
+        order.insert(order.end(), thread_of_.begin() + begin, thread_of_.begin() + end);
       }
     }
     WriteVarints(order, Texture::kNoisy, out);
@@ -218,7 +233,8 @@ class Encoder {
   std::vector<uint32_t> exit_starts_;
   std::vector<Note> notes_;  // By event.
   std::vector<uint32_t> tie_room_;
-  std::vector<uint32_t> entry_room_;
+  std::vector<uint32_t> index_room_;
+  std::vector<uint32_t> thread_of_;
   std::vector<Row> marker_room_;
   std::vector<Row> exit_room_;
 };

@@ -36,9 +36,9 @@ struct Form {
 inline constexpr uint32_t kTracks = 4;
 
 constexpr uint32_t TrackOf(Type type, Op op) {
-  if (type == Type::kArrive) return 2;
-  if (type != Type::kExit) return 3;
-  return op == Op::kRead ? 0 : op == Op::kWrite ? 1 : 3;
+  const uint32_t exit = type == Type::kExit;
+  return 3 - (type == Type::kArrive) - 3 * (exit & (op == Op::kRead)) -
+         2 * (exit & (op == Op::kWrite));
 }
 
 // Events of different threads and types alternate at random, so a branch on either would often be

@@ -1,7 +1,5 @@
 #include "event/lane_encoder.h"
 
-#include <array>
-
 #include "event/columns.h"
 #include "event/numbering.h"
 
@@ -26,121 +24,159 @@ struct Majority {
 struct Family {
   Majority object;
   Majority value;
-  uint32_t track = 0;
-  std::array<uint32_t, kVariations> forms{};  // By Form::varies: the form's number, plus 1.
 };
 
 uint64_t FamilyKey(const Event& event) {
   const uint32_t shifted = static_cast<uint32_t>(event.value) + 4096;
-  const uint64_t small = shifted & Mask(shifted <= 4096 + 2);
-  return small << 40 | uint64_t{event.syscall} << 24 | event.flags << 16 |
-         static_cast<int>(event.op) << 8 | static_cast<int>(event.type);
+  return KindOf(event) | uint64_t{shifted & Mask(shifted <= 4096 + 2)} << 48;
 }
 
-struct Thread {
-  uint32_t next;  // In the column of forms.
-  Id last_listed;
-};
-
-// A column of numbers in the making. There is always room for one more.
-struct List {
-  void AddIf(bool wanted, uint32_t number) {
-    *next = number;
-    next += wanted;
-  }
-
-  uint32_t* next;
-};
-
+// Each loop here does one thing. A loop that looks a key up and then stores by the result would
+// make the next row's loads wait for that address.
 class LaneEncoder {
  public:
   LaneEncoder(const Event* events, std::span<const Row> rows) : events_(events), rows_(rows) {
-    objects_.Of(0);
-    for (size_t i = 0; i < rows.size(); i += kRowsPerVote) {
-      const Event& event = events[rows[i].event];
-      Family& family = FamilyOf(event);
+    thread_local std::vector<uint32_t> scratch;
+    uint32_t* next = Room(scratch, 6 * rows.size());
+    for (uint32_t** column : {&family_of_, &object_of_, &varies_, &list_, &chosen_, &forms_of_}) {
+      *column = std::exchange(next, next + rows.size());
+    }
+  }
+
+  void Encode(std::span<const uint32_t> starts, WireWriter& out) {
+    FindFamilies();
+    WireWriter values;
+    WriteVarints(ListValuesAndChoose(), Texture::kRepetitive, values);
+    WireWriter lists;
+    NumberObjects();
+    WriteVarints(ListObjects(starts.size()), Texture::kRepetitive, lists);
+    lists.Raw(values.view());
+    WriteVarints(ListPositions(), Texture::kRepetitive, lists);
+    WriteVarints(ListRuns(), Texture::kNoisy, lists);
+    FindForms({starts.begin(), starts.end()});
+    WriteTables(out);
+    WriteSmallNumbers(
+        rows_.size(), [forms = forms_of_](size_t i) { return forms[i]; }, Texture::kRepetitive,
+        out);
+    out.Raw(lists.view());
+  }
+
+ private:
+  void FindFamilies() {
+    Numbering<uint64_t> numbering;
+    numbering.Number(
+        rows_.size(),
+        [events = events_, rows = rows_](size_t i) { return FamilyKey(events[rows[i].event]); },
+        family_of_);
+    families_.resize(numbering.keys().size());
+    for (size_t i = 0; i < families_.size(); ++i) {
+      families_[i].value.value = static_cast<uint32_t>(numbering.keys()[i] >> 48) - 4096;
+    }
+    for (size_t i = 0; i < rows_.size(); i += kRowsPerVote) {
+      const Event& event = events_[rows_[i].event];
+      Family& family = families_[family_of_[i]];
       family.object.Vote(event.object);
       family.value.Vote(event.value);
     }
   }
 
-  void Encode(std::span<const uint32_t> starts, WireWriter& out) {
-    thread_local std::vector<uint32_t> scratch;
-    const size_t count = rows_.size();
-    uint32_t* const forms = Room(scratch, 5 * count);
-    std::vector<Thread> threads;
-    for (const uint32_t start : starts) threads.push_back({start, 0});
-    const Lists first = {
-        {forms + count}, {forms + 2 * count}, {forms + 3 * count}, {forms + 4 * count}};
-    const Lists last = Describe(threads.data(), forms, first);
-
-    WriteTables(out);
-    WriteSmallNumbers(count, [forms](size_t i) { return forms[i]; }, Texture::kRepetitive, out);
-    WriteVarints({first.objects.next, last.objects.next}, Texture::kRepetitive, out);
-    WriteVarints({first.values.next, last.values.next}, Texture::kRepetitive, out);
-    WriteVarints({first.positions.next, last.positions.next}, Texture::kRepetitive, out);
-    WriteVarints({first.runs.next, last.runs.next}, Texture::kNoisy, out);
+  // Also chooses the rows that have a position, or an object other than their family's.
+  std::span<const uint32_t> ListValuesAndChoose() {
+    const std::span rows = rows_;
+    const Family* const families = families_.data();
+    uint32_t* listed = list_;
+    uint32_t* chosen = chosen_;
+    for (uint32_t i = 0; i < rows.size(); ++i) {
+      const Event& event = events_[rows[i].event];
+      const Family& family = families[family_of_[i]];
+      const uint32_t value = event.value;
+      const uint32_t other_value = value != family.value.value;
+      const uint32_t other_object = event.object != family.object.value;
+      const uint32_t wanted = (other_object | event.position) != 0;
+      varies_[i] = other_value * kValueListed | other_object * kObjectListed;
+      *listed = value;
+      listed += other_value;
+      *chosen = i;
+      chosen += wanted;
+    }
+    chosen_count_ = chosen - chosen_;
+    return {list_, listed};
   }
 
- private:
-  struct Lists {
-    List objects;
-    List values;
-    List positions;
-    List runs;
-  };
-
-  Family& FamilyOf(const Event& event) {
-    const uint32_t number = numbering_.Of(FamilyKey(event));
-    if (number == families_.size()) [[unlikely]]
-      AddFamily(event);
-    return families_[number];
+  void NumberObjects() {
+    objects_.Of(0);
+    objects_.Number(
+        chosen_count_,
+        [events = events_, rows = rows_, chosen = chosen_](size_t i) {
+          return events[rows[chosen[i]].event].object;
+        },
+        object_of_);
   }
 
-  [[gnu::noinline]] void AddFamily(const Event& event) {
-    families_.push_back({.object = {event.object},
-                         .value = {static_cast<uint32_t>(event.value)},
-                         .track = TrackOf(event.type, event.op)});
+  std::span<const uint32_t> ListObjects(size_t threads) {
+    std::vector<uint32_t> last_listed(threads);
+    uint32_t* listed = list_;
+    for (size_t i = 0; i < chosen_count_; ++i) {
+      const uint32_t row = chosen_[i];
+      const uint32_t object = object_of_[i];
+      const uint32_t other = varies_[row] & kObjectListed;
+      uint32_t& last = last_listed[rows_[row].thread];
+      const uint32_t repeated = other & (object == last);
+      last = Select(-other, object, last);
+      varies_[row] += repeated * (kObjectRepeated - kObjectListed);
+      *listed = object;
+      listed += other - repeated;
+    }
+    return {list_, listed};
   }
 
-  [[gnu::noinline]] void AddForm(const Event& event, Family& family, uint8_t varies) {
+  std::span<const uint32_t> ListPositions() {
+    std::vector<uint32_t> predictions(objects_.keys().size() * kTracks);
+    uint32_t* listed = list_;
+    for (size_t i = 0; i < chosen_count_; ++i) {
+      const uint32_t row = chosen_[i];
+      const Event& event = events_[rows_[row].event];
+      uint32_t& prediction = predictions[object_of_[i] * kTracks + TrackOf(event.type, event.op)];
+      const uint32_t placed = Mask(event.position != 0);
+      const uint32_t surprise = (event.position - prediction) & placed;
+      const uint32_t surprised = surprise != 0;
+      prediction = Select(placed, Predict(event.position, event.value), prediction);
+      varies_[row] |=
+          (kPositionPredicted & placed) - surprised * (kPositionPredicted - kPositionListed);
+      *listed = surprise;
+      listed += surprised;
+    }
+    return {list_, listed};
+  }
+
+  std::span<const uint32_t> ListRuns() {
+    uint32_t* listed = list_;
+    for (const Row& row : rows_) {
+      *listed = row.run.bits;
+      listed += !row.run.empty();
+    }
+    return {list_, listed};
+  }
+
+  // `places` has where each thread's forms begin.
+  void FindForms(std::vector<uint32_t> places) {
+    std::vector<uint32_t> known(families_.size() * kVariations);  // Numbers of forms, plus 1.
+    const std::span rows = rows_;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const uint32_t varies = varies_[i] | uint32_t{!rows[i].run.empty()} * kRunListed;
+      uint32_t& form = known[family_of_[i] * kVariations + varies];
+      if (form == 0) [[unlikely]]
+        form = AddForm(i, varies);
+      forms_of_[places[rows[i].thread]++] = form - 1;
+    }
+  }
+
+  [[gnu::noinline]] uint32_t AddForm(size_t row, uint8_t varies) {
+    const Event& event = events_[rows_[row].event];
+    const Family& family = families_[family_of_[row]];
     forms_.push_back({event.type, event.op, event.flags, varies, event.syscall,
                       objects_.Of(family.object.value), static_cast<int32_t>(family.value.value)});
-    family.forms[varies] = forms_.size();
-  }
-
-  // Gives each row a form, and lists the fields that the form does not give.
-  [[gnu::noinline]] Lists Describe(Thread* threads, uint32_t* forms, Lists lists) {
-    for (const Row row : rows_) {
-      const Event& event = events_[row.event];
-      Family& family = FamilyOf(event);
-      Thread& thread = threads[row.thread];
-      const Id id = event.object;
-      const uint32_t value = event.value;
-      const uint32_t position = event.position;
-      const uint32_t object = objects_.Of(id);
-      if (predictions_.size() <= object * kTracks) [[unlikely]]
-        predictions_.resize(2 * (object + 1) * kTracks);
-      uint32_t& prediction = predictions_[object * kTracks + family.track];
-      const uint32_t surprise = position - prediction;
-      const uint32_t other_object = Mask(id != family.object.value);
-      const uint32_t placed = Mask(position != 0);
-      const uint32_t varies =
-          ((id == thread.last_listed ? kObjectRepeated : kObjectListed) & other_object) |
-          (value != family.value.value ? kValueListed : 0) |
-          ((surprise == 0 ? kPositionPredicted : kPositionListed) & placed) |
-          (row.run.empty() ? 0 : kRunListed);
-      thread.last_listed = Select(other_object, id, thread.last_listed);
-      prediction = Select(placed, Predict(position, static_cast<int32_t>(value)), prediction);
-      lists.objects.AddIf(varies & kObjectListed, object);
-      lists.values.AddIf(varies & kValueListed, value);
-      lists.positions.AddIf(varies & kPositionListed, surprise);
-      lists.runs.AddIf(varies & kRunListed, row.run.bits);
-      if (family.forms[varies] == 0) [[unlikely]]
-        AddForm(event, family, varies);
-      forms[thread.next++] = family.forms[varies] - 1;
-    }
-    return lists;
+    return forms_.size();
   }
 
   void WriteTables(WireWriter& out) const {
@@ -154,11 +190,17 @@ class LaneEncoder {
 
   const Event* events_;
   std::span<const Row> rows_;
-  Numbering numbering_;  // Of families.
-  Numbering objects_;
+  Numbering<Id> objects_;
   std::vector<Family> families_;
   std::vector<Form> forms_;
-  std::vector<uint32_t> predictions_;  // By object and track.
+  // Each of these has room for a number for each row.
+  uint32_t* family_of_ = nullptr;
+  uint32_t* varies_ = nullptr;
+  uint32_t* forms_of_ = nullptr;  // Grouped by thread.
+  uint32_t* chosen_ = nullptr;
+  uint32_t* object_of_ = nullptr;  // For each chosen row.
+  uint32_t* list_ = nullptr;       // The column in the making.
+  size_t chosen_count_ = 0;
 };
 
 }  // namespace
