@@ -363,7 +363,7 @@ def haproxy_upstreams_full(run: Run) -> None:
 @proxied
 def haproxy_splice(run: Run) -> None:
     back = middle.python(run, [stores.redis(run)], reply="sendfile")
-    run.load(proxies.haproxy(run, [back], mode="tcp"), front=FRONT, rate=100)
+    run.load(proxies.haproxy(run, [back], mode="tcp"), front=FRONT, rate=100, seconds=16)
 
 
 @proxied
