@@ -87,16 +87,23 @@ void Directory::Call() {
 }
 
 // A stream that never moves asks nothing, while every stitcher that we know of may be replaced.
-void Directory::RefreshLater() {
-  loop_.After(Jitter(loop_, kRefreshPeriod), [this] {
+void Directory::RefreshAfter(Nanos delay) {
+  loop_.After(Jitter(loop_, delay), [this] {
     pb::OpenRequest request;
     request.set_version(kIngestVersion);
-    network_.Call(Pick(1)[0], Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
-                  [this](const std::optional<Message>& message) {
-                    if (const auto reply = Unpack<pb::OpenReply>(message)) Learn(*reply);
-                    RefreshLater();
+    const std::string address = Pick(1)[0];
+    network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
+                  [this, address](const std::optional<Message>& message) {
+                    const auto reply = Unpack<pb::OpenReply>(message);
+                    const bool told = reply && !reply->nodes().empty();
+                    told ? Learn(*reply) : Shun(address);
+                    RefreshAfter(told ? kRefreshPeriod : kMostPause);
                   });
   });
+}
+
+void Directory::Remember(const std::string& address) {
+  if (std::ranges::find(nodes_, address) == nodes_.end()) nodes_.push_back(address);
 }
 
 void Directory::Learn(const pb::OpenReply& reply) {
@@ -107,7 +114,7 @@ void Directory::Learn(const pb::OpenReply& reply) {
 }
 
 bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply) {
-  if (!std::exchange(ever_answered_, true)) RefreshLater();
+  if (!std::exchange(ever_answered_, true)) RefreshAfter(kRefreshPeriod);
   Learn(reply);
   if (reply.status() == pb::OpenReply::REFUSED) listener_.refused(reply.error());
   if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {

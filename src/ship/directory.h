@@ -35,6 +35,8 @@ class Directory {
 
   // Stitchers at random, those that were shunned lately last.
   std::vector<std::string> Pick(size_t count);
+  // Adds a stitcher, until the next list of them comes.
+  void Remember(const std::string& address);
   void Shun(const std::string& address);
   // Shuns a stitcher that failed to answer a call, and tells the listener.
   void NoteSilence(const std::string& address);
@@ -44,7 +46,7 @@ class Directory {
  private:
   void Schedule(Nanos delay);
   void Call();
-  void RefreshLater();
+  void RefreshAfter(Nanos delay);
   void Learn(const pb::OpenReply& reply);
   bool Take(const pb::OpenRequest& request, const pb::OpenReply& reply);
 

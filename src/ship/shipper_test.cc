@@ -214,6 +214,24 @@ TEST_P(Shipping, LeavesAFrozenOwnerSoonAfterTheClusterDoes) {
                               500 * kMillisecond));
 }
 
+TEST_P(Shipping, RemembersAnOwnerThatNoListNamed) {
+  const auto serve = [this](sim::Process& process) {
+    process.Handle(kOpenMethod, [this](auto call, auto respond) { respond(cluster_.Open(call)); });
+    process.Handle(kAppendMethod,
+                   [this](auto call, auto respond) { respond(cluster_.Append("d", call)); });
+    return std::make_shared<int>();
+  };
+  world_.AddMachine("d").Start(serve);
+  Start(host_);
+  world_.RunFor(2 * kSecond);
+  cluster_.owner = "d";
+  world_.RunFor(kSecond);
+  for (const char* name : {"a", "b", "c", "d"}) world_.Find(name)->Kill();
+  world_.RunFor(kSecond);
+  world_.Find("d")->Restart();
+  EXPECT_EQ(Close(host_).lost, 0);
+}
+
 TEST_P(Shipping, AFullSpoolBecomesACountedGap) {
   const Producer& producer = Start(host_, 64 << 10);
   for (int outage = 0; outage < 2; ++outage) {

@@ -158,6 +158,7 @@ bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
 void Uplink::Redirect(const std::string& owner) {
   if (owner == owner_) return;
   owner_ = owner;
+  if (!owner.empty()) context_.directory.Remember(owner);
   credit_ = 0;
   busy_ = false;
   ++calls_;
