@@ -87,6 +87,15 @@ loopback that is rare. With packets steered to the CPU of a busy, untraced Unix 
 card would, 104 of 6,000 arrivals were lost. A second program on the same tracepoint now handles
 what the first one missed, and the same test loses none.
 
+That test later failed once in a dozen runs on two busy cores, with 6 arrivals missing and no loss
+counted. With 100,000 arrivals a run it showed in about one run in four, in bursts, and with the
+collector from before any tuning too. We first suspected the second program's note of the last socket.
+But in one recording all 24 reads that lacked their arrival had slept and lacked their wake as well,
+and 6 lacked a `switch_in`; the kernel's counts of skipped runs were 0 for those two programs. The
+three have in common only that they run while another task has the CPU. We conclude that this
+machine's kernel runs no program while certain of its own tasks are current; we did not look for
+which. The test now wants an arrival wherever the wake was seen, and 95% of all.
+
 ## Multipath listeners
 
 Go listens with Multipath TCP from 1.24 on, and such a socket has protocol 262, so it was not taken
