@@ -49,7 +49,7 @@ void Absorb(OpenRow& row, const OpenRow& other) {
 // Replaces `to`, which may be `rows` itself.
 template <typename R, typename Light>
 void ForgetIf(const std::vector<R>& rows, Forget forget, Light light, std::vector<R>& to) {
-  HashIndex index(std::min<size_t>(rows.size(), 1024));
+  HashIndex<> index(std::min<size_t>(rows.size(), 1024));
   size_t size = 0;
   for (R row : rows) {
     if (light(row)) forget(row.owner);
@@ -103,7 +103,7 @@ std::vector<Row> Fold(const BandTable& band) {
   }
 
   Scale scale;
-  HashIndex hosts(std::min<size_t>(band.rows.size(), 256));
+  HashIndex<> hosts(std::min<size_t>(band.rows.size(), 256));
   std::vector<Nanos> by_host;
   const auto host_time = [&](const Row& row) -> Nanos& {
     const auto [index, added] = hosts.Find(HostKey(row.owner), by_host.size());

@@ -8,29 +8,30 @@
 
 namespace stitch {
 
-// Numbers 64-bit hashes. Nothing is ever erased and the keys are random already, so a look-up is
-// one multiplication-free probe: about a third of the time that Abseil's table takes.
+// A small value for each 64-bit hash. Nothing is ever erased and the keys are random already, so a
+// look-up is one inlined probe, which Abseil's table is not.
+template <typename Value = uint32_t>
 class HashIndex {
  public:
   HashIndex() : HashIndex(0) {}
   explicit HashIndex(size_t expected) : slots_(std::bit_ceil(2 * expected + 16)) {}
 
-  // The hash's number, and whether it is new. A new hash gets `next`.
-  [[gnu::always_inline]] std::pair<uint32_t, bool> Find(uint64_t hash, uint32_t next) {
+  // The hash's value, until the next call, and whether it is new. A new hash gets `value`.
+  [[gnu::always_inline]] std::pair<Value&, bool> Find(uint64_t hash, Value value) {
+    if (2 * size_ >= slots_.size()) Grow();
     hash |= kUsed;
     Slot& slot = SlotOf(hash);
-    if (slot.hash == hash) return {slot.number, false};
-    slot = {hash, next};
-    if (2 * ++size_ > slots_.size()) Grow();
-    return {next, true};
+    if (slot.hash == hash) return {slot.value, false};
+    slot = {hash, value};
+    ++size_;
+    return {slot.value, true};
   }
-  void Prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]); }
 
  private:
   static constexpr uint64_t kUsed = uint64_t{1} << 63;
   struct Slot {
     uint64_t hash = 0;
-    uint32_t number = 0;
+    Value value{};
   };
 
   [[gnu::always_inline]] Slot& SlotOf(uint64_t hash) {

@@ -6,7 +6,6 @@ namespace stitch {
 namespace {
 
 constexpr size_t kHostsCompared = 32;
-constexpr size_t kPartsCompared = 6;
 
 size_t Index(Kind kind) { return static_cast<size_t>(kind); }
 
@@ -25,13 +24,13 @@ TimeByKind HeavyFrom(const TimeByKind& time, Nanos latency) {
 
 }  // namespace
 
-void RequestAdder::Add(const Request& request, BandTable& band, SummaryTables& tables) {
+void RequestAdder::Add(const Request& request, BandTable& band) {
   visits_.assign(request.nodes.size(), {});
   host_times_.clear();
   TimeByKind time{};
   for (const Step& step : request.path) {
     Visit& visit = visits_[step.node];
-    if (visit.sums == nullptr) EnterPath(Name(request, step.node, tables), band);
+    if (visit.sums == nullptr) EnterPath(VisitOf(request, step.node), band);
     host_times_[visit.host_time].time[Index(step.kind)] += step.duration;
     time[Index(step.kind)] += step.duration;
   }
@@ -41,39 +40,26 @@ void RequestAdder::Add(const Request& request, BandTable& band, SummaryTables& t
   for (const Step& step : request.path) {
     const Visit& visit = visits_[step.node];
     if (host_times_[visit.host_time].time[Index(step.kind)] >= heavy[Index(step.kind)]) {
-      AddHeavyStep(request, step, band, tables);
+      AddHeavyStep(request, step, band);
     } else {
       visit.sums->light[Index(step.kind)] += step.duration;
     }
   }
 
-  AddParts(request.id, band, tables);
-}
-
-// In two passes, so that the rows' cache misses are side by side.
-void RequestAdder::AddParts(RequestId id, BandTable& band, SummaryTables& tables) {
-  for (Part& part : parts_) {
-    const auto [row, added] = band.rows_by_owner.Find(part.hash, band.rows.size());
-    if (added) band.rows.emplace_back().owner = part.owner;
-    tables.unfolded += added ? 1 : 0;
-    part.row = row;
-    __builtin_prefetch(&band.rows[row].example);
-  }
   for (const Part& part : parts_) {
     Row& row = band.rows[part.row];
     row.ns += part.ns;
-    if (part.ns >= row.example.ns) row.example = std::max(row.example, {part.ns, id});
+    if (part.ns >= row.example.ns) row.example = std::max(row.example, {part.ns, request.id});
   }
 }
 
-RequestAdder::Visit& RequestAdder::Name(const Request& request, uint32_t index,
-                                        SummaryTables& tables) {
+RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t index) {
   Visit& visit = visits_[index];
   if (visit.route != 0) return visit;
   const Node& node = request.nodes[index];
   visit.route =
-      tables.Route(index == 0 ? 0 : Name(request, node.parent, tables).route, node.hop.tier);
-  visit.host = tables.names.Intern(node.hop.host);
+      tables_.Route(index == 0 ? 0 : VisitOf(request, node.parent).route, node.hop.tier);
+  visit.host = tables_.names.Intern(node.hop.host);
   return visit;
 }
 
@@ -86,40 +72,49 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
   if (same == host_times_.end()) host_times_.emplace_back().host = visit.host;
 }
 
-// Inlined, so that `owner` goes from registers straight into its part.
-[[gnu::always_inline]] inline void RequestAdder::AddPart(const BandTable& band,
-                                                         const BasicOwner<NameId>& owner,
-                                                         Nanos ns) {
-  const uint64_t hash = HashOf(owner);
-  for (size_t i = parts_.size(); i > 0 && i + kPartsCompared > parts_.size(); --i) {
-    if (parts_[i - 1].hash == hash) return void(parts_[i - 1].ns += ns);
+// The row is found by the hashes of the owner's names, which are interned only if it is new.
+[[gnu::always_inline]] inline void RequestAdder::AddPart(const Hop& hop, const Step& step, Visit& at,
+                                                         Nanos ns, BandTable& band) {
+  const auto hash = [&](std::string_view name) -> uint64_t {
+    const auto is = [&](std::string_view known) {
+      return name.data() == known.data() && name.size() == known.size();
+    };
+    if (is(hop.host)) return at.host;
+    // An address's text is gone after this call, and the next may stand in its place.
+    if (step.kind == Kind::kExternal) return HashBytes(name);
+    if (!is(at.last_name)) at.last_hash = HashBytes(at.last_name = name);
+    return at.last_hash;
+  };
+  auto owner = OwnerOf<uint64_t>(hop, hop.segments[step.segment], step.kind, hash);
+  owner.route = at.route;
+  const auto [place, added] =
+      band.rows_by_owner.Find(HashOf(owner), {static_cast<uint32_t>(band.rows.size())});
+  if (added) AddRow(hop, step, at, band);
+  if (place.part >= parts_.size() || parts_[place.part].row != place.row) {
+    place.part = parts_.size();
+    parts_.emplace_back().row = place.row;
+    __builtin_prefetch(&band.rows[place.row].example);
   }
-  parts_.emplace_back() = {hash, ns, owner};
-  band.rows_by_owner.Prefetch(hash);
+  parts_[place.part].ns += ns;
 }
 
-void RequestAdder::AddHeavyStep(const Request& request, const Step& step, const BandTable& band,
-                                SummaryTables& tables) {
-  Visit& visit = visits_[step.node];
+void RequestAdder::AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band) {
+  BasicOwner<NameId>& owner = band.rows.emplace_back().owner;
+  owner = OwnerOf<NameId>(hop, hop.segments[step.segment], step.kind, [&](std::string_view name) {
+    return tables_.names.Intern(name);
+  });
+  owner.route = at.route;
+  owner.host = at.host;
+  ++tables_.unfolded;
+}
+
+void RequestAdder::AddHeavyStep(const Request& request, const Step& step, BandTable& band) {
   const Hop& hop = request.nodes[step.node].hop;
-  auto owner =
-      OwnerOf<NameId>(hop, hop.segments[step.segment], step.kind, [&](std::string_view name) {
-        const auto is = [&](std::string_view known) {
-          return name.data() == known.data() && name.size() == known.size();
-        };
-        if (is(hop.host)) return visit.host;
-        if (!is(visit.last_name)) visit.last_id = tables.names.Intern(visit.last_name = name);
-        return visit.last_id;
-      });
-  owner.route = visit.route;
   const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request, step) : kNone;
-  if (callee == kNone) return AddPart(band, owner, step.duration);
+  if (callee == kNone) return AddPart(hop, step, visits_[step.node], step.duration, band);
   // Either end may be the slow one. Each gets half, and the one that many calls share stands out.
-  AddPart(band, owner, step.duration / 2);
-  const Visit& other = Name(request, callee, tables);
-  owner.route = other.route;
-  owner.host = other.host;
-  AddPart(band, owner, step.duration - step.duration / 2);
+  AddPart(hop, step, visits_[step.node], step.duration / 2, band);
+  AddPart(hop, step, VisitOf(request, callee), step.duration - step.duration / 2, band);
 }
 
 }  // namespace stitch

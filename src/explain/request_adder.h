@@ -9,37 +9,37 @@ namespace stitch {
 // Adds the blame of requests to bands, reusing its memory.
 class RequestAdder {
  public:
-  void Add(const Request& request, BandTable& band, SummaryTables& tables);
+  explicit RequestAdder(SummaryTables& tables) : tables_(tables) {}
+
+  void Add(const Request& request, BandTable& band);
 
  private:
   // A node that the path reaches, or that it waits for.
   struct Visit {
     NameId route = 0;  // 0 if it is no such node.
     NameId host = 0;
-    uint32_t host_time = 0;  // In `host_times_`.
-    NameId last_id = 0;      // Of `last_name`, since most steps are one thread's.
-    std::string_view last_name;
+    uint32_t host_time = 0;            // In `host_times_`.
     BandTable::Route* sums = nullptr;  // If it is on the path.
+    std::string_view last_name;        // Most steps are one thread's.
+    uint64_t last_hash = 0;
   };
   struct HostTime {
     NameId host = 0;
     TimeByKind time{};
   };
-  // The steps of one request that have one owner, as far as a short look back finds them.
+  // The time that one row has of this request.
   struct Part {
-    uint64_t hash = 0;
-    Nanos ns = 0;
-    BasicOwner<NameId> owner;
     uint32_t row = 0;
+    Nanos ns = 0;
   };
 
-  Visit& Name(const Request& request, uint32_t node, SummaryTables& tables);
+  Visit& VisitOf(const Request& request, uint32_t node);
   void EnterPath(Visit& visit, BandTable& band);
-  void AddHeavyStep(const Request& request, const Step& step, const BandTable& band,
-                    SummaryTables& tables);
-  void AddPart(const BandTable& band, const BasicOwner<NameId>& owner, Nanos ns);
-  void AddParts(RequestId id, BandTable& band, SummaryTables& tables);
+  void AddHeavyStep(const Request& request, const Step& step, BandTable& band);
+  void AddPart(const Hop& hop, const Step& step, Visit& at, Nanos ns, BandTable& band);
+  void AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band);
 
+  SummaryTables& tables_;
   std::vector<Visit> visits_;
   std::vector<HostTime> host_times_;
   std::vector<Part> parts_;

@@ -53,7 +53,7 @@ void SummaryTables::LimitBlocks(int shift) {
 
 struct Summary::State {
   SummaryTables tables;
-  RequestAdder adder;
+  RequestAdder adder{tables};
 };
 
 Summary::Summary() : state_(std::make_unique<State>()) {}
@@ -69,7 +69,7 @@ void Summary::Add(const Request& request) {
   BandTable& band = entry.bands[BandOf(request.latency)];
   ++band.requests;
   band.incomplete += request.complete ? 0 : 1;
-  state_->adder.Add(request, band, tables);
+  state_->adder.Add(request, band);
   FoldIfLarge(tables);
 }
 

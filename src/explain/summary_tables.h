@@ -38,7 +38,7 @@ class Names {
  private:
   [[gnu::noinline]] void Add(std::string_view name) { names_.push_back(texts_.emplace_back(name)); }
 
-  HashIndex ids_;
+  HashIndex<> ids_;
   std::deque<std::string> texts_;
   std::vector<std::string_view> names_{1};
 };
@@ -53,13 +53,19 @@ BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
 }
 
 // Field by field: hashing the bytes of a key that was just changed stalls on the stores.
-[[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<NameId>& key) {
-  const auto pair = [](uint64_t high, uint64_t low) { return high << 32 | low; };
+template <typename Name>
+[[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<Name>& key) {
+  constexpr auto kOdd = [] {
+    std::array<uint64_t, 9> factors{};
+    for (size_t i = 0; i < factors.size(); ++i) factors[i] = Mix(i) | 1;
+    return factors;
+  }();
   const uint64_t kinds =
       key.syscall | static_cast<uint64_t>(key.kind) << 16 | static_cast<uint64_t>(key.doing) << 24;
-  const uint64_t place = Mix(pair(key.route, key.host), key.lock) + pair(key.label, key.thread);
-  const uint64_t who = Mix(pair(key.tid, key.pid), pair(key.holder, key.holder_tid));
-  return Mix(place, who + pair(key.holder_pid, kinds));
+  return Mix(key.route * kOdd[0] + key.host * kOdd[1] + key.lock * kOdd[2] + key.label * kOdd[3] +
+             key.thread * kOdd[4] + key.holder * kOdd[5] + kinds * kOdd[6] +
+             (key.tid + (uint64_t{key.pid} << 32)) * kOdd[7] +
+             (key.holder_tid + (uint64_t{key.holder_pid} << 32)) * kOdd[8]);
 }
 
 struct BandTable {
@@ -67,12 +73,16 @@ struct BandTable {
     uint64_t hops = 0;
     TimeByKind light{};  // Time that was too light in its request to get a row.
   };
+  struct Place {
+    uint32_t row = 0;
+    uint32_t part = 0;  // Where RequestAdder last summed it.
+  };
 
   uint64_t requests = 0;
   uint64_t incomplete = 0;
   std::map<NameId, Route> routes;
   std::vector<Row> rows;
-  HashIndex rows_by_owner;  // Those that came from requests, and not from other summaries.
+  HashIndex<Place> rows_by_owner;  // Those that came from requests, and not from other summaries.
 };
 
 struct EntryTable {
@@ -95,7 +105,7 @@ struct SummaryTables {
   int block_shift = 0;
   std::vector<OpenRow> open;
   size_t unfolded = 0;  // Rows appended since all were last folded.
-  HashIndex routes_by_step;
+  HashIndex<> routes_by_step;
   std::vector<NameId> routes;
 };
 

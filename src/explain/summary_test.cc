@@ -57,6 +57,22 @@ TEST(Summary, ReadsOneEntryAlone) {
   EXPECT_TRUE(summary.Read("nothing").bands.empty());
 }
 
+TEST(Summary, TellsTwoUntracedPeersOfOneHopApart) {
+  Request request{.latency = 3 * kMillisecond, .nodes = {{{.host = "h", .tier = "t"}}}};
+  Hop& hop = request.nodes[0].hop;
+  for (const uint16_t call : {0, 1}) {
+    hop.calls.push_back({.server = {.address = {0xfd}, .port = static_cast<uint16_t>(80 + call)}});
+    hop.segments.push_back({(1 + call) * kMillisecond, Kind::kNetwork, kNone, call});
+    request.path.push_back({hop.segments.back().duration, Kind::kExternal, 0, call});
+  }
+  Summary summary;
+  summary.Add(request);
+  const Profile profile = summary.Read();
+  std::map<std::string_view, Nanos> time;
+  for (const auto& row : profile.bands.begin()->second.rows) time[row.owner.label] += row.ns;
+  EXPECT_EQ(time, (decltype(time){{"[fd00::]:80", kMillisecond}, {"[fd00::]:81", 2 * kMillisecond}}));
+}
+
 TEST(Summary, KeepsOnlyTheLatestReportOfAnOpenWait) {
   Summary summary;
   for (const Window window : {7, 9, 9, 8}) {
