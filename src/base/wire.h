@@ -120,12 +120,20 @@ class WireReader {
     return value;
   }
   [[gnu::always_inline]] uint64_t Varint() {
-    uint64_t value = 0;
+    if (at_ == end_) CutOff();
+    uint64_t value = static_cast<uint8_t>(*at_++);
+    if (value < 0x80) return value;
+    // Each byte less 1 takes away the bit that announced it.
+    const auto more = [&](int shift) {
+      if (at_ == end_) CutOff();
+      const uint64_t byte = static_cast<uint8_t>(*at_++);
+      value += (byte - 1) << shift;
+      return byte >= 0x80;
+    };
+    if (!more(7)) return value;
 #pragma nounroll
-    for (int shift = 0; shift < 64 && at_ != end_; shift += 7) {
-      const auto byte = static_cast<uint8_t>(*at_++);
-      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
-      if (byte < 0x80) return value;
+    for (int shift = 14; shift < 64; shift += 7) {
+      if (!more(shift)) return value;
     }
     CutOff();
   }
