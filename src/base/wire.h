@@ -137,7 +137,7 @@ class WireReader {
     }
     CutOff();
   }
-  int64_t Signed() { return Unzigzag(Varint()); }
+  [[gnu::always_inline]] int64_t Signed() { return Unzigzag(Varint()); }
   // A number of items that follow, each of at least one byte: safe to allocate for.
   size_t Count() {
     const uint64_t count = Varint();
@@ -148,7 +148,7 @@ class WireReader {
     if (size > left()) CutOff();
     return {std::exchange(at_, at_ + size), size};
   }
-  std::string_view String() { return Raw(Varint()); }
+  [[gnu::always_inline]] std::string_view String() { return Raw(Varint()); }
 
   size_t left() const { return end_ - at_; }
   bool done() const { return at_ == end_; }

@@ -43,16 +43,15 @@ class BundleReader {
 // Copies hops into new bundles. Those that follow each other from one bundle stay together.
 class BundleWriter {
  public:
-  // The hop's labels must last until a hop with others is added, or until Finish. Throws Error.
-  void Add(PackedHop hop, uint64_t tag);
+  explicit BundleWriter(WireWriter& out) : out_(out) {}
 
-  // Valid until the next change.
-  std::string_view Finish();
+  // The hop's labels must last until a hop with others is added, or until End. Throws Error.
+  void Add(PackedHop hop, uint64_t tag);
+  // Completes the last bundle. Nothing else may be written to `out` before.
+  void End();
 
  private:
-  void EndBundle();
-
-  WireWriter out_;
+  WireWriter& out_;
   const Labels* labels_ = nullptr;  // Of the bundle that is being written.
   size_t begin_ = 0;
   std::string used_;

@@ -142,7 +142,6 @@ std::string_view PlaceOf(const Hop& hop) {
 }
 
 [[gnu::always_inline]] void GetSegments(WireReader& in, int shift, Nanos left, Hop& hop) {
-  hop.segments.clear();
   while (!in.done()) {
     Segment& segment = hop.segments.emplace_back();
     GetSegment(in, hop, shift, segment);
@@ -197,21 +196,6 @@ struct Opening {
   uint64_t events;
 };
 
-[[gnu::always_inline]] void GetActorsAndLocks(WireReader& in, WireReader& references,
-                                              const Labels& labels, Hop& hop) {
-  const uint64_t workers = in.Varint();
-  hop.actors.clear();
-  for (uint64_t left = in.Varint(); left > 0; --left) {
-    hop.actors.emplace_back() = ActorOf(labels[references.Varint()]);
-  }
-  hop.workers = std::min<uint64_t>(workers, hop.actors.size());
-  hop.locks.clear();
-  while (!references.done()) {
-    const Label& lock = labels[references.Varint()];
-    hop.locks.emplace_back() = {lock.number, lock.text};
-  }
-}
-
 [[gnu::always_inline]] void GetCalls(WireReader& in, WireReader ranges, int shift, Hop& hop) {
   hop.calls.clear();
   while (!ranges.done()) {
@@ -262,7 +246,7 @@ PackedHop::Outline PackedHop::outline() const {
           opening.flags()};
 }
 
-void PackedHop::Decode(Hop& hop) const {
+PackedHop::Path PackedHop::DecodeTimes(Hop& hop) const {
   WireReader in(bytes_);
   WireReader references(in.String());
   const Label& label = labels()[references.Varint()];
@@ -281,9 +265,28 @@ void PackedHop::Decode(Hop& hop) const {
   hop.tier = place.rest();
   hop.request_size = in.Varint();
   hop.client = DecodeEndpoint(in);
-  GetActorsAndLocks(in, references, labels(), hop);
+  const uint64_t workers = in.Varint();
+  const uint64_t actors = in.Varint();
   GetCalls(in, WireReader(prefix.calls), opening.shift, hop);
-  GetSegments(in, opening.shift, opening.duration, hop);
+  hop.workers = 0;
+  hop.actors.clear();
+  hop.locks.clear();
+  hop.segments.clear();
+  return {references.rest(), in.rest(), labels_, workers, actors, opening.shift};
+}
+
+void PackedHop::Path::DecodeInto(Hop& hop) const {
+  WireReader indexes(references);
+  for (uint64_t left = actors; left > 0; --left) {
+    hop.actors.emplace_back() = ActorOf((*labels)[indexes.Varint()]);
+  }
+  hop.workers = std::min(workers, actors);
+  while (!indexes.done()) {
+    const Label& lock = (*labels)[indexes.Varint()];
+    hop.locks.emplace_back() = {lock.number, lock.text};
+  }
+  WireReader in(segments);
+  GetSegments(in, shift, WrappingDifference(hop.end, hop.start), hop);
 }
 
 }  // namespace stitch

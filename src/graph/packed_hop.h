@@ -76,7 +76,20 @@ class PackedHop {
 
   // Reuses the memory of `hop`, whose names then point into the bundle. Its indexes are in range,
   // it has a segment, and its segments add up: any excess is cut, and any lack is kUnknown.
-  void Decode(Hop& hop) const;
+  void Decode(Hop& hop) const { DecodeTimes(hop).DecodeInto(hop); }
+
+  // The same in two steps. The first leaves the hop with no actors, locks or segments.
+  struct Path {
+    void DecodeInto(Hop& hop) const;
+
+    std::string_view references;
+    std::string_view segments;
+    const Labels* labels = nullptr;
+    uint64_t workers = 0;
+    uint64_t actors = 0;
+    int shift = 0;
+  };
+  Path DecodeTimes(Hop& hop) const;
 
  private:
   PackedHop(std::string_view bytes, const Labels& labels) : bytes_(bytes), labels_(&labels) {}

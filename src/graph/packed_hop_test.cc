@@ -114,10 +114,12 @@ TEST(BundleTest, CopiesOnlyTheLabelsInUseAndKeepsTheFingerprint) {
   std::vector<PackedHop> hops;
   const auto keep = [&](PackedHop hop, uint64_t) { hops.push_back(hop); };
   for (const std::string& window : bytes) reader.Read(HostWindow::Decode(window).bundle, keep);
-  BundleWriter copy;
-  copy.Add(hops.at(1), 0);
-  EXPECT_LT(copy.Finish().size(), unused.size());
-  reader.Read(copy.Finish(), keep);
+  WireWriter copy;
+  BundleWriter writer(copy);
+  writer.Add(hops.at(1), 0);
+  writer.End();
+  EXPECT_LT(copy.view().size(), unused.size());
+  reader.Read(copy.view(), keep);
 
   ASSERT_EQ(hops.size(), 4);
   EXPECT_NE(hops[0].Fingerprint(), hops[1].Fingerprint());

@@ -23,7 +23,7 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
   served_.clear();
   for (uint32_t index = 0; const Tree::Branch& branch : tree.branches) {
     Node& node = request_.nodes[index];
-    branch.hop.Decode(node.hop);
+    paths_[index] = branch.hop.DecodeTimes(node.hop);
     node.parent = branch.parent;
     node.call = branch.call;
     node.open = branch.open;
@@ -67,6 +67,11 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   return request_;
 }
 
+const Request& Blamer::DecodeTheRest() {
+  for (uint32_t node = 0; node < request_.nodes.size(); ++node) SegmentsOf(node);
+  return request_;
+}
+
 void Blamer::Resize(size_t nodes) {
   std::vector<Node>& used = request_.nodes;
   for (; used.size() > nodes; used.pop_back()) spare_.push_back(std::move(used.back()));
@@ -74,6 +79,13 @@ void Blamer::Resize(size_t nodes) {
     used.push_back(std::move(spare_.back()));
   }
   used.resize(nodes);
+  if (paths_.size() < nodes) paths_.resize(nodes);
+}
+
+const std::vector<Segment>& Blamer::SegmentsOf(uint32_t node) {
+  Hop& hop = request_.nodes[node].hop;
+  if (hop.segments.empty()) paths_[node].DecodeInto(hop);
+  return hop.segments;
 }
 
 void Blamer::Place(Served& served) {
@@ -99,7 +111,7 @@ void Blamer::Place(Served& served) {
 
 // Gives [from, to), which lies within the node, to the node's segments.
 void Blamer::Walk(uint32_t node, Nanos from, Nanos to) {
-  const std::vector<Segment>& segments = request_.nodes[node].hop.segments;
+  const std::vector<Segment>& segments = SegmentsOf(node);
   Cursor& cursor = cursors_[node];
   while (from < to) {
     const Segment& segment = segments[cursor.segment];

@@ -19,7 +19,9 @@ class Blamer {
   bool HasCallee(Tree::CallRef call) const { return Callees(call).end != 0; }
 
   // The second step. The request is valid until the next one, and as long as the tree's bytes.
+  // Hops that the path does not reach have no actors, locks or segments until the third step.
   const Request& Blame(const Tree& tree, Window window);
+  const Request& DecodeTheRest();
 
  private:
   // The nodes [next, end) serve one call. Those before `next` have ended.
@@ -42,12 +44,14 @@ class Blamer {
     return served_[cursors_[call.node].first_call + call.call];
   }
   void Resize(size_t nodes);
+  const std::vector<Segment>& SegmentsOf(uint32_t node);
   void Place(Served& served);
   void Walk(uint32_t node, Nanos from, Nanos to);
   void WalkCall(uint32_t node, uint32_t segment, Nanos from, Nanos to);
 
   Request request_;
   std::vector<Node> spare_;
+  std::vector<PackedHop::Path> paths_;
   std::vector<Cursor> cursors_;
   std::vector<Served> served_;
 };

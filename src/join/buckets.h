@@ -18,7 +18,7 @@ class Buckets {
 
   // Keys below `distinct` never share a bucket.
   template <typename KeyOf>
-  Buckets(const std::vector<T>& items, size_t distinct, KeyOf key_of)
+  Buckets(std::span<const T> items, size_t distinct, KeyOf key_of)
       : mask_(std::bit_ceil(distinct) - 1), starts_(mask_ + 3), items_(items.size()) {
     for (const T& item : items) ++starts_[(key_of(item) & mask_) + 2];
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());

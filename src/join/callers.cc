@@ -25,7 +25,7 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops) {
       if (const Cover* cover = index.Find(hop.key.link)) awaited.insert(cover);
     }
     for (const Cover& cover : index.covers()) {
-      if ((cover.lingers || awaited.contains(&cover)) && in_time(cover)) lingering.push_back(cover);
+      if ((cover.lingers || (!awaited.empty() && awaited.contains(&cover))) && in_time(cover)) lingering.push_back(cover);
     }
   }
   if (lingering.size() != kept || kept != lingering_.covers().size()) SetLingering(lingering);
@@ -41,7 +41,8 @@ Fate Callers::Match(Link link) const {
 }
 
 Fate Callers::FateUnder(const Cover& cover) const {
-  if (cover.call == kAmbiguousCall || spent_.contains(cover.call)) return {Fate::kOrphan};
+  const bool spent = !spent_.empty() && spent_.contains(cover.call);
+  if (cover.call == kAmbiguousCall || spent) return {Fate::kOrphan};
   return {Fate::kChild, cover.call, cover.window};
 }
 

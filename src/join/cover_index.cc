@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "join/search.h"
+
 namespace stitch::join {
 namespace {
 
@@ -47,8 +49,8 @@ CoverIndex::CoverIndex(const std::vector<Cover>& covers)
 
 const Cover* CoverIndex::Find(Link link) const {
   const std::span<const Cover> bucket = buckets_[Mix(link.connection)];
-  const auto found = std::ranges::partition_point(bucket, [&](const Cover& cover) {
-    return std::tie(cover.connection, cover.last) < std::tie(link.connection, link.position);
+  const auto found = bucket.begin() + LowerBound(bucket, OrderOf(link), [](const Cover& cover) {
+    return OrderOf({cover.connection, cover.last});
   });
   const bool covers = found != bucket.end() && found->connection == link.connection &&
                       found->first <= link.position;

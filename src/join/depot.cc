@@ -4,13 +4,13 @@
 
 #include "base/error.h"
 #include "graph/fields.h"
-#include "join/buckets.h"
 #include "join/forest.h"
+#include "join/search.h"
 
 namespace stitch::join {
 namespace {
 
-constexpr size_t kHopsAhead = 12;
+constexpr size_t kHopsAhead = 6;
 
 [[noreturn]] void NotHere() { throw Error("a join partition was asked for a hop that it lacks"); }
 
@@ -31,7 +31,7 @@ void Depot::Stock::Load(Bytes bytes) {
 Depot::Slot& Depot::Stock::Find(uint32_t id) {
   const bool whole = !slots.empty() && slots.back().id == slots.size();
   if (whole && id - 1 < slots.size()) return slots[id - 1];
-  const auto found = std::ranges::lower_bound(slots, id, {}, &Slot::id);
+  const auto found = slots.begin() + LowerBound(slots, id, [](const Slot& slot) { return slot.id; });
   if (found == slots.end() || found->id != id) NotHere();
   return *found;
 }
@@ -42,6 +42,7 @@ void Depot::Add(Window window, uint64_t lot, Bytes cargo) {
   WireReader in(cargo.view());
   at->second.ledger = DecodeLedger(in);
   at->second.Load(cargo.Share(in.rest()));
+  at->second.orders.reserve(at->second.slots.size());
 }
 
 Depot::Stock& Depot::StockOf(const Fetch& fetch) {
@@ -69,19 +70,35 @@ void Depot::Take(const Fetch& fetch, PieceBuilders& pieces) {
                                  TagOf(fetch.root.index, role)};
 }
 
-void Depot::Ship(std::vector<MessageWriter>& messages) {
+// In the order of a lot, each host's labels are sent once, and memory is read front to back.
+void Depot::Pack(size_t partitions) {
   for (auto& [name, stock] : stocks_) {
+    stock.packed.reset();
     if (stock.orders.empty()) continue;
-    // In the order of the lot, each host's labels are sent once, and memory is read front to back.
-    const Buckets<Order> orders(stock.orders, stock.slots.size(),
-                                [](const Order& order) { return order.slot; });
-    for (const Order& order : orders.items()) {
-      stock.slots[std::min<size_t>(order.slot + kHopsAhead, stock.slots.size() - 1)].hop.Prefetch();
-      Slot& slot = stock.slots[order.slot];
-      slot.taken = true;
-      messages[order.to].Parcel(order.window).Add(slot.hop, order.tag);
-    }
+    const Buckets<Order> in_order(stock.orders, stock.slots.size(),
+                                  [](const Order& order) { return order.slot; });
+    stock.packed.emplace(in_order.items(), partitions, [](const Order& order) { return order.to; });
     stock.orders.clear();
+  }
+}
+
+void Depot::Ship(size_t to, ParcelWriter& out) {
+  for (auto& [name, stock] : stocks_) {
+    if (!stock.packed) continue;
+    const std::span<Order> orders = (*stock.packed)[to];
+    if (!std::ranges::is_sorted(orders, {}, &Order::window)) {
+      std::ranges::sort(orders, {}, [](const Order& order) {
+        return std::tuple(order.window, order.slot, order.tag);
+      });
+    }
+    const auto ahead = [&](size_t i) { return &stock.slots[orders[std::min(i, orders.size() - 1)].slot]; };
+    for (size_t i = 0; i < orders.size(); ++i) {
+      __builtin_prefetch(ahead(i + 2 * kHopsAhead));
+      ahead(i + kHopsAhead)->hop.Prefetch();
+      Slot& slot = *ahead(i);
+      slot.taken = true;
+      out.Add(orders[i].window, slot.hop, orders[i].tag);
+    }
   }
 }
 
@@ -101,13 +118,16 @@ void Depot::Close(const Run& run, PieceBuilders& pieces) {
       return run.Reaches(expiry);
     });
     if (gone > 0 && !stock.slots.empty()) {
-      BundleWriter waiting;
+      WireWriter bundles;
+      BundleWriter waiting(bundles);
       for (uint32_t previous = 0; const Slot& slot : stock.slots) {
         waiting.Add(slot.hop, LotTag::OfClosed(slot.id, std::exchange(previous, slot.id)));
       }
-      stock.Load(Bytes(std::string(waiting.Finish())));
+      waiting.End();
+      stock.Load(Bytes(std::string(bundles.view())));
     }
     stock.orders.shrink_to_fit();
+    stock.packed.reset();
     stock.closed = true;
     at = stock.slots.empty() ? stocks_.erase(at) : std::next(at);
   }

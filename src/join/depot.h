@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "graph/bundle.h"
+#include "join/buckets.h"
 #include "join/message.h"
 #include "join/piece_builder.h"
 #include "join/residue.h"
@@ -20,8 +22,10 @@ class Depot {
   // These throw Error.
   void Add(Window window, uint64_t lot, Bytes cargo);
   void Take(const Fetch& fetch, PieceBuilders& pieces);
-  // Puts the hops that were taken for requests into the messages to those requests' partitions.
-  void Ship(std::vector<MessageWriter>& messages);
+  // Sorts the hops that were taken for requests since the last call.
+  void Pack(size_t partitions);
+  // Writes the parcels of those for one partition.
+  void Ship(size_t to, ParcelWriter& out);
 
   // Books the run's ledgers, open hops and expired hops, and frees what is settled.
   void Close(const Run& run, PieceBuilders& pieces);
@@ -53,6 +57,7 @@ class Depot {
     BundleReader reader;
     std::vector<Slot> slots;  // By id.
     std::vector<Order> orders;
+    std::optional<Buckets<Order>> packed;  // By partition.
     bool closed = false;
   };
   using Stocks = std::map<std::pair<Window, uint64_t>, Stock>;

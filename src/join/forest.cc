@@ -5,13 +5,12 @@
 
 #include "base/error.h"
 #include "join/keys.h"
+#include "join/search.h"
 
 namespace stitch::join {
 namespace {
 
 [[noreturn]] void Damaged() { throw Error("the hops of some requests are wrongly numbered"); }
-
-auto Order(Link link) { return std::pair(link.connection, link.position); }
 
 }  // namespace
 
@@ -90,7 +89,7 @@ void Forest::SortCallees(uint32_t request) {
     callees_.emplace_back() = {prefix.link, member, prefix.calls};
   }
   std::ranges::sort(callees_, [](const Callee& a, const Callee& b) {
-    if (Order(a.link) != Order(b.link)) return Order(a.link) < Order(b.link);
+    if (OrderOf(a.link) != OrderOf(b.link)) return OrderOf(a.link) < OrderOf(b.link);
     return std::pair(a.member->role, a.member->hop.Fingerprint()) <
            std::pair(b.member->role, b.member->hop.Fingerprint());
   });
@@ -111,8 +110,8 @@ uint32_t Forest::FirstFree(uint32_t index) {
 bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
   const int depth = callers_[call.node].depth + 1;
   if (depth > kMaxDepth) return false;
-  const auto order = [](const Callee& callee) { return Order(callee.link); };
-  uint32_t index = std::ranges::lower_bound(callees_, Order(first), {}, order) - callees_.begin();
+  const auto order = [](const Callee& callee) { return OrderOf(callee.link); };
+  uint32_t index = LowerBound(callees_, OrderOf(first), order);
   while ((index = FirstFree(index)) < callees_.size()) {
     Callee& callee = callees_[index];
     if (callee.link.connection != first.connection || callee.link.position > last) break;
@@ -126,13 +125,15 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
   return true;
 }
 
-void Forest::Copy(std::span<const uint32_t> requests, BundleWriter& out) const {
+void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
+  BundleWriter writer(out);
   std::vector<uint32_t> numbers(size(), kNone);
   for (uint32_t number = 0; const uint32_t request : requests) numbers[request] = number++;
   for (const Member& member : members_) {
     const uint32_t number = numbers[member.request];
-    if (number != kNone) out.Add(member.hop, TagOf(number, member.role));
+    if (number != kNone) writer.Add(member.hop, TagOf(number, member.role));
   }
+  writer.End();
 }
 
 }  // namespace stitch::join

@@ -38,7 +38,7 @@ class Forest {
   Tree& Link(uint32_t request);
 
   // Bundles of these requests alone, numbered by their place in the list.
-  void Copy(std::span<const uint32_t> requests, BundleWriter& out) const;
+  void Copy(std::span<const uint32_t> requests, WireWriter& out) const;
 
  private:
   struct Member {

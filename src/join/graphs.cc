@@ -81,14 +81,13 @@ Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest&
       renumbered.push_back({number, one.call});
     }
   }
-  BundleWriter writer;
-  forest.Copy(requests, writer);
-  const std::string_view bundles = writer.Finish();
+  WireWriter bundles;
+  forest.Copy(requests, bundles);
   std::string room;
   Concatenation graphs;
   PutHead(window, {}, renumbered, graphs.fields());
   graphs.fields().Varint(bundles.size());
-  graphs.Raw(CompressLz4(bundles, room));
+  graphs.Raw(CompressLz4(bundles.view(), room));
   return graphs.Finish();
 }
 
@@ -109,7 +108,8 @@ void ForEachRequest(std::string_view graphs, const std::function<void(const Requ
       }
       tree.lost.push_back(call);
     }
-    visit(blamer.Blame(tree, stored.window));
+    blamer.Blame(tree, stored.window);
+    visit(blamer.DecodeTheRest());
   }
 }
 

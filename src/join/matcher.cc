@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <array>
 
+#include "join/search.h"
+
 namespace stitch::join {
 namespace {
 
 // A key takes at least this many bytes of a share.
 constexpr size_t kLeastKeyBytes = 14;
 
-auto LinkOrder(const HeldHop& held) {
-  return std::pair(held.key.link.connection, held.key.link.position);
-}
+auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
 
 template <typename T>
 void Append(std::vector<T>& to, const std::vector<T>& from) {
@@ -246,7 +246,7 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   // The second try is for a call whose positions wrap.
   for (const uint32_t from : {call.link.position, uint32_t{0}}) {
     const auto found =
-        std::ranges::lower_bound(open, std::pair(call.link.connection, from), {}, LinkOrder);
+        open.begin() + LowerBound(open, OrderOf({call.link.connection, from}), LinkOrder);
     if (found != open.end() && found->key.link.connection == call.link.connection &&
         found->key.link.position - call.link.position < call.size) {
       const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);

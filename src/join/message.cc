@@ -95,7 +95,22 @@ void Mail::Read(const Bytes& message, const Run& run, size_t partitions) {
   }
   ReadPulls({in.String(), run, partitions}, pulls);
   ReadFetches({in.String(), run, partitions}, fetches);
-  while (!in.done()) parcels.push_back({reader.GetWindowOfRun(), message.Share(in.String())});
+  while (!in.done()) {
+ parcels.push_back({reader.GetWindowOfRun(), message.Share(in.Raw(in.Fixed<uint32_t>()))});}
+}
+
+void ParcelWriter::Begin(Window window) {
+  End();
+  window_ = window;
+  out_.Signed(window - first_);
+  out_.Fixed<uint32_t>(0);
+  begin_ = out_.size();
+}
+
+void ParcelWriter::End() {
+  if (!std::exchange(window_, std::nullopt)) return;
+  bundles_.End();
+  out_.Patch<uint32_t>(begin_ - sizeof(uint32_t), out_.size() - begin_);
 }
 
 void MessageWriter::Add(const Pull& pull) {
@@ -118,8 +133,8 @@ void MessageWriter::Add(const Fetch& fetch) {
   fetches_.Varint(fetch.hop);
 }
 
-Bytes MessageWriter::Finish(std::span<const SeenServer> aliases) {
-  if (!asks() && aliases.empty() && parcels_.empty()) return {};
+Bytes MessageWriter::Finish(std::span<const SeenServer> aliases, std::string_view parcels) {
+  if (!asks() && aliases.empty() && parcels.empty()) return {};
   Concatenation message;
   WireWriter& fields = message.fields();
   fields.Fixed(kVersion);
@@ -130,14 +145,10 @@ Bytes MessageWriter::Finish(std::span<const SeenServer> aliases) {
   }
   message.String(pulls_.view());
   message.String(fetches_.view());
-  for (auto& [window, parcel] : parcels_) {
-    fields.Signed(window - first_);
-    message.String(parcel.Finish());
-  }
+  message.Raw(parcels);
   Bytes bytes = message.Finish();
   pulls_.Clear();
   fetches_.Clear();
-  parcels_.clear();
   return bytes;
 }
 

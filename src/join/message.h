@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -80,19 +80,40 @@ struct Mail {
   void Read(const Bytes& message, const Run& run, size_t partitions);
 };
 
-// The message for one partition.
+// Writes the parcels that end a message.
+class ParcelWriter {
+ public:
+  ParcelWriter(const Run& run, WireWriter& out) : first_(run.windows.begin), out_(out), bundles_(out) {}
+
+  // Hops for one window had best follow each other.
+  void Add(Window window, PackedHop hop, uint64_t tag) {
+    if (window != window_) Begin(window);
+    bundles_.Add(hop, tag);
+  }
+  void End();
+
+ private:
+  void Begin(Window window);
+
+  Window first_;
+  WireWriter& out_;
+  BundleWriter bundles_;
+  std::optional<Window> window_;  // Of the parcel that is being written.
+  size_t begin_ = 0;
+};
+
+// Writes the start of the message for one partition.
 class MessageWriter {
  public:
   explicit MessageWriter(const Run& run) : first_(run.windows.begin) {}
 
   void Add(const Pull& pull);
   void Add(const Fetch& fetch);
-  BundleWriter& Parcel(Window window) { return parcels_[window]; }
 
   // It has a pull or a fetch, so its reader will have more to send.
   bool asks() const { return pulls_.size() + fetches_.size() > 0; }
-  // Empty if there is nothing. The writer can then be used again.
-  Bytes Finish(std::span<const SeenServer> aliases);
+  // Returns the whole message, or nothing if it would say nothing. The writer can be used again.
+  Bytes Finish(std::span<const SeenServer> aliases, std::string_view parcels);
 
  private:
   Window first_;
@@ -100,7 +121,6 @@ class MessageWriter {
   WireWriter fetches_;
   Pull::Context pull_context_;
   Fetch::Context fetch_context_;
-  std::map<Window, BundleWriter> parcels_;
 };
 
 }  // namespace stitch::join

@@ -137,15 +137,19 @@ Partition::Outbox Puller::EndRound() {
   }
   for (const Fetch& fetch : mail_.fetches) depot_.Take(fetch, pieces_);
   mail_.fetches.clear();
-  depot_.Ship(outbox_);
+  depot_.Pack(outbox_.size());
 
-  mail_.Read(outbox_[index_].Finish({}), run_, outbox_.size());
   const std::vector<SeenServer> aliases = matcher_.TakeAliases();
-  Partition::Outbox outbox{std::vector<Bytes>(outbox_.size())};
+  Partition::Outbox outbox;
   for (size_t to = 0; to < outbox_.size(); ++to) {
+    parcels_.Clear();
+    ParcelWriter writer(run_, parcels_);
+    depot_.Ship(to, writer);
+    writer.End();
     outbox.asks |= outbox_[to].asks();
-    if (to != index_) outbox.messages[to] = outbox_[to].Finish(aliases);
+    outbox.messages.push_back(outbox_[to].Finish(aliases, parcels_.view()));
   }
+  mail_.Read(std::exchange(outbox.messages[index_], {}), run_, outbox_.size());
   return outbox;
 }
 

@@ -48,6 +48,7 @@ class Puller {
   std::map<Window, uint32_t> requests_;  // How many there are.
   Mail mail_;
   std::vector<MessageWriter> outbox_;
+  WireWriter parcels_;  // For one partition at a time, so that it stays in the cache.
 };
 
 }  // namespace stitch::join
