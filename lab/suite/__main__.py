@@ -8,6 +8,7 @@ from pathlib import Path
 from subprocess import TimeoutExpired
 
 from lab.suite.job import Job
+from lab.suite.page import update_page
 from lab.suite.scenario import SCENARIOS, Purpose
 from lab.suite.table import Results, format_table, target_rows, weak_scenarios
 
@@ -20,6 +21,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=2, help="runs at once; each needs 2 to 4 cores")
     parser.add_argument("--regrade", action="store_true", help="record nothing new")
     parser.add_argument("--cases", action="store_true", help="print a few wrong cases of each run")
+    parser.add_argument("--page", type=Path, help="rewrite the tables of this docs/accuracy.md")
     return parser.parse_args()
 
 
@@ -54,6 +56,8 @@ def main() -> int:
     rows = target_rows(results)
     print(f"\n{len(results)} of {len(jobs)} runs were graded.\n\n{format_table(rows)}")
     print(f"\nUnder their target for exact graphs: {', '.join(weak_scenarios(results)) or 'none'}")
+    if options.page:
+        update_page(options.page.resolve(), results, options.seeds)
     return 0 if 0 < len(results) == len(jobs) and all(row.met for row in rows) else 1
 
 

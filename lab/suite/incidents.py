@@ -305,13 +305,13 @@ def python_interpreter_lock(run: Run) -> None:
 @proxied
 def python_lock(run: Run) -> None:
     front = proxies.nginx(run, [middle.python(run, [stores.redis(run)], trouble="lock")], 1, False)
-    _inject(run, [front], _in_service("python", kind="lock"), front=FRONT)
+    _inject(run, [front], _in_service("python"), front=FRONT)
 
 
 @blocking
 def python_lock_with_few_waiters(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], trouble="lock")
-    _inject(run, [service], _in_service("python", kind="lock"), rate=30)
+    _inject(run, [service], _in_service("python"), rate=30)
 
 
 @blocking

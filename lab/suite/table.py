@@ -93,14 +93,18 @@ def target_rows(results: Results) -> list[Row]:
     return [row for row in _graph_rows(results) + _verdict_rows(results) if row.sample]
 
 
-def weak_scenarios(results: Results) -> list[str]:
-    """Those that miss their shape's target on their own, which its total may hide."""
+def totals_by_scenario(results: Results) -> dict[Scenario, Counter[str]]:
     totals: defaultdict[Scenario, Counter[str]] = defaultdict(Counter)
     for scenario, report in results:
         totals[scenario] += report.counts
+    return totals
+
+
+def weak_scenarios(results: Results) -> list[str]:
+    """Those that miss their shape's target on their own, which its total may hide."""
     return [
         f"{scenario.script.__name__} {percent(n['exact'], n['requests'])}"
-        for scenario, n in totals.items()
+        for scenario, n in totals_by_scenario(results).items()
         if n["exact"] * 100 < EXACT_TARGETS[scenario.shape] * n["requests"]
     ]
 
