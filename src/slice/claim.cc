@@ -193,7 +193,6 @@ void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
   hop.writer = thread.id;
   // The peer may have the bytes, and be running on this very CPU, long before the write returns.
   hop.end = host.now;
-  hop.bookmark = thread.timeline.Bookmark();
   StopServing(host, hop);
 }
 

@@ -55,7 +55,6 @@ Hop* HopBuilder::Take(OpenHop& open) {
       CloseSlice(host_, *thread);
     }
   }
-  if (const Thread* writer = host_.threads.Find(open.writer)) writer->timeline.Seek(open.bookmark);
   work_.end = open.end;
   work_.last_thread = open.writer != 0 ? open.writer : LikelyWriter(host_, open);
   work_.slices.clear();

@@ -21,8 +21,7 @@ struct Input {
   uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
 };
 
-// The fields are in the order of how many events touch them.
-struct alignas(64) Thread {
+struct Thread {
   Id id = 0;
   State state = State::kUnknown;
   // The system call that it is in.
@@ -30,11 +29,10 @@ struct alignas(64) Thread {
   uint16_t syscall = Segment::kNoSyscall;
   Nanos seen = 0;
   Tally events;  // Of the open slice.
-  Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
 
   // Of the last system call other than Op::kOther.
-  Id object = 0;
   Nanos entered = 0;
+  Id object = 0;
   Id early_waker = 0;         // Woke it before it had left its CPU.
   uint32_t owner_hint = 0;    // The tid in the lock that it waits for.
   uint16_t fork_syscall = 0;  // The call in which it last started a child, or 0.
@@ -43,12 +41,13 @@ struct alignas(64) Thread {
   bool slept = false;
   Tally before_call;  // `events` on entry.
 
-  Timeline timeline;
   Nanos woken = 0;
   Nanos dispatched = 0;  // When it last got a CPU after a sleep.
+  Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
   Nanos retry_since = 0;
   Id last_counter = 0;  // The last futex that it used of those that are no lock.
   Id relay = 0;         // The futex of its own that it was last woken from.
+  Timeline timeline;
 
   // The open slice.
   Ref<Job> job;

@@ -234,8 +234,6 @@ void ApplyQuietRun(Thread& thread, QuietRun run, uint64_t checksum) {
 uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs, uint64_t serial) {
   uint64_t before = ChecksumBefore(serial);
   for (const Event& event : markers) {
-    const char* ahead = reinterpret_cast<const char*>(host.objects.Guess(std::min(&event + 8, &markers.back())->object));
-    for (int line = 0; line < 4; ++line) __builtin_prefetch(ahead + 64 * line);
     const QuietRun run = *runs++;
     const uint64_t after_run = ChecksumBefore(serial += run.events());
     const uint64_t after = ChecksumBefore(++serial);

@@ -103,8 +103,6 @@ class IdTable {
 
   // Id 0 finds nothing, even if it has an entry.
   T* Find(Id id) { return id != 0 ? LookUp(id) : nullptr; }
-  // The entry's address if it was used lately, and otherwise any. Only for fetching it ahead.
-  const T* Guess(Id id) const { return cache_[id % cache_.size()]; }
   // Adds the entry if it is missing.
   T& operator[](Id id) {
     T* entry = LookUp(id);

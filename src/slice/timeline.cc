@@ -42,9 +42,7 @@ Kind KindOf(State state) {
 void Timeline::Forget(Nanos time) {
   // Waiting until half can go keeps the cost of moving the rest constant per span.
   if (spans_.size() < 2 || spans_[spans_.size() / 2].start >= time) return;
-  const ptrdiff_t stale = Before(time);
-  spans_.erase(spans_.begin(), spans_.begin() + stale);
-  dropped_ += stale;
+  spans_.erase(spans_.begin(), spans_.begin() + Before(time));
   if (spans_.capacity() > 64 + 16 * spans_.size()) {
     std::vector<Span> smaller;
     smaller.reserve(spans_.capacity() / 2);
@@ -88,7 +86,6 @@ void Timeline::Coarsen() {
     if (end - written >= length || i + 1 == old) flush(end);
   }
   coarse.insert(coarse.end(), spans_.begin() + old, spans_.end());
-  dropped_ += spans_.size() - coarse.size();
   spans_.swap(coarse);
 }
 

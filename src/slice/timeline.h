@@ -69,17 +69,12 @@ class Timeline {
     __builtin_prefetch(&spans_.back() + 4, 1);
   }
 
-  // Names the last span for as long as not too many follow. Questions about its time are quicker
-  // after `Seek` with it.
-  uint16_t Bookmark() const { return dropped_ + spans_.size() - 1; }
-  void Seek(uint16_t bookmark) const { last_found_ = static_cast<uint16_t>(bookmark - dropped_); }
-
   // The index of the span that holds the instant just before `time`, or -1 if that is forgotten.
   ptrdiff_t Before(Nanos time) const {
     // A question is usually about a time near the last one's, so the search widens from there.
     const ptrdiff_t size = std::ssize(spans_);
     if (size == 0 || spans_.back().start < time) return size - 1;
-    ptrdiff_t low = std::min<ptrdiff_t>(last_found_, size - 2);
+    ptrdiff_t low = std::min(last_found_, size - 2);
     ptrdiff_t high = low + 1;
     for (ptrdiff_t step = 1; low >= 0 && spans_[low].start >= time; step *= 2) {
       high = std::exchange(low, std::max<ptrdiff_t>(low - step, -1));
@@ -91,8 +86,7 @@ class Timeline {
       const ptrdiff_t middle = (low + high) / 2;
       (spans_[middle].start < time ? low : high) = middle;
     }
-    last_found_ = low;
-    return low;
+    return last_found_ = low;
   }
 
   // Calls visit(begin, end, activity) for the parts of [from, to), the latest first, until it
@@ -143,16 +137,14 @@ class Timeline {
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    archive(spans_, dropped_);
+    archive(spans_);
   }
 
  private:
   static constexpr Activity kForgotten{};
 
   std::vector<Span> spans_;
-  // These only speed up searches.
-  mutable int32_t last_found_ = 0;
-  uint16_t dropped_ = 0;
+  mutable ptrdiff_t last_found_ = 0;
 };
 
 }  // namespace stitch::slice

@@ -105,11 +105,10 @@ Nanos CutOff(const IdTable<T>& table, size_t limit) {
   return times.end()[-static_cast<ptrdiff_t>(limit * 3 / 4)];
 }
 
-void TidyThreads(Host& host, Nanos horizon, bool sweep, std::vector<Timeline*>& timelines) {
+void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
   const Nanos cut_off = CutOff(host.threads, kMaxThreads);
   size_t listed = 0;
   host.threads.RemoveIf([&](Thread& thread) {
-    if (!sweep && cut_off < 0 && host.now - thread.seen > kLooseFor / 2) return false;
     const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
     if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
@@ -183,10 +182,9 @@ void Tidy(Host& host) {
   const Nanos horizon = FindHorizon(host);
   DropUnclaimedJobs(host, horizon);
   std::vector<Timeline*> timelines;
-  // A host may have tens of thousands of idle connections and threads, too many to visit after every batch.
-  const bool sweep = ++host.upkeeps % kUpkeepsPerSweep == 0 || host.objects.size() > kMaxObjects;
-  TidyThreads(host, horizon, sweep, timelines);
-  if (!sweep) return;
+  TidyThreads(host, horizon, timelines);
+  // A host may have tens of thousands of idle connections, too many to visit after every batch.
+  if (++host.upkeeps % kUpkeepsPerSweep != 0 && host.objects.size() <= kMaxObjects) return;
   TidyObjects(host, horizon, timelines);
   host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;

@@ -66,7 +66,6 @@ struct OpenHop {
   Id socket = 0;
   Id process = 0;
   Id reader = 0;
-  uint16_t bookmark = 0;  // In the timeline of `writer`, at `end`.
   Id writer = 0;  // Of the last write. 0 until there is a reply.
   Link link;
   uint32_t request_size = 0;
