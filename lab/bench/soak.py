@@ -64,6 +64,8 @@ def soak(cluster: Cluster, options: argparse.Namespace) -> list[Json]:
         while (now := time.monotonic() - begun) < seconds - options.period:
             if fleet.poll() is not None:
                 raise RuntimeError("the fleet ended early")
+            if options.kill_at and now > options.kill_at and len(cluster.nodes) == options.nodes:
+                cluster.nodes.pop().kill()
             answered = now < 10 or ask(cluster, cluster.nodes[len(rows) % len(cluster.nodes)])
             samples = [sample(node) for node in cluster.nodes]
             row: Json = {field: [each[field] for each in samples] for field in samples[0]}
@@ -80,6 +82,7 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=30)
     parser.add_argument("--rate", type=int, default=300_000, help="events/s of a host")
     parser.add_argument("--disk", default="1G", help="for each stitcher")
+    parser.add_argument("--kill-at", type=float, help="kill a stitcher after so many seconds")
     parser.add_argument("--period", type=float, default=10, help="seconds between samples")
     options = parser.parse_args()
     with (

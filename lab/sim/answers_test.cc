@@ -80,7 +80,7 @@ TEST(Answers, ShowTakesOneRoundAndWaitsForNoStitcherInParticular) {
   });
 }
 
-TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListFromAsManyWindows) {
+TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeTwoRounds) {
   WhenSettled([](Rig&, Asker& asker) {
     std::vector<Json> all = asker.Ask({"requests"});
     std::ranges::sort(all, {}, [](const Json& request) {
@@ -89,9 +89,9 @@ TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListFromAsManyWindows) {
     for (const size_t count : {1, 3, 200}) {
       EXPECT_EQ(asker.Ask({"requests", {{"slowest", std::to_string(count)}}}),
                 std::vector(all.begin(), all.begin() + std::min(count, all.size())));
-      // The survey; then for each window its slow graphs, and perhaps both shelves.
-      EXPECT_LE(asker.rounds, 1 + 3 * count);
     }
+    asker.Ask({"requests", {{"slowest", "3"}}});
+    EXPECT_EQ(asker.rounds, 2);
   });
 }
 

@@ -43,19 +43,29 @@ struct Filter {
   std::optional<std::string> entry;
 };
 
-// Graphs that hold every request of the window that passes: the slow ones, if they will do.
-std::vector<Bytes> GraphsFrom(Results& results, const WindowInfo& info, Filter filter) {
+// Visits graphs that hold every request of each window that passes: the slow ones, if they will do.
+void ForEachWithGraphs(
+    Results& results, std::span<const WindowInfo> windows, Filter filter,
+    const std::function<void(const WindowInfo&, const std::vector<Bytes>&)>& visit) {
   const int bucket = Histogram::BucketOf(filter.least);
-  const uint64_t wanted = info.head.latencies.Of(filter.entry).CountFrom(bucket);
   filter.least = Histogram::LowerBound(bucket);
-  if (wanted == 0) return {};
-  if (wanted < info.head.requests) {
-    std::vector<Bytes> slow = results.SlowGraphs(info.window, filter.least);
-    uint64_t found = 0;
-    ForEachIn(slow, [&](const Request& request) { found += filter.Passes(request) ? 1 : 0; });
-    if (found >= wanted) return slow;
+  const auto wanted = [&](const WindowInfo& info) {
+    return info.head.latencies.Of(filter.entry).CountFrom(bucket);
+  };
+  const auto only_some = [&](const WindowInfo& info) { return wanted(info) < info.head.requests; };
+  std::vector<Window> partly;
+  for (const WindowInfo& info : windows) {
+    if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
   }
-  return results.Graphs(info.window, false);
+  std::vector<std::vector<Bytes>> slow = results.SlowGraphs(partly, filter.least);
+  auto next = slow.begin();
+  for (const WindowInfo& info : windows) {
+    if (wanted(info) == 0) continue;
+    const std::vector<Bytes> graphs = only_some(info) ? std::move(*next++) : std::vector<Bytes>();
+    uint64_t found = 0;
+    ForEachIn(graphs, [&](const Request& request) { found += filter.Passes(request) ? 1 : 0; });
+    visit(info, found >= wanted(info) ? graphs : results.Graphs(info.window, false));
+  }
 }
 
 Page ListAll(Results& results, WindowRange range, const Filter& filter,
@@ -73,7 +83,9 @@ Page ListAll(Results& results, WindowRange range, const Filter& filter,
   Page page;
   const Nanos deadline = SteadyClock() + kPageTime;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
-    const std::vector<Bytes> graphs = GraphsFrom(results, info, filter);
+    std::vector<Bytes> graphs;
+    ForEachWithGraphs(results, {&info, 1}, filter,
+                      [&](const auto&, const auto& own) { graphs = own; });
     std::map<Place, std::string> lines;
     ForEachIn(graphs, [&](const Request& request) {
       if (filter.Passes(request) && PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
@@ -107,10 +119,18 @@ class SlowestSearch {
     int least = Histogram::BucketOf(filter_.least);
     while (all.CountFrom(least + 1) >= count_) ++least;
     filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
+    std::vector<WindowInfo> windows;
     while (!spans_.empty() && -spans_.begin()->first.first >= filter_.least) {
-      const Span span = std::move(spans_.extract(spans_.begin()).mapped());
-      span.windows.end - span.windows.begin == 1 ? Read(span) : void(Open(span.windows));
+      Span span = std::move(spans_.extract(spans_.begin()).mapped());
+      if (span.windows.end - span.windows.begin > 1) {
+        Open(span.windows);
+      } else {
+        windows.push_back(std::move(span.total));
+        --unread_;
+      }
+      if (windows.size() == kWindowsAtOnce) Read(std::exchange(windows, {}));
     }
+    Read(windows);
     Page page;
     for (const auto& [key, line] : slowest_) page.lines += line;
     return page;
@@ -118,6 +138,7 @@ class SlowestSearch {
 
  private:
   static constexpr Window kMostParts = 512;
+  static constexpr size_t kWindowsAtOnce = 8;
 
   struct Span {
     WindowRange windows;
@@ -139,23 +160,28 @@ class SlowestSearch {
       total.window = windows.begin;
       spans_.emplace(std::pair(-slowest, windows.begin), Span{windows, std::move(total)});
       // Each span has a request as slow as its key, so those before the last fill the list.
-      if (spans_.size() > count_) spans_.erase(std::prev(spans_.end()));
+      if (spans_.size() > unread_) spans_.erase(std::prev(spans_.end()));
     }
     return all;
   }
 
-  void Read(const Span& window) {
-    ForEachIn(GraphsFrom(results_, window.total, filter_), [&](const Request& request) {
-      if (!filter_.Passes(request)) return;
-      slowest_[{-request.latency, request.id}] = LineOf(request, window.total.final);
-      if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
-      if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
+  void Read(const std::vector<WindowInfo>& windows) {
+    ForEachWithGraphs(results_, windows, filter_, [&](const WindowInfo& info, const auto& graphs) {
+      ForEachIn(graphs, [&](const Request& request) { Add(request, info.final); });
     });
+  }
+
+  void Add(const Request& request, bool final) {
+    if (!filter_.Passes(request)) return;
+    slowest_[{-request.latency, request.id}] = LineOf(request, final);
+    if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
+    if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
   }
 
   Results& results_;
   Filter filter_;  // Its `least` rises as the list fills.
   size_t count_;
+  size_t unread_ = count_;  // No more windows than this can still be needed.
   // Both in the order of the list: by the negative of the latency, and then by time.
   std::map<std::pair<Nanos, Window>, Span> spans_;
   std::map<std::pair<Nanos, RequestId>, std::string> slowest_;

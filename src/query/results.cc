@@ -20,4 +20,11 @@ std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges)
   return summaries;
 }
 
+std::vector<std::vector<Bytes>> Results::SlowGraphs(std::span<const Window> windows, Nanos) {
+  std::vector<std::vector<Bytes>> graphs;
+  graphs.reserve(windows.size());
+  for (const Window window : windows) graphs.push_back(Graphs(window, true));
+  return graphs;
+}
+
 }  // namespace stitch

@@ -57,10 +57,8 @@ class Results {
   virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges);
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
-  // The slow ones, perhaps without those that took under `least`.
-  virtual std::vector<Bytes> SlowGraphs(Window window, Nanos /*least*/) {
-    return Graphs(window, true);
-  }
+  // The slow ones of each window, perhaps without those that took under `least`.
+  virtual std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least);
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }

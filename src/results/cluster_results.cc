@@ -169,10 +169,17 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
   });
 }
 
-std::vector<Bytes> ClusterResults::SlowGraphs(Window window, Nanos least) {
+std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Window> windows,
+                                                           Nanos least) {
+  std::vector<WindowRange> ranges;
+  ranges.reserve(windows.size());
+  for (const Window window : windows) ranges.push_back({window, window + 1});
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return ReadGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, window,
-                      true);
+    std::vector<std::vector<Bytes>> graphs(windows.size());
+    gatherer.ReadEach(
+        {.fields = kGraphFields, .reduction = wire::ReadRequest::SLOW, .least = least}, ranges,
+        [&](size_t index, const Entry& entry) { graphs[index].push_back(entry.bytes); });
+    return graphs;
   });
 }
 
