@@ -71,7 +71,9 @@ void BlockStore::Append(std::span<const Block> blocks, uint64_t seal) {
       std::vector<Bytes> parts = EncodeBlock(block);
       parts.push_back(EncodeTrailer(write.after));
       for (const Bytes& part : parts) write.after.bytes += part.size();
-      disk_.Append(write.segment->name, parts);
+      const bool seldom_read = block.series.durable() && block.series.shelf == Shelf::kGraphs;
+      seldom_read ? disk_.AppendUncached(write.segment->name, parts)
+                  : disk_.Append(write.segment->name, parts);
       write.appended = true;
     }
     bool created = false;

@@ -46,12 +46,18 @@ class Disk {
   };
 
   static constexpr size_t kBlockBytes = 4096;
+  static constexpr size_t kLeastUncachedBytes = 32 << 10;  // Less goes through the cache anyway.
 
   virtual ~Disk() = default;
 
   virtual std::vector<Entry> List() = 0;
-  // Creates the file if need be. Whole blocks at a block's boundary pass by the page cache.
+  // Creates the file if need be.
   virtual void Append(const std::string& name, const std::vector<Bytes>& parts) = 0;
+  // The same for bytes that will seldom be read: the whole blocks among them pass by the page
+  // cache.
+  virtual void AppendUncached(const std::string& name, const std::vector<Bytes>& parts) {
+    Append(name, parts);
+  }
   // Fewer bytes come back at the end of the file.
   virtual Bytes Read(const std::string& name, uint64_t offset, size_t size) = 0;
   virtual void Sync(const std::string& name) = 0;

@@ -17,7 +17,6 @@ namespace {
 // A sync costs the same CPU however little it covers, so small groups wait for company.
 constexpr Nanos kCommitInterval = 20 * kMillisecond;
 constexpr uint64_t kLargeGroupBytes = 1 << 20;
-constexpr uint64_t kLeastPaddedBytes = 32 << 10;
 // An open segment that nothing points into is retired at this age, or an idle log would keep it.
 constexpr Nanos kIdleSegmentAge = kSecond;
 
@@ -78,14 +77,15 @@ struct RecordLog::Group {
   std::vector<Waiting> records;
   std::optional<std::string> error;
 
-  void Write(Disk& disk) const {
+  void Write(Disk& disk, Reads reads) const {
     std::vector<Bytes> parts;
     for (const Waiting& record : records) {
       parts.emplace_back(
           RecordHeader(record.key, record.payload.view(), segment->salt, record.offset));
       parts.push_back(record.payload);
     }
-    disk.Append(LiveName(*segment), parts);
+    reads == Reads::kSeldom ? disk.AppendUncached(LiveName(*segment), parts)
+                            : disk.Append(LiveName(*segment), parts);
     disk.Sync(LiveName(*segment));
     if (records.front().offset == 0) disk.SyncFolder();
   }
@@ -182,14 +182,16 @@ void RecordLog::Commit() {
   }
   Pad(*group, file);
   loop_.Offload(
-      Loop::Pool::kDisk, [this, group] { group->error = Try([&] { group->Write(disk_); }); },
+      Loop::Pool::kDisk,
+      [this, group] { group->error = Try([&] { group->Write(disk_, reads_); }); },
       [this, group] { Committed(*group); });
 }
 
-// Ends a large group on a block's boundary, so that the next can be written directly.
+// Ends a large group on a block's boundary, so that the next needs one write and not three.
 void RecordLog::Pad(Group& group, File& file) {
   static constexpr std::array<char, Disk::kBlockBytes> kZeros{};
-  if (reads_ == Reads::kSoon || file.size - group.records[0].offset < kLeastPaddedBytes) return;
+  if (reads_ == Reads::kSoon || file.size - group.records[0].offset < Disk::kLeastUncachedBytes)
+    return;
   const size_t zeros = -(file.size + kRecordHeaderBytes) % Disk::kBlockBytes;
   group.records.push_back({kPadding, {nullptr, {kZeros.data(), zeros}}, [](auto) {}, file.size});
   file.size += kRecordHeaderBytes + zeros;

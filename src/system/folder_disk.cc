@@ -77,15 +77,31 @@ bool WriteAll(int fd, std::span<iovec> rest) {
   return true;
 }
 
-// Writes with no page of the cache to allocate, clear and free again. Returns false with errno set.
-bool WriteDirectly(int fd, const std::vector<Bytes>& parts, size_t size) {
-  const auto memory = std::make_unique_for_overwrite<char[]>(size + Disk::kBlockBytes);
-  char* const aligned =
-      memory.get() + -reinterpret_cast<uintptr_t>(memory.get()) % Disk::kBlockBytes;
-  char* at = aligned;
-  for (const Bytes& part : parts) at = std::ranges::copy(part.view(), at).out;
-  iovec whole{aligned, size};
-  return WriteAll(fd, {&whole, 1});
+bool WriteParts(int fd, const std::vector<Bytes>& parts) {
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Bytes& part : parts) {
+    vectors.push_back({const_cast<char*>(part.view().data()), part.size()});
+  }
+  return WriteAll(fd, vectors);
+}
+
+// Spares the kernel a fresh page for each whole block. The file ends at `offset` so far.
+bool WriteDirectly(const OpenFile& file, uint64_t offset, const std::vector<Bytes>& parts,
+                   size_t size) {
+  constexpr size_t kBlock = Disk::kBlockBytes;
+  const auto memory = std::make_unique_for_overwrite<char[]>(size + kBlock);
+  char* const begin = memory.get() + (offset - reinterpret_cast<uintptr_t>(memory.get())) % kBlock;
+  char* at = begin;
+  for (const Bytes& part : parts) at += part.view().copy(at, part.size());
+  const auto write = [](int fd, iovec piece) {
+    return piece.iov_len == 0 || WriteAll(fd, {&piece, 1});
+  };
+  const size_t head = -offset % kBlock;
+  const size_t tail = (offset + size) % kBlock;
+  return write(file.fd, {begin, head}) &&
+         write(*file.direct_fd, {begin + head, size - head - tail}) &&
+         write(file.fd, {at - tail, tail});
 }
 
 void CreateDurably(const fs::path& folder) {
@@ -118,30 +134,21 @@ class FolderDisk final : public Disk {
   }
 
   void Append(const std::string& name, const std::vector<Bytes>& parts) override {
-    std::vector<iovec> vectors;
-    vectors.reserve(parts.size());
-    size_t total = 0;
-    for (const Bytes& part : parts) {
-      total += part.size();
-      vectors.push_back({const_cast<char*>(part.view().data()), part.size()});
-    }
-    const auto file = Open(name, O_CREAT);
-    const std::lock_guard lock(file->appending);
-    if (file->failure != 0) Fail("write", file->path, file->failure);
-    const uint64_t size = file->Size();
-    const bool whole_blocks = size % kBlockBytes == 0 && total % kBlockBytes == 0;
-    if (whole_blocks && !file->direct_fd) {
-      file->direct_fd =
-          openat(folder_.fd, name.c_str(), O_WRONLY | O_APPEND | O_DIRECT | O_CLOEXEC);
-    }
-    const bool written = whole_blocks && *file->direct_fd >= 0
-                             ? WriteDirectly(*file->direct_fd, parts, total)
-                             : WriteAll(file->fd, vectors);
-    const int error = written ? 0 : errno;
-    file->dirty = true;
-    if (error == 0) return;
-    if (ftruncate(file->fd, static_cast<off_t>(size)) != 0) file->failure = error;
-    Fail("write", file->path, error);
+    Extend(name, [&](OpenFile& file, uint64_t) { return WriteParts(file.fd, parts); });
+  }
+
+  void AppendUncached(const std::string& name, const std::vector<Bytes>& parts) override {
+    size_t size = 0;
+    for (const Bytes& part : parts) size += part.size();
+    if (size < kLeastUncachedBytes) return Append(name, parts);
+    Extend(name, [&](OpenFile& file, uint64_t offset) {
+      if (!file.direct_fd) {
+        file.direct_fd =
+            openat(folder_.fd, name.c_str(), O_WRONLY | O_APPEND | O_DIRECT | O_CLOEXEC);
+      }
+      return *file.direct_fd < 0 ? WriteParts(file.fd, parts)
+                                 : WriteDirectly(file, offset, parts, size);
+    });
   }
 
   Bytes Read(const std::string& name, uint64_t offset, size_t size) override {
@@ -195,6 +202,19 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  // `write` is given the file's size, and returns false with errno set.
+  void Extend(const std::string& name, const std::function<bool(OpenFile&, uint64_t)>& write) {
+    const auto file = Open(name, O_CREAT);
+    const std::lock_guard lock(file->appending);
+    if (file->failure != 0) Fail("write", file->path, file->failure);
+    const uint64_t size = file->Size();
+    const int error = write(*file, size) ? 0 : errno;
+    file->dirty = true;
+    if (error == 0) return;
+    if (ftruncate(file->fd, static_cast<off_t>(size)) != 0) file->failure = error;
+    Fail("write", file->path, error);
+  }
+
   std::shared_ptr<OpenFile> Open(const std::string& name, int flags) {
     const std::lock_guard lock(mutex_);
     if (const auto found = files_.find(name); found != files_.end()) return found->second;

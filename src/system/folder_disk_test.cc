@@ -28,14 +28,14 @@ TEST(FolderDisk, AppendsReadsRenamesAndRemoves) {
   EXPECT_EQ(disk->Read("b", 0, 99).view(), "new");
 }
 
-TEST(FolderDisk, WholeBlocksMixWithOtherAppendsAndReads) {
+TEST(FolderDisk, UncachedAppendsMixWithOthersAndWithReads) {
   const ScratchFolder scratch;
   const auto disk = OpenDisk(scratch.path());
   std::string expected;
-  for (const size_t size : {8192, 10, 4086, 4096, 4096, 1, 4096}) {
+  for (const size_t size : {40960, 10, 45046, 40960, 50001, 1, 70000, 32768}) {
     const std::string piece(size / 2, static_cast<char>('a' + expected.size() % 23));
     const std::string rest(size - piece.size(), '-');
-    disk->Append("a", {Bytes(piece), Bytes(rest)});
+    disk->AppendUncached("a", {Bytes(piece), Bytes(rest)});
     expected += piece + rest;
     EXPECT_TRUE(disk->Read("a", 0, SIZE_MAX).view() == expected) << expected.size();
   }
@@ -59,6 +59,7 @@ TEST(FolderDisk, AFailedAppendLeavesNothingBehind) {
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &small);
   EXPECT_THROW(disk->Append("a", {Bytes(std::string(200, 'x'))}), Error);
+  EXPECT_THROW(disk->AppendUncached("a", {Bytes(std::string(50'000, 'x'))}), Error);
   setrlimit(RLIMIT_FSIZE, &usual);
   EXPECT_EQ(disk->Read("a", 0, 999).view(), "kept");
 }
