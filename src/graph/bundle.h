@@ -3,9 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/wire.h"
 #include "graph/packed_hop.h"
@@ -14,21 +15,17 @@ namespace stitch {
 
 class BundleReader {
  public:
-  BundleReader() = default;
-  BundleReader(BundleReader&&) = default;
-  BundleReader& operator=(BundleReader&&) = default;
-
   // Calls `visit(hop, tag)` for each hop of each bundle. A hop is valid as long as `bundles` and
   // this reader are. Throws Error.
   template <typename Visit>
   void Read(std::string_view bundles, Visit visit) {
     for (WireReader in(bundles); !in.done();) {
       WireReader hops(in.Raw(in.Fixed<uint32_t>()));
-      const Labels& labels = labels_.emplace_back(in);
-      bytes_ += labels.MemoryBytes();
+      const Labels& labels = *labels_.emplace_back(std::make_unique<Labels>(in));
+      bytes_ += sizeof labels + labels.MemoryBytes();
       while (!hops.done()) {
         const uint64_t tag = hops.Varint();
-        visit(PackedHop::Read(hops, labels), tag);
+        [[clang::always_inline]] visit(PackedHop::Read(hops, labels), tag);
       }
     }
   }
@@ -36,7 +33,7 @@ class BundleReader {
   size_t MemoryBytes() const { return bytes_; }
 
  private:
-  std::deque<Labels> labels_;
+  std::vector<std::unique_ptr<Labels>> labels_;
   size_t bytes_ = 0;
 };
 

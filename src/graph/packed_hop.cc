@@ -246,7 +246,13 @@ PackedHop::Outline PackedHop::outline() const {
           opening.flags()};
 }
 
-PackedHop::Path PackedHop::DecodeTimes(Hop& hop) const {
+void PackedHop::Decode(Hop& hop) const {
+  Path path;
+  DecodeTimes(hop, path);
+  path.DecodeInto(hop);
+}
+
+void PackedHop::DecodeTimes(Hop& hop, Path& path) const {
   WireReader in(bytes_);
   WireReader references(in.String());
   const Label& label = labels()[references.Varint()];
@@ -272,7 +278,7 @@ PackedHop::Path PackedHop::DecodeTimes(Hop& hop) const {
   hop.actors.clear();
   hop.locks.clear();
   hop.segments.clear();
-  return {references.rest(), in.rest(), labels_, workers, actors, opening.shift};
+  path = {references.rest(), in.rest(), labels_, workers, actors, opening.shift};
 }
 
 void PackedHop::Path::DecodeInto(Hop& hop) const {

@@ -36,14 +36,16 @@ class PackedHop {
   PackedHop() = default;
 
   static void Encode(const Hop& hop, LabelWriter& labels, WireWriter& out);
-  static PackedHop Read(WireReader& in, const Labels& labels) { return {in.String(), labels}; }
+  [[gnu::always_inline]] static PackedHop Read(WireReader& in, const Labels& labels) {
+    return {in.String(), labels};
+  }
 
   std::string_view bytes() const { return bytes_; }
   const Labels& labels() const { return *labels_; }
   // The indexes of its labels, as varints. They differ with the other hops of its host window.
   std::string_view references() const { return WireReader(bytes_).String(); }
   // All the rest, which depends on this hop alone.
-  std::string_view body() const {
+  [[gnu::always_inline]] std::string_view body() const {
     WireReader in(bytes_);
     in.String();
     return in.rest();
@@ -61,7 +63,7 @@ class PackedHop {
     uint64_t checksum = 0;
     std::string_view calls;  // For CallRange::Decode.
   };
-  Prefix prefix() const {
+  [[gnu::always_inline]] Prefix prefix() const {
     WireReader in(body());
     return ReadPrefix(in);
   }
@@ -76,7 +78,7 @@ class PackedHop {
 
   // Reuses the memory of `hop`, whose names then point into the bundle. Its indexes are in range,
   // it has a segment, and its segments add up: any excess is cut, and any lack is kUnknown.
-  void Decode(Hop& hop) const { DecodeTimes(hop).DecodeInto(hop); }
+  void Decode(Hop& hop) const;
 
   // The same in two steps. The first leaves the hop with no actors, locks or segments.
   struct Path {
@@ -89,7 +91,7 @@ class PackedHop {
     uint64_t actors = 0;
     int shift = 0;
   };
-  Path DecodeTimes(Hop& hop) const;
+  void DecodeTimes(Hop& hop, Path& path) const;
 
  private:
   PackedHop(std::string_view bytes, const Labels& labels) : bytes_(bytes), labels_(&labels) {}

@@ -23,7 +23,7 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
   served_.clear();
   for (uint32_t index = 0; const Tree::Branch& branch : tree.branches) {
     Node& node = request_.nodes[index];
-    paths_[index] = branch.hop.DecodeTimes(node.hop);
+    branch.hop.DecodeTimes(node.hop, paths_[index]);
     node.parent = branch.parent;
     node.call = branch.call;
     node.open = branch.open;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "join/search.h"
-
 namespace stitch::join {
 namespace {
 
@@ -49,7 +47,7 @@ CoverIndex::CoverIndex(const std::vector<Cover>& covers)
 
 const Cover* CoverIndex::Find(Link link) const {
   const std::span<const Cover> bucket = buckets_[Mix(link.connection)];
-  const auto found = bucket.begin() + LowerBound(bucket, OrderOf(link), [](const Cover& cover) {
+  const auto found = std::ranges::lower_bound(bucket, OrderOf(link), {}, [](const Cover& cover) {
     return OrderOf({cover.connection, cover.last});
   });
   const bool covers = found != bucket.end() && found->connection == link.connection &&

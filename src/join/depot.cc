@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "graph/fields.h"
 #include "join/forest.h"
-#include "join/search.h"
 
 namespace stitch::join {
 namespace {
@@ -31,7 +30,7 @@ void Depot::Stock::Load(Bytes bytes) {
 Depot::Slot& Depot::Stock::Find(uint32_t id) {
   const bool whole = !slots.empty() && slots.back().id == slots.size();
   if (whole && id - 1 < slots.size()) return slots[id - 1];
-  const auto found = slots.begin() + LowerBound(slots, id, [](const Slot& slot) { return slot.id; });
+  const auto found = std::ranges::lower_bound(slots, id, {}, &Slot::id);
   if (found == slots.end() || found->id != id) NotHere();
   return *found;
 }
@@ -91,7 +90,9 @@ void Depot::Ship(size_t to, ParcelWriter& out) {
         return std::tuple(order.window, order.slot, order.tag);
       });
     }
-    const auto ahead = [&](size_t i) { return &stock.slots[orders[std::min(i, orders.size() - 1)].slot]; };
+    const auto ahead = [&](size_t i) {
+      return &stock.slots[orders[std::min(i, orders.size() - 1)].slot];
+    };
     for (size_t i = 0; i < orders.size(); ++i) {
       __builtin_prefetch(ahead(i + 2 * kHopsAhead));
       ahead(i + kHopsAhead)->hop.Prefetch();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "base/error.h"
 #include "join/testing.h"
@@ -183,6 +184,39 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
     }
   }
   EXPECT_GT(refused, 300);
+}
+
+// Two partitions, of which the first gets one damaged share or message. False if it refuses that.
+bool SettleWithDamage(Tangle& tangle, int victim) {
+  const auto to = [&](size_t partition, const Bytes& bytes) {
+    return partition == 0 && !bytes.empty() && victim-- == 0 ? Damage(bytes, tangle) : bytes;
+  };
+  std::array<Partition, 2> partitions = {{{0, 2, kSkewWindows}, {1, 2, kSkewWindows}}};
+  try {
+    for (const auto& [window, records] : tangle.records() | std::views::take(3)) {
+      const std::vector<Bytes> shares = SplitRecords(window, records, {.home = window % 2 == 0}, 2);
+      for (const size_t i : {0, 1}) partitions[i].AddRecords(window, to(i, shares[i]));
+    }
+    std::array out = {partitions[0].Begin({0, 400}, true), partitions[1].Begin({0, 400}, true)};
+    const auto inbox = [&](size_t i) { return std::array{to(i, out[1 - i].messages[i])}; };
+    while (out[0].asks || out[1].asks) {
+      out = {partitions[0].Step(inbox(0)), partitions[1].Step(inbox(1))};
+    }
+    for (const size_t i : {0, 1}) partitions[i].Finish(inbox(i));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+TEST(DeterminismTest, DamagedSharesAndMessagesAreRefusedOrHarmless) {
+  int refused = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Tangle tangle(seed);
+    ASSERT_TRUE(SettleWithDamage(tangle, -1));
+    for (int trial = 0; trial < 60; ++trial) refused += !SettleWithDamage(tangle, trial % 6);
+  }
+  EXPECT_GT(refused, 1000);
 }
 
 }  // namespace

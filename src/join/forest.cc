@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "join/keys.h"
-#include "join/search.h"
 
 namespace stitch::join {
 namespace {
@@ -111,7 +110,7 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
   const int depth = callers_[call.node].depth + 1;
   if (depth > kMaxDepth) return false;
   const auto order = [](const Callee& callee) { return OrderOf(callee.link); };
-  uint32_t index = LowerBound(callees_, OrderOf(first), order);
+  uint32_t index = std::ranges::lower_bound(callees_, OrderOf(first), {}, order) - callees_.begin();
   while ((index = FirstFree(index)) < callees_.size()) {
     Callee& callee = callees_[index];
     if (callee.link.connection != first.connection || callee.link.position > last) break;

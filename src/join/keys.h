@@ -19,6 +19,11 @@ inline size_t PartitionOf(uint64_t connection, size_t partitions) {
   return ShardOf(connection) * partitions / kShards;
 }
 
+// Orders links by connection and then position, in one comparison.
+inline unsigned __int128 OrderOf(Link link) {
+  return static_cast<unsigned __int128>(link.connection) << 64 | link.position;
+}
+
 // False for a call that only connected, or never got that far.
 inline bool WroteBytes(const CallRange& call) { return call.size > 0 && call.link.connection != 0; }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "join/search.h"
-
 namespace stitch::join {
 namespace {
 
@@ -246,7 +244,7 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   // The second try is for a call whose positions wrap.
   for (const uint32_t from : {call.link.position, uint32_t{0}}) {
     const auto found =
-        open.begin() + LowerBound(open, OrderOf({call.link.connection, from}), LinkOrder);
+        std::ranges::lower_bound(open, OrderOf({call.link.connection, from}), {}, LinkOrder);
     if (found != open.end() && found->key.link.connection == call.link.connection &&
         found->key.link.position - call.link.position < call.size) {
       const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);

@@ -19,7 +19,7 @@ constexpr Nanos kLostAfter = 30 * kSecond;
 // A step that catches up covers at most this many windows with records,
 constexpr uint32_t kStepWindows = 64;
 // and about this many bytes of them for each node.
-constexpr uint64_t kStepBytes = 12 << 20;
+constexpr uint64_t kStepBytes = 7 << 20;
 
 // Where the records that fit into one step end.
 Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room) {
@@ -145,8 +145,8 @@ bool Chain::ChooseSources(Window reach) {
 void Chain::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   if (!sizes.error.empty()) return Postpone();
   NotePhase("measure", sizes.slowest);
-  const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 16,
-                                  site_.budget.limit(Budget::kResultDisk) / 64});
+  const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 24,
+                                  site_.budget.limit(Budget::kResultDisk) / 96});
   const Window least = std::max(position_.next, options_.keep_from) + 1;
   Window reach = Fit(sizes, goal.reach, room * addresses_.size());
   reach = std::min(std::max(reach, least + lookahead_), goal.reach);
