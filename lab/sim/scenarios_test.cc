@@ -1,6 +1,7 @@
 // Scripted faults, for what must happen while they last. Times are simulated, so none is flaky.
 #include <gmock/gmock.h>
 
+#include <cstdlib>
 #include <set>
 
 #include "lab/sim/trial.h"
@@ -12,7 +13,10 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-void Play(const Rig::Options& options, const Scenario& scenario) {
+// Any change to the product deals the dice anew, so a scenario must hold for every seed.
+// STITCH_SEED=N tries another.
+void Play(Rig::Options options, const Scenario& scenario) {
+  if (const char* seed = std::getenv("STITCH_SEED")) options.seed = std::stoull(seed);
   const Verdict verdict = RunTrial(options, scenario);
   EXPECT_EQ(verdict.violation, "");
   if (::testing::Test::HasFailure()) fmt::print(stderr, "{}", verdict.log);
