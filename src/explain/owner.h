@@ -51,7 +51,8 @@ inline bool HasHolder(const Owner& owner) {
 // The owner of `segment` when the critical path counts it as `kind`, with no route. `intern` maps
 // a string_view to a Name.
 template <typename Name, typename Intern>
-[[gnu::always_inline]] inline BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment, Kind kind, Intern&& intern) {
+[[gnu::always_inline]] inline BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment,
+                                                       Kind kind, Intern&& intern) {
   BasicOwner<Name> owner{.host = intern(hop.host), .kind = kind};
   if (kind == Kind::kExternal && segment.call != kNone) {
     owner.label = intern(EndpointText(hop.calls[segment.call].server));

@@ -57,8 +57,7 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t inde
   Visit& visit = visits_[index];
   if (visit.route != 0) return visit;
   const Node& node = request.nodes[index];
-  visit.route =
-      tables_.Route(index == 0 ? 0 : VisitOf(request, node.parent).route, node.hop.tier);
+  visit.route = tables_.Route(index == 0 ? 0 : VisitOf(request, node.parent).route, node.hop.tier);
   visit.host = tables_.names.Intern(node.hop.host);
   return visit;
 }
@@ -73,8 +72,8 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
 }
 
 // The row is found by the hashes of the owner's names, which are interned only if it is new.
-[[gnu::always_inline]] inline void RequestAdder::AddPart(const Hop& hop, const Step& step, Visit& at,
-                                                         Nanos ns, BandTable& band) {
+[[gnu::always_inline]] inline void RequestAdder::AddPart(const Hop& hop, const Step& step,
+                                                         Visit& at, Nanos ns, BandTable& band) {
   const auto hash = [&](std::string_view name) -> uint64_t {
     const auto is = [&](std::string_view known) {
       return name.data() == known.data() && name.size() == known.size();
@@ -100,9 +99,8 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
 
 void RequestAdder::AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band) {
   BasicOwner<NameId>& owner = band.rows.emplace_back().owner;
-  owner = OwnerOf<NameId>(hop, hop.segments[step.segment], step.kind, [&](std::string_view name) {
-    return tables_.names.Intern(name);
-  });
+  owner = OwnerOf<NameId>(hop, hop.segments[step.segment], step.kind,
+                          [&](std::string_view name) { return tables_.names.Intern(name); });
   owner.route = at.route;
   owner.host = at.host;
   ++tables_.unfolded;

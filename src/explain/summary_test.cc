@@ -70,7 +70,8 @@ TEST(Summary, TellsTwoUntracedPeersOfOneHopApart) {
   const Profile profile = summary.Read();
   std::map<std::string_view, Nanos> time;
   for (const auto& row : profile.bands.begin()->second.rows) time[row.owner.label] += row.ns;
-  EXPECT_EQ(time, (decltype(time){{"[fd00::]:80", kMillisecond}, {"[fd00::]:81", 2 * kMillisecond}}));
+  EXPECT_EQ(time,
+            (decltype(time){{"[fd00::]:80", kMillisecond}, {"[fd00::]:81", 2 * kMillisecond}}));
 }
 
 TEST(Summary, KeepsOnlyTheLatestReportOfAnOpenWait) {

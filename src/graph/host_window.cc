@@ -38,9 +38,7 @@ void HostWindowWriter::AddOpenCall(Link link, uint32_t size) {
   CallRange{link, size, false}.Encode(open_calls_);
 }
 
-void HostWindowWriter::AddOpenHop(const Hop& hop) {
-  Pack(hop, true);
-}
+void HostWindowWriter::AddOpenHop(const Hop& hop) { Pack(hop, true); }
 
 bool HostWindowWriter::empty() const {
   return hops_.size() + open_calls_.size() == 0 && ledger_ == Ledger();

@@ -24,7 +24,7 @@ struct HostWindow {
   std::vector<Endpoint> servers;  // Where this stream's hops were received.
   std::vector<Dialled> dialled;   // One for each of the first few servers that they called.
   std::string_view open_calls;    // For CallRange::Decode.
-  std::string_view bundle;  // Its hops. The tag of one that is still open is 1, and else 0.
+  std::string_view bundle;        // Its hops. The tag of one that is still open is 1, and else 0.
 
   // These throw Error.
   static HostWindow Decode(std::string_view bytes);

@@ -25,7 +25,8 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops) {
       if (const Cover* cover = index.Find(hop.key.link)) awaited.insert(cover);
     }
     for (const Cover& cover : index.covers()) {
-      if ((cover.lingers || (!awaited.empty() && awaited.contains(&cover))) && in_time(cover)) lingering.push_back(cover);
+      if ((cover.lingers || (!awaited.empty() && awaited.contains(&cover))) && in_time(cover))
+        lingering.push_back(cover);
     }
   }
   if (lingering.size() != kept || kept != lingering_.covers().size()) SetLingering(lingering);

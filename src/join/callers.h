@@ -48,7 +48,8 @@ class Callers {
   };
 
   bool IsLive(const SpentCall& call) const {
-    return call.window + life_ > through_ || (!lingering_calls_.empty() && lingering_calls_.contains(call.call));
+    return call.window + life_ > through_ ||
+           (!lingering_calls_.empty() && lingering_calls_.contains(call.call));
   }
   void SetLingering(const std::vector<Cover>& covers);
 

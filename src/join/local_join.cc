@@ -18,7 +18,8 @@ void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows) {
   for_each_(shares.size(), [&](size_t group) {
     const size_t begin = group * host_windows.size() / shares.size();
     const size_t end = (group + 1) * host_windows.size() / shares.size();
-    shares[group] = SplitRecords(window, host_windows.subspan(begin, end - begin), {static_cast<uint32_t>(group), lots_}, count);
+    shares[group] = SplitRecords(window, host_windows.subspan(begin, end - begin),
+                                 {static_cast<uint32_t>(group), lots_}, count);
   });
   for (size_t home = 0; home < shares.size(); ++home) {
     for (size_t i = 0; i < count; ++i) {

@@ -23,7 +23,8 @@ struct Root {
   Purpose purpose = kRoot;
 };
 
-// Holds the keys of the hops on one partition's connections, and gives each its parent or makes it a root.
+// Holds the keys of the hops on one partition's connections, and gives each its parent or makes it
+// a root.
 //
 // It reads the records window by window, and needs no message. Pulls never change what it decides,
 // except that a late callee is an orphan, so a whole run can be matched before any pull.

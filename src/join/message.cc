@@ -96,7 +96,8 @@ void Mail::Read(const Bytes& message, const Run& run, size_t partitions) {
   ReadPulls({in.String(), run, partitions}, pulls);
   ReadFetches({in.String(), run, partitions}, fetches);
   while (!in.done()) {
- parcels.push_back({reader.GetWindowOfRun(), message.Share(in.Raw(in.Fixed<uint32_t>()))});}
+    parcels.push_back({reader.GetWindowOfRun(), message.Share(in.Raw(in.Fixed<uint32_t>()))});
+  }
 }
 
 void ParcelWriter::Begin(Window window) {

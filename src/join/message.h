@@ -83,7 +83,8 @@ struct Mail {
 // Writes the parcels that end a message.
 class ParcelWriter {
  public:
-  ParcelWriter(const Run& run, WireWriter& out) : first_(run.windows.begin), out_(out), bundles_(out) {}
+  ParcelWriter(const Run& run, WireWriter& out)
+      : first_(run.windows.begin), out_(out), bundles_(out) {}
 
   // Hops for one window had best follow each other.
   void Add(Window window, PackedHop hop, uint64_t tag) {

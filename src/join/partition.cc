@@ -52,7 +52,8 @@ Partition::Outbox Partition::Begin(WindowRange windows, bool everything) {
   State& state = *state_;
   STITCH_CHECK(!state.puller && windows.begin < windows.end);
   const join::Run run{windows, state.lookahead, everything};
-  return state.puller.emplace(state.index, state.partitions, run, state.matcher, state.depot, state.pieces)
+  return state.puller
+      .emplace(state.index, state.partitions, run, state.matcher, state.depot, state.pieces)
       .Begin();
 }
 
@@ -87,7 +88,8 @@ Bytes Partition::Residue() const {
 bool Partition::idle() const { return state_->matcher.idle() && state_->depot.idle(); }
 
 size_t Partition::MemoryBytes() const {
-  return state_->matcher.MemoryBytes() + state_->depot.MemoryBytes() + (state_->puller ? state_->puller->MemoryBytes() : 0);
+  return state_->matcher.MemoryBytes() + state_->depot.MemoryBytes() +
+         (state_->puller ? state_->puller->MemoryBytes() : 0);
 }
 
 }  // namespace stitch

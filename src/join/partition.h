@@ -56,8 +56,9 @@ class Partition {
   // A piece for each window of the run that has anything, in order.
   std::vector<Piece> Finish(std::span<const Bytes> inbox);
 
-  // After Finish: what is unsettled from the finished windows, and what was claimed from later ones. New
-  // partitions that get every residue, and the records of the later windows, go on as these would.
+  // After Finish: what is unsettled from the finished windows, and what was claimed from later
+  // ones. New partitions that get every residue, and the records of the later windows, go on as
+  // these would.
   Bytes Residue() const;
 
   // No hop or record is held, so windows without records would all be empty.

@@ -133,7 +133,7 @@ std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t part
   }
   std::vector<Bytes> kept;
   for (auto& [window, lot] : lots) {
-    for (auto to = parts.begin(); Bytes& share : lot.Finish()) {
+    for (auto to = parts.begin(); Bytes & share : lot.Finish()) {
       to++->shares.push_back({kept.emplace_back(std::move(share)).view(), window});
     }
   }

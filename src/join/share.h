@@ -55,7 +55,9 @@ struct LotTag {
   bool open = false;
 
   void ReadNext(uint64_t tag) { *this = {static_cast<uint32_t>(id + 1 + tag / 2), tag % 2 == 1}; }
-  static uint64_t OfClosed(uint32_t id, uint32_t previous) { return uint64_t{id - previous - 1} * 2; }
+  static uint64_t OfClosed(uint32_t id, uint32_t previous) {
+    return uint64_t{id - previous - 1} * 2;
+  }
 };
 
 // Views into a share.
