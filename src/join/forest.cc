@@ -39,7 +39,8 @@ Forest::Forest(std::span<const std::string_view> bundles) {
 }
 
 uint64_t Forest::HashOf(const PackedHop::Prefix& root) {
-  return Mix(Mix(root.link.connection, root.link.position), root.checksum);
+  const uint64_t hash = Mix(Mix(root.link.connection, root.link.position), root.checksum);
+  return hash - hash % kShards + ShardOf(root.link.connection);
 }
 
 Tree& Forest::Link(uint32_t request) {

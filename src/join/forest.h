@@ -31,7 +31,7 @@ class Forest {
 
   uint32_t size() const { return roots_.size(); }
   PackedHop root(uint32_t request) const { return roots_[request]; }
-  // With its window, the request's id.
+  // With its window, the request's id. It ends in the root's shard, which says where it is stored.
   static uint64_t HashOf(const PackedHop::Prefix& root);
 
   // Valid until the next call. It is quickest to take the requests in order.

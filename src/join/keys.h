@@ -15,8 +15,12 @@ inline constexpr size_t kShards = 1024;
 
 inline size_t ShardOf(uint64_t connection) { return ((Mix(connection) >> 32) * kShards) >> 32; }
 
+inline size_t PartitionOfShard(size_t shard, size_t partitions) {
+  return shard * partitions / kShards;
+}
+
 inline size_t PartitionOf(uint64_t connection, size_t partitions) {
-  return ShardOf(connection) * partitions / kShards;
+  return PartitionOfShard(ShardOf(connection), partitions);
 }
 
 // Orders links by connection and then position, in one comparison.

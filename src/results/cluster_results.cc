@@ -183,7 +183,8 @@ std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Windo
   });
 }
 
-// Every node looks through what it holds, and the first of the two holders to reply ends the wait.
+// The id says which partition has it, but not who holds that. So all nodes are asked, and the first
+// of the two holders to reply ends the wait.
 std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
   const auto addresses = Retrying(
       Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });

@@ -1,6 +1,7 @@
 #include "results/holder.h"
 
 #include "base/log.h"
+#include "join/keys.h"
 #include "join/piece.h"
 #include "results/heads.h"
 #include "results/rollup.h"
@@ -158,8 +159,8 @@ void Holder::Find(RequestId id, const Network::Respond& respond) {
   std::vector<Series> places;
   for (const Shelf shelf : {Shelf::kKept, Shelf::kGraphs}) {
     for (const Span& span : site_.catalogs.Spans(shelf, window)) {
-      if (span.provisional) continue;
-      for (uint32_t i = 0; i < span.partitions; ++i) places.push_back(span.Of(i, shelf));
+      const size_t partition = join::PartitionOfShard(id.hash % join::kShards, span.partitions);
+      if (!span.provisional) places.push_back(span.Of(partition, shelf));
     }
   }
   const auto find = [this, id, window, places] {
