@@ -13,8 +13,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-// Any change to the product deals the dice anew, so a scenario must hold for every seed.
-// STITCH_SEED=N tries another.
+// STITCH_SEED=N shows whether a pass was luck. Seeds that are 8 apart have the same workload.
 void Play(Rig::Options options, const Scenario& scenario) {
   if (const char* seed = std::getenv("STITCH_SEED")) options.seed = std::stoull(seed);
   const Verdict verdict = RunTrial(options, scenario);
