@@ -71,7 +71,9 @@ void Matcher::LoadResidues() {
   for (auto& [window, buffers] : std::exchange(waiting_, {})) {
     std::vector<Share> shares;
     for (HeldHop& held : Shelve(window, std::move(buffers), shares).hops) {
-      if (const Fate* fate = MarkOf(held)) held.fate = *fate;
+      // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
+      const Fate* marked = MarkOf(held);
+      held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
     }
   }
 }
@@ -268,7 +270,6 @@ void Matcher::Close(const Run& run) {
   });
   shelves_by_window_.clear();
   frontier_ = run.windows.end;
-  servers_.Forget(frontier_);
 }
 
 // A few waiting hops must not keep all the bytes of their window alive.
@@ -289,9 +290,9 @@ Residue Matcher::Save() const {
     for (const HeldHop& held : shelf.hops) {
       const Fate& fate = held.fate;
       // Reading a later window again repeats whatever its own and later calls decided.
-      const bool repeats = shelf.window >= frontier_ && fate.state == Fate::kChild &&
-                           fate.parent_window >= frontier_;
-      if (fate.state != Fate::kPending && !repeats) {
+      const bool repeats = fate.state == Fate::kPending ||
+                           (fate.state == Fate::kChild && fate.parent_window >= frontier_);
+      if (shelf.window < frontier_ || !repeats) {
         residue.marks.push_back({held.key.link, shelf.window, fate});
       }
     }

@@ -53,7 +53,7 @@ class Matcher {
   // Other addresses of traced servers, which only this partition has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
-  // Frees what is settled or has expired.
+  // Frees the hops that are settled or have expired.
   void Close(const Run& run);
 
   Residue Save() const;

@@ -66,13 +66,16 @@ std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox) {
   State& state = *state_;
   STITCH_CHECK(state.puller);
   const join::Run run = state.puller->run();
-  const auto parcels = state.puller->Finish(inbox);
+  auto parcels = state.puller->Finish(inbox);
   state.puller.reset();
-  for (const auto& [window, some] : parcels) {
-    join::AssembleRequests(some, window, run, state.matcher.servers(), state.pieces[window]);
-  }
+  // These come first, so that the requests are put together in the memory that they free.
   state.matcher.Close(run);
   state.depot.Close(run, state.pieces);
+  join::TracedServers& servers = state.matcher.servers();
+  for (auto& [window, some] : parcels) {
+    join::AssembleRequests(std::exchange(some, {}), window, run, servers, state.pieces[window]);
+  }
+  servers.Forget(run.windows.end);
   return state.pieces.Finish();
 }
 

@@ -289,6 +289,33 @@ TEST_F(JoinTest, KeepsTheSlowestRequestsApart) {
   }
 }
 
+TEST(JoinRunTest, WaitingCalleeIsNoRootWhenPartsOfTheResidueAreLost) {
+  constexpr uint64_t kCallers = 20;
+  std::array<HostWindowWriter, 2> writers;
+  for (uint64_t i = 1; i <= kCallers; ++i) {
+    writers[0].AddHop(HopBuilder("b", {i, 0}).Call({100 + i, 0}, 10));
+    writers[0].AddHop(HopBuilder("c", {100 + i, 0}));
+    writers[1].AddOpenCall({i, 0}, 10);
+  }
+  const std::array records = {Bytes(writers[0].Finish()), Bytes(writers[1].Finish())};
+  LocalJoin before(4, kSkewWindows);
+  for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
+  before.Settle({0, 1}, false);
+
+  // The first partition is the hops' home, and has the fates of a quarter of them.
+  LocalJoin after(4, kSkewWindows);
+  after.AddResidues(std::array{before.Residues()[0]});
+  std::map<Window, testing::Settled> settled;
+  testing::AddPieces(after.Settle({1, 2}, true), settled);
+  for (const Bytes& graphs : settled[1].graphs) {
+    ForEachRequest(graphs.view(),
+                   [](const Request& request) { EXPECT_EQ(request.nodes[0].hop.tier, "b"); });
+  }
+  Tally booked = settled[1].head.ledger.in_graphs;
+  for (const Tally& tally : settled[1].head.ledger.unmatched) booked += tally;
+  EXPECT_EQ(booked.count, 2 * kCallers);
+}
+
 TEST(JoinRunTest, YearsOfEmptyWindowsCostNothing) {
   constexpr Window kLater = 4'000'000'000;
   LocalJoin join(2, kSkewWindows);
