@@ -37,3 +37,19 @@ The profile is now flat: no function of the slicer but the event loop has more t
 
 `Slicer::MemoryBytes` gives 1.3 MB for a host of the fleet shape and 4.2 MB for the lean shape, and up to 5.5 MB while requests hang, which
 keeps every thread's history until the limit on spans shortens it.
+
+## Real recordings: the cost of a hop
+
+A real host has a hop for every 18 events, so slicing took 1.4 µs a hop and 74 ns an event, decoding included. Old and new ran side by side at a load of 80 to 180.
+
+| Change | Real | Lean |
+|---|--:|--:|
+| Before | 73.8 ns | 53.5 ns |
+| A closed hop is filed 2 ms later, not at the next tick (9de8bb2) | 72.4 | 49.5 |
+| Structs written in place, one cursor for a packed hop, labels compared before they are hashed (a2e66d3) | 67.9 | 48.0 |
+
+A profile by source line put 15% of the samples on `push_back({...})`, where we suspect a wide load of fields that were just stored. Writing in place gained less than half of that.
+We had expected more of early filing too, on real recordings; it does take a sixth off the slicer's memory.
+
+Three more tries (6cb6e6f) were each within the noise of 3%, and were removed: a thread's fields in the order of use with idle threads visited less often, a bookmark into the timeline for each hop,
+and fetching an event's object eight events ahead. The slicer's own functions are now 27% of a stitcher's CPU on real recordings, and only the event loop has over 1.5%.

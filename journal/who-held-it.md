@@ -47,3 +47,12 @@ the machine is short of CPUs. Counting all of it would blame a lock for a noisy 
   verdict lost its "in fdatasync". A holder inside a sync now counts as on disk throughout: 36 of the 44 ms.
 - **A long hold** was read through 256 of its holder's spans. One that alternates writes and syncs has more, and its `doing` came out unknown.
 - **PostgreSQL's** wait is a poll that a signal ends, but a timer often interrupts it first. That earlier part was `network`, for 9 of 73 waiters.
+
+## A Python lock called a `wait`, and a blocked loop's missing 11%
+
+A semaphore became a lock after eight hand-overs, less two for each wake by another thread. The first wake after each long hold is by another thread, so with two or three waiters a hold it never got there:
+three of four runs at 30 requests/s said `wait`. A sleeper that came after the last wake now tests nothing, and two hand-overs with no exception are enough: four of four say `lock`. One was not: an ordinary condition variable does that.
+
+We had put a blocked Node.js loop's share of 89% down to the burst of calls after it. In the one run of ten that showed it, the loop had opened new connections and then been held up for 20 ms before
+it wrote to them, and a call began at `connect`, so that was `network` on Redis's side. Other requests had 52 ms of `wait` in one of V8's idle threads, which the loop had happened to wake. With both mended,
+nine runs gave 95 to 100%, against 89 to 100%.

@@ -83,3 +83,37 @@ HAProxy sending replies with `MSG_MORE`, and `option http-no-delay` cut the gap 
 Seed 2, graded at 953d161 after two of its failures had been looked at: 99.96% on blocking servers, 99.96% on proxies, 99.88% on Node.js
 and Python's loops. Seed 3 was recorded on a starved machine, where HAProxy takes 100 events from one poll: 96.3% for it, 93.9% for gevent
 and 97.6% for the executor. Most wrong links in calm runs fall in a process's first 100 ms, before anything has been learnt.
+
+## A timer in the same turn
+
+"Never seen in the suite" meant only that no scenario had it. In `node_timer_in_place_of_a_call` a timer calls Redis every 2 ms, and one request in four waits for
+a timer in place of its own call. That gave 119 and 117 false proofs in two runs of 2,400 requests. No habit can close it, since the timer's call is just like the usual one.
+
+The choice was to prove nothing on a loop, or to find evidence. A loop tells the kernel when its next timer is due: that is its poll's timeout. So the collector now records it, rounded down to a power of two,
+and a loop proves a call only before that time and when the poll found one descriptor ready, which covers timers behind a descriptor too. The timeout is counted from the end of the poll before, less 10 ms, since a loop
+may read a cached or coarse clock. False proofs went to none.
+
+The first form applied to every thread that polls. Blocking workers poll for their own parallel calls, and their proven links fell from 69.7% to 45.9%. A thread now counts as a loop only if it waits for
+*work* in a poll: 69.6%. The rest of the price is real: a Node.js loop with a short timer proves nothing.
+
+Those requests still got the timer's call, as `inferred` (89.4% exact). Setting aside calls made a poll or more after the read changed nothing: the wrong ones were all in the read's own turn.
+Giving the call back when the reply does not follow its answer gave 94.7%.
+
+## A message with no reply
+
+A message that needs no reply stayed a request until its connection closed, or became the start of the next request. In `calm_one_way_messages`, 40 of them made `why` report a rise of 2.4 s in a calm run.
+A plain time limit would have hidden real hangs too. "The process is idle" was set aside on paper: a PostgreSQL back end waits for a row lock in a poll. So it takes positive evidence that the
+server has let go (`one_way.h`), and the hop stays open in case a reply comes after all. The 40 are now unmatched, and the 371 unanswered requests behind a lock that is never released are all still reported.
+
+## The four pools that missed 99.9%
+
+Listing each wrong link beside the host's events showed mostly plain mistakes, where we had assumed ambiguity. Ten seeds each, on the same recordings:
+
+| Scenario | Before | After | What was wrong |
+|---|--:|--:|---|
+| Saturated hand-back | 99.39% | 99.95% | The order of starts overruled hand-backs up to 1 ms apart, even if the second had no answer yet (99.86%). Sizes break the true ties. |
+| Process pool | 98.80% | 99.95% | A write that had not returned had no position, so a read of the message before it took both. |
+| Saturated futures | 99.79% | 99.97% | A pool's new thread kept its first job for good, as a forked child does; and a request kept a surplus call whose helper was still at work. |
+| Python's fan-out | 99.22% | 99.88% | Under the interpreter's lock, tasks are not handed out in the order of reads (99.65% with the row above). Sizes gave 99.77%, a wake that claims only one task's usual calls 99.87%, and counting calls by server the rest. |
+
+The fan-out still misses. About half of what is left is in its first 20 ms.

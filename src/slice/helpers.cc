@@ -15,11 +15,22 @@ std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
   return std::span(process.serving).first(std::min<size_t>(process.serving.size(), 64));
 }
 
-size_t CountHelperCalls(const Host& host, const Job& job) {
-  size_t count = job.task ? job.calls.size() : 0;
-  for (const Ref<Job> child : job.children) count += CountHelperCalls(host, *host.jobs.Find(child));
+// Only those to `server`, if that is given.
+size_t CountHelperCalls(const Host& host, const Job& job, const Endpoint* server = nullptr) {
+  size_t count = !job.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
+    return server == nullptr || host.calls.Find(ref)->call.server == *server;
+  });
+  for (const Ref<Job> child : job.children) count += CountHelperCalls(host, *host.jobs.Find(child), server);
   return count;
 }
+
+// Whether the request has had fewer calls from helpers than is usual, in all and to that server.
+bool IsOwed(const Host& host, const Habits& habits, const Job& first, const Endpoint& server) {
+  return CountHelperCalls(host, first) < habits.helper_calls.Rounded() &&
+         CountHelperCalls(host, first, &server) < std::max<size_t>(habits.server_calls.Rounded(), 1);
+}
+
+const Call& FirstCall(const Host& host, const Job& job) { return host.calls.Find(job.calls[0])->call; }
 
 // The latest of the tasks under `job` that no wake has confirmed and that passes `test`.
 template <typename Test>
@@ -53,9 +64,8 @@ Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
   return awaits ? reader.entered : kNever;
 }
 
-// The first job of the earliest request that has had fewer calls from helpers than is usual, or
-// else of the one that has had the fewest.
-Job* MostOwed(Host& host, const Process& process, size_t usual, Nanos read_by) {
+// The first job of the earliest request that is owed the call, or else of the one that has had the fewest.
+Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos read_by) {
   Job* best = nullptr;
   std::pair<size_t, Nanos> best_rank = {SIZE_MAX, 0};
   for (const Ref<OpenHop> ref : OldestServing(process)) {
@@ -63,7 +73,7 @@ Job* MostOwed(Host& host, const Process& process, size_t usual, Nanos read_by) {
     if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
-    const std::pair rank(count < usual ? 0 : count, HandedOutBy(host, hop, first));
+    const std::pair rank(IsOwed(host, process.habits, first, server) ? 0 : count + 1, HandedOutBy(host, hop, first));
     if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
   }
   return best;
@@ -80,8 +90,8 @@ void ShedSurplus(Host& host, const Process& process, Job& first, size_t count) {
   for (size_t moves = 0; count > usual + moves && moves < kMaxMoves; ++moves) {
     Job* task = FindTask(host, first, unreturned);
     if (task == nullptr) return;
-    const Nanos began = host.calls.Find(task->calls[0])->call.start;
-    Job* owed = MostOwed(host, process, usual, began);
+    const Call& call = FirstCall(host, *task);
+    Job* owed = MostOwed(host, process, call.server, call.start);
     if (owed == nullptr || CountHelperCalls(host, *owed) >= usual) return;
     Reparent(host, *task, owed);
   }
@@ -94,8 +104,7 @@ bool TakesTasks(const Host& host, const Thread& thread) {
          host.now - thread.tasked < kRoleLasts;
 }
 
-Job* JobForHelper(Host& host, Thread& thread) {
-  if (!TakesTasks(host, thread)) return nullptr;
+Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   Process& process = host.processes[thread.info.process];
   process.has_helpers = true;
   const size_t usual = process.habits.helper_calls.Rounded();
@@ -107,9 +116,9 @@ Job* JobForHelper(Host& host, Thread& thread) {
 
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
   if (current != nullptr && current->waiting > 0) return current;
-  if (parent == nullptr || CountHelperCalls(host, *parent) >= usual) {
-    Job* owed = MostOwed(host, process, usual, host.now);
-    if (parent == nullptr || (owed != nullptr && CountHelperCalls(host, *owed) < usual))
+  if (parent == nullptr || !IsOwed(host, process.habits, *parent, server)) {
+    Job* owed = MostOwed(host, process, server, host.now);
+    if (parent == nullptr || (owed != nullptr && IsOwed(host, process.habits, *owed, server)))
       parent = owed;
   }
   if (parent == nullptr || parent == current) return current;
@@ -126,8 +135,8 @@ Job* JobForHelper(Host& host, Thread& thread) {
 void GuessOwner(Host& host, const Thread& relay, Job& result) {
   Process& process = host.processes[relay.info.process];
   process.has_helpers = result.task = true;
-  const Nanos began = host.calls.Find(result.calls[0])->call.start;
-  Reparent(host, result, MostOwed(host, process, process.habits.helper_calls.Rounded(), began));
+  const Call& call = FirstCall(host, result);
+  Reparent(host, result, MostOwed(host, process, call.server, call.start));
 }
 
 void ConfirmTask(Host& host, Job& task, Job& owner) {
@@ -144,12 +153,14 @@ void ConfirmTask(Host& host, Job& task, Job& owner) {
 }
 
 void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since) {
-  const size_t usual = host.processes[helper.info.process].habits.helper_calls.Rounded();
+  Habits& habits = host.processes[helper.info.process].habits;
   const auto tasks = std::exchange(helper.tasks, {});
+  if (!tasks.empty()) habits.task_calls.Add(std::min(tasks.size(), habits.helper_calls.Rounded()));
+  const size_t usual = habits.task_calls.Rounded();
   for (const Ref<Job> ref : std::span(tasks).last(std::min(tasks.size(), usual))) {
     Job* task = LiveJob(host, ref);
     if (task != nullptr && !task->calls.empty() &&
-        host.calls.Find(task->calls[0])->call.start >= asleep_since)
+        FirstCall(host, *task).start >= asleep_since)
       ConfirmTask(host, *task, owner);
   }
 }
@@ -185,6 +196,7 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   }
   if (const Job* task = FindTask(host, first, [](const Job&) { return true; })) {
     growth.Note(Growth(host, *task, hop));
+    process.habits.server_calls.Add(CountHelperCalls(host, first, &FirstCall(host, *task).server));
   }
 }
 

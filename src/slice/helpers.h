@@ -13,8 +13,8 @@ inline bool IsHelper(const Thread& thread) {
 // Whether a request's thread has lately given this one work, which a background thread never gets.
 bool TakesTasks(const Host& host, const Thread& thread);
 
-// The job for a call that the thread now begins, if it takes tasks and a request is owed one.
-Job* JobForHelper(Host& host, Thread& thread);
+// The job for a call that a thread which takes tasks now begins, if a request is owed one.
+Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server);
 
 // A thread that passes results on has been given one, which has calls and no request. Its owner may
 // collect it with no wake.

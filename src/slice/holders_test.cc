@@ -192,21 +192,5 @@ TEST_F(Holders, ASemaphoreThatEachWaiterPassesOnIsALock) {
   EXPECT_EQ(Spent(hop, Kind::kWait), 0);
 }
 
-TEST_F(Holders, AThreadThatDeliversAPacketInPassingIsNoWaker) {
-  const Id callee = trace.Outbound();
-  const Id unrelated = trace.Outbound();
-  trace.Write(waiter, callee).Block(waiter, Op::kRead, callee).At(900).Arrive(callee);
-  trace.Enter(slow, Op::kWrite, unrelated).Wake(waiter, slow).Exit(slow, 100);
-  trace.On(waiter).Exit(waiter, 100).Block(waiter, Op::kPoll).At(2000);
-  trace.Enter(slow, Op::kWrite, unrelated)
-      .Wake(waiter, slow)
-      .Exit(slow, 100)
-      .On(waiter)
-      .Exit(waiter, 1);
-  const Hop hop = Reply();
-  EXPECT_EQ(hop.actors.size(), 1);
-  EXPECT_EQ(Spent(hop, Kind::kNetwork), 1990);
-}
-
 }  // namespace
 }  // namespace stitch

@@ -100,7 +100,9 @@ Job* JobForCall(Host& host, Thread& thread) {
   }
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);
-  if (Job* job = JobForHelper(host, thread)) return job;
+  if (TakesTasks(host, thread)) {
+ if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
+}
   const auto [job, sure, alone, timer] = thread.serving > 0
                                              ? ChooseOnLoop(host, thread, process.habits.rhythm)
                                              : ChooseJob(host, thread);

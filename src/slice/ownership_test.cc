@@ -28,14 +28,6 @@ TEST(Ownership, AThreadPerConnectionProvesItsCalls) {
   EXPECT_EQ(hop.calls[0].evidence, Evidence::kProven);
 }
 
-// The connections that the hop called.
-std::vector<uint64_t> Callees(const Hop& hop) {
-  std::vector<uint64_t> callees;
-  callees.reserve(hop.calls.size());
-  for (const Call& call : hop.calls) callees.push_back(call.link.connection);
-  return callees;
-}
-
 // A thread that takes two requests, and two servers to call for them.
 struct TwoRequests : testing::Test {
   void ExpectEachHasItsCall(Evidence evidence) {
@@ -390,8 +382,8 @@ struct HandedBack : TwoRequests {
   HandedBack() {
     trace.Write(front, done, 1).Read(front, done, 1);
     trace.Await(worker, queue).Await(other, queue);
-    trace.At(10).Receive(front, a).Signal(front, queue, worker);
-    trace.At(20).Receive(front, b).At(90).Signal(front, queue, other).Poll(front);
+    trace.At(10).Receive(front, a).Signal(front, queue, other);
+    trace.At(20).Receive(front, b).At(90).Signal(front, queue, worker).Poll(front);
     trace.At(100).Write(worker, for_a).Write(other, for_b);
     trace.At(110).Receive(other, for_b).Write(other, done, 8);
   }

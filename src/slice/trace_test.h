@@ -82,6 +82,14 @@ inline Nanos Spent(const Hop& hop, Kind kind, std::string_view holder = {}) {
   return sum / kUnit;
 }
 
+// The connections that the hop called.
+inline std::vector<uint64_t> Callees(const Hop& hop) {
+  std::vector<uint64_t> callees;
+  callees.reserve(hop.calls.size());
+  for (const Call& call : hop.calls) callees.push_back(call.link.connection);
+  return callees;
+}
+
 inline const Segment& Longest(const Hop& hop) {
   return *std::ranges::max_element(hop.segments, {}, &Segment::duration);
 }
@@ -107,7 +115,11 @@ class Trace {
     return id;
   }
   Id Inbound() { return Object(ObjectKind::kTcp, true); }
-  Id Outbound() { return Object(ObjectKind::kTcp); }
+  Id Outbound(uint16_t port = 0) {
+    Object(ObjectKind::kTcp);
+    objects_.back().remote.port = port;
+    return ids_;
+  }
 
   Trace& At(Nanos units) {
     now_ = kOrigin + units * kUnit;
