@@ -25,3 +25,14 @@ Each of these passed any assertion that we would have thought of writing.
 | A few cells lay far below all others in the heat map | They were ledger hops that had become roots, since their calls were given to no hop |
 | A new cluster showed a chart of the first half second of 1970 | With no results, the page says how to get some |
 | A dead stitcher was a small red word below the fold, beside its last memory figure | It has a banner, and no stale figures |
+
+## Wakes as evidence
+
+A hop stores no wake, only each segment's holder, and segments of one owner are summed. Storing every wake would undo that
+on a hot lock. But the kind of wait says which record named the holder, so `holder_evidence` is worked out on reading, and the page
+says it in words. It gives no time for the wake.
+
+## Perfetto
+
+Neither Debian 12 nor conda-forge has it. We built `trace_processor_shell` from its source (reported as v58.2) and loaded 36 traces, the two slowest
+and two random requests of nine workloads. Each had all its slices and flows, no slice nested deeper than its hop, and no error in `stats`. Its web UI was not tried.

@@ -111,3 +111,16 @@ An exporter inside each stitcher would need a bounded queue, a count of what it 
 that survives failover. As a client of the question API it needs none of them: the stored results are
 the queue. The price is a pass through JSON on one thread, so a large fleet can export only its slow
 requests.
+
+## Entry tiers in the search
+
+Verdicts were by entry tier, but a window's head had one histogram. So the heat map, the metrics and the search for a
+rise all mixed a batch job's calls with users' requests, and a steady 6% of very slow calls would set p99 and hide a lock from the search
+(`Why.SearchesEachEntryTierByItself`). Heads now keep a histogram for each entry (65cf536). On 127 recordings of the suite, 117 answers stayed the
+same bytes; the other ten changed in their periods or details, and none gained, lost or changed its culprit.
+
+## The same verdict everywhere
+
+Nine questions on each of five recordings were put to the command, to another stitcher's API and to `--input`. The first
+two always agreed to the byte. `--input` has 8 partitions and the cluster had 3, so light rows are folded apart: where we read the differences,
+shares moved by 0.0001, and one example was another. Removing that needs exact rows, which have no bound, so it is a stated limit.

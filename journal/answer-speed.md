@@ -1,0 +1,42 @@
+# Rounds, not bytes
+
+## The problem
+
+On 31 stitchers with 420 hosts, `why` took 164 to 272 ms and `show` 84 to 100 ms, against targets of 250 and 100. We
+expected the bytes of summaries to be the cost. They are not: one partition's roll-up is about 12 KB, so both periods
+from 32 stitchers are under 1 MB. Reading the code showed the cause. Every call of `Results` surveyed all stitchers anew,
+and again if the seal had moved meanwhile, and each such round waits for the slowest of them.
+
+| Question | Rounds before | Now | How |
+|---|--:|--:|---|
+| `why` | 6 or more | 2 | One survey for the whole question; heads from the stitcher's own disk; both periods at once (c484380) |
+| `show` of a final request | 3 to 4 | 1, ended by the first holder | No survey: a holder's own catalog says whether its block counts |
+| The 8 slowest | 2 or more for each window that reached their bucket | 2 | Best first, by each head's longest latency (1b344d5) |
+
+The old counts are read from the code. The new ones are held by `lab/sim/answers_test.cc`.
+
+The survey stays for `why`, though a remembered one would do for finding the holders. It is also what makes a window
+that one stitcher called final be final on the next one that is asked.
+
+## Heads
+
+With the rounds gone, a profile of `why` over 15 minutes had most of its time in 3,000 reads of one head each. Out of the
+page cache those would be 3,000 seeks. A cache in memory would have helped every question but the first of an incident,
+which is the one that matters. So roll-ups now carry heads: as runs, for the search for a rise, and as sums, for heat maps
+and the slowest requests. On the answering stitcher and one other, the disk threads' CPU for one `why` went from 15 ms
+to 2 (`perf record`, 8 stitchers, 120 hosts; other tracers made each system call dear). The heat map lost its limit of a day.
+
+Searching coarser sums for the rise was set aside: the search counts windows, and its thresholds were set on them.
+
+## Finding a request
+
+At first every stitcher looked through both partitions that it holds. Then stored graphs lost their blocks and left
+the page cache, so that one `show` would read and parse a whole window of the fleet twice over. A list of ids beside each
+piece would still cost every stitcher a read. Instead the id ends in its root's shard, and only two stitchers read anything
+(96cbb52). The shard is in the low bits, since the typical requests that are kept are those with the lowest hashes. It is only a
+hint: a miss falls back to the survey.
+
+## Starting the command
+
+We meant to work on the command's start, where gRPC made a thread for each core. The new transport removed that first:
+`stitch status` now takes 8 ms in all on a busy machine.
