@@ -114,7 +114,13 @@ def test_live_hosts_whose_clocks_are_5_s_off(tracing_works, tmp_path):
         with Run(tmp_path / "run", 1, cluster.address) as run:
             machine.set_wall_clock(run, "order-1", 5)
             machine.set_wall_clock(run, "ledger-2", -5)
-            hold = {"ledger-2": {"incident": "hold", "holder_does": "sleep", "incident_ms": 150}}
+            hold = {
+                "ledger-2": {
+                    "incident": "hold",
+                    "holder_does": "sleep",
+                    "incident_ms": 150,
+                }
+            }
             run.load_through_incident(*payments.tiers(run, hold, ["ledger", "order"]), rate=200)
         cluster.settle()
         truth = Truth.load(run.folder)

@@ -27,7 +27,11 @@ def parse_options() -> argparse.Namespace:
 
 def plan(options: argparse.Namespace) -> list[Job]:
     jobs = [
-        Job(name, seed, options.folder.resolve() / f"{name}-{seed}{f'-{copy}' * (copy > 0)}")
+        Job(
+            name,
+            seed,
+            options.folder.resolve() / f"{name}-{seed}{f'-{copy}' * (copy > 0)}",
+        )
         for seed in options.seeds
         for name, scenario in SCENARIOS.items()
         for copy in range(scenario.runs)
@@ -52,7 +56,12 @@ def main() -> int:
             results.append((scenario, report))
             notes = [] if scenario.purpose is Purpose.PATTERN else [report.verdict_line()]
             notes += report.cases if options.cases else []
-            print(f"{job.folder.name}: {report.graph_line()}", *notes, sep="\n    ", flush=True)
+            print(
+                f"{job.folder.name}: {report.graph_line()}",
+                *notes,
+                sep="\n    ",
+                flush=True,
+            )
     rows = target_rows(results)
     print(f"\n{len(results)} of {len(jobs)} runs were graded.\n\n{format_table(rows)}")
     print(f"\nUnder their target for exact graphs: {', '.join(weak_scenarios(results)) or 'none'}")

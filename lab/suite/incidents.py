@@ -19,7 +19,10 @@ from lab.suite.services.python_backends import connect_database, split_address
 blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
 proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
 unsplit = scenario(Purpose.INCIDENT, Shape.UNSPLIT)
-WAITING = ["lock", "wait"]  # For what is no lock, but looks like one in the kernel's record.
+WAITING = [
+    "lock",
+    "wait",
+]  # For what is no lock, but looks like one in the kernel's record.
 BUSY_LOOP = ["cpu", "queue"]
 
 
@@ -51,7 +54,15 @@ def _inject(
         while time.time_ns() < end:
             step()
             time.sleep(0.25)
-        run.note({"type": "incident", "name": "injected", "from_ns": start, "to_ns": end, **truth})
+        run.note(
+            {
+                "type": "incident",
+                "name": "injected",
+                "from_ns": start,
+                "to_ns": end,
+                **truth,
+            }
+        )
 
     timer = threading.Timer(CALM_SECONDS, trouble)
     timer.start()
@@ -60,7 +71,13 @@ def _inject(
 
 
 def _in_service(host: str, **more: object) -> Json:
-    return {"host": host, "tier": host, "kind": "lock", "holder": {"thread": "report"}, **more}
+    return {
+        "host": host,
+        "tier": host,
+        "kind": "lock",
+        "holder": {"thread": "report"},
+        **more,
+    }
 
 
 @proxied
@@ -299,7 +316,11 @@ def redis_slow_command(run: Run) -> None:
 
 @blocking
 def python_interpreter_lock(run: Run) -> None:
-    _inject(run, [middle.python(run, [stores.redis(run)], trouble="gil")], _in_service("python"))
+    _inject(
+        run,
+        [middle.python(run, [stores.redis(run)], trouble="gil")],
+        _in_service("python"),
+    )
 
 
 @proxied

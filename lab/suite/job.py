@@ -53,7 +53,14 @@ class Job:
         """When the first process of the PID namespace ends, the kernel ends whatever is left."""
         shutil.rmtree(self.folder, ignore_errors=True)
         isolate = "setsid unshare --net --pid --mount-proc --kill-child".split()
-        inner = sys.executable, "-m", "lab.suite.job", self.name, str(self.seed), str(self.folder)
+        inner = (
+            sys.executable,
+            "-m",
+            "lab.suite.job",
+            self.name,
+            str(self.seed),
+            str(self.folder),
+        )
         done = subprocess.run(
             [*isolate, *inner], cwd=ROOT, capture_output=True, text=True, timeout=600
         )

@@ -72,7 +72,14 @@ def node(run: Run, *stages: list[Json], **settings: object) -> str:
 def java(run: Run, *stages: list[Json], **settings: object) -> str:
     path = f"{JDBC_DRIVER}:{JSON_LIBRARY}:{run.scratch}"
     subprocess.run(["javac", "-cp", path, "-d", run.scratch, SERVICES / "Service.java"], check=True)
-    options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC", "-cp", path
+    options = (
+        "-Xms512m",
+        "-Xmx512m",
+        "-XX:ActiveProcessorCount=2",
+        "-XX:+UseG1GC",
+        "-cp",
+        path,
+    )
     return _start(run, "java", list(stages), settings, "java", *options, "Service")
 
 

@@ -9,7 +9,13 @@ from pathlib import Path
 
 from lab.grade.report import percent
 from lab.suite.scenario import Purpose, Shape
-from lab.suite.table import EXACT_TARGETS, Results, format_table, target_rows, totals_by_scenario
+from lab.suite.table import (
+    EXACT_TARGETS,
+    Results,
+    format_table,
+    target_rows,
+    totals_by_scenario,
+)
 
 MEASURED = re.compile(r"(?<=<!-- measured -->\n).*(?=<!-- end of measured -->)", re.DOTALL)
 
@@ -33,23 +39,33 @@ def _graph_table(results: Results, shape: Shape) -> str:
         figure = "100%" if exact else percent(n["exact"], n["requests"])
         if n["exact"] * 100 < EXACT_TARGETS[shape] * n["requests"]:
             figure = f"**{figure}**"
-        rows[-n["exact"] / max(n["requests"], 1), figure, _proven(n)].append(scenario.script.__name__)
+        rows[-n["exact"] / max(n["requests"], 1), figure, _proven(n)].append(
+            scenario.script.__name__
+        )
     lines = [f"| Scenarios of {shape.value} | Exact graphs | Proven |", "|---|--:|--:|"]
     lines += [f"| {_names(names)} | {key[1]} | {key[2]} |" for key, names in sorted(rows.items())]
     return "\n".join(lines)
 
 
 def _verdicts(results: Results) -> str:
-    judged = [(s.script.__name__, r.verdict) for s, r in results if s.purpose is not Purpose.PATTERN]
+    judged = [
+        (s.script.__name__, r.verdict) for s, r in results if s.purpose is not Purpose.PATTERN
+    ]
     misses = [f"| `{name}` | {verdict.detail} |" for name, verdict in judged if not verdict.right]
     missed = {name for name, verdict in judged if not verdict.right}
     right = list(dict.fromkeys(name for name, _ in judged if name not in missed))
     text = textwrap.fill(f"Right in every run: {_names(right)}.", 110)
-    return "\n".join([text, "", "| A run that missed | What stitch said |", "|---|---|", *misses] if misses else [text])
+    return "\n".join(
+        [text, "", "| A run that missed | What stitch said |", "|---|---|", *misses]
+        if misses
+        else [text]
+    )
 
 
 def update_page(path: Path, results: Results, seeds: list[int]) -> None:
-    commit = subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], cwd=path.parent, text=True)
+    commit = subprocess.check_output(
+        ["git", "rev-parse", "--short", "HEAD"], cwd=path.parent, text=True
+    )
     parts = [
         f"That is {len(results)} runs of {len(totals_by_scenario(results))} scenarios, with seeds "
         f"{', '.join(map(str, seeds))}, at commit {commit.strip()}, on {os.cpu_count()} CPUs.",

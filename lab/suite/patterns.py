@@ -190,7 +190,10 @@ def background_calls(run: Run) -> None:
 
 def _call_after_reply(run: Run, model: str) -> None:
     stage, afterwards = [stores.redis(run)], [stores.memcached(run)]
-    run.load(middle.python(run, stage, model=model, workers=2, afterwards=afterwards), rate=800)
+    run.load(
+        middle.python(run, stage, model=model, workers=2, afterwards=afterwards),
+        rate=800,
+    )
 
 
 @blocking
@@ -333,7 +336,11 @@ def nginx_unix_socket(run: Run) -> None:
 @proxied
 def nginx_tls_handshakes(run: Run) -> None:
     back = middle.python(run, [stores.redis(run)], tls=_certificate(run))
-    run.load(proxies.nginx(run, [back], keep_alive=False, scheme="https"), front=FRONT, rate=150)
+    run.load(
+        proxies.nginx(run, [back], keep_alive=False, scheme="https"),
+        front=FRONT,
+        rate=150,
+    )
 
 
 @proxied
@@ -356,7 +363,10 @@ def haproxy_threads_java(run: Run) -> None:
 @proxied
 def haproxy_upstreams_full(run: Run) -> None:
     run.load(
-        proxies.haproxy(run, _ledgers(run), server="maxconn 2"), front=FRONT, rate=2000, seconds=2
+        proxies.haproxy(run, _ledgers(run), server="maxconn 2"),
+        front=FRONT,
+        rate=2000,
+        seconds=2,
     )
 
 
@@ -405,7 +415,10 @@ def node_thread_pool(run: Run) -> None:
 
 @on_node
 def node_background_calls(run: Run) -> None:
-    run.load(middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])], polls=7), rate=200)
+    run.load(
+        middle.node(run, [stores.redis(run)], [http(_ledgers(run)[0])], polls=7),
+        rate=200,
+    )
 
 
 @on_node

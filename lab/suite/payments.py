@@ -14,7 +14,11 @@ Options = Mapping[str, object]
 
 
 def host(
-    run: Run, name: str, peers: Sequence[str] = (), options: Options = {}, traced: bool = True
+    run: Run,
+    name: str,
+    peers: Sequence[str] = (),
+    options: Options = {},
+    traced: bool = True,
 ) -> str:
     """The role is the name up to its dash. Returns the host's address."""
     role = name.partition("-")[0]
@@ -56,7 +60,10 @@ def order_beside_ledger(run: Run) -> str:
     """One host with two traced processes, of which one calls the other."""
     front, back = free_address(), free_address()
     commands = []
-    for role, own in ("ledger", flags(listen=back)), ("order", flags(listen=front, peers=back)):
+    for role, own in ("ledger", flags(listen=back)), (
+        "order",
+        flags(listen=front, peers=back),
+    ):
         folder = run.scratch / role  # Both would write the same truth file.
         folder.mkdir()
         run.callback(shutil.copy, folder / "both.truth.jsonl", run.folder / f"{role}.truth.jsonl")

@@ -47,7 +47,11 @@ def nginx(
 
 
 def haproxy(
-    run: Run, upstreams: Sequence[str], threads: int = 1, server: str = "", mode: str = "http"
+    run: Run,
+    upstreams: Sequence[str],
+    threads: int = 1,
+    server: str = "",
+    mode: str = "http",
 ) -> str:
     """`server` holds settings for each upstream. In `tcp` mode it relays with splice."""
     address = free_address()
@@ -99,7 +103,17 @@ def varnish(run: Run, upstream: str) -> str:
     config = f"""vcl 4.1;
         backend back {{ .host = "{upstream}"; }}
         sub vcl_recv {{ return (pass); }}"""
-    options = "-F", "-j", "none", "-T", "none", "-n", str(run.scratch / "varnish"), "-a", address
+    options = (
+        "-F",
+        "-j",
+        "none",
+        "-T",
+        "none",
+        "-n",
+        str(run.scratch / "varnish"),
+        "-a",
+        address,
+    )
     _start(run, address, config, "/usr/sbin/varnishd", *options, "-f")
     wait_until(lambda: "Child starts" in (run.folder / f"{FRONT}.log").read_text(), "Varnish")
     return address

@@ -86,7 +86,10 @@ class Run(ExitStack):
         """Starts an untraced process, with its output in NAME.log."""
         with (self.folder / f"{name}.log").open("a") as log:
             process = subprocess.Popen(
-                [str(word) for word in command], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                [str(word) for word in command],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
             )
         self.callback(stop, process)
         return process
@@ -107,10 +110,14 @@ class Run(ExitStack):
         """Starts a server, traced unless it has no tier, and waits until it listens."""
         tracer = [*self.collector(host, tier), "--"] if tier else []
         if host in self.collector_environment:
-            tracer += ["env", *(f"--unset={name}" for name in self.collector_environment[host])]
+            tracer += [
+                "env",
+                *(f"--unset={name}" for name in self.collector_environment[host]),
+            ]
         process = self._hosts[host] = self.spawn(host, [*tracer, *command])
         wait_until(
-            lambda: is_listening(address) or process.poll() is not None, f"listener of {host}"
+            lambda: is_listening(address) or process.poll() is not None,
+            f"listener of {host}",
         )
         if process.poll() is not None:
             raise RuntimeError(f"{host} ended: {(self.folder / f'{host}.log').read_text()}")
@@ -146,7 +153,12 @@ class Run(ExitStack):
             raise RuntimeError(f"requests failed: {(self.folder / 'load.log').read_text()}")
 
     def load_through_incident(self, *peers: str, failures: bool = False, **options: object) -> None:
-        self.load(*peers, failures=failures, seconds=CALM_SECONDS + INCIDENT_SECONDS, **options)
+        self.load(
+            *peers,
+            failures=failures,
+            seconds=CALM_SECONDS + INCIDENT_SECONDS,
+            **options,
+        )
 
     def note(self, line: Json) -> None:
         append_lines(self.folder / "run.truth.jsonl", [line])

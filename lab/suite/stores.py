@@ -22,13 +22,32 @@ def _quietly(*command: object, script: str = "") -> None:
 
 def redis(run: Run) -> Json:
     address = free_address()
-    options = "--port", port_of(address), "--bind", "127.0.0.1", "--save", "", "--dir", run.scratch
+    options = (
+        "--port",
+        port_of(address),
+        "--bind",
+        "127.0.0.1",
+        "--save",
+        "",
+        "--dir",
+        run.scratch,
+    )
     return _backend("redis", run.serve("redis", "redis", address, "redis-server", *options))
 
 
 def memcached(run: Run) -> Json:
     address = free_address()
-    command = "memcached", "-u", "nobody", "-l", "127.0.0.1", "-p", port_of(address), "-t", 2
+    command = (
+        "memcached",
+        "-u",
+        "nobody",
+        "-l",
+        "127.0.0.1",
+        "-p",
+        port_of(address),
+        "-t",
+        2,
+    )
     return _backend("memcached", run.serve("memcached", "memcached", address, *command))
 
 

@@ -6,7 +6,12 @@ from dataclasses import dataclass
 from lab.grade.report import Report, percent
 from lab.suite.scenario import Purpose, Scenario, Shape
 
-EXACT_TARGETS = {Shape.BLOCKING: 99.9, Shape.PROXY: 99, Shape.NODE: 95, Shape.UNSPLIT: 0}
+EXACT_TARGETS = {
+    Shape.BLOCKING: 99.9,
+    Shape.PROXY: 99,
+    Shape.NODE: 95,
+    Shape.UNSPLIT: 0,
+}
 SUPPORTED = Shape.BLOCKING, Shape.PROXY, Shape.NODE
 Results = list[tuple[Scenario, Report]]
 
@@ -26,7 +31,13 @@ def _total(results: Results, *shapes: Shape) -> Counter[str]:
 
 
 def _at_least(what: str, target: float, part: int, whole: int, measured: str) -> Row:
-    return Row(what, f"{target}%" if target else "-", measured, part * 100 >= target * whole, whole)
+    return Row(
+        what,
+        f"{target}%" if target else "-",
+        measured,
+        part * 100 >= target * whole,
+        whole,
+    )
 
 
 def _none(what: str, count: int, whole: int, note: str = "") -> Row:
@@ -51,9 +62,15 @@ def _graph_rows(results: Results) -> list[Row]:
     unknown, total = supported["unknown_ns"], supported["total_ns"]
     right, held = everything["held_right_ns"], everything["held_ns"]
     return rows + [
-        _none("Tiers that miss the latency by 1%", everything["bad_sums"], everything["requests"]),
         _none(
-            "Graphs changed by bad clocks", everything["changed_by_clocks"], everything["skewed"]
+            "Tiers that miss the latency by 1%",
+            everything["bad_sums"],
+            everything["requests"],
+        ),
+        _none(
+            "Graphs changed by bad clocks",
+            everything["changed_by_clocks"],
+            everything["skewed"],
         ),
         Row(
             "Time that is `unknown`",

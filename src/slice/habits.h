@@ -40,7 +40,7 @@ struct Habits {
   Rhythm rhythm;
   RecentMean calls;
   RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
-  RecentMean task_calls;  // Those that such a thread makes before it returns a task.
+  RecentMean task_calls;    // Those that such a thread makes before it returns a task.
   RecentMean server_calls;  // Those that go to one server.
   UsualGrowth growth;       // Of a request's first call.
   UsualGrowth helper_growth;

@@ -20,17 +20,21 @@ size_t CountHelperCalls(const Host& host, const Job& job, const Endpoint* server
   size_t count = !job.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
     return server == nullptr || host.calls.Find(ref)->call.server == *server;
   });
-  for (const Ref<Job> child : job.children) count += CountHelperCalls(host, *host.jobs.Find(child), server);
+  for (const Ref<Job> child : job.children)
+    count += CountHelperCalls(host, *host.jobs.Find(child), server);
   return count;
 }
 
 // Whether the request has had fewer calls from helpers than is usual, in all and to that server.
 bool IsOwed(const Host& host, const Habits& habits, const Job& first, const Endpoint& server) {
   return CountHelperCalls(host, first) < habits.helper_calls.Rounded() &&
-         CountHelperCalls(host, first, &server) < std::max<size_t>(habits.server_calls.Rounded(), 1);
+         CountHelperCalls(host, first, &server) <
+             std::max<size_t>(habits.server_calls.Rounded(), 1);
 }
 
-const Call& FirstCall(const Host& host, const Job& job) { return host.calls.Find(job.calls[0])->call; }
+const Call& FirstCall(const Host& host, const Job& job) {
+  return host.calls.Find(job.calls[0])->call;
+}
 
 // The latest of the tasks under `job` that no wake has confirmed and that passes `test`.
 template <typename Test>
@@ -64,7 +68,8 @@ Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
   return awaits ? reader.entered : kNever;
 }
 
-// The first job of the earliest request that is owed the call, or else of the one that has had the fewest.
+// The first job of the earliest request that is owed the call, or else of the one that has had the
+// fewest.
 Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos read_by) {
   Job* best = nullptr;
   std::pair<size_t, Nanos> best_rank = {SIZE_MAX, 0};
@@ -73,7 +78,8 @@ Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos 
     if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
     Job& first = *host.jobs.Find(hop.job);
     const size_t count = CountHelperCalls(host, first);
-    const std::pair rank(IsOwed(host, process.habits, first, server) ? 0 : count + 1, HandedOutBy(host, hop, first));
+    const std::pair rank(IsOwed(host, process.habits, first, server) ? 0 : count + 1,
+                         HandedOutBy(host, hop, first));
     if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
   }
   return best;
@@ -159,8 +165,7 @@ void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_si
   const size_t usual = habits.task_calls.Rounded();
   for (const Ref<Job> ref : std::span(tasks).last(std::min(tasks.size(), usual))) {
     Job* task = LiveJob(host, ref);
-    if (task != nullptr && !task->calls.empty() &&
-        FirstCall(host, *task).start >= asleep_since)
+    if (task != nullptr && !task->calls.empty() && FirstCall(host, *task).start >= asleep_since)
       ConfirmTask(host, *task, owner);
   }
 }

@@ -54,13 +54,15 @@ TEST_F(FanOut, TasksComeInTheOrderInWhichTheirOwnersBeganToWait) {
 
 TEST_F(FanOut, ARequestCallsEachServerAsOftenAsIsUsual) {
   trace.At(210);
-  const std::array calls = {Call(helpers[0], 0), Call(helpers[1], 0), Call(helpers[0], 1), Call(helpers[0], 1)};
+  const std::array calls = {Call(helpers[0], 0), Call(helpers[1], 0), Call(helpers[0], 1),
+                            Call(helpers[0], 1)};
   ExpectCalls({calls[0], calls[2]}, {calls[1], calls[3]});
 }
 
 TEST_F(FanOut, AWakeClaimsOnlyAsManyCallsAsATaskUsuallyMakes) {
   trace.At(202).Await(a.thread, a.future).At(203).Await(b.thread, b.future).At(210);
-  const std::array calls = {Call(helpers[0], 0), Call(helpers[1], 1), Call(helpers[0], 0), Call(helpers[1], 1)};
+  const std::array calls = {Call(helpers[0], 0), Call(helpers[1], 1), Call(helpers[0], 0),
+                            Call(helpers[1], 1)};
   trace.Signal(helpers[1], b.future, b.thread).At(220).Unblock(a.thread, 0);
   ExpectCalls({calls[0], calls[1]}, {calls[2], calls[3]});
 }

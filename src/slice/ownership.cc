@@ -101,8 +101,8 @@ Job* JobForCall(Host& host, Thread& thread) {
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);
   if (TakesTasks(host, thread)) {
- if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
-}
+    if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
+  }
   const auto [job, sure, alone, timer] = thread.serving > 0
                                              ? ChooseOnLoop(host, thread, process.habits.rhythm)
                                              : ChooseJob(host, thread);
