@@ -88,7 +88,6 @@ struct MarkedBatch {
   Batch markers;               // Its header counts all events.
   std::vector<QuietRun> runs;  // For each marker: of its thread, just before it.
   std::vector<Tail> tails;     // For each thread.
-  std::vector<Id> objects;     // All that the markers name.
   bool has_gaps = false;
 };
 

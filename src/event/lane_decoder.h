@@ -32,7 +32,6 @@ class LaneDecoder {
     return count;
   }
 
-  const std::vector<Id>& objects() const { return object_ids_; }
   // Whether a row of the last lane may be a gap marker.
   bool has_gaps() const { return std::ranges::any_of(recipes_, IsGap); }
 

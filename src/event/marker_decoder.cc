@@ -31,7 +31,6 @@ class MarkerDecoder {
     uint64_t events = lane_.Decode(in, threads_, place_of, batch.markers.events, batch.runs.data());
     for (const MarkedBatch::Tail& tail : batch.tails) events += tail.run.events();
     if (events != header.events) throw Error("the batch's count of events is wrong");
-    batch.objects = lane_.objects();
     batch.has_gaps = lane_.has_gaps();
   }
 

@@ -108,8 +108,6 @@ class IdTable {
     T* entry = LookUp(id);
     return entry != nullptr ? *entry : Add(id);
   }
-  // Most often the entry for `id`, but it may be another or null. It reads no entry.
-  const T* Guess(Id id) const { return cache_[id % cache_.size()]; }
   template <typename Visit>
   void ForEach(Visit visit) const {
     for (const std::unique_ptr<T>& entry : entries_) visit(*entry);

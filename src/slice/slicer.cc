@@ -85,13 +85,6 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
 
 void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out) {
   const BatchHeader& header = batch.markers.header;
-  // Other hosts' batches have pushed this one's threads out of the cache.
-  for (const MarkedBatch::Tail& tail : batch.tails) {
-    if (const slice::Thread* thread = host.threads.Guess(tail.thread)) slice::Prefetch(*thread);
-  }
-  for (const Id id : batch.objects) {
-    if (const slice::Object* object = host.objects.Guess(id)) slice::Prefetch(*object);
-  }
   slice::Define(host, batch.markers);
   uint64_t serial = header.stream + header.first_event;
   const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
