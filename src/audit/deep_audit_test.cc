@@ -129,6 +129,27 @@ TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
   }
 }
 
+// As a faulty collector might make it: the last column is missing, under a sound checksum.
+std::string WithMalformedQuietEvents(std::string batch) {
+  constexpr size_t kChecksumAt = 4;
+  batch.pop_back();
+  WireReader in(std::string_view(batch).substr(kChecksumAt + sizeof(uint64_t)));
+  const uint64_t seed = HashBytes(in.String());
+  const uint64_t checksum = HashBytes(in.rest(), seed);
+  std::memcpy(batch.data() + kChecksumAt, &checksum, sizeof checksum);
+  return batch;
+}
+
+TEST_F(DeepAuditTest, QuietEventsThatCannotBeUnpackedStillHaveOneOwner) {
+  std::vector<std::string> batches = Serve(40);
+  std::ranges::transform(batches, batches.begin(), WithMalformedQuietEvents);
+  Batch whole;
+  EXPECT_THROW(DecodeBatch(batches[0], whole), Error);
+  const DeepAudit audit = Run(*results_, Record("b.stitch", batches));
+  EXPECT_TRUE(audit.passed());
+  EXPECT_EQ(audit.in_graphs, results_->GetAudit().settled.in_graphs.count);
+}
+
 TEST(Provenance, TellsOfEventsWithNoOwnerOrTwo) {
   Batch batch{.header = {.stream = 5, .host = "h"},
               .events = {{.thread = 1}, {.thread = 2}, {.thread = 3}}};

@@ -66,7 +66,8 @@ struct Batch {
 //  - an entry and its exit with no event of their thread between, if the call is an Op::kOther or
 //    reads or writes a file
 //  - the exit alone of such a call or of a futex wake, if it follows a marker.
-// An encoder may leave any of them a marker. This stands for a thread's quiet events in a row.
+// An encoder may leave any of them a marker, and does so with a thread's first event in a batch or
+// after a switch-out. This stands for a thread's quiet events in a row.
 struct QuietRun {
   static constexpr uint32_t kWrote = 1;
 

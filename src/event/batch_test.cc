@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <random>
+#include <set>
 
 #include "base/error.h"
 
@@ -132,6 +133,15 @@ TEST(Batch, CallsOnFilesAreQuietOnceTheFileIsKnown) {
   batch.objects = {{.id = kFile, .kind = ObjectKind::kTcp}};
   DecodeBatch(EncodeBatch(batch, files), marked);
   EXPECT_EQ(marked.markers.events, batch.events);
+}
+
+TEST(Batch, ChecksumsOfNeighbouringRunsDiffer) {
+  std::set<uint64_t> checksums;
+  for (uint64_t serial = 0; serial < 20'000; ++serial) {
+    for (uint64_t count = 1; count <= 4; ++count) {
+      ASSERT_TRUE(checksums.insert(RangeChecksum(5, serial, count)).second) << serial;
+    }
+  }
 }
 
 TEST(Batch, AnyDamageIsRefused) {

@@ -48,6 +48,7 @@ class QuietDecoder {
   }
 
   void Merge(std::vector<Event>& events) {
+    all_.reserve(marked_.runs.size() + 2 * exits_.size());
     for (const Event& marker : marked_.markers.events) all_.push_back({marker});
     for (uint32_t thread = 0; thread < markers_of_.size(); ++thread) {
       Nanos time = marked_.markers.header.begin;

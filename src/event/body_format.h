@@ -11,6 +11,7 @@
 namespace stitch::body {
 
 inline constexpr size_t kMaxRows = 2 * kMaxBatchEvents;  // Gap markers are rows too.
+inline constexpr size_t kMaxTableBytes = 16 << 20;
 
 // Bits of Form::varies: the fields that are not as the form gives them.
 inline constexpr uint8_t kObjectListed = 1;
@@ -36,9 +37,9 @@ struct Form {
 inline constexpr uint32_t kTracks = 4;
 
 constexpr uint32_t TrackOf(Type type, Op op) {
-  const uint32_t exit = type == Type::kExit;
-  return 3 - (type == Type::kArrive) - 3 * (exit & (op == Op::kRead)) -
-         2 * (exit & (op == Op::kWrite));
+  if (type == Type::kArrive) return 2;
+  if (type != Type::kExit) return 3;
+  return op == Op::kRead ? 0 : op == Op::kWrite ? 1 : 3;
 }
 
 // Events of different threads and types alternate at random, so a branch on either would often be

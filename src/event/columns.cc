@@ -5,8 +5,8 @@
 namespace stitch::body {
 namespace {
 
-constexpr size_t kMaxColumnBytes = 16 << 20;
-constexpr size_t kMaxVarintBytes = 5;
+constexpr size_t kMaxVarintBytes = 5;     // Of 32 bits,
+constexpr size_t kMaxOverflowBytes = 10;  // and of 64.
 
 }  // namespace
 
@@ -15,10 +15,10 @@ void WriteColumn(std::string_view bytes, Texture texture, WireWriter& out) {
   out.String(texture == Texture::kNoisy ? CompressNoise(bytes) : Compress(bytes));
 }
 
-WireReader ReadColumn(WireReader& in, std::string& room) {
+WireReader ReadColumn(WireReader& in, size_t limit, std::string& room) {
   const std::string_view frame = in.String();
   if (frame.empty()) return WireReader(frame);
-  Decompress(frame, kMaxColumnBytes, room);
+  Decompress(frame, limit, room);
   return WireReader(room);
 }
 
@@ -37,8 +37,7 @@ void WriteVarints(std::span<const uint32_t> numbers, Texture texture, WireWriter
 }
 
 void Varints::Read(WireReader& in, uint64_t bound, size_t most) {
-  const std::string_view column = ReadColumn(in, bytes_).rest();
-  if (column.size() > kMaxVarintBytes * most) Malformed();
+  const std::string_view column = ReadColumn(in, kMaxVarintBytes * most, bytes_).rest();
   uint32_t* out = Room(numbers_, std::max(column.size(), most));
   uint64_t number = 0;
   uint32_t shift = 0;
@@ -58,9 +57,9 @@ void Varints::Read(WireReader& in, uint64_t bound, size_t most) {
 }
 
 SmallNumbers::Reader SmallNumbers::Read(WireReader& in, size_t count) {
-  const std::string_view bytes = ReadColumn(in, bytes_).rest();
+  const std::string_view bytes = ReadColumn(in, count, bytes_).rest();
   if (bytes.size() != count) Malformed();
-  overflows_ = ReadColumn(in, overflow_bytes_);
+  overflows_ = ReadColumn(in, kMaxOverflowBytes * count, overflow_bytes_);
   return {bytes, &overflows_};
 }
 

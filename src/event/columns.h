@@ -14,8 +14,8 @@ namespace stitch::body {
 enum class Texture : uint8_t { kRepetitive, kNoisy };
 
 void WriteColumn(std::string_view bytes, Texture texture, WireWriter& out);
-// The result is a view of `room`.
-WireReader ReadColumn(WireReader& in, std::string& room);
+// The result is a view of `room`, and has at most `limit` bytes.
+WireReader ReadColumn(WireReader& in, size_t limit, std::string& room);
 
 void WriteVarints(std::span<const uint32_t> numbers, Texture texture, WireWriter& out);
 

@@ -14,7 +14,7 @@ uint64_t LaneDecoder::Read(WireReader& in, std::span<Thread> threads, size_t row
     thread.next = next;
     thread.end = next += thread.rows;
   }
-  ReadTables(ReadColumn(in, table_bytes_));
+  ReadTables(ReadColumn(in, kMaxTableBytes, table_bytes_));
   uint64_t events = ReadForms(form_column_.Read(in, rows));
   objects_.Read(in, object_ids_.size(), rows);
   values_.Read(in, uint64_t{1} << 32, rows);

@@ -24,11 +24,16 @@ struct Majority {
 struct Family {
   Majority object;
   Majority value;
+  uint32_t track = 0;
 };
 
+// Small values are errors, and 0 to 2. A key holds them biased, above the event's kind.
+constexpr uint32_t kValueBias = 4096;
+constexpr int kValueShift = 48;
+
 uint64_t FamilyKey(const Event& event) {
-  const uint32_t shifted = static_cast<uint32_t>(event.value) + 4096;
-  return KindOf(event) | uint64_t{shifted & Mask(shifted <= 4096 + 2)} << 48;
+  const uint32_t biased = static_cast<uint32_t>(event.value) + kValueBias;
+  return KindOf(event) | uint64_t{biased & Mask(biased <= kValueBias + 2)} << kValueShift;
 }
 
 // Each loop here does one thing. A loop that looks a key up and then stores by the result would
@@ -49,9 +54,9 @@ class LaneEncoder {
     WriteVarints(ListValuesAndChoose(), Texture::kRepetitive, values);
     WireWriter lists;
     NumberObjects();
-    WriteVarints(ListObjects(starts.size()), Texture::kRepetitive, lists);
+    WriteVarints(ListObjects(starts.size()), Texture::kNoisy, lists);
     lists.Raw(values.view());
-    WriteVarints(ListPositions(), Texture::kRepetitive, lists);
+    WriteVarints(ListPositions(), Texture::kNoisy, lists);
     WriteVarints(ListRuns(), Texture::kNoisy, lists);
     FindForms({starts.begin(), starts.end()});
     WriteTables(out);
@@ -70,7 +75,9 @@ class LaneEncoder {
         family_of_);
     families_.resize(numbering.keys().size());
     for (size_t i = 0; i < families_.size(); ++i) {
-      families_[i].value.value = static_cast<uint32_t>(numbering.keys()[i] >> 48) - 4096;
+      const uint64_t key = numbering.keys()[i];
+      families_[i].value.value = static_cast<uint32_t>(key >> kValueShift) - kValueBias;
+      families_[i].track = TrackOf(static_cast<Type>(key), static_cast<Op>(key >> 8));
     }
     for (size_t i = 0; i < rows_.size(); i += kRowsPerVote) {
       const Event& event = events_[rows_[i].event];
@@ -136,7 +143,8 @@ class LaneEncoder {
     for (size_t i = 0; i < chosen_count_; ++i) {
       const uint32_t row = chosen_[i];
       const Event& event = events_[rows_[row].event];
-      uint32_t& prediction = predictions[object_of_[i] * kTracks + TrackOf(event.type, event.op)];
+      uint32_t& prediction =
+          predictions[object_of_[i] * kTracks + families_[family_of_[row]].track];
       const uint32_t placed = Mask(event.position != 0);
       const uint32_t surprise = (event.position - prediction) & placed;
       const uint32_t surprised = surprise != 0;

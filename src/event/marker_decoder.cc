@@ -12,7 +12,7 @@ class MarkerDecoder {
  public:
   void Decode(WireReader& in, MarkedBatch& batch) {
     const BatchHeader& header = batch.markers.header;
-    WireReader table = ReadColumn(in, table_bytes_);
+    WireReader table = ReadColumn(in, kMaxTableBytes, table_bytes_);
     ReadDefinitions(table, batch.markers);
     const size_t rows = ReadThreads(table, batch.tails);
     const SmallNumbers::Reader steps = steps_.Read(in, rows);

@@ -33,6 +33,9 @@ std::span<const Event> FirstRun(std::span<const Event> events, Nanos until, bool
 struct Slicer::State {
   void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
   void Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out);
+  // `serial` is as for slice::Apply, and moves past the events.
+  void BookLate(uint32_t count, uint64_t& serial);
+  void TakeRun(Id thread, QuietRun run, uint64_t& serial);
   void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
   void BookLosses(const BatchHeader& header);
   void Finish(std::vector<SlicedWindow>& out);
@@ -88,28 +91,17 @@ void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>&
   slice::Define(host, batch.markers);
   uint64_t serial = header.stream + header.first_event;
   const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
-  const auto book_late = [&](uint32_t count) {
-    Tally late = {count, RangeChecksum(0, std::exchange(serial, serial + count), count)};
-    slice::Unmatch(host, Unmatched::kLate, late);
-  };
-  const auto take = [&](Id thread, QuietRun run, Nanos time) {
-    if (run.empty()) return;
-    if (is_late(time)) return book_late(run.events());
-    slice::ApplyQuietRun(host.threads[thread], run, RangeChecksum(0, serial, run.events()));
-    serial += run.events();
-  };
   const std::span<const Event> markers = batch.markers.events;
-  for (size_t i = 0; i < markers.size();) {
+  size_t i = 0;
+  for (; i < markers.size() && is_late(markers[i].time); ++i) {
+    BookLate(batch.runs[i].events() + (markers[i].type == Type::kGap ? 0 : 1), serial);
+  }
+  while (i < markers.size()) {
     const Event& next = markers[i];
-    const bool gap = next.type == Type::kGap;
-    if (gap || is_late(next.time)) {
-      take(next.thread, batch.runs[i++], next.time);
-      if (!gap) {
-        book_late(1);
-      } else if (!is_late(next.time)) {
-        slice::NoteGap(host, next.time);
-        AdvanceTo(next.time, out);
-      }
+    if (next.type == Type::kGap) {
+      TakeRun(next.thread, batch.runs[i++], serial);
+      slice::NoteGap(host, next.time);
+      AdvanceTo(next.time, out);
       continue;
     }
     AdvanceTo(next.time, out);
@@ -119,7 +111,21 @@ void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>&
     filing.FileSettledHops();
     if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
   }
-  for (const MarkedBatch::Tail& tail : batch.tails) take(tail.thread, tail.run, header.progress);
+  for (const auto& [thread, run] : batch.tails) {
+    is_late(header.progress) ? BookLate(run.events(), serial) : TakeRun(thread, run, serial);
+  }
+}
+
+void Slicer::State::BookLate(uint32_t count, uint64_t& serial) {
+  Tally late = {count, RangeChecksum(0, serial, count)};
+  slice::Unmatch(host, Unmatched::kLate, late);
+  serial += count;
+}
+
+void Slicer::State::TakeRun(Id thread, QuietRun run, uint64_t& serial) {
+  if (run.empty()) return;
+  slice::ApplyQuietRun(host.threads[thread], run, RangeChecksum(0, serial, run.events()));
+  serial += run.events();
 }
 
 void Slicer::State::AdvanceTo(Nanos time, std::vector<SlicedWindow>& out) {
