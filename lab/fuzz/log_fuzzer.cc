@@ -1,4 +1,5 @@
 // A damaged log segment gives only true records, and all that stand unharmed in their place.
+#include <cstring>
 #include <map>
 
 #include "base/error.h"
@@ -20,7 +21,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Damage(input, segment);
   ScanRecords(segment, kSalt, [&](const Record& record) {
     const std::string header = RecordHeader(record.key, record.payload, kSalt, record.offset);
-    STITCH_CHECK(records[record.offset] == header + std::string(record.payload));
+    // The fuzzer watches comparisons, and so can learn a checksum and forge a sound record.
+    const bool forged = memmem(data, size, &header[header.size() - 8], 8) != nullptr;
+    STITCH_CHECK(forged || records[record.offset] == header + std::string(record.payload));
     records.erase(record.offset);
   });
   for (const auto& [offset, record] : records) {
