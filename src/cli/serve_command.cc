@@ -39,6 +39,7 @@ struct Flags {
 // faulted in again.
 void TuneAllocator(int threads) {
   mallopt(M_ARENA_MAX, 1 + threads / 4);
+  mallopt(M_MXFAST, 0);  // Each large buffer would else sweep up the small ones, cold as they are.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
 }

@@ -8,10 +8,6 @@ Message Failure(std::string_view error) {
   return Pack(status);
 }
 
-Finished Responding(Network::Respond respond) {
-  return [respond = std::move(respond)](const std::string& error) { respond(Failure(error)); };
-}
-
 void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done) {
   const auto error = std::make_shared<std::string>();
   loop.Offload(

@@ -38,7 +38,7 @@ inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};
 inline constexpr Method<wire::OpenRequest, wire::Status> kOpen{"peer.results.open"};
-inline constexpr Method<wire::LoadRequest, wire::Status> kLoad{"peer.results.load"};
+inline constexpr Method<wire::LoadRequest, wire::RoundReply> kLoad{"peer.results.load"};
 inline constexpr Method<wire::RoundRequest, wire::RoundReply> kRound{"peer.results.round"};
 inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
 inline constexpr Method<wire::FinishRequest, wire::Status> kFinish{"peer.results.finish"};
@@ -52,9 +52,6 @@ struct Letter {
 };
 
 Message Failure(std::string_view error);
-
-// Replies with success or the error.
-Finished Responding(Network::Respond respond);
 
 // Runs `work` off the loop, and gives `done` the Error that it threw.
 void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done);

@@ -37,6 +37,19 @@ Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room
   return reach;
 }
 
+// Tells each partition how many letters it must wait for.
+template <typename Request>
+Addressed<Request> Announcing(Addressed<Request> requests, const Replies<wire::RoundReply>& sent) {
+  for (const auto& reply : sent.each) {
+    for (const uint32_t partition : reply.head.sent_to()) {
+      if (partition >= requests.size()) continue;
+      Request& request = requests[partition].second.head;
+      request.set_letters(request.letters() + 1);
+    }
+  }
+  return requests;
+}
+
 // The block of each window's summed heads. It notes their totals in `settled`.
 Parts AddUp(const Replies<wire::Status>& heads, Nanos now, Settled& settled) {
   std::vector<Block> blocks;
@@ -232,15 +245,15 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
   asked_at_ = site_.loop.Steady();
   // Streams move between owners with no change of members, and that should not end an era.
   CallAll(site_.network, kLoad, std::move(requests), 2 * patience_,
-          IfAlive([this](const Replies<wire::Status>& replies) {
+          IfAlive([this](const Replies<wire::RoundReply>& replies) {
             NotePhase("load", replies.slowest);
             failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
-            if (failed_loads_ == 0) return Round(true);
+            if (failed_loads_ == 0) return Round(true, replies);
             failed_loads_ < kMostFailedLoads ? Postpone() : Fail(replies.error);
           }));
 }
 
-void Chain::Round(bool first) {
+void Chain::Round(bool first, const Replies<wire::RoundReply>& before) {
   wire::RoundRequest request;
   request.set_era(era_);
   request.set_round(first ? round_ : ++round_);
@@ -251,38 +264,41 @@ void Chain::Round(bool first) {
     begun_ = true;
     position_ = plan_.after;
   }
-  Command(kRound, ToEach(addresses_, request), [this](const Replies<wire::RoundReply>& replies) {
-    NotePhase("round", replies.slowest);
-    const auto asked = [](const auto& reply) { return reply.head.asked(); };
-    std::ranges::any_of(replies.each, asked) ? Round(false) : Finish();
-  });
+  Command(kRound, Announcing(ToEach(addresses_, request), before),
+          [this](const Replies<wire::RoundReply>& replies) {
+            NotePhase("round", replies.slowest);
+            const auto asked = [](const auto& reply) { return reply.head.asked(); };
+            std::ranges::any_of(replies.each, asked) ? Round(false, replies) : Finish(replies);
+          });
 }
 
-void Chain::Finish() {
+void Chain::Finish(const Replies<wire::RoundReply>& before) {
   const WindowRange kept{std::max(plan_.windows.begin, options_.keep_from), plan_.windows.end};
   wire::FinishRequest request;
   request.set_era(era_);
   request.set_round(++round_);
+  request.set_timeout_ns(patience_);
   *request.mutable_windows() = ToWire(kept);
-  Command(kFinish, ToEach(addresses_, request), [this, kept](const Replies<wire::Status>& replies) {
-    const auto joined = std::make_shared<Joined>();
-    joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
-                    plan_.after,
-                    site_.loop.Steady() - plan_.began};
-    NotePhase("finish", replies.slowest);
-    LogIfSlow(joined->step);
-    Attempt(
-        site_.loop, Loop::Pool::kCompute,
-        [joined, replies, now = site_.loop.Wall()] {
-          joined->heads = AddUp(replies, now, joined->step.settled);
-        },
-        IfAlive([this, joined](const std::string& error) {
-          if (!error.empty()) return Fail(error);
-          joined_.push_back(*joined);
-          joining_ = false;
-          options_.changed();
-        }));
-  });
+  Command(kFinish, Announcing(ToEach(addresses_, request), before),
+          [this, kept](const Replies<wire::Status>& replies) {
+            const auto joined = std::make_shared<Joined>();
+            joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                            plan_.after,
+                            site_.loop.Steady() - plan_.began};
+            NotePhase("finish", replies.slowest);
+            LogIfSlow(joined->step);
+            Attempt(
+                site_.loop, Loop::Pool::kCompute,
+                [joined, replies, now = site_.loop.Wall()] {
+                  joined->heads = AddUp(replies, now, joined->step.settled);
+                },
+                IfAlive([this, joined](const std::string& error) {
+                  if (!error.empty()) return Fail(error);
+                  joined_.push_back(*joined);
+                  joining_ = false;
+                  options_.changed();
+                }));
+          });
 }
 
 std::optional<Chain::Step> Chain::Store() {

@@ -87,8 +87,9 @@ class Chain : public std::enable_shared_from_this<Chain> {
   void FindResidues();
   bool LostForGood(const Atlas& atlas);
   void Load(const std::map<std::string, std::vector<Series>>& residues);
-  void Round(bool first);
-  void Finish();
+  // `before` are the replies to the load or round whose letters they read.
+  void Round(bool first, const Replies<wire::RoundReply>& before);
+  void Finish(const Replies<wire::RoundReply>& before);
   void NotePhase(std::string_view name, const std::string& slowest);
   void LogIfSlow(const Step& step);
   void Postpone();

@@ -22,6 +22,9 @@ struct Worker::Member {
   std::map<uint64_t, Seat::Mail> mail;  // By round.
   std::deque<Seat::Output> unstored;
   size_t memory = 0;
+  // The command that waits for letters. It returns whether it had them all.
+  std::function<bool()> waiting;
+  uint64_t waiting_round = 0;
 };
 
 namespace {
@@ -117,6 +120,27 @@ Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Or
 
 }  // namespace
 
+template <typename Request>
+void Worker::AwaitMail(const Request& request, const Network::Respond& respond,
+                       void (Worker::*next)(const Request&, const Network::Respond&)) {
+  const auto member = Find(request.era());
+  const auto attempt = [=, this, &mail = member->mail] {
+    if (mail[request.round()].size() < request.letters()) return false;
+    (this->*next)(request, respond);
+    return true;
+  };
+  if (attempt()) return;
+  member->waiting = attempt;
+  member->waiting_round = request.round();
+  site_.loop.After(request.timeout_ns(),
+                   [weak = std::weak_ptr(member), round = request.round(), respond] {
+                     const auto member = weak.lock();
+                     if (!member || !member->waiting || member->waiting_round != round) return;
+                     member->waiting = nullptr;
+                     respond(Failure("letters from other partitions did not come"));
+                   });
+}
+
 Worker::Worker(Site& site) : site_(site) {
   Network& network = site.network;
   Serve(network, kMeasure, [this](auto request, auto respond) { Measure(request.head, respond); });
@@ -124,15 +148,17 @@ Worker::Worker(Site& site) : site_(site) {
     Open(request.head);
     respond({});
   });
-  Serve(network, kLoad,
-        [this](auto request, auto respond) { Load(request.head, Responding(respond)); });
-  Serve(network, kRound, [this](auto request, auto respond) { Round(request.head, respond); });
+  Serve(network, kLoad, [this](auto request, auto respond) { Load(request.head, respond); });
+  Serve(network, kRound,
+        [this](auto request, auto respond) { AwaitMail(request.head, respond, &Worker::Round); });
   Serve(network, kDeliver, [this](auto request, auto respond) {
-    Seat::Mail& mail = Find(request.head.era())->mail[request.head.round()];
-    mail.push_back(std::move(request));
+    const auto member = Find(request.head.era());
+    member->mail[request.head.round()].push_back(std::move(request));
+    if (member->waiting && member->waiting()) member->waiting = nullptr;
     respond({});
   });
-  Serve(network, kFinish, [this](auto request, auto respond) { Finish(request.head, respond); });
+  Serve(network, kFinish,
+        [this](auto request, auto respond) { AwaitMail(request.head, respond, &Worker::Finish); });
   Serve(network, kStore,
         [this](auto request, auto respond) { Store(std::move(request), respond); });
 }
@@ -162,12 +188,13 @@ void Worker::Open(const wire::OpenRequest& request) {
   std::shared_ptr<Member> member(new Member{
       series, {request.addresses().begin(), request.addresses().end()}, Seat(series, partitions)});
   std::swap(member, members_[request.provisional()]);
+  if (member) member->waiting = nullptr;
   // Freeing a large partition takes a while.
   site_.loop.Offload(
       Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
 }
 
-void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
+void Worker::Load(const wire::LoadRequest& request, const Network::Respond& respond) {
   site_.RequireOpen();
   const WindowRange windows = FromWire(request.windows());
   std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
@@ -176,15 +203,16 @@ void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
       return site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before < windows.end;
     });
   }
-  const auto scatter = [this, request, done](std::optional<std::vector<TenureWindow>> records) {
-    if (!records) return done("its records are not complete");
+  const auto scatter = [this, request, respond](std::optional<std::vector<TenureWindow>> records) {
+    if (!records) return respond(Failure("its records are not complete"));
     Send(
         request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
-        [this, request, records = std::move(*records)] {
+        {request.addresses().begin(), request.addresses().end()},
+        [this, request, records = std::move(*records)](wire::RoundReply&) {
           return SplitShares(request, OriginOf(request, site_.options.address), records,
                              site_.store);
         },
-        request.timeout_ns(), [done](const auto& replies) { done(replies.error); });
+        request.timeout_ns(), respond);
   };
   if (tenures.empty()) return scatter(std::vector<TenureWindow>());
   site_.view.ReadRecords(tenures, windows, scatter);
@@ -192,13 +220,13 @@ void Worker::Load(const wire::LoadRequest& request, const Finished& done) {
 
 void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
-  const auto asked = std::make_shared<bool>();
-  auto work = [member, request, asked, mail = member->TakeMail(request.round())]() mutable {
+  auto work = [member, request,
+               mail = member->TakeMail(request.round())](wire::RoundReply& reply) mutable {
     const auto [outbox, asks] =
         request.has_begin()
             ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
             : member->seat.Step(std::move(mail));
-    *asked = asks;
+    reply.set_asked(asks);
     wire::DeliverRequest head;
     head.set_era(request.era());
     head.set_round(request.round() + 1);
@@ -209,23 +237,25 @@ void Worker::Round(const wire::RoundRequest& request, const Network::Respond& re
     }
     return letters;
   };
-  Send(Loop::Pool::kCompute, std::move(work), request.timeout_ns(),
-       [respond, asked](const Replies<wire::Status>& replies) {
-         wire::RoundReply reply;
-         reply.set_asked(*asked);
-         reply.set_error(replies.error);
-         respond(Pack(reply));
-       });
+  Send(Loop::Pool::kCompute, member->addresses, std::move(work), request.timeout_ns(), respond);
 }
 
-void Worker::Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
-                  std::function<void(const Replies<wire::Status>&)> done) {
-  const auto letters = std::make_shared<Letters>();
-  auto work = [letters, write = std::move(write)] { *letters = write(); };
-  Attempt(site_.loop, pool, std::move(work), [=, this](const std::string& error) {
-    if (!error.empty()) return done({.error = error});
-    CallAll(site_.network, kDeliver, std::move(*letters), timeout, done);
-  });
+void Worker::Send(Loop::Pool pool, std::vector<std::string> addresses,
+                  std::function<Letters(wire::RoundReply&)> write, Nanos timeout,
+                  const Network::Respond& respond) {
+  const auto written = std::make_shared<std::pair<Letters, wire::RoundReply>>();
+  auto work = [written, write = std::move(write)] { written->first = write(written->second); };
+  Attempt(site_.loop, pool, std::move(work),
+          [=, this, addresses = std::move(addresses)](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            auto& [letters, reply] = *written;
+            for (auto& [address, letter] : letters) {
+              reply.add_sent_to(std::ranges::find(addresses, address) - addresses.begin());
+              site_.network.Tell(address, kDeliver.lane, kDeliver.name,
+                                 Pack(letter.head, std::move(letter.parts)), timeout);
+            }
+            respond(Pack(reply));
+          });
 }
 
 void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {

@@ -20,11 +20,16 @@ class Worker {
 
   void Measure(const wire::MeasureRequest& request, const Network::Respond& respond);
   void Open(const wire::OpenRequest& request);
-  void Load(const wire::LoadRequest& request, const Finished& done);
+  void Load(const wire::LoadRequest& request, const Network::Respond& respond);
   void Round(const wire::RoundRequest& request, const Network::Respond& respond);
-  // Delivers the letters that `write` makes off the loop.
-  void Send(Loop::Pool pool, std::function<Letters()> write, Nanos timeout,
-            std::function<void(const Replies<wire::Status>&)> done);
+  // Sends the letters that `write` makes off the loop, and says to whom in the reply.
+  void Send(Loop::Pool pool, std::vector<std::string> addresses,
+            std::function<Letters(wire::RoundReply&)> write, Nanos timeout,
+            const Network::Respond& respond);
+  // Calls `next` with the request once its round's letters are all here, or else fails it.
+  template <typename Request>
+  void AwaitMail(const Request& request, const Network::Respond& respond,
+                 void (Worker::*next)(const Request&, const Network::Respond&));
   void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
   void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
   std::shared_ptr<Member> Find(uint64_t era) const;

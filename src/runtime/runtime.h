@@ -93,6 +93,11 @@ class Network {
   // or a broken connection, an old call may still arrive behind a newer one. `address` may be ours.
   virtual void Call(const std::string& address, Lane lane, std::string_view method, Message request,
                     Nanos timeout, Done done) = 0;
+  // The same with no reply, and so no word of a loss. It is dropped if it cannot leave in time.
+  virtual void Tell(const std::string& address, Lane lane, std::string_view method, Message message,
+                    Nanos timeout) {
+    Call(address, lane, method, std::move(message), timeout, [](const auto&) {});
+  }
   virtual void Handle(std::string_view method, Handler handler) = 0;
 };
 

@@ -33,6 +33,12 @@ void Caller::Dial(const std::vector<Tcp::endpoint>& endpoints) {
                              });
 }
 
+void Caller::Tell(std::string_view method, Message message, Nanos timeout) {
+  if (queued_bytes() > kMaxMessageBytes) return;
+  traffic_.Of(method).out.Add(message);
+  Send({Frame::Kind::kCall, 0, std::string(method), std::move(message)}, loop_.Steady() + timeout);
+}
+
 void Caller::Call(std::string_view method, Message request, Nanos timeout, Network::Done done) {
   if (queued_bytes() > kMaxMessageBytes) {
     trouble_ = "it takes data more slowly than it is sent";

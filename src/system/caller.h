@@ -15,7 +15,8 @@ class Caller final : public Pipe {
       : Pipe(loop, std::move(tls)), traffic_(traffic), trouble_(trouble), resolver_(loop.io()) {}
 
   void Connect(const HostPort& address);
-  // May come before Connect.
+  // These may come before Connect.
+  void Tell(std::string_view method, Message message, Nanos timeout);
   void Call(std::string_view method, Message request, Nanos timeout, Network::Done done);
 
   // A caller that has ended takes no more calls.

@@ -16,7 +16,7 @@ struct Frame {
   enum class Kind : uint8_t { kCall, kReply, kFailure };
 
   Kind kind = Kind::kCall;
-  uint64_t call = 0;  // Chosen by the caller, and repeated in the answer.
+  uint64_t call = 0;  // Chosen by the caller, and repeated in the answer. 0 asks for none.
   std::string text;   // A call's method, or a failure's reason.
   Message message;
 };

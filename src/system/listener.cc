@@ -53,6 +53,7 @@ class Callee final : public Pipe {
     try {
       handler(std::move(frame.message),
               [weak = weak_from_this(), call = frame.call, &flows](Message reply) {
+                if (call == 0) return;
                 flows.out.Add(reply);
                 if (const auto self = weak.lock())
                   static_cast<Callee&>(*self).Reply(call, std::move(reply));
@@ -72,7 +73,7 @@ class Callee final : public Pipe {
   }
 
   void Fail(uint64_t call, std::string reason) {
-    Answer({Frame::Kind::kFailure, call, std::move(reason)});
+    if (call != 0) Answer({Frame::Kind::kFailure, call, std::move(reason)});
   }
   void Answer(Frame frame) { Send(std::move(frame), std::numeric_limits<Nanos>::max()); }
 

@@ -54,20 +54,16 @@ class TcpNetwork final : public SystemNetwork {
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
             Nanos timeout, Done done) override {
     if (address == self_) return CallSelf(method, std::move(request), timeout, std::move(done));
-    Peer& peer = peers_[address];
-    std::shared_ptr<Caller>& caller = peer.lanes.at(static_cast<size_t>(lane));
-    try {
-      if (const size_t size = MessageSize(request); size > kMaxMessageBytes) {
-        Log("a call to {} of {} bytes is over the limit of {}", method, size, kMaxMessageBytes);
-        throw Error("the message is too large");
-      }
-      if (!caller || caller->ended()) caller = Connect(address, caller ? kReconnectPause : 0);
-    } catch (const Error& error) {
-      peer.trouble = error.what();
-      loop_.Post([done = std::move(done)] { done(std::nullopt); });
-      return;
-    }
+    Caller* const caller = CallerFor(address, lane, method, request);
+    if (!caller) return loop_.Post([done = std::move(done)] { done(std::nullopt); });
     caller->Call(method, std::move(request), timeout, std::move(done));
+  }
+
+  void Tell(const std::string& address, Lane lane, std::string_view method, Message message,
+            Nanos timeout) override {
+    if (address == self_) return Network::Tell(address, lane, method, std::move(message), timeout);
+    Caller* const caller = CallerFor(address, lane, method, message);
+    if (caller) caller->Tell(method, std::move(message), timeout);
   }
 
   std::string Trouble(const std::string& address) override { return peers_[address].trouble; }
@@ -77,6 +73,24 @@ class TcpNetwork final : public SystemNetwork {
     std::array<std::shared_ptr<Caller>, 3> lanes;
     std::string trouble;
   };
+
+  // Null, with the reason in the peer's trouble, if the message cannot be sent.
+  Caller* CallerFor(const std::string& address, Lane lane, std::string_view method,
+                    const Message& message) {
+    Peer& peer = peers_[address];
+    std::shared_ptr<Caller>& caller = peer.lanes.at(static_cast<size_t>(lane));
+    try {
+      if (const size_t size = MessageSize(message); size > kMaxMessageBytes) {
+        Log("a call to {} of {} bytes is over the limit of {}", method, size, kMaxMessageBytes);
+        throw Error("the message is too large");
+      }
+      if (!caller || caller->ended()) caller = Connect(address, caller ? kReconnectPause : 0);
+    } catch (const Error& error) {
+      peer.trouble = error.what();
+      return nullptr;
+    }
+    return caller.get();
+  }
 
   std::shared_ptr<Caller> Connect(const std::string& address, Nanos pause) {
     CheckAddress(address, security_);

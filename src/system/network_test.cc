@@ -82,6 +82,19 @@ TEST(Network, FailsPendingCallsWhenThePeerEndsAndReconnectsWhenItIsBack) {
   EXPECT_EQ(client.Outcome(address, "peer.echo"), "answered");
 }
 
+TEST(Network, WhatIsToldArrivesInOrderAndIsNotAnswered) {
+  TestPeer server;
+  TestPeer client;
+  const std::string address = server.Serve();
+  client.loop->Await([&] {
+    for (const char* method : {"peer.echo", "peer.throw", "peer.unknown"}) {
+      client.network->Tell(address, Network::Lane::kBulk, method, {"head"}, 60 * kSecond);
+    }
+  });
+  const std::string table = client.Call(address, kTrafficMethod.data()).get().value().head;
+  EXPECT_THAT(table, ::testing::ContainsRegex("^peer.echo +1 +4 +0 +0\npeer.throw +1 "));
+}
+
 TEST(Network, CountsItsTrafficByMethod) {
   TestPeer server;
   TestPeer client;
