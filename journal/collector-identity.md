@@ -57,6 +57,11 @@ number of every task outside the collector's PID namespace. About one start in a
 machine took in a foreign process, with all its descendants. The scope is now written once, its kind
 last, and the self-test has a word of its own.
 
+A test for it took three tries, each judged by putting the race back in. Starting collectors beside
+busy outsiders met the window too seldom, even with two outsiders whose tids collide in the table of
+verdicts, so that they are judged at every call: 0 finds in 128 starts on a crowded machine. The test
+now sets and clears the scope many thousands of times in one collector, and found it in 9 runs of 10.
+
 ## A tier from another process's cgroup
 
 A test failed once with the parent in the tier of a cgroup that only its child had moved into. The
@@ -117,7 +122,8 @@ older kernels. Booting Debian's 6.1 under QEMU and running the tests there found
 
 In one run the emulated kernel reported a soft lockup with a collector as the current task, and its
 stack was not logged. It did not return in three more runs of the tests, nor ever without
-emulation, and we do not know its cause.
+emulation, and we do not know its cause. A later run on 6.12 died of an `int3` in the kernel's own
+patching of a tracepoint, which points to QEMU's parallel emulation of code that changes.
 
 ## The stitcher traced itself
 

@@ -126,31 +126,6 @@ def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload)
     assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
 
 
-def test_no_start_takes_in_a_process_from_outside_its_pid_namespace(tmp_path, workload):
-    """Outsiders have no number in the collector's namespace, and a scope that is half set has none
-    either. These two have their scope judged all the while."""
-
-    def start_rivals():
-        command = [workload, "rivals"]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
-        return process if process.stdout.readline() else None
-
-    script = f"""
-      {STITCH} record --ring-size 64K --output a 2>log &
-      until grep -qs tracing log; do sleep 0.01; done
-      kill $!; wait $! && rm log"""
-    command = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-c", script]
-    rivals = wait_until(start_rivals, "two pids that collide")
-    try:
-        for _ in range(8):
-            subprocess.run(command, check=True, timeout=60, cwd=tmp_path)
-            trace = Trace(tmp_path / "a")
-            assert 1 in trace.traced("pid") and 0 not in trace.traced("pid")
-    finally:
-        os.killpg(rivals.pid, signal.SIGKILL)
-        rivals.wait()
-
-
 def test_a_stitcher_on_the_traced_host_is_left_out(tmp_path, workload):
     serve = f"{STITCH} serve --listen 127.0.0.1:0 --http 127.0.0.1:0 --data"
     script = f"""

@@ -3,9 +3,7 @@
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
-#include <linux/sched.h>
 #include <netinet/in.h>
-#include <signal.h>
 
 #include <pthread.h>
 #include <stdatomic.h>
@@ -150,18 +148,6 @@ static void spin(void) {
   }
 }
 
-// The kernel side remembers its verdict on an outsider in a table by tid. Two processes that share
-// a place in it have their scope judged anew at nearly every call. Fails if that pid is taken.
-static void rivals(void) {
-  enum { PLACES = 1 << 14 };
-  const pid_t twin = getpid() > PLACES ? getpid() - PLACES : getpid() + PLACES;
-  struct clone_args with = {.exit_signal = SIGCHLD, .set_tid = (long)&twin, .set_tid_size = 1};
-  const long made = syscall(SYS_clone3, &with, sizeof(with));
-  if (made < 0) exit(1);
-  if (made == 0) puts("ready");
-  for (fflush(stdout);;) syscall(SYS_getppid);
-}
-
 int main(int argc, char** argv) {
   count = argc > 2 ? atoi(argv[2]) : 0;
   if (strcmp(argv[1], "locks") == 0) locks(), getchar();
@@ -171,7 +157,6 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "unix") == 0) unix_writes();
   if (strcmp(argv[1], "connections") == 0) connections();
-  if (strcmp(argv[1], "rivals") == 0) rivals();
   if (strcmp(argv[1], "spin") == 0) spin();
   while (strcmp(argv[1], "naps") == 0) usleep(20000);
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);
