@@ -28,3 +28,7 @@ a stream with a hole, a lost tail or no batch at all for complete. Now a stream 
 or the end of the margin, and each host of the range's graphs must have some batch. If not, and all that differs could
 come from that, there is an error and no verdict. An event with two owners, or graphs that differ from their ledger,
 still fail, since no missing batch can cause those.
+
+Raw batches that nothing else needs are not copied again after a lost disk, so two losses within `--keep-events` can leave the
+audit without some. Closing that would add a minute of every affected stream, about 30 MB a host, to each repair, which now
+moves a few seconds of it. It was left as a stated limit.

@@ -68,3 +68,12 @@ grouped already. It stays at 10 ms. In those runs the loop took about 20 ns per 
 results included, against a goal of 10 for both. The largest items were the kernel's first touch of fresh pages
 and waking threads, not the protocol. A later run, on a less busy machine and with newer transport and results
 code, gave 15 and 6.
+
+## Spill only for a late host
+
+When the join could not keep up, windows stayed open past the 4 s of patience, and every owner wrote its records to two disks:
+more load at the worst time. The first remedy waited 20 s whenever the seal moved at all (c94723a). That was wrong, since a host that
+is steadily 30 s late also lets the seal move, and the others would hold all that in memory. Now the long patience applies only if
+every stream is well past the seal (8ff5cd5). Behind a late host, checkpoints instead come every 2 s, as records leave memory only
+with one. Otherwise they come every 10 s, not 5. With a host 30 s late the three nodes' peaks summed to 253 MB against 238, or 6%
+more, in one run; it had been up to 14%.

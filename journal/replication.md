@@ -65,3 +65,6 @@ is worth, seven rules were removed, one at a time:
 | A new pair waits until etcd has recorded it | no | no |
 
 The last two need a fault within milliseconds of another. Each now has a scripted test that fails without it.
+
+A later change of timing made a seed lose three fetches in a row, and the stream stayed unrepaired for 22 s. Each had waited 7 s,
+because its timeout allowed for 6 MiB. A fetch now carries at most 1 MiB.

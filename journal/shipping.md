@@ -54,3 +54,21 @@ exactly where each ends. So damage ends the tenure, and the stream is opened aga
 The loss is the difference of two event numbers. The old slicer is not finished until the new tenure is on the roster, or
 the windows would seal in between and the rest would be `late`. The price is a new slicer, which knows no definitions
 for up to 10 s. `lab/sim/spool_damage_test.cc` holds the count.
+
+## Batches wait for company
+
+Each append costs a call to the owner, one to the follower, two syncs and a slicing job on a cold cache. Yet no answer changes
+until a window is complete, which is once in five batches. Sending all five then would put the whole window's transfer and
+slicing on the answer's path, so they go as three and two, the second at once (8439601). Side by side under 40 live hosts, together
+with direct writes, in ns an event:
+
+| | Loop | Disk | Compute | All |
+|---|--:|--:|--:|--:|
+| Each batch at once | 9.5 | 5.1 | 45.1 | 60.2 |
+| Gathered | 7.3 | 3.8 | 41.8 | 53.3 |
+
+## Knowing whom to ask
+
+A simulation that replaced every stitcher once left a collector that knew only dead ones. The likely cause was that a refresh
+of the list which met a dead node waited another ten seconds. It now tries another at once, and an owner that a redirect
+names is remembered. The failing run itself was not repeated.

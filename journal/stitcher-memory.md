@@ -42,3 +42,22 @@ memory that had been, cost in ns a byte:
 Dropping after each sync also showed no gain beyond the noise in the cluster, and it would make a failover, or a
 slicer that is behind, read from the disk. `O_DIRECT` gains too little to pay for padding every group. So pages
 are dropped only when a segment is retired and nothing will read it (ff97c4f). That step was not measured apart.
+
+## Direct writes after all
+
+Once slicing had become twice as fast, those first touches weighed more, and the table above had left out freeing the pages.
+Appending 60 MB, with a sync after each write and the file's removal, three runs, in ns a byte:
+
+| Write size | Plain | Direct, with both ends through the cache | Direct and padded | The same into a recycled file |
+|---|--:|--:|--:|--:|
+| 200 KB | 1.16 to 1.33 | 1.33 to 1.36 | 0.90 to 1.07 | 0.80 to 0.86 |
+| 1 MB | 0.43 to 0.58 | 0.43 to 0.58 | 0.32 to 0.53 | 0.30 to 0.51 |
+
+That is on memory that was touched before. In a replay on memory that was not, padding the batch log took the disk threads
+from 8.3 to 4.0 ns an event (8439601). Stored graphs then still spent 5% of all CPU in clearing pages. They take the second way, which
+needs no change of format, and that item left the profile (dbb2c61). The price is that a failover and `show` read from the disk.
+Recycling would gain about 0.5 ns an event and would need a way to tell a segment's end, so it was not built.
+
+Allocators were preloaded again, side by side under live load: jemalloc, tcmalloc, and huge pages with glibc and jemalloc were all
+within the noise of plain glibc. With many small messages, turning glibc's fast bins off, with a larger thread cache, took 3 and
+14% off the loop in two runs, as much as tcmalloc did. The fast bins are now off.

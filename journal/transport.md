@@ -7,7 +7,7 @@ one. It is received, sent to the follower, and answered twice. A thread wake-up 
 costs tens of microseconds, so a design that hands each message between threads spends several percent
 of the budget on that alone.
 
-## What was chosen
+## The first version, on gRPC
 
 The loop itself sleeps in gRPC's completion queue. Timers are its deadline, and other threads wake it
 with an alarm. A message then reaches its handler on the thread that read it, and no connection state
@@ -48,3 +48,53 @@ credits bound what is sent. With 300 connections into one stitcher that was froz
 - gRPC's own resolver stalled each new connection to a host name for 3 s on machines with no name server.
   Loopback tests never saw it. We use the C library's.
 - Debian builds Abseil with deadlock detection, which showed in profiles under every gRPC lock. It is off.
+
+## Leaving gRPC
+
+gRPC carried only our own frames. It added HTTP/2, a copy of each message and its own timer thread, and did nothing
+that the frames did not. So they now go straight over TCP, and the loop sleeps in Asio's reactor (69ad732). gRPC stays for etcd,
+on a thread of its own. CPU of a call and its reply in us, two runs each, alternating, on an overloaded machine:
+
+| Size | gRPC | TCP | gRPC with TLS | TCP with TLS |
+|---|--:|--:|--:|--:|
+| 100 bytes | 39, 45 | 29, 30 | 49, 57 | 44, 46 |
+| 150 KiB | 119, 134 | 64, 66 | 266, 315 | 223, 216 |
+| 1 MiB | 671, 731 | 298, 370 | 1,340, 1,344 | 1,461, 1,293 |
+
+The first TLS was Asio's stream, and lost to gRPC: 294 us against 243 at 150 KiB. It makes a system call for each 16 KiB
+record. OpenSSL on memory buffers, with 64 KiB to a call, replaced it (e6373fe).
+
+We had expected gRPC to be most of the loop's cost. In a live cluster the loop fell only from 18.5 to 15.3 ns an event.
+The profile that remained was flat: wake-ups, the kernel's TCP and cold caches, some 27 us a message whatever its size.
+So the next gains came from fewer messages.
+
+## Fewer messages
+
+`stitch-lab traffic` was written to see which there are. One node of 32, with 3 live hosts each, counted:
+
+| Method | Messages received | Share |
+|---|--:|--:|
+| The join's letters, and the empty replies to its own | 8,590 | 55% |
+| Heartbeats | 4,419 | 28% |
+| Surveys | 1,728 | 11% |
+| Appends and their copies | 684 | 4% |
+
+- **Letters have no reply** (24f94ae). A partition tells the coordinator to whom it wrote, and the next round waits for that
+  many. It also saves a round trip in each barrier. With 16 nodes the loop fell from 62 to 55 ns an event, side by side. The
+  price is that a lost letter is noticed by a timeout, and ends the chain even in the load.
+- **Two appends a window, not five** (8439601); see [shipping](shipping.md#batches-wait-for-company). The figures above are after that.
+
+## Bytes
+
+The same count gave, for each event that a node owns: 1.8 bytes from its collector, 1.8 to its follower and 1.8 as a follower,
+0.9 each way in the join, and 0.6 each way in second copies of results. That was before batches shrank to 1.4 bytes. Checkpoints
+are about 2% of the copies.
+
+The largest item that could go is the owner's send, if collectors sent to both nodes. That was turned down on paper: it
+doubles what leaves a traced host, to above the target of 3 bytes an event.
+
+## What waits behind what
+
+Copies of batches and results have a third connection, so that a rebuild of some megabytes never stands before a letter.
+Slicing jobs let up to four of the join's jobs pass, since a round waits for its slowest node. Both were chosen by reasoning,
+and not measured apart.
