@@ -9,17 +9,24 @@
 namespace stitch::fleet {
 namespace {
 
-// A stable radix sort on bits 32 to 58, which hold a time within one batch.
+// A stable radix sort on bits 32 to 58, which hold a time within one batch. Few keys differ in the
+// lowest of those bits alone, so an insertion sort sees to them.
 void SortByTime(std::vector<uint64_t>& keys) {
   static_assert(kBatchLength < Nanos{1} << 27);
   thread_local std::vector<uint64_t> sorted;
   sorted.resize(keys.size());
-  for (int shift = 32; shift < 59; shift += 9) {
-    std::array<uint32_t, 512> places{};
-    for (const uint64_t key : keys) ++places[key >> shift & 511];
-    std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
-    for (const uint64_t key : keys) sorted[places[key >> shift & 511]++] = key;
-    keys.swap(sorted);
+  std::array<uint32_t, 1024> low{};
+  std::array<uint32_t, 1024> high{};
+  for (const uint64_t key : keys) {
+    ++low[key >> 39 & 1023];
+    ++high[key >> 49 & 1023];
+  }
+  std::exclusive_scan(low.begin(), low.end(), low.begin(), 0U);
+  std::exclusive_scan(high.begin(), high.end(), high.begin(), 0U);
+  for (const uint64_t key : keys) sorted[low[key >> 39 & 1023]++] = key;
+  for (const uint64_t key : sorted) keys[high[key >> 49 & 1023]++] = key;
+  for (size_t i = 1; i < keys.size(); ++i) {
+    for (size_t j = i; j > 0 && keys[j] < keys[j - 1]; --j) std::swap(keys[j], keys[j - 1]);
   }
 }
 
@@ -53,23 +60,29 @@ std::string Renderer::Render(Tape& tape, Nanos end, bool last) {
   tape.work.clear();
 
   waiting_.clear();
-  keys.clear();
-  for (size_t i = 0; i < events.size(); ++i) {
-    if (events[i].time < end) {
-      keys.push_back(static_cast<uint64_t>(events[i].time - begin_) << 32 | i);
+  keys.resize(events.size());
+  uint64_t* next_key = keys.data();
+  uint64_t index = 0;
+  for (const Event& event : events) {
+    if (event.time < end) {
+      *next_key++ = static_cast<uint64_t>(event.time - begin_) << 32 | index;
     } else {
-      waiting_.push_back(events[i]);
+      waiting_.push_back(event);
     }
+    ++index;
   }
+  keys.resize(next_key - keys.data());
   SortByTime(keys);
 
   batch.threads.clear();
   batch.objects.clear();
-  batch.events.clear();
+  batch.events.resize(keys.size());
+  Event* next = batch.events.data();
   const uint32_t period = 1 + clock_.Mono(begin_) / kDefinitionPeriod;
   for (const uint64_t key : keys) {
-    Event& event = batch.events.emplace_back(events[static_cast<uint32_t>(key)]);
-    event.time = clock_.Mono(event.time);
+    const Event& event = events[static_cast<uint32_t>(key)];
+    *next = event;
+    (next++)->time = clock_.Mono(event.time);
     if (defined_in_[event.thread] != period) Define(event.thread, period, batch);
     if (defined_in_[event.object] != period) Define(event.object, period, batch);
     if (event.op == Op::kClose) objects_.erase(event.object);

@@ -100,8 +100,9 @@ class Pen {
  private:
   void Write(Type type, Syscall call, Id object, int32_t value, uint32_t position, Nanos mean) {
     time += random_.Around(mean);
-    events_.push_back(
-        {time, thread_, object, position, value, type, call.op, call.flags, call.number});
+    // A copy of an event that was just put together would wait for its fields to reach the cache.
+    events_.emplace_back() = {time, thread_, object,     position,   value,
+                              type, call.op, call.flags, call.number};
   }
 
   std::vector<Event>& events_;
