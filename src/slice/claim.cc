@@ -79,7 +79,7 @@ void DropTimersCall(Host& host, const Thread& thread, const Process& process, co
   if (!thread.own_timer || first.children.size() != 1) return;
   Job& job = *host.jobs.Find(first.children[0]);
   if (job.suspect && job.calls.size() == 1 && job.waiting == 0 && job.turn != thread.turn &&
-      process.habits.rhythm.ActsAtOnce(Output::kReply, 1)) {
+      process.habits.rhythm.RepliesAtOnce(1)) {
     job.ticket = 0;
     Reparent(host, job, nullptr);
   }

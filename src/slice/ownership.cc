@@ -53,9 +53,6 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
       return {.timer = true};
     }
     best = current;
-  } else if (like_timer && thread.own_timer && best != nullptr && PaceOf(thread, *best).lag > 0 &&
-             rhythm.ActsAtOnce(Output::kCall, best->calls.size())) {
-    return {.timer = true};
   } else if (!rivalled && (like_timer || (thread.juggles && thread.resumed != 0))) {
     // With no input since the poll, a timer made this call. If it is for a request, the reply will
     // say.

@@ -41,9 +41,9 @@ Odds Rhythm::OddsOf(Output output, Pace pace) const {
   return count >= stage.counts[1 - kind][lag] ? Odds::kLikely : Odds::kPossible;
 }
 
-bool Rhythm::ActsAtOnce(Output output, size_t calls) const {
+bool Rhythm::RepliesAtOnce(size_t calls) const {
   const Stage& stage = stages_[std::min(calls, kStages - 1)];
-  const auto kind = static_cast<size_t>(output);
+  const auto kind = static_cast<size_t>(Output::kReply);
   return stage.counts[kind][0] * 2 > stage.totals[kind];
 }
 

@@ -23,8 +23,8 @@ class Rhythm {
   void Note(Output output, Pace pace);
   // That an input at this pace is what an output of this kind, made now, follows from.
   Odds OddsOf(Output output, Pace pace) const;
-  // Whether a request with this many calls mostly has such an output before the loop polls again.
-  bool ActsAtOnce(Output output, size_t calls) const;
+  // Whether a request with this many calls mostly has its reply before the loop polls again.
+  bool RepliesAtOnce(size_t calls) const;
   // Whether a request with this many calls ever goes on to another.
   bool CallsAgain(size_t calls) const;
 
