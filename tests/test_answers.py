@@ -133,6 +133,13 @@ def test_requests_can_be_picked_by_latency(recordings, requests):
     assert lines("requests", "--input", recordings, "--slower-than", "20ms") == slow != []
 
 
+def test_requests_can_be_picked_by_entry_tier(cluster, requests):
+    assert cluster.lines("requests", "--entry=gateway") == requests
+    command = [STITCH, "requests", "--cluster", cluster.address, "--entry=ledger", "--json"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert not result.stdout and 'entered at tier "ledger"' in result.stderr
+
+
 def test_traced_names_cannot_steer_the_terminal(cluster, requests):
     for command in (["why"], ["requests"], ["stacks"], ["show", requests[0]["id"]]):
         text = cluster.run(*command)

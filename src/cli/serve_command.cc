@@ -36,10 +36,11 @@ struct Flags {
 };
 
 // By default each thread hoards what it frees, and large buffers go back to the kernel only to be
-// faulted in again.
+// faulted in again. Each further arena grows to a peak of its own, and we allocate too seldom to
+// contend for one.
 void TuneAllocator(int threads) {
-  mallopt(M_ARENA_MAX, 1 + threads / 4);
   mallopt(M_MXFAST, 0);  // Each large buffer would else sweep up the small ones, cold as they are.
+  mallopt(M_ARENA_MAX, 1 + threads / 32);
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
 }

@@ -203,6 +203,9 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
   }
   Page page = slowest ? SlowestSearch(results, filter, *slowest).List(range)
                       : ListAll(results, range, filter, parameters.Text("after"));
+  if (filter.entry && page.lines.empty()) {
+    AddNote(note, fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
+  }
   page.note = note;
   return page;
 }

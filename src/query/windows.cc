@@ -41,9 +41,12 @@ WindowRange DefaultHeatmap(const Extent& extent) {
 // Widened by up to a quarter, to a width that is quick to sum.
 Window ColumnWidth(WindowRange range, Window columns) {
   const Window least = std::max<Window>((range.end - range.begin + columns - 1) / columns, 1);
-  Window unit = 1;
-  while (4 * kSpanFactor * unit <= least) unit *= kSpanFactor;
-  return (least + unit - 1) / unit * unit;
+  Window width = least;
+  for (Window unit = kSpanFactor; unit <= 2 * least; unit *= kSpanFactor) {
+    const Window wider = (least + unit - 1) / unit * unit;
+    if (4 * wider <= 5 * least) width = wider;
+  }
+  return width;
 }
 
 void WriteColumn(JsonWriter& json, const WindowInfo& column, EntryFilter entry) {
