@@ -12,7 +12,7 @@ constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
 // The slowest host is late if it needs this much longer than the lookahead to follow the middle
 // one.
 constexpr Nanos kLate = 400 * kMillisecond;
-constexpr Nanos kSealStuck = 1000 * kMillisecond;
+constexpr Nanos kSealStuck = kWindowLength + kLate;
 constexpr Nanos kBacklog = 2 * kSecond;
 constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the chain.
 constexpr Nanos kStall = 2 * kSecond;
