@@ -6,6 +6,9 @@ Every event is decoded once by a stitcher, and its bytes cross the network and r
 At 20 M events per CPU-second a stitcher has 50 ns for an event, and the first decoder took 28 of
 them. The target for size was 3 bytes an event on real recordings.
 
+This is the first format. Its forms and columns live on in the second, which
+[sets quiet events aside](quiet-events.md).
+
 Figures are from `stitch-lab profile` on the shared 32-vCPU EPYC VM, whose speed moves by half
 from one minute to the next. Each pair below was run alternately; the quiet runs are quoted.
 

@@ -11,7 +11,7 @@ each event's owner. But the slicer is fast because it never lists events: a hop 
 
 What was built watches the real slicer's additions. `Tally::operator+=` calls a thread-local watcher if there is
 one, and the audit notes which two sums made each sum. A hop's checksum then unfolds into single events, and
-into runs of one thread's events that the slicer adds up in a tighter loop; those are found by walking that
+into runs of one thread's [quiet events](quiet-events.md), which the slicer takes whole; those are found by walking that
 thread's events until the running sum matches. An event that nobody holds, or two do, shows as such.
 
 The product pays one untaken branch for each addition. Five runs each of `audit --input` on 180 M events took
