@@ -25,9 +25,29 @@ While every window was joined twice, we designed a cache that let the final join
 compressed graphs, keyed by the digest of the requests that both agree on. It would have saved about 30% of the two. Running
 only the final join in steady state saved half, so it was not built.
 
+## The second pass
+
+With [each hop moved once](move-once.md) there is no LZ4 but for the slowest 1%. The aim was to halve the CPU. On three partitions,
+the lean shape went from 1.14 to 0.69 µs a hop and the fleet shape from 1.10 to 0.73. With 600 hosts on 32 partitions it went from
+1.28 to 0.97, not counting the LZ4 that messages no longer need. So the aim was missed. These figures are lower than those above
+partly because the benchmark's allocator was now set as a stitcher's is: page faults had been 15% of it.
+
+| Change | Result |
+|---|---|
+| Labels, and parcels stored as they came (0807182) | Lean 1.13 to 0.94 µs |
+| Rows summed by owner as they come, in a table of our own, and folded in place (18e35a9) | Lean 0.76 |
+| `emplace_back() = {..}` for `push_back({..})` (dade471) | About 7%. The temporary was written by fields and copied in wider loads, which stalls: 72% of the samples in the path's walk were one such copy |
+| Rows found by their names' hashes, and interned only when new (792ce8c) | Lean 5% fewer instructions |
+| Varints with the first two bytes unrolled | Fleet 5% fewer instructions. It first pushed `String` out of line |
+| Segments decoded only on the path; parcels written one partition at a time (cc7281d) | Fleet 9% fewer instructions; lean nothing |
+| A binary search with no branch (cc7281d, removed in 2e32d1c) | Nothing: the lists are so short that leaving the loop is what is mispredicted |
+| Labels in one arena, and prefetched | Nothing, though their cache misses were 11% of the samples at 32 partitions. Not kept |
+
+The profile is now flat. Summaries are about a fifth, decoding a tenth, and no other step is over 7%.
+
 ## Bytes
 
-A hop moves twice: to its connection's partition, and then to its root's. On separate machines that was most of the traffic.
+A hop moved twice at first: to its connection's partition, and then to its root's. On separate machines that was most of the traffic.
 
 | Option | Bytes moved per hop, fleet shape | |
 |---|--:|---|
@@ -44,6 +64,6 @@ Compression, measured on the first version's 405 bytes a hop with 16 partitions,
 | zstd -1 | 206 | 2.4 µs |
 | zstd 1 | 187 | 3.2 µs |
 
-A byte sent between those machines cost about 6 ns, so LZ4 only breaks even and zstd loses. Messages are therefore compressed
+A byte sent between those machines cost about 6 ns, so LZ4 only breaks even and zstd loses. Messages were therefore compressed
 only on slow links, with LZ4. A round's messages mix hops from all hosts, and so compress worse than shares do as partitions
 are added: to 61% with 6, and 63% with 16, against 50%.
