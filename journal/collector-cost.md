@@ -58,12 +58,12 @@ Neither was committed. A loop of `getppid`, in 15 shuffled rounds at a load aver
 
 Of the 158 ns that such an event costs the thread, 128 are there before we record anything. The array
 would save about 15, within the spread of the rounds and 3% of an event's whole cost, and would need
-a second table for collisions. Task storage stays.
+a second table for collisions. Task storage stayed, for then.
 
-## Where it stands
+## The first figures
 
-[The manual](../docs/collector.md#cost) has the figures, measured just after d1d913c. Its first column is
-from a second, quieter run; the first, at a load average of 20 to 44, gave 472 ns (284 to 1,123), 0.46
+Just after d1d913c an event cost 560 ns on nginx with memcached, 731 on nginx alone and 639 on the
+payments application, which was 0.47, 0.61 and 0.42 of perf's cost. The first is from a second, quieter run; the first, at a load average of 20 to 44, gave 472 ns (284 to 1,123), 0.46
 of perf's cost and 15% of the throughput.
 
 We expected a quieter machine to lower the figures, and it raised them: at a load average of 30 to 45
@@ -76,3 +76,52 @@ In the calmest profiles the kernel side was about 300 ns and the collector's pro
 the clock are about 125 of that, so 250 ns is not within reach of tuning on this
 machine. What is left is to make fewer trips: one record for a call that did not block would halve
 the slots and the encoding, though not the dispatch or the clock.
+
+## Second pass: cold cache lines
+
+A profile by instruction, of only the samples under our own programs, showed that a real server's
+events are dear for another reason than a loop of `getppid`: nearly every sample lay just after a load.
+The server's work between two calls pushes our lines out of the cache, and each helper call ends in
+returns that this processor's mitigations make it mispredict. So the aim became fewer lines and fewer
+calls, not fewer instructions. The load average was 30 to 130 throughout, with ten or more other
+collectors attached, so figures are nanoseconds per event from profiles of saturated nginx with
+memcached, old and new in turn.
+
+| Change | Result |
+|---|---|
+| A thread's state in an array by its task's address, with task storage only for collisions (aa33915) | The helper's 5 to 15 ns are gone, for untraced threads too. |
+| The descriptor table read by a typed load, not a helper; the common read and write inlined (aa33915) | About 15 ns. |
+| A TCP socket known by its inode's number, not by four of TCP's counters (aa33915) | With the two above, from 9 to 10% of the servers' own CPU to about 7%. But the inode's line is one that the kernel never reads, and it alone took 21 ns. |
+| The socket's addresses and ports as its tag (not committed) | As fast as the next, but a connection with the same ports at the same address would have been taken for the old one. |
+| The copy of that number that newer kernels keep in the socket (51acbd7) | 6.2 to 6.7%. The shortcut goes by the socket's address, so it is fetched together with the tag. |
+| A bitmap of traced sockets, so that others' packets cost no search (aa33915) | Its own cold line took 13 ns. A word in the shortcut does the same for nothing (51acbd7). |
+| The scheduler's clock for the vote among neighbours (aa33915) | One clock read less at each switch of an untraced task. Not measured: a timer cannot sample there. |
+| Runs of events copied into the batch at once; the rings read every 20 ms, not 10 (51acbd7) | The batcher from 9 ns to 4; half of the polls' system calls. |
+| A shortcut for regular files (f4258e2) | A loop of `pread`: from 141 to 76 ns an event above an untraced thread. |
+| Symbols searched without a sort (f4258e2) | No gain that showed: reading the names and decoding the table took longer than the sort. |
+| Only the symbol table read, and each name when it is wanted (b4398fc) | The payments application: the labeller's CPU from 58 to 45 ms, in single runs, and memory from 64 to 56 MB. |
+
+In all, our programs went from about 200 to 120 ns and the collector's process from about 120 to 80.
+
+### What is left, and what was not built
+
+A profile cannot tell a miss that we add from one that we only take in the kernel's place. So a
+throwaway build changed its behaviour with bit 22 of the clock, every 4 ms, and we compared the mean
+time between a thread's events in neighbouring phases, from the recording itself. Each figure has a
+standard error of about 5 ns; an unchanged build gave -14 and +6.
+
+| In every other phase | Change, ns per event |
+|---|--:|
+| Each event also writes to a second ring of the same size | -5 and -5 |
+| Each event reads the clock twice | +19 |
+| Reads and writes do not look at their descriptor at all | -38 |
+
+We had expected the ring's cold lines to cost some tens of nanoseconds, paid unseen at the kernel's next
+locked instruction. They cost nothing that shows. So one record for a whole call, smaller records and
+staging before publishing cannot gain in the kernel, and were not built; they would save a part of the
+18 ns that merging and copying take, and make progress harder to keep true. Identifying sockets costs
+about two thirds of what the profile says, and cannot cost less than nothing.
+
+The rest is the kernel's: its slower path and its dispatch, for the load generator's calls as much as
+for the traced ones. The second program on `sk_data_ready` is about 20 ns of that by the profile. It
+could be attached only after a first miss, but that would lose events to gain a figure.

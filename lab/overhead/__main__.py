@@ -8,6 +8,7 @@ import statistics
 import subprocess
 import tempfile
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 from lab.overhead.tracers import Perf, Stitch, Tracer, cpu_ns, family
@@ -27,7 +28,8 @@ def measure(workload: Workload, tracer: Tracer) -> Figures:
 
 
 def run_rounds(workload: Workload, count: int, scratch: Path, names: Sequence[str]) -> list[Round]:
-    """As a "neighbour", the workload runs while a collector traces an idle process."""
+    """As a "neighbour", the workload runs while a collector traces an idle process. A name
+    with a slash in it is another build of stitch."""
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as idle:
         start: dict[str, Callable[[], Tracer]] = {
             "none": lambda: Tracer(workload.root, scratch),
@@ -35,6 +37,7 @@ def run_rounds(workload: Workload, count: int, scratch: Path, names: Sequence[st
             "neighbour": lambda: Stitch(idle.pid, scratch),
             "perf": lambda: Perf(workload.root, scratch),
         }
+        start |= {n: partial(Stitch, workload.root, scratch, n) for n in names if "/" in n}
         workload.run()
         orders = [random.sample(["none", *names], len(names) + 1) for _ in range(count)]
         return [{name: measure(workload, start[name]()) for name in order} for order in orders]
@@ -87,7 +90,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=2, help="of load in each run")
     parser.add_argument("--rate", type=int, default=3550, help="payments a second")
     parser.add_argument("--only", default="", help="a pattern for the workloads' names")
-    parser.add_argument("--beside", default="perf,neighbour", help="what else to measure")
+    parser.add_argument(
+        "--beside", default="perf,neighbour", help="what else to measure; a path is another build"
+    )
     options = parser.parse_args()
     names = ["stitch", *filter(None, options.beside.split(","))]
     with tempfile.TemporaryDirectory() as folder:

@@ -37,8 +37,9 @@ struct thread {
 // A thread's state is in the seat that its task's address leads to, which takes no helper call to
 // find. If that seat was taken, it is in the task's storage.
 struct seat {
-  u64 task;      // Holds it from its first event to its last switch. 0 if free.
-  u64 crowded;   // Some thread has found it taken.
+  u64 task;     // Holds it from its first event to its last switch. 0 if free.
+  u32 tgid;     // If that switch was missed, another process that gets the address is not traced.
+  u32 crowded;  // Some thread has found it taken.
   struct thread thread;
 } __attribute__((aligned(64)));
 
@@ -139,7 +140,8 @@ static __always_inline struct seat* seat_of(struct task_struct* task) {
 static __always_inline struct thread* find_thread(struct task_struct* task) {
   struct seat* seat = seat_of(task);
   if (!seat) return 0;
-  if (likely(seat->task == address_of(task))) return seat->thread.id ? &seat->thread : 0;
+  if (likely(seat->task == address_of(task) && seat->tgid == task->tgid))
+    return seat->thread.id ? &seat->thread : 0;
   if (likely(!seat->crowded)) return 0;
   struct thread* thread = bpf_task_storage_get(&threads, task, 0, 0);
   return thread && thread->id ? thread : 0;
@@ -149,18 +151,19 @@ static __always_inline struct thread* place_thread(struct task_struct* task) {
   struct seat* seat = seat_of(task);
   if (!seat) return 0;
   u64 holder = __sync_val_compare_and_swap(&seat->task, 0, address_of(task));
-  if (holder == 0 || holder == address_of(task)) return &seat->thread;
+  if (holder == 0 || holder == address_of(task)) {
+    __builtin_memset(&seat->thread, 0, sizeof(seat->thread));
+    barrier();
+    seat->tgid = task->tgid;
+    return &seat->thread;
+  }
   seat->crowded = true;
   return bpf_task_storage_get(&threads, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
 }
 
-// For every task that ends, before another can get its address.
 static __always_inline void leave_seat(struct task_struct* task) {
   struct seat* seat = seat_of(task);
-  if (!seat || seat->task != address_of(task)) return;
-  __builtin_memset(&seat->thread, 0, sizeof(seat->thread));
-  barrier();
-  seat->task = 0;
+  if (seat && seat->task == address_of(task)) seat->task = 0;
 }
 
 // One id for a process and the program that it runs.
