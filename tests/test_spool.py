@@ -55,6 +55,28 @@ def test_the_next_collector_delivers_a_killed_ones_spool(cluster, collect, tmp_p
     assert list(tmp_path.glob("spool/*")) == []
 
 
+def test_a_damaged_spool_is_a_counted_loss_and_the_rest_arrives(cluster, collect, tmp_path):
+    first = collect()
+    # Windows wait only for a stream that is on the roster.
+    wait_until(lambda: cluster.json("status")["acknowledged"], "the first batches")
+    cluster.nodes[0].kill()
+    wait_until(lambda: len(spooled(tmp_path)) >= 5, "batches on disk")
+    first.kill()
+    first.wait()
+    middle = sorted(spooled(tmp_path))[2]
+    contents = bytearray(middle.read_bytes())
+    contents[-1] ^= 1
+    middle.write_bytes(contents)
+    cluster.nodes[0].start()
+    second = collect()
+    second.terminate()
+    assert second.wait() == 0
+    audit = cluster.settle()
+    assert 0 < audit["lost"]["spool_damaged"] < audit["acknowledged"]
+    assert audit["balanced"] and audit["unmatched"]["late"] == 0
+    assert list(tmp_path.glob("spool/*")) == []
+
+
 def test_a_full_spool_is_a_counted_loss(cluster, collect, tmp_path):
     collector = collect("--spool-size=16K")
     wait_until(lambda: cluster.json("status")["acknowledged"], "the first batches")

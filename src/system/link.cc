@@ -141,7 +141,7 @@ void Link::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
 
 void Link::Close() {
   ErrorCode ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 }  // namespace stitch

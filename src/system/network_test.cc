@@ -91,7 +91,7 @@ TEST(Network, WhatIsToldArrivesInOrderAndIsNotAnswered) {
       client.network->Tell(address, Network::Lane::kBulk, method, {"head"}, 60 * kSecond);
     }
   });
-  const std::string table = client.Call(address, kTrafficMethod.data()).get().value().head;
+  const std::string table = client.Call(address, kTrafficMethod).get().value().head;
   EXPECT_THAT(table, ::testing::ContainsRegex("^peer.echo +1 +4 +0 +0\npeer.throw +1 "));
 }
 
@@ -101,7 +101,7 @@ TEST(Network, CountsItsTrafficByMethod) {
   const std::string address = server.Serve();
   client.Call(address, "peer.echo", {"head", {Bytes("part")}}).get();
   client.Call(address, "peer.unknown").get();
-  const std::string table = client.Call(address, kTrafficMethod.data()).get().value().head;
+  const std::string table = client.Call(address, kTrafficMethod).get().value().head;
   EXPECT_THAT(table, ::testing::ContainsRegex("^peer.echo +1 +8 +1 +8\nquery.traffic[ 01]*\n$"));
 }
 

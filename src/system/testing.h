@@ -26,7 +26,7 @@ struct TestPeer {
     return address;
   }
 
-  std::future<std::optional<Message>> Call(const std::string& address, const char* method,
+  std::future<std::optional<Message>> Call(const std::string& address, std::string_view method,
                                            Message request = {}, Nanos timeout = 60 * kSecond) {
     auto promise = std::make_shared<std::promise<std::optional<Message>>>();
     loop->Await([&] {
