@@ -7,7 +7,7 @@
 // No lead outlasts this much of others' time, so a neighbour that has left is soon forgotten.
 enum { LONGEST_LEAD_NS = 16 * 1000 * 1000 };
 
-// The scheduler has just read its own clock for this CPU, and noted it in all tasks but the idle one.
+// The scheduler has just read its own clock, and noted it in any task but the idle one.
 static __always_inline u64 scheduler_time(struct task_struct* from, struct task_struct* to) {
   return from->pid ? from->se.exec_start : to->se.exec_start;
 }
