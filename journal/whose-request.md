@@ -116,4 +116,4 @@ Listing each wrong link beside the host's events showed mostly plain mistakes, w
 | Saturated futures | 99.79% | 99.97% | A pool's new thread kept its first job for good, as a forked child does; and a request kept a surplus call whose helper was still at work. |
 | Python's fan-out | 99.22% | 99.88% | Under the interpreter's lock, tasks are not handed out in the order of reads (99.65% with the row above). Sizes gave 99.77%, a wake that claims only one task's usual calls 99.87%, and counting calls by server the rest. |
 
-The fan-out still misses. About half of what is left is in its first 20 ms.
+On five seeds that played no part in this, the four had 99.97%, 99.92%, 99.97% and 99.50%. So the fan-out still misses, and its figure above flatters.
