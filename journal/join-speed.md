@@ -27,7 +27,7 @@ only the final join in steady state saved half, so it was not built.
 
 ## The second pass
 
-With [each hop moved once](move-once.md) there is no LZ4 but for the slowest 1%. The aim was to halve the CPU. On three partitions,
+With [each hop moved once](move-once.md) there is no LZ4 but for the slowest 1% and for small pieces. The aim was to halve the CPU. On three partitions,
 the lean shape went from 1.14 to 0.69 µs a hop and the fleet shape from 1.10 to 0.73. With 600 hosts on 32 partitions it went from
 1.28 to 0.97, not counting the LZ4 that messages no longer need. So the aim was missed. These figures are lower than those above
 partly because the benchmark's allocator was now set as a stitcher's is: page faults had been 15% of it.

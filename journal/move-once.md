@@ -38,8 +38,9 @@ together again.
 - **A hop names its request but not its parent.** The root's partition links it by its first byte, as the matcher did. So the parcels are
   the stored graphs as they are, and a reader links them again.
 
-Stored graphs did not shrink: 114 bytes against 110 at that size, and 121 against 103 with 60 hosts on 32 partitions, where a
-bundle has too few hops for its labels.
+Stored graphs did not shrink: 114 bytes against 110 at that size. Small pieces grew, which we had not expected to matter: with 180
+requests/s on 16 partitions a hop took 154 bytes against 102, since a bundle has few hops for its labels and most requests are also
+stored among the slowest. A piece under 256 KiB is therefore packed anew and compressed, and that hop now takes 98.
 
 A call's id used to include its hop's checksum. Without it, two hops that claim exactly the same bytes in one window both lose the
 callee, where one of them used to get it by chance. On about 110 real recordings, `requests --json` was the same before and after.

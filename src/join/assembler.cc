@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kSlowOneIn = 100;
 constexpr size_t kLeastSlow = 4;
 constexpr size_t kTypical = 2;
+// A smaller piece has few hops for its labels, and many of its requests are among the slowest.
+// Packing it anew takes a millisecond at most.
+constexpr size_t kStoredAsItCameBytes = 256 << 10;
 
 struct Rank {
   Nanos latency = 0;
@@ -30,6 +33,17 @@ std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks) {
   std::ranges::transform(at(0), at(slow + kTypical), std::back_inserter(kept), &Rank::request);
   std::ranges::sort(kept);
   return kept;
+}
+
+Bytes StoreTheRest(std::span<const uint32_t> kept, Window window, const Forest& forest,
+                   std::span<const std::string_view> bundles, std::span<const Unserved> unserved) {
+  if (kept.size() == forest.size()) return {};
+  if (forest.bytes() >= kStoredAsItCameBytes) return StoreAllBut(kept, window, bundles, unserved);
+  std::vector<uint32_t> rest;
+  for (uint32_t request = 0; request < forest.size(); ++request) {
+    if (!std::ranges::binary_search(kept, request)) rest.push_back(request);
+  }
+  return StoreOnly(rest, window, forest, unserved);
 }
 
 }  // namespace
@@ -61,9 +75,8 @@ void AssembleRequests(std::span<const Bytes> parcels, Window window, const Run& 
     ranks.emplace_back() = {request.latency, tree.hash, index};
   }
   const std::vector<uint32_t> kept = KeptForLong(std::move(ranks));
-  piece.SetGraphs(
-      StoreOnly(kept, window, forest, unserved),
-      kept.size() < forest.size() ? StoreAllBut(kept, window, bundles, unserved) : Bytes());
+  piece.SetGraphs(StoreOnly(kept, window, forest, unserved),
+                  StoreTheRest(kept, window, forest, bundles, unserved));
 }
 
 }  // namespace stitch::join

@@ -14,9 +14,8 @@ namespace {
 }  // namespace
 
 Forest::Forest(std::span<const std::string_view> bundles) {
-  size_t bytes = 0;
-  for (const std::string_view some : bundles) bytes += some.size();
-  members_.reserve(bytes / kTypicalHopBytes);
+  for (const std::string_view some : bundles) bundle_bytes_ += some.size();
+  members_.reserve(bundle_bytes_ / kTypicalHopBytes);
   size_t roots = 0;
   for (const std::string_view some : bundles) {
     reader_.Read(some, [&](PackedHop hop, uint64_t tag) {

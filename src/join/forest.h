@@ -30,6 +30,7 @@ class Forest {
   explicit Forest(std::span<const std::string_view> bundles);
 
   uint32_t size() const { return roots_.size(); }
+  size_t bytes() const { return bundle_bytes_; }
   PackedHop root(uint32_t request) const { return roots_[request]; }
   // With its window, the request's id. It ends in the root's shard, which says where it is stored.
   static uint64_t HashOf(const PackedHop::Prefix& root);
@@ -62,6 +63,7 @@ class Forest {
   uint32_t FirstFree(uint32_t index);
   bool Attach(Tree::CallRef call, stitch::Link first, uint32_t last);
 
+  size_t bundle_bytes_ = 0;
   BundleReader reader_;
   std::vector<Member> members_;
   std::vector<PackedHop> roots_;

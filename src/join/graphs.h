@@ -23,7 +23,7 @@ struct Unserved {
 Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
                   std::span<const std::string_view> bundles, std::span<const Unserved> unserved);
 
-// These requests alone. They have few labels in common, so they are compressed.
+// These requests alone, copied and compressed.
 Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
                 std::span<const Unserved> unserved);
 

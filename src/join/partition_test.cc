@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "join/testing.h"
 #include "join/tree.h"
@@ -275,6 +277,22 @@ TEST_F(JoinTest, FindsEachRequestAmongMany) {
     }
     EXPECT_THAT(found, ElementsAre(requests_[i].latency));
   }
+}
+
+TEST_F(JoinTest, StoresEachRequestOfALargePieceOnceWithItsMissingCallee) {
+  constexpr uint32_t kRequests = 9000;
+  Add(0, HopBuilder("b", {2, 0}));
+  for (uint32_t i = 0; i < kRequests; ++i) {
+    Add(1, HopBuilder("a", {1, i}).Call({i % 3 == 0 ? 2U : 3U, 10 + 10 * i}, 1 + i));
+  }
+  Settle();
+  std::set<Nanos> latencies;
+  for (const Request& request : requests_) {
+    latencies.insert(request.latency);
+    EXPECT_EQ(request.complete, request.latency % 3 != 1);
+  }
+  EXPECT_EQ(requests_.size(), 1 + kRequests);
+  EXPECT_EQ(latencies.size(), 1 + kRequests);
 }
 
 TEST_F(JoinTest, KeepsTheSlowestRequestsApart) {
