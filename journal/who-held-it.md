@@ -52,6 +52,7 @@ the machine is short of CPUs. Counting all of it would blame a lock for a noisy 
 
 A semaphore became a lock after eight hand-overs, less two for each wake by another thread. The first wake after each long hold is by another thread, so with two or three waiters a hold it never got there:
 three of four runs at 30 requests/s said `wait`. A sleeper that came after the last wake now tests nothing, and two hand-overs with no exception are enough: four of four say `lock`. One was not: an ordinary condition variable does that.
+On six further seeds the first holds, before it was learnt, still took 10 to 12% as a second cause in three. So `why` counts a `wait` as a `lock` if its address is one elsewhere in the rise.
 
 We had put a blocked Node.js loop's share of 89% down to the burst of calls after it. In the one run of ten that showed it, the loop had opened new connections and then been held up for 20 ms before
 it wrote to them, and a call began at `connect`, so that was `network` on Redis's side. Other requests had 52 ms of `wait` in one of V8's idle threads, which the loop had happened to wake. With both mended,

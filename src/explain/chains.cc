@@ -8,6 +8,7 @@
 #include <cmath>
 #include <set>
 #include <tuple>
+#include <utility>
 
 namespace stitch {
 namespace {
@@ -78,6 +79,7 @@ class Chains {
   }
 
   void Follow(Amounts& rise) const {
+    UniteLocks(rise);
     const double negligible = kNegligible * Total(rise);
     std::set<Owner> owners;
     for (const auto& [owner, amount] : rise) owners.insert(owner);
@@ -234,6 +236,22 @@ class Chains {
       Amount& cause = rise[occupant->first];
       if (cause.examples.empty()) cause.examples = occupant->second.examples;
       Give(moved, occupant->second.ns / excess, cause);
+    }
+  }
+
+  // The slicer calls a semaphore a `wait` until it has seen it used as a lock.
+  static void UniteLocks(Amounts& rise) {
+    std::set<std::tuple<std::string_view, uint32_t, uint64_t>> locks;
+    for (const auto& [owner, amount] : rise) {
+      if (owner.kind == Kind::kLock && owner.lock != 0)
+        locks.emplace(owner.host, owner.pid, owner.lock);
+    }
+    for (auto& [wait, amount] : rise) {
+      if (wait.kind != Kind::kWait || !locks.contains({wait.host, wait.pid, wait.lock})) continue;
+      Owner lock = wait;
+      lock.kind = Kind::kLock;
+      if (rise[lock].examples.empty()) rise[lock].examples = amount.examples;
+      Give(std::exchange(amount, {}), 1, rise[lock]);
     }
   }
 
