@@ -21,8 +21,8 @@ right after the other. "Real" is nginx and the payments application at 8,000 req
 
 | | Markers | Bytes/event | Decode ns | Decode and slice ns |
 |---|--:|--:|--:|--:|
-| Fleet shape | 23% | 1.71 to 1.43 | 7.6 to 3.5 | 28.2 to 14.0 |
-| Lean shape | LEAN% | 1.81 to 1.66 | 8.8 to 7.3 | 53.1 to 41.6 |
+| Fleet shape | 24% | 1.71 to 1.43 | 7.6 to 3.5 | 28.2 to 14.0 |
+| Lean shape | 59% | 1.81 to 1.66 | 8.8 to 7.3 | 53.1 to 41.6 |
 | Real | 90% | 1.87 to 1.88 | 11.9 to 12.1 | 96.1 to 87.8 |
 
 **The gain follows the share of quiet events.** The real recording is of proxies and small services

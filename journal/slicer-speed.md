@@ -17,7 +17,7 @@ The aim is met for the fleet shape only. The rest is paid for each hop, not each
 
 ## What helped
 
-- **Sifting** (220ad51). About half of all events are system calls that mark nothing, mixed at random with those that do. A first pass with no
+- **Sifting** (220ad51; [quiet events](quiet-events.md) later replaced it). About half of all events are system calls that mark nothing, mixed at random with those that do. A first pass with no
   branch on the event adds them to their threads and lists the others, which then take one jump by type and operation together. Fleet shape
   went from 38.5 to 27.6 ns in one pair of runs, in which the lean shape did not move; a noisier measure than the table's.
 - **Checks for each run of 256 events,** not for each event: ticks, gaps and limits. With checksums passed by value and a hint for finding a hop's

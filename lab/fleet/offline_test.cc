@@ -73,6 +73,43 @@ class OfflineTest : public ::testing::Test {
   fleet::Totals totals_;
 };
 
+// Each request as its start and the durations and kinds along its path.
+std::multiset<std::vector<int64_t>> Paths(Results& results) {
+  std::multiset<std::vector<int64_t>> paths;
+  for (const WindowInfo& info : results.Windows(results.GetExtent().windows)) {
+    for (const Bytes& bytes : results.Graphs(info.window, false)) {
+      ForEachRequest(bytes.view(), [&](const Request& request) {
+        std::vector<int64_t> path = {request.start};
+        for (const Step& step : request.path) {
+          path.insert(path.end(), {step.duration, static_cast<int64_t>(step.kind)});
+        }
+        paths.insert(path);
+      });
+    }
+  }
+  return paths;
+}
+
+TEST_F(OfflineTest, PathsDoNotDependOnWhichEventsAreQuiet) {
+  const fs::path quiet = Record("quiet");
+  const fs::path loud = root_ / "loud";
+  fs::create_directory(loud);
+  Batch batch;
+  for (const fs::path& file : FindRecordings({quiet})) {
+    RecordingReader reader(file);
+    RecordingWriter writer(loud / file.filename());
+    while (const std::optional<Bytes> bytes = reader.Next()) {
+      DecodeBatch(bytes->view(), batch);
+      // Calls on the files of earlier batches become markers.
+      writer.Append(EncodeBatch(batch));
+    }
+    ASSERT_NE(fs::file_size(file), fs::file_size(loud / file.filename()));
+  }
+  const auto paths = Paths(*StitchRecordings({quiet}));
+  EXPECT_GT(paths.size(), 100);
+  EXPECT_TRUE(paths == Paths(*StitchRecordings({loud})));
+}
+
 TEST_F(OfflineTest, FindsEveryRequestAndAccountsForEveryEvent) {
   const auto results = StitchRecordings({Record("a")});
   EXPECT_EQ(Graphs(*results).size(), totals_.requests);
