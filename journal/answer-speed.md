@@ -40,3 +40,13 @@ hint: a miss falls back to the survey.
 
 We meant to work on the command's start, where gRPC made a thread for each core. The new transport removed that first:
 `stitch status` now takes 8 ms in all on a busy machine.
+
+## Old against new
+
+Both versions (3399cea and 96cbb52) ran `python3 -m lab.bench.history` at the same time on one machine, at a load of 100 to 190.
+So the ratios mean more than the times. The new one also has the new transport. Medians in ms, of one run each:
+
+| | `stitch why` | `stitch show` | Heat map | 8 slowest |
+|---|---|---|---|---|
+| 16 stitchers, 15 minutes | 394, 81 | 184, 25 | 160, 21 | 605, 52 |
+| 3 stitchers, 6 hours | 215, 80 | 38, 10 | 298, 36 | 306, 9 |

@@ -28,6 +28,30 @@ its own decoding and compression buffers. Once threads were few, every tuned all
 so three `mallopt` calls won over a new dependency (4d564de). The other allocators were preloaded and never
 committed.
 
+## Creep over an hour
+
+On 31 stitchers, resident memory had gone from 84 to 155 MB in six minutes, during which one stitcher was lost. In a soak of three
+stitchers and 30 hosts it rose from 113 MB after two minutes to 154 after 35, and was still rising. We looked for a leak:
+
+| Looked at | Found |
+|---|---|
+| `heaptrack` over three hours of stream time, replayed | 17 MB in use at the end. 10 MB of it was one site of growing vectors, which we took for the cache of result indexes. That had a limit by count, of up to 15 MB; it is now 2.5 MB |
+| 60,000 short streams | The heap levels off at 12.5 MB |
+| `malloc_stats` in the soak | 100 MB in use, and 162 MB held in five arenas |
+| `heaptrack` at the soak's load | About half of the heap is the compute threads' own buffers, which grow to the largest batch that each has met |
+| One of four stitchers killed | The others go from 47 to 64 MB, with a third more hosts each, and stay there |
+
+So nothing leaked. Each arena grew to a peak of its own whenever a large step happened to run on one of its threads, and gave nothing back.
+`malloc_trim` every 20 s (b45e2d3) returns a burst's memory, but hardly slowed the creep, since the freed pages were soon touched again.
+One arena (4058d3c) did, in two soaks side by side:
+
+| Arenas | Resident MB after 1 and 7 minutes | CPU seconds | Lean replay: MB, and M events per CPU-second |
+|--:|---|--:|---|
+| 5 | 62, 81 | 126.1 | 144 to 189; 10.9 to 11.3 |
+| 1 | 44, 53 | 126.6 | 122 to 147; 10.9 to 11.2 |
+
+The stitchers of the separate machines had two threads, and so one arena already. Their rise was not reproduced; the lost stitcher and the lack of trimming are our guess.
+
 ## The page cache
 
 With those changes, the largest kernel cost was clearing new page-cache pages for the log: 11% of a stitcher
