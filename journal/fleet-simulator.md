@@ -36,3 +36,9 @@ ones because a simulated host emits twice as many events.
 The mix cannot match. Half of the recorded events touch a socket, since a recorded hop has about 25
 events; a hop of 205, as the fleet shape asks for, has 5%. The lean shape and the real recordings
 are in the benchmark for that reason.
+
+## Its own cost
+
+It takes about 60 ns of CPU an event, of which the batch encoder is some 40%. Building events in
+place and sorting them in two passes gave the same bytes in 4.8 and 4.4 s, against 5.5 and 4.6 s, for
+72 M events on a busy machine. That is close to the noise.

@@ -1,5 +1,5 @@
 // Parts a batch's events into markers and quiet ones, and writes who made each and when.
-#include <array>
+#include <bit>
 
 #include "event/body.h"
 #include "event/columns.h"
@@ -24,14 +24,11 @@ bool IsInertExit(const Event& event, const KnownFiles& files) {
   return (ops & bit(event.op) & Mask(event.type == Type::kExit)) != 0;
 }
 
-// In place of the run before an event, these say that the event is quiet itself.
-constexpr uint32_t kQuietEntry = UINT32_MAX - 2;
-constexpr uint32_t kLoneExit = UINT32_MAX - 1;
-constexpr uint32_t kPairedExit = UINT32_MAX;
+enum Role : uint32_t { kMarker, kQuietEntry, kLoneExit, kPairedExit };
 
 struct Note {
   uint32_t previous;  // Its thread's event before this one.
-  uint32_t run;
+  Role role;
 };
 
 constexpr uint32_t kNoEvent = UINT32_MAX;
@@ -92,7 +89,7 @@ class Encoder {
     uint32_t* exit = exits;
     for (uint32_t i = 0; i < events.size(); ++i) {
       Thread& thread = threads[thread_of[i]];
-      notes[i] = {std::exchange(thread.last, i), 0};
+      notes[i] = {std::exchange(thread.last, i), kMarker};
       ++thread.events;
       *exit = i;
       exit += IsInertExit(events[i], files);
@@ -111,7 +108,7 @@ class Encoder {
     };
     Note* const notes = notes_.data();
     const uint32_t previous = notes[i].previous;
-    if (!on_cpu(previous) || notes[previous].run >= kQuietEntry) return false;
+    if (!on_cpu(previous) || notes[previous].role != kMarker) return false;
     const Event& exit = events_[i];
     const Event& entry = events_[previous];
     const uint64_t differences =
@@ -119,8 +116,8 @@ class Encoder {
         (exit.object ^ entry.object) | static_cast<uint32_t>(entry.value) | entry.position |
         (exit.op == Op::kFutexWake);
     const bool paired = on_cpu(notes[previous].previous) && differences == 0;
-    notes[previous].run = kQuietEntry & Mask(paired);
-    notes[i].run = kLoneExit + paired;
+    notes[previous].role = paired ? kQuietEntry : kMarker;
+    notes[i].role = paired ? kPairedExit : kLoneExit;
     Thread& thread = threads_[thread_of_[i]];
     thread.quiet_events += 1 + paired;
     ++thread.quiet_exits;
@@ -148,7 +145,7 @@ class Encoder {
     const std::span events = events_;
     Thread* const threads = threads_.data();
     for (uint32_t i = 0; i < events.size(); ++i) {
-      const uint32_t quiet = Mask(notes_[i].run >= kQuietEntry);
+      const uint32_t quiet = Mask(notes_[i].role != kMarker);
       const uint32_t thread = thread_of_[i];
       const uint32_t run = threads[thread].run;
       threads[thread].run =
@@ -193,7 +190,7 @@ class Encoder {
     size_t count = 0;
     for (const Row& row : exits_) {
       entries[count] = notes_[row.event].previous;
-      count += notes_[row.event].run == kPairedExit;
+      count += notes_[row.event].role == kPairedExit;
     }
     WriteSmallNumbers(
         count, [=](size_t i) { return since_previous(entries[i]); }, Texture::kNoisy, out);
@@ -212,7 +209,7 @@ class Encoder {
       for (; i < ties_.size() && ties_[i] == end; ++i) ++end;
       const std::span tick(notes_.data() + begin, end - begin);
       if (tick.size() < 2 ||
-          std::ranges::none_of(tick, [](const Note& note) { return note.run >= kQuietEntry; })) {
+          std::ranges::none_of(tick, [](const Note& note) { return note.role != kMarker; })) {
         continue;
       }
       if (tick.size() == 2) {
@@ -232,9 +229,10 @@ class Encoder {
   std::vector<uint32_t> marker_starts_;  // By thread.
   std::vector<uint32_t> exit_starts_;
   std::vector<Note> notes_;  // By event.
-  std::vector<uint32_t> tie_room_;
-  std::vector<uint32_t> index_room_;
   std::vector<uint32_t> thread_of_;
+  std::vector<uint32_t> tie_room_;
+  std::vector<uint32_t>
+      index_room_;  // The quiet exits in the order of time, and later the entries.
   std::vector<Row> marker_room_;
   std::vector<Row> exit_room_;
 };
