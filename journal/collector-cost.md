@@ -101,7 +101,12 @@ memcached, old and new in turn.
 | Symbols searched without a sort (f4258e2) | No gain that showed: reading the names and decoding the table took longer than the sort. |
 | Only the symbol table read, and each name when it is wanted (b4398fc) | The payments application: the labeller's CPU from 58 to 45 ms, in single runs, and memory from 64 to 56 MB. |
 
-In all, our programs went from about 200 to 120 ns and the collector's process from about 120 to 80.
+In all, our programs went from about 200 to 120 ns on that workload, 135 to 86 on nginx alone, and 252
+to 210 on the payments application, where what remains are misses on the way from a descriptor to its
+socket. `make overhead`, with the old build in the same rounds, gave 91 to 75, 94 to 75 and 224 to 157 ns
+for the collector's process, a new batch encoder included. Its totals were useless at a load average
+of 45 to 100: one came out below zero. Taking these gains from the first figures leaves 450 to 650 ns, so
+we expect that the aim is still missed.
 
 ### What is left, and what was not built
 
