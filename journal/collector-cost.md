@@ -130,3 +130,19 @@ about two thirds of what the profile says, and cannot cost less than nothing.
 The rest is the kernel's: its slower path and its dispatch, for the load generator's calls as much as
 for the traced ones. The second program on `sk_data_ready` is about 20 ns of that by the profile. It
 could be attached only after a first miss, but that would lose events to gain a figure.
+
+### A last run
+
+A second `make overhead`, at a load average of 8 to 53 and with up to 22 other collectors coming and
+going, could not tell the builds apart but for the collector's process (71, 88 and 189 ns against 93,
+97 and 255):
+
+| New, then old | nginx and memcached | nginx alone | Payments |
+|---|--:|--:|--:|
+| CPU per event, ns | 627 (-105 to 1,403); 570 (343 to 1,136) | 986 (606 to 1,974); 1,010 (171 to 1,310) | 491 (-139 to 968); 492 (-145 to 813) |
+| Throughput | -15%; -11% | -12%; -11% | |
+| p99 | | | +509% (13 to 1,146); +129% (22 to 207) |
+
+The payments rounds ran with more runnable threads than cores, and an untraced neighbour got +46%. In
+the run before, both builds had lowered p99. So the gain in the whole is not shown, nor is it ruled out
+that p99 has become worse; both need an idle machine.
