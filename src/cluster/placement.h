@@ -54,8 +54,8 @@ class Placement {
   LoadOf load_of_;
   int copies_;
   int64_t usual_load_ = 1;
-  double shared_load_ =
-      0;  // The load that costs as much as what each node does beside its streams.
+  // The load that costs as much as what each node does beside its streams.
+  double shared_load_ = 0;
   std::map<NodeId, Load> nodes_;  // Those that can serve.
   std::map<std::pair<NodeId, NodeId>, int64_t> pairs_;
 };

@@ -1,2 +1,1 @@
-# OpenSSL comes with gRPC.
-stitch_library(export DEPS query ext_grpc)
+stitch_library(export DEPS query ext_openssl)

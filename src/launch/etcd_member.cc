@@ -17,8 +17,8 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "launch/child.h"
-#include "system/credentials.h"
 #include "system/etcd.pb.h"
+#include "system/etcd_dialer.h"
 #include "system/system.h"
 
 namespace stitch {
@@ -32,7 +32,7 @@ constexpr std::chrono::milliseconds kRest(200);
 class Admin {
  public:
   Admin(const std::string& address, const Security& security)
-      : channel_(Dialer(security, kEtcdRole).Dial(address, 1 << 20)) {}
+      : channel_(EtcdDialer(security).Dial(address, 1 << 20)) {}
 
   template <typename Response = etcd::Ignored, typename Request>
   std::optional<Response> Call(const char* method, const Request& request, Nanos timeout) {

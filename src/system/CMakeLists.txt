@@ -1,1 +1,1 @@
-stitch_library(system DEPS base runtime ext_grpc)
+stitch_library(system DEPS base runtime ext_grpc ext_openssl)

@@ -6,8 +6,8 @@
 
 #include "base/log.h"
 #include "base/throttle.h"
-#include "system/credentials.h"
 #include "system/etcd.pb.h"
+#include "system/etcd_dialer.h"
 #include "system/system.h"
 
 namespace stitch {
@@ -65,7 +65,7 @@ MetaStore::Outcome Decode(const etcd::TxnResponse& response) {
 class Etcd final : public MetaStore {
  public:
   Etcd(Loop& loop, const ClusterAccess& access) : loop_(loop), addresses_(access.addresses) {
-    const Dialer dialer(access.security, kEtcdRole);
+    const EtcdDialer dialer(access.security);
     for (const std::string& address : addresses_) {
       members_.emplace_back(dialer.Dial(address, kMaxResponseBytes));
     }

@@ -10,8 +10,6 @@ namespace {
 constexpr std::string_view kGreeting = "stitch\n\1";
 // As many as Asio gives to one system call.
 constexpr size_t kWritePieces = 64;
-// A port that accepts and then hangs up or babbles is the only sign that one end lacks TLS.
-constexpr std::string_view kTlsHint = "do both ends have --certs from one set, or neither?";
 
 }  // namespace
 
@@ -26,7 +24,7 @@ Link::Done Pipe::Step(Then then) {
 void Pipe::Fail(ErrorCode error) {
   const bool hung_up = error == boost::asio::error::eof;
   const std::string cause = hung_up ? "it closed the connection" : error.message();
-  Close(reader_ ? cause : fmt::format("cannot connect: {} ({})", cause, kTlsHint));
+  Close(reader_ ? cause : SuspectTls(cause));
 }
 
 void Pipe::Abandon() {
@@ -70,7 +68,7 @@ void Pipe::ReadGreeting(size_t filled) {
     Close(fmt::format("the versions differ: it speaks version {:d}, and this program {:d}",
                       greeting_.back(), kGreeting.back()));
   } else {
-    Close(fmt::format("cannot connect: it does not answer as a stitcher ({})", kTlsHint));
+    Close(SuspectTls("it does not answer as a stitcher"));
   }
 }
 

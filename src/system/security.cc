@@ -23,6 +23,11 @@ std::string ReadPem(const Security& security, const char* name) {
   return text.str();
 }
 
+std::string SuspectTls(std::string_view cause) {
+  return fmt::format("cannot connect: {} (do both ends have --certs from one set, or neither?)",
+                     cause);
+}
+
 bool MayCall(std::string_view role, std::string_view method) {
   return role == kStitcherRole || (role == kCollectorRole && method.starts_with("ingest.")) ||
          (role == kReaderRole && method.starts_with("query."));

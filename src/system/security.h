@@ -33,6 +33,10 @@ std::string ServerName(std::string_view role);
 // One file of the folder. Throws Error.
 std::string ReadPem(const Security& security, const char* name);
 
+// The error for a port that accepts and then hangs up or babbles, which is the only sign that one
+// end lacks TLS.
+std::string SuspectTls(std::string_view cause);
+
 bool MayCall(std::string_view role, std::string_view method);
 
 struct HostPort {

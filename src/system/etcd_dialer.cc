@@ -1,4 +1,4 @@
-#include "system/credentials.h"
+#include "system/etcd_dialer.h"
 
 #include <absl/synchronization/mutex.h>
 
@@ -48,22 +48,21 @@ void PrepareGrpc() {
   });
 }
 
-Dialer::Dialer(const Security& security, const char* server_role)
+EtcdDialer::EtcdDialer(const Security& security)
     : security_(security),
-      server_role_(server_role),
       credentials_(security.certs.empty()
                        ? grpc::InsecureChannelCredentials()
                        : grpc::SslCredentials({.pem_root_certs = ReadPem(security, "ca.pem"),
                                                .pem_private_key = ReadPem(security, "key.pem"),
                                                .pem_cert_chain = ReadPem(security, "cert.pem")})) {}
 
-std::shared_ptr<grpc::Channel> Dialer::Dial(const std::string& address,
-                                            int max_message_bytes) const {
+std::shared_ptr<grpc::Channel> EtcdDialer::Dial(const std::string& address,
+                                                int max_message_bytes) const {
   CheckAddress(address, security_);
   grpc::ChannelArguments arguments;
   for (const auto& [name, value] : kSettings) arguments.SetInt(name, value);
   arguments.SetMaxReceiveMessageSize(max_message_bytes);
-  if (!security_.certs.empty()) arguments.SetSslTargetNameOverride(ServerName(server_role_));
+  if (!security_.certs.empty()) arguments.SetSslTargetNameOverride(ServerName(kEtcdRole));
   return grpc::CreateCustomChannel("dns:///" + address, credentials_, arguments);
 }
 
@@ -71,11 +70,9 @@ std::string Describe(const grpc::Status& status) {
   std::string text = status.error_message();
   if (!text.starts_with("failed to connect to all addresses")) return text;
   const std::string cause = text.substr(text.rfind(": ") + 2);
-  // A port that accepts and then hangs up is the only sign that one end lacks TLS.
   const bool hung_up = cause == "Socket closed" || cause.ends_with("reset by peer") ||
                        text.find("andshake") != std::string::npos;
-  return fmt::format("cannot connect: {}{}", cause,
-                     hung_up ? " (do both ends have --certs from one set, or neither?)" : "");
+  return hung_up ? SuspectTls(cause) : "cannot connect: " + cause;
 }
 
 }  // namespace stitch

@@ -1,4 +1,4 @@
-// Our settings for gRPC's connections, which go to etcd.
+// Connections to etcd, the only ones that use gRPC.
 #pragma once
 
 #include <grpcpp/grpcpp.h>
@@ -13,17 +13,16 @@ namespace stitch {
 // Must come before the first use of gRPC in a process. It changes the environment.
 void PrepareGrpc();
 
-// Makes channels to servers of one role. Throws Error if the certificates cannot be used.
-class Dialer {
+// Throws Error if the certificates cannot be used.
+class EtcdDialer {
  public:
-  Dialer(const Security& security, const char* server_role);
+  explicit EtcdDialer(const Security& security);
 
   // Each channel is a connection of its own. Throws UsageError for an address that is not allowed.
   std::shared_ptr<grpc::Channel> Dial(const std::string& address, int max_message_bytes) const;
 
  private:
   Security security_;
-  const char* server_role_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
 };
 
