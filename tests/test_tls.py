@@ -104,3 +104,22 @@ def test_the_page_does_not_start_beyond_loopback_without_a_good_certificate(serv
     ]:
         result = subprocess.run([*serve, *flags], capture_output=True, text=True, timeout=60)
         assert result.returncode == 2 and message in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    [
+        ["pkey", "-aes128", "-passout", "pass:secret"],
+        ["genpkey", "-algorithm", "ed25519"],
+    ],
+    ids=["encrypted", "of another algorithm"],
+)
+def test_a_stitcher_does_not_start_with_a_key_that_it_cannot_use(certs, tmp_path, rewrite):
+    for name in "ca.pem", "cert.pem":
+        (tmp_path / name).symlink_to(certs / "stitcher" / name)
+    key = (certs / "stitcher/key.pem").read_bytes()
+    subprocess.run(["openssl", *rewrite, "-out", tmp_path / "key.pem"], input=key, check=True)
+    ports = "--listen=127.0.0.1:0", "--http=127.0.0.1:0"
+    command = [STITCH, "serve", f"--data={tmp_path}/data", f"--certs={tmp_path}", *ports]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1 and "key.pem must hold the certificate's key" in result.stderr

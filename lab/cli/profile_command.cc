@@ -70,17 +70,16 @@ void Add(const std::filesystem::path& path, Profile& profile) {
 
 int Run(const std::vector<std::string>& paths) {
   fmt::print(
-      "| Input | M events | Markers | Socket | Futex | Scheduler | Thread changes | Gap p50, p90 "
-      "(ns) "
-      "| Bytes/event | Decode ns | Encode ns |\n|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
+      "| Input | M events | Markers | Socket | Futex | Scheduler | Thread changes | "
+      "Gap p50, p90 (ns) | Bytes/event | Decode ns | Encode ns |\n"
+      "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
   for (const std::string& path : paths) {
     Profile all;
     for (const auto& file : FindRecordings({path})) Add(file, all);
     const double percent = 100 / all.events;
     fmt::print(
         "| {} | {:.1f} | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {}, {} | {:.2f} | "
-        "{:.1f} | {:.1f} "
-        "|\n",
+        "{:.1f} | {:.1f} |\n",
         path, all.events / 1e6, all.markers * percent, all.sockets * percent, all.futexes * percent,
         all.scheduler * percent, all.thread_changes * percent, all.GapAt(0.5), all.GapAt(0.9),
         all.bytes / all.events, all.decode_ns / all.events, all.encode_ns / all.events);

@@ -231,8 +231,8 @@ class Encoder {
   std::vector<Note> notes_;  // By event.
   std::vector<uint32_t> thread_of_;
   std::vector<uint32_t> tie_room_;
-  std::vector<uint32_t>
-      index_room_;  // The quiet exits in the order of time, and later the entries.
+  // The quiet exits in the order of time, and later the entries.
+  std::vector<uint32_t> index_room_;
   std::vector<Row> marker_room_;
   std::vector<Row> exit_room_;
 };

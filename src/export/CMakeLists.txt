@@ -1,1 +1,1 @@
-stitch_library(export DEPS query ext_openssl)
+stitch_library(export DEPS query system)

@@ -14,6 +14,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "system/tls_identity.h"
 
 namespace stitch {
 namespace {
@@ -75,9 +76,9 @@ asio::ssl::context TlsContext(const Receiver& receiver) {
   asio::ssl::context context(asio::ssl::context::tls_client);
   receiver.ca_file.empty() ? context.set_default_verify_paths()
                            : context.load_verify_file(receiver.ca_file);
-  if (receiver.key_file.empty()) return context;
-  context.use_certificate_chain_file(receiver.certificate_file);
-  context.use_private_key_file(receiver.key_file, asio::ssl::context::pem);
+  if (!receiver.key_file.empty()) {
+    UseIdentity(context, receiver.certificate_file, receiver.key_file);
+  }
   return context;
 }
 

@@ -7,6 +7,7 @@
 
 #include "http/routes.h"
 #include "system/security.h"
+#include "system/tls_identity.h"
 
 namespace stitch {
 namespace {
@@ -33,18 +34,10 @@ std::optional<asio::ssl::context> TlsOf(const std::filesystem::path& certs) try 
   if (certs.empty()) return std::nullopt;
   asio::ssl::context tls(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
-  // Or OpenSSL would ask the terminal for an encrypted key's password.
-  tls.set_password_callback([](size_t, auto) { return std::string(); });
-  // In this order, so that a key which is not the certificate's is an error.
-  tls.use_certificate_chain_file(certs / "cert.pem");
-  tls.use_private_key_file(certs / "key.pem", asio::ssl::context::pem);
-  if (SSL_CTX_check_private_key(tls.native_handle()) != 1) {
-    throw UsageError("in {}, key.pem is not the key of cert.pem", certs.string());
-  }
+  UseIdentity(tls, certs / "cert.pem", certs / "key.pem");
   return tls;
 } catch (const boost::system::system_error& error) {
-  throw UsageError("cannot serve HTTPS with cert.pem and key.pem in {}: {}", certs.string(),
-                   error.what());
+  throw UsageError("cannot serve HTTPS: {}", error.what());
 }
 
 http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version, bool keep_alive) {

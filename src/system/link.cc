@@ -6,6 +6,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/error.h"
+#include "system/tls_identity.h"
 
 namespace stitch {
 namespace {
@@ -38,8 +39,7 @@ TlsContext MakeTlsContext(const Security& security) {
   auto context = std::make_shared<ssl::context>(ssl::context::tlsv13);
   try {
     context->add_certificate_authority(asio::buffer(ReadPem(security, "ca.pem")));
-    context->use_certificate_chain(asio::buffer(ReadPem(security, "cert.pem")));
-    context->use_private_key(asio::buffer(ReadPem(security, "key.pem")), ssl::context::pem);
+    UseIdentity(*context, security.certs / "cert.pem", security.certs / "key.pem");
   } catch (const boost::system::system_error& error) {
     throw Error("cannot use the certificates in {}: {}", security.certs.string(), error.what());
   }
