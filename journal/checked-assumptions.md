@@ -78,7 +78,7 @@ by trials alone. Those that found a fault are now in `tests/collector/test_kerne
 |---|---|---|---|
 | A throttled thread shows it in a switch | `kernel/sched/fair.c`, `check_enqueue_throttle` | Before 6.18, not one that is woken into a throttled queue. On 6.1 under QEMU a napping thread beside a spinner had no throttled switch in 15 periods, so its waits were `runqueue` | On those kernels `sched_wakeup` gives it one. The test passes on 6.1 and 6.12 |
 | `/proc/PID` describes a live process | Tried | It describes the first thread. After that had called `pthread_exit`, no lock got a label | A live thread's folder is read |
-| A path names one cgroup | `include/linux/kernfs.h`, `kernfs_id_ino`; tried in v1 and v2 | A cgroup made anew, as for a service's restart, has another id. The collector traced nothing more, and said nothing | It looks at the path every 10 ms |
+| A path names one cgroup | `include/linux/kernfs.h`, `kernfs_id_ino`; tried in v1 and v2 | A cgroup made anew, as for a service's restart, has another id. The collector traced nothing more, and said nothing | It looks at the path at every poll |
 | `/proc/PID/cgroup` holds a thread's cgroups | `kernel/cgroup/cgroup.c`, `proc_cgroup_show` | In v1 an ending task shows `/`. One zombie cost another process in its cgroup its tier | Cgroups are read in the kernel, at the event |
 | A read takes from a Unix socket what it returns | `net/unix/af_unix.c`, `__unix_dgram_recvmsg` | On `SOCK_SEQPACKET` it drops the rest of the packet. The next write was at 100 and its read at 10, both marked sure | Counts are repaired when such a socket runs empty |
 | A Unix socket that was seen born has exact counts | Tried | Not after io_uring has read from it unseen: 1,007 against 1,000, both sure | The same repair, and io_uring's own positions are unsure, as the manual said |

@@ -13,7 +13,7 @@ other, smaller simulated recordings.
 ThinLTO alone is within the noise: the hot loops were already within one file each. A profile gave
 about 11%. One kept in the repository would go stale without a sign, so we later built the other
 way (e7b46a4): the five hot libraries are compiled with counters, run on a simulated fleet, and
-compiled again. By then the slicer and the join had been tuned by hand. Medians of seven alternating
+compiled again. By then the slicer and the join had been tuned in their source. Medians of seven alternating
 runs, at a load of 70 to 200:
 
 | Build | Fleet shape | Lean shape | Real recordings |

@@ -37,4 +37,4 @@ Poisson's law leaves about one in 30,000.
 
 A simulation repeats exactly, but any change to the product deals its dice anew. Playing the scripted scenarios with
 40 other seeds (`STITCH_SEED`) showed a collector that was left knowing only drained stitchers in 2 of them. The
-fuzzers do not repeat even with `-seed`, unless addresses are not randomised. They get long runs by hand instead.
+fuzzers do not repeat even with `-seed`, unless addresses are not randomised. They get long runs outside CI instead.

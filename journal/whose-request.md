@@ -65,7 +65,7 @@ reply looks the same as the next request's first. For the same reason a woken wo
 its process has lately dropped a request, and a loop proves only calls that it usually makes, since it also makes health checks.
 No wrong link was marked proven in any run, in about 900,000 links a seed.
 
-Three traces written by hand did get a timer's call proven: on a connection whose last call had no answer yet, by a worker that later replied,
+Three scripted traces did get a timer's call proven: on a connection whose last call had no answer yet, by a worker that later replied,
 and just after a request's call on a loop that had never held two requests. The first call after a timeout on the reading thread, which was
 the suspect, was safe already. Now nothing is proven after a poll that timed out, and a thread that has once called there counts as a
 loop, so it proves only its usual calls. Of the 119 runs of seed 11, only Apache's changed: from 0.43% of links proven to 0.38%.
