@@ -50,6 +50,10 @@ One arena (4058d3c) did, in two soaks side by side:
 | 5 | 62, 81 | 126.1 | 144 to 189; 10.9 to 11.3 |
 | 1 | 44, 53 | 126.6 | 122 to 147; 10.9 to 11.2 |
 
+At 4058d3c the three stitchers stood at 58, 52 and 51 MB after 10 minutes, and at 64, 55 and 55 after 27. That is 0.2 to 0.35 MB a minute, against
+1.2 at first, and not yet flat. Two more threads had started meanwhile, and each compute thread brings its buffers. By `heaptrack`, no site
+of allocation had over 0.6 MB more after 14 minutes than after 3.
+
 The stitchers of the separate machines had two threads, and so one arena already. Their rise was not reproduced; the lost stitcher and the lack of trimming are our guess.
 
 ## The page cache
