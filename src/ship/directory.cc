@@ -32,7 +32,11 @@ Directory::Directory(Loop& loop, Network& network, std::vector<std::string> seed
 
 void Directory::Ask(uint64_t stream, Question question) {
   questions_[stream] = std::move(question);
-  if (!busy_) Schedule(0);
+  if (!busy_ && holds_ == 0) Schedule(0);
+}
+
+void Directory::Release() {
+  if (--holds_ == 0 && !busy_) Schedule(0);
 }
 
 std::vector<std::string> Directory::Pick(size_t count) {
@@ -74,7 +78,13 @@ void Directory::Call() {
     return false;
   });
   busy_ = !questions_.empty();
+  singly_ &= busy_;
   if (!busy_) return;
+  if (singly_) {
+    auto& streams = *request.mutable_streams();
+    streams.SwapElements(0, static_cast<int>(turn_++ % streams.size()));
+    streams.DeleteSubrange(1, streams.size() - 1);
+  }
   const std::string address = Pick(1)[0];
   network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
                 [this, address, request](std::optional<Message> message) {
@@ -116,7 +126,10 @@ void Directory::Learn(const pb::OpenReply& reply) {
 bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply) {
   if (!std::exchange(ever_answered_, true)) RefreshAfter(kRefreshPeriod);
   Learn(reply);
-  if (reply.status() == pb::OpenReply::REFUSED) listener_.refused(reply.error());
+  if (reply.status() == pb::OpenReply::REFUSED) {
+    singly_ = !request.refuse_sealed();  // Those that insist are enrolled all or none.
+    listener_.refused(reply.error());
+  }
   if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {
     return false;
   }

@@ -32,6 +32,9 @@ class Directory {
   // Puts a stream on the roster if need be, and tries until it knows the owner. Questions from one
   // turn of the loop go in one call. A stream's new question replaces its old one.
   void Ask(uint64_t stream, Question question);
+  // Questions wait until each Hold has had its Release, and then go in one call.
+  void Hold() { ++holds_; }
+  void Release();
 
   // Stitchers at random, those that were shunned lately last.
   std::vector<std::string> Pick(size_t count);
@@ -57,6 +60,9 @@ class Directory {
   std::vector<std::string> nodes_;  // The seeds, and those that they told of.
   std::map<std::string, Nanos> shunned_until_;
   std::map<uint64_t, Question> questions_;
+  int holds_ = 0;
+  bool singly_ = false;  // A call was refused as a whole, perhaps for only one of its streams.
+  uint64_t turn_ = 0;
   bool busy_ = false;
   bool ever_answered_ = false;
   Nanos backoff_;

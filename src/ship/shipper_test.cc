@@ -24,6 +24,7 @@ struct Cluster {
     std::vector<std::string> batches;
     BatchHeader last;
     bool unclean_end = false;
+    int opened_in = 0;  // The call that put it on the roster.
   };
 
   void Store(Stream& stream, std::string_view bytes) {
@@ -46,9 +47,15 @@ struct Cluster {
     pb::OpenRequest request;
     request.ParseFromString(message.head);
     pb::OpenReply reply;
+    if (std::ranges::count(request.streams(), refused, &pb::OpenRequest::Stream::stream) > 0) {
+      reply.set_status(pb::OpenReply::REFUSED);
+      return {reply.SerializeAsString()};
+    }
     reply.set_status(pb::OpenReply::OK);
+    ++opens;
     for (const auto& asked : request.streams()) {
-      const Stream& stream = streams[asked.stream()];
+      Stream& stream = streams[asked.stream()];
+      if (stream.opened_in == 0) stream.opened_in = opens;
       reply.add_streams()->set_owner(stream.last.last || stream.unclean_end ? "" : owner);
       reply.mutable_streams()->rbegin()->set_next_sequence(stream.batches.size());
     }
@@ -78,6 +85,8 @@ struct Cluster {
 
   std::map<StreamId, Stream> streams;
   std::string owner = "a";
+  StreamId refused = 0;
+  int opens = 0;
 };
 
 // A live collector with a batch every 100 ms.
@@ -301,6 +310,44 @@ TEST_P(Shipping, AStopWhileTheClusterIsAwayEndsCleanlyLater) {
   Close(host_);
   EXPECT_EQ(cluster_.streams[end.stream].batches.size(), end.sequence);
   EXPECT_FALSE(cluster_.streams[end.stream].unclean_end);
+}
+
+// The seal may jump to the start of whichever stream is on the roster first.
+TEST_P(Shipping, NoStreamIsEnrolledBeforeThoseThatItFoundInTheSpool) {
+  host_.disk_time = world_.Between(1, 200) * kMillisecond;
+  CutOff(true);
+  const StreamId first = Start(host_).stream;
+  world_.RunFor(5 * kSecond);
+  host_.Restart();
+  const StreamId second = host_.program<Producer>().stream;
+  world_.RunFor(5 * kSecond);
+  CutOff(false);
+  host_.Restart();
+  const StreamId third = host_.program<Producer>().stream;
+  Close(host_);
+  ASSERT_FALSE(cluster_.streams[first].batches.empty());
+  ASSERT_FALSE(cluster_.streams[second].batches.empty());
+  EXPECT_LE(cluster_.streams[first].opened_in, cluster_.streams[second].opened_in);
+  EXPECT_LE(cluster_.streams[second].opened_in, cluster_.streams[third].opened_in);
+}
+
+// Such as one that a wrong wall clock has dated in the future.
+TEST_P(Shipping, ASpoolThatIsRefusedDoesNotKeepTheLiveStreamFromItsOwner) {
+  CutOff(true);
+  cluster_.refused = Start(host_).stream;
+  world_.RunFor(3 * kSecond);
+  CutOff(false);
+  host_.Restart();
+  world_.RunFor(5 * kSecond);
+  world_.Find("a")->Kill();
+  cluster_.owner = "b";
+  const Producer& producer = host_.program<Producer>();
+  const uint64_t produced = producer.next.first_event;
+  world_.RunFor(10 * kSecond);
+  EXPECT_GT(producer.shipper.counts().acknowledged, produced);
+  const StreamId spooled = std::exchange(cluster_.refused, 0);
+  Close(host_);
+  EXPECT_FALSE(cluster_.streams[spooled].batches.empty());
 }
 
 // Later versions must go on reading it. Never make it again.

@@ -44,6 +44,9 @@ Uplink::Uplink(Context& context, const BatchHeader& first, EarlyOffset early)
 
 Uplink::Uplink(Context& context, StreamId stream, Leftover leftover) : Uplink(context, stream) {
   orphan_ = true;
+  // A later stream that reached the roster first would let the seal pass this one's windows.
+  holding_ = true;
+  context_.directory.Hold();
   early_ = leftover.early.value_or(EarlyOffset{context.loop.Wall() - context.loop.Steady()});
   early_saved_ = early_.measured;
   backlog_.Adopt(std::move(leftover.segments));
@@ -94,6 +97,7 @@ void Uplink::Step() {
   if (busy_ || (backlog_.empty() && !orphan_)) return;
   const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
   if (oldest == nullptr) return;
+  if (std::exchange(holding_, false)) context_.directory.Release();
   if (owner_.empty()) {
     if (!backlog_.empty()) return Locate();
     owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.

@@ -85,7 +85,8 @@ class Uplink {
   bool finished_ = false;
   bool broken_ = false;
 
-  bool orphan_ = false;  // No batch will be added.
+  bool orphan_ = false;   // No batch will be added.
+  bool holding_ = false;  // The directory waits until its oldest batch has been read.
   std::optional<uint64_t> watched_sequence_;
   bool certainly_dead_ = false;
 };
