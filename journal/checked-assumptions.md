@@ -117,3 +117,38 @@ by trials alone. Those that found a fault are now in `tests/collector/test_kerne
 | `fdatasync` of a folder makes creation, `rename` and `unlink` durable; of a file, its new size after an append or a truncation | `fs/ext4/fsync.c`. Tried on ext4 and XFS, by mounting a copy of a loop device's image. Without the sync, the rename, unlink and truncation were each missing |
 | After a failed sync the next one succeeds, also in a new run, and the lost bytes still read well until they are dropped from the cache | Tried on both, with the loop device's image on a full file system: 4 MiB read well, and none of it after `POSIX_FADV_DONTNEED` |
 | etcd's leases, watches and compaction cannot surprise us | We use no lease or watch, and read only the latest revision. The fall in revision after a crash in compaction, in its `tests/robustness/README.md`, was not tried |
+
+## The transport: Asio and OpenSSL
+
+`src/system` was read against what it expects of Boost 1.81 and OpenSSL 3.0. "Tried" means a test in
+`src/system/network_test.cc` or `src/launch/certificates_test.cc`. Each fault's test failed before its fix.
+
+### What was wrong
+
+| Assumption | What happened | Now |
+|---|---|---|
+| Loading a key checks it against the certificate | Only a key of the same type. An Ed25519 key beside a P-256 certificate was taken at the start | `SSL_CTX_check_private_key` refuses it |
+| A call that timed out in the queue is never sent | Only a later call dropped it, and only from the front. Behind a large message it was sent. By the code, a queue past its limit was not trimmed at all | It is dropped when its turn comes, and before the limit is tested |
+| Whoever greets a caller is a stitcher | TCP can connect a socket to itself, if it calls an unused port in the ephemeral range. Tried with an echo: the caller took its own call for a refusal, and kept the connection | It hangs up. A stitcher likewise served a reply as if it were a call, and now hangs up |
+| Connections cannot take the descriptors that files need | Nothing limited their number | Three quarters of the limit on open files |
+
+### Wrong or doubtful, and left
+
+| Assumption | Result |
+|---|---|
+| Each address of a name is tried | One after another, within one limit of 3 s. A first address that is silent hides the others. Not tried |
+| A slow name delays only its own calls | Asio resolves on one thread, so it delays other names, and the process's end. Not tried |
+| A slow or idle caller is sent away | Only before its greeting, or when its kernel stops answering. A half-sent frame keeps its memory: up to 16 MiB for a collector or reader |
+| A certificate's end ends its connections | It is checked only at the handshake |
+
+### What held
+
+| Assumption | Checked in |
+|---|---|
+| Every authority in `ca.pem` is trusted, which replacing certificates needs | Asio's `ssl/impl/context.ipp`, `add_certificate_authority`; tried |
+| An expired set, a foreign one or none is refused at either end | Tried |
+| Only a stitcher's certificate can serve, and each role has only its methods | Tried. A collector's lacks both the name and the purpose, so the check of the name is not tried alone |
+| Partial writes and reads lose nothing | Tried with 9 MiB, with and without TLS |
+| A frame's length is checked before memory is taken for it | Our `FrameReader::Feed` |
+| No handler runs after its listener or network is gone | Each owner of a network stops the loop first. Pending operations own their pipes, and timers are destroyed before the `io_context` |
+| No child inherits a socket, though Asio sets no close-on-exec | `stitch up` closes them in the child, and a collector forks its command before it connects |

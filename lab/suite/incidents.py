@@ -371,7 +371,7 @@ def java_connections_exhausted(run: Run) -> None:
 @blocking
 def java_collection_pause(run: Run) -> None:
     collectors = ["VM Thread", "GC Thread#0", "GC Thread#1"]
-    _java(run, "gc", _in_service("java", kind=WAITING, holder={"thread": collectors}))
+    _java(run, "gc", _in_service("java", kind="wait", holder={"thread": collectors}))
 
 
 @scenario(Purpose.INCIDENT, Shape.NODE)

@@ -277,7 +277,8 @@ TEST(Trap12, ARetiredHostReturnsAsANewTenureWhoseOldEventsAreLate) {
     Rig rig({.seconds = 30, .node = {.silence_limit = 8 * kSecond}});
     rig.world.RunFor(3 * kSecond);
     rig.hosts[0].lag = 100 * kSecond;
-    rig.world.RunUntil([&] { return rig.hosts[0].shipper->drained(); }, kSecond);
+    // A batch that is sent after the retirement is the host's return already.
+    ASSERT_TRUE(rig.world.RunUntil([&] { return rig.hosts[0].shipper->drained(); }, kSecond));
     if (ending == pb::RETIRED) rig.Retire(0);
     rig.world.RunFor(15 * kSecond);
     EXPECT_EQ(rig.TenureOf(0).ending(), ending);

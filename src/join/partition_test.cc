@@ -75,7 +75,7 @@ TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
                                     "b.network=5 a.network=10 a.cpu=3"));
   EXPECT_EQ(requests_[0].events.count, 3);
   EXPECT_EQ(requests_[0].nodes[2].offset, 30);
-  EXPECT_LE(extra_rounds_, 3);
+  EXPECT_LE(1 + extra_rounds_, 3);
 }
 
 TEST_F(JoinTest, ParallelCallThatDelayedNothingGetsNothing) {
@@ -247,7 +247,7 @@ TEST_F(JoinTest, DeepChainIsCutAtTheDepthLimit) {
   EXPECT_THAT(Settle(), ElementsAre("0: a.unknown=10 incomplete"));
   EXPECT_EQ(requests_[0].nodes.size(), join::kMaxDepth + 1);
   EXPECT_EQ(Booked(kHorizonWindows, Unmatched::kOverLimit), 1000 - join::kMaxDepth - 1);
-  EXPECT_LE(extra_rounds_, join::kMaxDepth + 1);
+  EXPECT_LE(1 + extra_rounds_, join::kMaxDepth + 1);
 }
 
 TEST_F(JoinTest, WideTreeIsCutAtTheSizeLimit) {

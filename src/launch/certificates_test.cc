@@ -1,6 +1,9 @@
 #include "launch/certificates.h"
 
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
+
+#include <fstream>
 
 #include "base/testing.h"
 #include "system/testing.h"
@@ -10,6 +13,11 @@ namespace {
 
 using ::testing::HasSubstr;
 namespace fs = std::filesystem;
+
+void TrustEachOther(const Security& one, const Security& other) {
+  const std::string both = ReadPem(one, "ca.pem") + ReadPem(other, "ca.pem");
+  for (const Security& security : {one, other}) std::ofstream(security.certs / "ca.pem") << both;
+}
 
 class Certificates : public ::testing::Test {
  protected:
@@ -75,6 +83,37 @@ TEST_F(Certificates, OnlyOurStitchersCanServe) {
     TestPeer server(Of(folder));
     EXPECT_NE(client.Outcome(server.Serve(), "ingest.echo"), "answered") << folder;
   }
+}
+
+TEST_F(Certificates, AKeyThatIsNotTheCertificatesIsRefusedAtTheStart) {
+  const std::shared_ptr<EVP_PKEY> of_another_type(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
+                                                  EVP_PKEY_free);
+  const std::shared_ptr<BIO> file(BIO_new_file((Of("ours/reader").certs / "key.pem").c_str(), "w"),
+                                  BIO_free);
+  PEM_write_bio_PrivateKey(file.get(), of_another_type.get(), nullptr, nullptr, 0, nullptr,
+                           nullptr);
+  BIO_flush(file.get());
+  EXPECT_THROW(TestPeer{Of("ours/reader")}, Error);
+  fs::copy_file(Of("ours/stitcher").certs / "key.pem", Of("ours/collector").certs / "key.pem",
+                fs::copy_options::overwrite_existing);
+  EXPECT_THROW(TestPeer{Of("ours/collector")}, Error);
+}
+
+TEST_F(Certificates, TwoAuthoritiesInOneFileAreBothTrusted) {
+  TrustEachOther(Of("ours/stitcher"), Of("theirs/stitcher"));
+  TestPeer ours(Of("ours/stitcher"));
+  TestPeer theirs(Of("theirs/stitcher"));
+  EXPECT_EQ(ours.Outcome(theirs.Serve(), "peer.echo"), "answered");
+  EXPECT_EQ(theirs.Outcome(ours.Serve(), "peer.echo"), "answered");
+}
+
+TEST_F(Certificates, AnExpiredOneIsRefusedAtEitherEnd) {
+  MakeCertificates(scratch_.path() / "old", {}, -1);
+  TrustEachOther(Of("ours/stitcher"), Of("old/stitcher"));
+  TestPeer ours(Of("ours/stitcher"));
+  TestPeer old(Of("old/stitcher"));
+  EXPECT_THAT(ours.Outcome(old.Serve(), "peer.echo"), HasSubstr("certificate verify failed"));
+  EXPECT_NE(old.Outcome(ours.Serve(), "peer.echo"), "answered");
 }
 
 TEST_F(Certificates, KeysArePrivateAndNeverOverwritten) {

@@ -398,8 +398,10 @@ TEST_P(Shipping, AStreamThatTheClusterEndsGoesOnAsAnother) {
   EXPECT_GT(given_up, 0);
   EXPECT_NE(log.find(fmt::format("(batches given up: {})", given_up)), std::string::npos) << log;
   ASSERT_EQ(cluster_.streams.size(), 2);
-  for (const auto& [id, stream] : cluster_.streams)
+  for (const auto& [id, stream] : cluster_.streams) {
+    EXPECT_EQ(stream.unclean_end, id == producer.stream);
     EXPECT_EQ(stream.last.last, id != producer.stream);
+  }
 }
 
 TEST_P(Shipping, TimeFollowsTheClusterWhateverTheHostOrOneStitcherBelieves) {

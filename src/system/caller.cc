@@ -33,14 +33,19 @@ void Caller::Dial(const std::vector<Tcp::endpoint>& endpoints) {
                              });
 }
 
+bool Caller::Full() {
+  DropExpired(loop_.Steady());  // A stalled peer must not pin frames for ever.
+  return queued_bytes() > kMaxMessageBytes;
+}
+
 void Caller::Tell(std::string_view method, Message message, Nanos timeout) {
-  if (queued_bytes() > kMaxMessageBytes) return;
+  if (Full()) return;
   traffic_.Of(method).out.Add(message);
   Send({Frame::Kind::kCall, 0, std::string(method), std::move(message)}, loop_.Steady() + timeout);
 }
 
 void Caller::Call(std::string_view method, Message request, Nanos timeout, Network::Done done) {
-  if (queued_bytes() > kMaxMessageBytes) {
+  if (Full()) {
     trouble_ = "it takes data more slowly than it is sent";
     loop_.Post([done = std::move(done)] { done(std::nullopt); });
     return;
@@ -57,6 +62,8 @@ void Caller::Call(std::string_view method, Message request, Nanos timeout, Netwo
 }
 
 void Caller::Receive(Frame frame) {
+  // A socket that calls an unused port of its own machine can be connected to itself.
+  if (frame.kind == Frame::Kind::kCall) return Close("it does not answer as a stitcher");
   const auto found = pending_.extract(frame.call);
   if (!found) return;
   loop_.CancelTimer(found.mapped().timer);

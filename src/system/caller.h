@@ -30,6 +30,7 @@ class Caller final : public Pipe {
   };
 
   void Dial(const std::vector<Tcp::endpoint>& endpoints);
+  bool Full();
   size_t Greeted() override { return kMaxMessageBytes; }
   void Receive(Frame frame) override;
   void Closed(const std::string& why) override;

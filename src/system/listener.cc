@@ -1,5 +1,7 @@
 #include "system/listener.h"
 
+#include <sys/resource.h>
+
 #include <limits>
 
 #include "base/error.h"
@@ -36,6 +38,7 @@ class Callee final : public Pipe {
   bool WantsInput() const override { return queued_bytes() < kMaxUnreadBytes; }
 
   void Receive(Frame frame) override {
+    if (frame.kind != Frame::Kind::kCall) return Close("it sent an answer");
     const uint64_t call = frame.call;
     const auto handler = handlers_.find(frame.text);
     if (!MayCall(role_, frame.text)) {
@@ -82,6 +85,13 @@ class Callee final : public Pipe {
   std::string role_;
 };
 
+// The other descriptors are for files and for the process's own calls.
+size_t MostConnections() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return descriptors.rlim_cur / 4 * 3;
+}
+
 Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try {
   const auto [host, port] = SplitAddress(address);
   // Callers try each address of a name, so one is enough.
@@ -104,7 +114,8 @@ Listener::Listener(EventLoop& loop, const std::string& address, TlsContext tls,
       tls_(std::move(tls)),
       handlers_(handlers),
       traffic_(traffic),
-      acceptor_(Bind(loop.io(), address)) {
+      acceptor_(Bind(loop.io(), address)),
+      most_connections_(MostConnections()) {
   AcceptNext();
 }
 
@@ -117,10 +128,15 @@ Listener::~Listener() {
 void Listener::AcceptNext() {
   acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
     if (error) return loop_.After(kAcceptPause, [this] { AcceptNext(); });
-    const auto callee = std::make_shared<Callee>(loop_, tls_, handlers_, traffic_);
     std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
-    callees_.push_back(callee);
-    callee->Serve(std::move(socket));
+    if (callees_.size() < most_connections_) {
+      const auto callee = std::make_shared<Callee>(loop_, tls_, handlers_, traffic_);
+      callees_.push_back(callee);
+      callee->Serve(std::move(socket));
+    } else if (complaints_.Due(loop_.Steady())) {
+      Log("refusing connections: {} are open, and more need a higher limit on open files",
+          callees_.size());
+    }
     AcceptNext();
   });
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/throttle.h"
 #include "system/pipe.h"
 #include "system/traffic.h"
 
@@ -29,6 +30,8 @@ class Listener {
   const Handlers& handlers_;
   Traffic& traffic_;
   Tcp::acceptor acceptor_;
+  const size_t most_connections_;
+  Throttle complaints_{10 * kSecond};
   std::vector<std::weak_ptr<Pipe>> callees_;
 };
 

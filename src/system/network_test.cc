@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 #include <map>
 
+#include "system/frame.h"
 #include "system/testing.h"
 
 namespace stitch {
@@ -120,6 +124,87 @@ TEST(Network, NamesAnotherVersionOrProgram) {
     EXPECT_THAT(client.loop->Get([&] { return client.network->Trouble(address); }),
                 HasSubstr(complaint));
   }
+}
+
+// A port of the test's own, whose other end it works by hand.
+struct RawPort : ::testing::Test {
+  using Tcp = boost::asio::ip::tcp;
+  static constexpr std::string_view kGreeting = "stitch\n\1";
+
+  Tcp::socket Connect(const std::string& to) {
+    Tcp::socket socket(io);
+    socket.connect({boost::asio::ip::address_v4::loopback(), SplitAddress(to).port});
+    return socket;
+  }
+  // Fewer if the connection ends first.
+  static std::string Read(Tcp::socket& socket, size_t bytes) {
+    std::string text(bytes, '\0');
+    boost::system::error_code ended;
+    text.resize(boost::asio::read(socket, boost::asio::buffer(text), ended));
+    return text;
+  }
+  static std::string Encoded(Frame frame) {
+    std::string text;
+    for (const Bytes& piece : EncodeFrame(std::move(frame))) text += piece.view();
+    return text;
+  }
+
+  boost::asio::io_context io;
+  Tcp::acceptor port{io, {boost::asio::ip::address_v4::loopback(), 0}};
+  const std::string address = fmt::format("127.0.0.1:{}", port.local_endpoint().port());
+  TestPeer peer;
+};
+
+// TCP connects a socket to itself when it is given the number of the unused port that it calls.
+TEST_F(RawPort, ACallerThatHearsItselfHangsUp) {
+  auto reply = peer.Call(address, "peer.echo");
+  Tcp::socket socket = port.accept();
+  const size_t sent = kGreeting.size() + Encoded({Frame::Kind::kCall, 1, "peer.echo"}).size();
+  boost::asio::write(socket, boost::asio::buffer(Read(socket, sent)));
+  EXPECT_FALSE(reply.get());
+  ASSERT_THAT(peer.loop->Get([&] { return peer.network->Trouble(address); }),
+              HasSubstr("not answer as a stitcher"));
+  EXPECT_EQ(Read(socket, 1), "");
+}
+
+TEST_F(RawPort, AReplyIsNotServedAsACall) {
+  Tcp::socket socket = Connect(peer.Serve());
+  const std::string frames = std::string(kGreeting) +
+                             Encoded({Frame::Kind::kReply, 1, "peer.echo"}) +
+                             Encoded({Frame::Kind::kCall, 2, "peer.echo"});
+  EXPECT_EQ(Read(socket, kGreeting.size()), kGreeting);
+  boost::asio::write(socket, boost::asio::buffer(frames));
+  EXPECT_EQ(Read(socket, 1), "");
+}
+
+TEST_F(RawPort, ACallThatTimesOutInTheQueueIsNeverSent) {
+  const Message large{"", std::vector(128, Bytes(std::string(1 << 20, 'x')))};
+  peer.Call(address, "peer.large", large);
+  auto stale = peer.Call(address, "peer.stale", {}, 100 * kMillisecond);
+  peer.Call(address, "peer.fresh");
+  EXPECT_FALSE(stale.get());
+  Tcp::socket socket = port.accept();
+  boost::asio::write(socket, boost::asio::buffer(kGreeting));
+  Read(socket, kGreeting.size() + Encoded({Frame::Kind::kCall, 1, "peer.large", large}).size());
+  const std::string fresh = Encoded({Frame::Kind::kCall, 3, "peer.fresh"});
+  EXPECT_EQ(Read(socket, fresh.size()), fresh);
+}
+
+TEST_F(RawPort, ConnectionsLeaveAQuarterOfTheDescriptorsForFiles) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few = {64, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  const std::string served = peer.Serve();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  std::vector<Tcp::socket> sockets;
+  for (int i = 0; i <= 48; ++i) {
+    sockets.push_back(Connect(served));
+    ASSERT_EQ(Read(sockets.back(), kGreeting.size()), i < 48 ? kGreeting : "");
+  }
+  sockets[0].shutdown(Tcp::socket::shutdown_send);
+  EXPECT_EQ(Read(sockets[0], 1), "");
+  EXPECT_EQ(TestPeer().Outcome(served, "peer.echo"), "answered");
 }
 
 TEST(Network, DoesNotShareAPort) {

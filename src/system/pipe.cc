@@ -72,12 +72,14 @@ void Pipe::ReadGreeting(size_t filled) {
   }
 }
 
-void Pipe::Send(Frame frame, Nanos expiry) {
-  if (closed_) return;
-  // A stalled peer must not pin frames for ever.
-  for (; !queue_.empty() && queue_.front().expiry < loop_.Steady(); queue_.pop_front()) {
+void Pipe::DropExpired(Nanos now) {
+  for (; !queue_.empty() && queue_.front().expiry < now; queue_.pop_front()) {
     for (const Bytes& piece : queue_.front().pieces) queued_bytes_ -= piece.size();
   }
+}
+
+void Pipe::Send(Frame frame, Nanos expiry) {
+  if (closed_) return;
   queue_.push_back({EncodeFrame(std::move(frame)), expiry});
   for (const Bytes& piece : queue_.back().pieces) queued_bytes_ += piece.size();
   if (writing_ || std::exchange(pump_posted_, true)) return;
@@ -104,18 +106,23 @@ void Pipe::Read() {
                      Log("closing a connection that sent {}", error.what());
                      return Close(fmt::format("it sent {}", error.what()));
                    }
-                   for (Frame& frame : frames) Receive(std::move(frame));
+                   for (Frame& frame : frames) {
+                     if (!closed_) Receive(std::move(frame));
+                   }
                    reading_ = false;
                    Pump();
                  }));
 }
 
 void Pipe::Write() {
-  for (; !queue_.empty() && leaving_.size() < kWritePieces; queue_.pop_front()) {
+  const Nanos now = loop_.Steady();
+  for (DropExpired(now); !queue_.empty() && leaving_.size() < kWritePieces; DropExpired(now)) {
     for (Bytes& piece : queue_.front().pieces) {
       if (!piece.empty()) leaving_.push_back(std::move(piece));
     }
+    queue_.pop_front();
   }
+  if (leaving_.empty()) return;
   std::vector<boost::asio::const_buffer> pieces(std::min(leaving_.size(), kWritePieces));
   for (size_t i = 0; i < pieces.size(); ++i) pieces[i] = boost::asio::buffer(leaving_[i].view());
   writing_ = true;

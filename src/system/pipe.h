@@ -26,8 +26,10 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   // For when the socket is connected.
   void Open(Link::Side side);
   void Close(const std::string& why);
-  // Frames wait here until Open. One that has not begun to leave by `expiry` never does.
+  // Frames wait here until Open. One that no write has taken up by `expiry` never leaves.
   void Send(Frame frame, Nanos expiry);
+  // From the front of the queue.
+  void DropExpired(Nanos now);
   size_t queued_bytes() const { return queued_bytes_; }
   bool closed() const { return closed_; }
 

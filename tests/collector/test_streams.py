@@ -141,6 +141,7 @@ def test_packets_that_interrupt_unix_writes_are_not_lost(record, workload):
             woken.discard(event["thread"]["id"])
         elif event.get("syscall") == SYS_RECVFROM and event["thread"]["id"] in woken:
             due.add((event["object"]["id"], event["position"] + event["value"]))
+    assert due, "no wake was seen, so the next line would test nothing"
     assert due <= arrivals and 5700 < len(arrivals) <= 6000 and not trace.lost
 
 
