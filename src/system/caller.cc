@@ -26,10 +26,10 @@ void Caller::Connect(const HostPort& address) {
 }
 
 void Caller::Dial(const std::vector<Tcp::endpoint>& endpoints) {
-  boost::asio::async_connect(link_.socket(), endpoints,
+  boost::asio::async_connect(connection_.socket(), endpoints,
                              [this, alive = shared_from_this()](ErrorCode error, const auto&) {
                                if (error) Close("cannot connect: " + error.message());
-                               if (!closed()) Open(Link::Side::kCaller);
+                               if (!closed()) Open(Connection::Side::kCaller);
                              });
 }
 

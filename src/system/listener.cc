@@ -24,14 +24,14 @@ class Callee final : public Pipe {
       : Pipe(loop, std::move(tls)), handlers_(handlers), traffic_(traffic) {}
 
   void Serve(Tcp::socket socket) {
-    link_.socket() = std::move(socket);
+    connection_.socket() = std::move(socket);
     OpenWithin(kGreetingLimit);
-    Open(Link::Side::kCallee);
+    Open(Connection::Side::kCallee);
   }
 
  private:
   size_t Greeted() override {
-    role_ = link_.PeerRole();
+    role_ = connection_.PeerRole();
     return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
   }
   void Closed(const std::string& /*why*/) override {}

@@ -14,7 +14,7 @@ constexpr size_t kWritePieces = 64;
 }  // namespace
 
 template <typename Then>
-Link::Done Pipe::Step(Then then) {
+Connection::Done Pipe::Step(Then then) {
   return [self = shared_from_this(), then](ErrorCode error, size_t bytes) {
     if (error) self->Fail(error);
     if (!self->closed_) then(bytes);
@@ -29,7 +29,7 @@ void Pipe::Fail(ErrorCode error) {
 
 void Pipe::Abandon() {
   closed_ = true;
-  link_.Close();
+  connection_.Close();
 }
 
 void Pipe::Close(const std::string& why) {
@@ -46,21 +46,21 @@ void Pipe::OpenWithin(Nanos time) {
   });
 }
 
-void Pipe::Open(Link::Side side) {
-  link_.Shake(side, Step([this](size_t) {
-                shaken_ = true;
-                leaving_.emplace_back(nullptr, kGreeting);
-                queued_bytes_ += kGreeting.size();
-                Write();
-                greeting_.resize(kGreeting.size());
-                ReadGreeting(0);
-              }));
+void Pipe::Open(Connection::Side side) {
+  connection_.Shake(side, Step([this](size_t) {
+                      shaken_ = true;
+                      leaving_.emplace_back(nullptr, kGreeting);
+                      queued_bytes_ += kGreeting.size();
+                      Write();
+                      greeting_.resize(kGreeting.size());
+                      ReadGreeting(0);
+                    }));
 }
 
 void Pipe::ReadGreeting(size_t filled) {
   if (filled < greeting_.size()) {
-    link_.ReadSome(std::span(greeting_).subspan(filled),
-                   Step([this, filled](size_t bytes) { ReadGreeting(filled + bytes); }));
+    connection_.ReadSome(std::span(greeting_).subspan(filled),
+                         Step([this, filled](size_t bytes) { ReadGreeting(filled + bytes); }));
   } else if (greeting_ == kGreeting) {
     reader_.emplace(Greeted());
     Pump();
@@ -98,20 +98,20 @@ void Pipe::Pump() {
 
 void Pipe::Read() {
   reading_ = true;
-  link_.ReadSome(reader_->Room(), Step([this](size_t bytes) {
-                   std::vector<Frame> frames;
-                   try {
-                     reader_->Filled(bytes, frames);
-                   } catch (const Error& error) {
-                     Log("closing a connection that sent {}", error.what());
-                     return Close(fmt::format("it sent {}", error.what()));
-                   }
-                   for (Frame& frame : frames) {
-                     if (!closed_) Receive(std::move(frame));
-                   }
-                   reading_ = false;
-                   Pump();
-                 }));
+  connection_.ReadSome(reader_->Room(), Step([this](size_t bytes) {
+                         std::vector<Frame> frames;
+                         try {
+                           reader_->Filled(bytes, frames);
+                         } catch (const Error& error) {
+                           Log("closing a connection that sent {}", error.what());
+                           return Close(fmt::format("it sent {}", error.what()));
+                         }
+                         for (Frame& frame : frames) {
+                           if (!closed_) Receive(std::move(frame));
+                         }
+                         reading_ = false;
+                         Pump();
+                       }));
 }
 
 void Pipe::Write() {
@@ -126,7 +126,7 @@ void Pipe::Write() {
   std::vector<boost::asio::const_buffer> pieces(std::min(leaving_.size(), kWritePieces));
   for (size_t i = 0; i < pieces.size(); ++i) pieces[i] = boost::asio::buffer(leaving_[i].view());
   writing_ = true;
-  link_.WriteSome(pieces, Step([this](size_t bytes) { Written(bytes); }));
+  connection_.WriteSome(pieces, Step([this](size_t bytes) { Written(bytes); }));
 }
 
 void Pipe::Written(size_t bytes) {

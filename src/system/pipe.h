@@ -4,9 +4,9 @@
 #include <deque>
 #include <memory>
 
+#include "system/connection.h"
 #include "system/event_loop.h"
 #include "system/frame.h"
-#include "system/link.h"
 
 namespace stitch {
 
@@ -19,12 +19,12 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   void Abandon();
 
  protected:
-  Pipe(EventLoop& loop, TlsContext tls) : loop_(loop), link_(loop.io(), std::move(tls)) {}
+  Pipe(EventLoop& loop, TlsContext tls) : loop_(loop), connection_(loop.io(), std::move(tls)) {}
 
   // Closes the pipe unless the other end has greeted it by then.
   void OpenWithin(Nanos time);
   // For when the socket is connected.
-  void Open(Link::Side side);
+  void Open(Connection::Side side);
   void Close(const std::string& why);
   // Frames wait here until Open. One that no write has taken up by `expiry` never leaves.
   void Send(Frame frame, Nanos expiry);
@@ -41,7 +41,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   virtual bool WantsInput() const { return true; }
 
   EventLoop& loop_;
-  Link link_;
+  Connection connection_;
 
  private:
   struct Outgoing {
@@ -51,7 +51,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
   // `then` runs only if the operation succeeded and the pipe is still open.
   template <typename Then>
-  Link::Done Step(Then then);
+  Connection::Done Step(Then then);
   void Fail(ErrorCode error);
   void ReadGreeting(size_t filled);
   void Pump();

@@ -1,4 +1,4 @@
-#include "system/link.h"
+#include "system/connection.h"
 
 #include <netinet/tcp.h>
 
@@ -54,7 +54,7 @@ TlsContext MakeTlsContext(const Security& security) {
   return context;
 }
 
-void Link::Shake(Side side, Done done) {
+void Connection::Shake(Side side, Done done) {
   for (const auto& [level, name, value] : kSocketOptions) {
     setsockopt(socket_.native_handle(), level, name, &value, sizeof value);
   }
@@ -71,7 +71,7 @@ void Link::Shake(Side side, Done done) {
   Handshake(std::move(done));
 }
 
-void Link::Handshake(Done done) {
+void Connection::Handshake(Done done) {
   ERR_clear_error();
   const int result = SSL_do_handshake(tls_.get());
   const ErrorCode refusal = result == 1 ? ErrorCode() : TlsError(result);
@@ -82,13 +82,13 @@ void Link::Handshake(Done done) {
   });
 }
 
-ErrorCode Link::TlsError(int result) {
+ErrorCode Connection::TlsError(int result) {
   if (SSL_get_error(tls_.get(), result) == SSL_ERROR_WANT_READ) return {};
   const auto code = static_cast<int>(ERR_get_error());
   return code != 0 ? ErrorCode(code, asio::error::get_ssl_category()) : asio::error::eof;
 }
 
-void Link::Fill(Done done) {
+void Connection::Fill(Done done) {
   socket_.async_read_some(
       asio::buffer(ciphertext_in_), [this, done = std::move(done)](ErrorCode error, size_t bytes) {
         BIO_write(SSL_get_rbio(tls_.get()), ciphertext_in_.data(), static_cast<int>(bytes));
@@ -97,7 +97,7 @@ void Link::Fill(Done done) {
       });
 }
 
-void Link::Flush(Done done) {
+void Connection::Flush(Done done) {
   BIO* const out = SSL_get_wbio(tls_.get());
   ciphertext_out_.resize(BIO_ctrl_pending(out));
   BIO_read(out, ciphertext_out_.data(), static_cast<int>(ciphertext_out_.size()));
@@ -105,7 +105,7 @@ void Link::Flush(Done done) {
   asio::async_write(socket_, asio::buffer(ciphertext_out_), all_at_once, std::move(done));
 }
 
-std::string Link::PeerRole() {
+std::string Connection::PeerRole() {
   if (!tls_) return kStitcherRole;
   const X509_NAME* subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
   const int at = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
@@ -115,7 +115,7 @@ std::string Link::PeerRole() {
           static_cast<size_t>(ASN1_STRING_length(name))};
 }
 
-void Link::ReadSome(std::span<char> into, Done done) {
+void Connection::ReadSome(std::span<char> into, Done done) {
   if (!tls_)
     return socket_.async_read_some(asio::buffer(into.data(), into.size()), std::move(done));
   ERR_clear_error();
@@ -132,7 +132,7 @@ void Link::ReadSome(std::span<char> into, Done done) {
   });
 }
 
-void Link::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
+void Connection::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
   if (!tls_) return socket_.async_write_some(pieces, std::move(done));
   // Each piece would otherwise be a record of its own.
   plaintext_.resize(std::min(asio::buffer_size(pieces), kTlsChunkBytes));
@@ -144,7 +144,7 @@ void Link::WriteSome(const std::vector<asio::const_buffer>& pieces, Done done) {
   });
 }
 
-void Link::Close() {
+void Connection::Close() {
   ErrorCode ignored;
   std::ignore = socket_.close(ignored);
 }

@@ -19,13 +19,14 @@ using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
 // Null without certificates. Throws Error if they cannot be used.
 TlsContext MakeTlsContext(const Security& security);
 
-// The caller keeps the link, and what it reads into or writes from, alive until `done` has run.
-class Link {
+// The caller keeps the connection, and what it reads into or writes from, alive until `done` has
+// run.
+class Connection {
  public:
   enum class Side : uint8_t { kCaller, kCallee };
   using Done = std::function<void(ErrorCode, size_t bytes)>;
 
-  Link(boost::asio::io_context& io, TlsContext context)
+  Connection(boost::asio::io_context& io, TlsContext context)
       : context_(std::move(context)), socket_(io) {}
 
   Tcp::socket& socket() { return socket_; }
