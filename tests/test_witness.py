@@ -89,6 +89,11 @@ DOCTORS = [
     ),
     ("equals_a_clean_run", lambda h: of_kind(h, "clean")[0]["requests"].pop()),
     ("equals_a_clean_run", lambda h: add(of_kind(h, "clean")[0]["windows"][0], "events")),
+    ("short_cuts_agree", lambda h: add(last(h, "heatmap")["columns"][0], "requests")),
+    ("short_cuts_agree", lambda h: last(h, "heatmap")["columns"].pop()),
+    ("short_cuts_agree", lambda h: last(h, "slowest").pop(0)),
+    ("short_cuts_agree", lambda h: add(last(h, "show"), "events")),
+    ("short_cuts_agree", lambda h: add(last(h, "show"), "path")),
 ]
 
 

@@ -5,20 +5,13 @@ from collections.abc import Callable, Iterator
 from itertools import cycle, pairwise
 from typing import Any
 
-from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, of_kind
+from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, at, last_of, of_kind
+from lab.witness.views import short_cuts_agree
 
 Found = Iterator[str]
 CLOCK_SLACK = SECOND // 50  # The simulated hosts' clocks are 5 ms apart.
 RECONNECT = 3 * SECOND  # After a fault, for connections and for an etcd election.
 RUN_UP = 10 * SECOND  # A deep audit starts from a checkpoint before its range.
-
-
-def _last(history: list[Entry], question: str) -> list[Entry]:
-    return [entry for entry in of_kind(history, question) if entry["last"]]
-
-
-def _at(entry: Entry) -> str:
-    return f"{entry['node']}'s {entry['kind']} at {entry['time']}"
 
 
 def _final_rows(history: list[Entry]) -> Iterator[tuple[Entry, Entry]]:
@@ -48,11 +41,11 @@ def counts_once(history: list[Entry]) -> Found:
     for entry in of_kind(history, "audit") + of_kind(history, "status"):
         count = entry["answer"]["acknowledged"]
         if ended and (count > sent or entry["last"] and count != sent):
-            yield f"{_at(entry)} counts {count} of {sent} events"
+            yield f"{at(entry)} counts {count} of {sent} events"
     for entry in of_kind(history, "status"):
         states = {host["state"] for host in entry["answer"]["hosts"]}
         if entry["answer"]["results_lost"] or states - {"open", "recovering", "closed"}:
-            yield f"{_at(entry)} reports lost results, or streams that are {sorted(states)}"
+            yield f"{at(entry)} reports lost results, or streams that are {sorted(states)}"
 
 
 def accounts_for_events(history: list[Entry]) -> Found:
@@ -60,18 +53,18 @@ def accounts_for_events(history: list[Entry]) -> Found:
         audit = entry["answer"]
         owned = audit["in_graphs"] + sum(audit["unmatched"].values()) + audit["open"]
         if not audit["balanced"] or audit["open"] < 0 or owned != audit["acknowledged"]:
-            yield f"{_at(entry)} does not balance: {audit}"
+            yield f"{at(entry)} does not balance: {audit}"
     if history[0]["expires"]:
         return
     for audit, windows, requests in zip(
-        *(_last(history, question) for question in ("audit", "windows", "requests"))
+        *(last_of(history, question) for question in ("audit", "windows", "requests"))
     ):
         if sum(row["events"] for row in windows["answer"]) != audit["answer"]["acknowledged"]:
-            yield f"{_at(windows)} does not hold the acknowledged events"
+            yield f"{at(windows)} does not hold the acknowledged events"
         if sum(row["events"] for row in requests["answer"]) != audit["answer"]["in_graphs"]:
-            yield f"{_at(requests)} does not hold the events that are in graphs"
+            yield f"{at(requests)} does not hold the events that are in graphs"
         if len({row["id"] for row in requests["answer"]}) != len(requests["answer"]):
-            yield f"{_at(requests)} has a request twice"
+            yield f"{at(requests)} has a request twice"
 
 
 def deep_audit_agrees(history: list[Entry]) -> Found:
@@ -85,11 +78,11 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     if failed or not audits:
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
-    total = _last(history, "audit")[0]["answer"]["acknowledged"]
+    total = last_of(history, "audit")[0]["answer"]["acknowledged"]
     events = sum(entry["summary"]["events"] for entry in audits if not entry["host"])
     if events < total or any(entry["summary"]["open"] for entry in audits):
         yield f"the deep audit saw {events} of {total} events, or some are open"
-    known = {row["id"] for row in _last(history, "requests")[0]["answer"]} | {None}
+    known = {row["id"] for row in last_of(history, "requests")[0]["answer"]} | {None}
     owners: list[str | None] = []
     for entry in audits:
         runs = sorted(entry["runs"], key=lambda run: int(run[0]))
@@ -113,7 +106,7 @@ def final_never_changes(history: list[Entry]) -> Found:
     def same(key: Any, entry: Entry, value: Any) -> Found:
         earlier, expected = first.setdefault(key, (entry, value))
         if value != expected:
-            yield f"{key} differs between {_at(earlier)} and {_at(entry)}"
+            yield f"{key} differs between {at(earlier)} and {at(entry)}"
 
     for entry, row in _final_rows(history):
         yield from same(("window", row["start_ns"]), entry, row)
@@ -125,11 +118,11 @@ def final_never_changes(history: list[Entry]) -> Found:
         if final and len(final) == len(entry["answer"]) and entry["ranges"] and not entry["note"]:
             yield from same(("count", entry["ranges"][0][0]), entry, len(final))
             yield from same(("ids", entry["ranges"][0][0]), entry, [row["id"] for row in final])
-    for last in _last(history, "requests")[:1]:
+    for last in last_of(history, "requests")[:1]:
         known = {("request", row["id"]) for row in last["answer"]}
         for key, (entry, _) in first.items():
             if key[0] == "request" and key not in known and not last["note"]:
-                yield f"{key} is final in {_at(entry)}, and missing at the end"
+                yield f"{key} is final in {at(entry)}, and missing at the end"
     for entry in of_kind(history, "why"):
         verdict = entry["answer"]
         if verdict["final"] and "expired" not in (verdict["note"] or ""):
@@ -154,7 +147,7 @@ def _isolated(history: list[Entry], answer: Entry) -> bool:
             continue
         for kind, victim in zip(fault["faults"], cycle(fault["nodes"])):
             lacks_peer |= "etcd" not in kind and kind not in ("no_acks", "late_host")
-            lacks_etcd |= kind in ("etcd_kill", "etcd_pause", "kill_all")
+            lacks_etcd |= kind in ("etcd_kill", "etcd_pause", "etcd_recover", "kill_all")
             lacks_etcd |= kind in ("cut_off", "no_etcd") and victim == answer["node"]
     return lacks_peer and lacks_etcd
 
@@ -177,7 +170,7 @@ def _behind(history: list[Entry]) -> Iterator[tuple[Entry, str]]:
             if start in states or not entry["note"] and (of_windows or row["requests"]):
                 state = "provisional" if start in states else "absent"
                 age = (entry["asked"] - earlier["time"]) / SECOND
-                yield entry, f"{start} is {state} in {_at(entry)}, {age:.3f} s after {_at(earlier)}"
+                yield entry, f"{start} is {state} in {at(entry)}, {age:.3f} s after {at(earlier)}"
 
 
 def final_waits_for_hosts(history: list[Entry]) -> Found:
@@ -190,32 +183,32 @@ def final_waits_for_hosts(history: list[Entry]) -> Found:
         for pace in paces:
             passed = min(end, pace["until"]) + pace["delay"] - CLOCK_SLACK
             if end > start and entry["time"] < passed:
-                yield f"{_at(entry)} has {end} final before the last host sent it"
+                yield f"{at(entry)} has {end} final before the last host sent it"
         for frozen in freezes:
             lag = min(0, paces[0]["delay"]) if frozen["who"] == "sender" else 0
             if entry["time"] < frozen["time"] and end + lag > frozen["since"] + CLOCK_SLACK:
-                yield f"{_at(entry)} has {end} final while {frozen['who']} is frozen"
+                yield f"{at(entry)} has {end} final while {frozen['who']} is frozen"
 
 
 def blame_adds_up(history: list[Entry]) -> Found:
     for entry in of_kind(history, "requests"):
         for row in entry["answer"]:
             if not row["latency"] == row["tiers"] == row["blame"] or row["least"] < 0:
-                yield f"{_at(entry)} has {row}"
+                yield f"{at(entry)} has {row}"
 
 
 def loss_is_counted(history: list[Entry]) -> Found:
     collectors = of_kind(history, "collector")
     lost = sum(entry["lost"] for entry in collectors)
-    for entry in _last(history, "audit") + _last(history, "status"):
+    for entry in last_of(history, "audit") + last_of(history, "status"):
         if sum(entry["answer"]["lost"].values()) != lost:
-            yield f"collectors lost {lost} events, and {_at(entry)} says {entry['answer']['lost']}"
-    for entry in _last(history, "windows"):
+            yield f"collectors lost {lost} events, and {at(entry)} says {entry['answer']['lost']}"
+    for entry in last_of(history, "windows"):
         if sum(row["lost"] for row in entry["answer"]) != lost:
-            yield f"collectors lost {lost} events, which {_at(entry)} does not hold"
+            yield f"collectors lost {lost} events, which {at(entry)} does not hold"
     for entry in of_kind(history, "refusal"):
         if "expired" in entry["error"] and not history[0]["expires"]:
-            yield f"{_at(entry)} says {entry['error']}"
+            yield f"{at(entry)} says {entry['error']}"
 
 
 def equals_a_clean_run(history: list[Entry]) -> Found:
@@ -229,18 +222,18 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
             )
             whole = entry["last"] and not (history[0]["expires"] and entry["note"])
             if any(count > expected[key] for key, count in got.items()):
-                yield f"{_at(entry)} has {(got - expected).total()} that --input has not"
+                yield f"{at(entry)} has {(got - expected).total()} that --input has not"
             elif whole and got != expected:
-                yield f"{_at(entry)} lacks {(expected - got).total()} of --input's"
+                yield f"{at(entry)} lacks {(expected - got).total()} of --input's"
         if real:
             continue
         windows = {row["start_ns"]: row for row in clean["windows"]}
         for entry, row in _final_rows(history):
             if row != windows.get(row["start_ns"]):
-                yield f"{_at(entry)} has {row}, and --input {windows.get(row['start_ns'])}"
-        for entry in _last(history, "audit"):
+                yield f"{at(entry)} has {row}, and --input {windows.get(row['start_ns'])}"
+        for entry in last_of(history, "audit"):
             if entry["answer"] != clean["audit"]:
-                yield f"{_at(entry)} is {entry['answer']}, and --input's {clean['audit']}"
+                yield f"{at(entry)} is {entry['answer']}, and --input's {clean['audit']}"
 
 
 CHECKS: list[Callable[[list[Entry]], Found]] = [
@@ -255,6 +248,7 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     blame_adds_up,
     loss_is_counted,
     equals_a_clean_run,
+    short_cuts_agree,
 ]
 
 

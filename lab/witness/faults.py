@@ -4,10 +4,12 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from lab.cluster import STITCH
 from lab.witness.history import DISK_FAULTS
 from lab.witness.readers import ask, get
 from lab.witness.relay import CLIENT
@@ -17,8 +19,10 @@ Fault = contextlib.AbstractContextManager[None]
 
 
 class Faults:
-    def __init__(self, rig: Rig, seed: str, senders: Sequence[Process], disks: int) -> None:
-        """At most `disks` disks are harmed."""
+    def __init__(
+        self, rig: Rig, seed: str, senders: Sequence[Process], disks: int, extra: Sequence[str]
+    ) -> None:
+        """At most `disks` disks are harmed. `extra` faults join the usual ones, and may repeat."""
         self._disks = disks
         self._rig = rig
         self._dice = random.Random(seed)
@@ -40,6 +44,14 @@ class Faults:
             "etcd_pause": lambda _: self._paused(self._dice.sample(rig.etcd, 2)),
             "late_host": lambda _: self._late(self._dice.choice(senders)),
         }
+        self._deck = [*self._kinds, *extra]
+        self._kinds |= {
+            "power_cut": lambda nodes: self._power_cut(nodes[:1]),
+            "power_cut_all": self._power_cut,
+            "flaky": self._flaky,
+            "drain": lambda nodes: self._drained(nodes[0]),
+            "etcd_recover": lambda _: self._recovered(*self._dice.sample(rig.etcd, 3)),
+        }
 
     def run(self, until: int) -> None:
         """Deals from a shuffled deck, so that a long run meets every kind."""
@@ -50,7 +62,7 @@ class Faults:
             self._rig.wait(self._dice.uniform(0.5, 3))
 
     def _shuffle(self) -> list[list[str]]:
-        deck = [[kind] for kind in self._kinds]
+        deck = [[kind] for kind in self._deck]
         for disk in DISK_FAULTS:
             link = self._dice.choice(["cut_off", "one_way", "mute", "no_acks"])
             node = self._dice.choice(["kill", "pause"])
@@ -66,10 +78,11 @@ class Faults:
         seconds = self._dice.choice([0.3, 1.5, 3, 5, 8])
         if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
             self._save_disks()
-        if kinds[0] in DISK_FAULTS and not self._await(self._whole):
+        if kinds[0] in (*DISK_FAULTS, "drain", "etcd_recover") and not self._await(self._whole):
             self._rig.history.add("skipped", faults=kinds)
             return
-        if {"etcd_kill", "kill_all"} & set(kinds) and not self._await(self._etcd_whole):
+        ends_etcd = {"etcd_kill", "etcd_recover", "kill_all"} & set(kinds)
+        if ends_etcd and not self._await(self._etcd_whole):
             self._rig.history.add("skipped", faults=kinds)
             return
         self._rig.history.add("fault", faults=kinds, nodes=[node.name for node in nodes])
@@ -96,7 +109,8 @@ class Faults:
         return all(answer and not answer["repairing"] for answer in answers)
 
     def _etcd_whole(self) -> bool:
-        return all(get(self._rig.ip, port, "/health", 2)[0] == 200 for port in self._rig.etcd_ports)
+        rig = self._rig
+        return all(get(rig.ip, p, "/health", 2, rig.etcd_tls())[0] == 200 for p in rig.etcd_ports)
 
     @contextlib.contextmanager
     def _down(
@@ -110,6 +124,53 @@ class Faults:
         yield
         for member in members:
             member.start()
+
+    def _power_cut(self, nodes: list[Process]) -> Fault:
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        for node in nodes:
+            self._rig.disks[node.name].cut_power()
+        return self._down(nodes, lambda node: self._rig.disks[node.name].restore_power())
+
+    @contextlib.contextmanager
+    def _drained(self, node: Process) -> Iterator[None]:
+        rig = self._rig
+        node.wanted = False
+        command = [STITCH, "drain", f"--cluster={rig.address}", *rig.role("stitcher"), "--wait=90"]
+        address = rig.address.split(",")[rig.nodes.index(node)]
+        try:
+            subprocess.run([*command, address], check=True, capture_output=True)
+            node.child.wait(30)
+        except subprocess.SubprocessError as error:
+            node.kill()
+            raise TimeoutError(f"{node.name} to drain") from error
+        yield
+        node.start()
+
+    @contextlib.contextmanager
+    def _recovered(self, survivor: Process, *lost: Process) -> Iterator[None]:
+        """By the manual's steps. A survivor that lacked a write would rightly stop the cluster."""
+        with self._paused(self._rig.nodes):
+            time.sleep(1)
+            for member in lost:
+                member.kill()
+                self._wipe(member)
+        survivor.wanted = False
+        survivor.signal(signal.SIGTERM)
+        survivor.child.wait()
+        yield
+        survivor.start("--recover")
+        if survivor.child.wait() != 0:
+            raise TimeoutError("etcd to be recovered")
+        for member in survivor, *lost:
+            member.start()
+
+    @contextlib.contextmanager
+    def _flaky(self, nodes: list[Process]) -> Iterator[None]:
+        names = [CLIENT, *(node.name for node in nodes)]
+        self._rig.links.flaky = {(a, b) for a in names for b in names}
+        yield
+        self._rig.links.flaky = set()
 
     @contextlib.contextmanager
     def _paused(self, members: list[Process]) -> Iterator[None]:
@@ -139,7 +200,7 @@ class Faults:
         self._rig.links.cut -= links
 
     def _saved(self, node: Process) -> Path:
-        return node.data.with_suffix(".saved")
+        return self._rig.folder / f"{node.name}.saved"
 
     def _save_disks(self) -> None:
         for node in self._rig.nodes:

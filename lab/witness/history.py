@@ -32,6 +32,15 @@ def of_kind(history: Iterable[Entry], kind: str) -> list[Entry]:
     return [entry for entry in history if entry["kind"] == kind]
 
 
+def last_of(history: Iterable[Entry], question: str) -> list[Entry]:
+    """The settled cluster's answers."""
+    return [entry for entry in of_kind(history, question) if entry["last"]]
+
+
+def at(entry: Entry) -> str:
+    return f"{entry['node']}'s {entry['kind']} at {entry['time']}"
+
+
 def abridge(request: Entry) -> Entry:
     """What the checks need of a request, with a hash that stands for the rest."""
     content = json.dumps(request | {"final": None}, sort_keys=True)

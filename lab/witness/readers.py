@@ -4,11 +4,13 @@ import contextlib
 import http.client
 import json
 import random
+import ssl
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from urllib.parse import urlencode
 
 from lab.witness.history import SECOND, WINDOW, Entry, abridge
 from lab.witness.rig import Rig
@@ -21,9 +23,13 @@ def span(begin: int, end: int) -> str:
     return "..".join(f"{ns // SECOND}.{ns % SECOND:09d}" for ns in (begin, end))
 
 
-def get(ip: str, port: int, path: str, timeout: float) -> tuple[int, str, str | None]:
+def get(
+    ip: str, port: int, path: str, timeout: float, tls: ssl.SSLContext | None = None
+) -> tuple[int, str, str | None]:
     """The status, body and note. The status is 0 if no whole answer came."""
     connection = http.client.HTTPConnection(ip, port, timeout=timeout)
+    if tls:
+        connection = http.client.HTTPSConnection(ip, port, timeout=timeout, context=tls)
     try:
         connection.request("GET", path)
         reply = connection.getresponse()
@@ -35,8 +41,13 @@ def get(ip: str, port: int, path: str, timeout: float) -> tuple[int, str, str | 
 
 
 def shorten(question: str, lines: list[Entry]) -> Any:
-    if question == "requests":
+    if question in ("requests", "slowest"):
         return [abridge(line) for line in lines]
+    if question == "show":
+        return abridge(lines[0]) | {"path": sum(step["ns"] for step in lines[0]["path"])}
+    if question == "heatmap":
+        for column in lines[0]["columns"]:
+            column["cells"] = sum(count for _, _, count in column["cells"])
     if question == "windows":
         return [{key: line[key] for key in _ROW} for line in lines]
     if question == "status":
@@ -46,13 +57,22 @@ def shorten(question: str, lines: list[Entry]) -> Any:
     return lines[0]
 
 
-def ask(rig: Rig, node: str, question: str, *ranges: tuple[int, int], last: bool = False) -> Any:
+def ask(
+    rig: Rig,
+    node: str,
+    question: str,
+    *ranges: tuple[int, int],
+    last: bool = False,
+    **parameters: Any,
+) -> Any:
     """Records one answer and returns it, or None. `last` marks those of a settled cluster."""
-    query = "&".join(f"{key}={span(*r)}" for key, r in zip(("range", "baseline"), ranges))
+    query = urlencode(parameters | {key: span(*r) for key, r in zip(("range", "baseline"), ranges)})
+    path = f"{'requests' if question == 'slowest' else question}?{query}"
+    if question == "show":
+        path = f"requests/{parameters['id']}"
     asked = time.time_ns()
-    path = f"/api/v1/{question}?{query}"
-    status, body, note = get(rig.ip, rig.http[node], path, 120 if last else 5)
-    call = {"node": node, "asked": asked, "ranges": ranges, "last": last}
+    status, body, note = get(rig.ip, rig.http[node], f"/api/v1/{path}", 120 if last else 5)
+    call = {"node": node, "asked": asked, "ranges": ranges, "last": last, "parameters": parameters}
     if status != 200:
         rig.history.add("refusal", question=question, status=status, error=body, **call)
         return None
@@ -85,10 +105,15 @@ def _read(rig: Rig, node: str, seed: int, start: int, done: threading.Event) -> 
         old = dice.randrange(start, sealed + 1, WINDOW)
         edge = sealed + WINDOW * dice.randint(-2, 1)
         window = dice.choice([old, edge, edge, now - 3 * WINDOW])
-        ask(rig, node, "requests", (window, window + WINDOW))
+        listed = ask(rig, node, "requests", (window, window + WINDOW))
         ask(rig, node, "audit")
         if dice.random() < 0.3:
             step = 5 * SECOND
             at = dice.choice([old, edge]) // step * step
             ask(rig, node, "why", (at - step, at), (at - 2 * step, at - step))
             ask(rig, node, "windows", (old - step, old + step))
+        if listed and listed[0]["final"]:
+            ask(rig, node, "show", id=listed[0]["id"])
+        if old < sealed and dice.random() < 0.3:
+            ask(rig, node, "slowest", (old, sealed), slowest=dice.choice([1, 8, 30]))
+            ask(rig, node, "heatmap", (old, now), columns=dice.choice([2, 10, 240]))

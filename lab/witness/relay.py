@@ -1,6 +1,7 @@
-"""TCP relays in front of the members, which can hold back the bytes of any one direction."""
+"""TCP relays in front of the members, which can hold back or break off any one direction."""
 
 import contextlib
+import random
 import socket
 import struct
 import threading
@@ -9,6 +10,7 @@ from collections.abc import Callable
 
 Address = tuple[str, int]
 CLIENT = "client"
+_BREAK_CHANCE = 0.05  # For each read on a flaky link.
 
 
 class Links:
@@ -16,6 +18,7 @@ class Links:
         """`owner_of` names whoever has the socket with that inode."""
         self.cut: set[tuple[str, str]] = set()  # (from, to)
         self.held: set[tuple[str, str]] = set()  # Those of them on which bytes have waited.
+        self.flaky: set[tuple[str, str]] = set()  # Their connections break in mid-message.
         self._owner_of = owner_of
 
     def relay(self, name: str, front: Address, back: Address) -> None:
@@ -39,6 +42,10 @@ class Links:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 18):
                 self._wait_for(link)
+                if link in self.flaky and random.random() < _BREAK_CHANCE:
+                    sink.sendall(data[: random.randrange(len(data))])
+                    source.shutdown(socket.SHUT_RDWR)
+                    break
                 sink.sendall(data)
         self._wait_for(link)
         with contextlib.suppress(OSError):

@@ -3,11 +3,13 @@
 import contextlib
 import os
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
 
 from lab.cluster import STITCH
+from lab.witness.disks import Disk
 from lab.witness.history import History
 from lab.witness.relay import CLIENT, Links
 
@@ -50,7 +52,16 @@ class Process:
 
 
 class Rig:
-    def __init__(self, folder: Path, history: History, nodes: int, flags: list[str]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        history: History,
+        nodes: int,
+        flags: list[str],
+        tls: bool,
+        file_systems: tuple[str, ...],
+    ) -> None:
+        """With `file_systems`, each stitcher has one of its own."""
         self.folder = folder
         self.history = history
         # An address of this process's own, so that no port is taken while a member is down.
@@ -62,27 +73,49 @@ class Rig:
         self.http: dict[str, int] = {}
         self.address = self._addresses(range(17100, 17100 + nodes))
         self.etcd_ports = range(17300, 17306, 2)
+        self.certs = folder / "certs" if tls else None
+        if self.certs:
+            hosts = f"--etcd-hosts={self.ip},127.0.0.1"
+            command = [STITCH, "certs", f"--output={self.certs}", hosts]
+            subprocess.run(command, check=True, capture_output=True)
+        self.disks = {
+            f"node-{index}": Disk(folder / f"disk-{index}", file_system)
+            for index, file_system in enumerate(file_systems)
+        }
         for index, port in enumerate(self.etcd_ports):
             self._add_etcd(f"etcd-{index}", port)
         for index in range(nodes):
             self._add_node(f"node-{index}", 17000 + index, flags)
+
+    def role(self, name: str) -> list[str]:
+        """The flags that a command needs to act in that role."""
+        return [f"--certs={self.certs / name}"] if self.certs else []
+
+    def etcd_tls(self) -> ssl.SSLContext | None:
+        if not self.certs:
+            return None
+        context = ssl.create_default_context(cafile=self.certs / "etcd/ca.pem")
+        context.load_cert_chain(self.certs / "etcd/cert.pem", self.certs / "etcd/key.pem")
+        return context
 
     def _addresses(self, ports: range) -> str:
         return ",".join(f"{self.ip}:{port}" for port in ports)
 
     def _add_etcd(self, name: str, port: int) -> None:
         command = [STITCH, "etcd", f"--data={self.folder / name}", f"--listen={self.ip}:{port}"]
-        command.append(f"--members={self._addresses(self.etcd_ports)}")
+        command += [f"--members={self._addresses(self.etcd_ports)}", *self.role("etcd")]
         self.etcd.append(Process(self.folder, name, command))
         self.links.relay(name, (self.ip, port + 100), (self.ip, port))
 
     def _add_node(self, name: str, port: int, flags: list[str]) -> None:
         self.http[name] = port + 200
-        command = [STITCH, "serve", f"--data={self.folder / name}", *flags]
+        data = (self.disks[name].folder if self.disks else self.folder) / name
+        command = [STITCH, "serve", f"--data={data}", *flags, *self.role("stitcher")]
         command += [f"--listen={self.ip}:{port}", f"--advertise={self.ip}:{port + 100}"]
         command += [f"--http={self.ip}:{port + 200}"]
         command += [f"--etcd={self._addresses(range(17400, 17406, 2))}"]
         self.nodes.append(Process(self.folder, name, command))
+        self.nodes[-1].data = data
         self.links.relay(name, (self.ip, port + 100), (self.ip, port))
 
     def _owner_of(self, inode: int) -> str:

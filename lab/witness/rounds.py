@@ -1,15 +1,17 @@
 """One cluster's life: load, readers and faults, and then its last answers."""
 
 import json
+import os
 import re
 import subprocess
 import sys
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from lab.cluster import STITCH, STITCH_LAB
+from lab.witness.disks import keep_mounts_private
 from lab.witness.faults import Faults
 from lab.witness.history import SECOND, Entry, History
 from lab.witness.readers import ask, reading, shorten, span
@@ -29,6 +31,11 @@ class Round:
     spools: tuple[str, ...] = ()  # A real collector for each size.
     disks: int = 1000  # How many may be harmed.
     expires: bool = False  # Whether the disks are too small to keep everything.
+    # A round's repr seeds its faults. These stay out of it, so that old seeds keep their meaning.
+    faults: tuple[str, ...] = field(default=(), repr=False)  # Beside the usual ones.
+    tls: bool = field(default=False, repr=False)
+    slow_node: bool = field(default=False, repr=False)  # The first stitcher gets one core.
+    file_systems: tuple[str, ...] = field(default=(), repr=False)  # One for each stitcher.
 
 
 ROOMY = ("--memory=256M", "--keep-events=1h")
@@ -39,6 +46,25 @@ ROUNDS = {
     "overload": Round(
         3, ("--memory=64M", "--disk=12M"), hosts=8, rate=40_000, hold_back=15, expires=True
     ),
+    # The rates of these two make writes large enough to pass by the page cache.
+    "power": Round(
+        3,
+        ROOMY,
+        hosts=4,
+        rate=150_000,
+        disks=0,
+        faults=("power_cut", "power_cut_all") * 8,
+        file_systems=("ext4", "xfs", "ext4"),
+    ),
+    "tls": Round(
+        4,
+        ROOMY,
+        hosts=6,
+        rate=100_000,
+        faults=("flaky", "flaky", "drain", "etcd_recover") * 2,
+        tls=True,
+        slow_node=True,
+    ),
 }
 
 
@@ -48,7 +74,11 @@ def run(name: str, seed: int, seconds: int, folder: Path) -> None:
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
     history.add("round", name=name, seed=seed, expires=plan.expires, nodes=plan.nodes)
-    rig = Rig(folder, history, plan.nodes, list(plan.flags))
+    if plan.file_systems:
+        keep_mounts_private()
+    rig = Rig(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
+    if plan.slow_node:
+        rig.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     try:
         rig.start()
         _Run(rig, plan, seed, seconds).play()
@@ -82,7 +112,8 @@ class _Run:
         self.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
         with reading(self.rig, self.seed, self.start):
             seed = f"{self.seed} {self.plan}"
-            Faults(self.rig, seed, [sender, *collectors], self.plan.disks).run(self.end)
+            senders = [sender, *collectors]
+            Faults(self.rig, seed, senders, self.plan.disks, self.plan.faults).run(self.end)
             self.finish_sender(sender)
             for collector in collectors:
                 self.finish_collector(collector)
@@ -119,7 +150,7 @@ class _Run:
         self.record()
         self.rig.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
         command = [STITCH, "replay", self.cluster, "--json", str(self.recordings)]
-        return self.rig.client("sender", command)
+        return self.rig.client("sender", command + self.rig.role("collector"))
 
     def send_live(self) -> Process:
         delay = self.plan.hold_back * SECOND
@@ -155,6 +186,10 @@ class _Run:
                     f"{node} to answer {question}",
                     lambda: ask(self.rig, node, question, last=True) is not None,
                 )
+            whole = (self.start, self.end)
+            ask(self.rig, node, "heatmap", whole, last=True, columns=4)
+            for row in (ask(self.rig, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
+                ask(self.rig, node, "show", last=True, id=row["id"])
 
     def ask_recordings(self) -> None:
         clean = {
@@ -170,6 +205,7 @@ class _Run:
         step = 30 * SECOND
         for begin in range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step):
             command = [STITCH, "deep-audit", self.cluster, f"--range={span(begin, begin + step)}"]
+            command += self.rig.role("stitcher")
             for flags in (), (f"--host={LISTED_HOST}", "--list"):
                 done = subprocess.run([*command, "--json", *flags], capture_output=True, text=True)
                 *runs, summary = [json.loads(line) for line in (done.stdout or "{}").splitlines()]
