@@ -43,11 +43,6 @@ TlsContext MakeTlsContext(const Security& security) {
   } catch (const boost::system::system_error& error) {
     throw Error("cannot use the certificates in {}: {}", security.certs.string(), error.what());
   }
-  // OpenSSL has compared the two only if they are of one type.
-  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
-    throw Error("cannot use the certificates in {}: key.pem is not the key of cert.pem",
-                security.certs.string());
-  }
   context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   SSL_CTX_set_ciphersuites(context->native_handle(), "TLS_AES_128_GCM_SHA256");
