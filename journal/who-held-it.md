@@ -57,3 +57,25 @@ On six further seeds the first holds, before it was learnt, still took 10 to 12%
 We had put a blocked Node.js loop's share of 89% down to the burst of calls after it. In the one run of ten that showed it, the loop had opened new connections and then been held up for 20 ms before
 it wrote to them, and a call began at `connect`, so that was `network` on Redis's side. Other requests had 52 ms of `wait` in one of V8's idle threads, which the loop had happened to wake. With both mended,
 nine runs gave 95 to 100%, against 89 to 100%.
+
+## A pool called a lock
+
+An exhausted connection pool forms a convoy too, and came out as `lock` in all 20 runs of seeds 120 to 129. We had believed the same of a collection pause, but
+that was `wait` in nine runs of ten. In the tenth, `why` saw only a queue behind waiting threads and named no collector.
+
+What differs is how many a holder lets through at once. We counted the long sleepers that it woke itself after each hold, on three seeds:
+
+| Held | Woken at once | Holds |
+|---|---|---|
+| Python's pool of 4 | 4, once 5 | 36 |
+| Java's pool of 8 | 1 | 33 |
+| `ReentrantLock` | 1 | 32 |
+| Java monitor | 1 | 32 |
+
+So three woken by one thread, before any has passed its turn on, now make a `wait`, and so does the convoy that follows. Python's pool is a `wait` in ten runs of ten, with
+92 to 99% of the rise, and none of the 28 runs of Java's and Python's locks changed. The first version did not check that the same thread had woken all three *last*.
+Wakes from different convoys added up, and `ReentrantLock` became a `wait` in ten runs of ten. So did Java's pool, which looked like success.
+
+Java's pool stays a `lock`. Its condition moves the waiters to the queue of its inner `ReentrantLock`, which lets them through one by one, and we found
+nothing in the wakes that differs from the real lock's. A pool whose connections come back singly, from threads that had waited, stays one too. That each such thread
+makes a call before it wakes the next was set aside untried: so does the holder of a lock that is held across a query.

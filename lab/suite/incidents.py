@@ -19,10 +19,6 @@ from lab.suite.services.python_backends import connect_database, split_address
 blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
 proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
 unsplit = scenario(Purpose.INCIDENT, Shape.UNSPLIT)
-WAITING = [
-    "lock",
-    "wait",
-]  # For what is no lock, but looks like one in the kernel's record.
 BUSY_LOOP = ["cpu", "queue"]
 
 
@@ -344,7 +340,7 @@ def python_request_holds_lock(run: Run) -> None:
 @blocking
 def python_connections_exhausted(run: Run) -> None:
     service = middle.python(run, [stores.postgres(run) | {"pool": 4}], trouble="connections")
-    _inject(run, [service], _in_service("python", kind=WAITING))
+    _inject(run, [service], _in_service("python", kind="wait"))
 
 
 def _java(run: Run, trouble: str, truth: Json) -> None:
@@ -365,7 +361,8 @@ def java_reentrant_lock(run: Run) -> None:
 
 @blocking
 def java_connections_exhausted(run: Run) -> None:
-    _java(run, "connections", _in_service("java", kind=WAITING))
+    """The pool's waiters are let through by its inner lock, which is all that the kernel sees."""
+    _java(run, "connections", _in_service("java", kind=["lock", "wait"]))
 
 
 @blocking

@@ -104,6 +104,52 @@ TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
   EXPECT_TRUE(hop.locks.empty());
 }
 
+// Threads in the middle of requests, each asleep on a word of its own.
+struct Sleepers : testing::Test {
+  Sleepers() {
+    for (size_t i = 0; i < threads.size(); ++i) {
+      threads[i] = trace.Thread("worker");
+      clients[i] = trace.Inbound();
+      words[i] = trace.Object(ObjectKind::kFutex);
+      trace.At(10).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
+    }
+  }
+  // `slow` wakes the first few, and each of the others is woken by the one before it.
+  void ExpectWhenWokenAtOnce(size_t few, size_t checked_from, Kind kind) {
+    for (size_t i = 0; i < threads.size(); ++i) {
+      trace.At(1010 + 10 * i).Signal(i < few ? slow : threads[i - 1], words[i], threads[i]);
+    }
+    for (size_t i = 0; i < threads.size(); ++i) trace.At(2000 + i).Write(threads[i], clients[i]);
+    const Sliced sliced = trace.Slice();
+    ASSERT_EQ(sliced.hops.size(), threads.size());
+    for (size_t i = checked_from; i < threads.size(); ++i) {
+      EXPECT_GE(Spent(sliced.hops[i], kind, "slow"), 1000) << i;
+    }
+  }
+
+  Trace trace;
+  const Id slow = trace.Thread("slow");
+  std::array<Id, 5> threads{}, clients{}, words{};
+};
+
+TEST_F(Sleepers, WhatLetsThreeThroughAtOnceIsNoLock) { ExpectWhenWokenAtOnce(3, 0, Kind::kWait); }
+
+TEST_F(Sleepers, TwoMayBeTheWaitersOfNestedLocks) { ExpectWhenWokenAtOnce(2, 1, Kind::kLock); }
+
+TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
+  const Id other = trace.Thread("other");
+  for (const size_t i : {0, 1}) {
+    trace.At(20 + 10 * i).Signal(slow, words[i], threads[i]).Await(threads[i], words[i]);
+    trace.At(25 + 10 * i).Signal(other, words[i], threads[i]);
+  }
+  trace.At(1030)
+      .Signal(slow, words[2], threads[2])
+      .At(1040)
+      .Signal(threads[2], words[3], threads[3]);
+  for (size_t i = 0; i < threads.size(); ++i) trace.At(2000 + i).Write(threads[i], clients[i]);
+  EXPECT_GT(Spent(trace.Slice().hops.at(3), Kind::kLock), 1000);
+}
+
 TEST_F(Holders, APollThatASignalEndsIsALock) {
   trace.Block(waiter, Op::kPoll).At(300).Unblock(waiter, -EINTR);
   trace.Block(waiter, Op::kPoll).At(800).Enter(slow, Op::kSignal).Wake(waiter, slow).Exit(slow);

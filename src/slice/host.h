@@ -47,6 +47,11 @@ struct Thread {
   Nanos retry_since = 0;
   Id last_counter = 0;  // The last futex that it used of those that are no lock.
   Id relay = 0;         // The futex of its own that it was last woken from.
+  Nanos relayed = 0;    // When.
+  Id relayer = 0;       // By whom.
+  bool pooled = false;  // That sleep was for something that several threads have at once.
+  // The last two that it woke from such futexes in the middle of a request, the latest first.
+  std::array<Id, 2> let_through{};
   Timeline timeline;
 
   // The open slice.

@@ -12,7 +12,7 @@
 namespace stitch {
 namespace {
 
-constexpr uint8_t kCheckpointVersion = 2;
+constexpr uint8_t kCheckpointVersion = 3;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
 constexpr Nanos kTickPeriod = kFilingPeriod;
