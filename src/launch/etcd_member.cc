@@ -27,6 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kRest(200);
+constexpr Nanos kTimeout = 5 * kSecond;
 
 // Blocking calls to one member.
 class Admin {
@@ -97,16 +98,45 @@ void CheckRoll(const Addresses& roll, const EtcdMemberOptions& options) {
   }
 }
 
+std::optional<etcd::MemberListResponse> List(Admin& admin, Nanos timeout) {
+  return admin.Call<etcd::MemberListResponse>("Cluster/MemberList", etcd::MemberListRequest(),
+                                              timeout);
+}
+
+// A new etcd asks any one member for the list, and ends if that one has not yet heard of it.
+void AwaitSameList(const Members& members, const EtcdMemberOptions& options) {
+  constexpr int kTries = 10;
+  for (const std::string& other : AddressesOf(members)) {
+    if (other == options.listen) continue;
+    Admin admin(other, options.members.security);
+    for (int tries = 0; tries < kTries; ++tries) {
+      const auto list = List(admin, kSecond);
+      if (!list || std::ranges::is_permutation(list->members(), members, {}, &etcd::Member::id,
+                                               &etcd::Member::id))
+        break;
+      std::this_thread::sleep_for(kRest);
+    }
+  }
+}
+
+// A lone member adds two newcomers at once if both ask, and etcd then ends on the first. A lease is
+// granted once for each id, and unlike a key it leaves the revision alone, which stitchers watch.
+bool TakeTurn(Admin& admin) {
+  etcd::LeaseGrantRequest turn;
+  turn.set_id(1);
+  turn.set_ttl(kTimeout / kSecond);
+  return admin.Call("Lease/LeaseGrant", turn, kTimeout).has_value();
+}
+
 // Has the member at `address` add us as new. Returns all the members then, or nothing on failure.
 std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOptions& options,
                                  int folder) {
-  constexpr Nanos kTimeout = 5 * kSecond;
   Admin admin(address, options.members.security);
-  const auto list = admin.Call<etcd::MemberListResponse>("Cluster/MemberList",
-                                                         etcd::MemberListRequest(), kTimeout);
+  const auto list = List(admin, kTimeout);
   if (!list) return std::nullopt;
   const Addresses roll = AddressesOf(list->members());
   CheckRoll(roll, options);
+  if (roll.size() == 1 && !TakeTurn(admin)) return std::nullopt;
   // First, and in one step: etcd ends at once if it is started with an identity that was removed.
   const fs::path discarded = options.data / "discarded";
   if (fs::exists(options.data / "member")) {
@@ -129,6 +159,7 @@ std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOpt
   const auto added = admin.Call<etcd::MemberAddResponse>("Cluster/MemberAdd", add, kTimeout);
   if (!added) return std::nullopt;
   fs::remove_all(discarded);
+  AwaitSameList(added->members(), options);
   return AddressesOf(added->members());
 }
 
