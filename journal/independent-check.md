@@ -39,3 +39,44 @@ Seed 41 passed and seed 42 did not: a final `why` over a range with no request c
 note quoted the span of all results, which keeps growing. The note is now given only with a provisional answer. The check
 was left as it was.
 Seeds 42, 43 and 44 then passed, with 405 faults among them.
+
+## After the speed work
+
+A new transport, direct writes, one-way letters and rolled-up heads had all landed within an hour. Seeds 201 to 203 passed
+as the checker stood. But that said less than it seemed to:
+
+| Gap | How it showed | Added |
+|---|---|---|
+| Only writes of 32 KiB or more pass by the page cache | A host of 15,000 events/s sends about 6 KB a call | Two rounds at 100,000 and 150,000 events/s a host |
+| A kill keeps unsynced writes, and the simulated disk has no `O_DIRECT` | By reading | Real ext4 and XFS on loop devices, shut down with no flush |
+| The relays delayed bytes, and never lost a letter or cut a frame | By reading | Connections that break in mid-message, under TLS |
+| No reader asked what the rolled-up heads and the one-round `show` answer | By reading | `short_cuts_agree` |
+
+To see that the power cuts bite, the stitchers were run with an `fdatasync` that does nothing. Seed 204 then failed three
+checks: 24.1 M events were acknowledged, and the cluster counted at most 17.4 M. With the real one it passed.
+The disk's unit tests also pass on ramfs, which refuses `O_DIRECT`. This kernel's tmpfs takes it, and so tests no fallback.
+
+No check failed on the product. Three faults were found beside the checks.
+
+**A spool that the cluster never saw was booked `late`.** The next collector's own stream reached the roster first, since
+the old one had a file to read, and the seal jumped to its start. The first attempt to show it failed, 6 times of 6: with
+a healthy cluster the old stream arrives before anything is sealed. With the stitchers paused for the new collector's first 4 s, the
+whole spool was late in 9 runs of 9. The first call now waits until every inherited stream can be named in it: 0 of 9.
+
+**A refused spool kept the live stream from its owner.** All questions share a call, and a refusal is of the whole call. So a spool
+that a wrong wall clock had dated in the future would stop the live stream at its next failover, and with the change above
+from its start. After a refusal, streams are now asked about one at a time. This was found by reading, and shown against the stand-in cluster.
+
+**After `stitch etcd --recover`, one of two members that joined together ended.** The history had an `exit` that no check
+judges, since a supervisor restarts etcd. A loop of recoveries gave the rates:
+
+| Version | Recoveries | Went wrong |
+|---|--:|---|
+| As it was | 24 | 3: a lone member added both at once, and the first one's list was short |
+| List the members again after the addition | 59 | 3, and worse: both started, and each waited for the other's list, 10 s at a time |
+| Take turns by a lease, which leaves the revision alone | 93 | 1: the second asked the first for a list that it did not have yet |
+| Also wait until the others list the newcomer | 151 | None |
+
+**A wrong suspect.** One round of the fault rig had lost all three etcd members while they were paused. A paused Python process
+that logs its signals gets `SIGHUP` from the kernel when the shell that started its group ends, and running ones of that group get
+none. The rig's cluster did the same, and not under `nohup` or `setsid`. The product has no part in it.
