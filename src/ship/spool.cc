@@ -4,13 +4,14 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/version.h"
 #include "base/wire.h"
 
 namespace stitch {
 namespace {
 
 constexpr std::string_view kMagic = "STSPOOL";
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 1;  // Raise it with the batch's, too.
 constexpr uint64_t kBlockBytes = 4096;
 constexpr size_t kMaxLengthBytes = 4;
 
@@ -48,10 +49,16 @@ std::string EncodeNote(Nanos offset) {
   return writer.Take();
 }
 
-std::optional<Nanos> DecodeNote(std::string_view file) {
-  if (file.size() != EncodeNote(0).size()) return std::nullopt;
-  const auto offset = WireReader(file.substr(StartFile().size())).Fixed<Nanos>();
-  return file == EncodeNote(offset) ? std::optional(offset) : std::nullopt;
+// Nothing if it is damaged. A sound note of another version is an Error: its stream's batches would
+// otherwise pass for damaged ones, and be deleted.
+std::optional<Nanos> DecodeNote(const std::string& name, std::string_view file) {
+  if (file.size() < EncodeNote(0).size()) return std::nullopt;
+  const std::string_view body = file.substr(0, file.size() - sizeof(uint64_t));
+  if (WireReader(file.substr(body.size())).Fixed<uint64_t>() != HashBytes(body))
+    return std::nullopt;
+  WireReader in(body.substr(kMagic.size()));
+  ExpectVersion(in, kVersion, "the spool file " + name);
+  return in.Fixed<Nanos>();
 }
 
 // The batch that starts at `at`, if it and the length before it are sound.
@@ -109,7 +116,7 @@ void Spool::Adopt(const Disk::Entry& file) {
     bytes_ += Footprint(segment);
   } else if (measured || file.name == NoteName(stream, false)) {
     std::optional<EarlyOffset>& early = leftovers_[stream].early;
-    const auto offset = DecodeNote(disk_.Read(file.name, 0, kBlockBytes).view());
+    const auto offset = DecodeNote(file.name, disk_.Read(file.name, 0, kBlockBytes).view());
     if (offset && (measured || !early)) early = {*offset, measured};
   }
 }
