@@ -332,7 +332,7 @@ void Chain::NotePhase(std::string_view name, const std::string& slowest) {
 
 void Chain::LogIfSlow(const Step& step) {
   const Nanos now = site_.loop.Steady();
-  if (step.join_time < kWindowLength / 2 || now < quiet_until_) return;
+  if (step.join_time < kWindowLength || now < quiet_until_) return;
   quiet_until_ = now + kLogInterval;
   Log("a {} join of {} windows took {} ms; its phases and their slowest nodes{}",
       options_.provisional ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
