@@ -64,3 +64,44 @@ one would look slow and get nothing. A feedback loop on stored weights winds up 
 stay equal, because changing them starts an era.
 
 The rival join was not built, since this one reached the targets.
+
+## Runs at full scale
+
+| Commit | Hosts, stitchers | Minutes | Cores used | M events per CPU-second | Answered at p99: before a loss, in its minute, after |
+|---|---|--:|--:|--:|---|
+| 2bb9b63, before quiet events | 603, 31 | 10 | 14.3 | 12.6 | 1.76, 2.8, 1.78 s |
+| a9aa302 | 1,001, 32 | 1.7 | 15.1 | 19.8 | 1.89 s, with no loss |
+| 6e247d6 | 1,001, 32 | 8 | 14.9 | 20.1 | 2.04, 2.9, 1.96 s |
+| 543208a | 611, 32 | 16 | 12.8 | 14.2 | 2.03, 2.6, 2.08 s |
+
+The last row is worse than the others predict, and we did not find out why. It came after the same virtual network had been
+grown to 1,000 nodes, which changes how its tunnels work. It does not seem to be the code: with 150 live hosts on 16 stitchers
+of one machine, 6e247d6 gave 19.95 and 19.7 M, and a3fe8d0 20.8 and 19.7 M, alternating.
+Messages between 32 nodes also cost the same at any load. It is the latest run, so the manual gives it.
+
+Of the 2 s, about 1.1 are fixed: a window, the lookahead and a batch. The join takes 0.2 to 0.45 s, and the rest is
+storing, the seal and the poll. Heartbeats are about 38% of all messages at 32 nodes, and are the next thing to cut.
+
+The join did not stop scaling at any load that we could make. With 500 ms requests on all 603 hosts and the older join (6a01ed2), steps
+grew to 1.1 s for two windows; after hops moved once, such a minute did not show in the answers' age. Requests of 5 s do cost
+three to five times as much ([move-once](move-once.md)).
+
+On 988 real machines everything worked at the first try, after a rehearsal on 37. We had expected a storm of enrolments, and
+all had joined before the load began.
+
+## A thousand hosts against a hundred
+
+Once quiet events had halved the cost of an event, what grows with the fleet showed: the ratio went from 1.10 to 1.28.
+The profile at 1,000 hosts has more of `malloc` and of the kernel's wake-ups, so we tried more arenas. Two replays each, six
+stitchers of 32 threads on one VM:
+
+| Arenas | 100 hosts | 1,000 hosts | Ratio | Resident at 1,000 |
+|---|--:|--:|--:|--:|
+| 2 (kept) | 25.5, 26.9 M | 20.0, 20.6 M | 1.29 | 420 to 470 MB |
+| 9 (`1 + threads / 4`) | 27.2, 27.4 M | 22.9, 22.9 M | 1.19 | 580 to 690 MB |
+
+Nine arenas would meet the target. But five were what made memory creep ([stitcher-memory](stitcher-memory.md)), and the hour's soak has been run only
+with two, so we kept those. Fewer allocations under the lock would give both.
+
+A replay of only 6 s at 1,000 hosts got no culprit, though p99 rose from 17 to 38 ms in four of its twelve windows. The rules for noise
+reject so short a rise, and we left them. With 10 s the lock was named.
