@@ -146,3 +146,22 @@ going, could not tell the builds apart but for the collector's process (71, 88 a
 The payments rounds ran with more runnable threads than cores, and an untraced neighbour got +46%. In
 the run before, both builds had lowered p99. So the gain in the whole is not shown, nor is it ruled out
 that p99 has become worse; both need an idle machine.
+
+### On an idle machine
+
+We then ran the builds from before the second pass (3399cea) and after it (a3fe8d0) on an idle 32-vCPU
+VM, alternating within the same nine rounds. Medians, with 90% intervals:
+
+| New, then old | nginx and memcached | nginx alone | Payments |
+|---|--:|--:|--:|
+| CPU per event, ns | 580 (520 to 601); 673 (547 to 699) | 646 (339 to 800); 896 (741 to 1,042) | 603 (479 to 702); 900 (491 to 1,069) |
+| Of that in the collector's process | 91 (86 to 93); 103 (101 to 106) | 88 (84 to 91); 94 (93 to 101) | 162 (150 to 165); 198 (194 to 204) |
+| Throughput | -12.9%; -15.2% | -11.9%; -15.6% | |
+| p50 | | | +7.6% (5.3 to 8.6); +11.8% (5.0 to 13.5) |
+| p99 | | | +16.9% (13.7 to 20.9); +18.1% (11.7 to 23.3) |
+
+The median cost fell by 14%, 28% and 33%, but each pair of intervals overlaps, so only the gain in the
+collector's process is clear of the noise. The new figures lie in the 450 to 650 ns that we expected.
+There is no sign that p99 became worse, but with either build its rise is three times the 5.8% that
+the shared machine had shown. `perf record` cost more here too (1,769, 2,114 and 2,543 ns against
+1,234, 1,038 and 1,507), which is the main reason that the ratio to it fell to 0.31, 0.25 and 0.22.
