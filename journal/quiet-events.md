@@ -35,6 +35,19 @@ them, so it no longer notices if a faulty collector wrote nonsense there; nothin
 them, and `dump` and the deep audit still read them. And unpacking a whole batch now needs a sort,
 which makes it several times slower. No stitcher does that.
 
+## In a whole cluster
+
+We ran 83c47e0 and its parent on an idle 32-vCPU VM, alternating, three times each, with
+`python3 -m lab.bench --quick --seed 177 --cases fleet lean --seconds 10`. Medians and ranges, in millions
+of events per stitcher CPU-second:
+
+| | Before | After |
+|---|--:|--:|
+| Fleet shape | 14.7 (14.1 to 15.0) | 21.3 (21.1 to 22.8) |
+| Lean shape | 6.5 (6.5 to 7.4) | 7.2 (6.4 to 7.4) |
+
+The fleet shape gains 45%. The lean shape's ranges overlap, so these runs show no gain for it.
+
 ## Whether the answers changed
 
 We compared `stitch requests --json` before and after, less the ids, which come from checksums. All
