@@ -104,4 +104,4 @@ Nine arenas would meet the target. But five were what made memory creep ([stitch
 with two, so we kept those. Fewer allocations under the lock would give both.
 
 A replay of only 6 s at 1,000 hosts got no culprit, though p99 rose from 17 to 38 ms in four of its twelve windows. The rules for noise
-reject so short a rise, and we left them. With 10 s the lock was named.
+reject so short a rise, and we left them. With 10 s the lock was named, and with 6 s too once `--range` gave the incident.
