@@ -26,23 +26,24 @@ void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work) {
 }
 
 std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts) {
-  // A node that has just started is busy catching up.
-  const auto settled = [](const pb::Effort& effort) { return effort.seen() > 0.3; };
-  double cpu = 0;
-  double work = 0;
-  int count = 0;
+  struct Average {
+    double cpu = 0;
+    double work = 0;
+  };
+  std::map<NodeId, Average> settled;
+  Average total;
   for (const auto& [node, effort] : efforts) {
-    if (!settled(effort)) continue;
-    cpu += effort.cpu() / effort.seen();
-    work += effort.work() / effort.seen();
-    ++count;
+    if (effort.seen() <= 0.3) continue;  // A node that has just started is busy catching up.
+    const Average& own =
+        settled[node] = {effort.cpu() / effort.seen(), effort.work() / effort.seen()};
+    total.cpu += own.cpu;
+    total.work += own.work;
   }
+  if (total.work == 0) return {};
   std::map<NodeId, double> slowness;
-  for (const auto& [node, effort] : efforts) {
-    if (!settled(effort) || work == 0) continue;
-    const double usual =
-        cpu * (kSharedWork / count + (1 - kSharedWork) * effort.work() / effort.seen() / work);
-    const double ratio = (effort.cpu() / effort.seen() + kIdleShare) / (usual + kIdleShare);
+  for (const auto& [node, own] : settled) {
+    const double part = kSharedWork / settled.size() + (1 - kSharedWork) * own.work / total.work;
+    const double ratio = (own.cpu + kIdleShare) / (total.cpu * part + kIdleShare);
     const double clear = std::clamp(1.0, ratio - kNoise, ratio + kNoise);
     slowness[node] = std::clamp(clear, kFastest, kSlowest);
   }

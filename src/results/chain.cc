@@ -1,5 +1,7 @@
 #include "results/chain.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -124,7 +126,6 @@ void Chain::Join(Goal goal) {
   STITCH_CHECK(!std::exchange(joining_, true));
   plan_ = {.after = {.roster_revision = site_.view.state().roster_revision()},
            .began = site_.loop.Steady()};
-  phase_began_ = plan_.began;
   if (!ChooseSources(goal.reach)) return Postpone();
   Addressed<wire::MeasureRequest> requests;
   for (const auto& [address, tenures] : plan_.sources) {
@@ -326,17 +327,17 @@ std::optional<Chain::Step> Chain::Store() {
 
 void Chain::NotePhase(std::string_view name, const std::string& slowest) {
   const Nanos now = site_.loop.Steady();
-  plan_.phases += fmt::format(", {} {} ms ({})", name,
-                              (now - std::exchange(phase_began_, now)) / kMillisecond, slowest);
+  const Nanos took = now - std::exchange(plan_.phase_began, now);
+  plan_.phases.push_back(fmt::format("{} {} ms ({})", name, took / kMillisecond, slowest));
 }
 
 void Chain::LogIfSlow(const Step& step) {
   const Nanos now = site_.loop.Steady();
   if (step.join_time < kWindowLength || now < quiet_until_) return;
   quiet_until_ = now + kLogInterval;
-  Log("a {} join of {} windows took {} ms; its phases and their slowest nodes{}",
+  Log("a {} join of {} windows took {} ms; its phases and their slowest nodes: {}",
       options_.provisional ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
-      step.join_time / kMillisecond, plan_.phases.replace(0, 1, ":"));
+      step.join_time / kMillisecond, fmt::join(plan_.phases, ", "));
 }
 
 void Chain::Postpone() {

@@ -71,7 +71,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
     Position after;
     WindowRange windows;
     Nanos began = 0;
-    std::string phases;  // For the log.
+    std::vector<std::string> phases;  // For the log, like the next.
+    Nanos phase_began = began;
   };
   struct Joined {
     enum class State : uint8_t { kWaiting, kStoring, kStored };
@@ -120,7 +121,6 @@ class Chain : public std::enable_shared_from_this<Chain> {
   Nanos asked_at_ = 0;
   bool outdated_ = false;
   Nanos not_before_ = 0;
-  Nanos phase_began_ = 0;
   Nanos quiet_until_ = 0;
   Plan plan_;
   std::deque<Joined> joined_;

@@ -12,9 +12,8 @@ constexpr int kMostEras = 64;
 
 }  // namespace
 
-void Previewer::Poke(const Front& front, Chains chains) {
+void Previewer::Poke(const Front& front, const Chains& chains) {
   const Nanos now = site_.loop.Steady();
-  chains.previewed_before = EndOf(site_.catalogs.provisional);
   pacer_.Observe(front, chains, now);
   if (chain_ && chain_->failed()) {
     timeouts_ += chain_->timed_out();

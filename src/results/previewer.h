@@ -14,7 +14,7 @@ class Previewer {
   Previewer(Site& site, Task changed) : site_(site), changed_(std::move(changed)) {}
 
   // Does whatever can be done now. For the coordinator only.
-  void Poke(const Front& front, Chains chains);
+  void Poke(const Front& front, const Chains& chains);
   void Stop() { chain_.reset(); }
 
  private:

@@ -31,6 +31,7 @@ void Sealer::Poke(const Front& front) {
 
 Chains Sealer::Standing() const {
   return {.sealed_before = EndOf(site_.catalogs.sealed),
+          .previewed_before = EndOf(site_.catalogs.provisional),
           .final_working = chain_ && chain_->Working() && failures_ == 0 && !proposal_,
           .final_step = step_time_};
 }

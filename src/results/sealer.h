@@ -19,7 +19,6 @@ class Sealer {
   void Poke(const Front& front);
   // This node no longer coordinates.
   void Stop();
-  // The final chain's part of it.
   Chains Standing() const;
   void Want(const wire::Floors& floors) { Raise(wanted_, floors); }
 
