@@ -16,6 +16,7 @@ Process = subprocess.Popen[bytes]
 CALM_SECONDS = 5
 INCIDENT_SECONDS = 4
 NICENESS = -15
+SESSION_GROUP = Path("/proc/self/autogroup")
 
 
 def free_address() -> str:
@@ -77,10 +78,10 @@ class Run(ExitStack):
         before = os.getpriority(os.PRIO_PROCESS, 0)
         os.setpriority(os.PRIO_PROCESS, 0, NICENESS)
         self.callback(os.setpriority, os.PRIO_PROCESS, 0, before)
-        session = Path("/proc/self/autogroup")  # Where it exists, CPUs go by session first.
-        if session.exists():
-            self.callback(session.write_text, session.read_text().split()[-1])
-            session.write_text(str(NICENESS))
+        # CPUs go by session first. The file is empty for a process that is still in init's session.
+        if SESSION_GROUP.exists() and (words := SESSION_GROUP.read_text().split()):
+            self.callback(SESSION_GROUP.write_text, words[-1])
+            SESSION_GROUP.write_text(str(NICENESS))
 
     def spawn(self, name: str, command: Sequence[object]) -> Process:
         """Starts an untraced process, with its output in NAME.log."""
