@@ -18,18 +18,25 @@ Figures = dict[str, float]
 Round = dict[str, Figures]
 
 
-def measure(workload: Workload, tracer: Tracer) -> Figures:
+def measure(workload: Workload, tracer: Tracer, warm: bool) -> Figures:
+    """If `warm`, a run that is not measured comes first, and takes the tracer's start with it."""
+    earlier = workload.run()["requests"] if warm else 0
     servers = family(workload.root)
     before = cpu_ns(servers), cpu_ns(tracer.pids)
     figures = workload.run()
     figures["app_ns"] = cpu_ns(servers) - before[0] + figures["load_ns"]
     figures["tracer_ns"] = cpu_ns(tracer.pids) - before[1]
-    return figures | tracer.stop()
+    share = figures["requests"] / (figures["requests"] + earlier)
+    return figures | {
+        k: v * share if k in ("events", "bytes") else v for k, v in tracer.stop().items()
+    }
 
 
-def run_rounds(workload: Workload, count: int, scratch: Path, names: Sequence[str]) -> list[Round]:
+def run_rounds(
+    workload: Workload, count: int, scratch: Path, names: Sequence[str], warm: bool
+) -> list[Round]:
     """As a "neighbour", the workload runs while a collector traces an idle process. A name
-    with a slash in it is another build of stitch."""
+    with a slash in it is a command for another build of stitch, or for one under `chrt`."""
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as idle:
         start: dict[str, Callable[[], Tracer]] = {
             "none": lambda: Tracer(workload.root, scratch),
@@ -40,7 +47,9 @@ def run_rounds(workload: Workload, count: int, scratch: Path, names: Sequence[st
         start |= {n: partial(Stitch, workload.root, scratch, n) for n in names if "/" in n}
         workload.run()
         orders = [random.sample(["none", *names], len(names) + 1) for _ in range(count)]
-        return [{name: measure(workload, start[name]()) for name in order} for order in orders]
+        return [
+            {name: measure(workload, start[name](), warm) for name in order} for order in orders
+        ]
 
 
 def show(label: str, values: Sequence[float], unit: str = "") -> None:
@@ -64,6 +73,9 @@ def cost_per_event(one: Round, name: str) -> float:
 def report(rounds: Sequence[Round], seconds: int) -> None:
     ours = [r["stitch"] for r in rounds]
     show("requests a second, untraced", [r["none"]["requests"] / seconds for r in rounds])
+    for label in "p50", "p99":
+        if (figure := f"{label}_ns") in ours[0]:
+            show(f"{label}, untraced", [r["none"][figure] / 1000 for r in rounds], " us")
     show("events a second", [f["events"] / seconds for f in ours])
     show("bytes per event", [f["bytes"] / f["events"] for f in ours])
     show("collector's memory, with tables and without rings", [f["memory_mb"] for f in ours], " MB")
@@ -89,6 +101,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=15)
     parser.add_argument("--seconds", type=int, default=2, help="of load in each run")
     parser.add_argument("--rate", type=int, default=3550, help="payments a second")
+    parser.add_argument("--warm", action="store_true", help="leave out each tracer's first run")
     parser.add_argument("--only", default="", help="a pattern for the workloads' names")
     parser.add_argument(
         "--beside", default="perf,neighbour", help="what else to measure; a path is another build"
@@ -106,7 +119,9 @@ def main() -> None:
             if re.search(options.only, title):
                 print(title, flush=True)
                 with starting as workload:
-                    report(run_rounds(workload, options.rounds, scratch, names), seconds)
+                    report(
+                        run_rounds(workload, options.rounds, scratch, names, options.warm), seconds
+                    )
 
 
 if __name__ == "__main__":

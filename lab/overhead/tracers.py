@@ -41,8 +41,8 @@ class Tracer:
 class Stitch(Tracer):
     def __init__(self, root: int, scratch: Path, program: str = STITCH) -> None:
         self.file = scratch / "round.stitch"
-        self.program = program
-        command = [program, "record", "--output", str(self.file), "--pid", str(root)]
+        self.program = program.split()
+        command = [*self.program, "record", "--output", str(self.file), "--pid", str(root)]
         self.process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr
         if "tracing as" not in (first := self.process.stderr.readline()):
@@ -67,7 +67,7 @@ class Stitch(Tracer):
         memory = self.memory()
         self.process.terminate()
         self.process.communicate()
-        dump = [self.program, "dump", "--json", "--no-events", str(self.file)]
+        dump = [*self.program, "dump", "--json", "--no-events", str(self.file)]
         lines = map(json.loads, subprocess.check_output(dump).splitlines())
         batches = [line for line in lines if line["type"] == "batch"]
         return {
