@@ -1,12 +1,18 @@
-# The sanitized build links and briefly runs the fuzzers. The other only compiles them, for the linter.
+# The sanitized build links the fuzzers and gives them fixed inputs. The other only compiles them,
+# for the linter.
 stitch_library(fuzz DEPS event)
+if(STITCH_SANITIZE)
+  add_test(NAME corpus COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/corpus.py corpus)
+  set_tests_properties(corpus PROPERTIES FIXTURES_SETUP corpus)
+endif()
 file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
 foreach(source ${fuzzers})
   cmake_path(GET source STEM name)
   if(STITCH_SANITIZE)
     add_executable(${name} ${source})
     target_link_options(${name} PRIVATE -fsanitize=fuzzer)
-    add_test(NAME ${name} COMMAND ${name} -seed=1 -runs=4000 -len_control=0 -timeout=60)
+    add_test(NAME ${name} COMMAND ${name} -runs=0 -timeout=60 corpus)
+    set_tests_properties(${name} PROPERTIES FIXTURES_REQUIRED corpus)
   else()
     add_library(${name} OBJECT ${source})
   endif()
