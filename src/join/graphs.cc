@@ -4,6 +4,7 @@
 
 #include "base/lz4_block.h"
 #include "base/version.h"
+#include "graph/fields.h"
 #include "join/blame.h"
 #include "join/concatenation.h"
 #include "join/piece.h"
@@ -91,26 +92,54 @@ Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest&
   return graphs.Finish();
 }
 
+struct StoredRequests::State {
+  Stored stored;
+  Forest forest = stored.Open();
+  Blamer blamer;
+};
+
+StoredRequests::StoredRequests(std::string_view graphs)
+    : state_(graphs.empty() ? nullptr : new State{Stored(graphs)}) {}
+StoredRequests::~StoredRequests() = default;
+
+std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
+  std::vector<Outline> outlines;
+  if (!state_) return outlines;
+  const auto& [stored, forest, blamer] = *state_;
+  outlines.reserve(forest.size());
+  Hop root;
+  PackedHop::Path path;
+  for (uint32_t index = 0; index < forest.size(); ++index) {
+    if (!stored.Has(index)) continue;
+    forest.root(index).DecodeTimes(root, path);
+    outlines.push_back({index,
+                        {stored.window, Forest::HashOf(forest.root(index).prefix())},
+                        WrappingSum(root.start, root.clock_offset),
+                        root.end - root.start,
+                        root.tier});
+  }
+  return outlines;
+}
+
+const Request& StoredRequests::Decode(uint32_t index) {
+  auto& [stored, forest, blamer] = *state_;
+  Tree& tree = forest.Link(index);
+  const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
+  for (const auto& [request, call] : Of(index, stored.unserved)) {
+    if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
+      throw Error("{} is damaged", kWhat);
+    }
+    tree.lost.push_back(call);
+  }
+  blamer.Blame(tree, stored.window);
+  return blamer.DecodeTheRest();
+}
+
 }  // namespace join
 
 void ForEachRequest(std::string_view graphs, const std::function<void(const Request&)>& visit) {
-  if (graphs.empty()) return;
-  join::Stored stored(graphs);
-  join::Forest forest = stored.Open();
-  join::Blamer blamer;
-  for (uint32_t request = 0; request < forest.size(); ++request) {
-    if (!stored.Has(request)) continue;
-    join::Tree& tree = forest.Link(request);
-    const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
-    for (const auto& [index, call] : join::Of(request, stored.unserved)) {
-      if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
-        throw Error("{} is damaged", join::kWhat);
-      }
-      tree.lost.push_back(call);
-    }
-    blamer.Blame(tree, stored.window);
-    visit(blamer.DecodeTheRest());
-  }
+  join::StoredRequests requests(graphs);
+  for (const auto& outline : requests.Outlines()) visit(requests.Decode(outline.index));
 }
 
 std::optional<std::string> FindRequest(std::string_view graphs, RequestId id) {

@@ -1,11 +1,13 @@
 // Stored requests: docs/formats/graphs.md.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
+#include "graph/request.h"
 #include "graph/window.h"
 #include "join/forest.h"
 
@@ -26,5 +28,30 @@ Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
 // These requests alone, copied and compressed.
 Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
                 std::span<const Unserved> unserved);
+
+// Reads what those two stored, and decodes only the requests that are asked for. The bytes must
+// outlive it. All throws Error.
+class StoredRequests {
+ public:
+  // What a request's root alone says.
+  struct Outline {
+    uint32_t index = 0;
+    RequestId id;
+    Nanos start = 0;
+    Nanos latency = 0;
+    std::string_view entry;  // The root's tier.
+  };
+
+  explicit StoredRequests(std::string_view graphs);
+  ~StoredRequests();
+
+  std::vector<Outline> Outlines() const;
+  // Valid until the next call.
+  const Request& Decode(uint32_t index);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
 
 }  // namespace stitch::join

@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <cstdio>
+#include <deque>
 #include <map>
 #include <tuple>
 
+#include "join/graphs.h"
 #include "query/answers.h"
 #include "query/parameters.h"
 #include "query/reading.h"
@@ -11,8 +13,10 @@
 namespace stitch {
 namespace {
 
+// A page that is full goes on to the end of its window if it can, or the next would read that
+// again.
 constexpr size_t kPageBytes = 4 << 20;
-constexpr size_t kPageRequests = 4096;
+constexpr size_t kLargestPage = 32 << 20;
 constexpr Nanos kPageTime = 2 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
 
@@ -23,30 +27,55 @@ std::string LineOf(const Request& request, bool final, bool detail = false) {
   return line;
 }
 
-void ForEachIn(const std::vector<Bytes>& graphs, const std::function<void(const Request&)>& visit) {
-  for (const Bytes& part : graphs) ForEachRequest(part.view(), visit);
-}
+using Outline = join::StoredRequests::Outline;
 
 // Requests are listed in this order. A cursor is a place in it, not a count, so a provisional
 // window that changes between two pages repeats no request.
 using Place = std::tuple<Window, Nanos, uint64_t>;
-Place PlaceOf(const Request& request) {
+Place PlaceOf(const Outline& request) {
   return {request.id.window, request.start, request.id.hash};
 }
 
 struct Filter {
-  bool Passes(const Request& request) const {
-    return request.latency >= least && (!entry || request.nodes.front().hop.tier == *entry);
+  bool Passes(const Outline& request) const {
+    return request.latency >= least && (!entry || request.entry == *entry);
   }
 
   Nanos least = 0;
   std::optional<std::string> entry;
 };
 
-// Visits graphs that hold every request of each window that passes: the slow ones, if they will do.
-void ForEachWithGraphs(
+// The requests of one window that pass a filter. None is decoded until it is asked for.
+class Candidates {
+ public:
+  struct One : Outline {
+    const Request& Decode() const { return stored->Decode(index); }
+
+    join::StoredRequests* stored = nullptr;
+  };
+
+  Candidates(std::vector<Bytes> graphs, const Filter& filter) : graphs_(std::move(graphs)) {
+    for (const Bytes& part : graphs_) {
+      join::StoredRequests& stored = stored_.emplace_back(part.view());
+      for (const Outline& request : stored.Outlines()) {
+        if (filter.Passes(request)) list_.push_back({request, &stored});
+      }
+    }
+  }
+
+  std::vector<One>& list() { return list_; }
+
+ private:
+  std::vector<Bytes> graphs_;
+  std::deque<join::StoredRequests> stored_;
+  std::vector<One> list_;
+};
+
+// Visits the requests of each window that pass, and perhaps some that are a little too fast. It
+// reads only the slow graphs if they will do.
+void ForEachWithRequests(
     Results& results, std::span<const WindowInfo> windows, Filter filter,
-    const std::function<void(const WindowInfo&, const std::vector<Bytes>&)>& visit) {
+    const std::function<void(const WindowInfo&, std::vector<Candidates::One>&)>& visit) {
   const int bucket = Histogram::BucketOf(filter.least);
   filter.least = Histogram::LowerBound(bucket);
   const auto wanted = [&](const WindowInfo& info) {
@@ -61,10 +90,12 @@ void ForEachWithGraphs(
   auto next = slow.begin();
   for (const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
-    const std::vector<Bytes> graphs = only_some(info) ? std::move(*next++) : std::vector<Bytes>();
-    uint64_t found = 0;
-    ForEachIn(graphs, [&](const Request& request) { found += filter.Passes(request) ? 1 : 0; });
-    visit(info, found >= wanted(info) ? graphs : results.Graphs(info.window, false));
+    Candidates some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
+    if (some.list().size() >= wanted(info)) {
+      visit(info, some.list());
+    } else {
+      visit(info, Candidates(results.Graphs(info.window, false), filter).list());
+    }
   }
 }
 
@@ -82,24 +113,23 @@ Page ListAll(Results& results, WindowRange range, const Filter& filter,
   }
   Page page;
   const Nanos deadline = SteadyClock() + kPageTime;
+  const auto add = [&](const WindowInfo& info, std::vector<Candidates::One>& requests) {
+    std::erase_if(requests, [&](const Outline& request) {
+      return !filter.Passes(request) || PlaceOf(request) <= last;
+    });
+    std::ranges::sort(requests, {}, PlaceOf);
+    JsonWriter json(page.lines);
+    for (const Candidates::One& request : requests) {
+      json.Line([&] { WriteRequest(json, request.Decode(), info.final, false); });
+      last = PlaceOf(request);
+      if (page.lines.size() >= kLargestPage) break;
+    }
+  };
   ForEachWindow(results, range, [&](const WindowInfo& info) {
-    std::vector<Bytes> graphs;
-    ForEachWithGraphs(results, {&info, 1}, filter,
-                      [&](const auto&, const auto& own) { graphs = own; });
-    std::map<Place, std::string> lines;
-    ForEachIn(graphs, [&](const Request& request) {
-      if (filter.Passes(request) && PlaceOf(request) > last) lines.try_emplace(PlaceOf(request));
-      if (lines.size() > kPageRequests) lines.erase(std::prev(lines.end()));
-    });
-    if (lines.empty()) return true;
-    ForEachIn(graphs, [&](const Request& request) {
-      const auto at = lines.find(PlaceOf(request));
-      if (at != lines.end()) at->second = LineOf(request, info.final);
-    });
-    for (const auto& [place, line] : lines) page.lines += line;
-    if (lines.size() < kPageRequests && page.lines.size() < kPageBytes && SteadyClock() < deadline)
+    ForEachWithRequests(results, {&info, 1}, filter, add);
+    if (page.lines.size() < kPageBytes && (page.lines.empty() || SteadyClock() < deadline))
       return true;
-    const auto& [window, start, hash] = lines.rbegin()->first;
+    const auto& [window, start, hash] = last;
     page.next =
         fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, range.end);
     return false;
@@ -166,14 +196,15 @@ class SlowestSearch {
   }
 
   void Read(const std::vector<WindowInfo>& windows) {
-    ForEachWithGraphs(results_, windows, filter_, [&](const WindowInfo& info, const auto& graphs) {
-      ForEachIn(graphs, [&](const Request& request) { Add(request, info.final); });
+    ForEachWithRequests(results_, windows, filter_, [&](const WindowInfo& info, auto& requests) {
+      std::ranges::sort(requests, std::greater(), &Outline::latency);
+      for (const Candidates::One& request : requests) Add(request, info.final);
     });
   }
 
-  void Add(const Request& request, bool final) {
+  void Add(const Candidates::One& request, bool final) {
     if (!filter_.Passes(request)) return;
-    slowest_[{-request.latency, request.id}] = LineOf(request, final);
+    slowest_[{-request.latency, request.id}] = LineOf(request.Decode(), final);
     if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
     if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
   }

@@ -45,7 +45,7 @@ std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
   return hosts;
 }
 
-std::map<Window, WindowInfo> SumHeads(const Gatherer& gatherer, WindowRange range, Window span) {
+std::map<Window, WindowInfo> ReadTotals(const Gatherer& gatherer, WindowRange range, Window span) {
   const Window final_before = EndOf(gatherer.catalogs().sealed);
   std::map<Window, WindowInfo> sums;
   const auto add = [&](Window window, PieceHead head) {
@@ -72,7 +72,7 @@ std::vector<WindowInfo> InOrder(std::map<Window, WindowInfo> windows) {
 
 std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range) {
   const Extent extent = ExtentOf(gatherer);
-  std::map<Window, WindowInfo> windows = SumHeads(gatherer, range, 1);
+  std::map<Window, WindowInfo> windows = ReadTotals(gatherer, range, 1);
   range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
@@ -144,7 +144,7 @@ std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
 
 std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return InOrder(SumHeads(gatherer, range, span));
+    return InOrder(ReadTotals(gatherer, range, span));
   });
 }
 

@@ -1,6 +1,7 @@
 #include "results/holder.h"
 
 #include "base/log.h"
+#include "join/graphs.h"
 #include "join/keys.h"
 #include "join/piece.h"
 #include "results/heads.h"
@@ -14,11 +15,9 @@ constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
 constexpr Nanos kRefreshWait = 100 * kMillisecond;
 constexpr Nanos kShunAfterFailure = 5 * kSecond;
 
-Nanos Slowest(const Entry& graphs) {
-  Nanos slowest = 0;
-  ForEachRequest(graphs.bytes.view(),
-                 [&](const Request& request) { slowest = std::max(slowest, request.latency); });
-  return slowest;
+bool AllFasterThan(Nanos least, const Entry& graphs) {
+  return std::ranges::all_of(join::StoredRequests(graphs.bytes.view()).Outlines(),
+                             [&](const auto& request) { return request.latency < least; });
 }
 
 Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
@@ -41,7 +40,7 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   }
   if (request.reduction() == wire::ReadRequest::SLOW) {
     std::erase_if(block.entries,
-                  [&](const Entry& entry) { return Slowest(entry) < request.least_ns(); });
+                  [&](const Entry& entry) { return AllFasterThan(request.least_ns(), entry); });
   }
   return block;
 }
