@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "collector/give_way.h"
 #include "collector/self_check.h"
 
 namespace stitch {
@@ -70,7 +71,9 @@ Collector::Collector(const CollectorOptions& options)
       scope_(ChooseScope(options, watch_.pid())),
       probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
   RunSelfTest(*probe_);
-  malloc_trim(0);  // Loading took several copies of the kernel's types.
+  malloc_trim(0);           // Loading took several copies of the kernel's types.
+  GiveWay(poll_time_ / 2);  // After the command's fork, and before our own threads.
+  labeler_.emplace();
 }
 
 int Collector::Run(const BatchSink& sink) {
@@ -118,9 +121,9 @@ void Collector::Step(Batcher& batcher) {
   for (const thread_record& record : harvest_.threads) catalog_.Define(record);
   for (const object_record& record : harvest_.objects) catalog_.Define(record);
   for (const site_record& site : harvest_.sites) {
-    if (!catalog_.HasLabel(site.id)) labeler_.Ask(site);
+    if (!catalog_.HasLabel(site.id)) labeler_->Ask(site);
   }
-  for (auto& [futex, label] : labeler_.TakeAnswers()) catalog_.Label(futex, std::move(label));
+  for (auto& [futex, label] : labeler_->TakeAnswers()) catalog_.Label(futex, std::move(label));
   batcher.CountLoss(harvest_.lost);
   if (harvest_.hole_end != 0) {
     const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();

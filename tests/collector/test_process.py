@@ -1,6 +1,7 @@
 """Scopes, namespaces, tiers, rights, loss and privacy."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -228,6 +229,18 @@ def test_cgroup_rules_start_at_the_collectors_cgroup_namespace(tmp_path, cgroup,
         sh -c 'echo 0 > {inner}/cgroup.procs; exec {workload} calls 1'"""
     subprocess.run(["sh", "-c", script], check=True, timeout=60)
     assert Trace(tmp_path / "a").find(type="end")[-1]["thread"]["tier"] == "db"
+
+
+def test_the_collector_takes_a_long_time_slice_and_its_command_does_not(tmp_path):
+    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    if version < (6, 12) or "se.slice" not in subprocess.getoutput("cat /proc/self/sched"):
+        pytest.skip("this kernel has no time slices to choose or to read")
+    slices = "awk '/se.slice/ {print $3}' /proc/$$/sched /proc/$PPID/sched"
+    done = stitch(
+        "record", "--output", tmp_path / "a", "--", "sh", "-c", slices, wrapper=["chrt", "-o", "0"]
+    )
+    command, collector = map(int, done.stdout.split())
+    assert command < 10_000_000 and collector == 10_000_000
 
 
 def test_a_renamed_thread(record):
