@@ -13,14 +13,20 @@
 #include "event/recording.h"
 #include "lab/fleet/fleet.h"
 #include "offline/inputs.h"
+#include "query/answers.h"
+#include "query/bookmarks.h"
 
 namespace stitch {
 namespace {
 
 namespace fs = std::filesystem;
+using ::testing::_;
 using ::testing::AllOf;
+using ::testing::Contains;
 using ::testing::Each;
+using ::testing::Gt;
 using ::testing::HasSubstr;
+using ::testing::Pair;
 using ::testing::ThrowsMessage;
 
 class OfflineTest : public ::testing::Test {
@@ -169,6 +175,51 @@ TEST_F(OfflineTest, NamesTheFileAndPlaceOfDamage) {
   const std::vector<std::string> both = {folder, root_ / "whole.stitch"};
   EXPECT_THAT([&] { StitchRecordings(both); },
               ThrowsMessage<Error>(AllOf(HasSubstr("2.stitch"), HasSubstr("whole.stitch"))));
+}
+
+// Counts how often a whole window is read.
+class CountingResults : public Results {
+ public:
+  explicit CountingResults(Results& inner) : inner_(inner) {}
+
+  Extent GetExtent() override { return inner_.GetExtent(); }
+  std::vector<WindowInfo> Windows(WindowRange range) override { return inner_.Windows(range); }
+  Summary Summarize(WindowRange range) override { return inner_.Summarize(range); }
+  std::vector<Bytes> Graphs(Window window, bool slow_only) override {
+    reads[window] += slow_only ? 0 : 1;
+    return inner_.Graphs(window, slow_only);
+  }
+  std::optional<Bytes> Graph(RequestId id) override { return inner_.Graph(id); }
+  Audit GetAudit() override { return inner_.GetAudit(); }
+
+  std::map<Window, int> reads;
+
+ private:
+  Results& inner_;
+};
+
+TEST_F(OfflineTest, AListReadsEachWindowOnceAndMayGoOnElsewhere) {
+  options_ = {
+      .hosts = 12, .duration = kSecond, .shape = fleet::Shape::kLean, .events_per_second = 70'000};
+  const auto results = StitchRecordings({Record("a")});
+  CountingResults counting(*results);
+  const auto list = [&](bool keep_bookmarks) {
+    Bookmarks bookmarks;
+    Question question{"requests"};
+    std::string lines;
+    do {
+      if (!keep_bookmarks) bookmarks.Expire(60 * kSecond);
+      const Page page = AnswerRequests(counting, bookmarks, question, 0);
+      lines += page.lines;
+      question.parameters["after"] = page.next;
+    } while (!question.parameters["after"].empty());
+    return lines;
+  };
+  const std::string lines = list(true);
+  EXPECT_EQ(std::ranges::count(lines, '\n'), Sum(*results).requests);
+  EXPECT_THAT(counting.reads, Each(Pair(_, 1)));
+  EXPECT_TRUE(list(false) == lines);
+  EXPECT_THAT(counting.reads, Contains(Pair(_, Gt(3)))) << "a window fills several pages";
 }
 
 }  // namespace

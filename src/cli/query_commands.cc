@@ -22,6 +22,8 @@ class Printer : public Source {
     command.add_flag("--json", json_, "Print JSON, one object a line");
   }
 
+  bool json() const { return json_; }
+
   // Returns the last line.
   std::string Print(std::string_view heading = "") {
     std::string last;
@@ -95,7 +97,10 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddSlowerThan();
   command.footer(
       "Example:\n  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10");
-  return Printing(printer, kRequestsHeading);
+  return [=] {
+    if (!printer->json()) printer->question().parameters["brief"] = "true";
+    return Printing(printer, kRequestsHeading)();
+  };
 }
 
 Command::Run DeclareShow(CLI::App& command) {

@@ -6,12 +6,13 @@
 
 namespace stitch {
 
+class Bookmarks;
 namespace pb {
 class ClusterStatus;
 }
 
 Page AnswerWhy(Results& results, const Question& question, Nanos now);
-Page AnswerRequests(Results& results, const Question& question, Nanos now);
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now);
 Page AnswerShow(Results& results, const Question& question, Nanos now);
 Page AnswerBlame(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);

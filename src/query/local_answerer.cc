@@ -8,11 +8,14 @@ namespace stitch {
 
 Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},         {"requests", AnswerRequests}, {"show", AnswerShow},
-      {"windows", AnswerWindows}, {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},
-      {"extent", AnswerExtent},   {"blame", AnswerBlame}};
+      {"why", AnswerWhy},         {"show", AnswerShow},   {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit}, {"extent", AnswerExtent},
+      {"blame", AnswerBlame}};
+  const Nanos now = WallClock();
+  bookmarks_.Expire(now);
+  if (question.name == "requests") return AnswerRequests(results_, bookmarks_, question, now);
   if (const auto at = answers.find(question.name); at != answers.end()) {
-    return at->second(results_, question, WallClock());
+    return at->second(results_, question, now);
   }
   if (question.name != "status")
     throw NotFound("no question is named \"{}\"", Printable(question.name));

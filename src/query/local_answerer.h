@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "query/bookmarks.h"
 #include "query/question.h"
 #include "query/results.h"
 
@@ -25,6 +26,7 @@ class LocalAnswerer : public Answerer {
  private:
   Results& results_;
   GetStatus status_;
+  Bookmarks bookmarks_;
 };
 
 }  // namespace stitch

@@ -61,6 +61,14 @@ std::optional<std::string> Parameters::Text(const std::string& name) const {
   return at->second;
 }
 
+bool Parameters::Switch(const std::string& name) const {
+  const std::string text = Text(name).value_or("false");
+  if (text != "true" && text != "false") {
+    throw UsageError("{}: \"{}\" is neither true nor false", name, Printable(text));
+  }
+  return text == "true";
+}
+
 std::optional<uint64_t> Parameters::Count(const std::string& name, uint64_t most) const {
   const auto text = Text(name);
   if (!text) return std::nullopt;

@@ -16,6 +16,7 @@ class Parameters {
   Parameters(const Question& question, std::initializer_list<std::string_view> known, Nanos now);
 
   std::optional<std::string> Text(const std::string& name) const;
+  bool Switch(const std::string& name) const;
   std::optional<uint64_t> Count(const std::string& name, uint64_t most) const;
   std::optional<Nanos> Duration(const std::string& name) const;
   double Percentile() const;

@@ -40,7 +40,7 @@ class RequestWriter {
  public:
   RequestWriter(JsonWriter& json, const Request& request) : json_(json), request_(request) {}
 
-  void Write(bool final, bool detail) {
+  void Write(bool final, Detail detail) {
     std::map<std::string_view, Nanos> tiers;
     std::map<Owner, Nanos> by_owner;
     for (const Step& step : request_.path) {
@@ -57,20 +57,23 @@ class RequestWriter {
         .Field("complete", request_.complete)
         .Field("final", final)
         .Field("events", request_.events.count)
-        .Object("tiers",
-                [&] {
-                  for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
-                })
-        .Objects("hops", request_.nodes,
-                 [&](const Node& node) {
-                   WriteHop(node);
-                   if (detail) WriteHopDetail(node);
-                 })
-        .Objects("blame", blame, [&](const auto& row) {
-          WriteOwner(json_, *row.second);
-          json_.Field("ns", row.first);
+        .Object("tiers", [&] {
+          for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
         });
-    if (detail) WritePath();
+    if (detail == Detail::kBrief) {
+      json_.Field("hop_count", request_.nodes.size());
+    } else {
+      json_.Objects("hops", request_.nodes, [&](const Node& node) {
+        WriteHop(node);
+        if (detail == Detail::kWaterfall) WriteHopDetail(node);
+      });
+    }
+    const size_t rows = detail == Detail::kBrief ? 1 : blame.size();
+    json_.Objects("blame", blame | std::views::take(rows), [&](const auto& row) {
+      WriteOwner(json_, *row.second);
+      json_.Field("ns", row.first);
+    });
+    if (detail == Detail::kWaterfall) WritePath();
   }
 
  private:
@@ -192,7 +195,7 @@ void WriteOwner(JsonWriter& json, const Owner& owner) {
   });
 }
 
-void WriteRequest(JsonWriter& json, const Request& request, bool final, bool detail) {
+void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail) {
   RequestWriter(json, request).Write(final, detail);
 }
 

@@ -8,7 +8,13 @@ namespace stitch {
 // The fields of a blame row, but for its time.
 void WriteOwner(JsonWriter& json, const Owner& owner);
 
-// The fields of a request. `detail` adds what a waterfall needs.
-void WriteRequest(JsonWriter& json, const Request& request, bool final, bool detail);
+enum class Detail : uint8_t {
+  kBrief,  // Only the number of hops, and the largest row of blame.
+  kBlame,
+  kWaterfall,
+};
+
+// The fields of a request.
+void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail);
 
 }  // namespace stitch

@@ -1,11 +1,10 @@
 #include <algorithm>
 #include <cstdio>
-#include <deque>
 #include <map>
 #include <tuple>
 
-#include "join/graphs.h"
 #include "query/answers.h"
+#include "query/bookmarks.h"
 #include "query/parameters.h"
 #include "query/reading.h"
 #include "query/request_json.h"
@@ -13,69 +12,22 @@
 namespace stitch {
 namespace {
 
-// A page that is full goes on to the end of its window if it can, or the next would read that
-// again.
 constexpr size_t kPageBytes = 4 << 20;
-constexpr size_t kLargestPage = 32 << 20;
 constexpr Nanos kPageTime = 2 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
 
-std::string LineOf(const Request& request, bool final, bool detail = false) {
+std::string LineOf(const Request& request, bool final, Detail detail) {
   std::string line;
   JsonWriter json(line);
   json.Line([&] { WriteRequest(json, request, final, detail); });
   return line;
 }
 
-using Outline = join::StoredRequests::Outline;
-
-// Requests are listed in this order. A cursor is a place in it, not a count, so a provisional
-// window that changes between two pages repeats no request.
-using Place = std::tuple<Window, Nanos, uint64_t>;
-Place PlaceOf(const Outline& request) {
-  return {request.id.window, request.start, request.id.hash};
-}
-
-struct Filter {
-  bool Passes(const Outline& request) const {
-    return request.latency >= least && (!entry || request.entry == *entry);
-  }
-
-  Nanos least = 0;
-  std::optional<std::string> entry;
-};
-
-// The requests of one window that pass a filter. None is decoded until it is asked for.
-class Candidates {
- public:
-  struct One : Outline {
-    const Request& Decode() const { return stored->Decode(index); }
-
-    join::StoredRequests* stored = nullptr;
-  };
-
-  Candidates(std::vector<Bytes> graphs, const Filter& filter) : graphs_(std::move(graphs)) {
-    for (const Bytes& part : graphs_) {
-      join::StoredRequests& stored = stored_.emplace_back(part.view());
-      for (const Outline& request : stored.Outlines()) {
-        if (filter.Passes(request)) list_.push_back({request, &stored});
-      }
-    }
-  }
-
-  std::vector<One>& list() { return list_; }
-
- private:
-  std::vector<Bytes> graphs_;
-  std::deque<join::StoredRequests> stored_;
-  std::vector<One> list_;
-};
-
 // Visits the requests of each window that pass, and perhaps some that are a little too fast. It
 // reads only the slow graphs if they will do.
-void ForEachWithRequests(
-    Results& results, std::span<const WindowInfo> windows, Filter filter,
-    const std::function<void(const WindowInfo&, std::vector<Candidates::One>&)>& visit) {
+void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
+                         RequestFilter filter,
+                         const std::function<void(const WindowInfo&, WindowRequests)>& visit) {
   const int bucket = Histogram::BucketOf(filter.least);
   filter.least = Histogram::LowerBound(bucket);
   const auto wanted = [&](const WindowInfo& info) {
@@ -90,59 +42,97 @@ void ForEachWithRequests(
   auto next = slow.begin();
   for (const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
-    Candidates some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
-    if (some.list().size() >= wanted(info)) {
-      visit(info, some.list());
-    } else {
-      visit(info, Candidates(results.Graphs(info.window, false), filter).list());
-    }
+    WindowRequests some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
+    visit(info, some.list().size() >= wanted(info)
+                    ? std::move(some)
+                    : WindowRequests(results.Graphs(info.window, false), filter));
   }
 }
 
-Page ListAll(Results& results, WindowRange range, const Filter& filter,
-             const std::optional<std::string>& after) {
-  Place last{INT64_MIN, 0, 0};
-  if (after) {
-    auto& [window, start, hash] = last;
-    if (std::sscanf(after->c_str(), "%10lx_%lx_%lx_%10lx", &window, &start, &hash, &range.end) !=
-        4) {
-      throw UsageError("after: \"{}\" is not from an earlier page", Printable(*after));
-    }
-    const WindowRange kept = results.GetExtent().windows;
-    range = {std::max(window, kept.begin), std::min(range.end, kept.end)};
+// One page of all the requests that pass, in time order.
+class Listing {
+ public:
+  Listing(Results& results, Bookmarks& bookmarks, RequestFilter filter, Detail detail, Nanos now)
+      : results_(results),
+        bookmarks_(bookmarks),
+        filter_(std::move(filter)),
+        detail_(detail),
+        now_(now) {}
+
+  Page First(WindowRange range) {
+    end_ = range.end;
+    return Fill(range);
   }
-  Page page;
-  const Nanos deadline = SteadyClock() + kPageTime;
-  const auto add = [&](const WindowInfo& info, std::vector<Candidates::One>& requests) {
-    std::erase_if(requests, [&](const Outline& request) {
-      return !filter.Passes(request) || PlaceOf(request) <= last;
-    });
-    std::ranges::sort(requests, {}, PlaceOf);
-    JsonWriter json(page.lines);
-    for (const Candidates::One& request : requests) {
-      json.Line([&] { WriteRequest(json, request.Decode(), info.final, false); });
-      last = PlaceOf(request);
-      if (page.lines.size() >= kLargestPage) break;
+
+  Page After(const std::string& cursor, WindowRange kept) {
+    auto& [window, start, hash] = last_;
+    if (std::sscanf(cursor.c_str(), "%10lx_%lx_%lx_%10lx", &window, &start, &hash, &end_) != 4) {
+      throw UsageError("after: \"{}\" is not from an earlier page", Printable(cursor));
     }
-  };
-  ForEachWindow(results, range, [&](const WindowInfo& info) {
-    ForEachWithRequests(results, {&info, 1}, filter, add);
-    if (page.lines.size() < kPageBytes && (page.lines.empty() || SteadyClock() < deadline))
-      return true;
-    const auto& [window, start, hash] = last;
-    page.next =
-        fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, range.end);
-    return false;
-  });
-  return page;
-}
+    WindowRange range{std::max(window, kept.begin), std::min(end_, kept.end)};
+    if (std::optional<WindowRequests> rest = bookmarks_.Take({cursor, filter_})) {
+      range.begin = std::max(range.begin, window + 1);
+      Write(std::move(*rest), true);
+    }
+    return Fill(range);
+  }
+
+ private:
+  // A cursor is a place in the order, not a count, so a provisional window that changes between two
+  // pages repeats no request.
+  using Place = std::tuple<Window, Nanos, uint64_t>;
+  static Place PlaceOf(const RequestOutline& request) {
+    return {request.id.window, request.start, request.id.hash};
+  }
+
+  Page Fill(WindowRange range) {
+    if (!page_.next.empty()) return std::move(page_);
+    const auto add = [&](const WindowInfo& info, WindowRequests requests) {
+      std::erase_if(requests.list(), [&](const RequestOutline& request) {
+        return !filter_.Passes(request) || PlaceOf(request) <= last_;
+      });
+      std::ranges::sort(requests.list(), std::greater(), PlaceOf);
+      if (!requests.list().empty()) Write(std::move(requests), info.final);
+    };
+    ForEachWindow(results_, range, [&](const WindowInfo& info) {
+      ForEachWithRequests(results_, {&info, 1}, filter_, add);
+      return page_.next.empty();
+    });
+    return std::move(page_);
+  }
+
+  // Takes requests from the back of the list, and ends the page if it is full or due.
+  void Write(WindowRequests requests, bool final) {
+    JsonWriter json(page_.lines);
+    auto& list = requests.list();
+    for (; !list.empty() && page_.lines.size() < kPageBytes; list.pop_back()) {
+      json.Line([&] { WriteRequest(json, list.back().Decode(), final, detail_); });
+      last_ = PlaceOf(list.back());
+    }
+    if (page_.lines.size() < kPageBytes && SteadyClock() < deadline_) return;
+    const auto& [window, start, hash] = last_;
+    page_.next =
+        fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, end_);
+    if (final) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
+  }
+
+  Results& results_;
+  Bookmarks& bookmarks_;
+  RequestFilter filter_;
+  Detail detail_;
+  Nanos now_;
+  Nanos deadline_ = SteadyClock() + kPageTime;
+  Window end_ = 0;  // Of the whole list.
+  Place last_{INT64_MIN, 0, 0};
+  Page page_;
+};
 
 // Heads say how slow the slowest request of a span of windows is. So spans are opened, and windows
 // read, slowest first, until none can have a request for the list.
 class SlowestSearch {
  public:
-  SlowestSearch(Results& results, Filter filter, size_t count)
-      : results_(results), filter_(std::move(filter)), count_(count) {}
+  SlowestSearch(Results& results, RequestFilter filter, Detail detail, size_t count)
+      : results_(results), filter_(std::move(filter)), detail_(detail), count_(count) {}
 
   Page List(WindowRange range) {
     const Histogram all = Open(range);
@@ -162,7 +152,10 @@ class SlowestSearch {
     }
     Read(windows);
     Page page;
-    for (const auto& [key, line] : slowest_) page.lines += line;
+    size_t bytes = 0;
+    for (const auto& [key, line] : slowest_) bytes += line.size();
+    page.lines.reserve(bytes);
+    while (!slowest_.empty()) page.lines += slowest_.extract(slowest_.begin()).mapped();
     return page;
   }
 
@@ -196,21 +189,22 @@ class SlowestSearch {
   }
 
   void Read(const std::vector<WindowInfo>& windows) {
-    ForEachWithRequests(results_, windows, filter_, [&](const WindowInfo& info, auto& requests) {
-      std::ranges::sort(requests, std::greater(), &Outline::latency);
-      for (const Candidates::One& request : requests) Add(request, info.final);
+    ForEachWithRequests(results_, windows, filter_, [&](const WindowInfo& info, auto requests) {
+      std::ranges::sort(requests.list(), std::greater(), &RequestOutline::latency);
+      for (const WindowRequests::One& request : requests.list()) Add(request, info.final);
     });
   }
 
-  void Add(const Candidates::One& request, bool final) {
+  void Add(const WindowRequests::One& request, bool final) {
     if (!filter_.Passes(request)) return;
-    slowest_[{-request.latency, request.id}] = LineOf(request.Decode(), final);
+    slowest_[{-request.latency, request.id}] = LineOf(request.Decode(), final, detail_);
     if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
     if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
   }
 
   Results& results_;
-  Filter filter_;  // Its `least` rises as the list fills.
+  RequestFilter filter_;  // Its `least` rises as the list fills.
+  Detail detail_;
   size_t count_;
   size_t unread_ = count_;  // No more windows than this can still be needed.
   // Both in the order of the list: by the negative of the latency, and then by time.
@@ -220,10 +214,13 @@ class SlowestSearch {
 
 }  // namespace
 
-Page AnswerRequests(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "slowest", "slower_than", "entry", "after"}, now);
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now) {
+  const Parameters parameters(question,
+                              {"range", "slowest", "slower_than", "entry", "brief", "after"}, now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
-  const Filter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry")};
+  const Detail detail = parameters.Switch("brief") ? Detail::kBrief : Detail::kBlame;
+  const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
+                             parameters.Text("entry")};
   const Extent extent = results.GetExtent();
   std::string note;
   const WindowRange range =
@@ -232,8 +229,11 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(extent.graphs_from))));
   }
-  Page page = slowest ? SlowestSearch(results, filter, *slowest).List(range)
-                      : ListAll(results, range, filter, parameters.Text("after"));
+  const auto after = parameters.Text("after");
+  Listing listing(results, bookmarks, filter, detail, now);
+  Page page = slowest ? SlowestSearch(results, filter, detail, *slowest).List(range)
+              : after ? listing.After(*after, extent.windows)
+                      : listing.First(range);
   if (filter.entry && page.lines.empty()) {
     AddNote(note, fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
   }
@@ -243,9 +243,10 @@ Page AnswerRequests(Results& results, const Question& question, Nanos now) {
 
 Page AnswerShow(Results& results, const Question& question, Nanos now) {
   Page page;
-  WithRequest(
-      results, Parameters(question, {"id"}, now).Id(),
-      [&](const Request& request, bool final) { page.lines = LineOf(request, final, true); });
+  WithRequest(results, Parameters(question, {"id"}, now).Id(),
+              [&](const Request& request, bool final) {
+                page.lines = LineOf(request, final, Detail::kWaterfall);
+              });
   return page;
 }
 

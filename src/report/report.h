@@ -18,7 +18,7 @@ bool Balances(std::string_view line);
 // A list's rows have fixed widths, so they can be printed as they come.
 inline constexpr std::string_view kRequestsHeading =
     "ID                        START                       LATENCY  HOPS  MOSTLY\n";
-std::string RequestRow(std::string_view line);
+std::string RequestRow(std::string_view brief_line);
 inline constexpr std::string_view kWindowsHeading =
     "START                     STATE        REQUESTS       P50       P99  DIGEST\n";
 std::string WindowRow(std::string_view line);

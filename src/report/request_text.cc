@@ -98,18 +98,18 @@ std::string ShowText(std::string_view line) {
                      fmt::join(tiers, ", "), Waterfall(request), Blame(request));
 }
 
-std::string RequestRow(std::string_view line) {
-  const Json request = Json::parse(line);
+std::string RequestRow(std::string_view brief_line) {
+  const Json request = Json::parse(brief_line);
   std::string mostly;
   if (!request["blame"].empty()) {
     const Json& top = request["blame"][0];
     mostly = fmt::format("{:>4} {} on {}", PercentCell(PartOf(request, top["ns"])),
                          Cell(top["kind"]), Cell(top["host"]));
   }
-  return fmt::format("{}  {}  {:>9}  {:>4}  {}{}{}\n", Cell(request["id"]),
-                     TimeText(request["start_ns"]), DurationCell(request["latency_ns"]),
-                     request["hops"].size(), mostly, request["complete"] ? "" : ", incomplete",
-                     request["final"] ? "" : ", provisional");
+  return fmt::format(
+      "{}  {}  {:>9}  {:>4}  {}{}{}\n", Cell(request["id"]), TimeText(request["start_ns"]),
+      DurationCell(request["latency_ns"]), request["hop_count"].get<size_t>(), mostly,
+      request["complete"] ? "" : ", incomplete", request["final"] ? "" : ", provisional");
 }
 
 }  // namespace stitch
