@@ -1,6 +1,7 @@
 // A scan statistic. For each of a ladder of latencies, blocks whose percentile is over it are
 // slow, and the stretch in which slow blocks are most unusually dense is a candidate. Density, not
 // an unbroken run, so that a lock that is held for long every few seconds is one incident.
+// A rise of a second or two is too short to be dense. Its evidence is that it is high and rare.
 #include "explain/periods.h"
 
 #include <algorithm>
@@ -21,6 +22,9 @@ constexpr double kLeastEvidence = 6;
 constexpr double kIncidentFactor = 2;
 constexpr double kFoothillFactor = 5;
 constexpr size_t kCandidatesTested = 4;
+constexpr size_t kPeaksTested = 16;
+constexpr double kPeakFactor = 1.5;
+constexpr double kTwinPeakFactor = 3;
 
 struct Block {
   WindowRange windows;
@@ -50,6 +54,10 @@ Series Pool(const Timeline& timeline, WindowRange range) {
     series.blocks[at->first - (at->first - begin->first) % series.block_windows] += at->second;
   }
   return series;
+}
+
+double Latency(const Timeline& timeline, WindowRange range, double percentile) {
+  return std::max<double>(Pool(timeline, range).Total().Percentile(percentile), 1);
 }
 
 std::vector<Block> Blocks(const Timeline& timeline, WindowRange range, double percentile) {
@@ -139,9 +147,6 @@ bool StandsOut(const std::vector<Block>& blocks, const Stretch& stretch) {
 // Cuts out a start-up or an earlier incident, if that is what sets the percentile. At most one
 // stretch goes: with every ordinary burst cut out, the next one would look like a rise.
 WindowRange WithoutIncident(const Timeline& timeline, WindowRange range, double percentile) {
-  const auto latency = [&](WindowRange part) {
-    return static_cast<double>(Pool(timeline, part).Total().Percentile(percentile));
-  };
   const std::vector<Block> blocks = Blocks(timeline, range, percentile);
   const std::vector<Stretch> stretches = SlowStretches(blocks, 0);
   if (stretches.empty()) return range;
@@ -151,7 +156,8 @@ WindowRange WithoutIncident(const Timeline& timeline, WindowRange range, double 
   const WindowRange rest = before > after
                                ? WindowRange{range.begin, blocks[before].windows.begin}
                                : WindowRange{blocks[stretches[0].end].windows.begin, range.end};
-  return latency(range) >= kIncidentFactor * latency(rest) ? rest : range;
+  const double factor = Latency(timeline, range, percentile) / Latency(timeline, rest, percentile);
+  return factor >= kIncidentFactor ? rest : range;
 }
 
 // The baseline for a rise that begins at `start`.
@@ -162,6 +168,105 @@ std::optional<WindowRange> CalmUntil(const Timeline& timeline, Window start, Win
   const Window end = std::prev(after)->first + 1;
   const Window begin = std::max(timeline.begin()->first, end - std::max(length, kBaselineWindows));
   return WithoutIncident(timeline, {begin, end}, percentile);
+}
+
+// The minute on either side of one window, from which rises are taken out one by one.
+class Surroundings {
+ public:
+  Surroundings(const Timeline& timeline, Window middle, double percentile)
+      : blocks_(Blocks(timeline,
+                       {middle - kBaselineWindows,
+                        std::min(middle + kBaselineWindows, timeline.rbegin()->first) + 1},
+                       percentile)),
+        calm_(CalmLevel(blocks_)),
+        middle_(std::ranges::count_if(
+            blocks_, [&](const Block& block) { return block.windows.end <= middle; })),
+        foothill_(calm_ * std::clamp(std::sqrt(blocks_[middle_].latency / calm_),
+                                     std::sqrt(kPeakFactor), kFoothillFactor)) {}
+
+  WindowRange TakeMiddle() { return Take(middle_); }
+
+  // Whether `latency` is as far over the bursts that are left as they are over the calm. A start-up
+  // is excused, and for a higher peak so is one more rise.
+  bool AreDwarfedBy(double latency, Window start_up) {
+    const auto dwarfed = [&](double least_factor) {
+      const double burst = blocks_[Worst()].latency;
+      return latency >= burst * std::max(least_factor, burst / calm_);
+    };
+    if (blocks_[0].windows.begin == start_up) Take(0);
+    if (dwarfed(kPeakFactor)) return true;
+    Take(Worst());
+    return dwarfed(kTwinPeakFactor);
+  }
+
+  // The longest stretch before the middle from which nothing was taken, if it is long enough.
+  std::optional<WindowRange> Baseline() const {
+    Stretch longest;
+    for (Stretch run; run.end < middle_;) {
+      if (blocks_[run.end++].latency == kTaken) run.begin = run.end;
+      if (run.end - run.begin >= longest.end - longest.begin) longest = run;
+    }
+    if (longest.end - longest.begin < kLeastCalmBlocks) return std::nullopt;
+    return WindowsOf(longest);
+  }
+
+ private:
+  static constexpr double kTaken = 0;
+
+  size_t Worst() const {
+    return std::ranges::max_element(blocks_, {}, &Block::latency) - blocks_.begin();
+  }
+  WindowRange WindowsOf(const Stretch& stretch) const {
+    return {blocks_[stretch.begin].windows.begin, blocks_[stretch.end - 1].windows.end};
+  }
+  bool IsOver(double level, size_t at) const {
+    return at < blocks_.size() && blocks_[at].latency > level;
+  }
+
+  // The slow blocks around `top`. One calm block does not part it from one that is half as high.
+  WindowRange Take(size_t top) {
+    const double half = std::max(foothill_, blocks_[top].latency / 2);
+    Stretch rise{top, top + 1};
+    while (IsOver(foothill_, rise.begin - 1) || IsOver(half, rise.begin - 2)) --rise.begin;
+    while (IsOver(foothill_, rise.end) || IsOver(half, rise.end + 1)) ++rise.end;
+    if (rise.end - rise.begin > 1 || IsOver(foothill_, top)) {
+      for (size_t at = rise.begin; at < rise.end; ++at) blocks_[at].latency = kTaken;
+    }
+    return WindowsOf(rise);
+  }
+
+  std::vector<Block> blocks_;
+  double calm_;
+  size_t middle_;
+  double foothill_;
+};
+
+bool Overlap(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }
+
+// Adds those that overlap none of `rises`, trying the slowest windows first.
+void AddPeaks(const Timeline& timeline, Window since, double percentile, std::vector<Rise>& rises) {
+  std::vector<std::pair<Nanos, Window>> tops;
+  for (auto at = timeline.lower_bound(since); at != timeline.end(); ++at) {
+    tops.emplace_back(at->second.Percentile(percentile), at->first);
+  }
+  const auto pass_over = [&](WindowRange range) {
+    std::erase_if(tops, [&](auto top) { return Overlap(range, {top.second, top.second + 1}); });
+  };
+  for (const Rise& rise : rises) pass_over(rise.range);
+  for (size_t tested = 0; tested < kPeaksTested && !tops.empty(); ++tested) {
+    Surroundings around(timeline, std::ranges::max(tops).second, percentile);
+    const WindowRange range = around.TakeMiddle();
+    pass_over(range);
+    if (std::ranges::any_of(rises, [&](const Rise& rise) { return Overlap(rise.range, range); }) ||
+        !around.AreDwarfedBy(Latency(timeline, range, percentile), timeline.begin()->first)) {
+      continue;
+    }
+    const std::optional<WindowRange> baseline = around.Baseline();
+    if (baseline && TestRise(Pool(timeline, range), Pool(timeline, *baseline), percentile, false)
+                        .beyond_noise) {
+      rises.push_back({{range, *baseline}, true});
+    }
+  }
 }
 
 }  // namespace
@@ -197,6 +302,18 @@ std::optional<Periods> FindRise(const Timeline& timeline, Window since, double p
     }
   }
   return std::nullopt;
+}
+
+std::vector<Rise> FindRises(const Timeline& timeline, Window since, double percentile) {
+  std::vector<Rise> rises;
+  if (const auto dense = FindRise(timeline, since, percentile)) rises.push_back({*dense});
+  AddPeaks(timeline, since, percentile, rises);
+  std::ranges::sort(rises, std::greater(), [&](const Rise& rise) {
+    const double factor =
+        Latency(timeline, rise.range, percentile) / Latency(timeline, rise.baseline, percentile);
+    return std::pair((rise.range.end - rise.range.begin) * std::log(factor), rise.range.begin);
+  });
+  return rises;
 }
 
 }  // namespace stitch

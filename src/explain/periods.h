@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "explain/profile.h"
 
@@ -23,5 +24,13 @@ std::optional<WindowRange> CalmBefore(const Timeline& timeline, WindowRange rang
 
 // The clearest rise beyond noise that ends after `since`, and the calm before it.
 std::optional<Periods> FindRise(const Timeline& timeline, Window since, double percentile);
+
+struct Rise : Periods {
+  bool peak = false;  // It was found for its height alone, so it may be very short.
+};
+
+// That rise, and any others that end after `since` and tower over the minute on either side. None
+// overlap, and the greatest by length and height is first.
+std::vector<Rise> FindRises(const Timeline& timeline, Window since, double percentile);
 
 }  // namespace stitch

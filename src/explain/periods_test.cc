@@ -86,6 +86,38 @@ TEST(FindRise, FindsNoneInSteadyBurstyNoise) {
   EXPECT_LE(found, 2);
 }
 
+TEST(FindRises, FindsHalfASecondEvenInALongHistory) {
+  for (const Window windows : {6, 2400}) {
+    const Window at = windows * 2 / 3;
+    const auto rises = FindRises(Make(windows, During(at, at + 1, 10 * kMillisecond)), 0, 99);
+    ASSERT_EQ(rises.size(), 1) << windows;
+    EXPECT_THAT(rises[0].range, Is(at, at + 1));
+    EXPECT_THAT(rises[0].baseline, Is(std::max<Window>(at - 120, 0), at));
+  }
+}
+
+TEST(FindRises, TakesAStartUpForNoRise) {
+  EXPECT_THAT(FindRises(Make(40, During(1, 3)), 0, 99), ::testing::IsEmpty());
+}
+
+TEST(FindRises, PutsALongerRiseBeforeAnOlderAndHigherOne) {
+  const auto extra = [](Window window) {
+    return During(10, 11, 900 * kMillisecond)(window) + During(50, 54, 30 * kMillisecond)(window);
+  };
+  const auto rises = FindRises(Make(60, extra), 0, 99);
+  ASSERT_EQ(rises.size(), 2);
+  EXPECT_THAT(rises[0].range, Is(50, 54));
+  EXPECT_THAT(rises[0].baseline, Is(11, 50));
+  EXPECT_THAT(rises[1].range, Is(10, 11));
+  EXPECT_EQ(FindRises(Make(60, extra), 20, 99).size(), 1);
+}
+
+TEST(FindRises, FindsFewInSteadyBurstyNoise) {
+  int found = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) found += !FindRises(Bursty(120, seed), 0, 99).empty();
+  EXPECT_LE(found, 10) << "in some minutes one or two bursts do tower over the rest";
+}
+
 TEST(TestRise, FindsNoneBetweenTwoMinutesOfBurstyNoise) {
   int found = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {

@@ -13,6 +13,11 @@ constexpr double kLeastShare = 0.02;
 constexpr size_t kMaxCauses = 10;
 constexpr double kLeastNeighbours = 10;
 
+constexpr double kGreatPeak = 50 * kMillisecond;  // Times its seconds, of which two count.
+constexpr Nanos kPlainPeak = 10 * kMillisecond;
+constexpr double kPlainZ = 7;
+constexpr double kPlainShare = 0.8;
+
 Verdict::Side Measure(const Profile& profile, double percentile) {
   Verdict::Side side{.latency = profile.series.Total().Percentile(percentile)};
   for (const auto& [index, band] : profile.bands) {
@@ -238,6 +243,17 @@ Verdict Explain(const Period& range, const Period& baseline, double percentile, 
   }
   Finish(verdict.causes, verdict.rise);
   return verdict;
+}
+
+// A busy machine slows a few requests in many ways at once, most of all by waits for a CPU.
+bool IsBlip(const Verdict& verdict, WindowRange peak) {
+  if (verdict.causes.empty()) return true;
+  const double seconds = std::min(1.0 * StartOf(peak.end - peak.begin) / kSecond, 2.0);
+  if (seconds * static_cast<double>(verdict.rise) >= kGreatPeak) return false;
+  const Cause& first = verdict.causes[0];
+  return first.share < kPlainShare || first.owner.kind == Kind::kRunqueue ||
+         first.owner.doing == Kind::kRunqueue || first.owner.kind == Kind::kUnknown ||
+         (verdict.rise < kPlainPeak && verdict.test.z < kPlainZ);
 }
 
 }  // namespace stitch

@@ -32,4 +32,8 @@ struct Verdict {
 // `searched`: see TestRise.
 Verdict Explain(const Period& range, const Period& baseline, double percentile, bool searched);
 
+// Whether the verdict on a peak may be no more than a busy moment of the machine, which any calm
+// system has now and then.
+bool IsBlip(const Verdict& verdict, WindowRange peak);
+
 }  // namespace stitch

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "explain/workload_test.h"
+#include "query/local_answerer.h"
 #include "query/parameters.h"
 #include "query/sentence.h"
 #include "query/words.h"
@@ -12,12 +13,15 @@
 namespace stitch {
 namespace {
 
+using ::testing::ContainsRegex;
 using ::testing::HasSubstr;
 using testing::Workload;
 using Json = nlohmann::json;
 
 const Workload kCalm{.rate = 300};
 const Workload kLocked{.rate = 300, .hold = 150 * kMillisecond};
+const Workload kBusy{.rate = 1000};
+const Workload kBurst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};
 
 // Heads and summaries, and no graphs.
 class FakeResults : public Results {
@@ -41,6 +45,15 @@ class FakeResults : public Results {
       Workload::Spend(request, 2, {latency, Kind::kDisk, 0});
     };
     return Add(batch, from, to);
+  }
+  // A hop that waits for a lock all that time.
+  FakeResults& AddHang(double from, double to) {
+    const Segment wait{.duration = static_cast<Nanos>((to - from) * kSecond), .kind = Kind::kLock};
+    extent.windows.end = Workload::Windows(from, to).end;
+    const Window last = extent.windows.end - 1;
+    windows_[last].second.AddOpenHop(last,
+                                     {.host = "ledger-0", .tier = "ledger", .segments = {wait}});
+    return *this;
   }
   Json Why(std::map<std::string, std::string> parameters = {}) {
     return Json::parse(
@@ -133,8 +146,7 @@ TEST(Why, NotesAHostThatHasTooFewRequestsToMoveThePercentile) {
 
 TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
   FakeResults results;
-  const Workload burst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};
-  results.Add(kCalm, 0, 12).Add(burst, 12, 12.5).Add(kCalm, 12.5, 16);
+  results.Add(kCalm, 0, 12).Add(kBurst, 12, 12.5).Add(kCalm, 12.5, 16);
   const Json why = results.Why({{"range", "-6s..now"}});
   EXPECT_EQ(why["causes"], Json::array());
   const std::string note = why["note"];
@@ -142,6 +154,54 @@ TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
   EXPECT_EQ(
       results.Why({{"range", note.substr(range, note.size() - range - 1)}})["causes"][0]["kind"],
       "lock");
+}
+
+TEST(Why, FindsAShortRiseUnasked) {
+  for (const bool live : {false, true}) {
+    for (const double start : {2, 80}) {
+      FakeResults results;
+      results.Add(kBusy, 0, start).Add(kBurst, start, start + 0.5).Add(kBusy, start + 1, start + 3);
+      results.extent.live = live;
+      const Json why = results.Why();
+      EXPECT_EQ(Seconds(why["range"]["from_ns"]), start);
+      EXPECT_THAT(why["verdict"], HasSubstr("on ledger-0 waiting on lock"));
+    }
+  }
+}
+
+// Every fifth request waits `wait` for a CPU.
+Workload Crowded(Nanos wait) {
+  return {.workers = 64, .trouble = [=](Nanos now, Request& request) {
+            if (now % 5 == 0) Workload::Spend(request, 1, {wait, Kind::kRunqueue, 0});
+          }};
+}
+
+TEST(Why, OnlyNotesABusyMomentOfTheMachineUnlessItIsGreat) {
+  const auto why = [](Nanos wait) {
+    return FakeResults().Add(kBusy, 0, 10).Add(Crowded(wait), 10, 11).Add(kBusy, 11, 14).Why();
+  };
+  const Json slight = why(15 * kMillisecond);
+  EXPECT_EQ(slight["causes"], Json::array());
+  EXPECT_THAT(slight["note"], ContainsRegex("There was a blip at --range .* waiting for a CPU"));
+  EXPECT_EQ(why(70 * kMillisecond)["causes"][0]["kind"], "runqueue");
+}
+
+TEST(Why, ExplainsTheGreaterOfTwoRisesAndPointsToTheOther) {
+  FakeResults results;
+  results.Add(kBusy, 0, 5).Add(Crowded(150 * kMillisecond), 5, 5.2).Add(kBusy, 6, 20);
+  results.Add(kBurst, 20, 22).Add(kBusy, 22, 26).extent.live = false;
+  const Json why = results.Why();
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  const WindowRange other = Workload::Windows(5, 5.5);
+  EXPECT_THAT(why["note"], HasSubstr("another rise at --range " + RangeText(other)));
+}
+
+TEST(Why, LetsNoEarlierRiseHideAHang) {
+  FakeResults results;
+  results.Add(kBusy, 0, 3).Add(kLocked, 3, 7).Add(kBusy, 7, 20).AddHang(20, 26).extent.live = false;
+  const Json why = results.Why();
+  EXPECT_THAT(why["verdict"], HasSubstr("hung for"));
+  EXPECT_THAT(why["note"], HasSubstr("another rise"));
 }
 
 TEST(Why, FindsARiseAmongFewRequests) {
@@ -200,7 +260,7 @@ TEST(Answers, SayWhatHasExpired) {
   EXPECT_THAT([&] { AnswerShow(results, {"show", {{"id", IdText({5, 5})}}}, 0); }, expired);
   EXPECT_THAT(results.Why({{"range", "-2h..now"}})["note"], HasSubstr("have expired"));
   results.extent.graphs_from = results.extent.windows.end;
-  EXPECT_THAT(AnswerRequests(results, {"requests"}, 0).note, HasSubstr("all but the slow ones"));
+  EXPECT_THAT(LocalAnswerer(results).Ask({"requests"}).note, HasSubstr("all but the slow ones"));
 }
 
 TEST(Audit, BalancesOnlyIfCountsAndChecksumsAgree) {
@@ -232,6 +292,11 @@ TEST(Parameters, ReadEveryFormOfTime) {
                           "1..infinite-future"}) {
     EXPECT_THROW(range(bad), UsageError) << bad;
   }
+}
+
+TEST(Parameters, TakeOnlyTrueOrFalseAsASwitch) {
+  FakeResults results;
+  EXPECT_THROW(LocalAnswerer(results).Ask({"requests", {{"brief", "yes"}}}), UsageError);
 }
 
 TEST(Words, TellAHolderFromWaitersOfTheSameName) {

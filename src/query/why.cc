@@ -19,6 +19,8 @@ constexpr Window kLookBack = 10 * kMinute;      // For the calm before a range.
 constexpr Window kLongestScan = 120 * kMinute;  // Of windows that are read one by one.
 constexpr size_t kLeastHistory = kMinute / 6;   // Before the latest minute.
 
+constexpr size_t kRisesTried = 3;
+
 // Other entry tiers are looked at only as a part of all requests.
 constexpr double kMainEntry = 0.1;
 
@@ -48,6 +50,16 @@ NotFound NoSuchEntry(std::string_view asked, const std::vector<std::string_view>
 int Worth(const Verdict& verdict) {
   return verdict.causes.empty() ? 0 : verdict.causes[0].owner.kind == Kind::kUnknown ? 1 : 2;
 }
+
+bool IsHang(const Verdict& verdict) {
+  return !verdict.causes.empty() && verdict.causes[0].open_hops > 0;
+}
+
+// What a search for rises came to.
+struct Search {
+  std::optional<Finding> found;
+  std::string note;  // On the rises that it passed over.
+};
 
 class Inquiry {
  public:
@@ -179,9 +191,10 @@ class Inquiry {
     const Nanos usual = finding.verdict.baseline.latency;
     const std::ranges::subrange windows(timeline_.lower_bound(range.begin),
                                         timeline_.lower_bound(range.end));
-    if (const auto part = range_ ? FindRise(timeline_, since, percentile_) : std::nullopt) {
+    const auto parts = range_ ? FindRises(timeline_, since, percentile_) : std::vector<Rise>();
+    if (!parts.empty()) {
       AddNote(note_,
-              fmt::format("The clearest rise here is at --range {}.", RangeText(part->range)));
+              fmt::format("The clearest rise here is at --range {}.", RangeText(parts[0].range)));
     } else if (usual > 0 && finding.verdict.rise > usual && !windows.empty()) {
       const Window worst = std::ranges::max_element(windows, {}, [&](const auto& window) {
                              return window.second.Percentile(percentile_);
@@ -196,12 +209,35 @@ class Inquiry {
 
   void HintAtTail(Window since) {
     constexpr double kTail = 99.9;
-    const auto rise = percentile_ < kTail ? FindRise(timeline_, since, kTail) : std::nullopt;
-    if (!rise) return;
-    const Finding tail = CompareAt(kTail, *rise, true);
-    if (tail.verdict.causes.empty()) return;
-    AddNote(note_,
-            fmt::format("But {}. Ask with --percentile {}.", Sentence(tail.verdict, kTail), kTail));
+    const auto tail = percentile_ < kTail ? SearchAt(kTail, since).found : std::nullopt;
+    if (!tail || tail->verdict.causes.empty()) return;
+    AddNote(note_, fmt::format("But {}. Ask with --percentile {}.", Sentence(tail->verdict, kTail),
+                               kTail));
+  }
+
+  Search SearchAt(double percentile, Window since) {
+    Search search;
+    const std::vector<Rise> rises = FindRises(timeline_, since, percentile);
+    for (const Rise& rise : rises | std::views::take(kRisesTried)) {
+      if (search.found) {
+        AddNote(search.note, AlsoRose(rise.range));
+        continue;
+      }
+      Finding finding =
+          CompareAt(percentile, {rise.range, baseline_.value_or(rise.baseline)}, !rise.peak);
+      if (!rise.peak || !IsBlip(finding.verdict, rise.range)) {
+        search.found = std::move(finding);
+      } else if (!finding.verdict.causes.empty()) {
+        AddNote(search.note,
+                fmt::format("There was a blip at --range {}: {}.", RangeText(rise.range),
+                            Sentence(finding.verdict, percentile)));
+      }
+    }
+    return search;
+  }
+
+  static std::string AlsoRose(WindowRange range) {
+    return fmt::format("There is another rise at --range {}.", RangeText(range));
   }
 
   Finding Compare(Periods periods, bool searched, std::string note = "") {
@@ -261,26 +297,41 @@ class Inquiry {
     Finding finding = Compare({minute, *CalmBefore(timeline_, minute, percentile_)}, false);
     if (!finding.verdict.causes.empty()) return finding;
     // A rise that has just begun is lost in a whole minute.
-    const auto rise = FindRise(timeline_, minute.begin, percentile_);
-    if (!rise) return finding;
-    return Compare(*rise, true, "The latest minute as a whole did not rise, but this range did.");
+    Search search = SearchAt(percentile_, minute.begin);
+    if (search.found) {
+      finding = std::move(*search.found);
+      finding.note = "The latest minute as a whole did not rise, but this range did.";
+    }
+    AddNote(finding.note, search.note);
+    return finding;
   }
 
   Finding OfScanned(const std::string& why) {
-    if (const auto rise = FindRise(timeline_, 0, percentile_)) {
-      return Compare({rise->range, baseline_.value_or(rise->baseline)}, true,
-                     why + "The range is the clearest rise.");
+    auto [rise, others] = SearchAt(percentile_, 0);
+    const bool over = rise && rise->periods.range.end < scanned_.end - kOpenWindows;
+    Finding finding = rise && !over ? Finding() : OfLaterHalf();
+    if (rise && !IsHang(finding.verdict)) {
+      finding = std::move(*rise);
+      finding.note = why + "The range is the clearest rise.";
+    } else if (rise) {
+      finding.note =
+          why + "The range is the later half, which has a hang. " + AlsoRose(rise->periods.range);
+    } else if (!timeline_.empty()) {
+      finding.note = why + "No stretch stands out, so the range is the later half.";
     }
-    // The range runs to the very end, where a hang would be.
+    AddNote(finding.note, others);
+    return finding;
+  }
+
+  // The range runs to the very end, where a hang would be.
+  Finding OfLaterHalf() {
     const Window middle = timeline_.empty()
                               ? scanned_.begin
                               : std::next(timeline_.begin(), std::ssize(timeline_) / 2)->first;
     const WindowRange later{middle, scanned_.end};
     const WindowRange earlier = baseline_.value_or(
         CalmBefore(timeline_, later, percentile_).value_or(WindowRange{middle, middle}));
-    return Compare(
-        {later, earlier}, true,
-        timeline_.empty() ? "" : why + "No stretch stands out, so the range is the later half.");
+    return Compare({later, earlier}, true);
   }
 
   static void WriteSide(JsonWriter& json, const char* key, WindowRange range,
