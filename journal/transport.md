@@ -98,3 +98,13 @@ doubles what leaves a traced host, to above the target of 3 bytes an event.
 Copies of batches and results have a third connection, so that a rebuild of some megabytes never stands before a letter.
 Slicing jobs let up to four of the join's jobs pass, since a round waits for its slowest node. Both were chosen by reasoning,
 and not measured apart.
+
+## Silence, names and expiry
+
+- **Both ends give up a silent connection, the caller first.** If only the stitcher did, it could hang up on a letter that is on its way,
+  and a lost letter ends a chain of the join. Pings would do as well, but need a new kind of frame.
+- **A thread for each name.** Asio looks names up on one thread, and waits for it at exit, so one dead name server entry delayed every other
+  peer. A pool of a few threads only moves the limit. Lookups of one name are shared, which bounds the threads by the names, and lets an
+  answer that takes over 3 s still arrive.
+- **Expiry is compared with the wall clock at each read and write,** not set as a timer, which a stepped clock or a suspended machine would outlast.
+  It turns a slow decay into a stop of the whole cluster at one instant, hence the daily warning.

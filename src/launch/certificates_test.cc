@@ -112,8 +112,22 @@ TEST_F(Certificates, AnExpiredOneIsRefusedAtEitherEnd) {
   TrustEachOther(Of("ours/stitcher"), Of("old/stitcher"));
   TestPeer ours(Of("ours/stitcher"));
   TestPeer old(Of("old/stitcher"));
-  EXPECT_THAT(ours.Outcome(old.Serve(), "peer.echo"), HasSubstr("certificate verify failed"));
+  EXPECT_THAT(ours.Outcome(old.Serve(), "peer.echo"),
+              ::testing::ContainsRegex("certificate verify failed.*has expired"));
   EXPECT_NE(old.Outcome(ours.Serve(), "peer.echo"), "answered");
+}
+
+TEST_F(Certificates, OneThatExpiresEndsItsOpenConnections) {
+  std::atomic<Nanos> ahead = 0;
+  TestPeer later(Of("ours/stitcher"), {.wall_clock = [&] { return WallClock() + ahead; }});
+  TestPeer other(Of("ours/stitcher"));
+  const std::string at_later = later.Serve();
+  const std::string at_other = other.Serve();
+  ASSERT_EQ(later.Outcome(at_other, "peer.echo"), "answered");
+  ASSERT_EQ(other.Outcome(at_later, "peer.echo"), "answered");
+  ahead = 25 * 3600 * kSecond;
+  EXPECT_EQ(later.Outcome(at_other, "peer.echo"), "its certificate has expired");
+  EXPECT_NE(other.Outcome(at_later, "peer.echo"), "answered");
 }
 
 TEST_F(Certificates, KeysArePrivateAndNeverOverwritten) {

@@ -11,21 +11,22 @@ constexpr Nanos kConnectLimit = 3 * kSecond;
 
 }  // namespace
 
-void Caller::Connect(const HostPort& address) {
+void Caller::Connect(const HostPort& address, Resolver& resolver) {
   OpenWithin(kConnectLimit);
   ErrorCode not_numeric;
   const auto numeric = boost::asio::ip::make_address(Unbracketed(address.host), not_numeric);
-  // Names are looked up one at a time, and an address need not wait for them.
-  if (!not_numeric) return Dial({{numeric, address.port}});
-  resolver_.async_resolve(address.host, std::to_string(address.port),
-                          Tcp::resolver::numeric_service,
-                          [this, alive = shared_from_this()](ErrorCode error, const auto& found) {
-                            if (error) Close("cannot resolve its name: " + error.message());
-                            if (!closed()) Dial({found.begin(), found.end()});
-                          });
+  if (!not_numeric) return Dial({{numeric}}, address.port);
+  resolver.Resolve(address.host,
+                   [this, weak = weak_from_this(), port = address.port](const Resolved& resolved) {
+                     if (const auto alive = weak.lock(); alive && !closed()) Dial(resolved, port);
+                   });
 }
 
-void Caller::Dial(const std::vector<Tcp::endpoint>& endpoints) {
+void Caller::Dial(const Resolved& resolved, uint16_t port) {
+  if (resolved.addresses.empty()) return Close("cannot resolve its name: " + resolved.error);
+  std::vector<Tcp::endpoint> endpoints;
+  endpoints.reserve(resolved.addresses.size());
+  for (const auto& address : resolved.addresses) endpoints.emplace_back(address, port);
   boost::asio::async_connect(connection_.socket(), endpoints,
                              [this, alive = shared_from_this()](ErrorCode error, const auto&) {
                                if (error) Close("cannot connect: " + error.message());
@@ -53,6 +54,7 @@ void Caller::Call(std::string_view method, Message request, Nanos timeout, Netwo
   const uint64_t call = ++calls_;
   const auto timer = loop_.StartTimer(timeout, [this, call, timeout] {
     trouble_ = fmt::format("no answer within {:g} s", static_cast<double>(timeout) / kSecond);
+    if (!unanswered_since_) unanswered_since_ = loop_.Steady();
     pending_.extract(call).mapped().done(std::nullopt);
   });
   Traffic::Flows& flows = traffic_.Of(method);
@@ -64,6 +66,7 @@ void Caller::Call(std::string_view method, Message request, Nanos timeout, Netwo
 void Caller::Receive(Frame frame) {
   // A socket that calls an unused port of its own machine can be connected to itself.
   if (frame.kind == Frame::Kind::kCall) return Close("it does not answer as a stitcher");
+  unanswered_since_.reset();
   const auto found = pending_.extract(frame.call);
   if (!found) return;
   loop_.CancelTimer(found.mapped().timer);
@@ -76,8 +79,17 @@ void Caller::Receive(Frame frame) {
   }
 }
 
+void Caller::Review(Nanos idle) {
+  const Nanos limit = surroundings_.silence_limit;
+  if (unanswered_since_ && loop_.Steady() - *unanswered_since_ >= limit) {
+    Close("it has stopped answering");
+  } else if (idle >= limit && pending_.empty() && queued_bytes() == 0) {
+    rested_ = true;
+    Abandon();
+  }
+}
+
 void Caller::Closed(const std::string& why) {
-  resolver_.cancel();
   trouble_ = why;
   for (auto& [call, pending] : pending_) loop_.CancelTimer(pending.timer);
   for (auto& [call, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);

@@ -32,7 +32,18 @@ constexpr SocketOption kSocketOptions[] = {
 constexpr size_t kTlsChunkBytes = 64 << 10;
 constexpr size_t kFirstReadBytes = 4 << 10;
 
+Nanos ExpiryOf(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  // The year 9999 is the usual way to say never.
+  return std::clamp<int64_t>(timegm(&time), 0, INT64_MAX / kSecond) * kSecond;
+}
+
 }  // namespace
+
+Nanos ExpiryOf(const TlsContext& context) {
+  return ExpiryOf(SSL_CTX_get0_certificate(context->native_handle()));
+}
 
 TlsContext MakeTlsContext(const Security& security) {
   if (security.certs.empty()) return nullptr;
@@ -70,6 +81,10 @@ void Connection::Handshake(Done done) {
   ERR_clear_error();
   const int result = SSL_do_handshake(tls_.get());
   const ErrorCode refusal = result == 1 ? ErrorCode() : TlsError(result);
+  const STACK_OF(X509)* chain = result == 1 ? SSL_get0_verified_chain(tls_.get()) : nullptr;
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    expiry_ = std::min(expiry_, ExpiryOf(sk_X509_value(chain, i)));
+  }
   // Also after a refusal, so that the other end learns why.
   Flush([=, this](ErrorCode error, size_t) {
     if (refusal || error || result == 1) return done(refusal ? refusal : error, 0);
@@ -108,6 +123,11 @@ std::string Connection::PeerRole() {
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
           static_cast<size_t>(ASN1_STRING_length(name))};
+}
+
+std::string Connection::CertificateFault() const {
+  const auto result = tls_ ? SSL_get_verify_result(tls_.get()) : X509_V_OK;
+  return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
 void Connection::ReadSome(std::span<char> into, Done done) {

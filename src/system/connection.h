@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "base/time.h"
 #include "system/security.h"
 
 namespace stitch {
@@ -18,6 +19,9 @@ using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
 
 // Null without certificates. Throws Error if they cannot be used.
 TlsContext MakeTlsContext(const Security& security);
+
+// When the certificate that `context` shows expires, in Unix time.
+Nanos ExpiryOf(const TlsContext& context);
 
 // The caller keeps the connection, and what it reads into or writes from, alive until `done` has
 // run.
@@ -34,6 +38,10 @@ class Connection {
   void Shake(Side side, Done done);
   // Without TLS every caller is a stitcher.
   std::string PeerRole();
+  // Why the handshake refused the other end's certificate, if it did.
+  std::string CertificateFault() const;
+  // Whether that certificate, or an authority's above it, has run out since the handshake.
+  bool ExpiredAt(Nanos wall) const { return wall > expiry_; }
 
   void ReadSome(std::span<char> into, Done done);
   void WriteSome(const std::vector<boost::asio::const_buffer>& pieces, Done done);
@@ -52,6 +60,7 @@ class Connection {
   Tcp::socket socket_;
   // Not Asio's TLS stream, which makes a system call and a packet of every 16 KiB.
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  Nanos expiry_ = INT64_MAX;
   std::string plaintext_;
   std::string ciphertext_in_;
   std::string ciphertext_out_;

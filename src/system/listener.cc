@@ -20,8 +20,9 @@ constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
 class Callee final : public Pipe {
  public:
-  Callee(EventLoop& loop, TlsContext tls, const Handlers& handlers, Traffic& traffic)
-      : Pipe(loop, std::move(tls)), handlers_(handlers), traffic_(traffic) {}
+  Callee(EventLoop& loop, TlsContext tls, const Surroundings& surroundings,
+         const Handlers& handlers, Traffic& traffic)
+      : Pipe(loop, std::move(tls), surroundings), handlers_(handlers), traffic_(traffic) {}
 
   void Serve(Tcp::socket socket) {
     connection_.socket() = std::move(socket);
@@ -36,6 +37,9 @@ class Callee final : public Pipe {
   }
   void Closed(const std::string& /*why*/) override {}
   bool WantsInput() const override { return queued_bytes() < kMaxUnreadBytes; }
+  void Review(Nanos idle) override {
+    if (idle >= 2 * surroundings_.silence_limit) Close("it has gone silent");
+  }
 
   void Receive(Frame frame) override {
     if (frame.kind != Frame::Kind::kCall) return Close("it sent an answer");
@@ -109,9 +113,10 @@ Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try 
 }  // namespace
 
 Listener::Listener(EventLoop& loop, const std::string& address, TlsContext tls,
-                   const Handlers& handlers, Traffic& traffic)
+                   const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic)
     : loop_(loop),
       tls_(std::move(tls)),
+      surroundings_(surroundings),
       handlers_(handlers),
       traffic_(traffic),
       acceptor_(Bind(loop.io(), address)),
@@ -130,7 +135,7 @@ void Listener::AcceptNext() {
     if (error) return loop_.After(kAcceptPause, [this] { AcceptNext(); });
     std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
     if (callees_.size() < most_connections_) {
-      const auto callee = std::make_shared<Callee>(loop_, tls_, handlers_, traffic_);
+      const auto callee = std::make_shared<Callee>(loop_, tls_, surroundings_, handlers_, traffic_);
       callees_.push_back(callee);
       callee->Serve(std::move(socket));
     } else if (complaints_.Due(loop_.Steady())) {

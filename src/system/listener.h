@@ -15,9 +15,9 @@ using Handlers = std::map<std::string, Network::Handler, std::less<>>;
 
 class Listener {
  public:
-  // `handlers` and `traffic` must outlive this. Throws Error.
-  Listener(EventLoop& loop, const std::string& address, TlsContext tls, const Handlers& handlers,
-           Traffic& traffic);
+  // The last three must outlive this. Throws Error.
+  Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+           const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic);
   ~Listener();
 
   int port() const { return acceptor_.local_endpoint().port(); }
@@ -27,6 +27,7 @@ class Listener {
 
   EventLoop& loop_;
   const TlsContext tls_;
+  const Surroundings& surroundings_;
   const Handlers& handlers_;
   Traffic& traffic_;
   Tcp::acceptor acceptor_;

@@ -12,6 +12,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kReconnectPause = 50 * kMillisecond;
+constexpr Nanos kDay = 24 * 3600 * kSecond;
+constexpr Nanos kExpiryNotice = 30 * kDay;
 
 std::string ReachableAddress(const std::string& listened, int port) {
   std::string host = SplitAddress(listened).host;
@@ -25,8 +27,11 @@ std::string ReachableAddress(const std::string& listened, int port) {
 
 class TcpNetwork final : public SystemNetwork {
  public:
-  TcpNetwork(EventLoop& loop, const Security& security)
-      : loop_(loop), security_(security), tls_(MakeTlsContext(security)) {
+  TcpNetwork(EventLoop& loop, const Security& security, Surroundings surroundings)
+      : loop_(loop),
+        security_(security),
+        tls_(MakeTlsContext(security)),
+        surroundings_(std::move(surroundings)) {
     handlers_[std::string(kTrafficMethod)] = [this](const Message&, const Respond& respond) {
       respond({traffic_.Text()});
     };
@@ -42,7 +47,8 @@ class TcpNetwork final : public SystemNetwork {
 
   std::string Listen(const std::string& address, const std::string& advertised) override {
     CheckAddress(address, security_);
-    listener_.emplace(loop_, address, tls_, handlers_, traffic_);
+    listener_.emplace(loop_, address, tls_, surroundings_, handlers_, traffic_);
+    if (tls_) WarnOfExpiry();
     self_ = advertised.empty() ? ReachableAddress(address, listener_->port()) : advertised;
     return self_;
   }
@@ -74,6 +80,14 @@ class TcpNetwork final : public SystemNetwork {
     std::string trouble;
   };
 
+  void WarnOfExpiry() {
+    loop_.After(kDay, [this] { WarnOfExpiry(); });
+    const Nanos left = ExpiryOf(tls_) - surroundings_.wall_clock();
+    if (left >= kExpiryNotice) return;
+    Log("the certificate in {} has {} hours left, and then every connection ends",
+        security_.certs.string(), std::max<Nanos>(left, 0) / (3600 * kSecond));
+  }
+
   // Null, with the reason in the peer's trouble, if the message cannot be sent.
   Caller* CallerFor(const std::string& address, Lane lane, std::string_view method,
                     const Message& message) {
@@ -84,7 +98,9 @@ class TcpNetwork final : public SystemNetwork {
         Log("a call to {} of {} bytes is over the limit of {}", method, size, kMaxMessageBytes);
         throw Error("the message is too large");
       }
-      if (!caller || caller->ended()) caller = Connect(address, caller ? kReconnectPause : 0);
+      if (!caller || caller->ended()) {
+        caller = Connect(address, !caller || caller->rested() ? 0 : kReconnectPause);
+      }
     } catch (const Error& error) {
       peer.trouble = error.what();
       return nullptr;
@@ -94,8 +110,10 @@ class TcpNetwork final : public SystemNetwork {
 
   std::shared_ptr<Caller> Connect(const std::string& address, Nanos pause) {
     CheckAddress(address, security_);
-    auto caller = std::make_shared<Caller>(loop_, tls_, traffic_, peers_[address].trouble);
-    loop_.After(pause, [caller, address] { caller->Connect(SplitAddress(address)); });
+    auto caller =
+        std::make_shared<Caller>(loop_, tls_, surroundings_, traffic_, peers_[address].trouble);
+    loop_.After(pause,
+                [this, caller, address] { caller->Connect(SplitAddress(address), resolver_); });
     return caller;
   }
 
@@ -128,6 +146,8 @@ class TcpNetwork final : public SystemNetwork {
   EventLoop& loop_;
   const Security security_;
   const TlsContext tls_;
+  const Surroundings surroundings_;
+  Resolver resolver_{loop_, surroundings_.look_up};
   Traffic traffic_;
   Handlers handlers_;
   std::map<std::string, Peer> peers_;
@@ -137,8 +157,14 @@ class TcpNetwork final : public SystemNetwork {
 
 }  // namespace
 
+std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security,
+                                           Surroundings surroundings) {
+  return std::make_unique<TcpNetwork>(dynamic_cast<EventLoop&>(loop), security,
+                                      std::move(surroundings));
+}
+
 std::unique_ptr<SystemNetwork> OpenNetwork(SystemLoop& loop, const Security& security) {
-  return std::make_unique<TcpNetwork>(dynamic_cast<EventLoop&>(loop), security);
+  return OpenNetwork(loop, security, {});
 }
 
 std::unique_ptr<SystemNetwork> OpenClientNetwork(SystemLoop& loop, const ClusterAccess& cluster) {

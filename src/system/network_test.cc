@@ -207,6 +207,74 @@ TEST_F(RawPort, ConnectionsLeaveAQuarterOfTheDescriptorsForFiles) {
   EXPECT_EQ(TestPeer().Outcome(served, "peer.echo"), "answered");
 }
 
+const Surroundings kImpatient{.silence_limit = 20 * kMillisecond};
+
+TEST_F(RawPort, ACallerThatGreetsAndGoesSilentIsHungUpOn) {
+  TestPeer server({}, kImpatient);
+  const std::string served = server.Serve();
+  const std::string half_a_call = Encoded({Frame::Kind::kCall, 1, "peer.echo"}).substr(0, 6);
+  for (const std::string& rest : {std::string(), half_a_call}) {
+    Tcp::socket socket = Connect(served);
+    boost::asio::write(socket, boost::asio::buffer(std::string(kGreeting) + rest));
+    EXPECT_EQ(Read(socket, kGreeting.size() + 1), kGreeting);
+  }
+}
+
+TEST_F(RawPort, AServerThatGreetsAndGoesSilentIsHungUpOn) {
+  TestPeer client({}, kImpatient);
+  auto patient = client.Call(address, "peer.echo", {}, 3600 * kSecond);
+  client.Call(address, "peer.echo", {}, kMillisecond);
+  Tcp::socket socket = port.accept();
+  boost::asio::write(socket, boost::asio::buffer(kGreeting));
+  EXPECT_FALSE(patient.get());
+  EXPECT_EQ(client.loop->Get([&] { return client.network->Trouble(address); }),
+            "it has stopped answering");
+}
+
+TEST_F(RawPort, AnUnusedConnectionIsGivenUpAndMadeAgain) {
+  TestPeer client({}, kImpatient);
+  const std::string call = Encoded({Frame::Kind::kCall, 1, "peer.echo"});
+  for (int i = 0; i < 2; ++i) {
+    auto reply = client.Call(address, "peer.echo");
+    Tcp::socket socket = port.accept();
+    EXPECT_EQ(Read(socket, kGreeting.size() + call.size()), std::string(kGreeting) + call);
+    boost::asio::write(
+        socket, boost::asio::buffer(std::string(kGreeting) + Encoded({Frame::Kind::kReply, 1})));
+    EXPECT_TRUE(reply.get());
+    EXPECT_EQ(Read(socket, 1), "");
+  }
+}
+
+// "slow" and "quick" are loopback, but the first is found only once `release` is set.
+struct SlowNames : ::testing::Test {
+  std::string At(const char* name) const { return fmt::format("{}:{}", name, port); }
+
+  TestPeer server;
+  const uint16_t port = SplitAddress(server.Serve()).port;
+  std::promise<void> release;
+  const Surroundings names{.look_up = [released = release.get_future().share()](const auto& name) {
+    if (name == "slow") released.wait();
+    if (name == "absent") return Resolved{.error = "no such name"};
+    return Resolved{{boost::asio::ip::address_v4::loopback()}};
+  }};
+};
+
+TEST_F(SlowNames, DelayNoOtherName) {
+  TestPeer client({.insecure = true}, names);
+  client.Call(At("slow"), "peer.echo");
+  EXPECT_EQ(client.Outcome(At("quick"), "peer.echo"), "answered");
+  EXPECT_EQ(client.Outcome(At("absent"), "peer.echo"), "cannot resolve its name: no such name");
+  release.set_value();
+  EXPECT_EQ(client.Outcome(At("slow"), "peer.echo"), "answered");
+}
+
+TEST_F(SlowNames, DoNotKeepAProgramFromEnding) {
+  auto client = std::make_unique<TestPeer>(Security{.insecure = true}, names);
+  EXPECT_THAT(client->Outcome(At("slow"), "peer.echo", 10 * kMillisecond), HasSubstr("no answer"));
+  client.reset();
+  release.set_value();
+}
+
 TEST(Network, DoesNotShareAPort) {
   TestPeer first;
   EXPECT_THROW(TestPeer().Serve(first.Serve()), Error);

@@ -17,11 +17,18 @@ template <typename Then>
 Connection::Done Pipe::Step(Then then) {
   return [self = shared_from_this(), then](ErrorCode error, size_t bytes) {
     if (error) self->Fail(error);
+    if (self->connection_.ExpiredAt(self->surroundings_.wall_clock())) {
+      self->Close("its certificate has expired");
+    }
+    self->active_at_ = self->loop_.Steady();
     if (!self->closed_) then(bytes);
   };
 }
 
 void Pipe::Fail(ErrorCode error) {
+  if (const std::string fault = connection_.CertificateFault(); !fault.empty()) {
+    return Close(SuspectTls(fmt::format("{}: {}", error.message(), fault)));
+  }
   const bool hung_up = error == boost::asio::error::eof;
   const std::string cause = hung_up ? "it closed the connection" : error.message();
   Close(reader_ ? cause : SuspectTls(cause));
@@ -63,6 +70,7 @@ void Pipe::ReadGreeting(size_t filled) {
                          Step([this, filled](size_t bytes) { ReadGreeting(filled + bytes); }));
   } else if (greeting_ == kGreeting) {
     reader_.emplace(Greeted());
+    ReviewLater();
     Pump();
   } else if (greeting_.starts_with(kGreeting.substr(0, kGreeting.size() - 1))) {
     Close(fmt::format("the versions differ: it speaks version {:d}, and this program {:d}",
@@ -70,6 +78,15 @@ void Pipe::ReadGreeting(size_t filled) {
   } else {
     Close(SuspectTls("it does not answer as a stitcher"));
   }
+}
+
+void Pipe::ReviewLater() {
+  loop_.After(surroundings_.silence_limit / 4, [this, weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self || closed_) return;
+    Review(loop_.Steady() - active_at_);
+    ReviewLater();
+  });
 }
 
 void Pipe::DropExpired(Nanos now) {

@@ -7,6 +7,7 @@
 #include "system/connection.h"
 #include "system/event_loop.h"
 #include "system/frame.h"
+#include "system/surroundings.h"
 
 namespace stitch {
 
@@ -19,7 +20,8 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   void Abandon();
 
  protected:
-  Pipe(EventLoop& loop, TlsContext tls) : loop_(loop), connection_(loop.io(), std::move(tls)) {}
+  Pipe(EventLoop& loop, TlsContext tls, const Surroundings& surroundings)
+      : loop_(loop), surroundings_(surroundings), connection_(loop.io(), std::move(tls)) {}
 
   // Closes the pipe unless the other end has greeted it by then.
   void OpenWithin(Nanos time);
@@ -39,8 +41,11 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   // Called once.
   virtual void Closed(const std::string& why) = 0;
   virtual bool WantsInput() const { return true; }
+  // Called now and then once it is greeted, with the time for which no byte has moved either way.
+  virtual void Review(Nanos idle) = 0;
 
   EventLoop& loop_;
+  const Surroundings& surroundings_;
   Connection connection_;
 
  private:
@@ -54,6 +59,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   Connection::Done Step(Then then);
   void Fail(ErrorCode error);
   void ReadGreeting(size_t filled);
+  void ReviewLater();
   void Pump();
   void Read();
   void Write();
@@ -64,6 +70,7 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
   std::deque<Outgoing> queue_;
   std::deque<Bytes> leaving_;  // What is left of the frames that have begun to leave.
   size_t queued_bytes_ = 0;    // In both.
+  Nanos active_at_ = 0;
   bool shaken_ = false;
   bool reading_ = false;
   bool writing_ = false;

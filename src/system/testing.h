@@ -4,13 +4,14 @@
 #include <future>
 
 #include "base/error.h"
-#include "system/system.h"
+#include "system/surroundings.h"
 
 namespace stitch {
 
 // A loop and a network that can serve a few methods, and call them from the test's thread.
 struct TestPeer {
-  explicit TestPeer(const Security& security = {}) : network(OpenNetwork(*loop, security)) {}
+  explicit TestPeer(const Security& security = {}, Surroundings surroundings = {})
+      : network(OpenNetwork(*loop, security, std::move(surroundings))) {}
   ~TestPeer() { loop->Stop(); }
 
   std::string Serve(const std::string& wanted = "127.0.0.1:0") {
