@@ -21,6 +21,12 @@ struct Found {
   uint64_t first_sequence() const { return start().next_sequence(); }
 };
 
+// Of what the nodes say of one tenure's end, the least is the most exact.
+auto EndBound(const pb::Tenure& tenure) {
+  return std::tuple(tenure.ending() == pb::NOT_ENDED, tenure.end().next_sequence(),
+                    tenure.end().progress());
+}
+
 class LogReader {
  public:
   explicit LogReader(ClusterClient& client) : client_(client), nodes_(client.LiveNodes()) {}
@@ -76,7 +82,7 @@ class LogReader {
         }
         for (const pb::Tenure& tenure : reply->tenures()) {
           std::optional<pb::Tenure>& known = found_[RecordOwner(tenure)].tenure;
-          if (!known || tenure.ending() != pb::NOT_ENDED) known = tenure;
+          if (!known || EndBound(tenure) < EndBound(*known)) known = tenure;
         }
         for (int i = 0; i < reply->owners_size(); ++i)
           visit(found_[reply->owners(i)], message.parts[i]);
@@ -114,7 +120,8 @@ RawStream StreamOf(const Found& found, Nanos from) {
   RawStream stream;
   stream.slicer =
       found.checkpoint.empty()
-          ? std::make_unique<Slicer>(found.tenure->first_window(), LostAt(found.tenure->start()))
+          ? std::make_unique<Slicer>(found.tenure->first_window(), LostAt(found.tenure->start()),
+                                     found.tenure->damaged_events())
           : UnpackSlicer(DecodeCheckpoint(found.checkpoint.view()).slicer);
   const bool ended = found.tenure && found.tenure->ending() != pb::NOT_ENDED;
   uint64_t end = found.first_sequence();
@@ -123,6 +130,10 @@ RawStream StreamOf(const Found& found, Nanos from) {
   stream.truncated = ended && end == found.tenure->end().next_sequence();
   const bool over = ended && found.tenure->end().progress() <= from;
   if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
+  // No window before its first waited for a tenure, however old its batches are.
+  if (stream.stops_at && found.tenure) {
+    stream.stops_at = std::max(*stream.stops_at, StartOf(found.tenure->first_window()));
+  }
   stream.next = [&found, end, at = found.first_sequence()]() mutable {
     return at == end ? std::nullopt : std::optional(found.batches.at(at++));
   };
@@ -138,7 +149,8 @@ RawSource ClusterSource(ClusterClient& client) {
     reader.ReadBatches(query);
     for (const auto& [owner, found] : reader.found()) {
       RequireStart(found, query.from);
-      if (!query.host || !found.batches.empty()) visit(StreamOf(found, query.from));
+      const bool named = found.tenure && found.tenure->host() == query.host;
+      if (!query.host || named || !found.batches.empty()) visit(StreamOf(found, query.from));
     }
   };
 }

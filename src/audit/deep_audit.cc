@@ -202,10 +202,10 @@ class Auditor {
           graphs_differ || (every_host && booked[window].arrived != arrived_[window]);
     }
     const bool missing = cut_short_ || !std::ranges::includes(hosts_, claims_.hosts());
-    if (missing && !certain && !audit_.passed()) {
+    if (missing && !certain) {
       throw Error(
-          "some raw batches of that range have expired or went with a disk, so it cannot be "
-          "checked; see --keep-events");
+          "some raw batches of that range have expired, went with a disk or are on a stitcher "
+          "that is down, so it cannot be checked; see --keep-events");
     }
     return audit_;
   }
@@ -236,7 +236,8 @@ DeepAudit RunDeepAudit(Results& results, const RawSource& source, WindowRange ra
                        const std::optional<std::string>& host,
                        const std::function<void(const OwnedEvents&)>& list) {
   Auditor auditor(results, range, host, list);
-  source({StartOf(range.begin) - kRunUp, StartOf(range.end + kMargin), host},
+  // A little more, so that a clock's correction at the margin's end does not look like a hole.
+  source({StartOf(range.begin) - kRunUp, StartOf(range.end + kMargin + kSkewWindows), host},
          [&](RawStream stream) { auditor.Audit(std::move(stream)); });
   return auditor.Finish(results.Windows(range), !host);
 }

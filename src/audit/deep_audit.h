@@ -44,7 +44,7 @@ struct DeepAudit {
 inline constexpr Window kLongestDeepAudit = WindowOf(30 * kSecond);
 
 // `range` must be final. With a `host`, arrivals are not compared, since they count all hosts.
-// Throws Error, also when batches are missing and could explain all that differs.
+// Throws Error, also when batches are missing, unless there is a fault that this cannot explain.
 DeepAudit RunDeepAudit(Results& results, const RawSource& source, WindowRange range,
                        const std::optional<std::string>& host,
                        const std::function<void(const OwnedEvents&)>& list);

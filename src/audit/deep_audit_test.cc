@@ -106,10 +106,10 @@ TEST_F(DeepAuditTest, CatchesOtherEventsOfTheSameNumber) {
   EXPECT_GT(audit.windows_differing, 0);
 }
 
-TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
-  const RawSource absent = [](const RawQuery&, const auto&) {};
-  const RawSource cut_short = [&](const RawQuery& query, const auto& visit) {
-    RecordingsSource({path_})(query, [&](RawStream stream) {
+// A source whose streams lack all but their first batch.
+RawSource CutShort(const std::string& path) {
+  return [path](const RawQuery& query, const auto& visit) {
+    RecordingsSource({path})(query, [&](RawStream stream) {
       const Bytes first = *stream.next();
       const BatchHeader header = ReadBatchHeader(first.view());
       stream.next = [rest = std::optional(first)]() mutable { return std::exchange(rest, {}); };
@@ -118,7 +118,24 @@ TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
       visit(std::move(stream));
     });
   };
-  for (const RawSource& source : {absent, cut_short}) {
+}
+
+TEST_F(DeepAuditTest, DoesNotPassAPartOfAHostsEventsThoughNoRequestLacksAny) {
+  Trace trace;
+  const Id thread = trace.Thread("idle");
+  for (int i = 0; i < 40; ++i) trace.At(i * 100'000).Call(thread, Op::kOther);
+  const std::string path = Record("idle.stitch", trace.Encode(1'700'000'000 * kSecond));
+  const auto results = StitchRecordings({path});
+  const auto run = [&](const RawSource& source) {
+    return RunDeepAudit(*results, source, results->GetExtent().windows, "h", [](const auto&) {});
+  };
+  EXPECT_TRUE(run(RecordingsSource({path})).passed());
+  EXPECT_THROW(run(CutShort(path)), Error);
+}
+
+TEST_F(DeepAuditTest, SaysThatBatchesExpiredUnlessTheFaultIsCertain) {
+  const RawSource absent = [](const RawQuery&, const auto&) {};
+  for (const RawSource& source : {absent, CutShort(path_)}) {
     const auto run = [&](Results& results) {
       return RunDeepAudit(results, source, results.GetExtent().windows, {}, [](const auto&) {});
     };

@@ -60,7 +60,9 @@ std::string Describe(const DeepAudit& audit, WindowRange range, bool as_json) {
   row(audit.hops_not_in_log, "HOPS OF FINAL GRAPHS ARE NOT IN THE RAW LOG");
   row(audit.windows_differing, "WINDOWS' LEDGERS DIFFER FROM THE RAW LOG OR THE GRAPHS");
   if (audit.hops_not_in_log + audit.windows_differing > 0) {
-    out += "A stream that has expired without a trace can cause this too; try a later range.\n";
+    out +=
+        "A stream that ended before every stitcher's last start, and whose batches are gone, can "
+        "cause this too.\n";
   }
   return out;
 }

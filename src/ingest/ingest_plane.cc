@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "ingest/raw.h"
 #include "protocol/methods.h"
 #include "protocol/rpc.h"
 
@@ -19,11 +18,12 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
       context_{loop, network, control, peers, storage_, flow_, budget, options, counters_},
-      replicas_(context_) {
+      replicas_(context_),
+      raw_(loop, disk, control, storage_) {
   control.OnState([this] { FollowState(); });
   control.OnSeal([this] { replicas_.FollowSeal(); });
-  Serve<pb::RawRequest>(network, kRawMethod, [this, &disk](auto request, auto, auto respond) {
-    started() ? ServeRaw(context_.loop, disk, storage_, request, respond) : respond({});
+  Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
+    started() ? raw_.Read(request, respond) : respond({});
   });
   Serve<pb::ClockRequest>(network, kClockMethod, [&loop](auto, auto, auto respond) {
     pb::ClockReply reply;

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "ingest/owner.h"
+#include "ingest/raw.h"
 #include "ingest/replicas.h"
 
 namespace stitch {
@@ -44,6 +45,7 @@ class IngestPlane {
   IngestContext context_;
   std::map<uint64_t, Remains> remains_;
   Replicas replicas_;
+  RawService raw_;
   std::map<TenureId, std::unique_ptr<Owner>> owners_;
 };
 

@@ -1,6 +1,7 @@
 // What operators and collectors see of the control and ingest planes.
 #include <gmock/gmock.h>
 
+#include "ingest/raw.h"
 #include "ingest/rig_test.h"
 #include "protocol/methods.h"
 
@@ -77,6 +78,24 @@ TEST(Ingest, SlicersThatDoNotFitInMemoryArePackedAndGiveTheSameRecords) {
   };
   const uint64_t unlimited = slicer_memory(1 << 30);
   EXPECT_LE(slicer_memory(unlimited), unlimited / 4);
+}
+
+TEST(Ingest, EveryNodeNamesEveryTenureToTheDeepAudit) {
+  Rig rig({.seconds = 6});
+  const auto expect_all_named = [&](pb::Ending ending) {
+    for (int i = 0; i < rig.nodes(); ++i) {
+      pb::RawRequest past_the_log;
+      past_the_log.set_after("z");
+      const auto reply = rig.Ask<pb::RawReply>(rig.node(i), kRawMethod, past_the_log);
+      EXPECT_EQ(reply.tenures_size(), rig.hosts.size());
+      for (const pb::Tenure& tenure : reply.tenures()) EXPECT_EQ(tenure.ending(), ending);
+    }
+  };
+  rig.world.RunFor(4 * kSecond);
+  expect_all_named(pb::NOT_ENDED);
+  ASSERT_TRUE(rig.Finish());
+  rig.world.RunFor(kSecond);
+  expect_all_named(pb::CLOSED);
 }
 
 TEST(Ingest, AMalformedBatchIsRefusedAndCounted) {
