@@ -13,6 +13,7 @@ constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
 // one.
 constexpr Nanos kLate = 400 * kMillisecond;
 constexpr Nanos kSealStuck = kWindowLength + kLate;
+constexpr Nanos kSlowMetaStore = 250 * kMillisecond;
 constexpr Nanos kBacklog = 2 * kSecond;
 constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the chain.
 constexpr Nanos kStall = 2 * kSecond;
@@ -76,8 +77,10 @@ void Pacer::Observe(const Front& front, const Chains& chains, Nanos steady) {
   samples_.push_back({steady, passed(0), passed(middle), front.lead, chains.sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
   const Nanos cost = std::min(chains.final_step, kMostCost);
-  if (HeldUp(cost) || (Backlogged(chains.previewed_before, cost) && steady >= yield_until_))
+  if (chains.seal_pending >= kSlowMetaStore || HeldUp(cost) ||
+      (Backlogged(chains.previewed_before, cost) && steady >= yield_until_)) {
     wanted_until_ = steady + kLinger;
+  }
 }
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {

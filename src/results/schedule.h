@@ -34,6 +34,7 @@ struct Chains {
   Window previewed_before = 0;
   bool final_working = false;  // It waits for its own join alone, and the last did not fail.
   Nanos final_step = 0;        // How long its last join took.
+  Nanos seal_pending = 0;      // How long a stored step has waited for the meta store.
 };
 
 // Decides how far provisional results should go. They cost a second join, so there are none while

@@ -48,7 +48,7 @@ class PacerTest : public ::testing::Test {
       for (size_t i = 0; i < lags.size(); ++i) passed[i] = WindowOf(data_ - lags[i]);
       std::ranges::sort(passed);
       if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
-      pacer_.Observe(Open(passed), {sealed_, end_, working_, step_}, now_);
+      pacer_.Observe(Open(passed), {sealed_, end_, working_, step_, pending_}, now_);
       const Window from = std::max(sealed_, end_);
       const Window due = pacer_.Due(Open(passed), from, WindowOf(data_ + age_));
       if (due > from) previewed += (end_ = due) - from;
@@ -65,6 +65,7 @@ class PacerTest : public ::testing::Test {
   bool sealing_ = true;
   bool working_ = false;
   Nanos step_ = 0;
+  Nanos pending_ = 0;
   Window backlog_ = 0;
   Window sealed_ = 0;
   Window end_ = 0;
@@ -85,6 +86,14 @@ TEST_F(PacerTest, PreviewsWhileTheSealIsStuck) {
   Run(5 * kSecond, {0, 0});
   sealing_ = false;
   Run(1500 * kMillisecond, {0, 0});
+  EXPECT_TRUE(Fresh());
+}
+
+TEST_F(PacerTest, PreviewsAtOnceWhenAStoredStepWaitsForTheMetaStore) {
+  pending_ = 50 * kMillisecond;
+  EXPECT_EQ(Run(5 * kSecond, {0, 0}), 0);
+  pending_ = 300 * kMillisecond;
+  Run(50 * kMillisecond, {0, 0});
   EXPECT_TRUE(Fresh());
 }
 

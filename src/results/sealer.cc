@@ -33,7 +33,8 @@ Chains Sealer::Standing() const {
   return {.sealed_before = EndOf(site_.catalogs.sealed),
           .previewed_before = EndOf(site_.catalogs.provisional),
           .final_working = chain_ && chain_->Working() && failures_ == 0 && !proposal_,
-          .final_step = step_time_};
+          .final_step = step_time_,
+          .seal_pending = proposal_ ? site_.loop.Steady() - proposal_->made_at : 0};
 }
 
 void Sealer::Stop() {
@@ -94,6 +95,7 @@ void Sealer::Propose(wire::Catalog catalog, Window read_before, uint64_t roster_
   proposal_->seal.set_payload(SerializeCatalog(std::move(catalog)));
   proposal_->epoch = site_.view.state().epoch();
   proposal_->roster_revision = roster_revision;
+  proposal_->made_at = site_.loop.Steady();
   changed_();
 }
 

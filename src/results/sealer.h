@@ -27,6 +27,7 @@ class Sealer {
     pb::Seal seal;
     uint64_t epoch = 0;
     uint64_t roster_revision = 0;
+    Nanos made_at = 0;
     bool in_flight = false;
   };
 
