@@ -51,10 +51,16 @@ void SkipWaitForThread(const Host& host, const Thread& thread, OpenCall& open) {
   }
 }
 
+// Plain calls may have the sizes of a handshake's flights. If another thread writes next, the
+// connection has rather been back in its pool.
+bool MayShakeHands(Host& host, const Thread& thread, const OpenCall& flight) {
+  return flight.thread == thread.id || Migrates(host.processes[thread.info.process]);
+}
+
 // Whether a write is more of the connection's last call.
 bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
   if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
-  if (last.call.size == 0) return true;
+  if (last.call.size == 0) return !last.call.answered || MayShakeHands(host, thread, last);
 
   if (last.call.end != 0) return false;
   // With nothing else taken in since, the writer is still at the same message.
@@ -64,10 +70,10 @@ bool Continues(Host& host, const Thread& thread, const Socket& socket, const Ope
 }
 
 // A connection in the middle of a handshake is of no use to another request.
-Job* JobInHandshake(Host& host, const Socket& socket, const OpenCall& hello) {
+Job* JobInHandshake(Host& host, const Thread& thread, const Socket& socket, const OpenCall& hello) {
   if (socket.tls != Tls::kPossible || !MayBeHellos(hello.call.size, socket.read)) return nullptr;
   Job* job = LiveJob(host, hello.job);
-  if (job == nullptr || job->ticket == 0) return nullptr;
+  if (job == nullptr || job->ticket == 0 || !MayShakeHands(host, thread, hello)) return nullptr;
   job->ticket = 0;
   job->sure = false;
   return job;
@@ -131,7 +137,7 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     return MarkOutput(host, thread, job);
   }
   if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
-  Job* job = last != nullptr ? JobInHandshake(host, socket, *last) : nullptr;
+  Job* job = last != nullptr ? JobInHandshake(host, thread, socket, *last) : nullptr;
   EndEarlierCalls(host, socket);
   if (job == nullptr) job = JobForCall(host, thread);
   if (job == nullptr) return socket.calls.clear();

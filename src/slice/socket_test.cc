@@ -79,6 +79,30 @@ TEST_F(Turns, AClientsHandshakeIsPartOfItsFirstCall) {
   EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 180);
 }
 
+TEST_F(Turns, WhatLookedLikeAHelloDoesNotTakeAnotherThreadsCall) {
+  const Id other = trace.Thread("server");
+  const Id other_client = trace.Inbound();
+  trace.At(10).Receive(thread, client).Write(thread, callee, 190).Receive(thread, callee, 800);
+  trace.At(40).Receive(other, other_client).Write(other, callee).At(50).Write(thread, client);
+  const Sliced sliced = trace.At(90).Receive(other, callee).Write(other, other_client).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[0].calls.size(), 1);
+  EXPECT_EQ(sliced.hops[1].calls.size(), 1);
+}
+
+TEST_F(Turns, WhatLookedLikeAHandshakeDoesNotTakeAnotherThreadsCall) {
+  const Id other = trace.Thread("server");
+  const Id other_client = trace.Inbound();
+  trace.At(10).Receive(thread, client).Write(thread, callee, 190).Receive(thread, callee, 800);
+  trace.At(20).Write(thread, callee, 126).At(30).Receive(thread, callee);
+  trace.At(40).Receive(other, other_client).Write(other, callee).At(50).Write(thread, client);
+  const Sliced sliced = trace.At(90).Receive(other, callee).Write(other, other_client).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[0].calls.size(), 0);
+  ASSERT_EQ(sliced.hops[1].calls.size(), 1);
+  EXPECT_EQ(sliced.hops[1].calls[0].link.position, 316);
+}
+
 TEST_F(Turns, ACallThatTimesOutIsOnThePathBeforeItsRetry) {
   const Id retry = trace.Outbound();
   trace.At(10).Receive(thread, client).Write(thread, callee).Block(thread, Op::kPoll);
