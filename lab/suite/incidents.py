@@ -361,8 +361,7 @@ def java_reentrant_lock(run: Run) -> None:
 
 @blocking
 def java_connections_exhausted(run: Run) -> None:
-    """The pool's waiters are let through by its inner lock, which is all that the kernel sees."""
-    _java(run, "connections", _in_service("java", kind=["lock", "wait"]))
+    _java(run, "connections", _in_service("java", kind="wait"))
 
 
 @blocking

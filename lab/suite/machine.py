@@ -13,11 +13,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Callable, Iterator, Optional
 
-from lab.suite.run import Run, port_of
+from lab.suite.run import NICENESS, Run, port_of
 
 MIRROR = "10.9.0.2"  # A packet sent here comes back from here.
 CGROUPS = Path("/sys/fs/cgroup")
 UNIFIED = (CGROUPS / "cgroup.controllers").exists()
+SHARES_OF_NICENESS = round(1024 * 1.25**-NICENESS)
 
 
 def _beside(run: Run, body: Callable[[], None]) -> int:
@@ -131,7 +132,11 @@ def _join_cgroup(run: Run, pid: int, controller: str) -> Path:
 
 def cpu_limiter(run: Run, pid: int, microseconds: int) -> Callable[[], object]:
     """Returns what holds the process to so much CPU in each 100 ms."""
-    quota = _join_cgroup(run, pid, "cpu") / ("cpu.max" if UNIFIED else "cpu.cfs_quota_us")
+    group = _join_cgroup(run, pid, "cpu")
+    # Niceness counts only within a group, so it takes a weight to keep the run's priority.
+    name, weight = ("cpu.weight.nice", NICENESS) if UNIFIED else ("cpu.shares", SHARES_OF_NICENESS)
+    (group / name).write_text(str(weight))
+    quota = group / ("cpu.max" if UNIFIED else "cpu.cfs_quota_us")
     return lambda: quota.write_text(str(microseconds))
 
 

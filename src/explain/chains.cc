@@ -93,6 +93,7 @@ class Chains {
       if (CanPassOn(wait)) PassOn(wait, rise);
       if (wait.kind == Kind::kWait && wait.doing == Kind::kDisk) PassToWaker(wait, rise);
     }
+    UniteConvoys(rise);
   }
 
  private:
@@ -246,13 +247,38 @@ class Chains {
       if (owner.kind == Kind::kLock && owner.lock != 0)
         locks.emplace(owner.host, owner.pid, owner.lock);
     }
-    for (auto& [wait, amount] : rise) {
-      if (wait.kind != Kind::kWait || !locks.contains({wait.host, wait.pid, wait.lock})) continue;
-      Owner lock = wait;
-      lock.kind = Kind::kLock;
-      if (rise[lock].examples.empty()) rise[lock].examples = amount.examples;
-      Give(std::exchange(amount, {}), 1, rise[lock]);
+    for (const auto& [wait, amount] : rise) {
+      if (wait.kind == Kind::kWait && locks.contains({wait.host, wait.pid, wait.lock}))
+        Rename(wait, Kind::kLock, rise);
     }
+  }
+
+  // And it calls a pool with no address a `lock` until it has seen several threads inside. Of the
+  // two kinds of wait for one holder, the larger takes the other.
+  static void UniteConvoys(Amounts& rise) {
+    const auto is_convoy = [](const Owner& owner) {
+      return (owner.kind == Kind::kLock || owner.kind == Kind::kWait) && owner.lock == 0 &&
+             owner.holder_tid != 0;
+    };
+    std::map<std::pair<std::string_view, uint32_t>, double> lead_of_lock;
+    for (const auto& [owner, amount] : rise) {
+      if (!is_convoy(owner)) continue;
+      lead_of_lock[{owner.host, owner.holder_tid}] +=
+          owner.kind == Kind::kLock ? amount.ns : -amount.ns;
+    }
+    for (const auto& [owner, amount] : rise) {
+      if (!is_convoy(owner)) continue;
+      Rename(owner, lead_of_lock[{owner.host, owner.holder_tid}] > 0 ? Kind::kLock : Kind::kWait,
+             rise);
+    }
+  }
+
+  static void Rename(const Owner& owner, Kind kind, Amounts& rise) {
+    if (owner.kind == kind) return;
+    Owner renamed = owner;
+    renamed.kind = kind;
+    if (rise[renamed].examples.empty()) rise[renamed].examples = rise[owner].examples;
+    Give(std::exchange(rise[owner], {}), 1, rise[renamed]);
   }
 
   // A wait for a thread that was on disk, such as a group commit, is that disk's time.

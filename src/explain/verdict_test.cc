@@ -80,6 +80,21 @@ TEST(Why, CountsTheFirstWaitsOnALockThatWasNotYetKnownAsOne) {
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
+TEST(Why, CountsTheFirstWaitsForAPoolThatWasTakenForALock) {
+  const Why why({}, {.workers = 64, .trouble = [](Nanos now, Request& request) {
+                       if (now % kSecond > 50 * kMillisecond) return;
+                       const Kind kind = now < 13 * kSecond ? Kind::kLock : Kind::kWait;
+                       On("ledger-1", 2,
+                          {.duration = 9 * kMillisecond,
+                           .kind = kind,
+                           .actor = 0,
+                           .holder = 1,
+                           .doing = Kind::kSleep})(now, request);
+                     }});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kWait, "ledger", "ledger-1"));
+  EXPECT_GT(why.Causes().at(0).share, 0.95);
+}
+
 TEST(Why, FollowsADeepBacklogToTheSlowDiskBehindIt) {
   const Why why({}, {.trouble = On("ledger-1", 2, {60 * kMillisecond, Kind::kDisk, 0})});
   const Cause cause = why.Causes().at(0);

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "slice/convoy.h"
+
 namespace stitch::slice {
 namespace {
 
@@ -9,7 +11,6 @@ namespace {
 constexpr Nanos kLongestRetry = 200 * kMicrosecond;
 // A woken waiter that gets no CPU for longer than this is held up by that, not by the lock.
 constexpr Nanos kLongestHandOver = kMillisecond;
-constexpr int kPassesInAConvoy = 8;
 constexpr Nanos kLongHold = 500 * kMicrosecond;
 constexpr size_t kMaxSpansPerRetry = 8;
 constexpr ptrdiff_t kMaxSpansPerHold = 4096;
@@ -94,57 +95,6 @@ bool Caused(Host& host, const Thread& waker, const Thread& thread) {
   if (waker.op != Op::kWrite && waker.op != Op::kRead) return waker.op != Op::kConnect;
   const Object* object = host.objects.Find(waker.object);
   return object == nullptr || !IsConnection(object->info);
-}
-
-// The thread's last sleep on a futex of its own then names no object, so it is a plain wait.
-void MarkPooled(Thread& thread) {
-  thread.pooled = true;
-  const ptrdiff_t index = thread.timeline.Before(thread.relayed);
-  if (index >= 0 && thread.timeline[index].activity.object == thread.relay) {
-    thread.timeline[index].activity.object = 0;
-  }
-}
-
-// A lock lets the next waiter through only when the last has had its turn. What lets three through
-// at once is a pool, and so is what they pass on. Two may be the waiters of two nested locks.
-void NotePool(Host& host, Thread& waker, Thread& thread, bool passed_on) {
-  const auto at_once = [&](Id id) {
-    const Thread* earlier = host.threads.Find(id);
-    return earlier != nullptr && earlier->relay != 0 && earlier->relayer == waker.id &&
-           thread.retry_since < earlier->relayed && id != thread.id;
-  };
-  const auto [last, before] = std::exchange(waker.let_through, {thread.id, waker.let_through[0]});
-  if (last != before && at_once(last) && at_once(before)) {
-    for (const Id id : {before, last, thread.id}) MarkPooled(*host.threads.Find(id));
-  } else if (passed_on && waker.pooled) {
-    MarkPooled(thread);
-  }
-}
-
-// Where the address names the sleeper, a lock shows as a convoy: each thread that is let through
-// soon lets the next one through, which was asleep already.
-void NoteConvoy(Host& host, Thread& waker, Thread& thread) {
-  Futex& futex = host.objects[thread.object].futex;
-  if (futex.shared) {
-    // A semaphore that the thread last let through is usually the next to post serves as a lock.
-    const bool passed_on = std::exchange(futex.last_woken, thread.id) == waker.id;
-    // A post with nobody waiting is not seen, so a sleeper that came since the last wake is no
-    // test.
-    const bool queued = thread.retry_since < std::exchange(futex.last_wake, host.now);
-    if (futex.passes == kPassesInAConvoy || !(passed_on || queued)) return;
-    futex.passes = std::max(futex.passes + (passed_on ? 1 : -2), 0);
-    futex.missed |= !passed_on;
-    futex.relay = futex.passes >= (futex.missed ? kPassesInAConvoy : 2);
-    return;
-  }
-  Object* earlier = host.objects.Find(std::exchange(waker.relay, 0));
-  const bool passed_on = earlier != nullptr && thread.retry_since < waker.woken;
-  thread.relay = thread.object;
-  thread.relayed = host.now;
-  thread.relayer = waker.id;
-  thread.pooled = false;
-  if (thread.attached) NotePool(host, waker, thread, passed_on);
-  if (passed_on && !thread.pooled) futex.relay = earlier->futex.relay = true;
 }
 
 // A poll that another thread ends with a signal was a wait for that thread. So were the polls just

@@ -1,5 +1,6 @@
 // Saves and loads the slicer's state. A plain struct is walked field by field, so that a new field
-// cannot be forgotten; a class lists its members in `Transfer`.
+// cannot be forgotten; a class lists its members in `Transfer`. A struct that has a
+// `kSinceVersion` is not in older checkpoints, and keeps its defaults.
 #pragma once
 
 #include <boost/pfr/core.hpp>
@@ -15,7 +16,7 @@ namespace stitch::slice {
 template <typename Stream>
 class Archive {
  public:
-  explicit Archive(Stream& stream) : stream_(stream) {}
+  Archive(Stream& stream, uint8_t version) : stream_(stream), version_(version) {}
 
   template <typename... Values>
   void operator()(Values&... values) {
@@ -33,6 +34,9 @@ class Archive {
 
   template <typename T>
   void Transfer(T& value) {
+    if constexpr (requires { T::kSinceVersion; }) {
+      if (version_ < T::kSinceVersion) return;
+    }
     if constexpr (std::is_scalar_v<T>) {
       if constexpr (kLoading) {
         value = static_cast<T>(stream_.Varint());
@@ -67,6 +71,7 @@ class Archive {
   }
 
   Stream& stream_;
+  uint8_t version_;
 };
 
 }  // namespace stitch::slice

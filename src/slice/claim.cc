@@ -12,13 +12,15 @@ namespace {
 constexpr size_t kMaxServing = 4096;
 
 // Whether the job can be taken for `hop`. One that is thought to be another's must fit it whole.
-bool MayTake(const Host& host, const Job& job, const OpenHop& hop) {
+bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
   if (job.hop || job.last < hop.read) return false;
+  if (job.suspect && host.processes[hop.process].habits.growth.RulesOut(Growth(host, job, hop)))
+    return false;
   return !job.parent || (hop.serving && BeganAfter(host, job, hop));
 }
 
 // How well an input would do as what the reply follows from. 0 is not at all.
-int RankAsAnswer(const Host& host, const Thread& thread, const Habits& habits, Job& job,
+int RankAsAnswer(Host& host, const Thread& thread, const Habits& habits, Job& job,
                  const OpenHop& hop) {
   const bool own = HopOf(host, job) == &hop;
   if (own && job.alone) return 16;
@@ -67,9 +69,11 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   if (current != nullptr && own(*current) && thread.resumed == 0) return current;
   if (Job* job = hop.serving ? FindInput(host, thread, thread.round, free) : nullptr) return job;
   current = CurrentJob(host, thread);
-  const bool elsewhere = thread.resumed != 0 && thread.reads_requests;
-  return current != nullptr && (own(*current) || (!elsewhere && free(*current))) ? current
-                                                                                 : nullptr;
+  if (current == nullptr || own(*current)) return current;
+  // A loop's call for another request, which is still out, did not lead to this reply.
+  const bool elsewhere =
+      thread.reads_requests && (thread.resumed != 0 || (current->parent && current->waiting > 0));
+  return !elsewhere && free(*current) ? current : nullptr;
 }
 
 // A request that makes no call may have been given its loop's timer's. The reply shows that, by not
@@ -122,7 +126,7 @@ void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   // A result is posted between its last step and the write that tells of it.
   if (job.ready > earlier->finished) return;
   const Nanos lead = (job.began - earlier->began) * (hop.read < other->read ? 1 : -1);
-  const UsualGrowth& usual = host.processes[hop.process].habits.growth;
+  const Usual& usual = host.processes[hop.process].habits.growth;
   const auto fit = [&](const OpenHop& of_job, const OpenHop& of_earlier) {
     return usual.Fits(Growth(host, job, of_job)) + usual.Fits(Growth(host, *earlier, of_earlier));
   };

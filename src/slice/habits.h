@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "slice/rhythm.h"
@@ -23,17 +24,33 @@ struct RecentMean {
   int32_t samples = 0;
 };
 
-// By how much a call is usually longer than its request.
-struct UsualGrowth {
-  void Note(int32_t growth) {
-    agreement = std::clamp(agreement + (growth == bytes ? 1 : -3), 0, 32);
-    if (agreement == 0) bytes = growth;
-  }
-  bool Fits(int32_t growth) const { return agreement >= 8 && growth == bytes; }
-  bool RulesOut(int32_t growth) const { return agreement >= 8 && growth != bytes; }
+// A value that is nearly always the same, if there is one.
+struct Usual {
+  static constexpr int32_t kAgreed = 4;
 
-  int32_t bytes = 0;
+  void Note(int32_t seen) {
+    agreement = std::clamp(agreement + (seen == value ? 1 : -3), 0, 32);
+    if (agreement == 0) value = seen;
+  }
+  bool Fits(int32_t seen) const { return agreement >= kAgreed && seen == value; }
+  bool RulesOut(int32_t seen) const { return agreement >= kAgreed && seen != value; }
+  int Votes(int32_t seen) const { return Fits(seen) - RulesOut(seen); }
+
+  int32_t value = 0;
   int32_t agreement = 0;
+};
+
+// A loop's first call for a request, its second, and so on.
+struct CallShapes {
+  static constexpr uint8_t kSinceVersion = 4;
+
+  struct Shape {
+    Usual server;  // A hash.
+    Usual growth;
+  };
+  Shape& After(size_t calls) { return shapes[std::min(calls, shapes.size() - 1)]; }
+
+  std::array<Shape, 8> shapes;
 };
 
 struct Habits {
@@ -42,8 +59,9 @@ struct Habits {
   RecentMean helper_calls;  // Those made by threads that neither read nor answer requests.
   RecentMean task_calls;    // Those that such a thread makes before it returns a task.
   RecentMean server_calls;  // Those that go to one server.
-  UsualGrowth growth;       // Of a request's first call.
-  UsualGrowth helper_growth;
+  Usual growth;             // By how much a request's first call is longer than the request.
+  Usual helper_growth;
+  CallShapes shapes;
 };
 
 }  // namespace stitch::slice

@@ -50,12 +50,15 @@ void HandBack(Host& host, Thread& worker, Job& job) {
 
 // The thread has done a task for the one that it now wakes.
 void ReturnTask(Host& host, Thread& helper, Thread& thread) {
+  Job* owner = LiveJob(host, thread.job);
+  // An interpreter's lock is handed over with such wakes too, until it is known for what it is.
+  const Ref<Job> in_hand = helper.last_handed_back ? helper.last_handed_back : helper.job;
+  if (Job* task = LiveJob(host, in_hand); task && owner && CannotBeFor(host, *task, *owner)) return;
   // One that relays other threads' results may have read something else since.
   if (Job* result = LiveJob(host, std::exchange(helper.last_handed_back, {})))
     MarkOutput(host, helper, *result);
   Job* done = LiveJob(host, helper.job);
   if (done == nullptr || (done->calls.empty() && !done->parent)) return;
-  Job* owner = LiveJob(host, thread.job);
   // It may only be saying that it has begun.
   if (owner != nullptr && (done->calls.empty() || done->waiting > 0)) {
     return ConfirmTask(host, *done, *owner);

@@ -145,6 +145,16 @@ void GuessOwner(Host& host, const Thread& relay, Job& result) {
   Reparent(host, result, MostOwed(host, process, call.server, call.start));
 }
 
+bool CannotBeFor(Host& host, Job& task, Job& owner) {
+  const OpenHop* hop = HopOf(host, owner);
+  const OpenHop* former = HopOf(host, task);
+  if (hop == nullptr || hop == former || task.calls.empty()) return false;
+  const Usual& growth = host.processes[hop->process].habits.helper_growth;
+  return !BeganAfter(host, task, *hop) ||
+         (former != nullptr && growth.RulesOut(Growth(host, task, *hop)) &&
+          growth.Fits(Growth(host, task, *former)));
+}
+
 void ConfirmTask(Host& host, Job& task, Job& owner) {
   Job& root = RootOf(host, owner);
   Job& former = RootOf(host, task);
@@ -178,7 +188,7 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   ShedSurplus(host, process, first, count);
   process.habits.helper_calls.Add(count);
   if (count == 0) return;
-  UsualGrowth& growth = process.habits.helper_growth;
+  Usual& growth = process.habits.helper_growth;
   for (const Ref<OpenHop> ref : OldestServing(process)) {
     const OpenHop& other = *host.hops.Find(ref);
     if (&other == &hop) continue;

@@ -20,6 +20,9 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server);
 // collect it with no wake.
 void GuessOwner(Host& host, const Thread& relay, Job& result);
 
+// Whether the task began before the owner's request, or has the size of another's and not of its.
+bool CannotBeFor(Host& host, Job& task, Job& owner);
+
 // The helper's `task` has woken the thread that works on `owner`, and so is part of that.
 void ConfirmTask(Host& host, Job& task, Job& owner);
 

@@ -67,5 +67,15 @@ TEST_F(FanOut, AWakeClaimsOnlyAsManyCallsAsATaskUsuallyMakes) {
   ExpectCalls({calls[0], calls[1]}, {calls[2], calls[3]});
 }
 
+TEST_F(FanOut, AWakeGivesNoRequestACallThatIsOlderThanIt) {
+  trace.At(210);
+  const std::vector<uint64_t> calls = {Call(helpers[0], 0), Call(helpers[0], 1)};
+  const Owner late = NewOwner();
+  trace.At(220).Receive(late.thread, late.client).Await(late.thread, late.future);
+  trace.At(230).Signal(helpers[0], late.future, late.thread);
+  const Sliced sliced = trace.At(300).Write(a.thread, a.client).Slice();
+  EXPECT_EQ(Callees(sliced.hops.end()[-3]), calls);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -1,6 +1,8 @@
 // The part of the path that says whom a sleeping thread was waiting for.
 #include <algorithm>
+#include <numeric>
 
+#include "slice/helpers.h"
 #include "slice/path.h"
 
 namespace stitch::slice {
@@ -9,6 +11,8 @@ namespace {
 // One wait is followed through this many spans at most, however many threads queue for the lock.
 // Further back, only long holds are named.
 constexpr int kMaxSteps = 2048;
+constexpr int kMaxFeeders = 64;
+constexpr Nanos kShortestStop = kMillisecond;
 
 // Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
@@ -18,6 +22,12 @@ bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
   const Object* other = host.objects.Find(earlier.object);
   if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
   return !one->futex.shared && !other->futex.shared;
+}
+
+// Whether the thread neither serves requests nor makes calls for them.
+bool InBackground(Host& host, const Thread& thread) {
+  const Process* process = host.processes.Find(thread.info.process);
+  return IsHelper(thread) && (thread.tasked == 0 || process == nullptr || !process->has_helpers);
 }
 
 }  // namespace
@@ -100,6 +110,39 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
     owner.doing = Kind::kCpu;
   }
   Add(begin, end, owner);
+}
+
+// A worker's sleep may have lasted because the thread that feeds it was itself stopped by a
+// background thread, as in a collector's pause. Adds that part of the sleep, and returns it.
+Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
+  const Nanos middle = std::midpoint(begin, end);
+  const Thread* sleeper = host_.threads.Find(thread_);
+  for (int steps = 0; sleeper != nullptr && steps < kMaxFeeders; ++steps) {
+    const Timeline& timeline = sleeper->timeline;
+    const ptrdiff_t index = timeline.Before(middle);
+    if (index < 0 || index + 1 == std::ssize(timeline)) break;
+    const Activity& sleep = timeline[index].activity;
+    const Interval whole = {timeline[index].start, timeline[index + 1].start};
+    if (sleep.state != State::kWait || whole.end - whole.begin < kShortestStop) break;
+    const Thread* waker = host_.threads.Find(sleep.other);
+    if (sleeper->replies) {
+      sleeper = waker;
+      continue;
+    }
+    if (sleeper->polled == 0 || waker == nullptr || !InBackground(host_, *waker)) break;
+    const Interval stop = {std::max(begin, whole.begin), std::min(end, whole.end)};
+    Owner owner = {.actor = sleeper->id, .holder = waker->id, .kind = Kind::kWait};
+    const Object* word = host_.objects.Find(sleep.object);
+    if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
+    waker->timeline.Survey(stop.begin, stop.end,
+                           [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                             owner.doing = KindOf(AsHolder(doing, to - from));
+                             owner.syscall = doing.syscall;
+                             Add(from, to, owner);
+                           });
+    return stop;
+  }
+  return {end, end};
 }
 
 // Blames the waker for as long as it was not itself waiting for the same thing, then its waker.

@@ -110,6 +110,7 @@ struct Sleepers : testing::Test {
     for (size_t i = 0; i < threads.size(); ++i) {
       threads[i] = trace.Thread("worker");
       clients[i] = trace.Inbound();
+      sockets[i] = trace.Outbound();
       words[i] = trace.Object(ObjectKind::kFutex);
       trace.At(10).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
     }
@@ -126,15 +127,75 @@ struct Sleepers : testing::Test {
       EXPECT_GE(Spent(sliced.hops[i], kind, "slow"), 1000) << i;
     }
   }
+  void Call(Id thread, Nanos start, Nanos end) {
+    const Id socket = trace.Outbound();
+    trace.At(start).Write(thread, socket).At(end).Receive(thread, socket);
+  }
+  // The chain of wakes stops short of the last sleeper, which the first wakes after a call.
+  void ForkAfterACall(Nanos time) {
+    for (size_t i = 0; i + 1 < threads.size(); ++i) {
+      trace.At(time + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+    }
+    Call(threads[0], time + 50, time + 200);
+    trace.Signal(threads[0], words.back(), threads.back());
+  }
+  void ExpectEachWaited(Kind kind) {
+    for (size_t i = 0; i < threads.size(); ++i) trace.At(4000 + i).Write(threads[i], clients[i]);
+    const Sliced sliced = trace.Slice();
+    for (const Hop& hop : std::span(sliced.hops).last(threads.size())) {
+      EXPECT_GE(Spent(hop, kind), 1000);
+    }
+  }
 
   Trace trace;
   const Id slow = trace.Thread("slow");
-  std::array<Id, 5> threads{}, clients{}, words{};
+  std::array<Id, 5> threads{}, clients{}, sockets{}, words{};
 };
 
 TEST_F(Sleepers, WhatLetsThreeThroughAtOnceIsNoLock) { ExpectWhenWokenAtOnce(3, 0, Kind::kWait); }
 
 TEST_F(Sleepers, TwoMayBeTheWaitersOfNestedLocks) { ExpectWhenWokenAtOnce(2, 1, Kind::kLock); }
+
+TEST_F(Sleepers, AThreadThatLetsASecondThroughAfterACallShowsAPool) {
+  ForkAfterACall(1010);
+  ExpectEachWaited(Kind::kWait);
+}
+
+TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
+  ForkAfterACall(1010);
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(1500).Write(threads[i], clients[i]);
+    trace.At(1600).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
+  }
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(3000 + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+  }
+  ExpectEachWaited(Kind::kWait);
+}
+
+TEST_F(Sleepers, ALockThatIsHeldAcrossCallsIsStillALock) {
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(1010 + 100 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+    Call(threads[i], 1020 + 100 * i, 1100 + 100 * i);
+  }
+  ExpectEachWaited(Kind::kLock);
+}
+
+TEST_F(Sleepers, ThreeWhoseCallsOverlapWereInAPoolTogether) {
+  for (size_t i = 0; i < 3; ++i) {
+    const Id user = trace.At(0).Thread("user");
+    const Id own = trace.Object(ObjectKind::kFutex);
+    trace.Receive(user, trace.Inbound())
+        .Await(user, own)
+        .At(5)
+        .Signal(trace.Thread("last"), own, user);
+    trace.At(1010 + 10 * i).Write(user, sockets[i]);
+    trace.At(1100 + 10 * i).Receive(user, sockets[i]).Signal(user, words[i], threads[i]);
+    // The pool's inner lock makes a convoy of some wakes.
+    if (i < 2) trace.At(1105 + 10 * i).Signal(threads[i], words[3 + i], threads[3 + i]);
+  }
+  ExpectEachWaited(Kind::kWait);
+}
 
 TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
   const Id other = trace.Thread("other");
@@ -148,6 +209,34 @@ TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
       .Signal(threads[2], words[3], threads[3]);
   for (size_t i = 0; i < threads.size(); ++i) trace.At(2000 + i).Write(threads[i], clients[i]);
   EXPECT_GT(Spent(trace.Slice().hops.at(3), Kind::kLock), 1000);
+}
+
+TEST_F(Holders, AHolderThatSleepsAgainRightAfterItsReleaseWasStillAsleep) {
+  const Id own = trace.Object(ObjectKind::kFutex);
+  const Id timer = trace.Object(ObjectKind::kFutex);
+  trace.Await(slow, timer).Await(waiter, own).At(900).Unblock(slow, -ETIMEDOUT);
+  trace.At(910).Signal(slow, own, waiter).At(920).Await(slow, timer);
+  EXPECT_EQ(Longest(Reply()).doing, Kind::kSleep);
+}
+
+TEST(Pause, ARequestThatAStoppedDispatcherHasYetToHandOutWaitsForWhoeverStoppedIt) {
+  Trace trace;
+  const Id dispatcher = trace.Thread("dispatcher");
+  const Id worker = trace.Thread("worker");
+  const Id collector = trace.Thread("collector");
+  const Id client = trace.Inbound();
+  const Id feed = trace.Object(ObjectKind::kFutex);
+  const Id barrier = trace.Object(ObjectKind::kFutex);
+  trace.Await(worker, feed)
+      .At(10)
+      .Poll(dispatcher)
+      .Await(dispatcher, barrier)
+      .At(100)
+      .Arrive(client);
+  trace.At(5000).Signal(collector, barrier, dispatcher).At(5020).Signal(dispatcher, feed, worker);
+  const Sliced sliced = trace.At(5030).Read(worker, client).Write(worker, client).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kWait, "collector"), 4900);
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kQueue), 30);
 }
 
 TEST_F(Holders, APollThatASignalEndsIsALock) {

@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
-
+#include <span>
 #include <vector>
 
 #include "graph/ledger.h"
@@ -176,11 +176,31 @@ struct Object {
   Channel channel;
 };
 
+// A thread was woken from a futex of its own.
+struct Passage {
+  Nanos time = 0;
+  Nanos convoy = 0;  // When the first was woken, of those that slept then and woke one another.
+  Id thread = 0;
+  Id waker = 0;
+  bool after_call = false;  // The waker had just had a call answered, with the thread asleep.
+  bool pooled = false;
+};
+
+struct Passages {
+  static constexpr uint8_t kSinceVersion = 4;
+
+  std::vector<Passage> recent;
+  // Not every convoy of a pool shows it. This background thread began the last one that did.
+  Id pool_holder = 0;
+  Nanos pool_shown = 0;
+};
+
 struct Process {
   Id id = 0;
   Nanos seen = 0;
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Habits habits;
+  Passages passages;
   bool has_helpers = false;
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
@@ -206,8 +226,18 @@ struct Closed {
   auto operator<=>(const Closed&) const = default;
 };
 
+// The batch's markers from the one in hand on. There are none between batches.
+struct Upcoming {
+  template <typename Archive>
+  void Transfer(Archive&) {}
+
+  const Event* next = nullptr;
+  const Event* end = nullptr;
+};
+
 struct Host {
   Nanos now = 0;
+  Upcoming upcoming;
   IdTable<Thread> threads;
   IdTable<Object> objects;
   IdTable<Process> processes;
@@ -225,6 +255,17 @@ struct Host {
   Nanos last_gap = -1;         // The end of the last.
   Ledger ledger;               // Not yet booked in a window.
 };
+
+// How many bytes the write that the thread is entering will take, or 0 if that is not yet known.
+inline uint32_t SizeOfWrite(const Host& host, const Thread& thread) {
+  constexpr ptrdiff_t kLookAhead = 64;
+  const auto [next, end] = host.upcoming;
+  for (const Event& event : std::span(next, std::min(end - next, kLookAhead))) {
+    if (event.thread == thread.id && event.type == Type::kExit)
+      return event.op == Op::kWrite ? std::max(event.value, 0) : 0;
+  }
+  return 0;
+}
 
 inline void Unmatch(Host& host, Unmatched reason, Tally& events) {
   host.ledger.unmatched[static_cast<size_t>(reason)] += events;

@@ -239,6 +239,7 @@ uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs,
     const uint64_t after = ChecksumBefore(++serial);
     Thread& thread = host.threads[event.thread];  // That of id 0 stands in for an interrupt.
     host.now = thread.seen = event.time;
+    host.upcoming.next = &event;
     ApplyQuietRun(thread, run, after_run - std::exchange(before, after));
     if (thread.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
       NoteRunning(thread, event.time);

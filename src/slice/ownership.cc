@@ -1,5 +1,8 @@
 #include "slice/ownership.h"
 
+#include <bit>
+#include <optional>
+
 #include "slice/helpers.h"
 #include "slice/inputs.h"
 #include "slice/migrating.h"
@@ -19,15 +22,70 @@ Endpoint PeerOfCall(Host& host, const Thread& thread) {
   return object != nullptr ? object->info.remote : Endpoint{};
 }
 
+// Whether the call may be one that the loop's timer makes for no request.
+bool MayBeTimers(Host& host, const Thread& thread) {
+  return thread.own_timer && !Undivided(host, thread) &&
+         PeerOfCall(host, thread) == thread.timer_peer;
+}
+
+// What can be seen of the call that the thread is beginning.
+struct Outline {
+  int32_t server = 0;
+  uint32_t size = 0;  // 0 if it is not known.
+};
+
+Outline OutlineOfCall(Host& host, const Thread& thread) {
+  const Endpoint peer = PeerOfCall(host, thread);
+  const auto words = std::bit_cast<std::array<uint32_t, 4>>(peer.address);
+  return {static_cast<int32_t>(words[3] * 65537 + words[2] + peer.port), SizeOfWrite(host, thread)};
+}
+
+// By how much the call is longer than the job's request, if both are known.
+std::optional<int32_t> GrowthOf(const Host& host, Job& job, Outline call) {
+  const OpenHop* hop = call.size != 0 ? HopOf(host, job) : nullptr;
+  if (hop == nullptr) return std::nullopt;
+  return Ahead(call.size, hop->request_size);
+}
+
+// 1 if the call has the size that is usual for the job's next, -1 if not, and 0 if none is usual.
+int VotesOfSize(const Host& host, Habits& habits, Job& job, Outline call) {
+  const std::optional<int32_t> growth = GrowthOf(host, job, call);
+  return growth ? habits.shapes.After(job.calls.size()).growth.Votes(*growth) : 0;
+}
+
+int Likeness(const Host& host, Habits& habits, Job& job, Outline call) {
+  return 2 * habits.shapes.After(job.calls.size()).server.Votes(call.server) +
+         VotesOfSize(host, habits, job, call);
+}
+
+void NoteShape(const Host& host, Habits& habits, Job& job, Outline call) {
+  CallShapes::Shape& usual = habits.shapes.After(job.calls.size());
+  usual.server.Note(call.server);
+  if (const std::optional<int32_t> growth = GrowthOf(host, job, call)) usual.growth.Note(*growth);
+}
+
+// How well an input would do as what a call follows from, the weightiest reason first.
+struct Rank {
+  bool due = false;
+  int likeness = 0;
+  bool unbroken = false;
+  Odds odds = Odds::kRemote;
+  bool calls_again = false;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
 // As ChooseJob, for a thread that reads requests and may have several in hand.
-Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
+Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
+  Rhythm& rhythm = habits.rhythm;
+  const Outline call = OutlineOfCall(host, thread);
   Job* const current = CurrentJob(host, thread);
   const bool fanning = current != nullptr && current->waiting > 0 && thread.resumed == 0;
   const Odds fan_out = fanning ? rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
 
   size_t candidates = 0;
   Job* best = nullptr;
-  int best_rank = -1;
+  Rank best_rank;
   FindInput(host, thread, 0, [&](Job& job) {
     if (IsErrand(job) || (IsStray(job) && &job != current)) return false;
     ++candidates;
@@ -36,12 +94,13 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
     const bool unbroken = &job == current && !job.calls.empty() &&
                           host.calls.Find(job.calls.back())->turn == thread.turn &&
                           rhythm.CallsAgain(pace.calls);
-    const int rank = (unbroken ? 8 : 0) + 2 * static_cast<int>(rhythm.OddsOf(Output::kCall, pace)) +
-                     (rhythm.CallsAgain(pace.calls) ? 1 : 0);
-    if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    const Odds odds = rhythm.OddsOf(Output::kCall, pace);
+    const Rank rank = {unbroken || odds != Odds::kRemote, Likeness(host, habits, job, call),
+                       unbroken, odds, rhythm.CallsAgain(pace.calls)};
+    if (best == nullptr || rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
     return false;
   });
-  const bool rivalled = best_rank >= 2 * static_cast<int>(Odds::kPossible);
+  const bool rivalled = best_rank.due;
   const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
                                      (fan_out == Odds::kPossible && !rivalled));
   const bool like_timer = thread.has_timer && PeerOfCall(host, thread) == thread.timer_peer;
@@ -53,8 +112,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
       return {.timer = true};
     }
     best = current;
-  } else if (!rivalled && (like_timer || (thread.juggles && thread.resumed != 0))) {
-    // With no input since the poll, a timer made this call. If it is for a request, the reply will
+  } else if (rivalled ? MayBeTimers(host, thread) && VotesOfSize(host, habits, *best, call) < 0
+                      : like_timer || (thread.juggles && thread.resumed != 0)) {
+    // With no input that it fits, a timer made this call. If it is for a request, the reply will
     // say.
     return {.timer = true};
   } else if (best == nullptr) {
@@ -62,6 +122,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Rhythm& rhythm) {
   } else if (--candidates == 0 && fan_out != Odds::kPossible) {
     rhythm.Note(Output::kCall, PaceOf(thread, *best));
   }
+  NoteShape(host, habits, *best, call);
   if (candidates == 0) rhythm.NoteCall(best->calls.size() + 1);
   // A loop also makes calls of its own, such as health checks, so an unusual one proves nothing.
   const bool usual = continues
@@ -100,9 +161,8 @@ Job* JobForCall(Host& host, Thread& thread) {
   if (TakesTasks(host, thread)) {
     if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
   }
-  const auto [job, sure, alone, timer] = thread.serving > 0
-                                             ? ChooseOnLoop(host, thread, process.habits.rhythm)
-                                             : ChooseJob(host, thread);
+  const auto [job, sure, alone, timer] =
+      thread.serving > 0 ? ChooseOnLoop(host, thread, process.habits) : ChooseJob(host, thread);
   if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     job->sure &= sure && job->thread == thread.id;
@@ -112,8 +172,7 @@ Job* JobForCall(Host& host, Thread& thread) {
     Job& child = AddJob(host, thread, job);
     child.sure = sure && thread.serving == 1;
     child.alone = alone;
-    child.suspect = thread.own_timer && !Undivided(host, thread) &&
-                    PeerOfCall(host, thread) == thread.timer_peer;
+    child.suspect = MayBeTimers(host, thread);
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.
@@ -127,6 +186,7 @@ Job* JobForCall(Host& host, Thread& thread) {
     return nullptr;
   Job& unknown = AddJob(host, thread, nullptr);
   if (process.serving.empty()) unknown.process = 0;
+  unknown.suspect = MayBeTimers(host, thread);
   // With no sleep since its last reply, nothing marks where the worker took the next request.
   unknown.sure = thread.resumed != 0 && !thread.reads_requests;
   return &unknown;

@@ -223,6 +223,11 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
       owner.syscall = activity.syscall;
       if (owner.doing == Kind::kLock) owner.lock = activity.object;
   }
+  if (activity.state == State::kWait) {
+    const Interval stop = AddStoppedFeeder(begin, end);
+    Add(stop.end, end, owner);
+    end = stop.begin;
+  }
   Add(begin, end, owner);
 }
 

@@ -76,6 +76,7 @@ class PathFinder {
   void AddQueuedOn(Id parent, Nanos begin, Nanos end);
   void AddEvictors(Nanos begin, Nanos end, const Activity& wait);
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
+  Interval AddStoppedFeeder(Nanos begin, Nanos end);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
   void Add(Nanos begin, Nanos end, Owner owner);
   void Flush();

@@ -12,7 +12,8 @@
 namespace stitch {
 namespace {
 
-constexpr uint8_t kCheckpointVersion = 3;
+constexpr uint8_t kCheckpointVersion = 4;
+constexpr uint8_t kOldestCheckpointVersion = 3;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
 constexpr Nanos kTickPeriod = kFilingPeriod;
@@ -92,6 +93,7 @@ void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>&
   uint64_t serial = header.stream + header.first_event;
   const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
   const std::span<const Event> markers = batch.markers.events;
+  host.upcoming.end = markers.data() + markers.size();
   size_t i = 0;
   for (; i < markers.size() && is_late(markers[i].time); ++i) {
     BookLate(batch.runs[i].events() + (markers[i].type == Type::kGap ? 0 : 1), serial);
@@ -167,11 +169,13 @@ Slicer::~Slicer() = default;
 
 std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
   WireReader in(checkpoint);
-  ExpectVersion(in, kCheckpointVersion, "the checkpoint");
+  const auto version = std::clamp(WireReader(checkpoint).Fixed<uint8_t>(), kOldestCheckpointVersion,
+                                  kCheckpointVersion);
+  ExpectVersion(in, version, "the checkpoint");
   const auto checksum = in.Fixed<uint64_t>();
   if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
   auto slicer = std::make_unique<Slicer>(0);
-  slice::Archive archive(in);
+  slice::Archive archive(in, version);
   archive(*slicer->state_);
   return slicer;
 }
@@ -181,7 +185,7 @@ std::string Slicer::Checkpoint() const {
   out.Fixed(kCheckpointVersion);
   out.Fixed(uint64_t{0});
   const size_t head = out.size();
-  slice::Archive archive(out);
+  slice::Archive archive(out, kCheckpointVersion);
   archive(*state_);
   out.Patch<uint64_t>(sizeof kCheckpointVersion, HashBytes(out.view().substr(head)));
   return out.Take();
