@@ -1,1 +1,1 @@
-stitch_library(export DEPS query system)
+stitch_library(export DEPS offline query system)

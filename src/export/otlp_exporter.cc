@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <ranges>
 
 #include "base/log.h"
 #include "export/spans.h"
+#include "offline/workers.h"
 #include "query/words.h"
 
 namespace stitch {
@@ -13,6 +15,9 @@ namespace {
 
 // As in OpenTelemetry's own libraries. A request that is too large is refused for good.
 constexpr size_t kBatchSpans = 512;
+// Making spans takes several times longer than listing and sending them, so threads share that.
+constexpr size_t kLotBytes = 1 << 20;
+constexpr size_t kLotsAtOnce = 8;
 constexpr size_t kLongestReason = 500;
 constexpr Nanos kFirstBackoff = 250 * kMillisecond;
 constexpr Nanos kLongestBackoff = 30 * kSecond;
@@ -24,6 +29,27 @@ bool MayRetry(unsigned status) {
   return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
 }
 
+struct Body {
+  std::string bytes;
+  size_t spans = 0;
+};
+
+// Requests that one thread turns into spans.
+struct Lot {
+  std::vector<Body> Encode() const {
+    std::vector<Body> bodies;
+    for (auto line = lines.begin(); line != lines.end();) {
+      SpanBatch batch;
+      while (line != lines.end() && batch.spans() < kBatchSpans) batch.Add(*line++);
+      bodies.push_back({batch.Encode(), batch.spans()});
+    }
+    return bodies;
+  }
+
+  std::vector<std::string> lines;
+  size_t bytes = 0;
+};
+
 class Exporter {
  public:
   Exporter(Answerer& answerer, const Receiver& receiver, Nanos patience, const Pause& pause)
@@ -33,26 +59,31 @@ class Exporter {
   void Send(Question question, WindowRange range) {
     if (range.begin >= range.end) return;
     question.parameters["range"] = RangeText(range);
-    SpanBatch batch;
+    std::vector<Lot> lots(1);
     ForEachLine(answerer_, question, [&](std::string_view line) {
-      batch.Add(line);
-      if (batch.spans() < kBatchSpans) return;
-      Deliver(batch);
-      batch = {};
+      lots.back().bytes += lots.back().lines.emplace_back(line).size();
+      if (lots.back().bytes < kLotBytes) return;
+      if (lots.size() == kLotsAtOnce) DeliverAll(std::exchange(lots, {}));
+      lots.emplace_back();
     });
-    if (batch.spans() > 0) Deliver(batch);
+    DeliverAll(lots);
   }
 
   const ExportCounts& counts() const { return counts_; }
 
  private:
-  void Deliver(const SpanBatch& batch) {
-    const std::string body = batch.Encode();
+  void DeliverAll(const std::vector<Lot>& lots) {
+    std::vector<std::vector<Body>> bodies(lots.size());
+    offline::InParallel(lots.size(), [&](size_t index) { bodies[index] = lots[index].Encode(); });
+    for (const Body& body : bodies | std::views::join) Deliver(body);
+  }
+
+  void Deliver(const Body& body) {
     const Nanos start = SteadyClock();
     for (Nanos backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
       if (pause_(0)) throw Stopped();
-      const PostReply reply = PostProtobuf(receiver_, body);
-      if (!MayRetry(reply.status)) return Count(reply, batch.spans());
+      const PostReply reply = PostProtobuf(receiver_, body.bytes);
+      if (!MayRetry(reply.status)) return Count(reply, body.spans);
       const std::string why =
           reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
       const Nanos wait =
