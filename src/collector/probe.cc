@@ -30,7 +30,7 @@ constexpr Nanos kClockSlack = 20 * kMicrosecond;
 constexpr int kSitesPerEpoch = 256;
 
 std::string& LibraryMessages() {
-  static std::string messages;
+  thread_local std::string messages;
   return messages;
 }
 
@@ -63,6 +63,27 @@ bpf_prog_info Describe(const bpf_program* program) {
   return info;
 }
 
+// Both builds have the same programs, maps and variables, so one skeleton describes either.
+Probe::Programs Open(const KernelFeatures& features) {
+  trace_bpf* programs = features.casts
+                            ? trace_bpf__open()
+                            : reinterpret_cast<trace_bpf*>(trace_without_casts_bpf__open());
+  if (programs == nullptr) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
+  return {programs, trace_bpf__destroy};
+}
+
+void Attach(trace_bpf& programs) {
+  if (trace_bpf__attach(&programs) != 0) {
+    throw Error("cannot attach to a tracepoint:\n{}", LibraryMessages());
+  }
+}
+
+void AttachOnce(bpf_program* program, bpf_link*& link) {
+  if (link != nullptr || !bpf_program__autoload(program)) return;
+  link = bpf_program__attach(program);
+  if (link == nullptr) throw Error("cannot attach to {}", bpf_program__section_name(program));
+}
+
 template <typename Record>
 bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
   if (bytes.size() != sizeof(Record)) return false;
@@ -79,17 +100,14 @@ Probe::Probe(size_t ring_bytes, bool wants_cgroups)
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
   Load(std::bit_ceil(ring_bytes), wants_cgroups);
-  Attach();
+  Attach(*programs_);
 }
 
 Probe::~Probe() = default;
 
 void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
   const KernelFeatures features = ReadKernelFeatures();
-  // Both builds have the same programs, maps and variables, so one skeleton describes either.
-  programs_.reset(features.casts ? trace_bpf__open()
-                                 : reinterpret_cast<trace_bpf*>(trace_without_casts_bpf__open()));
-  if (!programs_) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
+  programs_ = Open(features);
   struct stat pid_namespace{};
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
@@ -119,20 +137,25 @@ void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
   definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
 }
 
-void Probe::Attach() {
-  if (trace_bpf__attach(programs_.get()) != 0) {
-    throw Error("cannot attach to a tracepoint:\n{}", LibraryMessages());
+// A second copy of the kernel side, with the first one's maps and no other programs.
+Probe::Programs Probe::AttachStandIns() const {
+  Programs copy = Open(ReadKernelFeatures());
+  bpf_map* map = nullptr;
+  bpf_object__for_each_map(map, copy->obj) {
+    Must(
+        bpf_map__reuse_fd(map, bpf_object__find_map_fd_by_name(programs_->obj, bpf_map__name(map))),
+        "share a BPF map");
   }
-}
-
-void Probe::AttachForUring() {
-  const auto attach = [](bpf_program* program, bpf_link*& link) {
-    if (link != nullptr || !bpf_program__autoload(program)) return;
-    link = bpf_program__attach(program);
-    if (link == nullptr) throw Error("cannot attach to {}", bpf_program__section_name(program));
-  };
-  attach(programs_->progs.on_send, programs_->links.on_send);
-  attach(programs_->progs.on_receive, programs_->links.on_receive);
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, copy->obj) {
+    bpf_program__set_autoload(program, !bpf_program__autoload(program));
+  }
+  if (bpf_object__load(copy->obj) != 0) {
+    throw Error("the kernel refused the stand-ins:\n{}", LibraryMessages());
+  }
+  std::atomic_ref(programs_->bss->standing_in) = true;
+  Attach(*copy);
+  return copy;
 }
 
 void Probe::Trace(Scope scope) {
@@ -176,7 +199,10 @@ void Probe::Poll(Harvest& harvest) {
   harvest.objects.clear();
   harvest.sites.clear();
 
-  if (std::atomic_ref(programs_->bss->uring_in_use) != 0) AttachForUring();
+  if (std::atomic_ref(programs_->bss->uring_in_use) != 0) {
+    AttachOnce(programs_->progs.on_send, programs_->links.on_send);
+    AttachOnce(programs_->progs.on_receive, programs_->links.on_receive);
+  }
   const Nanos previous_progress = progress_;
   DrainRings(harvest);
   CountLosses(previous_progress, harvest);
@@ -186,12 +212,13 @@ void Probe::Poll(Harvest& harvest) {
 
 void Probe::DrainRings(Harvest& harvest) {
   const Nanos before = SteadyClock() - kClockSlack;
-  const bool all_events = events_->Drain(clock_shift_, merger_.pending());
+  const Nanos events_emptied = events_->Drain(before, clock_shift_, merger_.pending());
   const bool all_definitions = definitions_->Drain([&](std::span<const std::byte> bytes) {
     STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
                  TakeIf(bytes, harvest.sites) || TakeIf(bytes, harvest.cgroups));
   });
-  if (all_events && all_definitions) progress_ = before;
+  if (all_definitions) definitions_emptied_ = before;
+  progress_ = std::min(events_emptied, definitions_emptied_);
 }
 
 // The kernel counts how often it skipped each program, but not when.
@@ -199,17 +226,32 @@ uint64_t Probe::SkippedRuns() const {
   const auto& all = programs_->progs;
   uint64_t skipped = 0;
   for (const bpf_program* program :
-       {all.on_sys_enter, all.on_sys_exit, all.on_sched_switch, all.on_sched_waking,
-        all.on_sched_wakeup, all.on_fork, all.on_exec}) {
+       {all.on_sched_switch, all.on_sched_waking, all.on_sched_wakeup, all.on_fork, all.on_exec}) {
     skipped += Describe(program).recursion_misses;
   }
   return skipped;
 }
 
+// Entries and exits that no program has handled. One that is on its way to a stand-in looks the
+// same, so we look again. If it is held up for longer it counts as lost, which errs on the safe
+// side.
+uint64_t Probe::NewlyMissedCalls() {
+  constexpr int kLooks = 20;
+  int64_t missed = std::numeric_limits<int64_t>::max();
+  for (int looks = 0; looks < kLooks && missed > missed_calls_; ++looks) {
+    int64_t seen = 0;
+    for (cpu_state& cpu : events_->states()) seen -= std::atomic_ref(cpu.rescued_calls);
+    seen += Describe(programs_->progs.on_sys_enter).recursion_misses +
+            Describe(programs_->progs.on_sys_exit).recursion_misses;
+    missed = std::min(missed, seen);
+  }
+  return std::max<int64_t>(missed - std::exchange(missed_calls_, missed), 0);
+}
+
 // These leave no hole: the read that follows an arrival tells the same, only later.
 uint64_t Probe::MissedTransfers() {
   int64_t missed = skipped_transfers_;  // As of the last poll, so that any rescue has been counted.
-  for (cpu_state& cpu : events_->states()) missed -= std::atomic_ref(cpu.rescued);
+  for (cpu_state& cpu : events_->states()) missed -= std::atomic_ref(cpu.rescued_arrivals);
   const auto& all = programs_->progs;
   skipped_transfers_ = 0;
   for (const bpf_program* program :
@@ -221,8 +263,17 @@ uint64_t Probe::MissedTransfers() {
 
 void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+  if (stand_ins_.valid() &&
+      stand_ins_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+    stand_ins_.get();  // Throws if they failed.
+  const uint64_t calls = NewlyMissedCalls();
+  if (calls != 0) {
+    if (!stand_ins_.valid())
+      stand_ins_ = std::async(std::launch::async, &Probe::AttachStandIns, this);
+    ++std::atomic_ref(programs_->bss->unseen_calls);
+  }
   Counters now{.skipped = SkippedRuns(), .missed_transfers = MissedTransfers()};
-  Nanos since = now.skipped == counted_.skipped ? kNever : previous_progress;
+  Nanos since = calls == 0 && now.skipped == counted_.skipped ? kNever : previous_progress;
   for (cpu_state& cpu : events_->states()) {
     if (const std::atomic_ref first(cpu.lost_since); first != 0) {
       since = std::min<Nanos>(since, first.exchange(0) + clock_shift_);
@@ -234,7 +285,7 @@ void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
   harvest.lost[static_cast<size_t>(Loss::kRingFull)] = now.ring_full - counted_.ring_full;
   harvest.lost[static_cast<size_t>(Loss::kTableFull)] = now.table_full - counted_.table_full;
   harvest.lost[static_cast<size_t>(Loss::kRecursion)] =
-      now.skipped - counted_.skipped + now.missed_transfers - counted_.missed_transfers;
+      calls + now.skipped - counted_.skipped + now.missed_transfers - counted_.missed_transfers;
   counted_ = now;
   harvest.hole_begin = since;
   harvest.hole_end = since == kNever ? 0 : SteadyClock();

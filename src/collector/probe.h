@@ -1,6 +1,7 @@
 // The kernel programs, loaded and attached, and the rings that they fill.
 #pragma once
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <span>
@@ -33,6 +34,8 @@ struct Harvest {
 // Times are this process's CLOCK_MONOTONIC, which a time namespace shifts against the kernel's.
 class Probe {
  public:
+  using Programs = std::unique_ptr<trace_bpf, void (*)(trace_bpf*)>;
+
   // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
   explicit Probe(size_t ring_bytes, bool wants_cgroups = false);
   ~Probe();
@@ -48,6 +51,9 @@ class Probe {
 
   // Replaces the contents of `harvest`, whose events are valid until the next call.
   void Poll(Harvest& harvest);
+
+  // Those of bpf/stand_ins.h for system calls. Poll attaches them once the kernel has skipped one.
+  [[nodiscard]] Programs AttachStandIns() const;
 
   // The kernel defines each id again before its next use.
   void NextEpoch();
@@ -67,23 +73,25 @@ class Probe {
   };
 
   void Load(size_t ring_bytes, bool wants_cgroups);
-  void Attach();
-  void AttachForUring();
   void DrainRings(Harvest& harvest);
   uint64_t SkippedRuns() const;
+  uint64_t NewlyMissedCalls();
   uint64_t MissedTransfers();
   void CountLosses(Nanos previous_progress, Harvest& harvest);
 
   const size_t cpus_;
   const Nanos clock_shift_;
 
-  std::unique_ptr<trace_bpf, void (*)(trace_bpf*)> programs_;
+  Programs programs_;
+  std::shared_future<Programs> stand_ins_;  // Verifying them takes longer than the rings last.
   std::optional<EventRings> events_;
   std::optional<RecordRing> definitions_;
   Merger merger_;
 
   Counters counted_;
   uint64_t skipped_transfers_ = 0;
+  int64_t missed_calls_ = 0;
+  Nanos definitions_emptied_ = 0;
   Nanos progress_ = 0;
 };
 

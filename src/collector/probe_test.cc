@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <cstdlib>
+#include <thread>
 
 #include "collector/requirements.h"
 
@@ -42,14 +44,34 @@ Outcome InNewPidNamespace() {
   return WIFEXITED(status) ? static_cast<Outcome>(WEXITSTATUS(status)) : kNobody;
 }
 
+bool CannotTrace() {
+  const auto missing = [](const Requirement& need) { return !need.met && !need.optional; };
+  return (geteuid() != 0 || std::ranges::any_of(CheckRequirements(), missing)) &&
+         std::getenv("CI") == nullptr;
+}
+
 // An outsider's number in the namespace is 0, and so is that of a scope that has just been cleared.
 TEST(ProbeDeathTest, TakesInNoOutsiderWhileItsScopeChanges) {
-  const auto missing = [](const Requirement& need) { return !need.met && !need.optional; };
-  if ((geteuid() != 0 || std::ranges::any_of(CheckRequirements(), missing)) &&
-      std::getenv("CI") == nullptr) {
-    GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
-  }
+  if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
   EXPECT_EXIT(_exit(InNewPidNamespace()), testing::ExitedWithCode(kOnlyItself), "");
+}
+
+TEST(Probe, ItsStandInsDoubleNoCall) {
+  if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
+  constexpr int kCalls = 1000;
+  Probe probe(1 << 20);
+  const Probe::Programs stand_ins = probe.AttachStandIns();
+  std::thread([&] {
+    probe.TraceOwnThread();
+    for (int call = 0; call < kCalls; ++call) syscall(SYS_getppid);
+  }).join();
+  const Nanos end = SteadyClock();
+  int64_t seen = 0;
+  for (Harvest harvest; harvest.progress <= end;) {
+    probe.Poll(harvest);
+    seen += std::ranges::count(harvest.events, SYS_getppid, &Event::syscall);
+  }
+  EXPECT_EQ(seen, 2 * kCalls);
 }
 
 }  // namespace

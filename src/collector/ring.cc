@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "base/descriptor.h"
@@ -24,13 +25,14 @@ EventRings::EventRings(int events_fd, int states_fd, size_t cpus, int bits)
     : cpus_(cpus),
       bits_(bits),
       events_(events_fd, 0, cpus * sizeof(event_record) << bits, false),
-      states_(states_fd, 0, cpus * sizeof(cpu_state), true) {}
+      states_(states_fd, 0, cpus * sizeof(cpu_state), true),
+      emptied_(cpus) {}
 
-bool EventRings::Drain(Nanos shift, std::vector<Event>& out) {
+Nanos EventRings::Drain(Nanos now, Nanos shift, std::vector<Event>& out) {
   constexpr uint64_t kAhead = 32;
   const uint64_t mask = (uint64_t{1} << bits_) - 1;
   event_record* ring = events_.as<event_record>();
-  bool whole = true;
+  auto emptied = emptied_.begin();
   for (cpu_state& state : states()) {
     const uint64_t head = std::atomic_ref(state.head).load(std::memory_order_acquire);
     uint64_t at = state.tail;
@@ -47,10 +49,11 @@ bool EventRings::Drain(Nanos shift, std::vector<Event>& out) {
       ++at;
     }
     if (at != state.tail) std::atomic_ref(state.tail).store(at, std::memory_order_release);
-    whole = whole && at == head;
+    if (at == head) *emptied = now;
+    ++emptied;
     ring += mask + 1;
   }
-  return whole;
+  return std::ranges::min(emptied_);
 }
 
 }  // namespace stitch

@@ -78,14 +78,16 @@ class EventRings {
   std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
 
   // Appends all events whose slots were taken before the call, with `shift` added to their times.
-  // Returns false if a CPU was held up in the middle of one.
-  bool Drain(Nanos shift, std::vector<Event>& out);
+  // A ring is read only up to an event that is still being written. Returns the time before which
+  // no more can come: `now`, or that of the last call that read such a ring to its end.
+  Nanos Drain(Nanos now, Nanos shift, std::vector<Event>& out);
 
  private:
   size_t cpus_;
   int bits_;
   Mapping events_;
   Mapping states_;
+  std::vector<Nanos> emptied_;  // By CPU.
 };
 
 }  // namespace stitch

@@ -4,6 +4,7 @@ import ctypes
 import os
 import socket
 import subprocess
+from collections import defaultdict
 
 import pytest
 from tracing import LIBC, Task, in_child, needs, reap, wait_blocked
@@ -153,3 +154,21 @@ def test_a_cgroup_that_is_made_anew_is_still_traced(record, cgroup, hierarchy):
         group.rmdir()
         group.mkdir()
         wait_until(traced, "a call in the new cgroup")
+
+
+def test_threads_that_preempt_each_other_in_their_calls(record, workload):
+    """From Linux 7.0 they can do so inside our programs, which the kernel then skips."""
+    messages = 4000
+    trace = record("--", workload, "crowd", messages).finish()
+    ends = [end for end in trace.objects if end["kind"] == "unix"]
+    seen = 0
+    for end in ends:
+        transfers = trace.transfers("read", end) + trace.transfers("write", end)
+        assert len({e["value"] for e in transfers}) == len(transfers)
+        seen += len(transfers)
+    assert seen > 0 and seen + sum(trace.lost.values()) >= 8 * messages
+    places = defaultdict(set)
+    for event in trace.find(type="exit", flags=[]):
+        if event["object"] in ends and event["value"] > 0:
+            places[event["object"]["key"], event["value"]].add(event["position"])
+    assert places and all(len(positions) == 1 for positions in places.values())

@@ -1,5 +1,5 @@
 // usage: workload locks | leaderless | naps | local | uring | unix | calls N | connections N |
-// pingpong N | blocked N | spin MILLISECONDS
+// pingpong N | blocked N | crowd N | spin MILLISECONDS
 #define _GNU_SOURCE
 #include <linux/futex.h>
 #include <linux/io_uring.h>
@@ -97,6 +97,19 @@ static void unix_writes(void) {
   }
 }
 
+// Each message on its socket is a byte longer than the one before.
+static void* talk(void* naps) {
+  int ends[2];
+  static char bytes[1 << 16];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  for (int size = 1; size <= count; size++) {
+    write(ends[0], bytes, size);
+    read(ends[1], bytes, size);
+    if (naps) usleep(300);
+  }
+  return 0;
+}
+
 // To the first or the second of the CPUs that the process may use.
 static void pin(int second) {
   cpu_set_t allowed, one;
@@ -140,6 +153,14 @@ static void connections(void) {
   }
 }
 
+// On one CPU, threads that wake often take it from others that are nearly always in the kernel.
+static void crowd(void) {
+  pin(0);
+  pthread_t threads[4];
+  for (int i = 0; i < 4; i++) pthread_create(&threads[i], 0, talk, i % 2 ? threads : 0);
+  for (int i = 0; i < 4; i++) pthread_join(threads[i], 0);
+}
+
 // Mostly in user code, and sometimes in the kernel.
 static void spin(void) {
   while (clock() < count * (CLOCKS_PER_SEC / 1000)) {
@@ -157,6 +178,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "uring") == 0) uring();
   if (strcmp(argv[1], "unix") == 0) unix_writes();
   if (strcmp(argv[1], "connections") == 0) connections();
+  if (strcmp(argv[1], "crowd") == 0) crowd();
   if (strcmp(argv[1], "spin") == 0) spin();
   while (strcmp(argv[1], "naps") == 0) usleep(20000);
   for (int i = 0; strcmp(argv[1], "calls") == 0 && i < count; i++) syscall(SYS_getppid);

@@ -37,8 +37,9 @@ struct object {
   u8 kind;
   bool accepted;
   bool paired;
-  bool exact[2];  // `bytes` can be trusted. TCP: `key` can, by the first.
-  bool named;     // A file that was locked: its name is sent.
+  bool exact[2];     // `bytes` can be trusted. TCP: `key` can, by the first.
+  bool named;        // A file that was locked: its name is sent.
+  u32 unseen_calls;  // As of when `exact` was last judged.
 };
 
 #define OBJECT_TABLE(name, entries)      \
@@ -103,6 +104,7 @@ static __noinline struct object* add_object(u64 address, u64 within, u64 token, 
   fresh.id = new_id();
   fresh.token = token;
   fresh.kind = kind;
+  fresh.unseen_calls = unseen_calls;
   struct object* object = find_object(address, within);
   if (!object) {
     bpf_map_update_elem(table_for(within), &key, &fresh, BPF_NOEXIST);

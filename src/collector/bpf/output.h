@@ -15,6 +15,8 @@ struct scope scope __attribute__((aligned(64)));  // Set once, with its kind las
 u32 self_test_tid;
 u32 epoch;         // Never 0.
 u32 uring_in_use;  // By a traced thread, ever.
+u32 standing_in;   // The stand-ins for system calls are attached.
+u32 unseen_calls;  // Counts the times that whole calls may have gone unseen.
 u64 last_id __attribute__((aligned(64)));
 s32 site_allowance;  // For this epoch.
 
@@ -61,8 +63,17 @@ static __always_inline void* reserve(u64 size) {
 // User space polls, which spares the application an interrupt.
 static __always_inline void submit(void* record) { bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP); }
 
-// More than there are programs that can break in between the test for room and the taking of it.
-enum { SPARE_SLOTS = 16 };
+// Other programs can fill the ring between the test for room and the taking of it, if this one is
+// interrupted or preempted there.
+static __always_inline bool take_slot(struct cpu_state* state, u32 slots, u64* position) {
+#pragma unroll
+  for (int tries = 0; tries < 3; tries++) {
+    u64 head = *position = *(volatile u64*)&state->head;
+    if (unlikely(head - *(volatile u64*)&state->tail >= slots)) continue;
+    if (likely(__sync_val_compare_and_swap(&state->head, head, head + 1) == head)) return true;
+  }
+  return false;
+}
 
 // An event whose ids could not be `defined` is lost like one that found no room itself.
 static __always_inline void emit(const struct event_record* event, bool defined) {
@@ -70,11 +81,11 @@ static __always_inline void emit(const struct event_record* event, bool defined)
   u32 bits = ring_bits;
   u32 slots = 1 << bits;
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
-  if (unlikely(!state || !defined || state->head - state->tail > slots - SPARE_SLOTS)) {
+  u64 position;
+  if (unlikely(!state || !defined || !take_slot(state, slots, &position))) {
     count_loss(true);
     return;
   }
-  u64 position = __sync_fetch_and_add(&state->head, 1);
   u32 index = cpu << bits | (position & (slots - 1));
   struct event_record* record = bpf_map_lookup_elem(&events, &index);
   if (!record) return;

@@ -9,13 +9,25 @@ static __always_inline bool may_lose_count(u64 sk) {
   return uring_in_use || READ(sock, sk, sk_type) == SOCK_SEQPACKET;
 }
 
+// A call that the kernel let no program see may have moved bytes of any pipe or Unix socket.
+static __always_inline struct object* doubt_counts(struct object* object) {
+  u32 now = unseen_calls;
+  if (unlikely(object->unseen_calls != now)) {
+    object->exact[IN] = object->exact[OUT] = false;
+    object->unseen_calls = now;
+  }
+  return object;
+}
+
 // The entry that counts what is written to this one's end, if its counts may need repair.
 static __always_inline struct object* writer_to_align(u64 address, struct object* reader) {
   if (reader->kind == KIND_PIPE) return reader;
   if (reader->kind != KIND_UNIX || (reader->exact[IN] && !may_lose_count(address))) return 0;
   u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)address, peer);
   struct object* writer = find_object(peer, 0);
-  return writer && writer->kind == KIND_UNIX && writer->token == socket_inode(peer) ? writer : 0;
+  return writer && writer->kind == KIND_UNIX && writer->token == socket_inode(peer)
+             ? doubt_counts(writer)
+             : 0;
 }
 
 // What is empty, with no other call in progress, has been read as far as it was written. That
@@ -76,9 +88,19 @@ __noinline int close_by_table(struct target* target, u32 bytes, struct event_rec
     return true;
   }
   aim(target, object, 0);
-  if (counted) count_bytes(target, object, bytes, event);
+  if (counted) count_bytes(target, doubt_counts(object), bytes, event);
   if (target->moves && !counted) place_tcp_bytes(target, bytes, event);
   return target->defined;
+}
+
+// For a call whose exit was skipped. Left in progress, it would keep its objects unsure for good.
+__noinline int abandon_call(struct thread* thread) {
+  if (!thread) return 0;
+  struct event_record unused = {};
+  if (thread->target.id && thread->target.moves) close_by_table(&thread->target, 0, &unused);
+  if (thread->other.id) close_by_table(&thread->other, 0, &unused);
+  thread->in_call = false;
+  return 0;
 }
 
 // Fills in the position of the call's `bytes`. Returns whether the object is defined.

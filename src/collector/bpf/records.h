@@ -78,20 +78,23 @@ struct scope {
   __u32 hierarchy;  // 0 for cgroup v2.
 };
 
+enum { VISIT_BITS = 6 };
+
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
 struct cpu_state {
   __u64 head;  // Slots handed out. Only this CPU writes it.
   __u64 tail;  // Slots read. Only user space writes it.
   __u64 ring_full;
   __u64 table_full;
-  __u64 lost_since;    // The time of the first loss since user space cleared this.
-  __u64 last_arrival;  // The socket that was just handled.
-  __u64 rescued;       // Arrivals that the first program missed and the second did not.
-  __u64 leader;        // The untraced task that leads the vote of neighbours.h, or 0.
+  __u64 lost_since;     // The time of the first loss since user space cleared this.
+  __u64 rescued_calls;  // Entries and exits that the first program missed and a stand-in did not.
+  __u64 rescued_arrivals;
+  __u64 leader;  // The untraced task that leads the vote of neighbours.h, or 0.
   __u64 leader_born;
   __u64 lead;
   __u64 voted;  // The time up to which votes are counted.
   __u64 padding[5];
+  __u64 visits[1 << VISIT_BITS];  // The marks of arrivals that were just handled.
 };
 
 // Says that the object with some tag has this id, and is defined in this epoch. It is written once

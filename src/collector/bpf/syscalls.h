@@ -6,7 +6,7 @@
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
-enum { SYS_RESTART = 219, SYS_IO_URING_ENTER = 426 };
+enum { SYS_EXECVE = 59, SYS_RESTART = 219, SYS_EXECVEAT = 322, SYS_IO_URING_ENTER = 426 };
 
 // The layouts of struct flock and struct mmsghdr.
 struct user_flock {
@@ -84,6 +84,18 @@ static __always_inline void begin_poll(struct thread* thread, struct pt_regs* re
   }
 }
 
+// Tells a call from the thread's one before, unless the two mean the same to us.
+static __always_inline u64 signature_of(struct pt_regs* regs) {
+  return spread(regs->orig_ax) + regs->di;
+}
+
+// Whether the kernel has skipped an exit and the next entry. An exec and the return from a signal
+// handler replace the registers.
+static __always_inline bool is_another_call(const struct thread* thread, struct pt_regs* regs) {
+  return unlikely(thread->signature != signature_of(regs)) && (long)regs->orig_ax >= 0 &&
+         regs->orig_ax != SYS_EXECVE && regs->orig_ax != SYS_EXECVEAT;
+}
+
 // Notes the call in `thread`, and fills in the entry's `value` and `position`.
 static __always_inline void begin_call(struct task_struct* task, struct thread* thread,
                                        struct pt_regs* regs, bool late,
@@ -93,6 +105,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
   struct syscall_rule rule = rule_for(task, number);
   thread->in_call = true;
   thread->syscall = number;
+  thread->signature = signature_of(regs);
   thread->shape = rule.shape;
   thread->op = rule.op;
   thread->flags = 0;
@@ -204,6 +217,7 @@ static __always_inline void enter_call(struct task_struct* task, struct thread* 
                                        struct pt_regs* regs) {
   struct event_record event = {.type = EV_ENTER};
   bool defined = define_thread(task, thread);
+  if (unlikely(thread->in_call)) abandon_call(thread);
   begin_call(task, thread, regs, false, &event);
   emit_call(thread, &event, defined && (thread->target.id == 0 || thread->target.defined));
 }
@@ -212,6 +226,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
                                       struct pt_regs* regs, long result) {
   struct event_record event = {.type = EV_EXIT};
   bool defined = define_thread(task, thread);
+  if (thread->in_call && is_another_call(thread, regs)) abandon_call(thread);
   // The call began before tracing did, or in the parent. Its arguments are still in the registers.
   if (unlikely(!thread->in_call)) {
     struct event_record entry;

@@ -30,6 +30,7 @@ struct thread {
   u8 op;
   u8 flags;
   u16 syscall;
+  u64 signature;
   struct target target;
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
 };

@@ -1,26 +1,44 @@
 // The kernel side of the collector. Every program hangs on a tracepoint and only observes.
 #include "arrivals.h"
 #include "neighbours.h"
+#include "stand_ins.h"
 #include "syscalls.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
 char LICENSE[] SEC("license") = "Dual BSD/GPL";
 
-SEC("tp_btf/sys_enter")
-int on_sys_enter(u64* arguments) {
+static __always_inline int at_call(u64* arguments, u32 turn, bool stand_in) {
   struct task_struct* task = bpf_get_current_task_btf();
+  if (stand_in && !take_missed_turn(task, turn)) return 0;
+  if (!stand_in) note_turn(task, turn);
   struct thread* thread = current_thread(task);
-  if (thread) enter_call(task, thread, (struct pt_regs*)arguments[0]);
+  if (!thread) return 0;
+  if (turn == TURN_ENTER) {
+    enter_call(task, thread, (struct pt_regs*)arguments[0]);
+  } else {
+    exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
+  }
   return 0;
 }
 
+SEC("tp_btf/sys_enter")
+int on_sys_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, false); }
+
 SEC("tp_btf/sys_exit")
-int on_sys_exit(u64* arguments) {
-  struct task_struct* task = bpf_get_current_task_btf();
-  struct thread* thread = current_thread(task);
-  if (thread) exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
-  return 0;
-}
+int on_sys_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, false); }
+
+// These would slow every call, and are loaded only once the kernel has skipped one of those two.
+SEC("?tp_btf/sys_enter")
+int second_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, true); }
+
+SEC("?tp_btf/sys_exit")
+int second_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, true); }
+
+SEC("?tp_btf/sys_enter")
+int third_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, true); }
+
+SEC("?tp_btf/sys_exit")
+int third_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, true); }
 
 static __always_inline u8 off_reason(struct task_struct* task, const struct thread* thread,
                                      bool preempted, u32 state) {
@@ -105,6 +123,7 @@ SEC("tp_btf/sched_process_fork")
 int on_fork(u64* arguments) {
   struct task_struct* parent_task = (void*)arguments[0];
   struct task_struct* child_task = (void*)arguments[1];
+  note_turn(child_task, TURN_ENTER);
   struct thread* parent = find_thread(parent_task);
   if (!parent) return 0;
   struct thread* child =
@@ -143,24 +162,16 @@ int on_rename(u64* arguments) {
 SEC("tp_btf/sk_data_ready")
 int on_data_ready(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
+  note_visit(arguments, sk);
   note_arrival(sk);
-  struct cpu_state* state = this_cpu();
-  if (state) state->last_arrival = sk;
   return 0;
 }
 
-// The kernel skips a program that is already running on the CPU, as the one above is when a packet
-// interrupts a write to a Unix socket. This one runs next and does what that one missed.
+// The one above is skipped when a packet interrupts a write to a Unix socket.
 SEC("tp_btf/sk_data_ready")
 int after_data_ready(u64* arguments) {
   u64 sk = address_of((void*)arguments[0]);
-  struct cpu_state* state = this_cpu();
-  if (!state) return 0;
-  if (state->last_arrival != sk) {
-    state->rescued++;
-    note_arrival(sk);
-  }
-  state->last_arrival = 0;
+  if (take_missed_visit(arguments, sk)) note_arrival(sk);
   return 0;
 }
 
