@@ -54,8 +54,10 @@ static __always_inline bool realign(u64 address, struct object* reader, u32 read
 static __always_inline void count_bytes(const struct target* target, struct object* object,
                                         u32 bytes, struct event_record* event) {
   u32 direction = target->direction & 1;
+  // In this order: a call that moved bytes before ours is still in progress, or has counted them.
+  bool alone = *(volatile s32*)&object->calls[direction] == 1;
   event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
-  bool alone = object->calls[direction] == 1 && event->position == target->start;
+  alone = alone && event->position == target->start;
   bool sure = alone && object->exact[direction] && !target->late;
   if (alone && bytes > 0 && direction == IN &&
       realign(target->address, object, event->position + bytes))
