@@ -76,7 +76,8 @@ void NoteListening(const Thread& thread, OpenHop& hop) {
 void FindOneWayMessages(Host& host) {
   const std::vector<Candidate> candidates = FindCandidates(host);
   if (candidates.empty()) return;
-  absl::flat_hash_map<Id, Nanos> busy_since;  // By process: of the worker that is longest at a job.
+  // By process: when each worker that may be at a job was last free, and last awake.
+  absl::flat_hash_map<Id, std::vector<Interval>> busy;
   absl::flat_hash_set<const OpenHop*> held;
   host.threads.ForEach([&](const Thread& thread) {
     Job* job = LiveJob(host, thread.job);
@@ -87,16 +88,18 @@ void FindOneWayMessages(Host& host) {
     }
     if (job != nullptr) held.insert(HopOf(host, *job));
     if (thread.reads_requests || thread.freed == 0) return;
-    Nanos& since = busy_since.try_emplace(thread.info.process, kNever).first->second;
-    since = std::min(since, thread.freed);
+    busy[thread.info.process].push_back(
+        {thread.freed, thread.state == State::kWait ? thread.seen : host.now});
   });
   for (const auto& [hop, since] : candidates) {
     // A pool takes requests in order. By the time that a later one had its reply this one had been
-    // taken, so a worker that has been free since does not have it.
-    const auto busy = busy_since.find(hop->process);
-    if (!held.contains(hop) && (busy == busy_since.end() || busy->second > hop->overtaken)) {
+    // taken, so a worker that has been free since does not have it, nor one that has slept all
+    // along.
+    const auto may_have_it = [&hop = *hop](const Interval& worker) {
+      return hop.overtaken == kNever || (worker.begin <= hop.overtaken && worker.end >= hop.read);
+    };
+    if (!held.contains(hop) && std::ranges::none_of(busy[hop->process], may_have_it))
       hop->let_go = since;
-    }
   }
 }
 

@@ -113,6 +113,16 @@ TEST_F(InAPool, IsNoRequestOnceEveryWorkerHasBeenFree) {
   ExpectOnlyTheAnswered(1);
 }
 
+TEST_F(InAPool, IsNoRequestThoughAThreadHasSleptElsewhereSinceBeforeIt) {
+  const Id janitor = trace.At(0).Thread("janitor");
+  const Id word = trace.Object(ObjectKind::kFutex);
+  trace.Await(janitor, word).At(2).Receive(front, other).Signal(front, word, janitor);
+  trace.Write(front, other).Poll(front).At(4).Await(janitor, trace.Object(ObjectKind::kFutex));
+  trace.At(20).Await(first, queue);
+  HangUp();
+  ExpectOnlyTheAnswered(2);
+}
+
 TEST_F(InAPool, IsAHangWhileAWorkerIsStuck) {
   trace.At(20).Lock(first, trace.Object(ObjectKind::kFutex));
   HangUp();
