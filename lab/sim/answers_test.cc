@@ -80,6 +80,14 @@ TEST(Answers, ShowTakesOneRoundAndWaitsForNoStitcherInParticular) {
   });
 }
 
+TEST(Answers, AListOfQuietWindowsTakesFewerRoundsThanItHasWindows) {
+  WhenSettled([](Rig&, Asker& asker) {
+    const size_t windows = asker.Ask({"windows"}).size();
+    EXPECT_FALSE(asker.Ask({"requests"}).empty());
+    EXPECT_LT(asker.rounds, windows);
+  });
+}
+
 TEST(Answers, TheSlowestRequestsAreThoseOfTheWholeListAndTakeTwoRounds) {
   WhenSettled([](Rig&, Asker& asker) {
     std::vector<Json> all = asker.Ask({"requests"});

@@ -31,10 +31,9 @@ WindowRange Kept(WindowRange range, const Extent& extent, std::string& note) {
 }
 
 void ForEachWindow(Results& results, WindowRange range,
-                   const std::function<bool(WindowInfo&)>& visit) {
-  // The first parts are short, since a caller that fills a page stops early.
+                   const std::function<bool(WindowInfo&)>& visit, Window first_part) {
   constexpr Window kLongestPart = 32768;
-  for (Window part = 4096; range.begin < range.end; part = std::min(2 * part, kLongestPart)) {
+  for (Window part = first_part; range.begin < range.end; part = std::min(2 * part, kLongestPart)) {
     const Window end = std::min(range.end, range.begin + part);
     for (WindowInfo& window : results.Windows({std::exchange(range.begin, end), end})) {
       if (!visit(window)) return;

@@ -17,9 +17,10 @@ void AddNote(std::string& note, std::string_view sentence);
 // Unclean ends are left out: they count ends, not events.
 uint64_t LostEvents(const LossCounts& lost);
 
-// In order, until `visit` returns false. A long range is read in parts.
+// In order, until `visit` returns false. A long range is read in parts, which grow from
+// `first_part` windows, since a caller that fills a page stops early.
 void ForEachWindow(Results& results, WindowRange range,
-                   const std::function<bool(WindowInfo&)>& visit);
+                   const std::function<bool(WindowInfo&)>& visit, Window first_part = 4096);
 
 // Throws NotFound, with the reason.
 void WithRequest(Results& results, RequestId id,

@@ -14,6 +14,10 @@ namespace {
 
 constexpr size_t kPageBytes = 4 << 20;
 constexpr Nanos kPageTime = 2 * kSecond;
+// Windows are read together while they are this small, or a quiet system would take a round for
+// each.
+constexpr uint64_t kRequestsAtOnce = 1024;
+constexpr Window kQuietWindowsAtOnce = 256;
 constexpr uint64_t kMaxSlowest = 10'000;
 
 std::string LineOf(const Request& request, bool final, Detail detail) {
@@ -39,12 +43,27 @@ void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
     if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
   }
   std::vector<std::vector<Bytes>> slow = results.SlowGraphs(partly, filter.least);
-  auto next = slow.begin();
-  for (const WindowInfo& info : windows) {
+  std::map<Window, WindowRequests> at_hand;
+  std::vector<Window> whole;
+  uint64_t in_whole = 0;
+  for (auto next = slow.begin(); const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
     WindowRequests some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
-    visit(info, some.list().size() >= wanted(info)
-                    ? std::move(some)
+    if (some.list().size() >= wanted(info)) {
+      at_hand.emplace(info.window, std::move(some));
+    } else if (in_whole + info.head.requests <= kRequestsAtOnce) {
+      in_whole += info.head.requests;
+      whole.push_back(info.window);
+    }
+  }
+  for (auto window = whole.begin(); std::vector<Bytes> & graphs : results.AllGraphs(whole)) {
+    at_hand.try_emplace(*window++, std::move(graphs), filter);
+  }
+  for (const WindowInfo& info : windows) {
+    if (wanted(info) == 0) continue;
+    const auto found = at_hand.find(info.window);
+    visit(info, found != at_hand.end()
+                    ? std::move(found->second)
                     : WindowRequests(results.Graphs(info.window, false), filter));
   }
 }
@@ -88,16 +107,28 @@ class Listing {
   Page Fill(WindowRange range) {
     if (!page_.next.empty()) return std::move(page_);
     const auto add = [&](const WindowInfo& info, WindowRequests requests) {
+      if (!page_.next.empty()) return;
       std::erase_if(requests.list(), [&](const RequestOutline& request) {
         return !filter_.Passes(request) || PlaceOf(request) <= last_;
       });
       std::ranges::sort(requests.list(), std::greater(), PlaceOf);
       if (!requests.list().empty()) Write(std::move(requests), info.final);
     };
-    ForEachWindow(results_, range, [&](const WindowInfo& info) {
-      ForEachWithRequests(results_, {&info, 1}, filter_, add);
+    std::vector<WindowInfo> unread;
+    uint64_t in_unread = 0;
+    const auto read = [&] {
+      ForEachWithRequests(results_, std::exchange(unread, {}), filter_, add);
+      in_unread = 0;
+    };
+    const auto next = [&](WindowInfo& info) {
+      if (in_unread + info.head.requests > kRequestsAtOnce || unread.size() == kQuietWindowsAtOnce)
+        read();
+      in_unread += info.head.requests;
+      unread.push_back(std::move(info));
       return page_.next.empty();
-    });
+    };
+    ForEachWindow(results_, range, next, kQuietWindowsAtOnce);
+    if (page_.next.empty()) read();
     return std::move(page_);
   }
 
@@ -148,7 +179,7 @@ class SlowestSearch {
         windows.push_back(std::move(span.total));
         --unread_;
       }
-      if (windows.size() == kWindowsAtOnce) Read(std::exchange(windows, {}));
+      if (AreEnough(windows)) Read(std::exchange(windows, {}));
     }
     Read(windows);
     Page page;
@@ -167,6 +198,12 @@ class SlowestSearch {
     WindowRange windows;
     WindowInfo total;
   };
+
+  static bool AreEnough(std::span<const WindowInfo> windows) {
+    uint64_t requests = 0;
+    for (const WindowInfo& info : windows) requests += info.head.requests;
+    return windows.size() >= (requests >= kRequestsAtOnce ? kWindowsAtOnce : kQuietWindowsAtOnce);
+  }
 
   // Returns the latencies of the whole range.
   Histogram Open(WindowRange range) {

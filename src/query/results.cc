@@ -1,6 +1,17 @@
 #include "query/results.h"
 
 namespace stitch {
+namespace {
+
+std::vector<std::vector<Bytes>> GraphsOfEach(Results& results, std::span<const Window> windows,
+                                             bool slow_only) {
+  std::vector<std::vector<Bytes>> graphs;
+  graphs.reserve(windows.size());
+  for (const Window window : windows) graphs.push_back(results.Graphs(window, slow_only));
+  return graphs;
+}
+
+}  // namespace
 
 std::vector<WindowInfo> Results::Totals(WindowRange range, Window span) {
   std::vector<WindowInfo> totals;
@@ -20,11 +31,12 @@ std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges)
   return summaries;
 }
 
+std::vector<std::vector<Bytes>> Results::AllGraphs(std::span<const Window> windows) {
+  return GraphsOfEach(*this, windows, false);
+}
+
 std::vector<std::vector<Bytes>> Results::SlowGraphs(std::span<const Window> windows, Nanos) {
-  std::vector<std::vector<Bytes>> graphs;
-  graphs.reserve(windows.size());
-  for (const Window window : windows) graphs.push_back(Graphs(window, true));
-  return graphs;
+  return GraphsOfEach(*this, windows, true);
 }
 
 }  // namespace stitch

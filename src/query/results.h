@@ -57,6 +57,8 @@ class Results {
   virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges);
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
+  // All of each window, which a cluster reads at the same time.
+  virtual std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows);
   // The slow ones of each window, perhaps without those that took under `least`.
   virtual std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least);
   virtual std::optional<Bytes> Graph(RequestId id) = 0;

@@ -98,6 +98,24 @@ std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, W
   return graphs;
 }
 
+// Adds to the graphs of each window. Windows that follow each other are one read.
+void AddGraphs(const Gatherer& gatherer, Gatherer::Query query, std::span<const Window> windows,
+               std::vector<std::vector<Bytes>>& graphs) {
+  std::vector<WindowRange> runs;
+  std::vector<size_t> firsts;
+  for (size_t i = 0; i < windows.size(); ++i) {
+    if (runs.empty() || runs.back().end != windows[i]) {
+      runs.push_back({windows[i], windows[i]});
+      firsts.push_back(i);
+    }
+    ++runs.back().end;
+  }
+  query.fields = kGraphFields;
+  gatherer.ReadEach(query, runs, [&](size_t run, const Entry& entry) {
+    graphs.at(firsts[run] + (entry.window - runs[run].begin)).push_back(entry.bytes);
+  });
+}
+
 }  // namespace
 
 ClusterResults::ClusterResults(Loop& loop, Network& network, std::string home, Wait wait)
@@ -169,16 +187,21 @@ std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
   });
 }
 
-std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Window> windows,
-                                                           Nanos least) {
-  std::vector<WindowRange> ranges;
-  ranges.reserve(windows.size());
-  for (const Window window : windows) ranges.push_back({window, window + 1});
+std::vector<std::vector<Bytes>> ClusterResults::AllGraphs(std::span<const Window> windows) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     std::vector<std::vector<Bytes>> graphs(windows.size());
-    gatherer.ReadEach(
-        {.fields = kGraphFields, .reduction = wire::ReadRequest::SLOW, .least = least}, ranges,
-        [&](size_t index, const Entry& entry) { graphs[index].push_back(entry.bytes); });
+    for (const Shelf shelf : {Shelf::kKept, Shelf::kGraphs}) {
+      AddGraphs(gatherer, {.shelf = shelf}, windows, graphs);
+    }
+    return graphs;
+  });
+}
+
+std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Window> windows,
+                                                           Nanos least) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::vector<std::vector<Bytes>> graphs(windows.size());
+    AddGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, windows, graphs);
     return graphs;
   });
 }

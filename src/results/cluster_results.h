@@ -32,6 +32,7 @@ class ClusterResults : public Results {
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
+  std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows) override;
   std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
