@@ -16,6 +16,10 @@ from lab.suite.run import Run, flags, free_address, port_of
 SERVICES = Path(__file__).parent / "services"
 JDBC_DRIVER = "/usr/share/java/postgresql.jar"
 JSON_LIBRARY = "/usr/share/java/gson.jar"
+NETTY_LIBRARIES = [
+    f"/usr/share/java/{name}.jar"
+    for name in "netty-buffer netty-common netty-resolver netty-transport jctools-core".split()
+]
 
 
 def http(address: str, **settings: object) -> Json:
@@ -81,6 +85,27 @@ def java(run: Run, *stages: list[Json], **settings: object) -> str:
         path,
     )
     return _start(run, "java", list(stages), settings, "java", *options, "Service")
+
+
+def netty(run: Run, *stages: list[Json], **settings: object) -> str:
+    path = ":".join(map(str, [*NETTY_LIBRARIES, JSON_LIBRARY, run.scratch]))
+    sources = SERVICES / "Service.java", SERVICES / "NettyService.java"
+    subprocess.run(["javac", "-cp", path, "-d", run.scratch, *sources], check=True)
+    return _start(run, "netty", list(stages), settings, "java", "-cp", path, "NettyService")
+
+
+def php_fpm(run: Run, *stages: list[Json]) -> str:
+    """It speaks FastCGI."""
+    config = _configure(run, "php", list(stages), {})
+    pool = run.scratch / "php.conf"
+    lines = [
+        f"[global]\nerror_log = {run.scratch}/php.log",
+        f"[pool]\nuser = root\nlisten = {config['listen']}\npm = static\npm.max_children = 16",
+        "clear_env = no\nphp_admin_value[ffi.enable] = true",
+    ]
+    pool.write_text("\n".join(lines))
+    command = "env", f"SETTINGS={json.dumps(config)}", "/usr/sbin/php-fpm8.2", "-F", "-R", "-y"
+    return run.serve("php", "php", config["listen"], *command, pool)
 
 
 def go(run: Run, *stages: list[Json], **settings: object) -> str:

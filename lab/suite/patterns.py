@@ -383,6 +383,14 @@ def nginx_gunicorn_threads(run: Run) -> None:
 
 
 @proxied
+def nginx_php_fpm(run: Run) -> None:
+    """PHP reads the last record of a request only after its reply."""
+    back = middle.php_fpm(run, [http(_ledgers(run, incident_ms=15, incident_one_in=20)[0])])
+    front = proxies.nginx(run, [back], keep_alive=False, script=middle.SERVICES / "service.php")
+    run.load(front, front=FRONT)
+
+
+@proxied
 def varnish_fetch_threads(run: Run) -> None:
     run.load(proxies.varnish(run, _ledgers(run)[0]), front=FRONT, rate=1000)
 
@@ -461,6 +469,16 @@ def node_pipelined(run: Run) -> None:
 @unsplit
 def go_fan_out(run: Run) -> None:
     run.load(middle.go(run, [*map(http, _ledgers(run))]), rate=1000)
+
+
+@unsplit
+def netty_calls_on_any_loop(run: Run) -> None:
+    run.load(middle.netty(run, [http(_ledgers(run)[0])]), seconds=8)
+
+
+@unsplit
+def netty_with_a_pool(run: Run) -> None:
+    run.load(middle.netty(run, [http(_ledgers(run)[0])], workers=8), seconds=8)
 
 
 @unsplit

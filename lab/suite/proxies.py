@@ -1,6 +1,7 @@
 """Starts Debian's proxies. Each is the host `front`, whose hops the load generator logs."""
 
-from typing import Sequence
+from pathlib import Path
+from typing import Optional, Sequence
 
 from lab.cluster import wait_until
 from lab.suite.run import Run, free_address
@@ -20,8 +21,16 @@ def nginx(
     workers: int = 1,
     keep_alive: bool = True,
     scheme: str = "http",
+    script: Optional[Path] = None,
 ) -> str:
+    """With a `script` to run, it speaks FastCGI."""
     address = free_address()
+    passing = f"proxy_pass {scheme}://back;"
+    if script:
+        passing = f"""
+            fastcgi_pass back;
+            include /etc/nginx/fastcgi_params;
+            fastcgi_param SCRIPT_FILENAME {script};"""
     servers = "".join(f"server {'unix:' * peer.startswith('/')}{peer};" for peer in upstreams)
     buffers = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
     config = f"""
@@ -36,7 +45,7 @@ def nginx(
           server {{
             listen {address};
             location / {{
-              proxy_pass {scheme}://back;
+              {passing}
               proxy_ssl_protocols TLSv1.3;
               proxy_http_version 1.1;
               proxy_set_header Connection "{"" if keep_alive else "close"}";

@@ -49,6 +49,8 @@ bool IsVague(const Owner& wait) {
 bool MayCause(const Owner& wait, const Owner& other) {
   if (other.kind == Kind::kUnknown) return false;
   if (IsDownstream(wait, other)) return IsRemote(wait.doing) || IsVague(wait);
+  // What a lock's holder waits for is never that lock.
+  if (wait.kind == Kind::kLock && wait.lock != 0 && other.lock == wait.lock) return false;
   return IsLocal(wait, other) && (wait.host.empty() || other.host == wait.host) &&
          (other.kind == wait.doing || (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown));
 }

@@ -95,6 +95,25 @@ TEST(Why, CountsTheFirstWaitsForAPoolThatWasTakenForALock) {
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
+TEST(Why, FollowsALockToTheOneThatItsHolderWaitsFor) {
+  constexpr uint64_t kInner = 0x9b00;
+  const auto trouble = [](Nanos now, Request& request) {
+    if (now % kSecond > 100 * kMillisecond) return;
+    request.nodes[2].hop.locks.push_back({kInner});
+    const auto wait = [&](Nanos duration, uint32_t lock, uint32_t holder, Kind doing) {
+      Workload::Spend(request, 2, {duration, Kind::kLock, 0, kNone, lock, holder, doing});
+    };
+    if (now % 20 == 0) return wait(33 * kMillisecond, 1, 1, Kind::kSleep);
+    wait(30 * kMillisecond, 0, 0, Kind::kLock);
+    wait(3 * kMillisecond, 0, kNone, Kind::kRunqueue);  // The outer lock is being handed on.
+  };
+  const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
+  const Cause cause = why.Causes().at(0);
+  EXPECT_EQ(cause.owner.lock, kInner);
+  EXPECT_EQ(cause.owner.holder, "compactor");
+  EXPECT_GT(cause.share, 0.85);
+}
+
 TEST(Why, FollowsADeepBacklogToTheSlowDiskBehindIt) {
   const Why why({}, {.trouble = On("ledger-1", 2, {60 * kMillisecond, Kind::kDisk, 0})});
   const Cause cause = why.Causes().at(0);

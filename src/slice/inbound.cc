@@ -50,14 +50,19 @@ void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const
   }
 }
 
+// The hop's bytes were no request.
+void Discard(Host& host, OpenHop& hop) {
+  hop.end = hop.start;
+  CloseHop(host, hop);
+}
+
 // Whether the read shows that the connection carries a one-way stream, which then ends `hop`.
 bool EndsAsStream(Host& host, Socket& socket, OpenHop& hop, const Event& event) {
   if (!hop.serving || host.now - hop.read <= kLongestRequest || event.value >= kSmallMessage ||
       !host.jobs.Find(hop.job)->children.empty() || ++socket.unanswered < kOneWayTurns) {
     return false;
   }
-  hop.end = hop.start;
-  CloseHop(host, hop);
+  Discard(host, hop);
   return true;
 }
 
@@ -69,6 +74,13 @@ bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& ar
   }
   NoteListening(thread, hop);
   return LetGoAt(host, hop) != 0;
+}
+
+// Whether the hop is only bytes that had come before the last reply, and has led to nothing. If no
+// reply follows, they were the end of a request that was answered before it was read in full.
+bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
+  return hop.serving && hop.start < socket.replied && socket.replied <= hop.read &&
+         !(hop.flags & kHopUnsplit) && host.jobs.Find(hop.job)->children.empty();
 }
 
 void NoteFarewell(const Socket& socket, OpenHop& hop) {
@@ -87,6 +99,10 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   if (socket.unanswered >= kOneWayTurns) return;
 
   OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && arrived.first > socket.replied &&
+      hop->request_size < uint32_t{kSmallMessage} && IsRemainder(host, socket, *hop)) {
+    Discard(host, *hop);
+  }
   if (hop == nullptr || !hop->serving || arrived.skipped || hop->last_read <= host.last_gap ||
       WasOneWay(host, thread, *hop, arrived)) {
     if (hop != nullptr) CloseHop(host, *hop);
@@ -152,6 +168,7 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     if (hop == nullptr || hop->process != thread.info.process) return;
     NoteFarewell(socket, *hop);
     if (!hop->serving || (hop->flags & kHopSetUp)) return CloseHop(host, *hop);
+    if (IsRemainder(host, socket, *hop)) return Discard(host, *hop);
     if (thread.replies && !thread.reads_requests) {
       // For a pool's worker, closing names the request just as a reply does.
       ClaimForReply(host, thread, *hop);

@@ -39,6 +39,38 @@ struct OnItsOwnThread : Unanswered {
   }
 };
 
+// A slow request is answered with its last eight bytes unread.
+struct AnsweredEarly : Unanswered {
+  AnsweredEarly() {
+    trace.Arrive(client, 108).Read(front, client).At(50'000).Write(front, client);
+    trace.At(50'010).Read(front, client, 8);
+  }
+};
+
+TEST_F(AnsweredEarly, TheRestIsNoRequestAndLeavesTheThreadFree) {
+  const Id database = trace.Outbound();
+  trace.Read(front, client, 0).Call(front, Op::kClose, client);
+  trace.At(51'000).Receive(front, other).Write(front, database);
+  trace.At(51'500).Receive(front, database).Write(front, other);
+  const Sliced sliced = trace.At(kMuchLater).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[1].calls.at(0).evidence, Evidence::kProven);
+}
+
+TEST_F(AnsweredEarly, TheRestIsNoPartOfTheNextRequest) {
+  trace.Block(front, Op::kRead, client).At(60'000).Arrive(client).Unblock(front, 100);
+  const Sliced sliced = trace.At(60'100).Write(front, client).At(kMuchLater).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[1].start, kOrigin + 60'000 * kUnit);
+  EXPECT_EQ(sliced.hops[1].link.position, 108);
+}
+
+TEST_F(AnsweredEarly, TheRestIsARequestIfItGetsAReply) {
+  const Sliced sliced = trace.Write(front, client).At(kMuchLater).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[1].start, kOrigin);
+}
+
 TEST_F(OnItsOwnThread, IsNoRequestWhenItsConnectionCloses) {
   trace.At(20).Block(front, Op::kRead, client);
   trace.At(kMuchLater).Unblock(front, 0).Call(front, Op::kClose, client);
