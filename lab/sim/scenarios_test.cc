@@ -289,6 +289,34 @@ TEST(Scenario, ResultsExpireInStepsAndTheLedgerStays) {
   });
 }
 
+TEST(Scenario, OneClockThatFallsBehindHoldsUpNothing) {
+  Play({.duration = 50 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(6 * kSecond);
+    for (Rig::Server& server : rig.servers) {
+      server.machine.clock_error -= 3600 * kSecond;
+      EXPECT_LT(WorstAges(rig, 10 * kSecond).final, 3 * kSecond);
+      server.machine.clock_error += 3600 * kSecond;
+      checker.Watch(kSecond);
+    }
+    checker.Conclude();
+  });
+}
+
+TEST(Scenario, AStitcherThatCannotBeCalledIsTakenForDown) {
+  Play({.duration = 80 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(6 * kSecond);
+    for (size_t i = 0; i < rig.servers.size(); ++i) {
+      rig.servers[i].machine.firewalled = true;
+      rig.world.RunFor(15 * kSecond);
+      const pb::ClusterStatus status = rig.servers[(i + 1) % rig.servers.size()].node().Status();
+      EXPECT_LT(rig.now() - status.final_before(), 3 * kSecond) << i;
+      rig.servers[i].machine.firewalled = false;
+      checker.Watch(8 * kSecond);
+    }
+    checker.Conclude();
+  });
+}
+
 TEST(Scenario, OneClockThatJumpsAheadExpiresNothing) {
   Play({.duration = 5 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Conclude();

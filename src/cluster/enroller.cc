@@ -131,8 +131,8 @@ struct Enroller::Round {
   Control::Departures past;
 };
 
-Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers)
-    : loop_(loop), network_(network), control_(control), peers_(peers) {
+Enroller::Enroller(Network& network, Control& control, Peers& peers)
+    : network_(network), control_(control), peers_(peers) {
   Serve<pb::OpenRequest>(network, kOpenMethod, [this](auto request, auto, auto respond) {
     Receive(std::move(request), std::move(respond));
   });
@@ -150,9 +150,9 @@ std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
     if (stream.host().size() > kMaxNameBytes) return "a host's name is too long";
     if (stream.first_sequence() >= kMaxSequence) return "a sequence number is out of range";
     if (stream.begin() < 0) return "a stream begins before 1970";
-    if (stream.begin() > loop_.Wall() + kMaxClockLead) {
+    if (stream.begin() > peers_.Now() + kMaxClockLead) {
       return fmt::format("a stream begins {} s ahead of the cluster's clock",
-                         (stream.begin() - loop_.Wall()) / kSecond);
+                         (stream.begin() - peers_.Now()) / kSecond);
     }
   }
   return "";

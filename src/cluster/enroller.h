@@ -15,7 +15,7 @@ namespace stitch {
 
 class Enroller {
  public:
-  Enroller(Loop& loop, Network& network, Control& control, Peers& peers);
+  Enroller(Network& network, Control& control, Peers& peers);
 
   void Start() { started_ = true; }
 
@@ -32,7 +32,6 @@ class Enroller {
   void Next();
   void Finish(Round& round, bool ok);
 
-  Loop& loop_;
   Network& network_;
   Control& control_;
   Peers& peers_;

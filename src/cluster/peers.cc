@@ -1,7 +1,10 @@
 #include "cluster/peers.h"
 
+#include <algorithm>
 #include <memory>
 
+#include "base/log.h"
+#include "protocol/methods.h"
 #include "protocol/rpc.h"
 
 namespace stitch {
@@ -13,6 +16,10 @@ constexpr Nanos kSuspicion = kSecond;
 // Well past kSuspicion, so that a node that has died is never taken for a broken link.
 constexpr Nanos kDeafness = 2500 * kMillisecond;
 constexpr Nanos kGatherProposals = 10 * kMillisecond;
+// A member that beats on its own is still called this often, to see that it can be.
+constexpr Nanos kProbeInterval = 2 * kSecond;
+constexpr Nanos kProbePatience = kProbeInterval + kSecond;
+constexpr Nanos kClockTolerance = kSecond;
 
 }  // namespace
 
@@ -38,7 +45,8 @@ void Peers::FollowState() {
     Peer& peer = peers_[member.id()];
     // A node that has just registered gets the time to be heard.
     if (peer.incarnation != member.incarnation()) {
-      peer = {member.incarnation(), loop_.Steady() - (member.live() ? 0 : kDeafness)};
+      const Nanos heard_at = loop_.Steady() - (member.live() ? 0 : kDeafness);
+      peer = {member.incarnation(), heard_at, heard_at - (member.live() ? 0 : kProbePatience)};
     }
   }
   std::erase_if(peers_, [&](const auto& peer) { return !FindById(state.members(), peer.first); });
@@ -52,14 +60,50 @@ void Peers::Tick() {
   // If this process stood still, the silence of the others means nothing.
   const Nanos late = loop_.Steady() - std::exchange(ticked_at_, loop_.Steady()) - kBeatInterval;
   if (late > kBeatInterval) {
-    for (auto& [id, peer] : peers_) peer.heard_at = std::min(peer.heard_at + late, ticked_at_);
+    for (auto& [id, peer] : peers_) {
+      peer.heard_at = std::min(peer.heard_at + late, ticked_at_);
+      peer.reached_at = std::min(peer.reached_at + late, ticked_at_);
+    }
   }
   MeasureEffort();
   const Message beat = OwnBeat();
+  CompareClocks();
   for (const pb::Member& member : control_.state().members()) {
+    if (member.id() == control_.self()) continue;
+    const Peer& peer = peers_.at(member.id());
+    const bool calls = peer.beat.number() != 0 && ticked_at_ - peer.heard_at < kSuspicion;
+    const Nanos unreached = ticked_at_ - peer.reached_at;
     // The reply is a beat too, so one of each pair is enough.
-    if (member.id() > control_.self()) Exchange(member, beat, [](bool) {});
+    if (member.id() > control_.self() || (calls && unreached >= kProbeInterval)) {
+      Exchange(member, beat, [](bool) {});
+    }
+    if (calls && member.live() && !Hears(member.id()) && address_complaints_.Due(ticked_at_)) {
+      Log("node {} calls this one but cannot be called: check its --advertise and any firewall",
+          member.address());
+    }
   }
+}
+
+// The lower median, as collectors take it.
+void Peers::CompareClocks() {
+  std::vector<Nanos> clocks;
+  for (const auto& [id, peer] : peers_) {
+    if (Hears(id) && peer.beat.wall_clock() != 0) clocks.push_back(peer.clock);
+  }
+  // While the others are out of reach, what they last said is still the best guess.
+  if (clocks.empty() || 2 * clocks.size() <= peers_.size()) return;
+  std::ranges::sort(clocks);
+  const Nanos middle = clocks[(clocks.size() - 1) / 2];
+  const Nanos error = loop_.Wall() - loop_.Steady() - middle;
+  borrowed_clock_ = std::abs(error) > kClockTolerance ? std::optional(middle) : std::nullopt;
+  if (std::abs(error) > kMaxClockLead / 2 && clock_complaints_.Due(loop_.Steady())) {
+    Log("this machine's clock is {:+} s from the other stitchers', so it goes by theirs",
+        error / kSecond);
+  }
+}
+
+Nanos Peers::Now() const {
+  return borrowed_clock_ ? loop_.Steady() + *borrowed_clock_ : loop_.Wall();
 }
 
 void Peers::MeasureEffort() {
@@ -105,7 +149,9 @@ void Peers::Exchange(const pb::Member& member, Message beat, Control::Done done)
   network_.Call(member.address(), Network::Lane::kControl, kBeatMethod, std::move(beat), kSuspicion,
                 [this, id = member.id(), done = std::move(done)](std::optional<Message> message) {
                   std::optional<pb::Beat> reply = Unpack<pb::Beat>(message);
-                  done(reply && reply->node() == id && Receive(std::move(*reply)));
+                  const bool reached = reply && reply->node() == id && Receive(std::move(*reply));
+                  if (reached) peers_.at(id).reached_at = loop_.Steady();
+                  done(reached);
                 });
 }
 
@@ -119,6 +165,7 @@ Message Peers::OwnBeat() {
   beat.set_seal_number(control_.seal().number());
   beat.set_meta_silence(control_.silence());
   beat.set_planner(Planner());
+  beat.set_wall_clock(loop_.Wall());
   *beat.mutable_effort() = meter_.effort();
   for (const auto& [id, peer] : peers_) {
     if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(peer.incarnation);
@@ -143,6 +190,7 @@ bool Peers::Receive(pb::Beat beat) {
   beat.clear_reports();
   peer.beat = std::move(beat);
   peer.heard_at = loop_.Steady();
+  peer.clock = peer.beat.wall_clock() - peer.heard_at;
   return true;
 }
 
@@ -175,8 +223,9 @@ Nanos Peers::SilenceOf(NodeId node) const {
   if (node == control_.self()) return 0;
   const auto at = peers_.find(node);
   if (at == peers_.end()) return kDeafness;
+  const Nanos heard_at = std::min(at->second.heard_at, at->second.reached_at + kProbePatience);
   // Time in which this process stood still does not count, even before the next tick sees it.
-  return std::min(loop_.Steady(), ticked_at_ + 2 * kBeatInterval) - at->second.heard_at;
+  return std::min(loop_.Steady(), ticked_at_ + 2 * kBeatInterval) - heard_at;
 }
 
 bool Peers::Hears(NodeId node) const { return SilenceOf(node) < kSuspicion; }

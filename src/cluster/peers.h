@@ -6,6 +6,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/throttle.h"
 #include "cluster/beat.pb.h"
 #include "cluster/control.h"
 #include "cluster/effort.h"
@@ -30,7 +31,11 @@ class Peers {
   // Merges a report, of this node's or another's.
   void Note(const pb::Report& report);
 
+  // False too for a member that calls this one but cannot be called.
   bool Hears(NodeId node) const;
+  // The cluster's clock: this node's, unless that is far from the middle one of those that it
+  // hears.
+  Nanos Now() const;
   // The member that this node would have change the placement; 0 if there is none.
   NodeId Planner() const;
   // The member's latest beat, without its reports. It is empty until there is one.
@@ -47,12 +52,15 @@ class Peers {
   struct Peer {
     uint64_t incarnation = 0;
     Nanos heard_at = 0;
+    Nanos reached_at = 0;  // When it last answered a call.
     pb::Beat beat;
+    Nanos clock = 0;  // Its wall clock less our steady one.
   };
 
   void Tick();
   void FollowState();
   void MeasureEffort();
+  void CompareClocks();
   Message OwnBeat();
   void Exchange(const pb::Member& member, Message beat, Control::Done done);
   bool Receive(pb::Beat beat);
@@ -66,6 +74,9 @@ class Peers {
   uint64_t beats_ = 0;
   uint64_t proposals_ = 0;
   Nanos ticked_at_ = 0;
+  std::optional<Nanos> borrowed_clock_;  // Less our steady one, if our wall clock is outvoted.
+  Throttle clock_complaints_{60 * kSecond};
+  Throttle address_complaints_{60 * kSecond};
   bool telling_ = false;
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.

@@ -49,6 +49,8 @@ class ClusterView {
   virtual ~ClusterView() = default;
 
   virtual NodeId self() const = 0;
+  // Unix time by the middle one of the members' clocks.
+  virtual Nanos Now() const = 0;
   // From one moment of the meta store, and never older than before. References last until the
   // current task of the loop ends.
   virtual const pb::ControlState& state() const = 0;

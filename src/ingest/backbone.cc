@@ -23,7 +23,7 @@ Backbone::Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Bu
       peers_(loop, network, control_,
              {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
       planner_(loop, control_, peers_),
-      enroller_(loop, network, control_, peers_),
+      enroller_(network, control_, peers_),
       ingest_(loop, disk, network, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
@@ -71,7 +71,7 @@ void Backbone::Boot(Disk& disk, Task ready) {
 }
 
 pb::ClusterStatus Backbone::Status() const {
-  pb::ClusterStatus status = DescribeCluster(control_, peers_, loop_.Wall());
+  pb::ClusterStatus status = DescribeCluster(control_, peers_, Now());
   const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
   status.set_results_lost(results_health_.lost);
   status.set_repairing(results_health_.whole_in != status.epoch() ||

@@ -138,7 +138,7 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
       header.first_event != tail.next_event()) {
     throw Error("its events are numbered from {}, not {}", header.first_event, tail.next_event());
   }
-  const Nanos lead = ClusterTimeOf(header) - context_.loop.Wall();
+  const Nanos lead = ClusterTimeOf(header) - context_.peers.Now();
   if (lead > kMaxClockLead) return Reply::TOO_EARLY;
 
   copy_.AddBatch(batch, header);

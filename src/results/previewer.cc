@@ -26,7 +26,7 @@ void Previewer::Poke(const Front& front, const Chains& chains) {
 
 void Previewer::Join(const Front& front) {
   const Window sealed_before = EndOf(site_.catalogs.sealed);
-  const Window clock = WindowOf(site_.loop.Wall());
+  const Window clock = WindowOf(site_.view.Now());
   const Window from = std::max(
       {sealed_before, EndOf(site_.catalogs.provisional), chain_ ? chain_->position().next : 0});
   const Window due = pacer_.Due(front, from, clock);

@@ -75,7 +75,7 @@ void Sealer::Join(const Front& front) {
   const bool ahead = chain_ && chain_->position().next > seal.sealed_before();
   const auto goal =
       FinalGoal(front, ahead ? chain_->position() : PositionOf(seal, site_.catalogs.sealed),
-                WindowOf(site_.loop.Wall()));
+                WindowOf(site_.view.Now()));
   if (!goal) return;
   if (!chain_) {
     chain_ = std::make_shared<Chain>(

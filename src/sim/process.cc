@@ -98,6 +98,7 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
       delay, [&world = world_, weak = weak_from_this(), address, fail, method = std::string(method),
               request = std::move(request), respond = ReplyPath(call, address)]() mutable {
         Machine* server = world.Find(address);
+        if (server != nullptr && server->firewalled && weak.lock() != server->process_) return;
         if (server != nullptr && server->up()) {
           server->process().Receive(method, std::move(request), std::move(respond));
         } else if (const auto self = weak.lock(); self && (server == nullptr || server->powered_)) {

@@ -63,7 +63,8 @@ class Machine {
   Nanos clock_error = 0;                  // Added to the wall clock.
   Nanos disk_time = 4 * kMillisecond;     // The longest that an offloaded disk job takes,
   Nanos compute_time = 1 * kMillisecond;  // and any other.
-  int64_t link_rate = 0;  // Bytes a second each way, for messages' parts. 0: no limit.
+  int64_t link_rate = 0;    // Bytes a second each way, for messages' parts. 0: no limit.
+  bool firewalled = false;  // Calls to it are lost, while its own get their replies.
 
  private:
   friend class Process;
