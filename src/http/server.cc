@@ -5,6 +5,8 @@
 #include <boost/beast.hpp>
 #include <thread>
 
+#include "base/log.h"
+#include "base/throttle.h"
 #include "http/routes.h"
 #include "system/security.h"
 #include "system/tls_identity.h"
@@ -22,6 +24,26 @@ using asio::ip::tcp;
 constexpr size_t kMaxConnections = 256;
 constexpr size_t kAnswerThreads = 4;
 constexpr auto kIdle = std::chrono::seconds(30);
+constexpr size_t kSmallAnswerBytes = 64 << 10;
+
+// One connection's part of the answers that wait for their readers. A list keeps the room of its
+// largest page to its end, since a later page cannot be refused.
+class Unsent {
+ public:
+  explicit Unsent(size_t& total) : total_(total) {}
+  Unsent(const Unsent&) = delete;
+  ~Unsent() { total_ -= own_; }
+
+  void Hold(const HttpReply& reply) {
+    const size_t more = std::max(own_, reply.body.size()) - own_;
+    own_ += more;
+    total_ += more;
+  }
+
+ private:
+  size_t& total_;
+  size_t own_ = 0;
+};
 
 tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
   auto [host, port] = SplitAddress(address);
@@ -63,7 +85,9 @@ http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version
 class HttpServer::Listener {
  public:
   Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
-      : routes_(options, answerer, std::move(ready)), tls_(TlsOf(options.certs)) {
+      : routes_(options, answerer, std::move(ready)),
+        tls_(TlsOf(options.certs)),
+        unsent_limit_(options.unsent_bytes) {
     try {
       acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
     } catch (const boost::system::system_error& error) {
@@ -137,18 +161,35 @@ class HttpServer::Listener {
                                   : request.target.starts_with("/metrics") ? scrapes_
                                                                            : probes_;
         reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
+        if (&pool == &answers_ && !Fits(*reply)) reply = Refuse();
       }
+      Unsent unsent(unsent_);
+      unsent.Hold(*reply);
       const auto head = HeadOf(*reply, message.version(), message.keep_alive());
       http::response_serializer<http::empty_body> serializer(head);
       ResetTimeout(stream);
       co_await http::async_write_header(stream, serializer, use_awaitable);
-      if (request.method != "HEAD") co_await WriteBody(stream, std::move(*reply), head.chunked());
+      if (request.method != "HEAD")
+        co_await WriteBody(stream, std::move(*reply), head.chunked(), unsent);
       open = head.keep_alive();
     }
   }
 
+  bool Fits(const HttpReply& reply) const {
+    return unsent_ < unsent_limit_ || (!reply.more && reply.body.size() <= kSmallAnswerBytes);
+  }
+
+  HttpReply Refuse() {
+    ++refused_;
+    if (complaints_.Due(SteadyClock())) {
+      Log("refusing large answers, {} so far: {} MB wait for their readers", refused_,
+          unsent_ >> 20);
+    }
+    return ErrorReply(503, "too many large answers are being read: try again");
+  }
+
   template <typename Stream>
-  awaitable<void> WriteBody(Stream& stream, HttpReply reply, bool chunked) {
+  awaitable<void> WriteBody(Stream& stream, HttpReply reply, bool chunked, Unsent& unsent) {
     while (true) {
       const auto body = asio::buffer(reply.body);
       ResetTimeout(stream);
@@ -159,19 +200,38 @@ class HttpServer::Listener {
       }
       if (!reply.more) break;
       reply = co_await On(answers_, std::move(reply.more));
+      unsent.Hold(reply);
     }
     if (chunked) co_await asio::async_write(stream, http::make_chunk_last(), use_awaitable);
   }
 
+  // Not co_spawn, whose result would wait in the pool's queue behind every other question.
   static awaitable<HttpReply> On(asio::thread_pool& pool, std::function<HttpReply()> work) {
-    const auto run = [](std::function<HttpReply()> task) -> awaitable<HttpReply> {
-      co_return task();
+    auto start = [&pool](auto resume, std::function<HttpReply()> task) {
+      asio::post(pool, [resume = std::move(resume), task = std::move(task)]() mutable {
+        std::exception_ptr error;
+        HttpReply reply;
+        try {
+          reply = task();
+        } catch (...) {
+          error = std::current_exception();
+        }
+        const auto home = asio::get_associated_executor(resume);
+        asio::post(home, [resume = std::move(resume), error, reply = std::move(reply)]() mutable {
+          resume(error, std::move(reply));
+        });
+      });
     };
-    return asio::co_spawn(pool, run(std::move(work)), use_awaitable);
+    return asio::async_initiate<decltype(use_awaitable), void(std::exception_ptr, HttpReply)>(
+        start, use_awaitable, std::move(work));
   }
 
   Routes routes_;
   std::optional<asio::ssl::context> tls_;
+  const size_t unsent_limit_;
+  size_t unsent_ = 0;
+  uint64_t refused_ = 0;
+  Throttle complaints_{10 * kSecond};
   size_t connections_ = 0;
   asio::io_context io_;
   // After `io_`: their waiting jobs hold connections, which must end first.

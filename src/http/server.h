@@ -1,6 +1,7 @@
 // The API, the metrics and the page. See docs/api.md.
 #pragma once
 
+#include <cstddef>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -15,6 +16,8 @@ struct HttpOptions {
   std::filesystem::path token_file;
   std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
   bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
+  // Large answers are refused while this much waits for its readers.
+  size_t unsent_bytes = 256 << 20;
 };
 
 // Serves on threads of its own from construction. The destructor waits for answers under way.

@@ -1,5 +1,7 @@
 #include "query/local_answerer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "protocol/admin.pb.h"
 #include "query/answers.h"
 #include "query/words.h"
@@ -13,7 +15,11 @@ Page LocalAnswerer::Ask(const Question& question) {
       {"blame", AnswerBlame}};
   const Nanos now = WallClock();
   bookmarks_.Expire(now);
-  if (question.name == "requests") return AnswerRequests(results_, bookmarks_, question, now);
+  if (question.name == "requests") {
+    lists_.acquire();
+    const absl::Cleanup release = [this] { lists_.release(); };
+    return AnswerRequests(results_, bookmarks_, question, WallClock());
+  }
   if (const auto at = answers.find(question.name); at != answers.end()) {
     return at->second(results_, question, now);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <semaphore>
 
 #include "query/bookmarks.h"
 #include "query/question.h"
@@ -17,15 +18,17 @@ class LocalAnswerer : public Answerer {
  public:
   using GetStatus = std::function<pb::ClusterStatus()>;
 
-  // Recordings have no status.
-  explicit LocalAnswerer(Results& results, GetStatus status = {})
-      : results_(results), status_(std::move(status)) {}
+  // Recordings have no status. Lists of requests take much memory, so those beyond `lists` at once
+  // wait their turn.
+  explicit LocalAnswerer(Results& results, GetStatus status = {}, int lists = 4)
+      : results_(results), status_(std::move(status)), lists_(lists) {}
 
   Page Ask(const Question& question) override;
 
  private:
   Results& results_;
   GetStatus status_;
+  std::counting_semaphore<> lists_;
   Bookmarks bookmarks_;
 };
 
