@@ -53,7 +53,8 @@ class Tangle {
       if (!join || (!steady && Below(3) == 0)) {
         std::vector<Bytes> residues = join ? join->Residues() : std::vector<Bytes>();
         std::ranges::shuffle(residues, random_);
-        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder, waiting_bytes_);
+        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder,
+                     WaitingLimits{waiting_bytes_});
         join->AddResidues(residues);
         added = frontier;
       }

@@ -4,10 +4,10 @@
 
 namespace stitch {
 
-LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each, size_t waiting_bytes)
+LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each, WaitingLimits waiting)
     : for_each_(std::move(for_each)) {
   for (size_t i = 0; i < partitions; ++i) {
-    partitions_.emplace_back(i, partitions, lookahead, waiting_bytes);
+    partitions_.emplace_back(i, partitions, lookahead, waiting);
   }
 }
 

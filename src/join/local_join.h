@@ -17,7 +17,7 @@ class LocalJoin {
   static void InOrder(size_t count, const std::function<void(size_t)>& work);
 
   LocalJoin(size_t partitions, Window lookahead, ForEach for_each = InOrder,
-            size_t waiting_bytes = kWaitingBytes);
+            WaitingLimits waiting = {});
 
   void AddRecords(Window window, std::span<const Bytes> host_windows);
   void AddResidues(std::span<const Bytes> residues);

@@ -16,6 +16,17 @@ void Append(std::vector<T>& to, const std::vector<T>& from) {
   to.insert(to.end(), from.begin(), from.end());
 }
 
+// The most that each may keep for all to stay within `room`.
+size_t FairShare(std::array<size_t, kShards> weights, size_t room) {
+  std::ranges::sort(weights);
+  for (size_t left = kShards; const size_t weight : weights) {
+    if (weight > room / left) return room / left;
+    room -= weight;
+    --left;
+  }
+  return SIZE_MAX;
+}
+
 }  // namespace
 
 void Matcher::AddRecords(Window window, Bytes share) {
@@ -187,20 +198,22 @@ void Matcher::Shed(Window window, std::vector<Root>& roots) {
     return weights[ShardOf(held->key.link.connection)];
   };
   const auto waits = [&](const HeldHop* held) { return held->window() <= window; };
-  bool full = false;
+  size_t total = 0;
   for (const HeldHop* held : undecided_) {
-    if (waits(held)) full |= (weight(held) += held->key.weight()) > waiting_bytes_;
+    if (!waits(held)) continue;
+    weight(held) += held->key.weight();
+    total += held->key.weight();
   }
-  if (!full) return;
+  if (total <= std::min(limits_.each_shard, limits_.in_all)) return;
+  const size_t limit = std::min(limits_.each_shard, FairShare(weights, limits_.in_all));
   std::vector<HeldHop*> crowded;
-  std::ranges::copy_if(undecided_, std::back_inserter(crowded), [&](const HeldHop* held) {
-    return waits(held) && weight(held) > waiting_bytes_;
-  });
+  std::ranges::copy_if(undecided_, std::back_inserter(crowded),
+                       [&](const HeldHop* held) { return waits(held) && weight(held) > limit; });
   const auto age = [](const HeldHop* held) { return std::pair(held->window(), LinkOrder(*held)); };
   std::ranges::sort(crowded, std::greater(), age);
   for (const HeldHop* last = nullptr; HeldHop * held : crowded) {
     // Hops that the order does not tell apart go together.
-    if (weight(held) <= waiting_bytes_ && (last == nullptr || age(last) != age(held))) continue;
+    if (weight(held) <= limit && (last == nullptr || age(last) != age(held))) continue;
     last = held;
     weight(held) -= held->key.weight();
     held->fate.state = Fate::kSettled;

@@ -13,6 +13,7 @@
 #include "join/run.h"
 #include "join/share.h"
 #include "join/traced_servers.h"
+#include "join/waiting_limits.h"
 
 namespace stitch::join {
 
@@ -30,8 +31,8 @@ struct Root {
 // except that a late callee is an orphan, so a whole run can be matched before any pull.
 class Matcher {
  public:
-  Matcher(Window lookahead, size_t waiting_bytes)
-      : waiting_bytes_(waiting_bytes), callers_(std::max(lookahead, kSkewWindows)) {}
+  Matcher(Window lookahead, WaitingLimits limits)
+      : limits_(limits), callers_(std::max(lookahead, kSkewWindows)) {}
 
   void AddRecords(Window window, Bytes share);
   // The keys of a residue's hops, and the rest of a residue.
@@ -83,7 +84,7 @@ class Matcher {
   const Shelf* ShelfOf(Window window) const;
   static void Compact(Shelf& shelf);
 
-  const size_t waiting_bytes_;
+  const WaitingLimits limits_;
   std::map<Window, std::vector<Bytes>> unread_;
   // Of residues, until the first run.
   std::map<Window, std::vector<Bytes>> waiting_;

@@ -23,8 +23,8 @@ struct Partition::State {
   std::optional<join::Puller> puller;  // During a run.
 };
 
-Partition::Partition(size_t index, size_t partitions, Window lookahead, size_t waiting_bytes)
-    : state_(new State{index, partitions, lookahead, {lookahead, waiting_bytes}}) {}
+Partition::Partition(size_t index, size_t partitions, Window lookahead, WaitingLimits waiting)
+    : state_(new State{index, partitions, lookahead, {lookahead, waiting}}) {}
 
 Partition::~Partition() = default;
 

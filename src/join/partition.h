@@ -1,5 +1,5 @@
 // The join, as partitions by connection that exchange messages in rounds. Any count of partitions
-// gives the same requests, ledger and digest.
+// gives the same requests, ledger and digest, unless one meets its WaitingLimits::in_all.
 //
 // To settle window W, a driver does this with every partition:
 //   1. Add each share of each stream's records, for the windows up to W + lookahead.
@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "graph/window.h"
 #include "join/piece.h"
+#include "join/waiting_limits.h"
 
 namespace stitch {
 
@@ -28,9 +29,6 @@ std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windo
                                 size_t partitions);
 std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions);
 
-// The weight of the hops that may wait for open callers in each shard: docs/join.md.
-inline constexpr size_t kWaitingBytes = 2 << 20;
-
 class Partition {
  public:
   struct Outbox {
@@ -40,8 +38,7 @@ class Partition {
   };
 
   // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
-  Partition(size_t index, size_t partitions, Window lookahead,
-            size_t waiting_bytes = kWaitingBytes);
+  Partition(size_t index, size_t partitions, Window lookahead, WaitingLimits waiting = {});
   ~Partition();
 
   // Shares may come in any order. Residues come before the first run. Damaged bytes make these or

@@ -27,7 +27,7 @@ class JoinTest : public ::testing::Test {
   // Settles windows one at a time, and describes each request as "window: the steps of its path".
   std::vector<std::string> Settle(Window lookahead = kSkewWindows) {
     for (auto& [window, writer] : writers_) records_[window] = Bytes(writer.Finish());
-    LocalJoin join(3, lookahead);
+    LocalJoin join(partitions_, lookahead, LocalJoin::InOrder, limits_);
     for (const auto& [window, records] : records_) join.AddRecords(window, {&records, 1});
     for (Window window = 0; window < 3 * kHorizonWindows; ++window) {
       testing::AddPieces(join.Settle({window, window + 1}, false), settled_);
@@ -59,6 +59,8 @@ class JoinTest : public ::testing::Test {
     return settled_[window].head.ledger.unmatched[static_cast<size_t>(reason)].count;
   }
 
+  size_t partitions_ = 3;
+  WaitingLimits limits_;
   std::map<Window, HostWindowWriter> writers_;
   std::map<Window, Bytes> records_;
   std::map<Window, testing::Settled> settled_;
@@ -155,6 +157,25 @@ TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {
   Add(9, HopBuilder("a", {1, 0}).Call({2, 0}, 10).Call({2, 10}, 10).Call({2, 20}, 10));
   EXPECT_THAT(Settle(), ElementsAre("9: c.cpu=10 c.cpu=10 a.unknown=10 incomplete"));
   EXPECT_EQ(Booked(3, Unmatched::kOverLimit), 2);
+}
+
+TEST_F(JoinTest, APartitionThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {
+  partitions_ = 1;
+  limits_.in_all = 4096;
+  HopBuilder busy("a", {1, 0});
+  for (uint32_t i = 0; i < 200; ++i) {
+    Add(1, HopBuilder("b", {2, 10 * i}).Spend(Kind::kCpu, 10));
+    Notice({1, 9}, {2, 10 * i});
+    busy.Call({2, 10 * i}, 10);
+  }
+  Add(9, busy);
+  Add(1, HopBuilder("c", {4, 0}).Spend(Kind::kCpu, 10));
+  Notice({1, 8}, {4, 0});
+  Add(8, HopBuilder("a", {3, 0}).Call({4, 0}, 10));
+  EXPECT_THAT(Settle(), ElementsAre("8: c.cpu=10", ::testing::EndsWith("incomplete")));
+  const uint64_t kept = requests_[1].nodes.size() - 1;
+  EXPECT_THAT(kept, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(100)));
+  EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 200 - kept);
 }
 
 TEST_F(JoinTest, HopBecomesARootWhenItsNoticeVanishes) {

@@ -14,10 +14,10 @@ Entry HeadEntry(Window window, const PieceHead& head) {
 
 }  // namespace
 
-Seat::Seat(const Series& series, size_t partitions)
+Seat::Seat(const Series& series, size_t partitions, WaitingLimits waiting)
     : series_(series),
       partitions_(partitions),
-      partition_(series.partition, partitions, series.provisional ? 0 : kSkewWindows) {}
+      partition_(series.partition, partitions, series.provisional ? 0 : kSkewWindows, waiting) {}
 
 Partition::Outbox Seat::Begin(Mail mail, WindowRange windows, bool everything) {
   for (auto& letter : mail) {

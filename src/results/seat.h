@@ -26,7 +26,7 @@ class Seat {
   };
 
   // `series` names the era and the partition.
-  Seat(const Series& series, size_t partitions);
+  Seat(const Series& series, size_t partitions, WaitingLimits waiting = {});
 
   Partition::Outbox Begin(Mail mail, WindowRange windows, bool everything);
   Partition::Outbox Step(Mail mail);

@@ -66,6 +66,13 @@ class Placing : public std::enable_shared_from_this<Placing> {
   wire::PutReply reply_;
 };
 
+// A hop that waits takes about six times its weight, with its copies in residues. And a residue
+// must fit into one message.
+WaitingLimits WaitingLimitsOf(const Budget& budget) {
+  return {.in_all =
+              std::clamp<size_t>(budget.limit(Budget::kResultMemory) / 6, 4 << 20, 128 << 20)};
+}
+
 // The partition's own node, then the others in a turn that gives each node one second copy.
 std::vector<std::string> Candidates(std::vector<std::string> addresses, const Series& series) {
   std::ranges::rotate(addresses, addresses.begin() + series.partition);
@@ -185,8 +192,10 @@ void Worker::Open(const wire::OpenRequest& request) {
   const size_t partitions = request.addresses().size();
   if (request.index() >= partitions) throw Error("no partition has index {}", request.index());
   const Series series{request.era(), request.index(), Shelf::kKept, request.provisional()};
-  std::shared_ptr<Member> member(new Member{
-      series, {request.addresses().begin(), request.addresses().end()}, Seat(series, partitions)});
+  std::shared_ptr<Member> member(
+      new Member{series,
+                 {request.addresses().begin(), request.addresses().end()},
+                 Seat(series, partitions, WaitingLimitsOf(site_.budget))});
   std::swap(member, members_[request.provisional()]);
   if (member) member->waiting = nullptr;
   // Freeing a large partition takes a while.
