@@ -1,10 +1,13 @@
 #include <malloc.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <fstream>
 #include <optional>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/throttle.h"
 #include "cli/http_flags.h"
 #include "launch/ports.h"
 #include "node/stitcher.h"
@@ -23,7 +26,10 @@ constexpr uint64_t kLeastMemory = 64 << 20;
 constexpr uint64_t kLeastDisk = 8 << 20;
 // A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
 constexpr uint64_t kMemoryPerThread = 128 << 20;
+// A list of requests holds a window's graphs and up to some tens of megabytes of text.
+constexpr uint64_t kMemoryPerList = 512 << 20;
 constexpr Nanos kTrimPeriod = 20 * kSecond;
+constexpr Nanos kMemoryCheckPeriod = 100 * kMillisecond;
 
 struct Flags {
   std::filesystem::path data;
@@ -45,6 +51,29 @@ void TuneAllocator(int threads) {
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
 }
 
+uint64_t ResidentBytes() {
+  uint64_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;  // The second number is the resident ones.
+  return pages * getpagesize();
+}
+
+// Else the resident memory would stay at that of the worst moment, such as a failover. Near the
+// limit it cannot wait, since as much may be free and resident as is in use.
+void GiveMemoryBackUntilStopped(uint64_t limit) {
+  Throttle routine(kTrimPeriod);
+  Throttle complaints(kTrimPeriod);
+  for (uint64_t kept = 0; !WaitForStop(kMemoryCheckPeriod);) {
+    const bool pressed = ResidentBytes() > std::max(limit / 4 * 3, kept + limit / 16);
+    if (!routine.Due(SteadyClock()) && !pressed) continue;
+    malloc_trim(0);
+    kept = ResidentBytes();
+    if (kept > limit && complaints.Due(SteadyClock())) {
+      Log("using {} MB, over its --memory of {} MB: its load needs more, or more stitchers",
+          kept >> 20, limit >> 20);
+    }
+  }
+}
+
 std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   if (flags.etcd.empty()) {
     Log("running alone, without --etcd: there is one copy of everything");
@@ -62,6 +91,7 @@ int RunStitcher(Flags flags) {
   }
   CheckAddress(flags.listen, flags.security);
   if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
+  flags.http.unsent_bytes = flags.node.memory / 16;
   flags.http.insecure = flags.security.insecure;
   if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
     flags.http.certs = flags.security.certs;
@@ -90,14 +120,15 @@ int RunStitcher(Flags flags) {
   });
 
   ClusterResults results(*loop, *network, flags.node.address);
-  LocalAnswerer answerer(results, [&] { return loop->Get([&] { return node->Status(); }); });
+  LocalAnswerer answerer(
+      results, [&] { return loop->Get([&] { return node->Status(); }); },
+      std::max<int>(flags.node.memory / kMemoryPerList, 1));
   std::optional<QueryService> queries;
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
-  // Else the resident memory would stay at that of the worst moment, such as a failover.
-  while (!WaitForStop(kTrimPeriod)) malloc_trim(0);
+  GiveMemoryBackUntilStopped(flags.node.memory);
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.
   std::_Exit(failed ? 1 : 0);

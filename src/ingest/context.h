@@ -4,6 +4,7 @@
 #include "cluster/peers.h"
 #include "ingest/flow.h"
 #include "ingest/storage.h"
+#include "ingest/workbench.h"
 
 namespace stitch {
 
@@ -15,6 +16,7 @@ struct IngestContext {
   Peers& peers;
   Storage& storage;
   Flow& flow;
+  Workbench& workbench;
   Budget& budget;
   const NodeOptions& options;
   pb::NodeCounters& counters;

@@ -24,6 +24,8 @@ class Flow {
   // The batches that one stream may have on disk and not yet sliced, or not yet checkpointed.
   uint64_t DiskAllowance() const;
 
+  uint64_t SlicerShare() const { return budget_.limit(Budget::kSlicerMemory) / copies_; }
+
   // Whether sealing may depend on more from this tenure. It is then never refused for good.
   bool Urgent(const pb::Tenure& tenure) const;
   // Whether more from this tenure would only have to be spilled.

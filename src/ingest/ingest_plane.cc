@@ -17,7 +17,9 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
     : on_progress_(std::move(on_progress)),
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
-      context_{loop, network, control, peers, storage_, flow_, budget, options, counters_},
+      workbench_(loop, budget.limit(Budget::kSlicerMemory) / 2),
+      context_{loop,  network,    control, peers,   storage_,
+               flow_, workbench_, budget,  options, counters_},
       replicas_(context_),
       raw_(loop, disk, control, storage_) {
   control.OnState([this] { FollowState(); });

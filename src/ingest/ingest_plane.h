@@ -42,6 +42,7 @@ class IngestPlane {
   pb::NodeCounters counters_;
   Storage storage_;
   Flow flow_;
+  Workbench workbench_;
   IngestContext context_;
   std::map<uint64_t, Remains> remains_;
   Replicas replicas_;

@@ -17,6 +17,8 @@ constexpr Nanos kSpillInterval = 2 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
+// A slicer that is restored takes about so many times the size of its checkpoint.
+constexpr uint64_t kUnpackingFactor = 16;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ struct Slicing::Job {
   bool truncate = false;
   bool snapshot = false;
   bool pack = false;
+  uint64_t growth = 0;  // A slicer that grows by more is packed too, since no room was set aside.
   std::vector<Bytes> inputs;
 
   std::vector<SlicedWindow> windows;
@@ -53,8 +56,10 @@ struct Slicing::Job {
   }
 
   Engine PutAway(std::shared_ptr<Slicer> slicer) {
+    // Its own count leaves out indexes, short lists and what the allocator adds.
+    const uint64_t bytes = slicer->MemoryBytes() / 2 * 3;
+    pack |= bytes > engine.unpacked_bytes + growth;
     if (snapshot || pack) saved = PackSlicer(*slicer);
-    const uint64_t bytes = slicer->MemoryBytes();
     return pack ? Engine{nullptr, saved, bytes} : Engine{std::move(slicer), {}, bytes};
   }
 };
@@ -161,26 +166,33 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   if (inputs.empty() && !truncate && !snapshot) return;
 
   running_ = true;
-  const auto job = std::make_shared<Job>(
-      Job{.at = at_, .truncate = truncate, .snapshot = snapshot, .pack = MustPack()});
+  const bool restore =
+      !engine_.slicer && engine_.packed.empty() && copy_.checkpoint_location().segment != nullptr;
+  if (restore) engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;
+  const auto job = std::make_shared<Job>(Job{.at = at_,
+                                             .restore = restore,
+                                             .truncate = truncate,
+                                             .snapshot = snapshot,
+                                             .pack = MustPack(),
+                                             .growth = context_.flow.SlicerShare()});
   *job->at.mutable_mark() = copy_.MarkAt(end);
   // Charged now, so that the slicers that start before this job ends see the change.
   if (!job->pack || engine_.slicer) ChargeSlicer(job->pack ? 0 : engine_.unpacked_bytes);
   job->engine = std::exchange(engine_, {});
-  if (!job->engine.slicer && job->engine.packed.empty()) {
-    job->restore = copy_.checkpoint_location().segment != nullptr;
-    if (job->restore) {
-      inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
-    } else {
-      job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()),
-                                                    tenure_.damaged_events());
-    }
+  if (restore) {
+    inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
+  } else if (!job->engine.slicer && job->engine.packed.empty()) {
+    job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()),
+                                                  tenure_.damaged_events());
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
-    context_.loop.Offload(
-        Loop::Pool::kBacklog, [job] { job->Run(); },
-        lifetime_.Guard([this, job] { Sliced(*job); }));
+    const Task work = [job] { job->Run(); };
+    const Task done = lifetime_.Guard([this, job] { Sliced(*job); });
+    // One that is still unpacked has its memory already, and this job frees it.
+    const bool unpacks = job->pack && !job->engine.slicer;
+    unpacks ? context_.workbench.Run(job->engine.unpacked_bytes, work, done)
+            : context_.loop.Offload(Loop::Pool::kBacklog, work, done);
   }));
 }
 
