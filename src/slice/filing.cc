@@ -12,7 +12,6 @@ namespace {
 
 // The next few replies may still show that some of a closed hop's work was another's.
 constexpr Nanos kSettlingTime = 2 * kMillisecond;
-constexpr Nanos kCachedFor = 20 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
@@ -79,18 +78,20 @@ void Filing::FileClosedHops() {
 
 void Filing::FileFirstClosed(size_t count) {
   std::vector<Closed>& closed = host_.closed;
+  const auto hop_at = [&](size_t index) -> const OpenHop& {
+    return *host_.hops.Find(closed[std::min(index, closed.size() - 1)].hop);
+  };
   const auto job_of = [&](size_t index) -> const Job& {
-    return *host_.jobs.Find(host_.hops.Find(closed[std::min(index, count - 1)].hop)->job);
+    return *host_.jobs.Find(hop_at(index).job);
   };
   for (size_t i = 0; i < count; ++i) {
-    if (host_.now - closed[i].time > kCachedFor) {
-      // Each level of its work is fetched one hop sooner than the next.
-      Prefetch(job_of(i + 3));
-      for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
-      for (const Ref<Job> child : job_of(i + 1).children) {
-        for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
-          Prefetch(*host_.calls.Find(call));
-      }
+    // Each level of a hop's work is fetched one hop sooner than the next.
+    Prefetch(hop_at(i + 4));
+    Prefetch(job_of(i + 3));
+    for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
+    for (const Ref<Job> child : job_of(i + 1).children) {
+      for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
+        Prefetch(*host_.calls.Find(call));
     }
     File(*host_.hops.Find(closed[i].hop));
   }

@@ -164,7 +164,9 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
   switch (activity.state) {
     case State::kPreempted:
     case State::kWoken:
-      return AddEvictors(begin, end, activity);
+      if (end - begin >= kShortestEviction) return AddEvictors(begin, end, activity);
+      owner.syscall = Segment::kNoSyscall;
+      break;
     case State::kMutex:
       return AddHolders(begin, end, activity);
     case State::kUnborn:
@@ -187,8 +189,20 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
 
 // A deep queue is many requests that each waited through many others, so it is only sampled.
 void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
+  // Most spans are runs and short waits for a CPU, so those two sums are looked up only once.
+  const std::array<Owner, 2> common = {
+      Owner{.actor = thread_, .kind = Kind::kRunqueue},
+      Owner{.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kCpu}};
+  std::array<Nanos*, 2> sums{};
   timeline.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
-    if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
+    const bool ran = activity.state == State::kRunning;
+    const bool ready =
+        (KindOf(activity.state) == Kind::kRunqueue) & !sampled & (end - begin < kShortestEviction);
+    if ((ran | ready) & (activity.syscall == Segment::kNoSyscall) & (begin >= host_.last_gap)) {
+      Nanos*& sum = sums[ran];
+      if (sum == nullptr) sum = &sums_.Of(common[ran]);
+      *sum += end - begin;
+    } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
       Add(begin, end,
           {.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kRunqueue});
     } else {
@@ -243,16 +257,18 @@ void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
 }
 
 void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
-  Nanos duration = end - begin;
-  if (begin < host_.last_gap) [[unlikely]] {
-    Nanos lost = 0;
-    for (const Interval& gap : host_.gaps) {
-      lost += std::max<Nanos>(0, std::min(end, gap.end) - std::max(begin, gap.begin));
-    }
-    if (lost > 0) sums_.Add({}, lost);
-    duration -= lost;
+  if (begin < host_.last_gap) [[unlikely]]
+    return AddNearGap(begin, end, owner);
+  if (end > begin) sums_.Add(owner, end - begin);
+}
+
+void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
+  Nanos lost = 0;
+  for (const Interval& gap : host_.gaps) {
+    lost += std::max<Nanos>(0, std::min(end, gap.end) - std::max(begin, gap.begin));
   }
-  if (duration > 0) sums_.Add(owner, duration);
+  if (lost > 0) sums_.Add({}, lost);
+  if (end - begin > lost) sums_.Add(owner, end - begin - lost);
 }
 
 void PathFinder::Flush() {

@@ -79,6 +79,7 @@ class PathFinder {
   Interval AddStoppedFeeder(Nanos begin, Nanos end);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
   void Add(Nanos begin, Nanos end, Owner owner);
+  [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);
   void Flush();
 
   std::span<const Slice> RecentSlices();

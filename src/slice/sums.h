@@ -19,18 +19,22 @@ class Sums {
     uint16_t slot = 0;
   };
 
-  void Add(Owner owner, Nanos duration) {
+  Sums() { entries_.reserve(slots_.size() / 2 + 1); }
+
+  void Add(Owner owner, Nanos duration) { Of(owner) += duration; }
+
+  // Valid until the next Drain.
+  [[gnu::always_inline]] Nanos& Of(Owner owner) {
     uint16_t slot = (owner.Hash() * 0x9e3779b97f4a7c15) >> (64 - kSlotBits);
     for (; slots_[slot] != 0; slot = (slot + 1) % slots_.size()) {
       Entry& entry = entries_[slots_[slot] - 1];
-      if (entry.owner == owner) {
-        entry.duration += duration;
-        return;
-      }
+      if (entry.owner == owner) return entry.duration;
     }
-    if (entries_.size() >= slots_.size() / 2 && owner != Owner{}) return Add({}, duration);
-    entries_.emplace_back() = {owner, duration, slot};
+    if (entries_.size() >= slots_.size() / 2 && owner != Owner{}) [[unlikely]]
+      return OfTheRest();
+    Entry& entry = entries_.emplace_back() = {owner, 0, slot};
     slots_[slot] = entries_.size();
+    return entry.duration;
   }
 
   // Hands each sum to `take`, and forgets it.
@@ -45,6 +49,8 @@ class Sums {
 
  private:
   static constexpr int kSlotBits = 11;
+
+  [[gnu::noinline]] Nanos& OfTheRest() { return Of({}); }
 
   std::array<uint16_t, 1 << kSlotBits> slots_{};
   std::vector<Entry> entries_;

@@ -7,38 +7,6 @@
 
 namespace stitch::slice {
 
-Kind KindOf(State state) {
-  switch (state) {
-    case State::kRunning:
-      return Kind::kCpu;
-    case State::kPreempted:
-    case State::kWoken:
-      return Kind::kRunqueue;
-    case State::kThrottled:
-      return Kind::kThrottled;
-    case State::kDisk:
-      return Kind::kDisk;
-    case State::kSleep:
-    case State::kTimer:
-      return Kind::kSleep;
-    case State::kMutex:
-    case State::kBlocked:
-      return Kind::kLock;
-    case State::kWait:
-    case State::kIdle:
-      return Kind::kWait;
-    case State::kPoll:
-    case State::kSocket:
-      return Kind::kNetwork;
-    case State::kPipe:
-      return Kind::kIpc;
-    case State::kUnknown:
-    case State::kUnborn:
-      break;
-  }
-  return Kind::kUnknown;
-}
-
 void Timeline::Forget(Nanos time) {
   // Waiting until half can go keeps the cost of moving the rest constant per span.
   if (spans_.size() < 2 || spans_[spans_.size() / 2].start >= time) return;

@@ -48,7 +48,37 @@ struct Span {
 };
 
 // What a thread in this state is spending its time on.
-Kind KindOf(State state);
+inline Kind KindOf(State state) {
+  switch (state) {
+    case State::kRunning:
+      return Kind::kCpu;
+    case State::kPreempted:
+    case State::kWoken:
+      return Kind::kRunqueue;
+    case State::kThrottled:
+      return Kind::kThrottled;
+    case State::kDisk:
+      return Kind::kDisk;
+    case State::kSleep:
+    case State::kTimer:
+      return Kind::kSleep;
+    case State::kMutex:
+    case State::kBlocked:
+      return Kind::kLock;
+    case State::kWait:
+    case State::kIdle:
+      return Kind::kWait;
+    case State::kPoll:
+    case State::kSocket:
+      return Kind::kNetwork;
+    case State::kPipe:
+      return Kind::kIpc;
+    case State::kUnknown:
+    case State::kUnborn:
+      break;
+  }
+  return Kind::kUnknown;
+}
 
 // What a holder is said to be doing. A fast sync is many short sleeps, wakes and runs, all for the
 // disk.
@@ -107,7 +137,10 @@ class Timeline {
   void Survey(Nanos from, Nanos to, Visit visit) const {
     constexpr ptrdiff_t kMostParts = 128;
     const ptrdiff_t last = Before(to);
-    if (last < kMostParts || spans_[last - kMostParts].start <= from) {
+    // Most ranges are short, and the far span is seldom in the cache.
+    constexpr ptrdiff_t kFewParts = 6;
+    if (last < kMostParts || spans_[last - kFewParts].start <= from ||
+        spans_[last - kMostParts].start <= from) {
       return WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
         visit(begin, end, activity, false);
         return true;

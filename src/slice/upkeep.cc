@@ -16,6 +16,7 @@ constexpr size_t kMaxSpansPerTimeline = 1 << 15;
 // In all the lists of inputs, or in all those of arrivals, messages and waiting hops and calls.
 constexpr size_t kMaxListed = 1 << 18;
 constexpr uint32_t kUpkeepsPerSweep = 4;
+constexpr Nanos kIdleAfter = 100 * kMillisecond;
 constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
 // Events that no request has claimed for this long are background.
 constexpr Nanos kLooseFor = kSecond;
@@ -105,10 +106,12 @@ Nanos CutOff(const IdTable<T>& table, size_t limit) {
   return times.end()[-static_cast<ptrdiff_t>(limit * 3 / 4)];
 }
 
-void TidyThreads(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
+void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeline*>& timelines) {
   const Nanos cut_off = CutOff(host.threads, kMaxThreads);
   size_t listed = 0;
   host.threads.RemoveIf([&](Thread& thread) {
+    if (thread.seen < seen_since && thread.events.count + thread.idle_events.count == 0)
+      return false;
     const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
     if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
@@ -182,9 +185,12 @@ void Tidy(Host& host) {
   const Nanos horizon = FindHorizon(host);
   DropUnclaimedJobs(host, horizon);
   std::vector<Timeline*> timelines;
-  TidyThreads(host, horizon, timelines);
-  // A host may have tens of thousands of idle connections, too many to visit after every batch.
-  if (++host.upkeeps % kUpkeepsPerSweep != 0 && host.objects.size() <= kMaxObjects) return;
+  // A host may have tens of thousands of idle connections and threads, too many to visit after
+  // every batch.
+  const bool sweep = ++host.upkeeps % kUpkeepsPerSweep == 0 || host.objects.size() > kMaxObjects ||
+                     host.threads.size() > kMaxThreads;
+  TidyThreads(host, horizon, sweep ? 0 : host.now - kIdleAfter, timelines);
+  if (!sweep) return;
   TidyObjects(host, horizon, timelines);
   host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
