@@ -27,6 +27,8 @@ class HashIndex {
     return {slot.value, true};
   }
 
+  void Prefetch(uint64_t hash) const { __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]); }
+
  private:
   static constexpr uint64_t kUsed = uint64_t{1} << 63;
   struct Slot {

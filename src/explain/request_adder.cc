@@ -36,7 +36,7 @@ void RequestAdder::Add(const Request& request, BandTable& band) {
   }
 
   const TimeByKind heavy = HeavyFrom(time, request.latency);
-  parts_.clear();
+  claims_.clear();
   for (const Step& step : request.path) {
     const Visit& visit = visits_[step.node];
     if (host_times_[visit.host_time].time[Index(step.kind)] >= heavy[Index(step.kind)]) {
@@ -46,6 +46,9 @@ void RequestAdder::Add(const Request& request, BandTable& band) {
     }
   }
 
+  // Finding a row misses the cache, and so does changing it. Each loop prefetches for the next.
+  parts_.clear();
+  for (const Claim& claim : claims_) AddPart(request, claim, band);
   for (const Part& part : parts_) {
     Row& row = band.rows[part.row];
     row.ns += part.ns;
@@ -72,8 +75,9 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
 }
 
 // The row is found by the hashes of the owner's names, which are interned only if it is new.
-[[gnu::always_inline]] inline void RequestAdder::AddPart(const Hop& hop, const Step& step,
-                                                         Visit& at, Nanos ns, BandTable& band) {
+[[gnu::always_inline]] inline void RequestAdder::AddClaim(const Hop& hop, const Step& step,
+                                                          Visit& at, Nanos ns,
+                                                          const BandTable& band) {
   const auto hash = [&](std::string_view name) -> uint64_t {
     const auto is = [&](std::string_view known) {
       return name.data() == known.data() && name.size() == known.size();
@@ -86,15 +90,20 @@ void RequestAdder::EnterPath(Visit& visit, BandTable& band) {
   };
   auto owner = OwnerOf<uint64_t>(hop, hop.segments[step.segment], step.kind, hash);
   owner.route = at.route;
+  const Claim& claim = claims_.emplace_back() = {HashOf(owner), ns, &step, &at};
+  band.rows_by_owner.Prefetch(claim.owner);
+}
+
+void RequestAdder::AddPart(const Request& request, const Claim& claim, BandTable& band) {
   const auto [place, added] =
-      band.rows_by_owner.Find(HashOf(owner), {static_cast<uint32_t>(band.rows.size())});
-  if (added) AddRow(hop, step, at, band);
+      band.rows_by_owner.Find(claim.owner, {static_cast<uint32_t>(band.rows.size())});
+  if (added) AddRow(request.nodes[claim.step->node].hop, *claim.step, *claim.at, band);
   if (place.part >= parts_.size() || parts_[place.part].row != place.row) {
     place.part = parts_.size();
     parts_.emplace_back().row = place.row;
     __builtin_prefetch(&band.rows[place.row].example);
   }
-  parts_[place.part].ns += ns;
+  parts_[place.part].ns += claim.ns;
 }
 
 void RequestAdder::AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band) {
@@ -106,13 +115,13 @@ void RequestAdder::AddRow(const Hop& hop, const Step& step, const Visit& at, Ban
   ++tables_.unfolded;
 }
 
-void RequestAdder::AddHeavyStep(const Request& request, const Step& step, BandTable& band) {
+void RequestAdder::AddHeavyStep(const Request& request, const Step& step, const BandTable& band) {
   const Hop& hop = request.nodes[step.node].hop;
   const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request, step) : kNone;
-  if (callee == kNone) return AddPart(hop, step, visits_[step.node], step.duration, band);
+  if (callee == kNone) return AddClaim(hop, step, visits_[step.node], step.duration, band);
   // Either end may be the slow one. Each gets half, and the one that many calls share stands out.
-  AddPart(hop, step, visits_[step.node], step.duration / 2, band);
-  AddPart(hop, step, VisitOf(request, callee), step.duration - step.duration / 2, band);
+  AddClaim(hop, step, visits_[step.node], step.duration / 2, band);
+  AddClaim(hop, step, VisitOf(request, callee), step.duration - step.duration / 2, band);
 }
 
 }  // namespace stitch

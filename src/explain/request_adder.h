@@ -27,6 +27,13 @@ class RequestAdder {
     NameId host = 0;
     TimeByKind time{};
   };
+  // A step's time, or half of it, on its way to a row.
+  struct Claim {
+    uint64_t owner = 0;  // Its hash.
+    Nanos ns = 0;
+    const Step* step = nullptr;
+    const Visit* at = nullptr;
+  };
   // The time that one row has of this request.
   struct Part {
     uint32_t row = 0;
@@ -35,13 +42,15 @@ class RequestAdder {
 
   Visit& VisitOf(const Request& request, uint32_t node);
   void EnterPath(Visit& visit, BandTable& band);
-  void AddHeavyStep(const Request& request, const Step& step, BandTable& band);
-  void AddPart(const Hop& hop, const Step& step, Visit& at, Nanos ns, BandTable& band);
+  void AddHeavyStep(const Request& request, const Step& step, const BandTable& band);
+  void AddClaim(const Hop& hop, const Step& step, Visit& at, Nanos ns, const BandTable& band);
+  void AddPart(const Request& request, const Claim& claim, BandTable& band);
   void AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band);
 
   SummaryTables& tables_;
   std::vector<Visit> visits_;
   std::vector<HostTime> host_times_;
+  std::vector<Claim> claims_;
   std::vector<Part> parts_;
 };
 
