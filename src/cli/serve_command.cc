@@ -1,4 +1,3 @@
-#include <malloc.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -9,6 +8,7 @@
 #include "base/log.h"
 #include "base/throttle.h"
 #include "cli/http_flags.h"
+#include "heap/heap.h"
 #include "launch/ports.h"
 #include "node/stitcher.h"
 #include "program/flags.h"
@@ -28,6 +28,7 @@ constexpr uint64_t kLeastDisk = 8 << 20;
 constexpr uint64_t kMemoryPerThread = 128 << 20;
 // A list of requests holds a window's graphs and up to some tens of megabytes of text.
 constexpr uint64_t kMemoryPerList = 512 << 20;
+constexpr size_t kThreadCacheBytes = 8 << 20;
 constexpr Nanos kTrimPeriod = 20 * kSecond;
 constexpr Nanos kMemoryCheckPeriod = 100 * kMillisecond;
 
@@ -40,16 +41,6 @@ struct Flags {
   Security security;
   NodeOptions node;
 };
-
-// By default each thread hoards what it frees, and large buffers go back to the kernel only to be
-// faulted in again. Each further arena grows to a peak of its own, and we allocate too seldom to
-// contend for one.
-void TuneAllocator(int threads) {
-  mallopt(M_MXFAST, 0);  // Each large buffer would else sweep up the small ones, cold as they are.
-  mallopt(M_ARENA_MAX, 1 + threads / 32);
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
-}
 
 uint64_t ResidentBytes() {
   uint64_t pages = 0;
@@ -65,7 +56,7 @@ void GiveMemoryBackUntilStopped(uint64_t limit) {
   for (uint64_t kept = 0; !WaitForStop(kMemoryCheckPeriod);) {
     const bool pressed = ResidentBytes() > std::max(limit / 4 * 3, kept + limit / 16);
     if (!routine.Due(SteadyClock()) && !pressed) continue;
-    malloc_trim(0);
+    ReturnFreeMemory();
     kept = ResidentBytes();
     if (kept > limit && complaints.Due(SteadyClock())) {
       Log("using {} MB, over its --memory of {} MB: its load needs more, or more stitchers",
@@ -104,7 +95,7 @@ int RunStitcher(Flags flags) {
     RequestStop();
   };
   const int threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
-  TuneAllocator(threads);
+  LimitThreadCaches(kThreadCacheBytes);
   RaiseOpenFileLimit();
   CatchStopSignals();
 

@@ -18,6 +18,6 @@ endfunction()
 
 bpf_skeleton(trace)
 bpf_skeleton(trace_without_casts -DWITHOUT_CASTS)
-stitch_library(collector DEPS event ext_absl ext_bpf SOURCES ${skeletons})
+stitch_library(collector DEPS event heap ext_absl ext_bpf SOURCES ${skeletons})
 # Clang 19 warns about the inside of libstdc++ 12's stable_sort.
 target_compile_options(collector PRIVATE -Wno-deprecated-declarations)

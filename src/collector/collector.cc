@@ -1,7 +1,5 @@
 #include "collector/collector.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <fstream>
 
@@ -11,6 +9,7 @@
 #include "base/log.h"
 #include "collector/give_way.h"
 #include "collector/self_check.h"
+#include "heap/heap.h"
 
 namespace stitch {
 namespace {
@@ -71,7 +70,7 @@ Collector::Collector(const CollectorOptions& options)
       scope_(ChooseScope(options, watch_.pid())),
       probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
   RunSelfTest(*probe_);
-  malloc_trim(0);           // Loading took several copies of the kernel's types.
+  ReturnFreeMemory();       // Loading took several copies of the kernel's types.
   GiveWay(poll_time_ / 2);  // After the command's fork, and before our own threads.
   labeler_.emplace();
 }

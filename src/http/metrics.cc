@@ -1,11 +1,10 @@
 #include "http/metrics.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "heap/heap.h"
 
 namespace stitch {
 namespace {
@@ -129,9 +128,8 @@ std::string Metrics(Answerer& answerer, bool ready) {
   Exposition out;
   out.Family("build_info", "Always 1.").Sample("version", STITCH_VERSION, 1);
   out.Family("ready", "1 if this stitcher serves.").Sample(ready);
-  const struct mallinfo2 heap = mallinfo2();
   out.Family("heap_bytes", "Memory that is allocated, whether a budget counts it or not.")
-      .Sample(heap.uordblks + heap.hblkhd);
+      .Sample(AllocatedBytes());
   bool answered = true;
   const auto add = [&](const Question& question, void (*write)(const Json&, Exposition&)) {
     try {

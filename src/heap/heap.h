@@ -1,0 +1,16 @@
+// The memory allocator.
+#pragma once
+
+#include <cstddef>
+
+namespace stitch {
+
+// Bounds what all threads together keep for themselves of what they free.
+void LimitThreadCaches(size_t bytes);
+
+// Gives the pages that hold nothing back to the kernel.
+void ReturnFreeMemory();
+
+size_t AllocatedBytes();
+
+}  // namespace stitch
