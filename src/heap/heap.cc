@@ -8,7 +8,10 @@ void LimitThreadCaches(size_t bytes) {
   MallocExtension::instance()->SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", bytes);
 }
 
-void ReturnFreeMemory() { MallocExtension::instance()->ReleaseFreeMemory(); }
+void ReturnFreeMemory() {
+  MallocExtension::instance()->MarkThreadTemporarilyIdle();  // Empties its cache.
+  MallocExtension::instance()->ReleaseFreeMemory();
+}
 
 size_t AllocatedBytes() {
   size_t bytes = 0;

@@ -23,5 +23,16 @@ TEST(ThreadPool, AJobThatYieldsIsPassedButNotStarved) {
   EXPECT_EQ(order, "abcdYefZ");
 }
 
+TEST(ThreadPool, AnIdleThreadEndsAndAnotherTakesItsPlace) {
+  ThreadPool pool("test", 1, std::chrono::nanoseconds(0));
+  for (int round = 0; round < 3; ++round) {
+    std::promise<void> promise;
+    const std::future<void> ended = promise.get_future();
+    const auto shared = std::make_shared<std::promise<void>>(std::move(promise));
+    pool.Run([shared] { shared->set_value_at_thread_exit(); }, false);
+    EXPECT_EQ(ended.wait_for(std::chrono::minutes(10)), std::future_status::ready);
+  }
+}
+
 }  // namespace
 }  // namespace stitch
