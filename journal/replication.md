@@ -34,7 +34,7 @@ proposals in their heartbeats, and the planner writes them all at once. In simul
 again after 1.35 s, of which 1 s is the suspicion. Starting the nodes and opening all streams took 35 changes.
 
 Heartbeats are between all pairs. A star around the planner would be cheaper, but sees no broken link between
-an owner and its follower, and needs a second timeout when the planner dies. The cost is 2,480 calls a second
+an owner and its follower, and needs a second timeout when the planner dies. The cost is about 2,700 calls a second
 for 32 nodes, against 20,000 for the batches. Sixteen idle stitchers used 2.3% of a core each.
 
 ## What testing found
@@ -68,3 +68,15 @@ The last two need a fault within milliseconds of another. Each now has a scripte
 
 A later change of timing made a seed lose three fetches in a row, and the stream stayed unrepaired for 22 s. Each had waited 7 s,
 because its timeout allowed for 6 MiB. A fetch now carries at most 1 MiB.
+
+## An operator's mistakes
+
+Eight situations that no fault test had were each held for 25 s on one of three real stitchers under load, the disk's and the clock's through a preloaded
+library. None lost an event or changed a result. Six were survived: a read-only disk, errors from every read and write, no free descriptors, a
+clock a month ahead, a new address, and a copy of the folder started beside the original. Two stopped the seal of the whole cluster for as long as they lasted:
+
+- **A clock an hour behind.** Collectors outvoted it, so its streams' batches were all too early, and after `--silence-limit` healthy hosts would have been retired.
+  Marking such a node down would cost a third of a small cluster for a fault that needs no data moved. Beats now carry the clock, and a node that is over 1 s from
+  the median uses that. A late beat can only make the median slow, which is the safe side.
+- **A wrong `--advertise` on the lowest id.** Only the lower of a pair called, and a reply counted as a beat, so that node was never called and never missed.
+  The simulator's one-way blocks could not show it, as they also stop replies. Calling both ways would double the beats; a call back every 2 s adds a tenth.

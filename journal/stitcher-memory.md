@@ -89,3 +89,26 @@ Recycling would gain about 0.5 ns an event and would need a way to tell a segmen
 Allocators were preloaded again, side by side under live load: jemalloc, tcmalloc, and huge pages with glibc and jemalloc were all
 within the noise of plain glibc. With many small messages, turning glibc's fast bins off, with a larger thread cache, took 3 and
 14% off the loop in two runs, as much as tcmalloc did. The fast bins are now off.
+
+## Loads that passed the limit
+
+`python3 -m lab.faults.memory` has the cases. Peaks in MB with `--memory 512M`, single runs on a busy machine:
+
+| Case | Before | With limits on slicers and waiting hops | And with growth packed, and early trims |
+|---|--:|--:|--:|
+| `threads` | 1,092 | 711 | 556 |
+| `slow` | 914 | 571 | 442 |
+| `very-slow` | 1,159 | 708 | 561 |
+
+- A slicer of 20,000 threads takes 60 to 90 MB and counted itself as 51 to 60. A packed one counted nothing while it worked, on any of four threads,
+  and a new or restored one nothing until its first job had ended.
+- After that was mended, 200 to 300 MB were in use and 500 to 600 resident. The rest was free, between the pieces of slicers that come and go.
+- Hops that wait for an open caller cannot be slowed, since only more input releases them. Spilling them would need an index on disk for a rare case. A smaller
+  limit for each shard would cut long requests on one connection while memory is plentiful. So a partition shares one limit among its shards,
+  at the price of results that depend on the cluster's size once it applies. The middle column had half of the present limit, and shed in `threads` too, which was needless.
+
+A hundred slow readers took 2,462 MB with a full list and 4,024 with the slowest 10,000; now 183 and 240. Refusing answers while others lay unread
+still left 1,363. We had not seen that a job of `co_spawn` hands back its result through its pool's queue, behind every later question, so all the finished answers waited there.
+
+A thousand hosts, a backlog and recovery stayed within the limit as they were. The least `--memory` stays at 64M: an idle stitcher takes 18 MB, and
+three fleet hosts at full speed 37. A load far over the sizing rule passes it: 12 lean hosts at full speed took one stitcher with 128M to 185 MB.
