@@ -5,6 +5,7 @@
 #include "slice/helpers.h"
 #include "slice/inputs.h"
 #include "slice/migrating.h"
+#include "slice/relays.h"
 
 namespace stitch::slice {
 namespace {
@@ -157,7 +158,10 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   process.last_writer = thread.id;
   if (Migrates(process)) {
-    if (hop.serving) TradeCalls(host, thread, process, hop);
+    if (hop.serving) {
+      TradeCalls(host, thread, process, hop);
+      NoteRelay(host, thread, process, hop);
+    }
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);
   }
@@ -185,6 +189,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
       CheckOrderOfStarts(host, thread, *job, hop);
       job = host.jobs.Find(hop.job);
     }
+    NoteRelay(host, thread, process, hop);
   }
   MarkOutput(host, thread, *job);
   NoteReply(host, thread, hop);

@@ -6,6 +6,7 @@
 #include "slice/helpers.h"
 #include "slice/inputs.h"
 #include "slice/ownership.h"
+#include "slice/relays.h"
 #include "slice/timers.h"
 
 namespace stitch::slice {
@@ -42,7 +43,8 @@ void HandBack(Host& host, Thread& worker, Job& job) {
   const Job* parent = host.jobs.Find(job.parent);
   const OpenHop* hop = parent != nullptr ? host.hops.Find(parent->hop) : nullptr;
   const Thread* reader = hop != nullptr ? host.threads.Find(hop->reader) : nullptr;
-  if (reader != nullptr && reader->juggles) Reparent(host, job, nullptr);
+  const bool dealt = Migrates(host.processes[worker.info.process]);
+  if (reader != nullptr && reader->juggles && !dealt) Reparent(host, job, nullptr);
   job.began = std::exchange(worker.began, host.now);
   job.finished = host.now;
   job.worker = worker.id;
@@ -115,6 +117,7 @@ void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
   channel.channel.writer = thread.info.process;
   const Thread* reader = host.threads.Find(channel.channel.reader);
   if (reader == &thread) return;
+  if (reader != nullptr) NoteNudge(host, thread, *reader);
   // What reads a log neither replies nor passes anything on.
   const bool carries_work = reader != nullptr && (reader->replies || reader->posts);
   Job* job = nullptr;

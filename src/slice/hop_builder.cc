@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "slice/jobs.h"
+#include "slice/relays.h"
 
 namespace stitch::slice {
 namespace {
@@ -28,7 +29,7 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
 // pool's worker that drops a request leaves no mark between that one and its next.
 bool MayProve(const Process& process, const OpenHop& open) {
   const bool pooled = open.writer != open.reader;
-  return process.moves == 0 &&
+  return process.moves == 0 && !MayRelay(process, open) &&
          !(pooled && process.abandoned != 0 && process.abandoned > open.read - kAbandonedFor);
 }
 

@@ -195,12 +195,23 @@ struct Passages {
   Nanos pool_shown = 0;
 };
 
+// See relays.h.
+struct Relays {
+  static constexpr uint8_t kSinceVersion = 4;
+
+  std::array<Ref<OpenCall>, 8> answered{};  // The last calls that were, in a ring.
+  uint32_t answers = 0;
+  Nanos shown = 0;  // When it last showed a sign of passing requests on.
+  int score = 0;
+};
+
 struct Process {
   Id id = 0;
   Nanos seen = 0;
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Habits habits;
   Passages passages;
+  Relays relays;
   bool has_helpers = false;
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
@@ -211,8 +222,11 @@ struct Process {
 };
 
 inline constexpr int kMovesToMigrate = 48;
+inline constexpr int kScoreToMigrate = 192;
 // Whether its requests move between threads unseen.
-inline bool Migrates(const Process& process) { return process.moves >= kMovesToMigrate; }
+inline bool Migrates(const Process& process) {
+  return process.moves >= kMovesToMigrate || process.relays.score >= kScoreToMigrate;
+}
 
 struct Interval {
   Nanos begin = 0;

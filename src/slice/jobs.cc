@@ -157,6 +157,10 @@ void MarkResume(Thread& thread, Nanos time) {
   thread.before_call = {};
 }
 
+void ShareSlice(Host& host, const Thread& thread, Job& job) {
+  AddSlice(host, job, thread.id, thread.marked, host.now);
+}
+
 void CloseSlice(Host& host, Thread& thread) {
   thread.before_call = thread.events;
   Cut(host, thread, host.now);

@@ -98,7 +98,10 @@ Job* DealCall(Host& host, Thread& thread, Process& process) {
     if (chosen.waiting > 0) habits.rhythm.NoteFanOut(chosen.calls);
     habits.rhythm.NoteCall(chosen.calls + 1);
   }
-  return &AddJob(host, thread, host.jobs.Find(best->job));
+  Job& job = AddJob(host, thread, host.jobs.Find(best->job));
+  // Nothing marks where a stage's worker left its last request for this one.
+  if (thread.attached && !thread.reads_requests) ShareSlice(host, thread, job);
+  return &job;
 }
 
 void TradeCalls(Host& host, Thread& thread, Process& process, OpenHop& hop) {

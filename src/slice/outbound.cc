@@ -6,6 +6,7 @@
 #include "slice/inputs.h"
 #include "slice/migrating.h"
 #include "slice/ownership.h"
+#include "slice/relays.h"
 #include "slice/socket.h"
 #include "slice/timers.h"
 
@@ -194,8 +195,9 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
 
     if (oldest == nullptr) {
       oldest = &job;
-      NoteAnswer(host.processes[thread.info.process], thread,
-                 call->thread != thread.id && !call->shared);
+      Process& process = host.processes[thread.info.process];
+      NoteAnswered(process.relays, ref);
+      NoteAnswer(process, thread, call->thread != thread.id && !call->shared);
       job.events += std::exchange(socket.events, {});
       MarkInput(host, thread, job, thread.entered);
     }
