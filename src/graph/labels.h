@@ -35,6 +35,12 @@ class Labels {
   }
   std::span<const Label> all() const { return labels_; }
 
+  void Prefetch() const {
+    const char* self = reinterpret_cast<const char*>(this);
+    for (size_t at = 0; at < sizeof *this; at += 64) __builtin_prefetch(self + at);
+    __builtin_prefetch(&labels_);
+  }
+
   // A bitmap that is long enough for any index has this many bytes.
   size_t bitmap_bytes() const { return places_.size() / 8; }
   // Writes the labels whose bits are set.

@@ -58,6 +58,15 @@ class PackedHop {
     for (int offset = 0; offset < 192; offset += 64) __builtin_prefetch(bytes_.data() + offset);
   }
 
+  // In this order, each some time after the last, and after Prefetch of both the hop and its
+  // labels.
+  void PrefetchLabels() const {
+    for (WireReader in(references()); !in.done();) __builtin_prefetch(&labels()[in.Varint()].hash);
+  }
+  void PrefetchPlace() const {
+    __builtin_prefetch(labels()[WireReader(references()).Varint()].text.data());
+  }
+
   struct Prefix {
     Link link;
     uint64_t checksum = 0;

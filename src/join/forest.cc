@@ -43,7 +43,7 @@ uint64_t Forest::HashOf(const PackedHop::Prefix& root) {
 }
 
 Tree& Forest::Link(uint32_t request) {
-  Prefetch(request + 1);
+  Prefetch(request);
   SortCallees(request);
   const PackedHop::Prefix root = roots_[request].prefix();
   tree_.hash = HashOf(root);
@@ -73,12 +73,21 @@ Tree& Forest::Link(uint32_t request) {
   return tree_;
 }
 
-// A request's hops came from many hosts, so they are far from each other.
+// A request's hops came from many hosts, so they are far from each other, and so are their labels.
+// Each link of the chain to those is fetched one request sooner than the next.
 void Forest::Prefetch(uint32_t request) const {
-  if (request + 1 >= size()) return;
-  for (const Member* member : by_request_[request + 1]) __builtin_prefetch(member);
-  roots_[request].Prefetch();
-  for (const Member* member : by_request_[request]) member->hop.Prefetch();
+  if (request + 3 >= size()) return;
+  const auto for_hops = [&](uint32_t ahead, auto visit) {
+    visit(roots_[request + ahead]);
+    for (const Member* member : by_request_[request + ahead]) visit(member->hop);
+  };
+  for (const Member* member : by_request_[request + 3]) __builtin_prefetch(member);
+  for_hops(2, [](PackedHop hop) {
+    hop.Prefetch();
+    hop.labels().Prefetch();
+  });
+  for_hops(1, [](PackedHop hop) { hop.PrefetchLabels(); });
+  for_hops(0, [](PackedHop hop) { hop.PrefetchPlace(); });
 }
 
 void Forest::SortCallees(uint32_t request) {
