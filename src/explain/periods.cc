@@ -243,6 +243,15 @@ class Surroundings {
 
 bool Overlap(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }
 
+// The longer part of `baseline` beside `other`, or all of it if there is no such part.
+WindowRange Beside(WindowRange baseline, WindowRange other) {
+  const Window before = other.begin - baseline.begin;
+  const Window after = baseline.end - other.end;
+  if (!Overlap(baseline, other) || std::max(before, after) <= 0) return baseline;
+  return before > after ? WindowRange{baseline.begin, other.begin}
+                        : WindowRange{other.end, baseline.end};
+}
+
 // Adds those that overlap none of `rises`, trying the slowest windows first.
 void AddPeaks(const Timeline& timeline, Window since, double percentile, std::vector<Rise>& rises) {
   std::vector<std::pair<Nanos, Window>> tops;
@@ -308,6 +317,9 @@ std::vector<Rise> FindRises(const Timeline& timeline, Window since, double perce
   std::vector<Rise> rises;
   if (const auto dense = FindRise(timeline, since, percentile)) rises.push_back({*dense});
   AddPeaks(timeline, since, percentile, rises);
+  for (Rise& rise : rises) {
+    for (const Rise& other : rises) rise.baseline = Beside(rise.baseline, other.range);
+  }
   std::ranges::sort(rises, std::greater(), [&](const Rise& rise) {
     const double factor =
         Latency(timeline, rise.range, percentile) / Latency(timeline, rise.baseline, percentile);
