@@ -45,6 +45,18 @@ partly because the benchmark's allocator was now set as a stitcher's is: page fa
 
 The profile is now flat. Summaries are about a fifth, decoding a tenth, and no other step is over 7%.
 
+## The third pass
+
+The whole stitcher was profiled on the lean shape and on real recordings. The slicer is 29% of both, the kernel 25%, the join with its
+hops 16%, summaries 10% and decoding 5%. That was on a busy VM, which swells the kernel's part. Only two places stood out, both cache misses:
+
+| Change | Result |
+|---|---|
+| A request's rows are hashed and prefetched first, and found afterwards (5c0f590) | Summaries 10.2 to 7.0% of the lean profile, and 10.9 to 8.6% of the real one |
+| Labels are prefetched link by link, over three requests (5ac2eba) | With 1,000 hosts on 6 partitions, 1.94 and 2.18 to 1.66 and 1.66 µs a hop. Lean: nothing |
+
+The second is what had failed before. A label is four dependent loads from its hop, and this time each is fetched a request before the next.
+
 ## Bytes
 
 A hop moved twice at first: to its connection's partition, and then to its root's. On separate machines that was most of the traffic.

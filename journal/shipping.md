@@ -67,6 +67,9 @@ with direct writes, in ns an event:
 | Each batch at once | 9.5 | 5.1 | 45.1 | 60.2 |
 | Gathered | 7.3 | 3.8 | 41.8 | 53.3 |
 
+On an idle 32-vCPU VM, in three alternating runs of `python3 -m lab.bench --cases live --hosts 40 --seconds 15 --seed 520 --quick`, its parent
+gave 10.9 M events per CPU-second (10.8 to 11.4) and it 12.3 M (12.2 to 12.7). Answers were as fresh: 1.4 s at p99.
+
 ## Knowing whom to ask
 
 A simulation that replaced every stitcher once left a collector that knew only dead ones. The likely cause was that a refresh
