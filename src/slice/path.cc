@@ -141,11 +141,29 @@ void PathFinder::WalkQueue(const Timeline* timeline) {
   if (timeline == nullptr) {
     Add(ready, cursor_, {});
   } else {
+    // Only a thread that had the hop in hand can have set a timer for it, or sent it to a pool.
+    in_hand_ = call != kNone || (from == thread_ && worked > work_->start);
+    if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
     AddQueued(*timeline, ready, cursor_);
   }
   cursor_ = ready;
   thread_ = from;
   if (call != kNone) AddCall(call);
+}
+
+// A loop that went on with the hop after a worker's wake had been waiting for that worker's pool.
+void PathFinder::AddErrand(const Timeline& timeline, Nanos since) {
+  size_t spans = 0;
+  Span woken;  // Its start is the sleep's end.
+  timeline.WalkBack(since, cursor_, [&](Nanos, Nanos end, const Activity& activity) {
+    if (AwaitsPeer(activity.state)) woken = {end, activity};
+    return woken.start == 0 && ++spans < kLookBack;
+  });
+  const Thread* worker = host_.threads.Find(woken.activity.other);
+  if (worker == nullptr || !worker->posts || woken.activity.state != State::kPoll) return;
+  AddQueued(timeline, woken.start, cursor_);
+  AddQueuedOn(worker->id, since, woken.start);
+  cursor_ = since;
 }
 
 void PathFinder::AddCall(size_t index) {
@@ -224,9 +242,11 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
     case State::kPreempted:
     case State::kWoken:
     case State::kThrottled:
-    case State::kTimer:
       // Nothing that the thread was doing is to blame for these.
       return AddOwn(begin, end, activity);
+    case State::kTimer:
+      if (in_hand_) return AddOwn(begin, end, activity);
+      [[fallthrough]];
     case State::kPoll:
     case State::kSocket:
       if (end - begin < kLongestWake) return AddOwn(begin, end, activity);
@@ -245,7 +265,7 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
   Add(begin, end, owner);
 }
 
-// The thread that was to serve the hop had yet to be started by `parent`.
+// The thread that was to serve the hop had yet to be started or woken by `parent`.
 void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
   const Thread* thread = host_.threads.Find(parent);
   if (thread == nullptr || generations_ == kMaxGenerations) return Add(begin, end, {});

@@ -67,6 +67,7 @@ class PathFinder {
   void WalkQueue(const Timeline* timeline);
   bool TakeCall(Nanos begin, const Activity& activity);
   bool FollowHelper(Nanos begin, const Activity& activity);
+  void AddErrand(const Timeline& timeline, Nanos since);
   void AddCall(size_t index);
   bool AtWork(const Slice& slice) const;
 
@@ -90,9 +91,10 @@ class PathFinder {
   const Work* work_ = nullptr;
   Nanos cursor_ = 0;
   Id thread_ = 0;
-  int stalls_ = 0;       // Moves from thread to thread since the cursor last moved.
-  int generations_ = 0;  // How far AddQueuedOn has gone from child to parent.
-  size_t slices_ = 0;    // How many start before the cursor.
+  bool in_hand_ = false;  // In the queue being walked, the thread had begun on the hop.
+  int stalls_ = 0;        // Moves from thread to thread since the cursor last moved.
+  int generations_ = 0;   // How far AddQueuedOn has gone from child to parent.
+  size_t slices_ = 0;     // How many start before the cursor.
   size_t calls_ = 0;
   Sums<Owner> sums_;
   std::vector<Share> shares_;

@@ -161,5 +161,30 @@ TEST_F(Stages, ALoopThatNudgesAnotherInMidRequestProvesNothing) {
   EXPECT_EQ(sliced.hops[2].calls.at(0).evidence, Evidence::kInferred);
 }
 
+// The worker's one write tells of two results, so nothing ties it to the second.
+TEST_F(Stages, ALoopThatGoesOnAfterAWorkersWakeWasWaitingForItsPool) {
+  const Id worker = trace.Thread("worker");
+  const Id other = trace.Inbound();
+  const Id inbox = trace.Object(ObjectKind::kEventFd);
+  trace.Read(reader, inbox, 8).At(10).Poll(reader).Receive(reader, other).Receive(reader, client);
+  trace.At(20).Block(reader, Op::kPoll);
+  trace.At(5020).Enter(worker, Op::kWrite, inbox).Wake(reader, worker).Exit(worker, 8);
+  trace.On(reader).Exit(reader, 1).Read(reader, inbox, 8);
+  trace.At(5030).Write(reader, other).At(5040).Write(reader, client).Poll(reader);
+  const Sliced sliced = trace.At(1'000'000).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const Hop& hop : sliced.hops) {
+    EXPECT_EQ(hop.actors[Longest(hop).actor].name, "worker");
+    EXPECT_GE(Longest(hop).duration, 5000 * kUnit);
+  }
+}
+
+// A worker lingers on its last connection in case more comes.
+TEST_F(Stages, AnUnreadRequestQueuesBehindAPollThatTimesOut) {
+  trace.Block(reader, Op::kPoll).At(100).Arrive(client).At(5100).Unblock(reader, 0);
+  const Sliced sliced = trace.Read(reader, client).Write(reader, client).At(1'000'000).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kQueue, "reader"), 5000);
+}
+
 }  // namespace
 }  // namespace stitch
