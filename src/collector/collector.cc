@@ -70,9 +70,8 @@ Collector::Collector(const CollectorOptions& options)
       scope_(ChooseScope(options, watch_.pid())),
       probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
   RunSelfTest(*probe_);
-  ReturnFreeMemory();       // Loading took several copies of the kernel's types.
-  GiveWay(poll_time_ / 2);  // After the command's fork, and before our own threads.
-  labeler_.emplace();
+  ReturnFreeMemory();   // Loading took several copies of the kernel's types.
+  GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.
 }
 
 int Collector::Run(const BatchSink& sink) {
@@ -120,9 +119,9 @@ void Collector::Step(Batcher& batcher) {
   for (const thread_record& record : harvest_.threads) catalog_.Define(record);
   for (const object_record& record : harvest_.objects) catalog_.Define(record);
   for (const site_record& site : harvest_.sites) {
-    if (!catalog_.HasLabel(site.id)) labeler_->Ask(site);
+    if (!catalog_.HasLabel(site.id)) labeler_.Ask(site);
   }
-  for (auto& [futex, label] : labeler_->TakeAnswers()) catalog_.Label(futex, std::move(label));
+  for (auto& [futex, label] : labeler_.TakeAnswers()) catalog_.Label(futex, std::move(label));
   batcher.CountLoss(harvest_.lost);
   if (harvest_.hole_end != 0) {
     const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();

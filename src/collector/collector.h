@@ -49,7 +49,7 @@ class Collector {
   Watch watch_;
   Scope scope_;
   std::unique_ptr<Probe> probe_;
-  std::optional<Labeler> labeler_;
+  Labeler labeler_;
   Harvest harvest_;
   std::optional<int> exit_code_;
   Nanos epoch_began_ = 0;

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <optional>
 
+#include "collector/give_way.h"
 #include "collector/proc.h"
 #include "collector/symbols.h"
 
@@ -44,6 +45,7 @@ std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
 }
 
 void Labeler::Work(const std::stop_token& stop) {
+  GiveWay(100 * kMillisecond);  // Longer than it takes to read a binary.
   // Of one process at a time: a large binary's take 10 MB or more.
   std::optional<ProcessSymbols> symbols;
   Id process = 0;

@@ -240,7 +240,7 @@ def test_the_collector_takes_a_long_time_slice_and_its_command_does_not(tmp_path
         "record", "--output", tmp_path / "a", "--", "sh", "-c", slices, wrapper=["chrt", "-o", "0"]
     )
     command, collector = map(int, done.stdout.split())
-    assert command < 10_000_000 and collector == 10_000_000
+    assert command < collector == 20_000_000
 
 
 def test_a_renamed_thread(record):
