@@ -53,3 +53,12 @@ We had expected more of early filing too, on real recordings; it does take a six
 
 Three more tries (6cb6e6f) were each within the noise of 3%, and were removed: a thread's fields in the order of use with idle threads visited less often, a bookmark into the timeline for each hop,
 and fetching an event's object eight events ahead. The slicer's own functions are now 27% of a stitcher's CPU on real recordings, and only the event loop has over 1.5%.
+
+## A busy host
+
+Under other work a host has many neighbours and many short waits for a CPU, and slicing with decoding took 131 ns an event on real recordings and 71 on the lean shape (medians of five, side by side, at a load of about 50).
+bf7243d made that 120 and 64, with runs that overlap; instructions on the real recordings fell by 6%. A queue wait looks its two commonest sums up once, a short range no longer probes the span 128 back,
+every closed hop's work is prefetched, and idle threads are visited at every fourth batch. The windows of 128 recordings stayed the same byte for byte.
+
+Skipping every idle thread changed them, since loose events were then settled later. Fetching an event's object ahead again showed nothing beyond the noise.
+The slicer is under a third of a stitcher's CPU, so no change to it alone can give 10 M events per CPU-second on real recordings.

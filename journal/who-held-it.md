@@ -76,6 +76,27 @@ So three woken by one thread, before any has passed its turn on, now make a `wai
 92 to 99% of the rise, and none of the 28 runs of Java's and Python's locks changed. The first version did not check that the same thread had woken all three *last*.
 Wakes from different convoys added up, and `ReentrantLock` became a `wait` in ten runs of ten. So did Java's pool, which looked like success.
 
-Java's pool stays a `lock`. Its condition moves the waiters to the queue of its inner `ReentrantLock`, which lets them through one by one, and we found
-nothing in the wakes that differs from the real lock's. A pool whose connections come back singly, from threads that had waited, stays one too. That each such thread
-makes a call before it wakes the next was set aside untried: so does the holder of a lock that is held across a query.
+Java's pool lets its waiters through one by one, by its inner `ReentrantLock`, so that rule missed it. What differs is the shape of the convoy. A lock's is one chain. A pool's chain
+dies when the connections run out, and goes on from a thread that has already passed its turn and has now finished a call. On six seeds, such a fork was in
+2 to 5 of the pool's 11 holds a run, and in 1 of over 1,000 convoys in the runs of Java's two locks, during a warm-up.
+
+| Rule | The pool's runs |
+|---|---|
+| Three threads whose calls overlap each wake a sleeper | `lock` first in 6 of 6; 19 to 36% `wait` |
+| Or two forks in a convoy | The same; 19 to 47% |
+| One fork, remembered for the thread that began the convoy, and `why` unites the two kinds | `wait` first in 6 of 6 |
+
+We had expected a fork in every hold. But if connections come back faster than the waiters wake one another, the chain never dies, and the wakes are just those of a lock in front of a pool. Hence the
+memory. On twelve new seeds, at a load of 40 to 80, `wait` came first in ten. In one the first fork came too late, and in one `why` chose a range that began before the incident, as it did before.
+That a thread makes a call before it wakes the next is no evidence by itself: so does the holder of a lock that is held across a query.
+
+## A pause that no request saw
+
+`why` found a collector's pause through the few requests that were in hand when it began. With none in hand, it saw a queue behind idle workers: one run in six at 100 requests/s. But the thread that hands out
+requests is stopped in every pause. So a queue behind a sleeping worker now follows the wakers to that thread, and if a background thread had stopped it, names that one. All six are right.
+The first version took any thread that writes no reply for the dispatcher. That made the VM's own thread one, and named its helpers. A dispatcher must poll.
+
+## Throttling's missing share
+
+`cgroup_throttling` missed its share in two of six runs on a busy machine. The events showed real preemption by other work: the scenario's new cgroup had the default weight, and niceness counts only within a group.
+With a weight to match, 22 of 22 runs were right. An earlier miss, which gave 16% to a ledger's disk, did not come again, and its recording was not kept.

@@ -117,3 +117,27 @@ Listing each wrong link beside the host's events showed mostly plain mistakes, w
 | Python's fan-out | 99.22% | 99.88% | Under the interpreter's lock, tasks are not handed out in the order of reads (99.65% with the row above). Sizes gave 99.77%, a wake that claims only one task's usual calls 99.87%, and counting calls by server the rest. |
 
 On five seeds that played no part in this, the four had 99.97%, 99.92%, 99.97% and 99.50%. So the fan-out still misses, and its figure above flatters.
+
+## The shape of a call
+
+Under gevent a request that was just read and one whose first call was just answered are both due, and the older got the call. But their next calls go to different servers, and a call's size follows its request's.
+The size is known only when the write returns. Moving the call then means mending two jobs and their inputs, so the slicer looks up to 64 markers ahead in the batch instead. A loop now learns the usual server
+and size of each request's first call, second call and so on. A call to the timer's server that fits no request in hand is the timer's.
+
+Means of six new seeds, at a load of 40 to 75, on the same recordings:
+
+| Scenario | Before | After |
+|---|--:|--:|
+| `gunicorn_greenlets` | 93.12% | 98.31% |
+| `node_timer_in_place_of_a_call` | 91.12% | 98.45% |
+| `node_timers` | 98.40% | 99.43% |
+| `process_pool` | 99.84% | 99.94% |
+| `python_fan_out` | 97.75% | 97.82% |
+
+Of all the other patterns, on one seed, only HAProxy with a full pool got worse: 99.05% to 98.95%. A habit now counts after four samples, not eight, since most mistakes were in the first 100 ms.
+The process pool's results were claimed by hand-overs of the interpreter's lock that were not yet known as such. A wake now claims no call that is older than its request.
+
+The fan-out still misses. In the cases that we read, two requests of one size handed tasks for the same servers to the executor within a millisecond, in an order that the interpreter's lock decided. Two more rules were tried and dropped:
+choosing by size as the call is made (96.90% to 96.93%), and ordering two requests' calls at the reply by when each had handed out its tasks (97.27% to 97.32%, and `futures` fell from 100% to 99.87%).
+
+One more false hang came only after a minute's calm. Redis had once woken its allocator's background thread, which then counted as a worker at a job for ever. A thread that has slept since before a request was read does not hold it.
