@@ -78,7 +78,7 @@ Wakes from different convoys added up, and `ReentrantLock` became a `wait` in te
 
 Java's pool lets its waiters through one by one, by its inner `ReentrantLock`, so that rule missed it. What differs is the shape of the convoy. A lock's is one chain. A pool's chain
 dies when the connections run out, and goes on from a thread that has already passed its turn and has now finished a call. On six seeds, such a fork was in
-2 to 5 of the pool's 11 holds a run, and in 1 of over 1,000 convoys in the runs of Java's two locks, during a warm-up.
+2 to 6 of the pool's 11 or so holds a run, and in 1 of over 1,000 convoys in the runs of Java's two locks, during a warm-up.
 
 | Rule | The pool's runs |
 |---|---|
