@@ -95,7 +95,7 @@ by trials alone. Those that found a fault are now in `tests/collector/test_kerne
 | A traced thread's state can always be looked up | `kernel/bpf/bpf_task_storage.c`: 6.1 against 6.12 | On 6.1 the lookup fails in an interrupt that broke into another, so that wake is missed uncounted. The wait for a CPU then counts as sleep. Not tried |
 | `sched_switch`'s state says whether the thread sleeps | `kernel/sched/core.c`, `__schedule` | On 6.1 a thread with a signal pending stays runnable, and is reported with the state that it meant to sleep in. The slicer takes a switch in with no wake. Not tried |
 | A thread that waits in a throttled queue was stopped or woken there | `kernel/sched/fair.c` | Before 6.18 one that was queued already gets no event |
-| Tracepoint programs are not preempted | Tried | 4.4 M events with 19,522 preemptions lost none, but the machine ran with `preempt=none`. Other modes are still untested |
+| Tracepoint programs are not preempted | Tried | 4.4 M events with 19,522 preemptions lost none, but the machine ran with `preempt=none`. From 7.0 they can be: see [collector-preemption.md](collector-preemption.md) |
 | Every write to a Unix socket is counted | Tried | Not io_uring's first. That is not repaired: its later writes are counted after they can be read, so a reader that is ahead proves nothing |
 | What a failed sync lost reads as damage | Tried, below | On ext4 it gave `EIO`, and the same image read well when mounted elsewhere. By our code, results that give an error are retried, and a log that gives one stops the start. That is the safe side for a last copy |
 | Attaching a program is safe | Seen once | 6.12 under QEMU with two emulated CPUs panicked on an `int3` at `sched_wakeup`'s patch site, between two collectors' runs. That is the kernel's own rewriting of its code, and we take it for the emulator's fault, without proof |
