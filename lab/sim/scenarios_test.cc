@@ -302,6 +302,39 @@ TEST(Scenario, OneClockThatFallsBehindHoldsUpNothing) {
   });
 }
 
+TEST(Scenario, WhatOneSlowClockSealedDoesNotExpireWhenItIsCorrected) {
+  constexpr Nanos kBehind = 100 * 24 * 3600 * kSecond;
+  for (size_t slow = 0; slow < 3; ++slow) {
+    Play({.duration = 8 * kSecond}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(5 * kSecond);
+      rig.servers[slow].machine.clock_error -= kBehind;
+      checker.Conclude();
+      rig.servers[slow].machine.clock_error += kBehind;
+      rig.world.RunFor(10 * kSecond);
+      EXPECT_FALSE(ExtentOf(rig).expired) << slow;
+      checker.Conclude();
+    });
+  }
+}
+
+// It has no other clock to go by.
+TEST(Scenario, ALoneClockThatStepsBackDuringAJoinExpiresNothing) {
+  constexpr Nanos kBehind = 100 * 24 * 3600 * kSecond;
+  for (Nanos at = 3 * kSecond; at < 7 * kSecond; at += 100 * kMillisecond) {
+    Play({.nodes = 1, .duration = 3 * kSecond}, [&](Rig& rig, Checker& checker) {
+      sim::Machine& machine = rig.servers[0].machine;
+      machine.compute_time = 100 * kMillisecond;
+      rig.world.RunFor(at);
+      machine.clock_error -= kBehind;
+      rig.world.RunFor(kSecond);
+      machine.clock_error += kBehind;
+      rig.world.RunFor(10 * kSecond);
+      EXPECT_FALSE(ExtentOf(rig).expired) << at;
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(Scenario, AStitcherThatCannotBeCalledIsTakenForDown) {
   Play({.duration = 80 * kSecond}, [](Rig& rig, Checker& checker) {
     checker.Watch(6 * kSecond);

@@ -280,26 +280,27 @@ void Chain::Finish(const Replies<wire::RoundReply>& before) {
   request.set_round(++round_);
   request.set_timeout_ns(patience_);
   *request.mutable_windows() = ToWire(kept);
-  Command(kFinish, Announcing(ToEach(addresses_, request), before),
-          [this, kept](const Replies<wire::Status>& replies) {
-            const auto joined = std::make_shared<Joined>();
-            joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
-                            plan_.after,
-                            site_.loop.Steady() - plan_.began};
-            NotePhase("finish", replies.slowest);
-            LogIfSlow(joined->step);
-            Attempt(
-                site_.loop, Loop::Pool::kCompute,
-                [joined, replies, now = site_.loop.Wall()] {
-                  joined->heads = AddUp(replies, now, joined->step.settled);
-                },
-                IfAlive([this, joined](const std::string& error) {
-                  if (!error.empty()) return Fail(error);
-                  joined_.push_back(*joined);
-                  joining_ = false;
-                  options_.changed();
-                }));
-          });
+  Command(
+      kFinish, Announcing(ToEach(addresses_, request), before),
+      [this, kept](const Replies<wire::Status>& replies) {
+        const auto joined = std::make_shared<Joined>();
+        joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                        plan_.after,
+                        site_.loop.Steady() - plan_.began};
+        NotePhase("finish", replies.slowest);
+        LogIfSlow(joined->step);
+        // One block that is dated too early would expire all results before it.
+        const Nanos now = std::max(site_.view.Now(), StartOf(kept.end));
+        Attempt(
+            site_.loop, Loop::Pool::kCompute,
+            [joined, replies, now] { joined->heads = AddUp(replies, now, joined->step.settled); },
+            IfAlive([this, joined](const std::string& error) {
+              if (!error.empty()) return Fail(error);
+              joined_.push_back(*joined);
+              joining_ = false;
+              options_.changed();
+            }));
+      });
 }
 
 std::optional<Chain::Step> Chain::Store() {
