@@ -222,5 +222,24 @@ TEST_F(OfflineTest, AListReadsEachWindowOnceAndMayGoOnElsewhere) {
   EXPECT_THAT(counting.reads, Contains(Pair(_, Gt(3)))) << "a window fills several pages";
 }
 
+TEST_F(OfflineTest, APageEndsInTimeWhetherOrNotAnyRequestPasses) {
+  options_.shape = fleet::Shape::kLean;
+  const auto results = StitchRecordings({Record("a")});
+  size_t pages = 0;
+  const auto list = [&](Question question, Nanos page_time) {
+    Bookmarks bookmarks;
+    std::string lines;
+    for (pages = 1;; ++pages) {
+      const Page page = AnswerRequests(*results, bookmarks, question, 0, page_time);
+      lines += page.lines;
+      if (page.next.empty()) return lines;
+      question.parameters["after"] = page.next;
+    }
+  };
+  EXPECT_TRUE(list({"requests"}, 0) == list({"requests"}, 3600 * kSecond));
+  EXPECT_EQ(list({"requests", {{"entry", "nowhere"}}}, 0), "");
+  EXPECT_GT(pages, 3);
+}
+
 }  // namespace
 }  // namespace stitch

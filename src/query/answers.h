@@ -12,7 +12,9 @@ class ClusterStatus;
 }
 
 Page AnswerWhy(Results& results, const Question& question, Nanos now);
-Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now);
+// A page of a list ends when it is full, or soon after `page_time`.
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
+                    Nanos page_time = 2 * kSecond);
 Page AnswerShow(Results& results, const Question& question, Nanos now);
 Page AnswerBlame(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);

@@ -13,7 +13,6 @@ namespace stitch {
 namespace {
 
 constexpr size_t kPageBytes = 4 << 20;
-constexpr Nanos kPageTime = 2 * kSecond;
 // Windows are read together while they are this small, or a quiet system would take a round for
 // each.
 constexpr uint64_t kRequestsAtOnce = 1024;
@@ -71,12 +70,14 @@ void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
 // One page of all the requests that pass, in time order.
 class Listing {
  public:
-  Listing(Results& results, Bookmarks& bookmarks, RequestFilter filter, Detail detail, Nanos now)
+  Listing(Results& results, Bookmarks& bookmarks, RequestFilter filter, Detail detail, Nanos now,
+          Nanos page_time)
       : results_(results),
         bookmarks_(bookmarks),
         filter_(std::move(filter)),
         detail_(detail),
-        now_(now) {}
+        now_(now),
+        deadline_(SteadyClock() + page_time) {}
 
   Page First(WindowRange range) {
     end_ = range.end;
@@ -121,8 +122,13 @@ class Listing {
       in_unread = 0;
     };
     const auto next = [&](WindowInfo& info) {
-      if (in_unread + info.head.requests > kRequestsAtOnce || unread.size() == kQuietWindowsAtOnce)
+      const bool full =
+          in_unread + info.head.requests > kRequestsAtOnce || unread.size() == kQuietWindowsAtOnce;
+      if (full && !unread.empty()) {
         read();
+        // Even with no line yet, or a filter that few pass would outlast any caller's patience.
+        if (page_.next.empty() && SteadyClock() >= deadline_) EndAt({info.window, INT64_MIN, 0});
+      }
       in_unread += info.head.requests;
       unread.push_back(std::move(info));
       return page_.next.empty();
@@ -132,7 +138,7 @@ class Listing {
     return std::move(page_);
   }
 
-  // Takes requests from the back of the list, and ends the page if it is full or due.
+  // Takes requests from the back of the list, and ends the page if it is full.
   void Write(WindowRequests requests, bool final) {
     JsonWriter json(page_.lines);
     auto& list = requests.list();
@@ -140,11 +146,15 @@ class Listing {
       json.Line([&] { WriteRequest(json, list.back().Decode(), final, detail_); });
       last_ = PlaceOf(list.back());
     }
-    if (page_.lines.size() < kPageBytes && SteadyClock() < deadline_) return;
-    const auto& [window, start, hash] = last_;
+    if (page_.lines.size() < kPageBytes) return;
+    EndAt(last_);
+    if (final) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
+  }
+
+  void EndAt(const Place& place) {
+    const auto& [window, start, hash] = place;
     page_.next =
         fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, end_);
-    if (final) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
   }
 
   Results& results_;
@@ -152,7 +162,7 @@ class Listing {
   RequestFilter filter_;
   Detail detail_;
   Nanos now_;
-  Nanos deadline_ = SteadyClock() + kPageTime;
+  Nanos deadline_;
   Window end_ = 0;  // Of the whole list.
   Place last_{INT64_MIN, 0, 0};
   Page page_;
@@ -251,7 +261,8 @@ class SlowestSearch {
 
 }  // namespace
 
-Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now) {
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
+                    Nanos page_time) {
   const Parameters parameters(question,
                               {"range", "slowest", "slower_than", "entry", "brief", "after"}, now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
@@ -267,11 +278,11 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
                               TimeText(StartOf(extent.graphs_from))));
   }
   const auto after = parameters.Text("after");
-  Listing listing(results, bookmarks, filter, detail, now);
+  Listing listing(results, bookmarks, filter, detail, now, page_time);
   Page page = slowest ? SlowestSearch(results, filter, detail, *slowest).List(range)
               : after ? listing.After(*after, extent.windows)
                       : listing.First(range);
-  if (filter.entry && page.lines.empty()) {
+  if (filter.entry && !after && page.lines.empty() && page.next.empty()) {
     AddNote(note, fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
   }
   page.note = note;
