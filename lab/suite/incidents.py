@@ -34,7 +34,7 @@ def _payments(run: Run, role: str, everywhere: Json = {}, rate: int = 400, **fla
     )
 
 
-def _inject(
+def inject(
     run: Run,
     peers: Sequence[str],
     truth: Json,
@@ -66,7 +66,7 @@ def _inject(
     timer.join()
 
 
-def _in_service(host: str, **more: object) -> Json:
+def in_service(host: str, **more: object) -> Json:
     return {
         "host": host,
         "tier": host,
@@ -117,7 +117,7 @@ def file_lock(run: Run) -> None:
 def slow_syncs(run: Run) -> None:
     gateways, host = payments.tiers(run, {"ledger": {"sync_one_in": 5}}), _one_of(run, "ledger")
     limit = machine.disk_limiter(run, run.pid(host), 50)
-    _inject(run, gateways, {"host": host, "kind": "disk"}, limit)
+    inject(run, gateways, {"host": host, "kind": "disk"}, limit)
 
 
 @proxied
@@ -134,7 +134,7 @@ def slow_computation(run: Run) -> None:
 def untraced_peer_slows(run: Run) -> None:
     slow = dict(incident="sleep", incident_ms=run.random.randint(20, 40))
     outside = payments.host(run, "ledger-1", options=slow, traced=False)
-    _inject(run, [payments.host(run, "order-1", [outside])], {"kind": "external"})
+    inject(run, [payments.host(run, "order-1", [outside])], {"kind": "external"})
 
 
 @proxied
@@ -180,7 +180,7 @@ def full_worker_pool(run: Run) -> None:
     def burst() -> None:
         run.start_load([orders[busy]], next(names), rate=5000, seconds=0.01).wait()
 
-    _inject(run, orders, truth, burst, rate=200)
+    inject(run, orders, truth, burst, rate=200)
 
 
 @proxied
@@ -188,14 +188,14 @@ def neighbour_takes_the_cpu(run: Run) -> None:
     gateways, host = payments.tiers(run), _one_of(run, "order")
     active = trouble_file(run).exists
     pid = machine.start_neighbour(run, list(run.threads(host)), active, 0.06)
-    _inject(run, gateways, {"host": host, "kind": "runqueue", "holder": {"pid": pid}})
+    inject(run, gateways, {"host": host, "kind": "runqueue", "holder": {"pid": pid}})
 
 
 @proxied
 def cgroup_throttling(run: Run) -> None:
     gateways, host = payments.tiers(run, {"order": {"work_us": 1000}}), _one_of(run, "order")
     limit = machine.cpu_limiter(run, run.pid(host), 22_000)
-    _inject(run, gateways, {"host": host, "kind": "throttled"}, limit)
+    inject(run, gateways, {"host": host, "kind": "throttled"}, limit)
 
 
 def _bad_network(run: Run, delay: Callable[[], Optional[float]]) -> None:
@@ -205,7 +205,7 @@ def _bad_network(run: Run, delay: Callable[[], Optional[float]]) -> None:
     ledgers = f"{machine.MIRROR}:{port}", payments.host(run, "ledger-2")
     order = payments.host(run, "order-1", ledgers, {"threads": 64})
     truth = {"host": ["order-1", "ledger-1"], "kind": "network"}
-    _inject(run, [payments.host(run, "gateway-1", [order])], truth, rate=300)
+    inject(run, [payments.host(run, "gateway-1", [order])], truth, rate=300)
 
 
 @proxied
@@ -228,7 +228,7 @@ def process_stopped(run: Run) -> None:
         time.sleep(0.08)
         os.kill(run.pid(host), signal.SIGCONT)
 
-    _inject(run, gateways, {"host": host}, pause)
+    inject(run, gateways, {"host": host}, pause)
 
 
 @proxied
@@ -246,20 +246,20 @@ def small_rise(run: Run) -> None:
 def slow_queries(run: Run) -> None:
     database = stores.postgres(run) | {"slow_while": str(trouble_file(run))}
     front = proxies.nginx(run, [middle.gunicorn(run, "gthread", [database])])
-    _inject(run, [front], {"host": "postgres", "kind": "sleep"}, front=FRONT)
+    inject(run, [front], {"host": "postgres", "kind": "sleep"}, front=FRONT)
 
 
 @proxied
 def listen_queue_backs_up(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], model="prefork", workers=1, trouble="request")
     front = proxies.nginx(run, [service], keep_alive=False)
-    _inject(run, [front], {"host": "python", "kind": ["sleep", "queue"]}, front=FRONT)
+    inject(run, [front], {"host": "python", "kind": ["sleep", "queue"]}, front=FRONT)
 
 
 @blocking
 def lock_behind_futures(run: Run) -> None:
     run.load_through_incident(
-        middle.python(run, [_ledger_with_lock_incident(run)], hand_to="threads")
+        middle.python(run, [ledger_with_lock_incident(run)], hand_to="threads")
     )
 
 
@@ -278,7 +278,7 @@ def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) ->
 
     front = proxies.nginx(run, [middle.python(run, [database | {"pool": 16}])])
     truth = {"host": database["host"], "kind": "lock", "holder": holder}
-    _inject(run, [front], truth, hold, front=FRONT, zipf=1.3)
+    inject(run, [front], truth, hold, front=FRONT, zipf=1.3)
 
 
 @proxied
@@ -301,7 +301,7 @@ def _slow_redis(run: Run, cache: Json, service: str) -> None:
         client.recv(64)
 
     front = proxies.haproxy(run, [service])
-    _inject(run, [front], {"host": "redis", "kind": BUSY_LOOP}, run_script, front=FRONT)
+    inject(run, [front], {"host": "redis", "kind": BUSY_LOOP}, run_script, front=FRONT)
 
 
 @proxied
@@ -312,90 +312,94 @@ def redis_slow_command(run: Run) -> None:
 
 @blocking
 def python_interpreter_lock(run: Run) -> None:
-    _inject(
+    inject(
         run,
         [middle.python(run, [stores.redis(run)], trouble="gil")],
-        _in_service("python"),
+        in_service("python"),
     )
 
 
 @proxied
 def python_lock(run: Run) -> None:
     front = proxies.nginx(run, [middle.python(run, [stores.redis(run)], trouble="lock")], 1, False)
-    _inject(run, [front], _in_service("python"), front=FRONT)
+    inject(run, [front], in_service("python"), front=FRONT)
 
 
 @blocking
 def python_lock_with_few_waiters(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], trouble="lock")
-    _inject(run, [service], _in_service("python"), rate=30)
+    inject(run, [service], in_service("python"), rate=30)
 
 
 @blocking
 def python_request_holds_lock(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], trouble="request")
-    _inject(run, [service], {"host": "python", "kind": "lock"})
+    inject(run, [service], {"host": "python", "kind": "lock"})
 
 
 @blocking
 def python_connections_exhausted(run: Run) -> None:
     service = middle.python(run, [stores.postgres(run) | {"pool": 4}], trouble="connections")
-    _inject(run, [service], _in_service("python", kind="wait"))
+    inject(run, [service], in_service("python", kind="wait"))
 
 
-def _java(run: Run, trouble: str, truth: Json) -> None:
-    service = middle.java(run, [stores.postgres(run)], workers=16, trouble=trouble)
+JAVA_PAUSE = in_service(
+    "java", kind="wait", holder={"thread": ["VM Thread", "GC Thread#0", "GC Thread#1"]}
+)
+
+
+def java_trouble(run: Run, trouble: str, truth: Json, main: str = "Service") -> None:
+    service = middle.java(run, [stores.postgres(run)], main=main, workers=16, trouble=trouble)
     run.start_load([service], "warm-up", rate=1000, seconds=2).wait()
-    _inject(run, [service], truth)
+    inject(run, [service], truth)
 
 
 @blocking
 def java_monitor(run: Run) -> None:
-    _java(run, "monitor", _in_service("java"))
+    java_trouble(run, "monitor", in_service("java"))
 
 
 @blocking
 def java_reentrant_lock(run: Run) -> None:
-    _java(run, "lock", _in_service("java"))
+    java_trouble(run, "lock", in_service("java"))
 
 
 @blocking
 def java_connections_exhausted(run: Run) -> None:
-    _java(run, "connections", _in_service("java", kind="wait"))
+    java_trouble(run, "connections", in_service("java", kind="wait"))
 
 
 @blocking
 def java_collection_pause(run: Run) -> None:
-    collectors = ["VM Thread", "GC Thread#0", "GC Thread#1"]
-    _java(run, "gc", _in_service("java", kind="wait", holder={"thread": collectors}))
+    java_trouble(run, "gc", JAVA_PAUSE)
 
 
 @scenario(Purpose.INCIDENT, Shape.NODE)
 def node_blocked_loop(run: Run) -> None:
     front = proxies.nginx(run, [middle.node(run, [stores.redis(run)], trouble="block")])
-    _inject(run, [front], {"host": "node", "kind": BUSY_LOOP}, front=FRONT)
+    inject(run, [front], {"host": "node", "kind": BUSY_LOOP}, front=FRONT)
 
 
-def _ledger_with_lock_incident(run: Run) -> Json:
+def ledger_with_lock_incident(run: Run) -> Json:
     hold = dict(incident="hold", holder_does="sleep")
     return http(payments.host(run, "ledger-1", options=hold))
 
 
 @unsplit
 def lock_behind_go(run: Run) -> None:
-    stage = [_ledger_with_lock_incident(run), http(payments.host(run, "ledger-2"))]
+    stage = [ledger_with_lock_incident(run), http(payments.host(run, "ledger-2"))]
     run.load_through_incident(middle.go(run, stage))
 
 
 @unsplit
 def go_mutex(run: Run) -> None:
     service = middle.go(run, [http(payments.host(run, "ledger-1"))])
-    _inject(run, [service], {"host": "go"})
+    inject(run, [service], {"host": "go"})
 
 
 @unsplit
 def lock_behind_http2(run: Run) -> None:
-    back = middle.node(run, [_ledger_with_lock_incident(run)], http2=True)
+    back = middle.node(run, [ledger_with_lock_incident(run)], http2=True)
     run.load_through_incident(proxies.haproxy(run, [back], server="proto h2"), front=FRONT)
 
 
@@ -408,7 +412,7 @@ def slow_redis_pipelined(run: Run) -> None:
 @unsplit
 def slow_uring_server(run: Run) -> None:
     service = middle.python(run, [middle.uring_cache(run)])
-    _inject(run, [service], {"host": "uring"})
+    inject(run, [service], {"host": "uring"})
 
 
 @scenario(Purpose.CALM, Shape.PROXY, runs=5)

@@ -140,14 +140,14 @@ def cpu_limiter(run: Run, pid: int, microseconds: int) -> Callable[[], object]:
     return lambda: quota.write_text(str(microseconds))
 
 
-def disk_limiter(run: Run, pid: int, writes: int) -> Callable[[], object]:
-    """Returns what holds the process to so many writes a second on the scratch folder's disk."""
+def disk_limiter(run: Run, pid: int, rate: int, way: str = "write") -> Callable[[], object]:
+    """Returns what holds the process to so many writes or reads a second on the scratch disk."""
     number = run.scratch.stat().st_dev
     device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
     disk = ((device.parent if (device / "partition").exists() else device) / "dev").read_text()
     group = _join_cgroup(run, pid, "blkio")
-    limit = group / ("io.max" if UNIFIED else "blkio.throttle.write_iops_device")
-    return lambda: limit.write_text(f"{disk.strip()} {'wiops=' * UNIFIED}{writes}")
+    limit = group / ("io.max" if UNIFIED else f"blkio.throttle.{way}_iops_device")
+    return lambda: limit.write_text(f"{disk.strip()} {f'{way[0]}iops=' * UNIFIED}{rate}")
 
 
 def set_wall_clock(run: Run, host: str, seconds: float) -> None:

@@ -11,15 +11,16 @@ import sys
 from pathlib import Path
 
 from lab.grade.truth import Json, append_lines
+from lab.suite.proxies import apache_config
 from lab.suite.run import Run, flags, free_address, port_of
 
 SERVICES = Path(__file__).parent / "services"
-JDBC_DRIVER = "/usr/share/java/postgresql.jar"
-JSON_LIBRARY = "/usr/share/java/gson.jar"
-NETTY_LIBRARIES = [
-    f"/usr/share/java/{name}.jar"
-    for name in "netty-buffer netty-common netty-resolver netty-transport jctools-core".split()
-]
+JAVA_LIBRARIES = {
+    "Service": "",
+    "NettyService": "netty-buffer netty-common netty-resolver netty-transport jctools-core",
+    "TomcatService": "tomcat10-embed-core tomcat10-annotations-api",
+    "JettyService": "jetty9-server jetty9-http jetty9-io jetty9-util servlet-api",
+}
 
 
 def http(address: str, **settings: object) -> Json:
@@ -59,6 +60,44 @@ def gunicorn(run: Run, worker_class: str, *stages: list[Json]) -> str:
     return run.serve("gunicorn", "gunicorn", config["listen"], *command)
 
 
+def wsgi(run: Run, server: str, *stages: list[Json], **settings: object) -> str:
+    """`server` is one of those in wsgi_service.py."""
+    command = sys.executable, "-m", "lab.suite.services.wsgi_service", server
+    return _start(run, "python", list(stages), settings, *command)
+
+
+def _wsgi_script(run: Run, *stages: list[Json], **settings: object) -> tuple[str, Path]:
+    """For a server that embeds Python: the address to listen on, and the file to load."""
+    config = _configure(run, "python", list(stages), settings)
+    script = run.scratch / "service.wsgi"
+    script.write_text(
+        f"import sys\nsys.path.append({str(SERVICES.parents[2])!r})\n"
+        "from lab.suite.services import wsgi_service\n"
+        f"application = wsgi_service.application({json.dumps(config)!r})\n"
+    )
+    return config["listen"], script
+
+
+def uwsgi(run: Run, *stages: list[Json], threads: int, **settings: object) -> str:
+    address, script = _wsgi_script(run, *stages, **settings)
+    options = flags(plugin="python3", http_socket=address, wsgi_file=script, threads=threads)
+    modes = flags(processes=4, master=True, lazy_apps=True, die_on_term=True, thunder_lock=True)
+    return run.serve("python", "python", address, "uwsgi", *options, *modes)
+
+
+def apache_prefork(run: Run, *stages: list[Json]) -> str:
+    """A process per connection, with Python in it."""
+    address, script = _wsgi_script(run, *stages)
+    (run.folder / "python.truth.jsonl").chmod(0o666)  # It gives up root.
+    lines = "StartServers 64", "MaxSpareServers 128", f"WSGIScriptAlias / {script}"
+    preload = f"WSGIImportScript {script} process-group=%{{GLOBAL}} application-group=%{{GLOBAL}}"
+    config = run.scratch / "apache.conf"
+    modules, group = "mpm_prefork authz_core wsgi", "WSGIApplicationGroup %{GLOBAL}"
+    config.write_text(apache_config(run, address, modules, *lines, group, preload))
+    command = "setsid", "/usr/sbin/apache2", "-DFOREGROUND", "-f", config
+    return run.serve("python", "python", address, *command)
+
+
 def python(run: Run, *stages: list[Json], host: str = "python", **settings: object) -> str:
     command = sys.executable, "-m", "lab.suite.services.python_service"
     return _start(run, host, list(stages), settings, *command)
@@ -73,25 +112,42 @@ def node(run: Run, *stages: list[Json], **settings: object) -> str:
     return _start(run, "node", list(stages), settings, "node", SERVICES / "service.js")
 
 
-def java(run: Run, *stages: list[Json], **settings: object) -> str:
-    path = f"{JDBC_DRIVER}:{JSON_LIBRARY}:{run.scratch}"
-    subprocess.run(["javac", "-cp", path, "-d", run.scratch, SERVICES / "Service.java"], check=True)
-    options = (
-        "-Xms512m",
-        "-Xmx512m",
-        "-XX:ActiveProcessorCount=2",
-        "-XX:+UseG1GC",
-        "-cp",
-        path,
-    )
-    return _start(run, "java", list(stages), settings, "java", *options, "Service")
+def _compile_java(run: Run, main: str) -> list[str]:
+    """Returns the arguments that run it."""
+    libraries = f"gson postgresql {JAVA_LIBRARIES[main]}".split()
+    path = ":".join([*(f"/usr/share/java/{name}.jar" for name in libraries), str(run.scratch)])
+    sources = "-sourcepath", SERVICES, SERVICES / f"{main}.java"
+    subprocess.run(["javac", "-cp", path, "-d", run.scratch, *sources], check=True)
+    return ["-cp", path, main]
+
+
+def java(run: Run, *stages: list[Json], main: str = "Service", **settings: object) -> str:
+    options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC"
+    command = "java", *options, f"-Djava.io.tmpdir={run.scratch}", *_compile_java(run, main)
+    return _start(run, "java", list(stages), settings, *command)
 
 
 def netty(run: Run, *stages: list[Json], **settings: object) -> str:
-    path = ":".join(map(str, [*NETTY_LIBRARIES, JSON_LIBRARY, run.scratch]))
-    sources = SERVICES / "Service.java", SERVICES / "NettyService.java"
-    subprocess.run(["javac", "-cp", path, "-d", run.scratch, *sources], check=True)
-    return _start(run, "netty", list(stages), settings, "java", "-cp", path, "NettyService")
+    return _start(run, "netty", list(stages), settings, "java", *_compile_java(run, "NettyService"))
+
+
+def puma(run: Run, *stages: list[Json], **settings: object) -> str:
+    return _start(run, "ruby", list(stages), settings, "ruby", SERVICES / "service.rb")
+
+
+def tokio(run: Run, backend: Json, threads: int) -> str:
+    config = _configure(run, "rust", [], {})
+    (run.scratch / "Cargo.toml").write_text(
+        f"""package = {{ name = "service", version = "1.0.0", edition = "2021" }}
+        bin = [{{ name = "service", path = "{SERVICES}/service.rs" }}]
+        dependencies = {{ libc = "0.2", tokio = {{ version = "1", features = ["full"] }} }}"""
+    )
+    sources = 'crates-io.replace-with="debian"', 'debian.directory="/usr/share/cargo/registry"'
+    build = "/usr/bin/cargo", "build", "--offline", *(f"--config=source.{s}" for s in sources)
+    subprocess.run(build, cwd=run.scratch, env={"PATH": "/usr/bin"}, check=True)
+    arguments = config["listen"], backend["address"], config["truth"], threads
+    program = run.scratch / "target/debug/service"
+    return run.serve("rust", "rust", config["listen"], program, *arguments)
 
 
 def php_fpm(run: Run, *stages: list[Json]) -> str:

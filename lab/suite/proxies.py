@@ -1,10 +1,11 @@
 """Starts Debian's proxies. Each is the host `front`, whose hops the load generator logs."""
 
+import json
 from pathlib import Path
 from typing import Optional, Sequence
 
 from lab.cluster import wait_until
-from lab.suite.run import Run, free_address
+from lab.suite.run import Run, free_address, port_of
 
 FRONT = "front"
 
@@ -83,10 +84,8 @@ def haproxy(
     return _start(run, address, config, "/usr/sbin/haproxy", "-db", "-f")
 
 
-def apache(run: Run, upstreams: Sequence[str]) -> str:
-    address = free_address()
-    modules = "mpm_event authz_core proxy proxy_http proxy_balancer slotmem_shm lbmethod_byrequests"
-    lines = [
+def apache_config(run: Run, address: str, modules: str, *lines: str) -> str:
+    common = [
         *(f"LoadModule {m}_module /usr/lib/apache2/modules/mod_{m}.so" for m in modules.split()),
         f"ServerRoot {run.scratch}",
         f"DefaultRuntimeDir {run.scratch}",
@@ -98,12 +97,80 @@ def apache(run: Run, upstreams: Sequence[str]) -> str:
         f"Listen {address}",
         "MaxKeepAliveRequests 0",
         "KeepAliveTimeout 60",
+    ]
+    return "\n".join([*common, *lines])
+
+
+def apache(run: Run, upstreams: Sequence[str]) -> str:
+    address = free_address()
+    config = apache_config(
+        run,
+        address,
+        "mpm_event authz_core proxy proxy_http proxy_balancer slotmem_shm lbmethod_byrequests",
         "<Proxy balancer://back>",
         *(f"BalancerMember http://{peer}" for peer in upstreams),
         "</Proxy>",
         "ProxyPass / balancer://back/",
-    ]
-    return _start(run, address, "\n".join(lines), "/usr/sbin/apache2", "-DFOREGROUND", "-f")
+    )
+    return _start(run, address, config, "/usr/sbin/apache2", "-DFOREGROUND", "-f")
+
+
+def lighttpd(run: Run, upstream: str) -> str:
+    address = free_address()
+    config = f"""
+        server.modules = ("mod_proxy")
+        server.document-root = "{run.scratch}"
+        server.bind = "127.0.0.1"
+        server.port = {port_of(address)}
+        server.max-keep-alive-requests = 60000
+        server.max-keep-alive-idle = 60
+        proxy.server = ("" => (("host" => "127.0.0.1", "port" => {port_of(upstream)})))\n"""
+    return _start(run, address, config, "/usr/sbin/lighttpd", "-D", "-f")
+
+
+def squid(run: Run, upstream: str) -> str:
+    address = free_address()
+    config = f"""
+        http_port {address} accel no-vhost defaultsite=back
+        cache_peer 127.0.0.1 parent {port_of(upstream)} 0 originserver no-query no-digest
+        never_direct allow all
+        http_access allow all
+        cache deny all
+        access_log stdio:{run.scratch}/access.log
+        cache_log {run.scratch}/cache.log
+        pid_filename none
+        netdb_filename none
+        pinger_enable off
+        visible_hostname front
+        dns_nameservers 127.0.0.1
+        shutdown_lifetime 0 seconds\n"""
+    return _start(run, address, config, "/usr/sbin/squid", "-n", f"lab{run.seed}", "-N", "-f")
+
+
+def h2o(run: Run, upstream: str) -> str:
+    """Each of its threads has a loop of its own."""
+    address = free_address()
+    paths = {"/": {"proxy.reverse.url": f"http://{upstream}/"}}
+    config = {
+        "listen": {"host": "127.0.0.1", "port": port_of(address)},
+        "num-threads": 4,
+        "hosts": {"front": {"paths": paths}},
+    }
+    return _start(run, address, json.dumps(config), "h2o", "-c")
+
+
+def caddy(run: Run, upstream: str) -> str:
+    address = free_address()
+    config = f"""{{
+          admin off
+          auto_https off
+        }}
+        http://:{port_of(address)} {{
+          bind 127.0.0.1
+          reverse_proxy {upstream}
+        }}\n"""
+    command = "env", "-i", f"HOME={run.scratch}", "GOMAXPROCS=4", "/usr/bin/caddy", "run"
+    return _start(run, address, config, *command, "--adapter=caddyfile", "--config")
 
 
 def varnish(run: Run, upstream: str) -> str:

@@ -6,6 +6,7 @@ from pathlib import Path
 from lab.cluster import wait_until
 from lab.grade.truth import Json
 from lab.suite.run import Run, free_address, port_of
+from lab.suite.services.python_backends import connect_database
 
 ACCOUNTS = 10_000
 AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
@@ -65,6 +66,24 @@ def postgres(run: Run) -> Json:
     run.serve("postgres", "postgres", address, *server, *options)
     wait_until(lambda: "ready" in (data / "postmaster.pid").read_text(), "ready PostgreSQL")
     return _backend("postgres", address)
+
+
+def pgbouncer(run: Run, database: Json, connections: int) -> Json:
+    """It lends one of so many connections for each transaction."""
+    address, config = free_address(), run.scratch / "pgbouncer.ini"
+    config.write_text(
+        f"[databases]\npostgres = host=127.0.0.1 port={port_of(database['address'])} user=lab\n"
+        f"[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port_of(address)}\n"
+        "unix_socket_dir =\nauth_type = any\npool_mode = transaction\n"
+        f"default_pool_size = {connections}\n"
+    )
+    run.serve("pgbouncer", "pgbouncer", address, *AS_NOBODY, "/usr/sbin/pgbouncer", config)
+    pooler = database | {"host": "pgbouncer", "address": address, "behind": database["host"]}
+    cursors = [connect_database(pooler).cursor() for _ in range(connections)]
+    for statement in "begin", "commit":  # It connects only when it must.
+        for cursor in cursors:
+            cursor.execute(statement)
+    return pooler
 
 
 def mariadb(run: Run) -> Json:

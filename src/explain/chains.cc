@@ -45,6 +45,13 @@ bool IsVague(const Owner& wait) {
   return wait.doing == Kind::kUnknown || (wait.kind == Kind::kQueue && wait.doing == Kind::kWait);
 }
 
+// Time that no crowd of requests brings about, so it is no effect of a queue.
+bool IsStall(const Owner& owner) {
+  const Kind kind = IsSync(owner.kind) ? owner.doing : owner.kind;
+  return kind == Kind::kDisk || kind == Kind::kSleep || kind == Kind::kThrottled ||
+         kind == Kind::kIpc;
+}
+
 // Whether `other` is what the occupants were doing, as far as the wait itself says.
 bool MayCause(const Owner& wait, const Owner& other) {
   if (other.kind == Kind::kUnknown) return false;
@@ -52,7 +59,8 @@ bool MayCause(const Owner& wait, const Owner& other) {
   // What a lock's holder waits for is never that lock.
   if (wait.kind == Kind::kLock && wait.lock != 0 && other.lock == wait.lock) return false;
   return IsLocal(wait, other) && (wait.host.empty() || other.host == wait.host) &&
-         (other.kind == wait.doing || (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown));
+         (other.kind == wait.doing || (wait.doing == Kind::kWait && IsStall(other)) ||
+          (wait.kind == Kind::kQueue && wait.doing == Kind::kUnknown));
 }
 
 uint64_t Requests(const Profile& profile) { return profile.series.Total().Count(); }
@@ -95,6 +103,7 @@ class Chains {
       if (CanPassOn(wait)) PassOn(wait, rise);
       if (wait.kind == Kind::kWait && wait.doing == Kind::kDisk) PassToWaker(wait, rise);
     }
+    UniteLocks(rise);  // A queue may have gone to a wait that no request met.
     UniteConvoys(rise);
   }
 

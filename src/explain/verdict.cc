@@ -97,6 +97,19 @@ bool IsAftermath(const Cause& cause, const Cause& stall) {
          cause.ns <= stall.ns / 4;
 }
 
+// What a stall lets go also reaches its callers and callees at once. There it contends for CPUs,
+// workers and locks, behind threads that only compute. That is less plainly the stall's, so the
+// limit is lower.
+bool IsCrowd(const Cause& cause, const Cause& stall) {
+  const Owner& owner = cause.owner;
+  const bool computing = owner.doing == Kind::kCpu || owner.doing == Kind::kRunqueue;
+  const bool many = owner.holder.empty() ||
+                    (owner.kind == Kind::kLock && owner.holder_pid != 0 && owner.holder_tid == 0);
+  const bool contends = owner.kind == Kind::kRunqueue ||
+                        (computing && (owner.kind == Kind::kQueue || owner.kind == Kind::kLock));
+  return contends && many && stall.owner.kind != Kind::kRunqueue && cause.ns <= stall.ns / 8;
+}
+
 // A request that holds a lock for long is slow itself, for the same reason as those that wait.
 bool IsHolderOf(const Owner& work, const Owner& wait) {
   return IsSync(wait.kind) && wait.doing == work.kind && work.kind != Kind::kUnknown &&
@@ -108,7 +121,9 @@ bool IsHolderOf(const Owner& work, const Owner& wait) {
 // queue.
 bool IsBacklog(const Cause& cause, const Cause& stall) {
   const Owner& owner = cause.owner;
-  if (owner.kind != Kind::kQueue || !IsBehindNoStranger(owner, stall.owner)) return false;
+  if (owner.kind != Kind::kQueue || owner.host != stall.owner.host ||
+      !IsBehindNoStranger(owner, stall.owner))
+    return false;
   double queued = 0;
   for (const Cause& via : stall.via) {
     const bool same = via.owner.kind == Kind::kQueue && via.owner.host == owner.host &&
@@ -131,15 +146,14 @@ void AddVia(const Cause& wait, std::vector<Cause>& via) {
   if (same->owner.tid != wait.owner.tid) same->owner.tid = 0;
 }
 
-// Folds into the cause at `index` the smaller ones on its host that pass `test`.
+// Folds into the cause at `index` the smaller ones that pass `test`.
 template <typename Test>
 void Absorb(std::vector<Cause>& causes, size_t index, Test test) {
   Cause& stall = causes[index];
   if (stall.owner.host.empty()) return;
   const auto absorbed =
-      std::stable_partition(causes.begin() + index + 1, causes.end(), [&](const Cause& cause) {
-        return cause.owner.host != stall.owner.host || !test(cause, stall);
-      });
+      std::stable_partition(causes.begin() + index + 1, causes.end(),
+                            [&](const Cause& cause) { return !test(cause, stall); });
   for (auto cause = absorbed; cause != causes.end(); ++cause) {
     stall.ns += cause->ns;
     AddVia(*cause, stall.via);
@@ -156,8 +170,10 @@ void AbsorbSideEffects(std::vector<Cause>& causes, double load_ratio) {
     std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
   }
   Absorb(causes, 0, [](const Cause& cause, const Cause& first) {
-    return IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
-           IsHolderOf(first.owner, cause.owner);
+    return IsCrowd(cause, first) ||
+           (cause.owner.host == first.owner.host &&
+            (IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
+             IsHolderOf(first.owner, cause.owner)));
   });
 }
 

@@ -178,6 +178,32 @@ TEST(Why, CountsTheBacklogOfAStalledThreadWithItsStall) {
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
+TEST(Why, LeadsAQueueBehindAWaitingThreadToTheDiskOnItsHost) {
+  int count = 0;
+  const auto trouble = [&](Nanos now, Request& request) {
+    if (now % kSecond > 100 * kMillisecond) return;
+    Workload::Spend(request, 0,
+                    {.duration = 90 * kMillisecond, .kind = Kind::kQueue, .doing = Kind::kWait});
+    if (++count % 10 == 0) Workload::Spend(request, 0, {50 * kMillisecond, Kind::kDisk, 0});
+  };
+  const Why why({}, {.workers = 128, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "gateway", "gateway-0"));
+  EXPECT_GT(why.Causes().at(0).share, 0.9);
+}
+
+TEST(Why, CountsASmallCrowdOnAnotherTierWithTheStallUnlessOneThreadIsBehindIt) {
+  for (const uint32_t holder : {kNone, 1U}) {
+    const auto trouble = [=](Nanos now, Request& request) {
+      if (now % kSecond > 50 * kMillisecond) return;
+      Workload::Spend(request, 2, {50 * kMillisecond, Kind::kDisk, 0});
+      Workload::Spend(request, 0, {5 * kMillisecond, Kind::kLock, 0, kNone, 0, holder, Kind::kCpu});
+    };
+    const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
+    EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "ledger", "ledger-0"));
+    EXPECT_NEAR(why.Causes().at(0).share, holder == kNone ? 1 : 0.91, 0.03);
+  }
+}
+
 // Spends `locked` behind a lock on ledger-0, nearly all of it in the queue, and `draining` in that
 // queue on `host` behind workers that do their ordinary work.
 auto Backlog(Nanos locked, Nanos draining, std::string_view host) {

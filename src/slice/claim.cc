@@ -117,6 +117,14 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
   }
 }
 
+// By how much one worker began before another. If either was not seen to begin since the first of
+// their requests was `read`, its wake was missed, and only their calls can tell.
+Nanos LeadOf(const Host& host, const Job& job, const Job& other, Nanos read) {
+  if (std::min(job.began, other.began) >= read || job.calls.empty() || other.calls.empty())
+    return other.began - job.began;
+  return host.calls.Find(other.calls[0])->call.start - host.calls.Find(job.calls[0])->call.start;
+}
+
 // Two workers that finish at about the same time may post in either order. A pool takes requests
 // in the order that they were read, so unless the calls' sizes decide, the wider margin does.
 void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
@@ -126,7 +134,8 @@ void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
   // A result is posted between its last step and the write that tells of it.
   if (job.ready > earlier->finished) return;
-  const Nanos lead = (job.began - earlier->began) * (hop.read < other->read ? 1 : -1);
+  const Nanos lead = LeadOf(host, *earlier, job, std::min(hop.read, other->read)) *
+                     (hop.read < other->read ? 1 : -1);
   const Usual& usual = host.processes[hop.process].habits.growth;
   const auto fit = [&](const OpenHop& of_job, const OpenHop& of_earlier) {
     return usual.Fits(Growth(host, job, of_job)) + usual.Fits(Growth(host, *earlier, of_earlier));

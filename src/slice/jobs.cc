@@ -158,7 +158,12 @@ void MarkResume(Thread& thread, Nanos time) {
 }
 
 void ShareSlice(Host& host, const Thread& thread, Job& job) {
-  AddSlice(host, job, thread.id, thread.marked, host.now);
+  Nanos start = thread.marked;
+  thread.timeline.WalkBack(start, host.now, [&](Nanos, Nanos end, const Activity& activity) {
+    if (activity.state == State::kSocket) start = end;
+    return activity.state != State::kSocket;
+  });
+  AddSlice(host, job, thread.id, start, host.now);
 }
 
 void CloseSlice(Host& host, Thread& thread) {

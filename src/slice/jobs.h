@@ -52,7 +52,7 @@ void MarkOutput(Host& host, Thread& thread, Job& job);
 // waiting.
 void MarkPause(Host& host, Thread& thread, Nanos since);
 void MarkResume(Thread& thread, Nanos time);
-// The open slice's time so far is `job`'s too, whoever gets its events.
+// The thread's time since its last answer came is `job`'s too, whoever gets its events.
 void ShareSlice(Host& host, const Thread& thread, Job& job);
 // Ends the open slice, giving it to the thread's job or to the background.
 void CloseSlice(Host& host, Thread& thread);

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <optional>
+#include <ranges>
 
 #include "slice/helpers.h"
 #include "slice/inputs.h"
@@ -135,6 +136,16 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
   return {best, direct && thread.serving <= 1, candidates == 0};
 }
 
+// Whether a thread that never replies has read a request and left it for a pool. A worker that also
+// reads requests of its own may go from a reply to that one with no mark between.
+bool HasQueuedRequest(Host& host, const Process& process) {
+  constexpr size_t kOldest = 64;
+  return std::ranges::any_of(process.serving | std::views::take(kOldest), [&](Ref<OpenHop> ref) {
+    const Thread* reader = host.threads.Find(host.hops.Find(ref)->reader);
+    return reader != nullptr && !reader->replies && (reader->juggles || reader->resumed != 0);
+  });
+}
+
 }  // namespace
 
 Choice ChooseJob(Host& host, Thread& thread) {
@@ -178,7 +189,7 @@ Job* JobForCall(Host& host, Thread& thread) {
   // The thread that read a request and has only just written to its client is still at it.
   Job* last = thread.resumed == 0 && !timer ? host.jobs.Find(thread.job) : nullptr;
   const OpenHop* hop = last != nullptr ? HopOf(host, *last) : nullptr;
-  if (hop != nullptr && hop->reader == thread.id) {
+  if (hop != nullptr && hop->reader == thread.id && !HasQueuedRequest(host, process)) {
     if (!last->hop && !last->confirmed) return last;
     return &AddJob(host, thread, host.jobs.Find(hop->job));
   }

@@ -377,6 +377,27 @@ TEST_F(TwoRequests, ABackgroundThreadThatARequestWokeIsNotOnItsPath) {
   EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kWait), 0);
 }
 
+TEST_F(TwoRequests, AWorkerMayGoFromARequestThatItReadToOneThatWasQueued) {
+  trace.At(10).Receive(worker, a).Write(worker, for_a).At(20).Receive(front, b).Poll(front);
+  trace.At(30).Receive(worker, for_a).Write(worker, a);
+  sliced = trace.At(40).Write(worker, for_b).Receive(worker, for_b).Write(worker, b).Slice();
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
+TEST_F(TwoRequests, WorkersThatWereNotSeenToBeginAreInTheOrderOfTheirCalls) {
+  const Id other = trace.Thread("other");
+  const Id done = trace.Object(ObjectKind::kPipe);
+  trace.Write(front, done, 1).Read(front, done, 1).Receive(front, a).Write(front, a);
+  trace.At(10).Call(other, Op::kFutexWait, queue).At(5000).Call(worker, Op::kFutexWait, queue);
+  trace.At(9000).Poll(front).Receive(front, a).At(9010).Receive(front, b).Poll(front);
+  trace.At(9100).Write(worker, for_a).At(9110).Write(other, for_b);
+  trace.At(9200).Receive(worker, for_a).Receive(other, for_b);
+  trace.At(9210).Write(worker, done, 1).At(9220).Write(other, done, 1);
+  sliced = trace.Poll(front).Read(front, done, 2).Write(front, a).Write(front, b).Slice();
+  sliced.hops.erase(sliced.hops.begin());
+  ExpectEachHasItsCall(Evidence::kInferred);
+}
+
 // Two workers that hand their results back through a pipe. The second request's is done first.
 struct HandedBack : TwoRequests {
   HandedBack() {

@@ -78,6 +78,28 @@ TEST_F(Stages, ALockBeforeAStagesCallIsTheRequests) {
   EXPECT_EQ(Spent(sliced.hops.back(), Kind::kLock, "holder"), 4000);
 }
 
+TEST_F(Stages, ACallForAnEarlierRequestIsTimeBehindItsStage) {
+  const Id other = trace.Inbound();
+  RunPipeline([&](size_t request, Id caller) {
+    if (request != kRequests) return;
+    const Nanos at = request * kApart;
+    trace.At(at - 1000)
+        .Poll(reader)
+        .Receive(reader, other)
+        .At(at + 30)
+        .Poll(reader)
+        .Write(caller, database);
+    trace.Block(caller, Op::kRead, database).At(at + 4030).Arrive(database).Unblock(caller, 100);
+    trace.At(at + 5100).Write(reader, other);
+  });
+  const Hop last = trace.Slice().hops.back();
+  EXPECT_EQ(Spent(last, Kind::kNetwork), 500);
+  const Segment& longest = Longest(last);
+  EXPECT_EQ(longest.duration, 4000 * kUnit);
+  EXPECT_EQ(last.actors.at(longest.holder).name, "caller");
+  EXPECT_EQ(longest.doing, Kind::kNetwork);
+}
+
 TEST_F(Stages, ABackgroundThreadsCallsDuringRequestsAreNoMisses) {
   const Id timer = trace.Thread("timer");
   const Stage flusher = AddStage("flusher");

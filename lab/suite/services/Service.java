@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -25,7 +26,12 @@ public class Service {
 
   record Pooled(Connection connection, String client) {}
 
+  interface Reply {
+    OutputStream begin(int length) throws IOException;
+  }
+
   static final int HOP_BASE = 16;
+  static final byte[] BODY = "ok\n".getBytes();
 
   final JsonObject config;
   final Backend backend;
@@ -80,25 +86,39 @@ public class Service {
     }
   }
 
-  void answer(HttpExchange exchange) throws IOException {
-    long start = System.nanoTime();
-    String[] path = exchange.getRequestURI().getPath().split("/");
-    long request = Long.parseLong(path[2]);
-    long hop = Long.parseLong(path[3]);
+  // Does a request's work, and returns the truth of its call.
+  String perform(long request, long hop, String account) throws IOException {
     synchronized (rates) {
       conversions++;
     }
     limits.lock();
     checks++;
     limits.unlock();
-    try (exchange) {
-      String lines = update(request, hop * HOP_BASE + 1, path[4]);
-      String client = exchange.getRemoteAddress().toString().substring(1);
-      exchange.sendResponseHeaders(200, 3);
-      truth.write((lines + hopLine(request, hop, setting("host"), client, start)).getBytes());
-      exchange.getResponseBody().write("ok\n".getBytes());
+    try {
+      return update(request, hop * HOP_BASE + 1, account);
     } catch (InterruptedException | SQLException error) {
       throw new IOException(error);
+    }
+  }
+
+  void answer(String target, String client, Reply reply) throws IOException {
+    long start = System.nanoTime();
+    String[] path = target.split("/");
+    long request = Long.parseLong(path[2]);
+    long hop = Long.parseLong(path[3]);
+    String lines = perform(request, hop, path[4]);
+    OutputStream body = reply.begin(BODY.length);
+    truth.write((lines + hopLine(request, hop, setting("host"), client, start)).getBytes());
+    body.write(BODY);
+  }
+
+  void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String client = exchange.getRemoteAddress().toString().substring(1);
+      answer(exchange.getRequestURI().getPath(), client, length -> {
+        exchange.sendResponseHeaders(200, length);
+        return exchange.getResponseBody();
+      });
     }
   }
 
@@ -137,16 +157,25 @@ public class Service {
     }
   }
 
-  public static void main(String[] arguments) throws Exception {
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    var service = new Service(new Gson().fromJson(arguments[0], JsonObject.class));
+  static Service start(String settings) throws IOException, SQLException {
+    var service = new Service(new Gson().fromJson(settings, JsonObject.class));
     if (service.setting("trouble").equals("gc")) {
       for (int i = 0; i < 2_000_000; i++) service.ballast.add(new long[2]);
       System.gc();
     }
     if (!service.setting("trouble").isEmpty()) new Thread(service::makeTrouble, "report").start();
-    String[] listen = service.setting("listen").split(":");
-    var server = HttpServer.create(new InetSocketAddress(listen[0], Integer.parseInt(listen[1])), 4096);
+    return service;
+  }
+
+  InetSocketAddress address() {
+    String[] listen = setting("listen").split(":");
+    return new InetSocketAddress(listen[0], Integer.parseInt(listen[1]));
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    var service = start(arguments[0]);
+    var server = HttpServer.create(service.address(), 4096);
     server.createContext("/", service::answer);
     server.setExecutor(Executors.newFixedThreadPool(service.config.get("workers").getAsInt()));
     server.start();

@@ -1,8 +1,9 @@
 """The Python service's pooled clients, which log the hops of servers that log nothing.
 
 A back end may have `transaction` (several exchanges per call), `reconnect` (a connection per call),
-`in_parts` (two writes per call), `slow_while` (a file: some queries sleep), `tls`, and `timeout_ms`
-(after which the call is tried again on another connection).
+`in_parts` (two writes per call), `slow_while` (a file: some queries sleep), `tls`, `timeout_ms`
+(after which the call is tried again on another connection), and `behind` (it is a pooler in front
+of that host).
 """
 
 import itertools
@@ -115,6 +116,8 @@ class Connection:
         if self.backend.get("transaction"):
             select = f"select balance from accounts where id = {account}"
             statements = ["begin", select, *statements, "commit"]
+        if "behind" in self.backend:
+            return self._call_through_pooler(request, statements[0])
         for statement in statements:
             start = time.monotonic_ns()
             if kind in ("redis", "memcached"):
@@ -122,6 +125,18 @@ class Connection:
             else:
                 self.database.cursor().execute(f"{statement} /* request {request.id} */")
             request.log(request.next_hop(), self.backend["host"], self.local, start)
+
+    def _call_through_pooler(self, request: Request, statement: str) -> None:
+        cursor, hop, start = self.database.cursor(), request.next_hop(), time.monotonic_ns()
+        clocks = (f"extract(epoch from {name}_timestamp())" for name in ("statement", "clock"))
+        cursor.execute(f"{statement} returning inet_client_port(), {', '.join(clocks)}")
+        port, *times = cursor.fetchone()
+        request.log(hop, self.backend["host"], self.local, start)
+        # Others have the connection before and after, so the database says when this one had it.
+        offset = time.monotonic_ns() - time.time_ns()
+        start, end = (int(seconds * 10**9) + offset for seconds in times)
+        client = "127.0.0.1", port
+        request.log(hop * HOP_BASE + 1, self.backend["behind"], client, start, end_mono_ns=end)
 
     def _exchange(self, message: str, ending: bytes) -> None:
         self.socket.sendall(message.encode())

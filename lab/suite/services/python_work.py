@@ -4,6 +4,7 @@
 `child`: a shell command to run per request. It reads a call to the next tier from its input.
 `trouble`: a report thread calls into C for long (gil), holds a lock (lock), takes every pooled
 connection (connections) or makes calls of its own (poll); or rare requests hold the lock (request).
+`chore`: one of python_chores.py, done for each request.
 """
 
 import json
@@ -21,6 +22,7 @@ from typing import Callable
 
 from lab.grade.truth import NO_REQUEST, Json
 from lab.suite.services.python_backends import Pool, Request
+from lab.suite.services.python_chores import CHORES
 
 Perform = Callable[[Request], Request]  # Returns the request with the hops that it logged.
 
@@ -36,6 +38,7 @@ class Work:
         self.config = config
         self.stages = [[Pool(backend) for backend in stage] for stage in config["stages"]]
         self.rates = threading.Lock()
+        self.chore = CHORES[config["chore"]](config) if "chore" in config else lambda _: None
         self.helpers = ThreadPoolExecutor(8)
         if config["trouble"]:
             threading.Thread(target=self._make_trouble, daemon=True).start()
@@ -44,6 +47,7 @@ class Work:
         if "child" in self.config:
             call = request.next_call().encode()
             subprocess.run(["bash", "-c", self.config["child"]], input=call, stdout=subprocess.PIPE)
+        self.chore(request.id)
         with self.rates:
             if self.config["trouble"] == "request" and request.id % 150 == 0 and self._in_trouble():
                 time.sleep(self.config["trouble_ms"] / 1000)

@@ -1,0 +1,228 @@
+"""More of Debian's servers, each with an incident in it or behind it."""
+
+import socket
+import time
+from typing import Any, Callable
+
+from lab.grade.truth import Json
+from lab.suite import machine, middle, payments, proxies, stores
+from lab.suite.incidents import JAVA_PAUSE, blocking, in_service, inject, java_trouble
+from lab.suite.incidents import ledger_with_lock_incident, proxied, unsplit
+from lab.suite.middle import http, trouble_file
+from lab.suite.proxies import FRONT
+from lab.suite.run import Run
+from lab.suite.scenario import Purpose, Shape, scenario
+from lab.suite.services.python_backends import connect_database, split_address
+
+on_loop = scenario(Purpose.INCIDENT, Shape.NODE)
+
+
+def _lock_behind(run: Run, proxy: Callable[[Run, str], str]) -> None:
+    run.load_through_incident(proxy(run, ledger_with_lock_incident(run)["address"]), front=FRONT)
+
+
+@proxied
+def lock_behind_lighttpd(run: Run) -> None:
+    _lock_behind(run, proxies.lighttpd)
+
+
+@proxied
+def lock_behind_squid(run: Run) -> None:
+    _lock_behind(run, proxies.squid)
+
+
+@proxied
+def lock_behind_h2o(run: Run) -> None:
+    _lock_behind(run, proxies.h2o)
+
+
+@unsplit
+def lock_behind_caddy(run: Run) -> None:
+    _lock_behind(run, proxies.caddy)
+
+
+@unsplit
+def lock_behind_tokio(run: Run) -> None:
+    run.load_through_incident(middle.tokio(run, ledger_with_lock_incident(run), 4))
+
+
+@proxied
+def slow_queries_behind_uwsgi(run: Run) -> None:
+    database = stores.postgres(run) | {"slow_while": str(trouble_file(run))}
+    front = proxies.nginx(run, [middle.uwsgi(run, [database], threads=2)], keep_alive=False)
+    inject(run, [front], {"host": "postgres", "kind": "sleep"}, front=FRONT)
+
+
+@proxied
+def lock_behind_uwsgi(run: Run) -> None:
+    service = middle.uwsgi(run, [ledger_with_lock_incident(run)], threads=1)
+    run.load_through_incident(proxies.nginx(run, [service], keep_alive=False), front=FRONT)
+
+
+@blocking
+def waitress_lock(run: Run) -> None:
+    service = middle.wsgi(run, "waitress", [stores.redis(run)], trouble="lock")
+    inject(run, [service], in_service("python"))
+
+
+@blocking
+def lock_behind_waitress(run: Run) -> None:
+    run.load_through_incident(middle.wsgi(run, "waitress", [ledger_with_lock_incident(run)]))
+
+
+@blocking
+def cheroot_interpreter_lock(run: Run) -> None:
+    service = middle.wsgi(run, "cheroot.wsgi", [stores.redis(run)], trouble="gil")
+    inject(run, [service], in_service("python"))
+
+
+@on_loop
+def lock_behind_uvicorn(run: Run) -> None:
+    run.load_through_incident(middle.wsgi(run, "uvicorn", [ledger_with_lock_incident(run)]))
+
+
+@on_loop
+def uvicorn_lock(run: Run) -> None:
+    service = middle.wsgi(run, "uvicorn", [stores.redis(run)], trouble="lock")
+    inject(run, [service], in_service("python"))
+
+
+@blocking
+def tomcat_monitor(run: Run) -> None:
+    java_trouble(run, "monitor", in_service("java"), "TomcatService")
+
+
+@blocking
+def tomcat_collection_pause(run: Run) -> None:
+    java_trouble(run, "gc", JAVA_PAUSE, "TomcatService")
+
+
+@blocking
+def jetty_connections_exhausted(run: Run) -> None:
+    java_trouble(run, "connections", in_service("java", kind="wait"), "JettyService")
+
+
+@blocking
+def jetty_reentrant_lock(run: Run) -> None:
+    java_trouble(run, "lock", in_service("java"), "JettyService")
+
+
+def _puma(run: Run, trouble: str) -> None:
+    service = middle.puma(run, [http(payments.host(run, "ledger-1"))], workers=128, trouble=trouble)
+    inject(run, [service], in_service("ruby"))
+
+
+@blocking
+def puma_mutex(run: Run) -> None:
+    _puma(run, "lock")
+
+
+@blocking
+def puma_interpreter_lock(run: Run) -> None:
+    _puma(run, "gil")
+
+
+@blocking
+def lock_behind_puma(run: Run) -> None:
+    run.load_through_incident(middle.puma(run, [ledger_with_lock_incident(run)], workers=128))
+
+
+@blocking
+def puma_workers_linger(run: Run) -> None:
+    """A worker waits 200 ms for more on its connection, so idle clients fill a small pool."""
+    service = middle.puma(run, [http(payments.host(run, "ledger-1"))], workers=12, trouble="")
+    names = (f"burst-{number}" for number in range(1000))
+
+    def burst() -> None:
+        run.start_load([service], next(names), rate=5000, seconds=0.01).wait()
+
+    inject(run, [service], {"host": "ruby", "kind": "queue"}, burst)
+
+
+@blocking
+def lock_behind_apache_prefork(run: Run) -> None:
+    run.load_through_incident(middle.apache_prefork(run, [ledger_with_lock_incident(run)]))
+
+
+def _sessions(run: Run, database: Json, count: int) -> list[Any]:
+    return [run.enter_context(connect_database(database).cursor()) for _ in range(count)]
+
+
+def _dawdle(run: Run, cursors: list[Any], first: str, last: str) -> None:
+    for cursor in cursors:
+        cursor.execute(first)
+    time.sleep(run.random.uniform(0.05, 0.09))
+    for cursor in cursors:
+        cursor.execute(last)
+
+
+def _table_lock(run: Run, database: Json, first: str, last: str) -> None:
+    cursors, service = _sessions(run, database, 1), middle.python(run, [database | {"pool": 16}])
+    truth = {"host": database["host"], "kind": ["lock", "wait"]}
+    inject(run, [service], truth, lambda: _dawdle(run, cursors, first, last))
+
+
+@blocking
+def postgres_table_lock(run: Run) -> None:
+    _table_lock(run, stores.postgres(run), "begin; lock accounts", "commit")
+
+
+@blocking
+def mariadb_table_lock(run: Run) -> None:
+    _table_lock(run, stores.mariadb(run), "lock tables accounts write", "unlock tables")
+
+
+@proxied
+def pgbouncer_pool_exhausted(run: Run) -> None:
+    pooler = stores.pgbouncer(run, stores.postgres(run), 4)
+    cursors, service = _sessions(run, pooler, 4), middle.python(run, [pooler | {"pool": 32}])
+    truth = {"host": "pgbouncer", "kind": ["queue", "wait"]}
+    inject(run, [service], truth, lambda: _dawdle(run, cursors, "begin", "commit"))
+
+
+@proxied
+def table_lock_behind_pgbouncer(run: Run) -> None:
+    database = stores.postgres(run)
+    cursors, pooler = _sessions(run, database, 1), stores.pgbouncer(run, database, 4)
+    service = middle.python(run, [pooler | {"pool": 32}])
+    truth = {"host": "postgres", "kind": "lock"}
+    inject(run, [service], truth, lambda: _dawdle(run, cursors, "begin; lock accounts", "commit"))
+
+
+@proxied
+def redis_pauses_its_clients(run: Run) -> None:
+    cache = stores.redis(run)
+    client = run.enter_context(socket.create_connection(split_address(cache["address"])))
+
+    def pause() -> None:
+        client.sendall(b"CLIENT PAUSE 60 WRITE\r\n")
+        client.recv(64)
+
+    inject(run, [middle.python(run, [cache])], {"host": "redis"}, pause)
+
+
+def _chore(run: Run, chore: str, kind: object) -> None:
+    service = middle.python(run, [stores.redis(run)], chore=chore)
+    inject(run, [service], {"host": "python", "kind": kind})
+
+
+@blocking
+def log_pipe_backs_up(run: Run) -> None:
+    _chore(run, "log", "ipc")
+
+
+@blocking
+def slow_name_server(run: Run) -> None:
+    _chore(run, "lookup", ["network", "external"])
+
+
+@blocking
+def sqlite_is_busy(run: Run) -> None:
+    _chore(run, "sqlite", "sleep")
+
+
+@blocking
+def pages_come_from_disk(run: Run) -> None:
+    service = middle.python(run, [stores.redis(run)], chore="pages")
+    limit = machine.disk_limiter(run, run.pid("python"), 30, "read")
+    inject(run, [service], {"host": "python", "kind": "disk"}, limit)
