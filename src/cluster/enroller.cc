@@ -150,6 +150,9 @@ std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
     if (stream.host().size() > kMaxNameBytes) return "a host's name is too long";
     if (stream.first_sequence() >= kMaxSequence) return "a sequence number is out of range";
     if (stream.begin() < 0) return "a stream begins before 1970";
+    // One that is on the roster only looks for its owner, which checks each batch.
+    const pb::Tenure* tenure = control_.TenureOf(stream.stream());
+    if (tenure && tenure->ending() == pb::NOT_ENDED) continue;
     if (stream.begin() > peers_.Now() + kMaxClockLead) {
       return fmt::format("a stream begins {} s ahead of the cluster's clock",
                          (stream.begin() - peers_.Now()) / kSecond);

@@ -27,9 +27,9 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
   Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
     started() ? raw_.Read(request, respond) : respond({});
   });
-  Serve<pb::ClockRequest>(network, kClockMethod, [&loop](auto, auto, auto respond) {
+  Serve<pb::ClockRequest>(network, kClockMethod, [&peers](auto, auto, auto respond) {
     pb::ClockReply reply;
-    reply.set_now(loop.Wall());
+    reply.set_now(peers.Now());
     respond(Pack(reply));
   });
   Serve<pb::AppendRequest>(network, kAppendMethod, [this](auto request, auto parts, auto respond) {

@@ -311,6 +311,34 @@ TEST(Trap13, AClockThatIsADayFastMovesNothing) {
   EXPECT_TRUE(rig.Finish());
 }
 
+// A refusal would end a replay, and keep a collector from its stream's next owner.
+TEST(Trap13, ASlowClockRefusesNoStreamThatIsOnTheRoster) {
+  Rig rig({.nodes = 2});
+  rig.world.RunFor(5 * kSecond);
+  rig.node(0).clock_error -= 3600 * kSecond;
+  rig.world.RunFor(kSecond);
+  EXPECT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, rig.OpenRequestOf(0)).status(),
+            pb::OpenReply::OK);
+  rig.node(0).clock_error += 3600 * kSecond;
+  EXPECT_TRUE(rig.Finish());
+}
+
+// A collector follows a rise at once, and would need twenty days to come back from this one.
+TEST(Trap13, AFastClockThatIsLeftAloneTellsTheClustersTime) {
+  Rig rig({});
+  rig.world.RunFor(5 * kSecond);
+  const auto told = [&] {
+    return rig.Ask<pb::ClockReply>(rig.node(0), kClockMethod, pb::ClockRequest()).now();
+  };
+  const Nanos before = told();
+  rig.node(0).clock_error += 86400 * kSecond;
+  rig.world.RunFor(kSecond);
+  rig.node(1).Kill();
+  rig.node(2).Kill();
+  rig.world.RunFor(10 * kSecond);
+  EXPECT_NEAR(told() - before, 11 * kSecond, kSecond);
+}
+
 TEST(Trap14, ALateHostCostsDiskAndNotMemory) {
   const auto peak_memory = [](Nanos lag) {
     Rig rig({.seconds = 130, .requests_per_second = 40});
