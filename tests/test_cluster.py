@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
 from lab.faults.load import Fleet, differences
 
 
@@ -114,6 +114,25 @@ def test_a_killed_replay_can_be_run_again_and_counts_once(tmp_path, recordings):
         assert cluster.json("replay", "--speed=max", str(folder))["acknowledged"] == events
         cluster.settle()
         assert differences(cluster, folder) == []
+
+
+def test_a_replay_that_is_run_again_does_not_wait_through_what_is_stored(tmp_path):
+    folder = tmp_path / "long"
+    fleet = [STITCH_LAB, "fleet", "--hosts=3", "--rate=100", "--seconds=3600", f"--output={folder}"]
+    events = json.loads(subprocess.check_output(fleet))["events"]
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+
+        def replay_until(speed, goal):
+            command = [STITCH, "replay", f"--cluster={cluster.address}", f"--speed={speed}"]
+            with subprocess.Popen([*command, str(folder)]) as replay:
+                try:
+                    wait_until(lambda: cluster.json("status")["acknowledged"] > goal, "events")
+                finally:
+                    replay.kill()
+
+        replay_until(100, events // 10)  # Six minutes, which is longer than a wait lasts.
+        time.sleep(1)
+        replay_until(1, cluster.json("status")["acknowledged"])
 
 
 def test_an_interrupted_replay_holds_up_no_window(tmp_path, recordings):

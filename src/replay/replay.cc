@@ -87,9 +87,10 @@ ReplayOutcome Replay(const ReplayOptions& options) {
   const std::vector<fs::path> paths = DistinctRecordings(options.paths);
   const uint64_t lost = Verify(paths);
   std::vector<Track> tracks = OpenTracks(paths, options.shift);
-  const Nanos origin = std::ranges::min_element(tracks, {}, &Track::begin)->begin();
+  Nanos origin = std::ranges::min_element(tracks, {}, &Track::begin)->begin();
 
   const Nanos started = SteadyClock();
+  Nanos paced_from = started;  // When `origin` was due.
   std::vector<BatchHeader> firsts;
   std::multimap<Nanos, Track*> due;  // A collector sends a batch when it ends.
   for (Track& track : tracks) {
@@ -101,7 +102,14 @@ ReplayOutcome Replay(const ReplayOptions& options) {
   while (!due.empty()) {
     const auto [time, track] = *due.begin();
     const double wait = std::min(static_cast<double>(time - origin) / options.speed, 1e18);
-    if (WaitForStop(started + std::llround(wait) - SteadyClock())) break;
+    Nanos left = paced_from + std::llround(wait) - SteadyClock();
+    // An earlier run has come this far.
+    if (left > 0 && sender.Acknowledged(track->header())) {
+      origin = time;
+      paced_from = SteadyClock();
+      left = 0;
+    }
+    if (WaitForStop(left)) break;
     due.erase(due.begin());
     sender.Send(track->Encode());
     if (track->Advance()) due.emplace(track->end(), track);

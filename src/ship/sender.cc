@@ -110,6 +110,10 @@ void Sender::Enroll(const std::vector<BatchHeader>& firsts) {
   impl_->Until([&] { return impl_->shipper().enrolled(); });
 }
 
+bool Sender::Acknowledged(const BatchHeader& header) {
+  return impl_->loop().Get([&] { return impl_->shipper().Acknowledged(header); });
+}
+
 void Sender::Send(std::string batch) {
   const QueuedBatch queued = Checked(std::move(batch));
   impl_->Until([&] { return impl_->shipper().HasRoom(queued) && impl_->shipper().Offer(queued); });

@@ -39,6 +39,10 @@ class Sender {
   // stream.
   void Enroll(const std::vector<BatchHeader>& firsts);
 
+  // Whether the cluster is known to have this batch. Its first answer to a batch tells how far an
+  // earlier process came.
+  bool Acknowledged(const BatchHeader& header);
+
   // Hands over an encoded batch, waiting for room. A batch marked `last` closes its stream.
   void Send(std::string batch);
 

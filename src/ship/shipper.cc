@@ -38,6 +38,10 @@ void Shipper::Enroll(const std::vector<BatchHeader>& firsts) {
   for (const BatchHeader& first : firsts) SourceOf(first).uplink->Enroll(!options_.live);
 }
 
+bool Shipper::Acknowledged(const BatchHeader& header) {
+  return header.sequence < SourceOf(header).uplink->backlog().next_sequence();
+}
+
 bool Shipper::HasRoom(const QueuedBatch& batch) {
   // The stream that the cluster waits for must never be kept out by those that it holds back.
   if (batch.header.last || SourceOf(batch.header).uplink->backlog().empty()) return true;

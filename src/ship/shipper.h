@@ -41,6 +41,8 @@ class Shipper {
   // Puts streams on the roster together, given the header of each one's first batch. Unless they
   // are live, the cluster refuses them if they begin in sealed time.
   void Enroll(const std::vector<BatchHeader>& firsts);
+  // Whether the cluster is known to have this batch.
+  bool Acknowledged(const BatchHeader& header);
   bool HasRoom(const QueuedBatch& batch);
   // Takes the batch, or for lack of room drops it and returns false. See Sender::Offer.
   bool Offer(QueuedBatch batch);
