@@ -58,10 +58,52 @@ def listed(history):
     return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]["runs"]
 
 
-def fail_deep_audit(history):
+def fail_deep_audit(history, wipes, error, summary):
     history[:] = [entry for entry in history if entry["kind"] not in ("fault", "mended")]
-    history.append({"kind": "fault", "faults": ["wipe"], "time": history[-1]["time"]})
-    of_kind(history, "deep_audit")[0]["error"] = ""
+    history += [{"kind": "fault", "faults": ["wipe"], "time": history[-1]["time"]}] * wipes
+    of_kind(history, "deep_audit")[0].update(error=error, summary=summary)
+
+
+def pass_a_part(history):
+    """Beside a range that rightly has no verdict."""
+    audits = of_kind(history, "deep_audit")
+    history.append(audits[0] | {"summary": audits[0]["clean"] | {"events": 1}})
+    fail_deep_audit(history, 2, "batches have expired", {})
+
+
+def note(history, kind, **fields):
+    history.append({"kind": kind, "time": history[-1]["time"], "node": "node-0", **fields})
+
+
+def show_host(history, state, cause=None):
+    """Adds a status in which a host is in that state, after it was given cause for another."""
+    entry = of_kind(history, "status")[-1]
+    if cause:
+        history.append({"kind": "ended", "time": 0, "host": "gone", "state": cause})
+    row = {"host": "gone", "stream": "1", "state": state, "acknowledged": 2, "lost": {}}
+    history.append(entry | {"answer": entry["answer"] | {"hosts": [row]}})
+
+
+def forget_acknowledged(history):
+    show_host(history, "open")
+    note(history, "killed_stream", stream="1", events=0)
+
+
+def seal_without_etcd(history):
+    note(history, "frozen", who="etcd-0", since=of_kind(history, "pace")[0]["time"], time=2**63)
+
+
+def shed(history, reason):
+    """A request lacks an event, which is booked for that reason."""
+    history[0]["sheds"] = True
+    row, audit = last(history, "requests")[0], last(history, "audit")
+    row.update(events=row["events"] - 1, hash="0")
+    audit["in_graphs"] -= 1
+    audit["unmatched"][reason] += 1
+
+
+def paged(history):
+    return of_kind(history, "list")[-1]
 
 
 DOCTORS = [
@@ -78,7 +120,9 @@ DOCTORS = [
     ("final_stays_final", lambda h: ask_again(h, [])),
     ("final_never_changes", lambda h: last(h, "requests").pop()),
     ("final_everywhere_at_once", lambda h: ask_again(h, [])),
-    ("deep_audit_agrees", fail_deep_audit),
+    ("deep_audit_agrees", lambda h: fail_deep_audit(h, 1, "batches have expired", {})),
+    ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "", {"passed": False})),
+    ("deep_audit_agrees", pass_a_part),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),
@@ -94,6 +138,21 @@ DOCTORS = [
     ("short_cuts_agree", lambda h: last(h, "slowest").pop(0)),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "events")),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "path")),
+    ("goes_on", lambda h: note(h, "progress", fault="uncallable", shown=False)),
+    ("memory_is_bounded", lambda h: note(h, "memory", peak=2 * h[0]["memory"] + 1)),
+    ("streams_end_for_cause", lambda h: show_host(h, "silent")),
+    ("streams_end_for_cause", lambda h: show_host(h, "copies_lost", cause="retired")),
+    ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="unclean_end")),
+    ("counts_once", forget_acknowledged),
+    ("loss_is_counted", lambda h: note(h, "ended", host="gone", state="unclean_end")),
+    ("final_waits_for_hosts", seal_without_etcd),
+    ("final_never_changes", lambda h: add(last(h, "why")["range"], "requests")),
+    ("equals_a_clean_run", lambda h: add(of_kind(h, "clean")[0]["why"]["range"], "to_ns")),
+    ("shedding_is_counted", lambda h: shed(h, "unclaimed")),
+    ("shedding_is_counted", lambda h: last(h, "requests")[0].update(hash="0")),
+    ("lists_agree", lambda h: add(paged(h)["answer"], "lines")),
+    ("lists_agree", lambda h: paged(h)["answer"].update(digest="0")),
+    ("lists_agree", lambda h: paged(h)["answer"].update(error="a bad bookmark")),
 ]
 
 
@@ -102,6 +161,20 @@ def test_a_doctored_history_fails(history, check, doctor):
     doctored = copy.deepcopy(history)
     doctor(doctored)
     assert check in violations(doctored)
+
+
+@pytest.mark.parametrize(
+    "check, doctor",
+    [
+        ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "batches have expired", {})),
+        ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="silent")),
+        ("shedding_is_counted", lambda h: shed(h, "over_limit")),
+    ],
+)
+def test_what_the_manual_allows_passes(history, check, doctor):
+    doctored = copy.deepcopy(history)
+    doctor(doctored)
+    assert check not in violations(doctored)
 
 
 def test_every_check_is_shown_to_fail():

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from lab.witness import rounds
 from lab.witness.checks import violations
-from lab.witness.history import Entry, of_kind, read
+from lab.witness.history import Entry, last_of, of_kind, read
+from lab.witness.plans import ROUNDS
 
 SHOWN = 4
 
@@ -23,9 +24,11 @@ def describe(history: list[Entry]) -> str:
         "faults": faults.total(),
         "skipped": len(of_kind(history, "skipped")),
         "answers": sum("answer" in entry for entry in history),
+        "pages": sum(len(entry["pages"]) for entry in of_kind(history, "list")),
         "refusals": len(of_kind(history, "refusal")),
         "events": max((status["acknowledged"] for status in statuses), default=0),
         "lost": sum(entry["lost"] for entry in of_kind(history, "collector")),
+        "shed": sum(e["answer"]["unmatched"]["over_limit"] for e in last_of(history, "audit")[:1]),
         "disk_full": sum(any(node["disk_full"] for node in s["nodes"]) for s in statuses),
     }
     return ", ".join(f"{count:,} {name}" for name, count in facts.items())
@@ -44,7 +47,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m lab.witness", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=130, help="of load and faults")
-    parser.add_argument("--rounds", nargs="+", choices=rounds.ROUNDS, default=list(rounds.ROUNDS))
+    parser.add_argument("--rounds", nargs="+", choices=ROUNDS, default=list(ROUNDS))
     parser.add_argument("--keep", type=Path, help="a new folder for histories, logs and data")
     parser.add_argument("--check", type=Path, nargs="+", help="only check these histories")
     options = parser.parse_args()

@@ -6,12 +6,23 @@ from itertools import cycle, pairwise
 from typing import Any
 
 from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, at, last_of, of_kind
-from lab.witness.views import short_cuts_agree
+from lab.witness.views import lists_agree, short_cuts_agree
 
 Found = Iterator[str]
 CLOCK_SLACK = SECOND // 50  # The simulated hosts' clocks are 5 ms apart.
 RECONNECT = 3 * SECOND  # After a fault, for connections and for an etcd election.
 RUN_UP = 10 * SECOND  # A deep audit starts from a checkpoint before its range.
+# Faults that keep no stitcher from another, beside those of etcd.
+BETWEEN_OTHERS = (
+    "no_acks",
+    "late_host",
+    "wrong_clock",
+    "hoard",
+    "kill_replay",
+    "retire",
+    "silence",
+    "kill_collector",
+)
 
 
 def _final_rows(history: list[Entry]) -> Iterator[tuple[Entry, Entry]]:
@@ -31,21 +42,48 @@ def recovers(history: list[Entry]) -> Found:
             yield f"{entry['who']} ended with {entry['code']}: {entry['said']}"
 
 
+def goes_on(history: list[Entry]) -> Found:
+    for entry in of_kind(history, "progress"):
+        if not entry["shown"]:
+            yield f"during {entry['fault']}, {at(entry)} still lacks a new window"
+
+
+def memory_is_bounded(history: list[Entry]) -> Found:
+    for entry in of_kind(history, "memory"):
+        if entry["peak"] > 1.1 * history[0]["memory"]:
+            yield f"{at(entry)} has peaked at {entry['peak'] >> 20} MB"
+
+
 def counts_once(history: list[Entry]) -> Found:
     made = sum(entry["events"] for entry in of_kind(history, "made"))
     for entry in of_kind(history, "sender"):
         if entry["code"] != 0 or entry["report"]["acknowledged"] != made:
             yield f"of {made} events, the sender says {entry}"
     sent = made + sum(entry["events"] for entry in of_kind(history, "collector"))
+    killed = {entry["stream"]: entry["events"] for entry in of_kind(history, "killed_stream")}
+    sent += sum(killed.values())
     ended = bool(of_kind(history, "clean"))
     for entry in of_kind(history, "audit") + of_kind(history, "status"):
         count = entry["answer"]["acknowledged"]
         if ended and (count > sent or entry["last"] and count != sent):
             yield f"{at(entry)} counts {count} of {sent} events"
     for entry in of_kind(history, "status"):
-        states = {host["state"] for host in entry["answer"]["hosts"]}
-        if entry["answer"]["results_lost"] or states - {"open", "recovering", "closed"}:
-            yield f"{at(entry)} reports lost results, or streams that are {sorted(states)}"
+        if entry["answer"]["results_lost"]:
+            yield f"{at(entry)} reports lost results"
+        for row in entry["answer"]["hosts"]:
+            if row["acknowledged"] > killed.get(row["stream"], row["acknowledged"]):
+                yield f"{at(entry)} has {row}, whose batches hold {killed[row['stream']]} events"
+
+
+def streams_end_for_cause(history: list[Entry]) -> Found:
+    ends = of_kind(history, "ended")
+    for entry in of_kind(history, "status"):
+        causes = {(end["host"], end["state"]) for end in ends if end["time"] < entry["time"]}
+        for row in entry["answer"]["hosts"]:
+            usual = row["state"] in ("open", "recovering", "closed")
+            states = ("retired", "silent") if row["state"] == "retiring" else (row["state"],)
+            if not usual and causes.isdisjoint((row["host"], state) for state in states):
+                yield f"{at(entry)} has {row['host']} as {row['state']}"
 
 
 def accounts_for_events(history: list[Entry]) -> Found:
@@ -68,19 +106,27 @@ def accounts_for_events(history: list[Entry]) -> Found:
 
 
 def deep_audit_agrees(history: list[Entry]) -> Found:
-    """A range's raw batches must outlast one harmed disk, but not two."""
+    """A range's raw batches must outlast one harmed disk, but not two. No part passes alone."""
     audits = of_kind(history, "deep_audit")
     failed = [entry for entry in audits if entry["error"] is not None]
     harms = [e["time"] for e in of_kind(history, "fault") if e["faults"][0] in DISK_FAULTS]
     for entry in failed:
-        if sum(time > entry["begin"] - RUN_UP for time in harms) < 2:
+        no_verdict = "have expired" in entry["error"] and "passed" not in entry["summary"]
+        if not no_verdict or sum(time > entry["sent"] - RUN_UP for time in harms) < 2:
             yield f"the deep audit fails: {entry['error'].strip() or entry['summary']}"
-    if failed or not audits:
+    for entry in audits:
+        recorded = entry["host"] or not of_kind(history, "collector")
+        for key in ("events",) if history[0]["sheds"] else ("events", "in_graphs", "unmatched"):
+            if recorded and entry["error"] is None and entry["summary"][key] != entry["clean"][key]:
+                yield f"the deep audit passes {entry['summary']}, and --input {entry['clean']}"
+    if failed or not audits or history[0]["sheds"]:  # The crowd's requests outlast a range.
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
     total = last_of(history, "audit")[0]["answer"]["acknowledged"]
     events = sum(entry["summary"]["events"] for entry in audits if not entry["host"])
-    if events < total or any(entry["summary"]["open"] for entry in audits):
+    # Late events are settled when they come, which can be long after their range.
+    punctual = [entry for entry in audits if entry["host"] or not of_kind(history, "ended")]
+    if events < total or any(entry["summary"]["open"] for entry in punctual):
         yield f"the deep audit saw {events} of {total} events, or some are open"
     known = {row["id"] for row in last_of(history, "requests")[0]["answer"]} | {None}
     owners: list[str | None] = []
@@ -126,7 +172,11 @@ def final_never_changes(history: list[Entry]) -> Found:
     for entry in of_kind(history, "why"):
         verdict = entry["answer"]
         if verdict["final"] and "expired" not in (verdict["note"] or ""):
-            yield from same(("why", entry["ranges"][0][0]), entry, verdict)
+            for period in (verdict[key] for key in ("range", "baseline") if verdict[key]):
+                key = ("period", period["from_ns"], period["to_ns"], verdict["entry"])
+                yield from same(key, entry, period)
+            if entry["ranges"] or entry["last"]:
+                yield from same(("why", str(entry["ranges"])), entry, verdict)
 
 
 def final_stays_final(history: list[Entry]) -> Found:
@@ -146,7 +196,7 @@ def _isolated(history: list[Entry], answer: Entry) -> bool:
         if fault["time"] > answer["time"] or mended["time"] + RECONNECT < answer["asked"]:
             continue
         for kind, victim in zip(fault["faults"], cycle(fault["nodes"])):
-            lacks_peer |= "etcd" not in kind and kind not in ("no_acks", "late_host")
+            lacks_peer |= "etcd" not in kind and kind not in BETWEEN_OTHERS
             lacks_etcd |= kind in ("etcd_kill", "etcd_pause", "etcd_recover", "kill_all")
             lacks_etcd |= kind in ("cut_off", "no_etcd") and victim == answer["node"]
     return lacks_peer and lacks_etcd
@@ -185,7 +235,7 @@ def final_waits_for_hosts(history: list[Entry]) -> Found:
             if end > start and entry["time"] < passed:
                 yield f"{at(entry)} has {end} final before the last host sent it"
         for frozen in freezes:
-            lag = min(0, paces[0]["delay"]) if frozen["who"] == "sender" else 0
+            lag = min(0, paces[0]["delay"]) if not frozen["who"].startswith("real") else 0
             if entry["time"] < frozen["time"] and end + lag > frozen["since"] + CLOCK_SLACK:
                 yield f"{at(entry)} has {end} final while {frozen['who']} is frozen"
 
@@ -200,9 +250,14 @@ def blame_adds_up(history: list[Entry]) -> Found:
 def loss_is_counted(history: list[Entry]) -> Found:
     collectors = of_kind(history, "collector")
     lost = sum(entry["lost"] for entry in collectors)
+    kills = sum(entry["state"] == "unclean_end" for entry in of_kind(history, "ended"))
+    for entry in last_of(history, "audit")[:1] if kills else ():
+        # Killed collectors' losses are known only to the cluster.
+        lost = max(lost, sum(entry["answer"]["lost"].values()) - kills)
     for entry in last_of(history, "audit") + last_of(history, "status"):
-        if sum(entry["answer"]["lost"].values()) != lost:
-            yield f"collectors lost {lost} events, and {at(entry)} says {entry['answer']['lost']}"
+        said = entry["answer"]["lost"]
+        if sum(said.values()) != lost + kills or said["unclean_end"] != kills:
+            yield f"collectors lost {lost} events and died {kills} times; {at(entry)} says {said}"
     for entry in last_of(history, "windows"):
         if sum(row["lost"] for row in entry["answer"]) != lost:
             yield f"collectors lost {lost} events, which {at(entry)} does not hold"
@@ -214,7 +269,7 @@ def loss_is_counted(history: list[Entry]) -> Found:
 def equals_a_clean_run(history: list[Entry]) -> Found:
     """Real collectors leave no recording, so with them only the fleet's requests are compared."""
     real = {entry["host"] for entry in of_kind(history, "collector")}
-    for clean in of_kind(history, "clean"):
+    for clean in of_kind(history, "clean") if not history[0]["sheds"] else ():
         expected = Counter(row["hash"] for row in clean["requests"])
         for entry in of_kind(history, "requests"):
             got = Counter(
@@ -234,11 +289,41 @@ def equals_a_clean_run(history: list[Entry]) -> Found:
         for entry in last_of(history, "audit"):
             if entry["answer"] != clean["audit"]:
                 yield f"{at(entry)} is {entry['answer']}, and --input's {clean['audit']}"
+        for entry in last_of(history, "why") if not history[0]["expires"] else ():
+            if (gist := _gist(entry["answer"])) != _gist(clean["why"]):
+                yield f"{at(entry)} is {gist}, and --input's {_gist(clean['why'])}"
+
+
+def _gist(verdict: Entry) -> list[Any]:
+    """Shares may differ slightly with the number of stitchers."""
+    first = [(cause["tier"], cause["kind"]) for cause in verdict["causes"][:1]]
+    return [verdict["range"], verdict["baseline"], verdict["entry"], first]
+
+
+def shedding_is_counted(history: list[Entry]) -> Found:
+    """Requests differ from those of --input by the events that are `over_limit`, and no more."""
+    for clean, audit, requests in zip(
+        of_kind(history, "clean"), last_of(history, "audit"), last_of(history, "requests")
+    ):
+        if history[0]["expires"] or of_kind(history, "collector"):
+            return
+        whole = {row["id"]: row for row in clean["requests"]}
+        for row in requests["answer"]:
+            other = whole.get(row["id"])
+            if not other or row["hash"] != other["hash"] and row["events"] >= other["events"]:
+                yield f"{at(requests)} has {row}, and --input {other}"
+        missing = clean["audit"]["in_graphs"] - audit["answer"]["in_graphs"]
+        expected = clean["audit"]["unmatched"]
+        expected = expected | {"over_limit": expected["over_limit"] + missing}
+        if audit["answer"]["unmatched"] != expected:
+            yield f"{at(audit)} has {audit['answer']['unmatched']} unmatched, and not {expected}"
 
 
 CHECKS: list[Callable[[list[Entry]], Found]] = [
     recovers,
+    goes_on,
     counts_once,
+    streams_end_for_cause,
     accounts_for_events,
     deep_audit_agrees,
     final_never_changes,
@@ -248,7 +333,10 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     blame_adds_up,
     loss_is_counted,
     equals_a_clean_run,
+    shedding_is_counted,
+    memory_is_bounded,
     short_cuts_agree,
+    lists_agree,
 ]
 
 

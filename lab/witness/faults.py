@@ -10,20 +10,25 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from lab.cluster import STITCH
+from lab.witness import hosts, progress
 from lab.witness.history import DISK_FAULTS
+from lab.witness.lists import hoarding
+from lab.witness.plans import Round
 from lab.witness.readers import ask, get
 from lab.witness.relay import CLIENT
 from lab.witness.rig import Process, Rig
 
 Fault = contextlib.AbstractContextManager[None]
+DAY = 86_400
 
 
 class Faults:
     def __init__(
-        self, rig: Rig, seed: str, senders: Sequence[Process], disks: int, extra: Sequence[str]
+        self, rig: Rig, seed: str, senders: Sequence[Process], plan: Round, start: int
     ) -> None:
-        """At most `disks` disks are harmed. `extra` faults join the usual ones, and may repeat."""
-        self._disks = disks
+        """`senders` are the load's, and then the real collectors. The load begins at `start`."""
+        self._disks = plan.disks
+        self._watched = progress.PASSED if plan.watched else ()
         self._rig = rig
         self._dice = random.Random(seed)
         self._kinds: dict[str, Callable[[list[Process]], Fault]] = {
@@ -41,16 +46,23 @@ class Faults:
             "no_etcd": lambda nodes: self._cut(nodes[:1], rig.etcd),
             "no_acks": lambda nodes: self._severed({(node.name, CLIENT) for node in nodes}),
             "etcd_kill": lambda _: self._down(self._dice.sample(rig.etcd, 1)),
-            "etcd_pause": lambda _: self._paused(self._dice.sample(rig.etcd, 2)),
+            "etcd_pause": lambda _: self._late(*self._dice.sample(rig.etcd, 2)),
             "late_host": lambda _: self._late(self._dice.choice(senders)),
         }
-        self._deck = [*self._kinds, *extra]
+        self._deck = [*self._kinds, *plan.faults]
         self._kinds |= {
             "power_cut": lambda nodes: self._power_cut(nodes[:1]),
             "power_cut_all": self._power_cut,
             "flaky": self._flaky,
             "drain": lambda nodes: self._drained(nodes[0]),
             "etcd_recover": lambda _: self._recovered(*self._dice.sample(rig.etcd, 3)),
+            "wrong_clock": lambda nodes: self._wrong_clock(self._dice.choice(nodes)),
+            "uncallable": lambda nodes: self._uncallable(nodes[0]),
+            "hoard": lambda nodes: hoarding(rig, nodes[0], start),
+            "kill_replay": lambda _: hosts.replay_killed(senders[0]),
+            "retire": lambda _: hosts.retired(rig, senders[1]),
+            "silence": lambda _: hosts.silent(rig, senders[1]),
+            "kill_collector": lambda _: hosts.collector_killed(rig, senders[2]),
         }
 
     def run(self, until: int) -> None:
@@ -62,7 +74,7 @@ class Faults:
             self._rig.wait(self._dice.uniform(0.5, 3))
 
     def _shuffle(self) -> list[list[str]]:
-        deck = [[kind] for kind in self._deck]
+        deck = [kinds.split("+") for kinds in self._deck]
         for disk in DISK_FAULTS:
             link = self._dice.choice(["cut_off", "one_way", "mute", "no_acks"])
             node = self._dice.choice(["kill", "pause"])
@@ -78,7 +90,9 @@ class Faults:
         seconds = self._dice.choice([0.3, 1.5, 3, 5, 8])
         if not self._saved(nodes[0]).exists() or self._dice.random() < 0.3:
             self._save_disks()
-        if kinds[0] in (*DISK_FAULTS, "drain", "etcd_recover") and not self._await(self._whole):
+        watched = len(kinds) == 1 and kinds[0] in self._watched
+        needs_whole = watched or kinds[0] in (*DISK_FAULTS, "drain", "etcd_recover")
+        if needs_whole and not self._await(self._whole):
             self._rig.history.add("skipped", faults=kinds)
             return
         ends_etcd = {"etcd_kill", "etcd_recover", "kill_all"} & set(kinds)
@@ -91,6 +105,8 @@ class Faults:
                 turn = index % len(nodes)
                 stack.enter_context(self._kinds[kind](nodes[turn:] + nodes[:turn]))
             self._rig.wait(seconds)
+            if watched:
+                progress.watch(self._rig, kinds[0], nodes[-1].name)
         self._rig.history.add("mended", held=sorted(self._rig.links.held))
         self._rig.links.held.clear()
 
@@ -110,7 +126,7 @@ class Faults:
 
     def _etcd_whole(self) -> bool:
         rig = self._rig
-        return all(get(rig.ip, p, "/health", 2, rig.etcd_tls())[0] == 200 for p in rig.etcd_ports)
+        return all(get(rig.ip, p, "/health", 2, rig.tls("etcd"))[0] == 200 for p in rig.etcd_ports)
 
     @contextlib.contextmanager
     def _down(
@@ -181,13 +197,30 @@ class Faults:
             member.signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def _late(self, sender: Process) -> Iterator[None]:
-        with self._paused([sender]):
+    def _late(self, *needed: Process) -> Iterator[None]:
+        """Freezes what the seal must wait for: a sender, or most of etcd."""
+        with self._paused(list(needed)):
             self._rig.wait(0.1)
             since = time.time_ns()
             yield
-            if sender.child.poll() is None:
-                self._rig.history.add("frozen", who=sender.name, since=since)
+            if all(process.child.poll() is None for process in needed):
+                self._rig.history.add("frozen", who=needed[0].name, since=since)
+
+    @contextlib.contextmanager
+    def _wrong_clock(self, node: Process) -> Iterator[None]:
+        """The largest error is past every default age of retention."""
+        error = self._dice.choice([-1, 1]) * self._dice.choice([15, 600, 40 * DAY])
+        self._rig.set_clock(node, error)
+        self._rig.wait(2)
+        yield
+        self._rig.set_clock(node, 0)
+        self._rig.wait(2)
+
+    @contextlib.contextmanager
+    def _uncallable(self, node: Process) -> Iterator[None]:
+        self._rig.links.uncallable.add(node.name)
+        yield
+        self._rig.links.uncallable.clear()
 
     def _cut(self, these: list[Process], those: list[Process], both_ways: bool = True) -> Fault:
         links = {(a.name, b.name) for a in these for b in those}

@@ -41,9 +41,12 @@ def at(entry: Entry) -> str:
     return f"{entry['node']}'s {entry['kind']} at {entry['time']}"
 
 
+def digest(content: Any) -> str:
+    return hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()[:16]
+
+
 def abridge(request: Entry) -> Entry:
     """What the checks need of a request, with a hash that stands for the rest."""
-    content = json.dumps(request | {"final": None}, sort_keys=True)
     return {
         "id": request["id"],
         "final": request["final"],
@@ -53,5 +56,5 @@ def abridge(request: Entry) -> Entry:
         "tiers": sum(request["tiers"].values()),
         "blame": sum(row["ns"] for row in request["blame"]),
         "least": min([0, *request["tiers"].values(), *(row["ns"] for row in request["blame"])]),
-        "hash": hashlib.sha256(content.encode()).hexdigest()[:16],
+        "hash": digest(request | {"final": None}),
     }

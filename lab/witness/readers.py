@@ -1,14 +1,12 @@
 """Clients that keep asking each stitcher, and record every answer."""
 
-import contextlib
 import http.client
 import json
 import random
 import ssl
 import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+import zlib
 from typing import Any
 from urllib.parse import urlencode
 
@@ -16,7 +14,7 @@ from lab.witness.history import SECOND, WINDOW, Entry, abridge
 from lab.witness.rig import Rig
 
 _ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
-_HOST = ("host", "state", "acknowledged", "lost")
+_HOST = ("host", "stream", "state", "acknowledged", "lost")
 
 
 def span(begin: int, end: int) -> str:
@@ -72,33 +70,32 @@ def ask(
         path = f"requests/{parameters['id']}"
     asked = time.time_ns()
     status, body, note = get(rig.ip, rig.http[node], f"/api/v1/{path}", 120 if last else 5)
-    call = {"node": node, "asked": asked, "ranges": ranges, "last": last, "parameters": parameters}
+    call: Entry = {
+        "node": node,
+        "asked": asked,
+        "ranges": ranges,
+        "last": last,
+        "parameters": parameters,
+    }
     if status != 200:
         rig.history.add("refusal", question=question, status=status, error=body, **call)
         return None
-    answer = shorten(question, [json.loads(line) for line in body.splitlines()])
+    lines = body.encode().splitlines()
+    answer = shorten(question, [json.loads(line) for line in lines])
+    if question == "requests" and last:
+        call["checksums"] = [zlib.crc32(line) for line in lines]
     rig.history.add(question, answer=answer, note=note, **call)
     return answer
 
 
-@contextlib.contextmanager
-def reading(rig: Rig, seed: int, start: int) -> Iterator[None]:
-    done = threading.Event()
-    with ThreadPoolExecutor(len(rig.http)) as pool:
-        readers = [pool.submit(_read, rig, node, seed, start, done) for node in rig.http]
-        try:
-            yield
-        finally:
-            done.set()
-    for reader in readers:
-        reader.result()
-
-
-def _read(rig: Rig, node: str, seed: int, start: int, done: threading.Event) -> None:
+def keep_reading(
+    rig: Rig, node: str, seed: int, start: int, behind: int, done: threading.Event
+) -> None:
+    """The load's dates are `behind` the clock."""
     dice = random.Random(f"{seed} {node}")
     sealed = start
     while not done.wait(0.25):
-        now = time.time_ns() // WINDOW * WINDOW
+        now = (time.time_ns() - behind) // WINDOW * WINDOW
         ask(rig, node, "windows", (sealed - 10 * SECOND, now + SECOND))
         status = ask(rig, node, "status")
         sealed = max(sealed, status and status["final_before_ns"] or 0)
@@ -112,6 +109,7 @@ def _read(rig: Rig, node: str, seed: int, start: int, done: threading.Event) -> 
             at = dice.choice([old, edge]) // step * step
             ask(rig, node, "why", (at - step, at), (at - 2 * step, at - step))
             ask(rig, node, "windows", (old - step, old + step))
+            ask(rig, node, "why")
         if listed and listed[0]["final"]:
             ask(rig, node, "show", id=listed[0]["id"])
         if old < sealed and dice.random() < 0.3:

@@ -19,6 +19,7 @@ class Links:
         self.cut: set[tuple[str, str]] = set()  # (from, to)
         self.held: set[tuple[str, str]] = set()  # Those of them on which bytes have waited.
         self.flaky: set[tuple[str, str]] = set()  # Their connections break in mid-message.
+        self.uncallable: set[str] = set()  # Their own calls, and the answers to those, still pass.
         self._owner_of = owner_of
 
     def relay(self, name: str, front: Address, back: Address) -> None:
@@ -33,26 +34,28 @@ class Links:
     def _serve(self, near: socket.socket, name: str, back: Address) -> None:
         with near, contextlib.suppress(OSError), socket.create_connection(back) as far:
             caller = self._owner_of(_peer_inode(near))
-            answers = _detach(self._pump, far, near, (name, caller))
-            self._pump(near, far, (caller, name))
+            answers = _detach(self._pump, far, near, (name, caller), name)
+            self._pump(near, far, (caller, name), name)
             answers.join()
 
-    def _pump(self, source: socket.socket, sink: socket.socket, link: tuple[str, str]) -> None:
+    def _pump(
+        self, source: socket.socket, sink: socket.socket, link: tuple[str, str], callee: str
+    ) -> None:
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 18):
-                self._wait_for(link)
+                self._wait_for(link, callee)
                 if link in self.flaky and random.random() < _BREAK_CHANCE:
                     sink.sendall(data[: random.randrange(len(data))])
                     source.shutdown(socket.SHUT_RDWR)
                     break
                 sink.sendall(data)
-        self._wait_for(link)
+        self._wait_for(link, callee)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
-    def _wait_for(self, link: tuple[str, str]) -> None:
-        while link in self.cut:
+    def _wait_for(self, link: tuple[str, str], callee: str) -> None:
+        while link in self.cut or callee in self.uncallable:
             self.held.add(link)
             time.sleep(0.05)
 

@@ -6,12 +6,17 @@ import signal
 import ssl
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from lab.cluster import STITCH
 from lab.witness.disks import Disk
 from lab.witness.history import History
 from lab.witness.relay import CLIENT, Links
+
+Value = TypeVar("Value")
+PATIENCE = 90  # Seconds that a mended cluster gets for each step.
 
 
 class Process:
@@ -70,7 +75,9 @@ class Rig:
         self.etcd: list[Process] = []
         self.nodes: list[Process] = []
         self.clients: list[Process] = []
+        self.killed_streams: set[str] = set()
         self.http: dict[str, int] = {}
+        self.ports: dict[str, int] = {}  # The stitchers' own, behind the relays.
         self.address = self._addresses(range(17100, 17100 + nodes))
         self.etcd_ports = range(17300, 17306, 2)
         self.certs = folder / "certs" if tls else None
@@ -91,11 +98,11 @@ class Rig:
         """The flags that a command needs to act in that role."""
         return [f"--certs={self.certs / name}"] if self.certs else []
 
-    def etcd_tls(self) -> ssl.SSLContext | None:
+    def tls(self, role: str) -> ssl.SSLContext | None:
         if not self.certs:
             return None
-        context = ssl.create_default_context(cafile=self.certs / "etcd/ca.pem")
-        context.load_cert_chain(self.certs / "etcd/cert.pem", self.certs / "etcd/key.pem")
+        context = ssl.create_default_context(cafile=self.certs / role / "ca.pem")
+        context.load_cert_chain(self.certs / role / "cert.pem", self.certs / role / "key.pem")
         return context
 
     def _addresses(self, ports: range) -> str:
@@ -108,7 +115,7 @@ class Rig:
         self.links.relay(name, (self.ip, port + 100), (self.ip, port))
 
     def _add_node(self, name: str, port: int, flags: list[str]) -> None:
-        self.http[name] = port + 200
+        self.ports[name], self.http[name] = port, port + 200
         data = (self.disks[name].folder if self.disks else self.folder) / name
         command = [STITCH, "serve", f"--data={data}", *flags, *self.role("stitcher")]
         command += [f"--listen={self.ip}:{port}", f"--advertise={self.ip}:{port + 100}"]
@@ -120,6 +127,21 @@ class Rig:
 
     def _owner_of(self, inode: int) -> str:
         return next((n.name for n in self.nodes if n.wanted and n.has_socket(inode)), CLIENT)
+
+    def fake_clocks(self) -> None:
+        """Lets `set_clock` work. Call it before `start`."""
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        for node in self.nodes:
+            self.set_clock(node, 0)
+            offset = f"FAKETIME_TIMESTAMP_FILE={node.log.with_suffix('.clock')}"
+            settings = [offset, "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+            node.command[:0] = ["env", f"LD_PRELOAD={library}", *settings]
+
+    def set_clock(self, node: Process, seconds: int) -> None:
+        """Puts its wall clock off by so much, within two seconds."""
+        node.log.with_suffix(".new").write_text(f"{seconds:+}\n")
+        node.log.with_suffix(".new").replace(node.log.with_suffix(".clock"))
+        self.history.add("clock", who=node.name, off=seconds)
 
     def start(self) -> None:
         for member in self.etcd:
@@ -142,6 +164,15 @@ class Rig:
                     said = member.log.read_text(errors="replace").splitlines()[-1:]
                     self.history.add("exit", who=member.name, code=code, said="".join(said))
                     member.start()
+
+    def wait_for(self, what: str, condition: Callable[[], Value]) -> Value:
+        """Returns its first true value."""
+        deadline = time.monotonic() + PATIENCE
+        while not (value := condition()):
+            if time.monotonic() > deadline:
+                raise TimeoutError(what)
+            self.wait(0.3)
+        return value
 
     def close(self) -> None:
         for process in self.clients + self.nodes + self.etcd:

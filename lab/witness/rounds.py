@@ -1,71 +1,31 @@
 """One cluster's life: load, readers and faults, and then its last answers."""
 
+import contextlib
 import json
 import os
+import random
 import re
+import select
+import socket
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.cluster import STITCH, STITCH_LAB
 from lab.witness.disks import keep_mounts_private
 from lab.witness.faults import Faults
 from lab.witness.history import SECOND, Entry, History
-from lab.witness.readers import ask, reading, shorten, span
+from lab.witness.lists import keep_listing, page_through
+from lab.witness.plans import ROUNDS, Round
+from lab.witness.readers import ask, keep_reading, shorten, span
 from lab.witness.rig import Process, Rig
 
-PATIENCE = 90  # Seconds that a mended cluster gets for each step.
-LISTED_HOST = "gateway-1"
-
-
-@dataclass(frozen=True)
-class Round:
-    nodes: int
-    flags: tuple[str, ...]
-    hosts: int
-    rate: int
-    hold_back: int = 0  # With 0, `stitch replay` sends; else `stitch-lab fleet`.
-    spools: tuple[str, ...] = ()  # A real collector for each size.
-    disks: int = 1000  # How many may be harmed.
-    expires: bool = False  # Whether the disks are too small to keep everything.
-    # A round's repr seeds its faults. These stay out of it, so that old seeds keep their meaning.
-    faults: tuple[str, ...] = field(default=(), repr=False)  # Beside the usual ones.
-    tls: bool = field(default=False, repr=False)
-    slow_node: bool = field(default=False, repr=False)  # The first stitcher gets one core.
-    file_systems: tuple[str, ...] = field(default=(), repr=False)  # One for each stitcher.
-
-
-ROOMY = ("--memory=256M", "--keep-events=1h")
-ROUNDS = {
-    "replay": Round(3, ROOMY, hosts=8, rate=15_000),
-    "live": Round(4, ROOMY, hosts=6, rate=15_000, hold_back=3, spools=("64M", "16K")),
-    "one_disk": Round(5, ROOMY, hosts=6, rate=8_000, disks=1),
-    "overload": Round(
-        3, ("--memory=64M", "--disk=12M"), hosts=8, rate=40_000, hold_back=15, expires=True
-    ),
-    # The rates of these two make writes large enough to pass by the page cache.
-    "power": Round(
-        3,
-        ROOMY,
-        hosts=4,
-        rate=150_000,
-        disks=0,
-        faults=("power_cut", "power_cut_all") * 8,
-        file_systems=("ext4", "xfs", "ext4"),
-    ),
-    "tls": Round(
-        4,
-        ROOMY,
-        hosts=6,
-        rate=100_000,
-        faults=("flaky", "flaky", "drain", "etcd_recover") * 2,
-        tls=True,
-        slow_node=True,
-    ),
-}
+CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
 
 
 def run(name: str, seed: int, seconds: int, folder: Path) -> None:
@@ -73,12 +33,16 @@ def run(name: str, seed: int, seconds: int, folder: Path) -> None:
     folder.mkdir(parents=True)
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
-    history.add("round", name=name, seed=seed, expires=plan.expires, nodes=plan.nodes)
+    history.add(
+        "round", name=name, seed=seed, expires=plan.expires, sheds=plan.crowd, memory=plan.memory
+    )
     if plan.file_systems:
         keep_mounts_private()
     rig = Rig(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
     if plan.slow_node:
         rig.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    if plan.fake_clocks:
+        rig.fake_clocks()
     try:
         rig.start()
         _Run(rig, plan, seed, seconds).play()
@@ -93,42 +57,74 @@ def _lines(*command: str) -> list[Entry]:
     return [json.loads(line) for line in output.splitlines()]
 
 
+def _deep_audit(*flags: str) -> Entry:
+    done = subprocess.run([STITCH, "deep-audit", "--json", *flags], capture_output=True, text=True)
+    *runs, summary = [json.loads(line) for line in (done.stdout or "{}").splitlines()]
+    return {
+        "error": done.stderr if done.returncode else None,
+        "summary": summary,
+        "runs": [(run["first"], run["count"], run["request"]) for run in runs],
+    }
+
+
+def _ended(connection: socket.socket) -> bool:
+    return bool(select.select([connection], [], [], 0)[0]) and not connection.recv(1024)
+
+
 class _Run:
     def __init__(self, rig: Rig, plan: Round, seed: int, seconds: int) -> None:
         self.rig, self.plan, self.seed = rig, plan, seed
         self.cluster = f"--cluster={rig.address}"
         self.recordings = rig.folder / "recordings"
-        self.wait_for("a first start", self.all_joined)
-        self.start = (int(time.time()) + 3) * SECOND
+        self.rig.wait_for("a first start", self.all_joined)
+        soon = (int(time.time()) + 3) * SECOND
+        self.start = CROWD_START if plan.crowd else soon
+        self.behind = soon - self.start
+        self.listed_host = "crowd-0" if plan.crowd else "gateway-1"
+        self.seconds = seconds
         self.end = self.start + seconds * SECOND
         self.fleet = [STITCH_LAB, "fleet", f"--seed={seed}", f"--seconds={seconds}", "--threads=1"]
         self.fleet += [f"--hosts={plan.hosts}", f"--rate={plan.rate}"]
-        self.fleet += [f"--start={self.start // SECOND}"]
+        self.fleet += [f"--start={self.start // SECOND}", *plan.fleet_flags]
 
     def play(self) -> None:
         sender = self.send_live() if self.plan.hold_back else self.send_recordings()
         collectors = [self.collect(size) for size in self.plan.spools]
         hosts = self.plan.hosts + len(collectors)
-        self.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
-        with reading(self.rig, self.seed, self.start):
+        self.rig.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
+        with self.reading():
             seed = f"{self.seed} {self.plan}"
             senders = [sender, *collectors]
-            Faults(self.rig, seed, senders, self.plan.disks, self.plan.faults).run(self.end)
+            Faults(self.rig, seed, senders, self.plan, self.start).run(self.end + self.behind)
             self.finish_sender(sender)
             for collector in collectors:
                 self.finish_collector(collector)
-            self.wait_for("every event to be settled", self.settled)
+            self.rig.wait_for("every event to be settled", self.settled)
         self.ask_last()
         self.ask_recordings()
         if not self.plan.expires:
             self.deep_audit()
+        if self.rig.killed_streams:
+            self.count_killed(collectors[-1].name)
+        if self.plan.memory:
+            self.call_silently()
 
-    def wait_for(self, what: str, condition: Callable[[], object]) -> None:
-        deadline = time.monotonic() + PATIENCE
-        while not condition():
-            if time.monotonic() > deadline:
-                raise TimeoutError(what)
-            self.rig.wait(0.3)
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        rig, seed, start, done = self.rig, self.seed, self.start, threading.Event()
+        with ThreadPoolExecutor(len(rig.http) + 1) as pool:
+            readers = [
+                pool.submit(keep_reading, rig, node, seed, start, self.behind, done)
+                for node in rig.http
+            ]
+            if not self.plan.expires:
+                readers.append(pool.submit(keep_listing, rig, seed, start, done))
+            try:
+                yield
+            finally:
+                done.set()
+        for reader in readers:
+            reader.result()
 
     def all_joined(self) -> bool:
         status = ask(self.rig, "node-0", "status")
@@ -146,8 +142,24 @@ class _Run:
         flags = [f"--output={self.recordings}", "--truth-every=1000000"]
         self.rig.history.add("made", **json.loads(subprocess.check_output(self.fleet + flags)))
 
+    def record_crowd(self) -> None:
+        command = [
+            STITCH_LAB,
+            "crowd",
+            f"--hosts={self.plan.hosts}",
+            "--threads=1000",
+            "--calls=30",
+        ]
+        command += ["--request=40s", f"--length={self.seconds}s", f"--output={self.recordings}"]
+        subprocess.run(command, check=True)
+        (audit,) = _lines(STITCH, "audit", f"--input={self.recordings}")
+        self.rig.history.add("made", events=audit["acknowledged"], start_ns=self.start)
+
     def send_recordings(self) -> Process:
-        self.record()
+        if self.plan.crowd:
+            self.record_crowd()
+        else:
+            self.record()
         self.rig.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
         command = [STITCH, "replay", self.cluster, "--json", str(self.recordings)]
         return self.rig.client("sender", command + self.rig.role("collector"))
@@ -168,21 +180,21 @@ class _Run:
         return self.rig.client(host, command)
 
     def finish_sender(self, sender: Process) -> None:
-        self.wait_for("the sender to end", lambda: sender.child.poll() is not None)
+        self.rig.wait_for("the sender to end", lambda: sender.child.poll() is not None)
         report = json.loads(sender.output.read_text() or "{}")
         self.rig.history.add("sender", code=sender.child.returncode, report=report)
 
     def finish_collector(self, collector: Process) -> None:
         assert collector.child.stdin
         collector.child.stdin.close()
-        self.wait_for("a collector to end", lambda: collector.child.poll() is not None)
+        self.rig.wait_for("a collector to end", lambda: collector.child.poll() is not None)
         events, lost = re.findall(r"(\d+) events, (\d+) lost", collector.log.read_text())[-1]
         self.rig.history.add("collector", host=collector.name, events=int(events), lost=int(lost))
 
     def ask_last(self) -> None:
         for node in self.rig.http:
-            for question in "audit", "status", "windows", "requests":
-                self.wait_for(
+            for question in "audit", "status", "windows", "requests", "why":
+                self.rig.wait_for(
                     f"{node} to answer {question}",
                     lambda: ask(self.rig, node, question, last=True) is not None,
                 )
@@ -190,30 +202,53 @@ class _Run:
             ask(self.rig, node, "heatmap", whole, last=True, columns=4)
             for row in (ask(self.rig, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
                 ask(self.rig, node, "show", last=True, id=row["id"])
+        if not self.plan.expires:
+            (hurry := threading.Event()).set()
+            page_through(self.rig, random.Random(self.seed), whole, 0, hurry)
 
     def ask_recordings(self) -> None:
         clean = {
             question: shorten(question, _lines(STITCH, question, f"--input={self.recordings}"))
-            for question in ("audit", "windows", "requests")
+            for question in ("audit", "windows", "requests", "why")
         }
-        (alone,) = _lines(STITCH, "audit", f"--input={self.recordings / LISTED_HOST}.stitch")
+        (alone,) = _lines(STITCH, "audit", f"--input={self.recordings / self.listed_host}.stitch")
         self.rig.history.add("clean", listed=alone["acknowledged"], **clean)
+
+    def audit_ranges(self) -> dict[int, str]:
+        """Flags that cover all windows, by their start."""
+        windows = ask(self.rig, "node-0", "windows")
+        step = 30 * SECOND
+        begins = range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step)
+        return {begin: f"--range={span(begin, begin + step)}" for begin in begins}
+
+    def count_killed(self, host: str) -> None:
+        """A killed collector reports nothing, so its events are counted in the raw batches."""
+        events: Counter[str] = Counter()
+        for period in self.audit_ranges().values():
+            command = [STITCH, "deep-audit", self.cluster, period, f"--host={host}", "--list"]
+            for run in _lines(*command)[:-1]:
+                events[run["stream"]] = max(events[run["stream"]], run["first"] + run["count"])
+        for stream in self.rig.killed_streams:
+            self.rig.history.add("killed_stream", stream=stream, events=events[stream])
 
     def deep_audit(self) -> None:
         """Of every host in sum, and of one host event by event."""
-        windows = ask(self.rig, "node-0", "windows")
-        step = 30 * SECOND
-        for begin in range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step):
-            command = [STITCH, "deep-audit", self.cluster, f"--range={span(begin, begin + step)}"]
-            command += self.rig.role("stitcher")
-            for flags in (), (f"--host={LISTED_HOST}", "--list"):
-                done = subprocess.run([*command, "--json", *flags], capture_output=True, text=True)
-                *runs, summary = [json.loads(line) for line in (done.stdout or "{}").splitlines()]
+        for begin, period in self.audit_ranges().items():
+            for host in None, self.listed_host:
+                flags = [period, f"--host={host}", "--list"] if host else [period]
+                got = _deep_audit(self.cluster, *self.rig.role("stitcher"), *flags)
+                clean = _deep_audit(f"--input={self.recordings}", *flags)["summary"]
                 self.rig.history.add(
                     "deep_audit",
                     begin=begin,
-                    host=LISTED_HOST if flags else None,
-                    error=done.stderr if done.returncode else None,
-                    summary=summary,
-                    runs=[(run["first"], run["count"], run["request"]) for run in runs],
+                    sent=begin + self.behind,
+                    host=host,
+                    clean=clean,
+                    **got,
                 )
+
+    def call_silently(self) -> None:
+        """Connections that never send a byte must be ended, on both of a stitcher's ports."""
+        ports = (*self.rig.ports.values(), *self.rig.http.values())
+        callers = [socket.create_connection((self.rig.ip, port)) for port in ports]
+        self.rig.wait_for("silent connections to be ended", lambda: all(map(_ended, callers)))

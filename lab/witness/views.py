@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from lab.witness.history import Entry, at, last_of, of_kind
+from lab.witness.history import Entry, at, digest, last_of, of_kind
 
 
 def short_cuts_agree(history: list[Entry]) -> Iterator[str]:
@@ -10,11 +10,30 @@ def short_cuts_agree(history: list[Entry]) -> Iterator[str]:
     if history[0]["expires"]:
         return
     for windows, requests in zip(last_of(history, "windows")[:1], last_of(history, "requests")):
-        # Requests are listed by window.
-        starts = [row["start_ns"] for row in windows["answer"] for _ in range(row["requests"])]
         yield from _heat_maps(history, windows["answer"])
-        yield from _slowest(history, list(zip(starts, requests["answer"])))
+        yield from _slowest(history, list(zip(_starts(windows), requests["answer"])))
         yield from _shown(history, {row["id"]: row for row in requests["answer"]})
+
+
+def lists_agree(history: list[Entry]) -> Iterator[str]:
+    """A final list is the same bytes, whoever serves each page and however slowly it is read."""
+    for windows, plain in zip(last_of(history, "windows")[:1], last_of(history, "requests")):
+        rows = list(zip(_starts(windows), plain["answer"], plain["checksums"]))
+        for entry in of_kind(history, "list"):
+            begin, end = entry["period"]
+            lines = [
+                checksum
+                for start, row, checksum in rows
+                if begin <= start < end and row["latency"] >= entry["slower_than"]
+            ]
+            expected = {"lines": len(lines), "digest": digest(lines), "error": ""}
+            if entry["answer"] != expected:
+                yield f"{at(entry)} is {entry['answer']}, and the plain list {expected}"
+
+
+def _starts(windows: Entry) -> list[int]:
+    """Of each request's window, since requests are listed by window."""
+    return [row["start_ns"] for row in windows["answer"] for _ in range(row["requests"])]
 
 
 def _heat_maps(history: list[Entry], windows: list[Entry]) -> Iterator[str]:

@@ -1,0 +1,93 @@
+"""The rounds: each one's cluster, load and faults."""
+
+from dataclasses import dataclass, field
+
+from lab.witness.hosts import SILENCE_LIMIT
+
+
+@dataclass(frozen=True)
+class Round:
+    nodes: int
+    flags: tuple[str, ...]
+    hosts: int
+    rate: int
+    hold_back: int = 0  # With 0, `stitch replay` sends; else `stitch-lab fleet`.
+    spools: tuple[str, ...] = ()  # A real collector for each size.
+    disks: int = 1000  # How many may be harmed.
+    expires: bool = False  # Whether the disks are too small to keep everything.
+    # A round's repr seeds its faults. These stay out of it, so that old seeds keep their meaning.
+    faults: tuple[str, ...] = field(default=(), repr=False)  # More; a + joins those at once.
+    tls: bool = field(default=False, repr=False)
+    slow_node: bool = field(default=False, repr=False)  # The first stitcher gets one core.
+    file_systems: tuple[str, ...] = field(default=(), repr=False)  # One for each stitcher.
+    fleet_flags: tuple[str, ...] = field(default=(), repr=False)
+    crowd: bool = field(default=False, repr=False)  # `stitch-lab crowd` makes the load.
+    watched: bool = field(default=False, repr=False)  # Whether it must go on during faults.
+    fake_clocks: bool = field(default=False, repr=False)
+    # If set, --memory meets the sizing rule, and is checked; so are silent connections.
+    memory: int = field(default=0, repr=False)
+
+
+ROOMY = ("--memory=256M", "--keep-events=1h")
+ROUNDS = {
+    "replay": Round(3, ROOMY, hosts=8, rate=15_000),
+    "live": Round(4, ROOMY, hosts=6, rate=15_000, hold_back=3, spools=("64M", "16K")),
+    "one_disk": Round(5, ROOMY, hosts=6, rate=8_000, disks=1),
+    "overload": Round(
+        3, ("--memory=64M", "--disk=12M"), hosts=8, rate=40_000, hold_back=15, expires=True
+    ),
+    # The rates of these two make writes large enough to pass by the page cache.
+    "power": Round(
+        3,
+        ROOMY,
+        hosts=4,
+        rate=150_000,
+        disks=0,
+        faults=("power_cut", "power_cut_all") * 8,
+        file_systems=("ext4", "xfs", "ext4"),
+    ),
+    "tls": Round(
+        4,
+        ROOMY,
+        hosts=6,
+        rate=100_000,
+        faults=("flaky", "flaky", "drain", "etcd_recover") * 2,
+        tls=True,
+        slow_node=True,
+    ),
+    # Small requests fill many pages. The incident is a rise of about a second.
+    "lists": Round(
+        4,
+        ("--memory=544M", "--keep-events=1h"),
+        hosts=4,
+        rate=8_000,
+        faults=("hoard", "hoard+kill", "kill_replay", "kill_replay+kill") * 3,
+        fleet_flags=("--shape=lean", "--incident-from=0.5", "--incident-to=0.508"),
+        memory=544 << 20,
+    ),
+    "crowd": Round(3, ("--memory=64M", "--keep-events=1h"), hosts=6, rate=0, crowd=True),
+    "clocks": Round(
+        3,
+        ROOMY,
+        hosts=4,
+        rate=8_000,
+        hold_back=1,
+        spools=("64M",),
+        faults=("wrong_clock", "uncallable", "etcd_pause") * 3
+        + tuple(f"wrong_clock+{kind}" for kind in ("kill", "cut_off", "kill_two", "kill_all")) * 2,
+        watched=True,
+        fake_clocks=True,
+    ),
+    "hosts": Round(
+        3,
+        (*ROOMY, f"--silence-limit={SILENCE_LIMIT}s"),
+        hosts=4,
+        rate=8_000,
+        hold_back=1,
+        spools=("64M", "32M"),
+        disks=1,  # Killed streams are counted in their raw batches.
+        faults=("retire", "retire+kill", "kill_collector", "kill_collector+kill") * 4
+        + ("silence",) * 3,
+        watched=True,
+    ),
+}

@@ -1,0 +1,35 @@
+"""Watches whether a cluster goes on while a fault lasts."""
+
+import time
+
+from lab.witness.history import SECOND, WINDOW
+from lab.witness.readers import ask
+from lab.witness.rig import Rig
+
+# The manual says that a whole cluster goes on past each of these.
+PASSED = (
+    "kill",
+    "pause",
+    "cut_off",
+    "uncallable",
+    "wrong_clock",
+    "retire",
+    "silence",
+    "etcd_pause",
+)
+PATIENCE = 60 * SECOND
+
+
+def watch(rig: Rig, fault: str, node: str) -> None:
+    """Waits until `node` shows a window that is yet to come: final, or without etcd in any state.
+
+    It needs hosts that send in real time.
+    """
+    began = time.time_ns()
+    wanted = (began + 3 * SECOND) // WINDOW * WINDOW
+    shown = False
+    while not shown and time.time_ns() < began + PATIENCE:
+        rig.wait(0.3)
+        rows = ask(rig, node, "windows", (wanted, wanted + PATIENCE)) or []
+        shown = any(row["final"] or fault == "etcd_pause" for row in rows)
+    rig.history.add("progress", fault=fault, node=node, began=began, shown=shown)
