@@ -292,7 +292,7 @@ def mariadb_row_lock(run: Run) -> None:
     _row_lock(run, stores.mariadb(run), query, "tid")
 
 
-def _slow_redis(run: Run, cache: Json, service: str) -> None:
+def slow_redis(run: Run, cache: Json, service: str) -> None:
     client = run.enter_context(socket.create_connection(split_address(cache["address"])))
     command = f'EVAL "for i = 1, {run.random.randint(8, 14)}e6 do end" 0\r\n'.encode()
 
@@ -307,7 +307,7 @@ def _slow_redis(run: Run, cache: Json, service: str) -> None:
 @proxied
 def redis_slow_command(run: Run) -> None:
     cache = stores.redis(run)
-    _slow_redis(run, cache, middle.python(run, [cache]))
+    slow_redis(run, cache, middle.python(run, [cache]))
 
 
 @blocking
@@ -406,7 +406,7 @@ def lock_behind_http2(run: Run) -> None:
 @unsplit
 def slow_redis_pipelined(run: Run) -> None:
     cache = stores.redis(run)
-    _slow_redis(run, cache, middle.node(run, [cache], pipelined=True))
+    slow_redis(run, cache, middle.node(run, [cache], pipelined=True))
 
 
 @unsplit

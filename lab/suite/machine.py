@@ -9,7 +9,7 @@ import struct
 import subprocess
 import time
 from collections import deque
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Callable, Iterator, Optional
 
@@ -126,7 +126,13 @@ def _join_cgroup(run: Run, pid: int, controller: str) -> Path:
     group.mkdir()
     run.callback(group.rmdir)
     (group / "cgroup.procs").write_text(str(pid))
-    run.callback((parent / "cgroup.procs").write_text, str(pid))
+
+    def leave() -> None:
+        for member in (group / "cgroup.procs").read_text().split():
+            with suppress(ProcessLookupError):
+                (parent / "cgroup.procs").write_text(member)
+
+    run.callback(leave)
     return group
 
 

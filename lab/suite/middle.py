@@ -15,9 +15,11 @@ from lab.suite.proxies import apache_config
 from lab.suite.run import Run, flags, free_address, port_of
 
 SERVICES = Path(__file__).parent / "services"
+NETTY = "netty-buffer netty-common netty-resolver netty-transport jctools-core"
 JAVA_LIBRARIES = {
     "Service": "",
-    "NettyService": "netty-buffer netty-common netty-resolver netty-transport jctools-core",
+    "ClientService": NETTY,
+    "NettyService": NETTY,
     "TomcatService": "tomcat10-embed-core tomcat10-annotations-api",
     "JettyService": "jetty9-server jetty9-http jetty9-io jetty9-util servlet-api",
 }
@@ -103,6 +105,11 @@ def python(run: Run, *stages: list[Json], host: str = "python", **settings: obje
     return _start(run, host, list(stages), settings, *command)
 
 
+def grpc(run: Run, *stages: list[Json], **settings: object) -> Json:
+    command = sys.executable, "-m", "lab.suite.services.grpc_service"
+    return {"client": "grpc", "address": _start(run, "grpc", list(stages), settings, *command)}
+
+
 def asyncio(run: Run, *stages: list[Json]) -> str:
     command = sys.executable, "-m", "lab.suite.services.asyncio_service"
     return _start(run, "asyncio", list(stages), {}, *command)
@@ -133,6 +140,13 @@ def netty(run: Run, *stages: list[Json], **settings: object) -> str:
 
 def puma(run: Run, *stages: list[Json], **settings: object) -> str:
     return _start(run, "ruby", list(stages), settings, "ruby", SERVICES / "service.rb")
+
+
+def erlang(run: Run, backend: Json) -> str:
+    config = _configure(run, "erlang", [], {})
+    arguments = port_of(config["listen"]), port_of(backend["address"]), config["truth"]
+    command = "escript", SERVICES / "service.erl", *arguments
+    return run.serve("erlang", "erlang", config["listen"], *command)
 
 
 def tokio(run: Run, backend: Json, threads: int) -> str:

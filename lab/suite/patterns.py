@@ -27,7 +27,7 @@ def _ledgers(run: Run, **options: object) -> list[str]:
     return payments.tiers(run, {"ledger": settings}, ["ledger"])
 
 
-def _certificate(run: Run) -> str:
+def certificate(run: Run) -> str:
     path = run.scratch / "lab.pem"
     request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=lab -days 1".split()
     subprocess.run([*request, "-keyout", path, "-out", path], check=True, capture_output=True)
@@ -208,7 +208,7 @@ def call_after_reply_in_pool(run: Run) -> None:
 
 @blocking
 def tls_kept_alive(run: Run) -> None:
-    _python_chain(run, tls=_certificate(run))
+    _python_chain(run, tls=certificate(run))
 
 
 @blocking
@@ -335,7 +335,7 @@ def nginx_unix_socket(run: Run) -> None:
 
 @proxied
 def nginx_tls_handshakes(run: Run) -> None:
-    back = middle.python(run, [stores.redis(run)], tls=_certificate(run))
+    back = middle.python(run, [stores.redis(run)], tls=certificate(run))
     run.load(
         proxies.nginx(run, [back], keep_alive=False, scheme="https"),
         front=FRONT,

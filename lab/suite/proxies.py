@@ -23,6 +23,7 @@ def nginx(
     keep_alive: bool = True,
     scheme: str = "http",
     script: Optional[Path] = None,
+    log: str = "access.log",
 ) -> str:
     """With a `script` to run, it speaks FastCGI."""
     address = free_address()
@@ -38,7 +39,7 @@ def nginx(
         daemon off; user root; worker_processes {workers}; pid {run.scratch}/nginx.pid;
         events {{ worker_connections 4096; }}
         http {{
-          access_log {run.scratch}/access.log;
+          access_log {run.scratch}/{log};
           {"".join(f"{name}_temp_path {run.scratch}/{name};" for name in buffers)}
           sendfile on;
           keepalive_requests 1000000;
@@ -157,6 +158,18 @@ def h2o(run: Run, upstream: str) -> str:
         "hosts": {"front": {"paths": paths}},
     }
     return _start(run, address, json.dumps(config), "h2o", "-c")
+
+
+def stunnel(run: Run, upstream: str) -> str:
+    """It has a thread for each connection, and speaks TLS to the upstream."""
+    address = free_address()
+    config = f"""foreground = yes
+        syslog = no
+        [front]
+        client = yes
+        accept = {address}
+        connect = {upstream}\n"""
+    return _start(run, address, config, "stunnel4")
 
 
 def caddy(run: Run, upstream: str) -> str:

@@ -1,5 +1,7 @@
 """More of Debian's servers, each with an incident in it or behind it."""
 
+import os
+import signal
 import socket
 import time
 from typing import Any, Callable
@@ -7,10 +9,11 @@ from typing import Any, Callable
 from lab.grade.truth import Json
 from lab.suite import machine, middle, payments, proxies, stores
 from lab.suite.incidents import JAVA_PAUSE, blocking, in_service, inject, java_trouble
-from lab.suite.incidents import ledger_with_lock_incident, proxied, unsplit
+from lab.suite.incidents import ledger_with_lock_incident, proxied, slow_redis, unsplit
 from lab.suite.middle import http, trouble_file
+from lab.suite.patterns import certificate
 from lab.suite.proxies import FRONT
-from lab.suite.run import Run
+from lab.suite.run import CALM_SECONDS, Run
 from lab.suite.scenario import Purpose, Shape, scenario
 from lab.suite.services.python_backends import connect_database, split_address
 
@@ -226,3 +229,133 @@ def pages_come_from_disk(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], chore="pages")
     limit = machine.disk_limiter(run, run.pid("python"), 30, "read")
     inject(run, [service], {"host": "python", "kind": "disk"}, limit)
+
+
+@unsplit
+def lock_behind_erlang(run: Run) -> None:
+    run.load_through_incident(middle.erlang(run, ledger_with_lock_incident(run)))
+
+
+def _lock_behind_client(run: Run, client: str) -> None:
+    hold = dict(incident="hold", holder_does="sleep", incident_after=2 + CALM_SECONDS)
+    back = http(payments.host(run, "ledger-1", options=hold))
+    service = middle.java(run, [back], main="ClientService", client=client)
+    run.start_load([service], "warm-up", rate=1000, seconds=2).wait()
+    run.load_through_incident(service)
+
+
+@unsplit
+def lock_behind_jdk_client(run: Run) -> None:
+    _lock_behind_client(run, "send")
+
+
+@unsplit
+def lock_behind_jdk_client_futures(run: Run) -> None:
+    _lock_behind_client(run, "sendAsync")
+
+
+@unsplit
+def lock_behind_netty_client(run: Run) -> None:
+    _lock_behind_client(run, "netty")
+
+
+@unsplit
+def lock_behind_a_clients_loop(run: Run) -> None:
+    back = ledger_with_lock_incident(run) | {"client": "loop"}
+    run.load_through_incident(middle.python(run, [back]))
+
+
+@unsplit
+def slow_redis_behind_a_reader_thread(run: Run) -> None:
+    cache = stores.redis(run)
+    slow_redis(run, cache, middle.python(run, [cache | {"client": "pipeline"}]))
+
+
+@unsplit
+def lock_behind_grpc(run: Run) -> None:
+    back = middle.grpc(run, [ledger_with_lock_incident(run) | {"pool": 32}])
+    run.load_through_incident(middle.python(run, [back]), rate=300)
+
+
+@unsplit
+def grpc_lock(run: Run) -> None:
+    back = middle.grpc(run, [stores.redis(run)], trouble="lock")
+    inject(run, [middle.python(run, [back])], in_service("grpc"), rate=300)
+
+
+@proxied
+def lock_behind_stunnel(run: Run) -> None:
+    service = middle.python(run, [stores.redis(run)], tls=certificate(run), trouble="lock")
+    inject(run, [proxies.stunnel(run, service)], in_service("python"), front=FRONT)
+
+
+@blocking
+def postgres_commits_slowly(run: Run) -> None:
+    database = stores.postgres(run, syncs=True)
+    limit = machine.disk_limiter(run, run.pid("postgres"), 100)
+    service = middle.python(run, [database | {"pool": 16}])
+    inject(run, [service], {"host": "postgres", "kind": "disk"}, limit, rate=200)
+
+
+@blocking
+def tomcat_throttled(run: Run) -> None:
+    service = middle.java(run, [stores.postgres(run)], main="TomcatService", workers=16)
+    run.start_load([service], "warm-up", rate=3000, seconds=4).wait()
+    limit = machine.cpu_limiter(run, run.pid("java"), 8_000)
+    inject(run, [service], {"host": "java", "kind": "throttled"}, limit)
+
+
+@proxied
+def nginx_log_backs_up(run: Run) -> None:
+    """Its access log is a pipe, whose untraced reader stalls."""
+    os.mkfifo(run.scratch / "pipe")
+    reader = run.spawn("shipper", ["dd", f"if={run.scratch}/pipe", "of=/dev/null"])
+    front = proxies.nginx(run, [payments.host(run, "ledger-1")], log="pipe")
+
+    def stall() -> None:
+        reader.send_signal(signal.SIGSTOP)
+        time.sleep(0.7)
+        reader.send_signal(signal.SIGCONT)
+
+    inject(run, [front], {"host": FRONT, "kind": ["ipc", "queue"]}, stall, front=FRONT, rate=1000)
+
+
+@proxied
+def listen_queue_overflows(run: Run) -> None:
+    """The kernel drops a connection's first packet, which is sent again a second later."""
+    cache = stores.redis(run)
+    service = middle.python(run, [cache], model="prefork", workers=1, trouble="request", backlog=16)
+    front = proxies.nginx(run, [service], keep_alive=False)
+    inject(run, [front], {"host": "python", "kind": ["network", "queue", "sleep"]}, front=FRONT)
+
+
+@blocking
+def many_more_queries(run: Run) -> None:
+    slow = dict(work_us=1000)
+    back = http(payments.host(run, "ledger-1", options=slow))
+    inject(run, [middle.python(run, [back], trouble="chatter")], {"host": "ledger-1"})
+
+
+@proxied
+def redis_saves(run: Run) -> None:
+    cache = stores.redis(run)
+    client = run.enter_context(socket.create_connection(split_address(cache["address"])))
+
+    def command(text: str) -> None:
+        client.sendall(f"{text}\r\n".encode())
+        client.recv(64)
+
+    command("EVAL \"for i = 1, 1e6 do redis.call('set', i, i) end\" 0")
+    inject(run, [middle.python(run, [cache])], {"host": "redis"}, lambda: command("SAVE"))
+
+
+@scenario(Purpose.CALM, Shape.PROXY)
+def calm_tomcat(run: Run) -> None:
+    service = middle.java(run, [stores.postgres(run)], main="TomcatService", workers=16)
+    run.load_through_incident(proxies.lighttpd(run, service), front=FRONT)
+
+
+@scenario(Purpose.CALM, Shape.PROXY)
+def calm_puma(run: Run) -> None:
+    back = http(payments.host(run, "ledger-1", options={"decoys": 3}))
+    run.load_through_incident(proxies.h2o(run, middle.puma(run, [back], workers=128)), front=FRONT)

@@ -52,7 +52,7 @@ def memcached(run: Run) -> Json:
     return _backend("memcached", run.serve("memcached", "memcached", address, *command))
 
 
-def postgres(run: Run) -> Json:
+def postgres(run: Run, syncs: bool = False) -> Json:
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
     address, data = free_address(), run.scratch / "postgres"
     _quietly(*AS_NOBODY, programs / "initdb", "--no-sync", "-A", "trust", "-U", "lab", data)
@@ -62,7 +62,7 @@ def postgres(run: Run) -> Json:
     )
     server = *AS_NOBODY, programs / "postgres"
     _quietly(*server, "--single", "-D", data, "postgres", script=table)
-    options = "-D", data, "-F", "-h", "127.0.0.1", "-p", port_of(address), "-k", data
+    options = "-D", data, f"--fsync={syncs}", "-h", "127.0.0.1", "-p", port_of(address), "-k", data
     run.serve("postgres", "postgres", address, *server, *options)
     wait_until(lambda: "ready" in (data / "postmaster.pid").read_text(), "ready PostgreSQL")
     return _backend("postgres", address)

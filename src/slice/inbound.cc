@@ -135,6 +135,7 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
     }
     return;
   }
+  if (!hop->serving && hop->writer != thread.id) NoteSecondReply(host, thread, socket, *hop);
   NoteFarewell(socket, *hop);
   ClaimForReply(host, thread, *hop);
   socket.replied = host.now;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "slice/helpers.h"
 #include "slice/inputs.h"
 
 namespace stitch::slice {
@@ -61,11 +62,19 @@ Job* FindBetter(const Host& host, const Process& process, const OpenHop& hop, co
   return best;
 }
 
+// Whether a helper made the call. If it does not stay for the answer, it is no blocking worker.
+bool WasTask(Host& host, const OpenCall& call) {
+  const Thread* caller = host.threads.Find(call.thread);
+  return caller != nullptr && TakesTasks(host, *caller);
+}
+
 }  // namespace
 
-void NoteAnswer(Process& process, const Thread& thread, bool moved) {
+void NoteAnswer(Host& host, Process& process, const Thread& thread, const OpenCall& call) {
+  const bool moved =
+      call.thread != thread.id && !call.shared && (thread.reads_requests || WasTask(host, call));
   // An answer that comes late is sometimes read by the connection's next user, in any process.
-  const int change = moved && thread.reads_requests ? kMovesToMigrate * 2 / 3 : -1;
+  const int change = moved ? kMovesToMigrate * 2 / 3 : -1;
   process.moves = std::clamp(process.moves + change, 0, 32 * kMovesToMigrate);
 }
 

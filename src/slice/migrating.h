@@ -7,8 +7,8 @@
 
 namespace stitch::slice {
 
-// The thread has read the answer to a call. `moved` says that another thread made that call.
-void NoteAnswer(Process& process, const Thread& thread, bool moved);
+// The thread has read the answer to a call, which another thread may have made.
+void NoteAnswer(Host& host, Process& process, const Thread& thread, const OpenCall& call);
 
 // A new job for the call that the thread now begins, or null if no request is open.
 Job* DealCall(Host& host, Thread& thread, Process& process);

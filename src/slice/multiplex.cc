@@ -44,6 +44,32 @@ bool IsDue(const Host& host, const Thread& thread, const OpenHop& hop, bool make
                               [&](Ref<Job> job) { return host.jobs.Find(job)->waiting > 0; });
 }
 
+// The request that a pool's worker is answering. One that was woken for it took the last to come,
+// and one that was busy took the one that had waited longest.
+OpenHop* HopOfWorker(Host& host, const Thread& worker, const Socket& socket, bool makes_calls) {
+  Job* job = worker.resumed == 0 ? CurrentJob(host, worker) : nullptr;
+  OpenHop* own = job != nullptr ? HopOf(host, *job) : nullptr;
+  if (own != nullptr && own->socket == worker.object) return own;
+  // With nothing done since its last write, this is more of that reply.
+  if (job == nullptr && worker.resumed == 0 && makes_calls) return nullptr;
+  const ptrdiff_t before = worker.timeline.Before(worker.freed);
+  const bool woken = before >= 0 && worker.timeline[before].activity.state >= State::kWait;
+  OpenHop* found = nullptr;
+  for (const Ref<OpenHop> ref : socket.waiting) {
+    OpenHop* hop = host.hops.Find(ref);
+    if (hop == nullptr || !hop->serving || hop->let_go != 0) continue;
+    if (found == nullptr || (woken && hop->read <= worker.freed)) found = hop;
+  }
+  return found;
+}
+
+// Whether the process leaves its replies to a pool, so that its loop writes only for the protocol.
+bool PoolReplies(Host& host, const Process& process) {
+  const Thread* writer = host.threads.Find(process.last_writer);
+  return writer != nullptr && !writer->reads_requests && !Migrates(process) &&
+         host.now - writer->freed < kSecond;
+}
+
 }  // namespace
 
 bool ReadMultiplexed(Host& host, Thread& thread, Object& object, const Event& event) {
@@ -83,16 +109,33 @@ bool ReadMultiplexed(Host& host, Thread& thread, Object& object, const Event& ev
   return true;
 }
 
+void NoteSecondReply(Host& host, const Thread& thread, Socket& socket, OpenHop& hop) {
+  if (thread.reads_requests) return;
+  const Job* job = CurrentJob(host, thread);
+  if (job == nullptr || job->calls.empty()) return;
+  socket.overlapped = host.now;
+  Flag(hop);
+}
+
 void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket) {
-  const bool makes_calls =
-      host.processes[thread.info.process].habits.calls.mean > RecentMean::kOne / 4;
+  const Process& process = host.processes[thread.info.process];
+  const bool makes_calls = process.habits.calls.mean > RecentMean::kOne / 4;
+  const bool worker = !thread.reads_requests && !Migrates(process);
+  const bool pooled = worker || PoolReplies(host, process);
+  if (OpenHop* hop = worker ? HopOfWorker(host, thread, socket, makes_calls) : nullptr) {
+    ClaimForReply(host, thread, *hop);
+    CloseHop(host, *hop);
+  }
   std::erase_if(socket.waiting, [&](Ref<OpenHop> ref) {
     OpenHop* hop = host.hops.Find(ref);
     if (hop == nullptr || !hop->serving) return true;
-    if (!IsDue(host, thread, *hop, makes_calls)) return false;
     Job& first = *host.jobs.Find(hop->job);
-    MarkOutput(host, thread, first);
-    NoteReply(host, thread, *hop);
+    if (pooled ? !worker && first.ticket > thread.round : IsDue(host, thread, *hop, makes_calls)) {
+      MarkOutput(host, thread, first);
+      NoteReply(host, thread, *hop);
+    } else if (!pooled || hop->let_go == 0) {
+      return false;
+    }
     CloseHop(host, *hop);
     return true;
   });

@@ -1,6 +1,7 @@
 // The server's end of a connection that carries several exchanges at once, by pipelining or by
 // streams. Turns say nothing there, so each arrival is taken for a request and each write for the
-// replies that are due. The hops are flagged, and none of this is proven.
+// replies that are due, or a worker's write for the one reply that it has worked on. The hops are
+// flagged, and none of this is proven.
 #pragma once
 
 #include "slice/host.h"
@@ -12,5 +13,9 @@ namespace stitch::slice {
 bool ReadMultiplexed(Host& host, Thread& thread, Object& object, const Event& event);
 
 void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket);
+
+// The thread writes after another has answered `hop`. If it is a worker with calls of its own, it
+// is answering some other request, so the connection is multiplexed.
+void NoteSecondReply(Host& host, const Thread& thread, Socket& socket, OpenHop& hop);
 
 }  // namespace stitch::slice

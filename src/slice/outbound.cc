@@ -58,6 +58,12 @@ bool MayShakeHands(Host& host, const Thread& thread, const OpenCall& flight) {
   return flight.thread == thread.id || Migrates(host.processes[thread.info.process]);
 }
 
+// Whether the thread has only set the connection up, for no request, and has read one since.
+bool WasOpenedAhead(const Host& host, const Thread& thread, const OpenCall& last) {
+  return last.call.size == 0 && last.thread == thread.id && thread.serving == 1 &&
+         !thread.juggles && HopOf(host, *host.jobs.Find(last.job)) == nullptr;
+}
+
 // Whether a write is more of the connection's last call.
 bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
   if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
@@ -126,6 +132,10 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
   // That call has long left the cache, and need not be looked at again.
   if (std::exchange(socket.turn_over, false)) socket.calls.clear();
   OpenCall* last = LastCall(host, socket);
+  if (last != nullptr && WasOpenedAhead(host, thread, *last)) {
+    EndWait(host, *last, last->call.start);
+    host.jobs.Find(std::exchange(last, nullptr)->job)->ticket = 0;
+  }
   if (last != nullptr && Continues(host, thread, socket, *last)) {
     Job& job = *host.jobs.Find(last->job);
     if (std::exchange(last->call.end, 0) != 0) ++job.waiting;
@@ -197,7 +207,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
       oldest = &job;
       Process& process = host.processes[thread.info.process];
       NoteAnswered(process.relays, ref);
-      NoteAnswer(process, thread, call->thread != thread.id && !call->shared);
+      NoteAnswer(host, process, thread, *call);
       job.events += std::exchange(socket.events, {});
       MarkInput(host, thread, job, thread.entered);
     }

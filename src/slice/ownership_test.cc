@@ -377,6 +377,13 @@ TEST_F(TwoRequests, ABackgroundThreadThatARequestWokeIsNotOnItsPath) {
   EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kWait), 0);
 }
 
+TEST_F(TwoRequests, AConnectionThatWasOpenedAheadCarriesTheRequestsCall) {
+  trace.At(10).Receive(worker, a).Write(worker, for_a).At(20).Call(front, Op::kConnect, for_b);
+  trace.At(30).Receive(front, b).At(40).Write(front, for_b).Receive(front, for_b).Write(front, b);
+  sliced = trace.At(50).Receive(worker, for_a).Write(worker, a).Slice();
+  ExpectEachHasItsCall(Evidence::kProven);
+}
+
 TEST_F(TwoRequests, AWorkerMayGoFromARequestThatItReadToOneThatWasQueued) {
   trace.At(10).Receive(worker, a).Write(worker, for_a).At(20).Receive(front, b).Poll(front);
   trace.At(30).Receive(worker, for_a).Write(worker, a);

@@ -114,6 +114,10 @@ bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
   }
   if (best == nullptr) return false;
   const Nanos end = std::min(best->end, cursor_);
+  // A helper that does not block has other work while its call is out.
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    if (work_->calls[i].end > end && work_->calls[i].end <= cursor_) return false;
+  }
   Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
   cursor_ = end;
   thread_ = best->thread;

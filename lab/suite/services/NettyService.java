@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -54,6 +55,10 @@ public class NettyService {
     return new InetSocketAddress(address.split(":")[0], Integer.parseInt(address.split(":")[1]));
   }
 
+  static byte[] get(String target) {
+    return ("GET " + target + " HTTP/1.1\r\nHost: lab\r\n\r\n").getBytes();
+  }
+
   // Each message is small enough to come in one read.
   static ChannelInitializer<Channel> onMessage(Handler handler) {
     return new ChannelInitializer<>() {
@@ -73,7 +78,7 @@ public class NettyService {
     long request = Long.parseLong(path[2]);
     long hop = Long.parseLong(path[3]);
     String target = "/commit/" + request + "/" + (hop * Service.HOP_BASE + 1) + "/" + path[4];
-    byte[] call = ("GET " + target + " HTTP/1.1\r\nHost: lab\r\n\r\n").getBytes();
+    byte[] call = get(target);
     Callable<?> reply = () -> {
       String peer = client.remoteAddress().toString().substring(1);
       truth.write(Service.hopLine(request, hop, config.get("host").getAsString(), peer, start).getBytes());
@@ -82,7 +87,7 @@ public class NettyService {
     if (workers != null) {
       workers.submit(() -> callAndWait(call, reply));
     } else {
-      callOnAnyLoop(client, call, reply);
+      callOnAnyLoop(client.eventLoop().parent(), call, reply);
     }
   }
 
@@ -95,14 +100,14 @@ public class NettyService {
     return reply.call();
   }
 
-  void callOnAnyLoop(Channel client, byte[] call, Callable<?> reply) {
+  void callOnAnyLoop(EventLoopGroup loops, byte[] call, Callable<?> reply) {
     Channel idle = idleChannels.poll();
     if (idle != null) {
       send(idle, call, reply);
       return;
     }
     var connecting = new Bootstrap()
-        .group(client.eventLoop().parent())
+        .group(loops)
         .channel(NioSocketChannel.class)
         .handler(onMessage(this::takeAnswer))
         .connect(backend);

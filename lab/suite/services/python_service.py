@@ -6,6 +6,7 @@ pool (a poller hands readable connections to `workers` threads).
 have many sizes, or the one in `size`.
 `afterwards`: back ends to call once the reply is sent.
 `bystander`: a process of that name spins on the one CPU that the service then has.
+`backlog`: of its listener.
 `tls`: a file with a key and certificate. More settings are in python_work.py.
 """
 
@@ -90,13 +91,13 @@ class Service:
         return b"ok\n"
 
 
-def listen(address: str) -> socket.socket:
+def listen(address: str, backlog: int) -> socket.socket:
     if address.startswith("/"):
         return socket.create_server(address, family=socket.AF_UNIX)
     dual = address.startswith("[")
     family = socket.AF_INET6 if dual else socket.AF_INET
     listener = socket.create_server(
-        split_address(address), family=family, dualstack_ipv6=dual, backlog=4096
+        split_address(address), family=family, dualstack_ipv6=dual, backlog=backlog
     )
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return listener
@@ -178,7 +179,9 @@ def main() -> None:
         "prefork": serve_preforked,
         "pool": serve_with_pool,
     }
-    models[service.config.get("model", "thread")](service, listen(service.config["listen"]))
+    models[service.config.get("model", "thread")](
+        service, listen(config["listen"], config.get("backlog", 4096))
+    )
 
 
 main()

@@ -3,7 +3,8 @@
 `hand_to`: `workers` threads, processes behind pipes or socketpairs, or a process_pool.
 `child`: a shell command to run per request. It reads a call to the next tier from its input.
 `trouble`: a report thread calls into C for long (gil), holds a lock (lock), takes every pooled
-connection (connections) or makes calls of its own (poll); or rare requests hold the lock (request).
+connection (connections) or makes calls of its own (poll); or rare requests hold the lock (request)
+or repeat their call many times (chatter).
 `chore`: one of python_chores.py, done for each request.
 """
 
@@ -18,11 +19,12 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable
 
 from lab.grade.truth import NO_REQUEST, Json
 from lab.suite.services.python_backends import Pool, Request
 from lab.suite.services.python_chores import CHORES
+from lab.suite.services.python_clients import CLIENTS
 
 Perform = Callable[[Request], Request]  # Returns the request with the hops that it logged.
 
@@ -33,10 +35,14 @@ def write_truth(config: Json, request: Request) -> None:
         file.write("".join(json.dumps(line) + "\n" for line in request.lines).encode())
 
 
+def _connect(backend: Json) -> Any:
+    return CLIENTS[backend["client"]](backend) if "client" in backend else Pool(backend)
+
+
 class Work:
     def __init__(self, config: Json) -> None:
         self.config = config
-        self.stages = [[Pool(backend) for backend in stage] for stage in config["stages"]]
+        self.stages = [[_connect(backend) for backend in stage] for stage in config["stages"]]
         self.rates = threading.Lock()
         self.chore = CHORES[config["chore"]](config) if "chore" in config else lambda _: None
         self.helpers = ThreadPoolExecutor(8)
@@ -51,6 +57,9 @@ class Work:
         with self.rates:
             if self.config["trouble"] == "request" and request.id % 150 == 0 and self._in_trouble():
                 time.sleep(self.config["trouble_ms"] / 1000)
+        if self.config["trouble"] == "chatter" and request.id % 20 == 0 and self._in_trouble():
+            for _ in range(14):
+                self.stages[0][0].call(request)
         for first, *others in self.stages:
             calls = [self.helpers.submit(pool.call, request) for pool in others]
             first.call(request)

@@ -1,0 +1,103 @@
+// Requests whose threads share a connection, or leave their I/O to other threads.
+#include "slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+// Two threads that each wait while others make a call for them.
+struct Clients : testing::Test {
+  Trace trace;
+  const std::array<Id, 2> threads = {trace.Thread("first"), trace.Thread("second")};
+  const std::array<Id, 2> clients = {trace.Inbound(), trace.Inbound()};
+  const std::array<Id, 2> servers = {trace.Outbound(), trace.Outbound()};
+  const std::array<Id, 2> futures = {trace.Object(ObjectKind::kFutex),
+                                     trace.Object(ObjectKind::kFutex)};
+  const Id loop = trace.Thread("loop");
+};
+
+TEST_F(Clients, TheTimeThatALoopsCallIsOutIsTheCalls) {
+  const Id nudge = trace.Object(ObjectKind::kEventFd);
+  for (const int i : {0, 1}) {
+    trace.At(10 + 100 * i).Receive(threads[i], clients[i]).Write(threads[i], nudge, 8);
+    trace.Await(threads[i], futures[i]).At(20 + 100 * i).Poll(loop).Read(loop, nudge, 8);
+    trace.At(30 + 100 * i).Write(loop, servers[i]).At(35 + 100 * i).Poll(loop);
+  }
+  trace.At(140).Block(loop, Op::kPoll);
+  trace.At(5030).Arrive(servers[0]).At(5032).Unblock(loop).At(5035).Read(loop, servers[0]);
+  trace.At(5040).Signal(loop, futures[0], threads[0]).At(5045).Poll(loop);
+  const Hop hop = trace.At(5050).Write(threads[0], clients[0]).Slice().hops.at(0);
+  EXPECT_EQ(Spent(hop, Kind::kNetwork), 5000);
+}
+
+TEST_F(Clients, AHelperThatLeavesItsAnswersToALoopMakesOneCallForEach) {
+  const Id helper = trace.Thread("helper");
+  const Id tasks = trace.Object(ObjectKind::kFutex);
+  trace.Await(helper, tasks);
+  for (Nanos at = 1000; at <= 4000; at += 1000) {
+    for (const int i : {0, 1}) {
+      trace.At(at + 100 * i).Receive(threads[i], clients[i]).Signal(threads[i], tasks, helper);
+      trace.Await(threads[i], futures[i]).Write(helper, servers[i]).Await(helper, tasks);
+    }
+    for (const int i : {0, 1}) {
+      trace.At(at + 500 + 100 * i).Poll(loop).Receive(loop, servers[i]);
+      trace.Unblock(threads[i], 0).Write(threads[i], clients[i]);
+    }
+  }
+  const std::vector<Hop> hops = trace.Slice().hops;
+  ASSERT_EQ(hops.size(), 8);
+  for (const int i : {0, 1}) EXPECT_EQ(Callees(hops[6 + i]), std::vector<uint64_t>{servers[i]});
+}
+
+// A loop reads streams from one connection, and its workers write the replies.
+struct Streams : Clients {
+  Streams() {
+    for (const int i : {0, 1}) {
+      trace.At(10).Receive(loop, clients[i]).Write(threads[i], clients[i]);
+      trace.Await(threads[i], futures[i]);
+    }
+    trace.At(20).Poll(loop);
+  }
+
+  void Begin(int worker, Nanos at) {
+    trace.At(at).Poll(loop).Receive(loop, stream).Signal(loop, futures[worker], threads[worker]);
+    trace.Poll(loop).At(at + 10).Write(threads[worker], servers[worker]);
+  }
+  void Finish(int worker, Nanos at) {
+    trace.At(at).Receive(threads[worker], servers[worker]).Write(threads[worker], stream);
+    trace.Await(threads[worker], futures[worker]);
+  }
+  // Two workers answer what seemed to be one request.
+  void Overlap() {
+    Begin(0, 1000);
+    Begin(1, 1100);
+    Finish(1, 1200);
+    Finish(0, 1300);
+  }
+
+  const Id stream = clients[0];
+};
+
+TEST_F(Streams, TwoRepliesToOneRequestProveNothing) {
+  Overlap();
+  const Hop hop = trace.Slice().hops.back();
+  EXPECT_TRUE(hop.flags & kHopUnsplit);
+  for (const Call& call : hop.calls) EXPECT_EQ(call.evidence, Evidence::kInferred);
+}
+
+TEST_F(Streams, AWorkerAnswersItsOwnRequestAndTheLoopOnlyAPing) {
+  Overlap();
+  Begin(0, 2000);
+  Begin(1, 2100);
+  trace.At(2150).Poll(loop).Receive(loop, stream, 17).Write(loop, stream, 17).Poll(loop);
+  Finish(1, 2200);
+  Finish(0, 9000);
+  const std::vector<Hop> hops = trace.Slice().hops;
+  const Hop& slow = hops.end()[-3];
+  EXPECT_EQ(slow.end - slow.start, 7000 * kUnit);
+  EXPECT_EQ(Callees(slow), std::vector<uint64_t>{servers[0]});
+  EXPECT_EQ(Callees(hops.end()[-2]), std::vector<uint64_t>{servers[1]});
+  EXPECT_EQ(hops.back().request_size, 17);
+}
+
+}  // namespace
+}  // namespace stitch
