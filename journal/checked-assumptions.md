@@ -131,15 +131,15 @@ by trials alone. Those that found a fault are now in `tests/collector/test_kerne
 | A call that timed out in the queue is never sent | Only a later call dropped it, and only from the front. Behind a large message it was sent. By the code, a queue past its limit was not trimmed at all | It is dropped when its turn comes, and before the limit is tested |
 | Whoever greets a caller is a stitcher | TCP can connect a socket to itself, if it calls an unused port in the ephemeral range. Tried with an echo: the caller took its own call for a refusal, and kept the connection | It hangs up. A stitcher likewise served a reply as if it were a call, and now hangs up |
 | Connections cannot take the descriptors that files need | Nothing limited their number | Three quarters of the limit on open files |
+| A slow name delays only its own calls | Asio resolves on one thread, so it delayed other names, and the process's end | A thread for each name: see [transport](transport.md#silence-names-and-expiry) |
+| A slow or idle caller is sent away | Only before its greeting, or when its kernel stopped answering | Also after two minutes with no byte. One that trickles bytes still keeps a half-sent frame's memory, up to 16 MiB |
+| A certificate's end ends its connections | It was checked only at the handshake | At each read and write |
 
 ### Wrong or doubtful, and left
 
 | Assumption | Result |
 |---|---|
 | Each address of a name is tried | One after another, within one limit of 3 s. A first address that is silent hides the others. Not tried |
-| A slow name delays only its own calls | Asio resolves on one thread, so it delays other names, and the process's end. Not tried |
-| A slow or idle caller is sent away | Only before its greeting, or when its kernel stops answering. A half-sent frame keeps its memory: up to 16 MiB for a collector or reader |
-| A certificate's end ends its connections | It is checked only at the handshake |
 
 ### What held
 
@@ -152,3 +152,27 @@ by trials alone. Those that found a fault are now in `tests/collector/test_kerne
 | A frame's length is checked before memory is taken for it | Our `FrameReader::Feed` |
 | No handler runs after its listener or network is gone | Each owner of a network stops the loop first. Pending operations own their pipes, and timers are destroyed before the `io_context` |
 | No child inherits a socket, though Asio sets no close-on-exec | `stitch up` closes them in the child, and a collector forks its command before it connects |
+
+## The allocator, the stand-ins and time slices
+
+Read in gperftools 2.10, which is Debian's, and libbpf 1.1.0, where Debian has 1.1.2. The kernel's code is from copies and posted patches.
+
+### What was wrong
+
+| Assumption | Checked in | What happened | Now |
+|---|---|---|---|
+| A large block that is freed leaves the process | gperftools `src/page_heap.cc`, `MergeIntoFreeList` | Only with `aggressive_memory_decommit`. Stitchers passed `--memory` by up to 59% | That is on near the limit: see [stitcher-memory](stitcher-memory.md#tcmalloc) |
+
+### What held
+
+| Assumption | Checked in |
+|---|---|
+| A child may allocate between `fork` and `exec` | gperftools `src/static_vars.cc`, `InitLateMaybeRecursive`: its locks are taken around a fork |
+| `MarkThreadTemporarilyIdle` empties the caller's cache, and a pool thread's goes when it ends | `src/thread_cache.cc`, `BecomeTemporarilyIdle` and `DestroyThreadCache` |
+| The limit on thread caches is for all of them together | The same file, `RecomputePerThreadCacheSize`. Each thread still gets a least size |
+| `heap_bytes` leaves out what is free or cached | `src/tcmalloc.cc`, `generic.current_allocated_bytes`; tried in `src/heap/heap_test.cc` |
+| Linked statically, it also serves the C library's own allocations, and needs no other library | `nm -D` shows `malloc`, `free` and their kin exported, and `ldd` only libc and libm. The packages carry its BSD licence in `third-party/` |
+| Under AddressSanitizer the sanitizer allocates, and our calls do nothing | `src/malloc_extension.cc`, whose base class has empty methods; `make sanitize` |
+| Loading a second copy of the programs does not write its initial values over the shared variables | libbpf `src/libbpf.c`, `bpf_object__create_maps`: a map that has a descriptor is neither made nor filled |
+| A stand-in runs after the program that it stands in for | `kernel/tracepoint.c`, `func_add`: a probe goes after those of its own priority |
+| A slice of 20 or 100 ms is taken as given, and the niceness stays | `kernel/sched/syscalls.c`, `__setscheduler_params`: it clamps to 0.1 to 100 ms, and we pass back the niceness that we read |

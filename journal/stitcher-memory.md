@@ -25,8 +25,8 @@ within 15% of each other mean nothing.
 
 We had guessed that the allocator was the cause. It was half of it: the rest was 32 compute threads, each with
 its own decoding and compression buffers. Once threads were few, every tuned allocator was as good as another,
-so three `mallopt` calls won over a new dependency (4d564de). The other allocators were preloaded and never
-committed.
+so three `mallopt` calls won over a new dependency (4d564de). The other allocators were only preloaded.
+tcmalloc [replaced them later](#tcmalloc).
 
 ## Creep over an hour
 
@@ -88,7 +88,7 @@ Recycling would gain about 0.5 ns an event and would need a way to tell a segmen
 
 Allocators were preloaded again, side by side under live load: jemalloc, tcmalloc, and huge pages with glibc and jemalloc were all
 within the noise of plain glibc. With many small messages, turning glibc's fast bins off, with a larger thread cache, took 3 and
-14% off the loop in two runs, as much as tcmalloc did. The fast bins are now off.
+14% off the loop in two runs, as much as tcmalloc did. The fast bins were then turned off.
 
 ## Loads that passed the limit
 
@@ -112,3 +112,23 @@ still left 1,363. We had not seen that a job of `co_spawn` hands back its result
 
 A thousand hosts, a backlog and recovery stayed within the limit as they were. The least `--memory` stays at 64M: an idle stitcher takes 18 MB, and
 three fleet hosts at full speed 37. A load far over the sizing rule passes it: 12 lean hosts at full speed took one stitcher with 128M to 185 MB.
+
+## tcmalloc
+
+With two glibc arenas, threads contended at 1,000 hosts, and with more, each arena kept a peak of its own. So the program
+links gperftools' `tcmalloc_minimal`, with 8 MB for all threads' caches (b95a8c9).
+
+The limits above had been tuned on glibc, and did not hold on it. tcmalloc keeps even the largest blocks that are freed, and
+between two checks, 100 ms apart, a stitcher that packs slicers took up to 150 MB more. Peaks in MB with `--memory 512M`, and CPU
+seconds, from two to five runs each on a shared 32-vCPU VM:
+
+| Free pages go back | `threads` | `slow` | `very-slow` |
+|---|---|---|---|
+| At checks 100 ms apart | 608 to 812; 28 to 31 | 592 to 669; 46 to 54 | 674, in one run |
+| The same, with tcmalloc's own release rate at 10 | 587 to 630; 29 to 31 | 612 to 646; 51 to 52 | |
+| At checks 5 ms apart, over half of the limit | 515 to 590; 34 to 37 | 494 to 561; 68 to 70 | 600 to 612; 63 to 76 |
+| As they are freed, always | 514 to 559; 43 to 58 | 424 to 425; 73 to 90 | |
+| As they are freed, while over half of the limit is in use | 464 to 600; 41 to 47 | 437 to 463; 73 to 97 | 514 to 561; 85 to 97 |
+
+The last was chosen: a stitcher with room pays nothing, and one without is better slow than killed. What still passes the
+limit is memory in use.

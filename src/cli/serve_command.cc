@@ -1,7 +1,4 @@
-#include <unistd.h>
-
 #include <atomic>
-#include <fstream>
 #include <optional>
 
 #include "base/error.h"
@@ -42,12 +39,6 @@ struct Flags {
   NodeOptions node;
 };
 
-uint64_t ResidentBytes() {
-  uint64_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;  // The second number is the resident ones.
-  return pages * getpagesize();
-}
-
 // Else the resident memory would stay at that of the worst moment, such as a failover. Near the
 // limit it cannot wait, since as much may be free and resident as is in use.
 void GiveMemoryBackUntilStopped(uint64_t limit) {
@@ -58,6 +49,8 @@ void GiveMemoryBackUntilStopped(uint64_t limit) {
     if (!routine.Due(SteadyClock()) && !pressed) continue;
     ReturnFreeMemory();
     kept = ResidentBytes();
+    // Between two checks a busy stitcher can free, and take elsewhere, a third of its limit.
+    ReturnMemoryAsItIsFreed(kept > limit / 2);
     if (kept > limit && complaints.Due(SteadyClock())) {
       Log("using {} MB, over its --memory of {} MB: its load needs more, or more stitchers",
           kept >> 20, limit >> 20);

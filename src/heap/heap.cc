@@ -1,6 +1,9 @@
 #include "heap/heap.h"
 
 #include <gperftools/malloc_extension.h>
+#include <unistd.h>
+
+#include <fstream>
 
 namespace stitch {
 
@@ -13,10 +16,20 @@ void ReturnFreeMemory() {
   MallocExtension::instance()->ReleaseFreeMemory();
 }
 
+void ReturnMemoryAsItIsFreed(bool on) {
+  MallocExtension::instance()->SetNumericProperty("tcmalloc.aggressive_memory_decommit", on);
+}
+
 size_t AllocatedBytes() {
   size_t bytes = 0;
   MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &bytes);
   return bytes;
+}
+
+size_t ResidentBytes() {
+  size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;  // The second number is the resident ones.
+  return pages * getpagesize();
 }
 
 }  // namespace stitch
