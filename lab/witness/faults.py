@@ -213,6 +213,7 @@ class Faults:
         self._rig.set_clock(node, error)
         self._rig.wait(2)
         yield
+        self._rig.wait(3)  # Those that were down start with it.
         self._rig.set_clock(node, 0)
         self._rig.wait(2)
 

@@ -65,7 +65,16 @@ ROUNDS = {
         fleet_flags=("--shape=lean", "--incident-from=0.5", "--incident-to=0.508"),
         memory=544 << 20,
     ),
-    "crowd": Round(3, ("--memory=64M", "--keep-events=1h"), hosts=6, rate=0, crowd=True),
+    # Its recordings have old dates, so only the clocks can date its results.
+    "crowd": Round(
+        3,
+        ("--memory=64M", "--keep-events=1h"),
+        hosts=6,
+        rate=0,
+        crowd=True,
+        faults=("wrong_clock", "wrong_clock+kill") * 3,
+        fake_clocks=True,
+    ),
     "clocks": Round(
         3,
         ROOMY,
@@ -73,7 +82,7 @@ ROUNDS = {
         rate=8_000,
         hold_back=1,
         spools=("64M",),
-        faults=("wrong_clock", "uncallable", "etcd_pause") * 3
+        faults=("wrong_clock", "wrong_clock", "uncallable", "etcd_pause") * 3
         + tuple(f"wrong_clock+{kind}" for kind in ("kill", "cut_off", "kill_two", "kill_all")) * 2,
         watched=True,
         fake_clocks=True,
