@@ -317,6 +317,20 @@ TEST(Scenario, WhatOneSlowClockSealedDoesNotExpireWhenItIsCorrected) {
   }
 }
 
+// With two up the cluster's clock is the slow one, and a replay's windows are old anyway.
+TEST(Scenario, WhatWasReplayedUnderTheSlowerOfTwoClocksDoesNotExpire) {
+  constexpr Nanos kBehind = 100 * 24 * 3600 * kSecond;
+  for (size_t slow = 0; slow < 2; ++slow) {
+    Play({.nodes = 2, .duration = 4 * kSecond, .replay = true}, [&](Rig& rig, Checker& checker) {
+      rig.servers[slow].machine.clock_error -= kBehind;
+      checker.Conclude();
+      rig.servers[slow].machine.clock_error += kBehind;
+      rig.world.RunFor(10 * kSecond);
+      EXPECT_FALSE(ExtentOf(rig).expired) << slow;
+    });
+  }
+}
+
 // It has no other clock to go by.
 TEST(Scenario, ALoneClockThatStepsBackDuringAJoinExpiresNothing) {
   constexpr Nanos kBehind = 100 * 24 * 3600 * kSecond;

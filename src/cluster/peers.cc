@@ -106,6 +106,17 @@ Nanos Peers::Now() const {
   return borrowed_clock_ ? loop_.Steady() + *borrowed_clock_ : loop_.Wall();
 }
 
+Nanos Peers::NowOrLater() const {
+  std::vector<Nanos> clocks{loop_.Wall()};
+  for (const auto& [id, peer] : peers_) {
+    if (id != control_.self() && peer.beat.wall_clock() != 0) {
+      clocks.push_back(loop_.Steady() + peer.clock);
+    }
+  }
+  std::ranges::sort(clocks);
+  return clocks[clocks.size() / 2];
+}
+
 void Peers::MeasureEffort() {
   double work = 0;
   for (const pb::Tenure& tenure : control_.state().roster()) {

@@ -36,6 +36,8 @@ class Peers {
   // The cluster's clock: this node's, unless that is far from the middle one of those that it
   // hears.
   Nanos Now() const;
+  // The upper median of the members' clocks, each as it was last heard.
+  Nanos NowOrLater() const;
   // The member that this node would have change the placement; 0 if there is none.
   NodeId Planner() const;
   // The member's latest beat, without its reports. It is empty until there is one.

@@ -51,6 +51,8 @@ class ClusterView {
   virtual NodeId self() const = 0;
   // Unix time by the middle one of the members' clocks.
   virtual Nanos Now() const = 0;
+  // The same, but where one wrong clock cannot be outvoted, by the faster and not the slower.
+  virtual Nanos NowOrLater() const = 0;
   // From one moment of the meta store, and never older than before. References last until the
   // current task of the loop ends.
   virtual const pb::ControlState& state() const = 0;

@@ -23,6 +23,7 @@ class Backbone : public ClusterView {
 
   NodeId self() const override { return control_.self(); }
   Nanos Now() const override { return peers_.Now(); }
+  Nanos NowOrLater() const override { return peers_.NowOrLater(); }
   const pb::ControlState& state() const override { return control_.state(); }
   const pb::Seal& seal() const override { return control_.seal(); }
   void Watch(Task changed) override { watchers_.push_back(std::move(changed)); }

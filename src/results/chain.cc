@@ -290,7 +290,7 @@ void Chain::Finish(const Replies<wire::RoundReply>& before) {
         NotePhase("finish", replies.slowest);
         LogIfSlow(joined->step);
         // One block that is dated too early would expire all results before it.
-        const Nanos now = std::max(site_.view.Now(), StartOf(kept.end));
+        const Nanos now = std::max(site_.view.NowOrLater(), StartOf(kept.end));
         Attempt(
             site_.loop, Loop::Pool::kCompute,
             [joined, replies, now] { joined->heads = AddUp(replies, now, joined->step.settled); },
