@@ -283,6 +283,40 @@ def grpc_lock(run: Run) -> None:
     inject(run, [middle.python(run, [back])], in_service("grpc"), rate=300)
 
 
+def _behind_java_grpc(run: Run, database: Json, **settings: object) -> str:
+    back = middle.java(run, [database], main="GrpcService", **settings)
+    front = middle.python(run, [{"client": "grpc", "address": back}])
+    run.start_load([front], "warm-up", rate=300, seconds=3).wait()
+    return front
+
+
+@unsplit
+def java_grpc_monitor(run: Run) -> None:
+    front = _behind_java_grpc(run, stores.postgres(run), trouble="monitor")
+    inject(run, [front], in_service("java"), rate=300)
+
+
+@unsplit
+def table_lock_behind_java_grpc(run: Run) -> None:
+    database = stores.postgres(run)
+    cursors, front = _sessions(run, database, 1), _behind_java_grpc(run, database | {"pool": 32})
+    truth = {"host": "postgres", "kind": "lock"}
+    inject(
+        run,
+        [front],
+        truth,
+        lambda: _dawdle(run, cursors, "begin; lock accounts", "commit"),
+        rate=300,
+    )
+
+
+@unsplit
+def lock_behind_gos_http2(run: Run) -> None:
+    back = middle.go(run, [ledger_with_lock_incident(run)], tls=certificate(run))
+    front = proxies.haproxy(run, [back], server="ssl verify none alpn h2")
+    run.load_through_incident(front, front=FRONT)
+
+
 @proxied
 def lock_behind_stunnel(run: Run) -> None:
     service = middle.python(run, [stores.redis(run)], tls=certificate(run), trouble="lock")
@@ -359,3 +393,9 @@ def calm_tomcat(run: Run) -> None:
 def calm_puma(run: Run) -> None:
     back = http(payments.host(run, "ledger-1", options={"decoys": 3}))
     run.load_through_incident(proxies.h2o(run, middle.puma(run, [back], workers=128)), front=FRONT)
+
+
+@scenario(Purpose.CALM, Shape.UNSPLIT)
+def calm_grpc(run: Run) -> None:
+    back = middle.grpc(run, [http(payments.host(run, "ledger-1", options={"decoys": 3}))])
+    run.load_through_incident(middle.python(run, [back]), rate=300)

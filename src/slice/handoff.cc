@@ -75,6 +75,24 @@ void ReturnTask(Host& host, Thread& helper, Thread& thread) {
   if (thread.reads_requests || !task.parent) AddInput(host, thread, task);
 }
 
+// The thread is taken to have been woken for the job that its waker has in hand.
+void Prompt(Host& host, const Thread& waker, Thread& thread) {
+  if (Job* parent = waker.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
+    Job& task = AddJob(host, thread, parent);
+    task.prompted = true;
+    MarkInput(host, thread, task, host.now);
+  }
+}
+
+// Where calls are dealt by order, one wake still tells: a loop's of a worker, right after a read.
+void HintAtRequest(Host& host, const Thread& waker, Thread& thread) {
+  const Job* job = waker.juggles && waker.attached ? CurrentJob(host, waker) : nullptr;
+  if (job == nullptr || !job->hop || !IsHelper(thread)) return;
+  MarkPause(host, thread, thread.entered);
+  MarkResume(thread, host.now);
+  Prompt(host, waker, thread);
+}
+
 void Deliver(Host& host, Thread& thread, Object& channel, const Message& message) {
   Job* job = LiveJob(host, message.job);
   if (job == nullptr) return;
@@ -198,7 +216,8 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // none.
   Futex& futex = host.objects[thread.object].futex;
   futex.feed = false;
-  if ((futex.by_helpers && futex.shared) || Migrates(host.processes[thread.info.process])) return;
+  if (futex.by_helpers && futex.shared) return;
+  if (Migrates(host.processes[thread.info.process])) return HintAtRequest(host, waker, thread);
   if (IsHelper(waker)) {
     const bool dispatcher = thread.juggles && !thread.replies;
     if (!IsHelper(thread) && !dispatcher && TakesTasks(host, waker))
@@ -225,11 +244,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // A worker's reply will say whom it served. For a helper the wake is the only hint.
   if (!IsHelper(thread) || thread.posts) return;
   thread.tasked = host.now;
-  if (Job* parent = waker.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
-    Job& task = AddJob(host, thread, parent);
-    task.prompted = true;
-    MarkInput(host, thread, task, host.now);
-  }
+  Prompt(host, waker, thread);
 }
 
 void Fork(Host& host, Thread& parent, Thread& child) {

@@ -101,6 +101,15 @@ struct Arrival {
 
 enum class Tls : uint8_t { kNo, kPossible, kYes };
 
+// Whether a connection has had a message of the size of an HTTP/2 ping, each way.
+struct Pings {
+  static constexpr uint8_t kSinceVersion = 4;
+
+  bool read = false;
+  bool written = false;
+  bool ruled_out = false;  // It has had a message that is shorter than any frame.
+};
+
 struct Socket {
   absl::InlinedVector<Arrival, 2> arrivals;  // Not yet read in full.
   Tally events;                              // Their events.
@@ -113,6 +122,7 @@ struct Socket {
   uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
   bool turn_over = false;  // `calls` holds one plain call, which has had an answer.
   Tls tls = Tls::kNo;
+  Pings pings;
   uint32_t handshake_end = 0;  // The position of the client's first request, until that is read.
   Ref<OpenCall> first_call;
   Ref<OpenHop> hop;

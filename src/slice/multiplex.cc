@@ -5,6 +5,7 @@
 #include "slice/claim.h"
 #include "slice/inputs.h"
 #include "slice/lifetime.h"
+#include "slice/relays.h"
 #include "slice/socket.h"
 
 namespace stitch::slice {
@@ -40,6 +41,8 @@ void Flag(OpenHop& hop) {
 bool IsDue(const Host& host, const Thread& thread, const OpenHop& hop, bool makes_calls) {
   const Job& first = *host.jobs.Find(hop.job);
   if (first.children.empty()) return !makes_calls || first.ticket <= thread.round;
+  const auto unbegun = [&](Ref<Job> job) { return host.jobs.Find(job)->calls.empty(); };
+  if (makes_calls && std::ranges::all_of(first.children, unbegun)) return false;
   return std::ranges::none_of(first.children,
                               [&](Ref<Job> job) { return host.jobs.Find(job)->waiting > 0; });
 }
@@ -94,6 +97,7 @@ bool ReadMultiplexed(Host& host, Thread& thread, Object& object, const Event& ev
       part.value = std::min(part.value, Ahead(next->end, part.position));
     const bool fresh = socket.read == socket.arrived;
     const Arrived arrived = Consume(socket, thread, part);
+    if (arrived.whole && IsPing(socket, part.value, socket.pings.read)) continue;
     if (hop == nullptr || !hop->serving || (fresh && hop->request_size < uint32_t{kSmallMessage})) {
       if (socket.waiting.size() == kMaxWaiting) {
         if (OpenHop* oldest = host.hops.Find(socket.waiting[0])) CloseHop(host, *oldest);
@@ -118,7 +122,8 @@ void NoteSecondReply(Host& host, const Thread& thread, Socket& socket, OpenHop& 
 }
 
 void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket) {
-  const Process& process = host.processes[thread.info.process];
+  if (IsPing(socket, SizeOfWrite(host, thread), socket.pings.written)) return;
+  Process& process = host.processes[thread.info.process];
   const bool makes_calls = process.habits.calls.mean > RecentMean::kOne / 4;
   const bool worker = !thread.reads_requests && !Migrates(process);
   const bool pooled = worker || PoolReplies(host, process);
@@ -131,9 +136,10 @@ void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket) {
     if (hop == nullptr || !hop->serving) return true;
     Job& first = *host.jobs.Find(hop->job);
     if (pooled ? !worker && first.ticket > thread.round : IsDue(host, thread, *hop, makes_calls)) {
+      NoteRelay(host, thread, process, *hop);
       MarkOutput(host, thread, first);
       NoteReply(host, thread, *hop);
-    } else if (!pooled || hop->let_go == 0) {
+    } else if (hop->let_go == 0) {
       return false;
     }
     CloseHop(host, *hop);

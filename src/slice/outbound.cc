@@ -129,6 +129,8 @@ void Connect(Host& host, Thread& thread, Object& object) {
 void EnterCall(Host& host, Thread& thread, Object& object) {
   Socket& socket = object.socket;
   if (socket.unanswered >= kOneWayTurns) return;
+  if (Multiplexed(host, socket) && IsPing(socket, SizeOfWrite(host, thread), socket.pings.written))
+    return;
   // That call has long left the cache, and need not be looked at again.
   if (std::exchange(socket.turn_over, false)) socket.calls.clear();
   OpenCall* last = LastCall(host, socket);
@@ -184,6 +186,8 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
   Socket& socket = object.socket;
   const Arrived arrived = Consume(socket, thread, event);
   socket.unanswered = 0;
+  if (Multiplexed(host, socket) && arrived.whole && IsPing(socket, event.value, socket.pings.read))
+    return;
   if (thread.slept) thread.round = host.tickets;
   Job* oldest = nullptr;
   // Which of several calls an answer is for cannot be seen, so it may be for any made before it.

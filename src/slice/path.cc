@@ -118,7 +118,11 @@ bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
   for (size_t i = FirstRecentCall(); i < calls_; ++i) {
     if (work_->calls[i].end > end && work_->calls[i].end <= cursor_) return false;
   }
-  Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
+  if (activity.state == State::kWait) {
+    AddWakers(end, cursor_, activity);
+  } else {
+    Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
+  }
   cursor_ = end;
   thread_ = best->thread;
   return true;

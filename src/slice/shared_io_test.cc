@@ -99,5 +99,56 @@ TEST_F(Streams, AWorkerAnswersItsOwnRequestAndTheLoopOnlyAPing) {
   EXPECT_EQ(hops.back().request_size, 17);
 }
 
+TEST_F(Streams, PingsAndTheirEchoesAreNeitherRequestsNorReplies) {
+  Overlap();
+  for (const Nanos at : {2000, 3000}) {
+    trace.At(at).Poll(loop).Receive(loop, stream).Write(loop, stream, 17);
+    trace.At(at + 50).Poll(loop).Receive(loop, stream, 17).At(at + 500).Write(threads[0], stream);
+  }
+  const Hop last = trace.Slice().hops.back();
+  EXPECT_EQ(last.request_size, 100);
+  EXPECT_EQ(last.end - last.start, 500 * kUnit);
+}
+
+TEST_F(Streams, AProtocolWithShorterMessagesHasNoPings) {
+  Overlap();
+  for (const int32_t size : {4, 17, 17}) {
+    trace.At(2000 + size).Poll(loop).Receive(loop, stream, 17).Write(loop, stream, size);
+  }
+  const std::vector<Hop> hops = trace.Slice().hops;
+  EXPECT_EQ(std::ranges::count(hops, 17, &Hop::request_size), 3);
+}
+
+TEST_F(Clients, ALockInThePoolBehindALoopsStreamsIsInTheRequestThatMetIt) {
+  const Id nudge = trace.Object(ObjectKind::kEventFd);
+  const Id lock = trace.Object(ObjectKind::kFutex);
+  const Id holder = trace.Thread("holder");
+  const Id stream = clients[0];
+  trace.Write(loop, nudge, 8).Read(loop, nudge, 8).Receive(loop, stream).Arrive(stream);
+  trace.At(10).Write(loop, stream).Read(loop, stream).Write(loop, stream);
+  for (const int i : {0, 1}) trace.Await(threads[i], futures[i]);
+  const auto begin = [&](int i) {
+    trace.Poll(loop).Receive(loop, stream).Signal(loop, futures[i], threads[i]).Poll(loop);
+  };
+  const auto finish = [&](int i, Nanos at) {
+    trace.At(at).Write(threads[i], servers[i]).At(at + 100).Receive(threads[i], servers[i]);
+    trace.Block(loop, Op::kPoll).At(at + 105).Enter(threads[i], Op::kWrite, nudge);
+    trace.Wake(loop, threads[i]).Exit(threads[i], 8).Await(threads[i], futures[i]);
+    trace.At(at + 110).On(loop).Exit(loop, 1).Read(loop, nudge, 8).Write(loop, stream);
+  };
+  for (Nanos at = 200'000; at <= 4'000'000; at += 200'000) {
+    trace.At(at);
+    begin(0);
+    trace.At(at + 10).Lock(threads[0], lock).At(at + 100);
+    begin(1);
+    finish(1, at + 200);
+    trace.At(at + 5010).Signal(holder, lock, threads[0]);
+    finish(0, at + 5020);
+  }
+  const Hop slow = trace.Slice().hops.end()[-2];
+  EXPECT_EQ(Callees(slow), std::vector<uint64_t>{servers[0]});
+  EXPECT_EQ(Spent(slow, Kind::kLock, "holder"), 5000);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -28,6 +28,7 @@ Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {
   // With no word of its arrival, the data came when the reader was woken, or was there already.
   const Nanos assumed = std::min(read.time, std::max(thread.entered, thread.woken));
   Arrived arrived = {-1, assumed, socket.has_read && read.position != socket.read};
+  const bool fresh = read.position == socket.arrived;
   auto arrival = socket.arrivals.begin();
   for (; arrival != socket.arrivals.end(); ++arrival) {
     if (Ahead(arrival->end, read.position) <= 0) continue;
@@ -39,9 +40,20 @@ Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {
   if (arrival != socket.arrivals.begin()) socket.arrived = arrival[-1].end;
   socket.arrivals.erase(socket.arrivals.begin(), arrival);
   if (arrived.first < 0) arrived.first = assumed;
+  arrived.whole = fresh && end == socket.arrived;
   socket.read = end;
   socket.has_read = true;
   return arrived;
+}
+
+bool IsPing(Socket& socket, uint32_t size, bool& way) {
+  constexpr uint32_t kFrameHeader = 9;
+  constexpr uint32_t kPing = kFrameHeader + 8;
+  constexpr uint32_t kRecord = 22;  // What TLS 1.3 adds.
+  socket.pings.ruled_out |= size != 0 && size < kFrameHeader;
+  if (size != kPing + (socket.tls == Tls::kYes ? kRecord : 0)) return false;
+  way = true;
+  return socket.pings.read && socket.pings.written && !socket.pings.ruled_out;
 }
 
 }  // namespace stitch::slice

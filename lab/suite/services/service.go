@@ -18,6 +18,7 @@ const hopBase = 16
 
 var config struct {
 	Host, Listen, Truth string
+	TLS                 string // A file with a key and certificate. It then speaks HTTP/2.
 	TroubleFile         string `json:"trouble_file"`
 	TroubleMs           int    `json:"trouble_ms"`
 	Stages              [][]struct{ Address string }
@@ -86,5 +87,8 @@ func main() {
 	must(0, json.Unmarshal([]byte(os.Args[1]), &config))
 	truth = must(os.OpenFile(config.Truth, os.O_WRONLY|os.O_APPEND, 0))
 	go makeTrouble()
+	if config.TLS != "" {
+		log.Fatal(http.ListenAndServeTLS(config.Listen, config.TLS, config.TLS, http.HandlerFunc(answer)))
+	}
 	log.Fatal(http.ListenAndServe(config.Listen, http.HandlerFunc(answer)))
 }
