@@ -138,6 +138,8 @@ DOCTORS = [
     ("short_cuts_agree", lambda h: last(h, "slowest").pop(0)),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "events")),
     ("short_cuts_agree", lambda h: add(last(h, "show"), "path")),
+    ("short_cuts_agree", lambda h: add(last(h, "blame"), "ns")),
+    ("counters_never_fall", lambda h: note(h, "metrics", answer={"events_acknowledged_total": 1})),
     ("goes_on", lambda h: note(h, "progress", fault="uncallable", shown=False)),
     ("memory_is_bounded", lambda h: note(h, "memory", peak=2 * h[0]["memory"] + 1)),
     ("streams_end_for_cause", lambda h: show_host(h, "silent")),

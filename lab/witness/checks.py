@@ -75,6 +75,17 @@ def counts_once(history: list[Entry]) -> Found:
                 yield f"{at(entry)} has {row}, whose batches hold {killed[row['stream']]} events"
 
 
+def counters_never_fall(history: list[Entry]) -> Found:
+    """As scraped from any one stitcher, across its restarts and disks."""
+    highest: dict[tuple[str, str], float] = {}
+    for entry in of_kind(history, "metrics"):
+        for name, count in entry["answer"].items():
+            before = highest.get((entry["node"], name), 0)
+            highest[entry["node"], name] = max(before, count)
+            if count < before:
+                yield f"{at(entry)} has {name} at {count:.0f}, after {before:.0f}"
+
+
 def streams_end_for_cause(history: list[Entry]) -> Found:
     ends = of_kind(history, "ended")
     for entry in of_kind(history, "status"):
@@ -323,6 +334,7 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     recovers,
     goes_on,
     counts_once,
+    counters_never_fall,
     streams_end_for_cause,
     accounts_for_events,
     deep_audit_agrees,

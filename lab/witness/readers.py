@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import re
 import ssl
 import threading
 import time
@@ -43,6 +44,8 @@ def shorten(question: str, lines: list[Entry]) -> Any:
         return [abridge(line) for line in lines]
     if question == "show":
         return abridge(lines[0]) | {"path": sum(step["ns"] for step in lines[0]["path"])}
+    if question == "blame":
+        return {"ns": sum(line["ns"] for line in lines)}
     if question == "heatmap":
         for column in lines[0]["columns"]:
             column["cells"] = sum(count for _, _, count in column["cells"])
@@ -88,6 +91,14 @@ def ask(
     return answer
 
 
+def scrape(rig: Rig, node: str) -> None:
+    """Records the counters that are of the whole cluster."""
+    status, body, _ = get(rig.ip, rig.http[node], "/metrics", 5)
+    if status == 200:
+        counters = re.findall(r"^stitch_(events_\w+_total\S*) (\S+)$", body, re.MULTILINE)
+        rig.history.add("metrics", node=node, answer={key: float(n) for key, n in counters})
+
+
 def keep_reading(
     rig: Rig, node: str, seed: int, start: int, behind: int, done: threading.Event
 ) -> None:
@@ -104,6 +115,7 @@ def keep_reading(
         window = dice.choice([old, edge, edge, now - 3 * WINDOW])
         listed = ask(rig, node, "requests", (window, window + WINDOW))
         ask(rig, node, "audit")
+        scrape(rig, node)
         if dice.random() < 0.3:
             step = 5 * SECOND
             at = dice.choice([old, edge]) // step * step
@@ -115,3 +127,4 @@ def keep_reading(
         if old < sealed and dice.random() < 0.3:
             ask(rig, node, "slowest", (old, sealed), slowest=dice.choice([1, 8, 30]))
             ask(rig, node, "heatmap", (old, now), columns=dice.choice([2, 10, 240]))
+            ask(rig, node, "blame", (old, min(old + 5 * SECOND, sealed)))

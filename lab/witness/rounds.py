@@ -22,7 +22,7 @@ from lab.witness.faults import Faults
 from lab.witness.history import SECOND, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
-from lab.witness.readers import ask, keep_reading, shorten, span
+from lab.witness.readers import ask, keep_reading, scrape, shorten, span
 from lab.witness.rig import Process, Rig
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
@@ -199,6 +199,8 @@ class _Run:
                     lambda: ask(self.rig, node, question, last=True) is not None,
                 )
             whole = (self.start, self.end)
+            scrape(self.rig, node)
+            ask(self.rig, node, "blame", whole, last=True)
             ask(self.rig, node, "heatmap", whole, last=True, columns=4)
             for row in (ask(self.rig, node, "slowest", whole, last=True, slowest=30) or [])[:3]:
                 ask(self.rig, node, "show", last=True, id=row["id"])

@@ -12,6 +12,7 @@ def short_cuts_agree(history: list[Entry]) -> Iterator[str]:
     for windows, requests in zip(last_of(history, "windows")[:1], last_of(history, "requests")):
         yield from _heat_maps(history, windows["answer"])
         yield from _slowest(history, list(zip(_starts(windows), requests["answer"])))
+        yield from _blame(history, list(zip(_starts(windows), requests["answer"])))
         yield from _shown(history, {row["id"]: row for row in requests["answer"]})
 
 
@@ -63,6 +64,14 @@ def _slowest(history: list[Entry], requests: list[tuple[int, Entry]]) -> Iterato
         latencies = [row["latency"] for row in within[: entry["parameters"]["slowest"]]]
         if [row["latency"] for row in got] != latencies or any(row not in within for row in got):
             yield f"{at(entry)} has {[row['latency'] for row in got]}, and the list {latencies}"
+
+
+def _blame(history: list[Entry], requests: list[tuple[int, Entry]]) -> Iterator[str]:
+    for entry in of_kind(history, "blame"):
+        begin, end = entry["ranges"][0]
+        latency = sum(row["latency"] for start, row in requests if begin <= start < end)
+        if entry["answer"]["ns"] != latency:
+            yield f"{at(entry)} adds up to {entry['answer']['ns']} ns, and the list to {latency}"
 
 
 def _shown(history: list[Entry], requests: dict[str, Entry]) -> Iterator[str]:
