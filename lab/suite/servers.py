@@ -144,7 +144,9 @@ def puma_workers_linger(run: Run) -> None:
 
 @blocking
 def lock_behind_apache_prefork(run: Run) -> None:
-    run.load_through_incident(middle.apache_prefork(run, [ledger_with_lock_incident(run)]))
+    service = middle.apache_prefork(run, [ledger_with_lock_incident(run)])
+    time.sleep(3)  # It listens before its children have loaded Python.
+    run.load_through_incident(service)
 
 
 def _sessions(run: Run, database: Json, count: int) -> list[Any]:

@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kPassesInAConvoy = 8;
 constexpr size_t kMaxPassages = 256;
+constexpr size_t kMaxReleases = 8;
+constexpr Nanos kLongSleep = 5 * kMillisecond;
 constexpr Nanos kPoolLasts = 10 * kSecond;
 
 // The latest first.
@@ -110,6 +112,11 @@ void NotePassage(Host& host, const Thread& waker, Thread& thread) {
     passage.pooled = earlier.pooled;
   }
   recent.push_back(passage);
+  if (IsHelper(waker) && thread.serving > 0 && host.now - thread.retry_since >= kLongSleep) {
+    if (passages.releases.size() == kMaxReleases)
+      passages.releases.erase(passages.releases.begin());
+    passages.releases.push_back(passage);
+  }
   if (passage.pooled) MarkPooled(thread, host.now);
   if (!passage.after_call) return;
   NoteFork(host, passages);

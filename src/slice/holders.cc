@@ -1,6 +1,7 @@
 // The part of the path that says whom a sleeping thread was waiting for.
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "slice/helpers.h"
 #include "slice/path.h"
@@ -28,6 +29,22 @@ bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
 bool InBackground(Host& host, const Thread& thread) {
   const Process* process = host.processes.Find(thread.info.process);
   return IsHelper(thread) && (thread.tasked == 0 || process == nullptr || !process->has_helpers);
+}
+
+// A newcomer may take a lock as it is being handed on, and wake the next waiter in its turn. The
+// chain of wakers then leads to a thread that held nothing. If `doing` shows that, returns the
+// release by a background thread within `time` that began the convoy.
+const Passage* SkippedRelease(Host& host, const Thread& waker, const Activity& doing,
+                              Interval time) {
+  const bool idle = doing.state == State::kUnborn || doing.state == State::kIdle ||
+                    (doing.state == State::kPoll && !waker.replies);
+  const Process* process = idle ? host.processes.Find(waker.info.process) : nullptr;
+  if (process == nullptr) return nullptr;
+  for (const Passage& release : process->passages.releases | std::views::reverse) {
+    if (release.time > time.begin && release.time < time.end)
+      return release.waker != waker.id ? &release : nullptr;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -159,6 +176,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     if (!object->futex.shared) owner.lock = 0;
     if (object->futex.relay) owner.kind = Kind::kLock;
   }
+  const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
   int steps = 0;
   for (Id waker = still_locked && wait.other == 0 ? object->futex.acquirer : wait.other;
@@ -168,6 +186,13 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     holder->timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
       if (SameQueue(host_, wait, doing)) {
         waker = doing.other;
+        return false;
+      }
+      if (const Passage* release =
+              convoy ? SkippedRelease(host_, *holder, doing, {from, to}) : nullptr) {
+        Add(release->time, to, owner);
+        end = release->time;
+        waker = release->waker;
         return false;
       }
       Owner held = owner;

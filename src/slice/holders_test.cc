@@ -161,6 +161,18 @@ TEST_F(Sleepers, AThreadThatLetsASecondThroughAfterACallShowsAPool) {
   ExpectEachWaited(Kind::kWait);
 }
 
+TEST_F(Sleepers, ANewcomerThatTakesTheLockInPassingDoesNotHideItsHolder) {
+  trace.At(9010).Signal(slow, words[0], threads[0]);
+  const Id newcomer = trace.At(0).Thread("newcomer");
+  trace.Block(newcomer, Op::kPoll).At(9020).Unblock(newcomer);
+  trace.At(9030).Signal(newcomer, words[1], threads[1]);
+  for (size_t i = 2; i < threads.size(); ++i) {
+    trace.At(9020 + 10 * i).Signal(threads[i - 1], words[i], threads[i]);
+  }
+  const Sliced sliced = trace.At(9900).Write(threads[2], clients[2]).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
+}
+
 TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
   ForkAfterACall(1010);
   for (size_t i = 0; i < threads.size(); ++i) {

@@ -68,7 +68,7 @@ struct Thread {
   Nanos idled = 0;                 // And the last poll in which it slept.
   Nanos undivided_until = kNever;  // See timers.h.
   Id drained = 0;                  // What it last found empty, if it has read no request since.
-  Nanos answered = 0;              // When it read the latest of its requests that have a reply.
+  Nanos answered = 0;              // When the latest of its requests that have a reply was read.
   Id inbox = 0;                    // The channel on which it was last handed finished work.
 
   absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
@@ -203,6 +203,8 @@ struct Passages {
   // Not every convoy of a pool shows it. This background thread began the last one that did.
   Id pool_holder = 0;
   Nanos pool_shown = 0;
+  // The last few in which a background thread let a request go on after a long sleep.
+  std::vector<Passage> releases;
 };
 
 // See relays.h.

@@ -48,7 +48,7 @@ bool IsDue(const Host& host, const Thread& thread, const OpenHop& hop, bool make
 }
 
 // The request that a pool's worker is answering. One that was woken for it took the last to come,
-// and one that was busy took the one that had waited longest.
+// and one that was busy took the oldest of those after its last.
 OpenHop* HopOfWorker(Host& host, const Thread& worker, const Socket& socket, bool makes_calls) {
   Job* job = worker.resumed == 0 ? CurrentJob(host, worker) : nullptr;
   OpenHop* own = job != nullptr ? HopOf(host, *job) : nullptr;
@@ -60,7 +60,9 @@ OpenHop* HopOfWorker(Host& host, const Thread& worker, const Socket& socket, boo
   OpenHop* found = nullptr;
   for (const Ref<OpenHop> ref : socket.waiting) {
     OpenHop* hop = host.hops.Find(ref);
-    if (hop == nullptr || !hop->serving || hop->let_go != 0) continue;
+    if (hop == nullptr || !hop->serving || hop->let_go != 0 ||
+        (!woken && hop->read < worker.answered))
+      continue;
     if (found == nullptr || (woken && hop->read <= worker.freed)) found = hop;
   }
   return found;
@@ -129,6 +131,7 @@ void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket) {
   const bool pooled = worker || PoolReplies(host, process);
   if (OpenHop* hop = worker ? HopOfWorker(host, thread, socket, makes_calls) : nullptr) {
     ClaimForReply(host, thread, *hop);
+    thread.answered = hop->read;
     CloseHop(host, *hop);
   }
   std::erase_if(socket.waiting, [&](Ref<OpenHop> ref) {

@@ -78,6 +78,7 @@ void FindOneWayMessages(Host& host) {
   if (candidates.empty()) return;
   // By process: when each worker that may be at a job was last free, and last awake.
   absl::flat_hash_map<Id, std::vector<Interval>> busy;
+  absl::flat_hash_map<Id, std::vector<Nanos>> begun;  // When those that surely are at one began.
   absl::flat_hash_set<const OpenHop*> held;
   host.threads.ForEach([&](const Thread& thread) {
     Job* job = LiveJob(host, thread.job);
@@ -88,6 +89,7 @@ void FindOneWayMessages(Host& host) {
     }
     if (job != nullptr) held.insert(HopOf(host, *job));
     if (thread.reads_requests || thread.freed == 0) return;
+    if (job != nullptr || thread.resumed != 0) begun[thread.info.process].push_back(thread.freed);
     busy[thread.info.process].push_back(
         {thread.freed, thread.state == State::kWait ? thread.seen : host.now});
   });
@@ -98,8 +100,14 @@ void FindOneWayMessages(Host& host) {
     const auto may_have_it = [&hop = *hop](const Interval& worker) {
       return hop.overtaken == kNever || (worker.begin <= hop.overtaken && worker.end >= hop.read);
     };
-    if (!held.contains(hop) && std::ranges::none_of(busy[hop->process], may_have_it))
-      hop->let_go = since;
+    // A stream's reply may have been in another's write, so it takes more to hold one.
+    const auto took_it = [&hop = *hop](Nanos began) {
+      return began >= hop.read && began <= hop.overtaken;
+    };
+    const bool stream = (hop->flags & kHopUnsplit) && hop->overtaken != kNever;
+    const bool in_pool = stream ? std::ranges::any_of(begun[hop->process], took_it)
+                                : std::ranges::any_of(busy[hop->process], may_have_it);
+    if (!held.contains(hop) && !in_pool) hop->let_go = since;
   }
 }
 

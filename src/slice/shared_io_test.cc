@@ -99,6 +99,30 @@ TEST_F(Streams, AWorkerAnswersItsOwnRequestAndTheLoopOnlyAPing) {
   EXPECT_EQ(hops.back().request_size, 17);
 }
 
+TEST_F(Streams, OnlyOneThatNoLaterReplyHasOvertakenIsAHang) {
+  Overlap();
+  Begin(0, 2000);
+  Begin(1, 2100);
+  Finish(1, 2200);
+  Begin(1, 3000);
+  const std::vector<Hop> hung = trace.At(2'000'000).Slice().open_hops;
+  ASSERT_FALSE(hung.empty());
+  for (const Hop& hop : hung) EXPECT_EQ(hop.start, kOrigin + 3000 * kUnit);
+}
+
+TEST_F(Streams, AMessageThatNoWorkerTookIsNoSlowRequest) {
+  const Id timer = trace.Thread("timer");
+  trace.At(30).Receive(loop, clients[1]).Write(timer, clients[1]).Block(timer, Op::kSleep);
+  Overlap();
+  trace.At(1900).Poll(loop).Receive(loop, stream, 13);
+  for (Nanos at = 2000; at < 1'000'000; at += 20'000) {
+    Begin(0, at);
+    Finish(0, at + 200);
+  }
+  const Sliced sliced = trace.At(2'000'000).Call(loop, Op::kClose, stream).At(3'000'000).Slice();
+  for (const Hop& hop : sliced.hops) EXPECT_LT(hop.end - hop.start, 1000 * kUnit);
+}
+
 TEST_F(Streams, PingsAndTheirEchoesAreNeitherRequestsNorReplies) {
   Overlap();
   for (const Nanos at : {2000, 3000}) {

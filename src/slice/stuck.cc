@@ -25,13 +25,19 @@ bool LooksIdle(const Thread& thread, const Job* job) {
                              thread.state == State::kPoll));
 }
 
+// On a multiplexed connection, any write since the hop was read may have held its reply.
+bool MayHaveItsReply(Host& host, const OpenHop& hop) {
+  const Object* connection = hop.flags & kHopUnsplit ? host.objects.Find(hop.socket) : nullptr;
+  return connection != nullptr && connection->socket.replied > hop.last_read;
+}
+
 }  // namespace
 
 std::vector<Stuck> FindStuckHops(Host& host) {
   std::vector<Stuck> stuck;
   host.hops.ForEach([&](OpenHop& hop) {
     if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter &&
-        LetGoAt(host, hop) == 0)
+        LetGoAt(host, hop) == 0 && !MayHaveItsReply(host, hop))
       stuck.push_back({&hop});
   });
   if (stuck.empty()) return stuck;

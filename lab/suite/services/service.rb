@@ -1,6 +1,7 @@
 # A middle tier under Puma, which makes one call.
 # `trouble`: a report thread holds a mutex (lock), or computes under the interpreter's lock (gil).
 
+require "fcntl"
 require "json"
 require "puma"
 require "puma/server"
@@ -9,6 +10,9 @@ require "socket"
 CONFIG = JSON.parse(ARGV[0])
 RATES = Mutex.new
 TRUTH = File.open(CONFIG["truth"], "a").tap { |file| file.sync = true }
+
+# A table of descriptors that has to grow under threads stalls them, which would be a second incident.
+TRUTH.fcntl(Fcntl::F_DUPFD, 1000)
 
 def now = Process.clock_gettime(Process::CLOCK_MONOTONIC, :nanosecond)
 
