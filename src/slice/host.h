@@ -252,7 +252,7 @@ struct Closed {
   auto operator<=>(const Closed&) const = default;
 };
 
-// The batch's markers from the one in hand on. There are none between batches.
+// The batch's markers from the one in hand on. It is valid only while they are applied.
 struct Upcoming {
   template <typename Archive>
   void Transfer(Archive&) {}

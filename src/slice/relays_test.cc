@@ -92,7 +92,8 @@ TEST_F(Stages, ACallForAnEarlierRequestIsTimeBehindItsStage) {
     trace.Block(caller, Op::kRead, database).At(at + 4030).Arrive(database).Unblock(caller, 100);
     trace.At(at + 5100).Write(reader, other);
   });
-  const Hop last = trace.Slice().hops.back();
+  const Sliced sliced = trace.Slice();
+  const Hop& last = sliced.hops.back();
   EXPECT_EQ(Spent(last, Kind::kNetwork), 500);
   const Segment& longest = Longest(last);
   EXPECT_EQ(longest.duration, 4000 * kUnit);

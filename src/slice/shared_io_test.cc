@@ -25,7 +25,8 @@ TEST_F(Clients, TheTimeThatALoopsCallIsOutIsTheCalls) {
   trace.At(140).Block(loop, Op::kPoll);
   trace.At(5030).Arrive(servers[0]).At(5032).Unblock(loop).At(5035).Read(loop, servers[0]);
   trace.At(5040).Signal(loop, futures[0], threads[0]).At(5045).Poll(loop);
-  const Hop hop = trace.At(5050).Write(threads[0], clients[0]).Slice().hops.at(0);
+  const Sliced sliced = trace.At(5050).Write(threads[0], clients[0]).Slice();
+  const Hop& hop = sliced.hops.at(0);
   EXPECT_EQ(Spent(hop, Kind::kNetwork), 5000);
 }
 
@@ -43,7 +44,8 @@ TEST_F(Clients, AHelperThatLeavesItsAnswersToALoopMakesOneCallForEach) {
       trace.Unblock(threads[i], 0).Write(threads[i], clients[i]);
     }
   }
-  const std::vector<Hop> hops = trace.Slice().hops;
+  const Sliced sliced = trace.Slice();
+  const std::vector<Hop>& hops = sliced.hops;
   ASSERT_EQ(hops.size(), 8);
   for (const int i : {0, 1}) EXPECT_EQ(Callees(hops[6 + i]), std::vector<uint64_t>{servers[i]});
 }
@@ -79,7 +81,8 @@ struct Streams : Clients {
 
 TEST_F(Streams, TwoRepliesToOneRequestProveNothing) {
   Overlap();
-  const Hop hop = trace.Slice().hops.back();
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.back();
   EXPECT_TRUE(hop.flags & kHopUnsplit);
   for (const Call& call : hop.calls) EXPECT_EQ(call.evidence, Evidence::kInferred);
 }
@@ -91,7 +94,8 @@ TEST_F(Streams, AWorkerAnswersItsOwnRequestAndTheLoopOnlyAPing) {
   trace.At(2150).Poll(loop).Receive(loop, stream, 17).Write(loop, stream, 17).Poll(loop);
   Finish(1, 2200);
   Finish(0, 9000);
-  const std::vector<Hop> hops = trace.Slice().hops;
+  const Sliced sliced = trace.Slice();
+  const std::vector<Hop>& hops = sliced.hops;
   const Hop& slow = hops.end()[-3];
   EXPECT_EQ(slow.end - slow.start, 7000 * kUnit);
   EXPECT_EQ(Callees(slow), std::vector<uint64_t>{servers[0]});
@@ -105,7 +109,8 @@ TEST_F(Streams, OnlyOneThatNoLaterReplyHasOvertakenIsAHang) {
   Begin(1, 2100);
   Finish(1, 2200);
   Begin(1, 3000);
-  const std::vector<Hop> hung = trace.At(2'000'000).Slice().open_hops;
+  const Sliced sliced = trace.At(2'000'000).Slice();
+  const std::vector<Hop>& hung = sliced.open_hops;
   ASSERT_FALSE(hung.empty());
   for (const Hop& hop : hung) EXPECT_EQ(hop.start, kOrigin + 3000 * kUnit);
 }
@@ -129,7 +134,8 @@ TEST_F(Streams, PingsAndTheirEchoesAreNeitherRequestsNorReplies) {
     trace.At(at).Poll(loop).Receive(loop, stream).Write(loop, stream, 17);
     trace.At(at + 50).Poll(loop).Receive(loop, stream, 17).At(at + 500).Write(threads[0], stream);
   }
-  const Hop last = trace.Slice().hops.back();
+  const Sliced sliced = trace.Slice();
+  const Hop& last = sliced.hops.back();
   EXPECT_EQ(last.request_size, 100);
   EXPECT_EQ(last.end - last.start, 500 * kUnit);
 }
@@ -139,7 +145,8 @@ TEST_F(Streams, AProtocolWithShorterMessagesHasNoPings) {
   for (const int32_t size : {4, 17, 17}) {
     trace.At(2000 + size).Poll(loop).Receive(loop, stream, 17).Write(loop, stream, size);
   }
-  const std::vector<Hop> hops = trace.Slice().hops;
+  const Sliced sliced = trace.Slice();
+  const std::vector<Hop>& hops = sliced.hops;
   EXPECT_EQ(std::ranges::count(hops, 17, &Hop::request_size), 3);
 }
 
@@ -169,7 +176,8 @@ TEST_F(Clients, ALockInThePoolBehindALoopsStreamsIsInTheRequestThatMetIt) {
     trace.At(at + 5010).Signal(holder, lock, threads[0]);
     finish(0, at + 5020);
   }
-  const Hop slow = trace.Slice().hops.end()[-2];
+  const Sliced sliced = trace.Slice();
+  const Hop& slow = sliced.hops.end()[-2];
   EXPECT_EQ(Callees(slow), std::vector<uint64_t>{servers[0]});
   EXPECT_EQ(Spent(slow, Kind::kLock, "holder"), 5000);
 }
