@@ -80,3 +80,31 @@ judges, since a supervisor restarts etcd. A loop of recoveries gave the rates:
 **A wrong suspect.** One round of the fault rig had lost all three etcd members while they were paused. A paused Python process
 that logs its signals gets `SIGHUP` from the kernel when the shell that started its group ends, and running ones of that group get
 none. The rig's cluster did the same, and not under `nohup` or `setsid`. The product has no part in it.
+
+## Clocks, pages and memory
+
+Paging, the memory bounds and the handling of wrong clocks came after the last run. Seed 901 passed as the checker stood, but it
+had no fault that reached them. With four more rounds, the first run with a wrong clock lost results within 12 s.
+
+| Finding | Outcome |
+|---|---|
+| One stitcher's clock stepped back by 40 days. A second later, all results so far had expired | A block was dated by that clock. It is now dated by the cluster's, and never before its window |
+| That left a hole: with one stitcher down the cluster's clock is the slower of two, and a replay's windows are old. Suspected from the manual, and shown in 1 of 3 pairs of slow and dead stitcher | Results are dated by the upper median of the clocks as last heard. The fastest would do too, but then one fast clock stops all expiry by age |
+| Under that slower clock, a stream that looked for its new owner was refused as too early, which ends a replay | Only streams that join the roster are refused so |
+| A stitcher told collectors its own clock, even when it knew that to be wrong. Found by reading, and shown in the simulation | It tells the cluster's. A collector follows a rise at once and a fall at 5%, so an error of a day would have lasted twenty |
+| A replay that was run again paced the batches that were already stored. After five kills it was still not done 90 s after the load's end | It skips the wait for those. The first attempt took the position from the roster, which has only a tenure's start; the owner's first answer has the rest |
+
+No event was lost or counted twice, and no final answer or paged list differed.
+
+The checker itself was wrong about these, and the manual now says the first three:
+
+- `status` has a state `retiring`.
+- It drops a stream once its windows are final. So a killed collector's events are counted in the raw batches instead.
+- The deep audit lists shed hops as `unclaimed`, where `audit` says `over_limit`.
+- Late events are `open` in the deep audit of their own range, since they are settled when they come.
+- With `--list`, it may print some runs before it finds that it can give no verdict.
+- Stalled readers asked for a window that had not yet begun, and rightly got an empty list.
+
+To see that the new faults bite, they were run on commit 3339037. `goes_on` failed for a stitcher that could not be called, the slow clock ended
+the sender, and the killed replay did not finish. A hundred stalled readers took it only to 450 MB, within the limit of 544, so there are now 200:
+those took it to 509 MB in one run and 866 MB in another. The mended stitcher peaks at about 100 MB.

@@ -16,7 +16,7 @@ from lab.witness.history import WINDOW, digest
 from lab.witness.readers import ask, span
 from lab.witness.rig import Process, Rig
 
-HOARDERS = 100
+HOARDERS = 200
 FORGOTTEN = 11  # Seconds after which no stitcher still has the rest of a page's window.
 ATTEMPTS = 200  # For one page.
 
@@ -66,6 +66,7 @@ def hoarding(rig: Rig, node: Process, start: int) -> Iterator[None]:
     """Many ask one stitcher for all that is final, and do not read. A few do in the end."""
     end = start + rig.wait_for("a final window", lambda: max(0, _seal(rig, node.name) - start))
     streams = [_Stream(rig, node.name, (start, end), 0) for _ in range(HOARDERS)]
+    rig.wait(5)  # For the answers to pile up.
     yield
     if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{node.child.pid}/status").read_text()):
         rig.history.add("memory", node=node.name, peak=int(peak[1]) << 10)

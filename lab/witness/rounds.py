@@ -237,8 +237,9 @@ class _Run:
         """Of every host in sum, and of one host event by event."""
         for begin, period in self.audit_ranges().items():
             for host in None, self.listed_host:
-                flags = [period, f"--host={host}", "--list"] if host else [period]
-                got = _deep_audit(self.cluster, *self.rig.role("stitcher"), *flags)
+                flags = [period, f"--host={host}"] if host else [period]
+                listing = ["--list"] if host else []
+                got = _deep_audit(self.cluster, *self.rig.role("stitcher"), *flags, *listing)
                 clean = _deep_audit(f"--input={self.recordings}", *flags)["summary"]
                 self.rig.history.add(
                     "deep_audit",
