@@ -159,6 +159,7 @@ void ConfirmTask(Host& host, Job& task, Job& owner) {
   Job& root = RootOf(host, owner);
   Job& former = RootOf(host, task);
   task.confirmed = true;
+  task.sure = false;  // The wake may have been for something else, such as an interpreter's lock.
   if (&former == &root) return;
   Reparent(host, task, &root);
   const OpenHop* other = host.hops.Find(former.hop);

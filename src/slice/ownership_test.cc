@@ -384,6 +384,16 @@ TEST_F(TwoRequests, AConnectionThatWasOpenedAheadCarriesTheRequestsCall) {
   ExpectEachHasItsCall(Evidence::kProven);
 }
 
+TEST_F(TwoRequests, AWakeByAWorkerWithACallOutProvesNothing) {
+  const Id dispatcher = trace.Thread("dispatcher");
+  const Id own = trace.Object(ObjectKind::kFutex);
+  trace.Await(worker, queue).At(10).Receive(front, a).Await(front, own);
+  trace.At(20).Receive(dispatcher, b).Poll(dispatcher).Signal(dispatcher, queue, worker);
+  trace.At(30).Write(worker, for_b).Signal(worker, own, front).At(40).Receive(worker, for_b);
+  sliced = trace.At(50).Write(front, a).Slice();
+  EXPECT_EQ(sliced.hops.at(0).calls.at(0).evidence, Evidence::kInferred);
+}
+
 TEST_F(TwoRequests, AWorkerMayGoFromARequestThatItReadToOneThatWasQueued) {
   trace.At(10).Receive(worker, a).Write(worker, for_a).At(20).Receive(front, b).Poll(front);
   trace.At(30).Receive(worker, for_a).Write(worker, a);
