@@ -93,6 +93,7 @@ had no fault that reached them. With four more rounds, the first run with a wron
 | Under that slower clock, a stream that looked for its new owner was refused as too early, which ends a replay | Only streams that join the roster are refused so |
 | A stitcher told collectors its own clock, even when it knew that to be wrong. Found by reading, and shown in the simulation | It tells the cluster's. A collector follows a rise at once and a fall at 5%, so an error of a day would have lasted twenty |
 | A replay that was run again paced the batches that were already stored. After five kills it was still not done 90 s after the load's end | It skips the wait for those. The first attempt took the position from the roster, which has only a tenure's start; the owner's first answer has the rest |
+| Seed 909: after a killed collector, one wiped disk and a restart of every stitcher, the deep audit gave no verdict on any later range. A script showed it in 1 run of 6 | Only the owner wrote down how a tenure ended. Without its disk the stream seemed open, and so cut short. The follower now does too: 0 of 9 |
 
 No event was lost or counted twice, and no final answer or paged list differed.
 

@@ -98,6 +98,25 @@ TEST(Ingest, EveryNodeNamesEveryTenureToTheDeepAudit) {
   expect_all_named(pb::CLOSED);
 }
 
+// Or the deep audit would take it for open, and cut short, once one disk is lost.
+TEST(Ingest, BothDisksOfATenureSayHowItEnded) {
+  Rig rig({});
+  rig.world.RunFor(4 * kSecond);
+  const std::array holders{&rig.OwnerOf(0), &rig.FollowerOf(0)};
+  rig.Retire(0);
+  rig.world.RunFor(2 * kSecond);
+  for (const sim::Machine* holder : holders) {
+    int notes = 0;
+    for (pb::RawRequest request;;) {
+      const auto reply = rig.Ask<pb::RawReply>(*holder, kRawMethod, request);
+      request.set_after(reply.segment());
+      if (reply.segment().empty()) break;  // The last reply is from memory.
+      notes += std::ranges::count(reply.tenures(), pb::RETIRED, &pb::Tenure::ending);
+    }
+    EXPECT_EQ(notes, 1) << holder->address();
+  }
+}
+
 TEST(Ingest, AMalformedBatchIsRefusedAndCounted) {
   Rig rig({});
   rig.hosts[0].lag = 5 * kSecond;

@@ -28,7 +28,6 @@ Owner::~Owner() {
 }
 
 void Owner::Follow(const pb::Tenure& tenure) {
-  if (tenure.ending() != tenure_.ending()) context_.storage.Note(tenure);
   if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
     Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
         tenure.end().next_sequence(), EndingName(tenure.ending()));

@@ -12,17 +12,22 @@ Replicas::Replicas(IngestContext& context) : context_(context) {
 void Replicas::FollowState(const std::map<uint64_t, Remains>& remains) {
   const Control& control = context_.control;
   std::map<TenureId, std::shared_ptr<Copy>> kept;
+  std::set<TenureId> ended;
   for (const pb::Tenure& tenure : control.state().roster()) {
     if (!Involves(tenure, control.self())) continue;
     std::shared_ptr<Copy>& copy = kept[tenure.id()] = copies_[tenure.id()];
+    if (tenure.ending() != pb::NOT_ENDED) ended.insert(tenure.id());
+    if (!copy || ended.contains(tenure.id()) != ended_.contains(tenure.id())) {
+      context_.storage.Note(tenure);
+    }
     if (copy) continue;
-    context_.storage.Note(tenure);
     const auto found = remains.find(RecordOwner(tenure));
     copy = std::make_shared<Copy>(context_.storage, tenure,
                                   found == remains.end() ? Remains() : found->second,
                                   control.seal().sealed_before());
   }
   copies_ = std::move(kept);
+  ended_ = std::move(ended);
 }
 
 void Replicas::FollowSeal() {

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "ingest/context.h"
 #include "ingest/copy.h"
@@ -41,6 +42,7 @@ class Replicas {
 
   IngestContext& context_;
   std::map<TenureId, std::shared_ptr<Copy>> copies_;
+  std::set<TenureId> ended_;  // Those of them whose end is noted in the log.
 };
 
 }  // namespace stitch
