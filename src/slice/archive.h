@@ -1,6 +1,5 @@
 // Saves and loads the slicer's state. A plain struct is walked field by field, so that a new field
-// cannot be forgotten; a class lists its members in `Transfer`. A struct that has a
-// `kSinceVersion` is not in older checkpoints, and keeps its defaults.
+// cannot be forgotten; a class lists its members in `Transfer`.
 #pragma once
 
 #include <boost/pfr/core.hpp>
@@ -16,7 +15,7 @@ namespace stitch::slice {
 template <typename Stream>
 class Archive {
  public:
-  Archive(Stream& stream, uint8_t version) : stream_(stream), version_(version) {}
+  explicit Archive(Stream& stream) : stream_(stream) {}
 
   template <typename... Values>
   void operator()(Values&... values) {
@@ -34,9 +33,6 @@ class Archive {
 
   template <typename T>
   void Transfer(T& value) {
-    if constexpr (requires { T::kSinceVersion; }) {
-      if (version_ < T::kSinceVersion) return;
-    }
     if constexpr (std::is_scalar_v<T>) {
       if constexpr (kLoading) {
         value = static_cast<T>(stream_.Varint());
@@ -71,7 +67,6 @@ class Archive {
   }
 
   Stream& stream_;
-  uint8_t version_;
 };
 
 }  // namespace stitch::slice

@@ -42,8 +42,6 @@ struct Usual {
 
 // A loop's first call for a request, its second, and so on.
 struct CallShapes {
-  static constexpr uint8_t kSinceVersion = 4;
-
   struct Shape {
     Usual server;  // A hash.
     Usual growth;

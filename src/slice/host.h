@@ -103,8 +103,6 @@ enum class Tls : uint8_t { kNo, kPossible, kYes };
 
 // Whether a connection has had a message of the size of an HTTP/2 ping, each way.
 struct Pings {
-  static constexpr uint8_t kSinceVersion = 4;
-
   bool read = false;
   bool written = false;
   bool ruled_out = false;  // It has had a message that is shorter than any frame.
@@ -197,8 +195,6 @@ struct Passage {
 };
 
 struct Passages {
-  static constexpr uint8_t kSinceVersion = 4;
-
   std::vector<Passage> recent;
   // Not every convoy of a pool shows it. This background thread began the last one that did.
   Id pool_holder = 0;
@@ -209,8 +205,6 @@ struct Passages {
 
 // See relays.h.
 struct Relays {
-  static constexpr uint8_t kSinceVersion = 4;
-
   std::array<Ref<OpenCall>, 8> answered{};  // The last calls that were, in a ring.
   uint32_t answers = 0;
   Nanos shown = 0;  // When it last showed a sign of passing requests on.

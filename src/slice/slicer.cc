@@ -13,7 +13,6 @@ namespace stitch {
 namespace {
 
 constexpr uint8_t kCheckpointVersion = 4;
-constexpr uint8_t kOldestCheckpointVersion = 3;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
 constexpr Nanos kTickPeriod = kFilingPeriod;
@@ -169,13 +168,11 @@ Slicer::~Slicer() = default;
 
 std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
   WireReader in(checkpoint);
-  const auto version = std::clamp(WireReader(checkpoint).Fixed<uint8_t>(), kOldestCheckpointVersion,
-                                  kCheckpointVersion);
-  ExpectVersion(in, version, "the checkpoint");
+  ExpectVersion(in, kCheckpointVersion, "the checkpoint");
   const auto checksum = in.Fixed<uint64_t>();
   if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
   auto slicer = std::make_unique<Slicer>(0);
-  slice::Archive archive(in, version);
+  slice::Archive archive(in);
   archive(*slicer->state_);
   return slicer;
 }
@@ -185,7 +182,7 @@ std::string Slicer::Checkpoint() const {
   out.Fixed(kCheckpointVersion);
   out.Fixed(uint64_t{0});
   const size_t head = out.size();
-  slice::Archive archive(out, kCheckpointVersion);
+  slice::Archive archive(out);
   archive(*state_);
   out.Patch<uint64_t>(sizeof kCheckpointVersion, HashBytes(out.view().substr(head)));
   return out.Take();
