@@ -101,7 +101,13 @@ stitchers of 32 threads on one VM:
 | 9 (`1 + threads / 4`) | 27.2, 27.4 M | 22.9, 22.9 M | 1.19 | 580 to 690 MB |
 
 Nine arenas would meet the target. But five were what made memory creep ([stitcher-memory](stitcher-memory.md)), and the hour's soak has been run only
-with two, so we kept those. Fewer allocations under the lock would give both.
+with two, so we kept those at first. [tcmalloc](stitcher-memory.md#tcmalloc) then took the lock away. Five alternating runs of each on one idle VM, which was slower than the
+one above, as medians and ranges:
+
+| | 100 hosts | 1,000 hosts | Ratio within a run |
+|---|--:|--:|--:|
+| 0eff2d6, glibc | 18.2 M (17.5 to 20.2) | 14.2 M (13.7 to 14.7) | 1.28 (1.25 to 1.37) |
+| 2874830, tcmalloc | 18.7 M (18.0 to 20.3) | 16.8 M (15.5 to 17.4) | 1.12 (1.09 to 1.19) |
 
 A replay of only 6 s at 1,000 hosts got no culprit, though p99 rose from 17 to 38 ms in four of its twelve windows. The rules for noise
-reject so short a rise, and we left them. With 10 s the lock was named, and with 6 s too once `--range` gave the incident.
+rejected so short a rise, until [short rises](short-rises.md) got rules of their own. With 10 s the lock was named, and with 6 s too once `--range` gave the incident.

@@ -165,3 +165,18 @@ collector's process is clear of the noise. The new figures lie in the 450 to 650
 There is no sign that p99 became worse, but with either build its rise is three times the 5.8% that
 the shared machine had shown. `perf record` cost more here too (1,769, 2,114 and 2,543 ns against
 1,234, 1,038 and 1,507), which is the main reason that the ratio to it fell to 0.31, 0.25 and 0.22.
+
+### Giving way
+
+Up to half of the slowest hundredth of requests had waited behind the collector while it encoded a batch. It now asks for a long
+time slice, so that a waking thread goes first (f9a9e9f, 706ee38). We expected most of the rise in p99 to go. It did not. On an idle 32-vCPU VM,
+three alternating runs of seven rounds each, on payments:
+
+| | 0eff2d6 | baca475 |
+|---|---|---|
+| p99 | +16.8, +13.6, +13.9% | +13.7, +16.2, +12.0% |
+| CPU per event, ns | 510, 602, 690 | 725, 833, 478 |
+| p99 under `perf record` | +25.9, +24.8, +24.4% | +23.2, +30.9, +23.8% |
+
+Neither difference is clear of the noise. The median rises by 6 to 11% too, so the cost is in every request, where no scheduling can take it out:
+about 90 events of 450 ns or so in the kernel are 40 µs of 780. The long slice stays, since it costs one call and a crowded CPU is the case that it is for, but it has no measured gain.
