@@ -52,7 +52,8 @@ missed its share in four (0.79 to 0.89). In the case that we read, a thread of t
 - **Which stream a worker answers.** The oldest would spread one slow request over all that follow it. So a woken worker takes the newest, and only a busy one the oldest.
 - **A loop's wake as a hint.** It took the Java monitor behind gRPC from 0.84, 0.45 and a wrong cause to 0.97, 0.97 and 0.86, but exact graphs fell by 8 to 10 points. We kept the verdicts.
 - **The crowd on other hosts** is counted with a stall up to an eighth of it. That moves shares and no ranks, and it hides a small unrelated queue under `via`.
-  One SQLite run had 13%, and we left the limit alone.
+  One SQLite run had 13%, and we left the limit alone. At first each rise had that limit to itself, so four small ones made a cause of 71% one of 100%.
+  They now share it; the figures above are from before that.
 
 ## What went wrong
 

@@ -84,6 +84,14 @@ def show_host(history, state, cause=None):
     history.append(entry | {"answer": entry["answer"] | {"hosts": [row]}})
 
 
+def leave_open(history, cause, on_host, late):
+    """A deep audit has two open events, and so many are of a host whose stream was ended."""
+    note(history, "ended", host="gone", state=cause)
+    entry = of_kind(history, "deep_audit")[0]
+    entry["summary"]["open"], entry["open_by_host"] = 2, {"gone": on_host}
+    last(history, "audit")["unmatched"]["late"] = late
+
+
 def forget_acknowledged(history):
     show_host(history, "open")
     note(history, "killed_stream", stream="1", events=0)
@@ -145,6 +153,10 @@ DOCTORS = [
     ("streams_end_for_cause", lambda h: show_host(h, "silent")),
     ("streams_end_for_cause", lambda h: show_host(h, "copies_lost", cause="retired")),
     ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="unclean_end")),
+    ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="silent")),
+    ("deep_audit_agrees", lambda h: leave_open(h, "retired", on_host=1, late=2)),
+    ("deep_audit_agrees", lambda h: leave_open(h, "retired", on_host=2, late=1)),
+    ("deep_audit_agrees", lambda h: leave_open(h, "unclean_end", on_host=2, late=2)),
     ("counts_once", forget_acknowledged),
     ("loss_is_counted", lambda h: note(h, "ended", host="gone", state="unclean_end")),
     ("final_waits_for_hosts", seal_without_etcd),
@@ -169,7 +181,8 @@ def test_a_doctored_history_fails(history, check, doctor):
     "check, doctor",
     [
         ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "batches have expired", {})),
-        ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="silent")),
+        ("deep_audit_agrees", lambda h: leave_open(h, "silent", on_host=2, late=2)),
+        ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
     ],
 )

@@ -92,8 +92,8 @@ def streams_end_for_cause(history: list[Entry]) -> Found:
         causes = {(end["host"], end["state"]) for end in ends if end["time"] < entry["time"]}
         for row in entry["answer"]["hosts"]:
             usual = row["state"] in ("open", "recovering", "closed")
-            states = ("retired", "silent") if row["state"] == "retiring" else (row["state"],)
-            if not usual and causes.isdisjoint((row["host"], state) for state in states):
+            state = "retired" if row["state"] == "retiring" else row["state"]
+            if not usual and (row["host"], state) not in causes:
                 yield f"{at(entry)} has {row['host']} as {row['state']}"
 
 
@@ -133,12 +133,16 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     if failed or not audits or history[0]["sheds"]:  # The crowd's requests outlast a range.
         return
     # A range takes whole batches, so neighbouring ranges overlap a little.
-    total = last_of(history, "audit")[0]["answer"]["acknowledged"]
+    totals = last_of(history, "audit")[0]["answer"]
     events = sum(entry["summary"]["events"] for entry in audits if not entry["host"])
+    if events < totals["acknowledged"]:
+        yield f"the deep audit saw {events} of {totals['acknowledged']} events"
     # Late events are settled when they come, which can be long after their range.
-    punctual = [entry for entry in audits if entry["host"] or not of_kind(history, "ended")]
-    if events < total or any(entry["summary"]["open"] for entry in punctual):
-        yield f"the deep audit saw {events} of {total} events, or some are open"
+    dropped = {end["host"] for end in of_kind(history, "ended") if end["state"] != "unclean_end"}
+    for entry in audits:
+        theirs = sum(entry["open_by_host"].get(host, 0) for host in dropped)
+        if (count := entry["summary"]["open"]) > min(theirs, totals["unmatched"]["late"]):
+            yield f"from {entry['begin']}, {count} events are open that cannot all be late"
     known = {row["id"] for row in last_of(history, "requests")[0]["answer"]} | {None}
     owners: list[str | None] = []
     for entry in audits:

@@ -103,7 +103,7 @@ class _Run:
         self.ask_last()
         self.ask_recordings()
         if not self.plan.expires:
-            self.deep_audit()
+            self.deep_audit([collector.name for collector in collectors])
         if self.rig.killed_streams:
             self.count_killed(collectors[-1].name)
         if self.plan.memory:
@@ -233,7 +233,11 @@ class _Run:
         for stream in self.rig.killed_streams:
             self.rig.history.add("killed_stream", stream=stream, events=events[stream])
 
-    def deep_audit(self) -> None:
+    def open_events(self, period: str, host: str) -> int:
+        got = _deep_audit(self.cluster, *self.rig.role("stitcher"), period, f"--host={host}")
+        return int(got["summary"].get("open", 0))
+
+    def deep_audit(self, real_hosts: list[str]) -> None:
         """Of every host in sum, and of one host event by event."""
         for begin, period in self.audit_ranges().items():
             for host in None, self.listed_host:
@@ -241,12 +245,14 @@ class _Run:
                 listing = ["--list"] if host else []
                 got = _deep_audit(self.cluster, *self.rig.role("stitcher"), *flags, *listing)
                 clean = _deep_audit(f"--input={self.recordings}", *flags)["summary"]
+                suspects = real_hosts if not host and got["summary"].get("open") else []
                 self.rig.history.add(
                     "deep_audit",
                     begin=begin,
                     sent=begin + self.behind,
                     host=host,
                     clean=clean,
+                    open_by_host={name: self.open_events(period, name) for name in suspects},
                     **got,
                 )
 

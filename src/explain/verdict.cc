@@ -98,16 +98,14 @@ bool IsAftermath(const Cause& cause, const Cause& stall) {
 }
 
 // What a stall lets go also reaches its callers and callees at once. There it contends for CPUs,
-// workers and locks, behind threads that only compute. That is less plainly the stall's, so the
-// limit is lower.
-bool IsCrowd(const Cause& cause, const Cause& stall) {
-  const Owner& owner = cause.owner;
+// workers and locks, behind threads that only compute.
+bool IsCrowd(const Owner& owner, const Owner& stall) {
   const bool computing = owner.doing == Kind::kCpu || owner.doing == Kind::kRunqueue;
   const bool many = owner.holder.empty() ||
                     (owner.kind == Kind::kLock && owner.holder_pid != 0 && owner.holder_tid == 0);
   const bool contends = owner.kind == Kind::kRunqueue ||
                         (computing && (owner.kind == Kind::kQueue || owner.kind == Kind::kLock));
-  return contends && many && stall.owner.kind != Kind::kRunqueue && cause.ns <= stall.ns / 8;
+  return contends && many && stall.kind != Kind::kRunqueue;
 }
 
 // A request that holds a lock for long is slow itself, for the same reason as those that wait.
@@ -146,20 +144,25 @@ void AddVia(const Cause& wait, std::vector<Cause>& via) {
   if (same->owner.tid != wait.owner.tid) same->owner.tid = 0;
 }
 
-// Folds into the cause at `index` the smaller ones that pass `test`.
+// Folds into the cause at `index` the smaller ones that pass `test`, which sees them in order.
 template <typename Test>
 void Absorb(std::vector<Cause>& causes, size_t index, Test test) {
   Cause& stall = causes[index];
   if (stall.owner.host.empty()) return;
-  const auto absorbed =
-      std::stable_partition(causes.begin() + index + 1, causes.end(),
-                            [&](const Cause& cause) { return !test(cause, stall); });
-  for (auto cause = absorbed; cause != causes.end(); ++cause) {
-    stall.ns += cause->ns;
-    AddVia(*cause, stall.via);
+  std::vector<Cause> absorbed;
+  for (auto cause = causes.begin() + index + 1; cause != causes.end();) {
+    if (test(*cause, stall)) {
+      absorbed.push_back(std::move(*cause));
+      cause = causes.erase(cause);
+    } else {
+      ++cause;
+    }
+  }
+  for (const Cause& cause : absorbed) {
+    stall.ns += cause.ns;
+    AddVia(cause, stall.via);
   }
   std::ranges::stable_sort(stall.via, std::greater(), &Cause::ns);
-  causes.erase(absorbed, causes.end());
 }
 
 // Joins causes that are the same trouble, seen from another side.
@@ -169,11 +172,17 @@ void AbsorbSideEffects(std::vector<Cause>& causes, double load_ratio) {
     for (size_t i = 0; i < causes.size(); ++i) Absorb(causes, i, IsBacklog);
     std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
   }
-  Absorb(causes, 0, [](const Cause& cause, const Cause& first) {
-    return IsCrowd(cause, first) ||
-           (cause.owner.host == first.owner.host &&
-            (IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
-             IsHolderOf(first.owner, cause.owner)));
+  // A crowd is less plainly the stall's, since a busy machine looks the same. So all have one
+  // limit.
+  double room = causes[0].ns / 8;
+  Absorb(causes, 0, [&room](const Cause& cause, const Cause& first) {
+    if (cause.owner.host == first.owner.host &&
+        (IsAftermath(cause, first) || IsHolderOf(cause.owner, first.owner) ||
+         IsHolderOf(first.owner, cause.owner)))
+      return true;
+    if (!IsCrowd(cause.owner, first.owner) || cause.ns > room) return false;
+    room -= cause.ns;
+    return true;
   });
 }
 

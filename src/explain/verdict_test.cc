@@ -204,6 +204,21 @@ TEST(Why, CountsASmallCrowdOnAnotherTierWithTheStallUnlessOneThreadIsBehindIt) {
   }
 }
 
+TEST(Why, LeavesManySmallWaitsForACpuOutOfAStallThatTheyRivalTogether) {
+  const auto trouble = [](Nanos now, Request& request) {
+    if (now % kSecond > 50 * kMillisecond) return;
+    Workload::Spend(request, 2, {50 * kMillisecond, Kind::kDisk, 0});
+    for (const uint32_t node : {0, 1}) {
+      Workload::Spend(request, node, {5 * kMillisecond, Kind::kRunqueue, 0});
+      Workload::Spend(request, node,
+                      {5 * kMillisecond, Kind::kLock, 0, kNone, 0, kNone, Kind::kCpu});
+    }
+  };
+  const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "ledger", "ledger-0"));
+  EXPECT_NEAR(why.Causes().at(0).share, 55.0 / 70, 0.015) << "one fits into an eighth of it";
+}
+
 // Spends `locked` behind a lock on ledger-0, nearly all of it in the queue, and `draining` in that
 // queue on `host` behind workers that do their ordinary work.
 auto Backlog(Nanos locked, Nanos draining, std::string_view host) {

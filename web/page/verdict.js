@@ -65,7 +65,7 @@ function causeBody({kind, via, examples, open_hops, open_ns}) {
            `Still going on: ${counted(open_hops, 'request')} waiting, ` +
                `the longest for ${duration(open_ns ?? 0)}.`),
     via.length > 0 &&
-        el('div.via', el('small', 'Its share includes the waits that it caused in turn'),
+        el('div.via', el('small', 'Its share includes the waits that are put down to it'),
            el('ul', effects)),
     el('div.actions', links),
   ];
