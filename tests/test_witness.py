@@ -54,8 +54,12 @@ def seal_while_frozen(history):
     history.append({"kind": "frozen", "who": "sender", "since": since, "time": 2**63})
 
 
+def one_host(history):
+    return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]
+
+
 def listed(history):
-    return [entry for entry in of_kind(history, "deep_audit") if entry["host"]][0]["runs"]
+    return one_host(history)["runs"]
 
 
 def fail_deep_audit(history, wipes, error, summary):
@@ -69,6 +73,10 @@ def pass_a_part(history):
     audits = of_kind(history, "deep_audit")
     history.append(audits[0] | {"summary": audits[0]["clean"] | {"events": 1}})
     fail_deep_audit(history, 2, "batches have expired", {})
+
+
+def audit_again(history, **changes):
+    history.append(one_host(history) | {"runs": []} | changes)
 
 
 def note(history, kind, **fields):
@@ -114,6 +122,7 @@ def paged(history):
     return of_kind(history, "list")[-1]
 
 
+NO_EVENTS = {"error": "no raw events of that host are kept", "summary": {}, "runs": []}
 DOCTORS = [
     ("recovers", lambda h: h.append({"kind": "exit", "who": "node-0", "code": -6, "said": ""})),
     ("counts_once", lambda h: add(last(h, "status"), "acknowledged")),
@@ -131,6 +140,9 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: fail_deep_audit(h, 1, "batches have expired", {})),
     ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "", {"passed": False})),
     ("deep_audit_agrees", pass_a_part),
+    ("deep_audit_agrees", lambda h: audit_again(h, **NO_EVENTS)),
+    ("deep_audit_agrees", lambda h: audit_again(h, clean={})),
+    ("deep_audit_agrees", lambda h: one_host(h).update(NO_EVENTS, clean={})),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),
@@ -182,6 +194,7 @@ def test_a_doctored_history_fails(history, check, doctor):
     [
         ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "batches have expired", {})),
         ("deep_audit_agrees", lambda h: leave_open(h, "silent", on_host=2, late=2)),
+        ("deep_audit_agrees", lambda h: audit_again(h, **NO_EVENTS, clean={})),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
     ],

@@ -116,9 +116,14 @@ def accounts_for_events(history: list[Entry]) -> Found:
             yield f"{at(requests)} has a request twice"
 
 
+def _rightly_empty(audit: Entry) -> bool:
+    """Real collectors can outlast the recordings by a whole range."""
+    return not audit["clean"] and "no raw events of that host" in (audit["error"] or "")
+
+
 def deep_audit_agrees(history: list[Entry]) -> Found:
     """A range's raw batches must outlast one harmed disk, but not two. No part passes alone."""
-    audits = of_kind(history, "deep_audit")
+    audits = [entry for entry in of_kind(history, "deep_audit") if not _rightly_empty(entry)]
     failed = [entry for entry in audits if entry["error"] is not None]
     harms = [e["time"] for e in of_kind(history, "fault") if e["faults"][0] in DISK_FAULTS]
     for entry in failed:
@@ -126,9 +131,9 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
         if not no_verdict or sum(time > entry["sent"] - RUN_UP for time in harms) < 2:
             yield f"the deep audit fails: {entry['error'].strip() or entry['summary']}"
     for entry in audits:
-        recorded = entry["host"] or not of_kind(history, "collector")
+        compared = entry["error"] is None and (entry["host"] or not of_kind(history, "collector"))
         for key in ("events",) if history[0]["sheds"] else ("events", "in_graphs", "unmatched"):
-            if recorded and entry["error"] is None and entry["summary"][key] != entry["clean"][key]:
+            if compared and entry["summary"][key] != entry["clean"].get(key):
                 yield f"the deep audit passes {entry['summary']}, and --input {entry['clean']}"
     if failed or not audits or history[0]["sheds"]:  # The crowd's requests outlast a range.
         return
