@@ -73,11 +73,16 @@ The rival join was not built, since this one reached the targets.
 | a9aa302 | 1,001, 32 | 1.7 | 15.1 | 19.8 | 1.89 s, with no loss |
 | 6e247d6 | 1,001, 32 | 8 | 14.9 | 20.1 | 2.04, 2.9, 1.96 s |
 | 543208a | 611, 32 | 16 | 12.8 | 14.2 | 2.03, 2.6, 2.08 s |
+| 168de5b, with tcmalloc | 611, 32 | 16 | 11.1 | 16.4 | 1.84, 2.3, 2.00 s |
+| 913cc6b | 1,001, 32 | 8 | 17.1 | 17.5 | 1.99, 3.9, 2.14 s |
 
-The last row is worse than the others predict, and we did not find out why. It came after the same virtual network had been
+Each row had other machines, but for the last two. So 1,001 hosts at 17.5 M, after 20.1 M, need not be a loss: in alternating runs on one machine
+the newer code is [18% faster](#a-thousand-hosts-against-a-hundred) at that size.
+
+The row of 543208a is worse than the others predict, and we did not find out why. It came after the same virtual network had been
 grown to 1,000 nodes, which changes how its tunnels work. It does not seem to be the code: with 150 live hosts on 16 stitchers
 of one machine, 6e247d6 gave 19.95 and 19.7 M, and a3fe8d0 20.8 and 19.7 M, alternating.
-Messages between 32 nodes also cost the same at any load. It is the latest run, so the manual gives it.
+Messages between 32 nodes also cost the same at any load.
 
 Of the 2 s, about 1.1 are fixed: a window, the lookahead and a batch. The join takes 0.2 to 0.45 s, and the rest is
 storing, the seal and the poll. Heartbeats are about 38% of all messages at 32 nodes, and are the next thing to cut.
