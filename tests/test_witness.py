@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from lab.witness.checks import CHECKS, violations
-from lab.witness.history import SECOND, of_kind, read
+from lab.witness.history import SECOND, WINDOW, of_kind, read
 
 
 @pytest.fixture(scope="module")
@@ -79,6 +79,20 @@ def audit_again(history, **changes):
     history.append(one_host(history) | {"runs": []} | changes)
 
 
+def refuse_after_the_end(history, **changes):
+    begin = of_kind(history, "clean")[0]["windows"][-1]["start_ns"] + WINDOW
+    audit_again(history, **NO_EVENTS | {"begin": begin, "clean": {}} | changes)
+
+
+def refuse_in_both(history, sheds):
+    """Where the host has events, in a run whose events are not followed one by one."""
+    one_host(history).update(NO_EVENTS, clean={})
+    if sheds:
+        history[0]["sheds"] = True
+    else:
+        fail_deep_audit(history, 2, "batches have expired", {})
+
+
 def note(history, kind, **fields):
     history.append({"kind": kind, "time": history[-1]["time"], "node": "node-0", **fields})
 
@@ -143,6 +157,10 @@ DOCTORS = [
     ("deep_audit_agrees", lambda h: audit_again(h, **NO_EVENTS)),
     ("deep_audit_agrees", lambda h: audit_again(h, clean={})),
     ("deep_audit_agrees", lambda h: one_host(h).update(NO_EVENTS, clean={})),
+    ("deep_audit_agrees", lambda h: refuse_in_both(h, sheds=True)),
+    ("deep_audit_agrees", lambda h: refuse_in_both(h, sheds=False)),
+    ("deep_audit_agrees", lambda h: refuse_after_the_end(h, clean={"events": 1})),
+    ("deep_audit_agrees", lambda h: refuse_after_the_end(h, summary={"passed": False})),
     ("final_waits_for_hosts", seal_early),
     ("final_waits_for_hosts", seal_while_frozen),
     ("blame_adds_up", lambda h: add(last(h, "requests")[0], "tiers")),
@@ -194,7 +212,7 @@ def test_a_doctored_history_fails(history, check, doctor):
     [
         ("deep_audit_agrees", lambda h: fail_deep_audit(h, 2, "batches have expired", {})),
         ("deep_audit_agrees", lambda h: leave_open(h, "silent", on_host=2, late=2)),
-        ("deep_audit_agrees", lambda h: audit_again(h, **NO_EVENTS, clean={})),
+        ("deep_audit_agrees", refuse_after_the_end),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
     ],

@@ -116,14 +116,19 @@ def accounts_for_events(history: list[Entry]) -> Found:
             yield f"{at(requests)} has a request twice"
 
 
-def _rightly_empty(audit: Entry) -> bool:
-    """Real collectors can outlast the recordings by a whole range."""
-    return not audit["clean"] and "no raw events of that host" in (audit["error"] or "")
+def _rightly_empty(audit: Entry, history: list[Entry]) -> bool:
+    """Real collectors can outlast the recordings by a whole range.
+
+    That `--input` refuses too is no proof: it runs the same code, and may fail for any reason.
+    """
+    refused = "no raw events of that host" in (audit["error"] or "") and not audit["summary"]
+    recorded = of_kind(history, "clean")[0]["windows"]
+    return refused and not audit["clean"] and audit["begin"] > recorded[-1]["start_ns"]
 
 
 def deep_audit_agrees(history: list[Entry]) -> Found:
     """A range's raw batches must outlast one harmed disk, but not two. No part passes alone."""
-    audits = [entry for entry in of_kind(history, "deep_audit") if not _rightly_empty(entry)]
+    audits = [e for e in of_kind(history, "deep_audit") if not _rightly_empty(e, history)]
     failed = [entry for entry in audits if entry["error"] is not None]
     harms = [e["time"] for e in of_kind(history, "fault") if e["faults"][0] in DISK_FAULTS]
     for entry in failed:
