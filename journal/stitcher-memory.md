@@ -132,3 +132,8 @@ seconds, from two to five runs each on a shared 32-vCPU VM:
 
 The last was chosen: a stitcher with room pays nothing, and one without is better slow than killed. What still passes the
 limit is memory in use.
+
+The hour's soak on tcmalloc failed on a shared machine, with a heap of 33 MB in the second quarter and 38 in the last. We looked for a leak in its samples. The heap
+followed the number of threads: in the last quarter it was 29 MB at 60 threads, 35 at 62 and 40 at 64, and one stitcher fell from 35 to 29 MB as another rose.
+At 61 threads it went from 30 to 33 MB over the hour, which is about the size of the cache of result indexes. That cache fills in an hour, so we take it for the rest,
+without proof. On a machine of its own the soak passed. A run of several hours would settle it.
