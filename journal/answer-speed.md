@@ -50,3 +50,9 @@ So the ratios mean more than the times. The new one also has the new transport. 
 |---|---|---|---|---|
 | 16 stitchers, 15 minutes | 394, 81 | 184, 25 | 160, 21 | 605, 52 |
 | 3 stitchers, 6 hours | 215, 80 | 38, 10 | 298, 36 | 306, 9 |
+
+## A page with no lines
+
+A page of a list ended after 2 s only once it had a line. With an `--entry` that few requests pass, one page then read the whole range, and could
+outlast the command's 30 s while it held one of the few turns for lists. We found that by reading, and did not time it. The time is now checked between reads,
+and a page may be empty (247c681). `--slowest` has no pages, so with such an `--entry` it still reads its whole range in one call.

@@ -109,3 +109,15 @@ The checker itself was wrong about these, and the manual now says the first thre
 To see that the new faults bite, they were run on commit 3339037. `goes_on` failed for a stitcher that could not be called, the slow clock ended
 the sender, and the killed replay did not finish. A hundred stalled readers took it only to 450 MB, within the limit of 544, so there are now 200:
 those took it to 509 MB in one run and 866 MB in another. The mended stitcher peaks at about 100 MB.
+
+## A correction that was too loose
+
+Seeds 931 and 932 each failed `deep_audit_agrees` in `hosts`. A late silence had kept the real collectors running past the fleet's end, by 29 s in
+the first, so the checker asked about a simulated host in a range where it had no events. The refusal was right.
+
+| Excuse that refusal | Result |
+|---|---|
+| If `--input` has nothing there either (49b5877) | The same two histories pass. But `--input` runs the same code, and is also empty whenever it fails: three doctored histories with a wrong refusal passed |
+| If also no verdict was printed, and the range begins after the last recorded window (b6db870) | Those three fail again. Kept |
+
+The histories of 931 and 932 had been deleted by then, and 933 met no such range. So only a doctored history shows that the kept form excuses it.

@@ -70,3 +70,13 @@ Some misses were the scenario's, and we changed the scenario. For those met on s
 - On seed 312, Apache's clients queued for new children from the start, and their own p99 was 604 ms. It now gets 3 s to load.
 - On seeds 311 and 312, Ruby's threads slept for tens of milliseconds in `socket` and `accept4`, in the first burst. We took that for the table of descriptors growing, and the service now grows it at its start.
 - A limit of 50 reads a second did not slow the page faults at all.
+
+## Before these rounds
+
+PHP-FPM and Netty were tried first, and we kept no figures of those tries. They led to these rules (ffab93e, 8bee39c):
+
+| What happened | Now |
+|---|---|
+| PHP-FPM reads a request's last record after its reply. That began a second hop, which split slow requests and on kept connections took the next one's place | A request's unread end is dropped |
+| A wait for an outer lock was partly handed to that same lock's hand-overs, and from there to a CPU | What a lock's holder waits for is never that lock |
+| A loop that waited for its saturated pool was said to wait for another tier, and requests behind a worker's timed-out poll to be sleeping | The pool, or that worker, is blamed for the queue |
