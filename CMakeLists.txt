@@ -25,7 +25,7 @@ enable_testing()
 include(cmake/third_party.cmake)
 include(cmake/targets.cmake)
 
-file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt lab/*/CMakeLists.txt web/CMakeLists.txt)
+file(GLOB parts CONFIGURE_DEPENDS src/*/*/CMakeLists.txt lab/*/CMakeLists.txt web/CMakeLists.txt)
 foreach(part ${parts})
   cmake_path(GET part PARENT_PATH folder)
   add_subdirectory(${folder})

@@ -10,19 +10,20 @@ TABLE = Path("docs/architecture.md")
 
 def folders_in_order() -> list[str]:
     section = TABLE.read_text().partition("## Folders")[2]
-    cells = re.findall(r"^\| (`.*?) \|", section, re.MULTILINE)
-    return re.findall(r"`(\w+)`", " ".join(cells))
+    return re.findall(r"^\| `(\w+/\w+)` \|", section, re.MULTILINE)
 
 
 def faults() -> Iterator[str]:
     order = folders_in_order()
-    present = {path.parent.name for path in Path("src").glob("*/CMakeLists.txt")}
+    present = {
+        str(path.parent.relative_to("src")) for path in Path().glob("src/*/*/CMakeLists.txt")
+    }
     for folder in sorted(present ^ set(order)):
         yield f"src/{folder} is in only one of the tree and {TABLE}"
     for rank, folder in enumerate(order):
-        allowed = {*order[: rank + 1], *(["web"] if folder == "http" else [])}
+        allowed = {*order[: rank + 1], *(["web"] if folder == "query/http" else [])}
         for path in sorted(Path("src", folder).rglob("*.[ch]*")):
-            for imported in re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE):
+            for imported in re.findall(r'^#include "(\w+(?:/\w+)?)/', path.read_text(), re.M):
                 if imported not in allowed:
                     yield f"{path} may not include {imported}/: see {TABLE}"
 

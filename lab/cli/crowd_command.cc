@@ -1,7 +1,7 @@
-#include "base/error.h"
-#include "event/recording.h"
-#include "program/flags.h"
-#include "program/program.h"
+#include "base/core/error.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {

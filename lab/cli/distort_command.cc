@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "event/recording.h"
-#include "program/program.h"
+#include "base/program/program.h"
+#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {

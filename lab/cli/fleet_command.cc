@@ -3,12 +3,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/error.h"
-#include "event/recording.h"
+#include "base/core/error.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
 #include "lab/fleet/fleet.h"
-#include "program/flags.h"
-#include "program/program.h"
-#include "ship/sender.h"
+#include "trace/event/recording.h"
+#include "trace/ship/sender.h"
 
 namespace stitch::fleet {
 namespace {

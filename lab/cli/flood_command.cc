@@ -5,11 +5,11 @@
 #include <map>
 #include <thread>
 
-#include "event/recording.h"
-#include "offline/inputs.h"
-#include "program/flags.h"
-#include "program/program.h"
-#include "ship/sender.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "query/offline/inputs.h"
+#include "trace/event/recording.h"
+#include "trace/ship/sender.h"
 
 namespace stitch {
 namespace {

@@ -3,14 +3,14 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
-#include "event/recording.h"
-#include "graph/host_window.h"
-#include "graph/packed_hop.h"
-#include "join/local_join.h"
-#include "offline/inputs.h"
-#include "program/program.h"
-#include "slice/slicer.h"
+#include "analysis/graph/host_window.h"
+#include "analysis/graph/packed_hop.h"
+#include "analysis/join/local_join.h"
+#include "analysis/slice/slicer.h"
+#include "base/core/error.h"
+#include "base/program/program.h"
+#include "query/offline/inputs.h"
+#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {

@@ -1,9 +1,9 @@
 #include <map>
 #include <memory>
 
+#include "base/program/process.h"
+#include "base/program/program.h"
 #include "lab/payments/options.h"
-#include "program/process.h"
-#include "program/program.h"
 
 namespace stitch::payments {
 namespace {

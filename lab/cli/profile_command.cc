@@ -3,9 +3,9 @@
 
 #include <ctime>
 
-#include "base/error.h"
-#include "event/recording.h"
-#include "program/program.h"
+#include "base/core/error.h"
+#include "base/program/program.h"
+#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {

@@ -1,7 +1,7 @@
 #include <thread>
 
+#include "base/program/program.h"
 #include "lab/sim/trial.h"
-#include "program/program.h"
 
 namespace stitch::trials {
 namespace {

@@ -1,10 +1,10 @@
 // Prints a stitcher's own account of its connections.
 #include <future>
 
-#include "base/error.h"
-#include "program/flags.h"
-#include "program/program.h"
-#include "system/system.h"
+#include "base/core/error.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "base/system/system.h"
 
 namespace stitch {
 namespace {

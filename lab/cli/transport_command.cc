@@ -2,10 +2,10 @@
 #include <ctime>
 #include <future>
 
-#include "base/error.h"
-#include "program/flags.h"
-#include "program/program.h"
-#include "system/system.h"
+#include "base/core/error.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "base/system/system.h"
 
 namespace stitch {
 namespace {

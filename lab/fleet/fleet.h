@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "event/batch.h"
+#include "trace/event/batch.h"
 
 namespace stitch::fleet {
 

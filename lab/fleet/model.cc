@@ -1,6 +1,6 @@
 #include "lab/fleet/model.h"
 
-#include "base/error.h"
+#include "base/core/error.h"
 
 namespace stitch::fleet {
 namespace {

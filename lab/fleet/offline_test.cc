@@ -1,5 +1,5 @@
 // `--input`, on recordings of a simulated fleet.
-#include "offline/offline.h"
+#include "query/offline/offline.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,13 +8,13 @@
 #include <set>
 #include <span>
 
-#include "base/error.h"
-#include "base/testing.h"
-#include "event/recording.h"
+#include "base/core/error.h"
+#include "base/core/testing.h"
 #include "lab/fleet/fleet.h"
-#include "offline/inputs.h"
-#include "query/answers.h"
-#include "query/bookmarks.h"
+#include "query/answers/answers.h"
+#include "query/answers/bookmarks.h"
+#include "query/offline/inputs.h"
+#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {

@@ -6,8 +6,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/hash.h"
-#include "base/time.h"
+#include "base/core/hash.h"
+#include "base/core/time.h"
 
 namespace stitch::fleet {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "event/batch.h"
 #include "lab/fleet/random.h"
 #include "lab/fleet/tape.h"
+#include "trace/event/batch.h"
 
 namespace stitch::fleet {
 

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "event/event.h"
 #include "lab/fleet/random.h"
+#include "trace/event/event.h"
 
 namespace stitch::fleet {
 

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "event/endpoint.h"
+#include "trace/event/endpoint.h"
 
 namespace stitch::fleet {
 namespace {

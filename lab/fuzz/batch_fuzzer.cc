@@ -1,9 +1,9 @@
 // Damages a batch's columns beneath their compression. It is refused, or else well formed.
-#include "base/error.h"
-#include "base/wire.h"
-#include "event/body.h"
-#include "event/columns.h"
+#include "base/core/error.h"
+#include "base/core/wire.h"
 #include "lab/fuzz/arbitrary.h"
+#include "trace/event/body.h"
+#include "trace/event/columns.h"
 
 namespace stitch::fuzz {
 

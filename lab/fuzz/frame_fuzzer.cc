@@ -1,7 +1,7 @@
 // Any bytes from a connection give frames or an error.
-#include "base/error.h"
+#include "base/core/error.h"
+#include "base/system/frame.h"
 #include "lab/fuzz/arbitrary.h"
-#include "system/frame.h"
 
 namespace stitch::fuzz {
 

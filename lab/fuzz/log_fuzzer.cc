@@ -2,9 +2,9 @@
 #include <cstring>
 #include <map>
 
-#include "base/error.h"
+#include "base/core/error.h"
+#include "cluster/store/record_format.h"
 #include "lab/fuzz/arbitrary.h"
-#include "store/record_format.h"
 
 namespace stitch::fuzz {
 

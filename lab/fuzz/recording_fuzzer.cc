@@ -1,9 +1,9 @@
 // A damaged recording gives some of its true batches, and then an error.
 #include <sys/mman.h>
 
-#include "base/error.h"
-#include "event/recording.h"
+#include "base/core/error.h"
 #include "lab/fuzz/arbitrary.h"
+#include "trace/event/recording.h"
 
 namespace stitch::fuzz {
 

@@ -1,9 +1,9 @@
 // Whatever the events, the slicer books each once, and a checkpoint changes nothing.
-#include "base/error.h"
-#include "graph/host_window.h"
-#include "graph/packed_hop.h"
+#include "analysis/graph/host_window.h"
+#include "analysis/graph/packed_hop.h"
+#include "analysis/slice/slicer.h"
+#include "base/core/error.h"
 #include "lab/fuzz/arbitrary.h"
-#include "slice/slicer.h"
 
 namespace stitch::fuzz {
 

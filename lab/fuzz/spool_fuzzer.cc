@@ -1,7 +1,7 @@
 // A damaged spool file gives some of its true batches, and nothing else.
-#include "base/error.h"
+#include "base/core/error.h"
 #include "lab/fuzz/arbitrary.h"
-#include "ship/spool.h"
+#include "trace/ship/spool.h"
 
 namespace stitch::fuzz {
 

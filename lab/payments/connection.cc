@@ -10,7 +10,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/error.h"
+#include "base/core/error.h"
 #include "lab/payments/message.h"
 
 namespace stitch::payments {

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/descriptor.h"
+#include "base/core/descriptor.h"
 
 namespace stitch::payments {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "base/core/time.h"
 #include "lab/payments/connection.h"
 #include "lab/payments/message.h"
 

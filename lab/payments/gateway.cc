@@ -1,7 +1,7 @@
 // The front tier: event loops that pass each payment to an order host.
 #include <fmt/core.h>
 
-#include "base/hash.h"
+#include "base/core/hash.h"
 #include "lab/payments/server.h"
 #include "lab/payments/threads.h"
 

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/error.h"
+#include "base/core/error.h"
 
 namespace stitch::payments {
 namespace {

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/error.h"
-#include "base/hash.h"
+#include "base/core/error.h"
+#include "base/core/hash.h"
 #include "lab/payments/event_loop.h"
 #include "lab/payments/options.h"
 #include "lab/payments/truth_log.h"

@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
-#include "base/hash.h"
+#include "base/core/hash.h"
 #include "lab/payments/job_queue.h"
 #include "lab/payments/server.h"
 #include "lab/payments/threads.h"

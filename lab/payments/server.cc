@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "base/hash.h"
+#include "base/core/hash.h"
 #include "lab/payments/threads.h"
 
 namespace stitch::payments {

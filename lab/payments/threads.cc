@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "base/hash.h"
+#include "base/core/hash.h"
 
 namespace stitch::payments {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "base/time.h"
+#include "base/core/time.h"
 
 namespace stitch::payments {
 

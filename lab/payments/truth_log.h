@@ -6,7 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "base/time.h"
+#include "base/core/time.h"
 #include "lab/payments/message.h"
 
 namespace stitch::payments {

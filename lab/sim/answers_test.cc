@@ -5,7 +5,7 @@
 #include <set>
 
 #include "lab/sim/trial.h"
-#include "query/local_answerer.h"
+#include "query/answers/local_answerer.h"
 
 namespace stitch::trials {
 namespace {

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <set>
 
-#include "base/error.h"
+#include "base/core/error.h"
 
 namespace stitch::trials {
 namespace {

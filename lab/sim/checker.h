@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "cluster/view.h"
+#include "cluster/control/view.h"
 #include "lab/sim/rig.h"
 
 namespace stitch::trials {

@@ -1,6 +1,6 @@
 #include "lab/sim/nemesis.h"
 
-#include "base/log.h"
+#include "base/core/log.h"
 
 namespace stitch::trials {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <thread>
 
+#include "cluster/results/calls.h"
 #include "lab/sim/trial.h"
-#include "results/calls.h"
 
 namespace stitch::trials {
 namespace {

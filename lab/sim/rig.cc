@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/log.h"
-#include "protocol/methods.h"
+#include "base/core/log.h"
+#include "trace/protocol/methods.h"
 
 namespace stitch::trials {
 namespace {

@@ -6,12 +6,12 @@
 #include <string>
 #include <vector>
 
-#include "base/error.h"
+#include "base/core/error.h"
+#include "base/sim/world.h"
+#include "cluster/node/stitcher.h"
+#include "cluster/results/cluster_results.h"
 #include "lab/sim/workload.h"
-#include "node/stitcher.h"
-#include "results/cluster_results.h"
-#include "ship/shipper.h"
-#include "sim/world.h"
+#include "trace/ship/shipper.h"
 
 namespace stitch::trials {
 

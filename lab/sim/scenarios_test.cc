@@ -4,8 +4,8 @@
 #include <cstdlib>
 #include <set>
 
+#include "cluster/results/calls.h"
 #include "lab/sim/trial.h"
-#include "results/calls.h"
 
 namespace stitch::trials {
 namespace {

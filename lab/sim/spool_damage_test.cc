@@ -1,7 +1,7 @@
 // A host whose spool is damaged while it is cut off, against whole stitchers.
 #include <gtest/gtest.h>
 
-#include "base/wire.h"
+#include "base/core/wire.h"
 #include "lab/sim/checker.h"
 
 namespace stitch::trials {

@@ -2,9 +2,9 @@
 
 #include <mutex>
 
-#include "join/local_join.h"
-#include "sim/world.h"
-#include "slice/slicer.h"
+#include "analysis/join/local_join.h"
+#include "analysis/slice/slicer.h"
+#include "base/sim/world.h"
 
 namespace stitch::trials {
 namespace {

@@ -3,9 +3,9 @@
 #include <map>
 #include <vector>
 
-#include "join/piece.h"
+#include "analysis/join/piece.h"
 #include "lab/fleet/fleet.h"
-#include "ship/spool.h"
+#include "trace/ship/spool.h"
 
 namespace stitch::trials {
 

@@ -1,0 +1,53 @@
+#include "analysis/explain/entry_latencies.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace stitch {
+namespace {
+
+std::string Encoded(const EntryLatencies& latencies) {
+  WireWriter out;
+  latencies.Encode(out);
+  return out.Take();
+}
+
+TEST(Histogram, PercentilesAreWithinABucketOfTheTrueOnes) {
+  std::mt19937_64 random(1);
+  std::vector<Nanos> latencies;
+  Histogram halves[2];
+  for (int i = 0; i < 10'000; ++i) {
+    latencies.push_back(static_cast<Nanos>(std::lognormal_distribution<>(14, 2)(random)));
+    halves[i % 2].Add(latencies.back());
+  }
+  std::ranges::sort(latencies);
+  const Histogram& all = halves[0] += halves[1];
+  for (const int rank : {1, 100, 5000, 9900, 9990, 10'000}) {
+    EXPECT_EQ(Histogram::BucketOf(all.Percentile(rank / 100.0)),
+              Histogram::BucketOf(latencies[rank - 1]));
+  }
+  EXPECT_EQ(all.CountFrom(0), 10'000);
+  EXPECT_EQ(Histogram().Percentile(99), 0);
+}
+
+TEST(EntryLatencies, PastTheLimitOfNamesTheSumIsTheSameInAnyOrder) {
+  EntryLatencies forward;
+  EntryLatencies parts[3];
+  for (int i = 0; i < 200; ++i) {
+    forward.Add(fmt::format("tier-{}", i % 100), i);
+    parts[i % 3].Add(fmt::format("tier-{}", (199 - i) % 100), 199 - i);
+  }
+  const std::string encoded = Encoded((parts[2] += parts[0]) += parts[1]);
+  EXPECT_EQ(encoded, Encoded(forward));
+  WireReader in(encoded);
+  const EntryLatencies decoded = EntryLatencies::Decode(in);
+  EXPECT_EQ(decoded.entries().size(), EntryLatencies::kMostNames + 1);
+  EXPECT_EQ(decoded.Of("tier-0").Count(), 2);
+  EXPECT_EQ(decoded.Of("").Count(), 200 - 2 * EntryLatencies::kMostNames);
+  EXPECT_EQ(decoded.Of({}).Count(), 200);
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,211 @@
+#include "analysis/explain/narrow.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace stitch {
+namespace {
+
+using Item = Items::value_type;
+
+constexpr double kNearlyAll = 0.8;
+constexpr double kMost = 0.5;
+constexpr double kOwnLock = 0.3;
+constexpr double kTimesPeers = 3;
+constexpr size_t kMaxStandouts = 3;
+constexpr size_t kMaxExamples = 3;
+
+// The values of `key`, heaviest first, without the one that means "unknown".
+template <typename Key>
+auto Ranked(const Items& items, Key key) {
+  using Value = std::decay_t<std::invoke_result_t<Key, const Owner&>>;
+  std::map<Value, double> sums;
+  for (const Item item : items) sums[std::invoke(key, item->first)] += item->second.ns;
+  const Owner unknown;
+  sums.erase(std::invoke(key, unknown));
+  std::vector<std::pair<Value, double>> ranked(sums.begin(), sums.end());
+  std::ranges::stable_sort(ranked, std::greater(), &std::pair<Value, double>::second);
+  return ranked;
+}
+
+// Moves the items with this value out of `items`.
+template <typename Key, typename Value>
+Items Extract(Items& items, Key key, const Value& value) {
+  const auto matches = std::ranges::stable_partition(
+      items, [&](Item item) { return std::invoke(key, item->first) != value; });
+  Items extracted(matches.begin(), matches.end());
+  items.erase(matches.begin(), matches.end());
+  return extracted;
+}
+
+// If one value has `part` of the items' time, sets it in `owner` and returns the items that have
+// it.
+template <typename Field>
+Items Adopt(Items items, Field field, double part, Owner& owner) {
+  const auto ranked = Ranked(items, field);
+  if (ranked.empty() || ranked[0].second < part * Sum(items)) return {};
+  owner.*field = ranked[0].first;
+  return Extract(items, field, ranked[0].first);
+}
+
+// Time that lost its name in a summary most likely belongs to the one name that there is.
+template <typename Field, typename Value>
+Items ExtractWithNameless(Items& items, Field field, const Value& value) {
+  Items taken = Extract(items, field, value);
+  if (Sum(items) > (1 - kNearlyAll) * (Sum(items) + Sum(taken))) return taken;
+  const Items nameless = Extract(items, field, Value{});
+  taken.insert(taken.end(), nameless.begin(), nameless.end());
+  return taken;
+}
+
+void DescribeHolder(const Items& items, Owner& owner) {
+  // A long hold leaves a convoy of short ones behind, so its holder may have under half.
+  const auto holders = Ranked(items, &Owner::holder);
+  const bool clear = holders.size() < 2 || holders[0].second >= 3 * holders[1].second;
+  // A pool's workers all hold it up, and the busiest of them is no culprit.
+  const double part = owner.kind == Kind::kQueue ? kNearlyAll : clear ? kOwnLock : kMost;
+  Items held = Adopt(items, &Owner::holder, part, owner);
+  if (!owner.host.empty()) {
+    Adopt(held, &Owner::holder_pid, kMost, owner);
+    Items alone = Adopt(held, &Owner::holder_tid, kMost, owner);
+    if (!alone.empty()) held = std::move(alone);
+  }
+  const Items doing = Adopt(held.empty() ? items : held, &Owner::doing, kMost, owner);
+  Adopt(doing.empty() ? items : doing, &Owner::syscall, kMost, owner);
+}
+
+std::vector<RequestId> BestExamples(const Items& items) {
+  std::vector<Example> all;
+  for (const Item item : items) {
+    all.insert(all.end(), item->second.examples.begin(), item->second.examples.end());
+  }
+  std::ranges::sort(all, std::greater());
+  std::vector<RequestId> best;
+  for (const Example& example : all) {
+    if (best.size() == kMaxExamples) break;
+    if (std::ranges::find(best, example.id) == best.end()) best.push_back(example.id);
+  }
+  return best;
+}
+
+class Narrower {
+ public:
+  explicit Narrower(const TierHosts& hosts) : hosts_(hosts) {}
+
+  std::vector<Cause> Run(const Amounts& amounts) {
+    std::map<Group, Items> groups;
+    for (const auto& entry : amounts) {
+      if (entry.second.ns > 0) groups[GroupOf(entry.first)].push_back(&entry);
+    }
+    for (auto& [key, items] : groups) {
+      const Owner owner{.route = key.first, .kind = key.second};
+      owner.kind == Kind::kNetwork ? SplitNetwork(items, owner) : SplitHosts(items, owner);
+    }
+    std::ranges::stable_sort(causes_, std::greater(), &Cause::ns);
+    return std::move(causes_);
+  }
+
+ private:
+  // Each end of a call has half its network time, so a slow host has about half of the whole.
+  void SplitNetwork(const Items& items, Owner owner) {
+    const double total = Sum(items);
+    std::map<std::string_view, double> depth;
+    for (const Item item : items) {
+      depth[item->first.host] = std::ranges::count(item->first.route, kRouteEnd);
+    }
+    auto ranked = Ranked(items, &Owner::host);
+    // With only two ends there is no telling, and the callee is named.
+    std::ranges::stable_sort(ranked, std::greater(), [&](const auto& host) {
+      return host.second * (1 + 0.02 * depth[host.first]);
+    });
+    if (!ranked.empty() && 2 * ranked[0].second >= kNearlyAll * total) owner.host = ranked[0].first;
+    Emit(items, owner);
+  }
+
+  // How many of the heaviest hosts have the problem while their peers do not.
+  static size_t Standouts(const Items& items, size_t hosts) {
+    const auto ranked = Ranked(items, &Owner::host);
+    const double total = Sum(items);
+    double top = 0;
+    for (size_t k = 1; k <= std::min(kMaxStandouts, ranked.size()); ++k) {
+      top += ranked[k - 1].second;
+      if (k > 1 && 3 * k > hosts) break;
+      const double peer = hosts > k ? (total - top) / static_cast<double>(hosts - k) : 0;
+      if (top >= (k == 1 ? kMost : kNearlyAll) * total &&
+          ranked[k - 1].second >= kTimesPeers * peer) {
+        return k;
+      }
+    }
+    return 0;
+  }
+
+  void SplitHosts(Items items, const Owner& tier) {
+    const auto known = hosts_.find(tier.route);
+    size_t hosts = known == hosts_.end() ? 1 : known->second.size();
+    while (const size_t count = Standouts(items, hosts)) {
+      const auto ranked = Ranked(items, &Owner::host);
+      for (size_t i = 0; i < count; ++i) {
+        Owner host = tier;
+        host.host = ranked[i].first;
+        SplitLocks(ExtractWithNameless(items, &Owner::host, host.host), host);
+      }
+      hosts -= std::min(hosts, count);
+    }
+    // Two hosts with a different holder each are two incidents, not one of the whole tier.
+    const auto holders = Ranked(items, &Owner::holder);
+    if (IsSync(tier.kind) && holders.size() > 1 && holders[1].second >= kOwnLock * Sum(items)) {
+      SplitHosts(Extract(items, &Owner::holder, holders[0].first), tier);
+      SplitHosts(std::move(items), tier);
+    } else if (!items.empty()) {
+      SplitLocks(std::move(items), tier);
+    }
+  }
+
+  void SplitLocks(Items items, const Owner& place) {
+    const double total = Sum(items);
+    // An address means nothing outside its host. Only a lock is told apart by it: a thread that
+    // waits for a result has a new address each time.
+    if (place.kind == Kind::kLock && !place.host.empty()) {
+      for (const auto& [address, ns] : Ranked(items, &Owner::lock)) {
+        if (ns < kOwnLock * total) break;
+        Owner lock = place;
+        lock.lock = address;
+        Emit(ExtractWithNameless(items, &Owner::lock, address), lock);
+      }
+    }
+    if (!items.empty()) Emit(items, place);
+  }
+
+  void Emit(const Items& items, Owner owner) {
+    if (owner.kind != Kind::kNetwork) {
+      Adopt(items, &Owner::label, kMost, owner);
+      const Items named = Adopt(items, &Owner::thread, kNearlyAll, owner);
+      if (!owner.host.empty()) {
+        Adopt(items, &Owner::lock, kNearlyAll, owner);
+        Adopt(items, &Owner::pid, kNearlyAll, owner);
+        Adopt(named, &Owner::tid, kNearlyAll, owner);
+      }
+      DescribeHolder(items, owner);
+    }
+    Amounts via;
+    for (const Item item : items) {
+      for (const auto& [wait, ns] : item->second.via) via[wait].ns += ns;
+    }
+    causes_.push_back({.owner = owner,
+                       .ns = Sum(items),
+                       .examples = BestExamples(items),
+                       .via = Narrow(via, hosts_)});
+  }
+
+  const TierHosts& hosts_;
+  std::vector<Cause> causes_;
+};
+
+}  // namespace
+
+std::vector<Cause> Narrow(const Amounts& amounts, const TierHosts& hosts) {
+  return Narrower(hosts).Run(amounts);
+}
+
+}  // namespace stitch

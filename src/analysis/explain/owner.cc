@@ -1,0 +1,28 @@
+#include "analysis/explain/owner.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+namespace stitch {
+
+std::string_view LastTier(std::string_view route) {
+  if (route.ends_with(kRouteEnd)) route.remove_suffix(1);
+  return route.substr(route.rfind(kRouteEnd) + 1);
+}
+
+std::string_view TierOf(const Owner& owner) {
+  return IsRemote(owner.kind) ? kKindNames[static_cast<size_t>(owner.kind)] : LastTier(owner.route);
+}
+
+uint32_t CalleeOf(const Request& request, const Step& step) {
+  const uint32_t call = request.nodes[step.node].hop.segments[step.segment].call;
+  if (call == kNone) return kNone;
+  for (uint32_t i = step.node + 1; i < request.nodes.size(); ++i) {
+    if (request.nodes[i].parent == step.node && request.nodes[i].call == call) return i;
+  }
+  return kNone;
+}
+
+}  // namespace stitch

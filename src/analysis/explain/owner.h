@@ -1,0 +1,85 @@
+// Who a stretch of a request's time is blamed on.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "analysis/graph/request.h"
+#include "trace/event/endpoint.h"
+
+namespace stitch {
+
+// A field that is 0 or empty is unknown, or stands for many values.
+template <typename Name>
+struct BasicOwner {
+  // The tiers from the entry down to the one that spent the time, each followed by kRouteEnd.
+  Name route{};
+  Name host{};
+  uint64_t lock = 0;
+  Name label{};  // Of the lock; between tiers, the peer.
+  Name thread{};
+  uint32_t tid = 0;
+  uint32_t pid = 0;
+  Name holder{};
+  uint32_t holder_tid = 0;
+  uint32_t holder_pid = 0;
+  uint16_t syscall = Segment::kNoSyscall;
+  Kind kind = Kind::kUnknown;
+  Kind doing = Kind::kUnknown;
+
+  auto operator<=>(const BasicOwner&) const = default;
+};
+using Owner = BasicOwner<std::string_view>;
+
+inline constexpr char kRouteEnd = '\0';
+
+// The last tier of a route. A tier's name alone will do as a route.
+std::string_view LastTier(std::string_view route);
+
+// The name under which time is shown: its tier's, or "network" or "external" between tiers.
+std::string_view TierOf(const Owner& owner);
+
+constexpr bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
+constexpr bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
+
+inline bool HasHolder(const Owner& owner) {
+  return !owner.holder.empty() || owner.holder_tid != 0 || owner.doing != Kind::kUnknown;
+}
+
+// The owner of `segment` when the critical path counts it as `kind`, with no route. `intern` maps
+// a string_view to a Name.
+template <typename Name, typename Intern>
+[[gnu::always_inline]] inline BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment,
+                                                       Kind kind, Intern&& intern) {
+  BasicOwner<Name> owner{.host = intern(hop.host), .kind = kind};
+  if (kind == Kind::kExternal && segment.call != kNone) {
+    owner.label = intern(EndpointText(hop.calls[segment.call].server));
+  }
+  if (segment.call != kNone) return owner;
+  if (segment.actor != kNone) {
+    const Actor& actor = hop.actors[segment.actor];
+    owner.thread = intern(actor.name);
+    owner.tid = actor.tid;
+    owner.pid = actor.pid;
+  }
+  if (segment.lock != kNone) {
+    owner.lock = hop.locks[segment.lock].address;
+    owner.label = intern(hop.locks[segment.lock].label);
+  }
+  if (segment.holder != kNone) {
+    const Actor& holder = hop.actors[segment.holder];
+    owner.holder = intern(holder.name);
+    owner.holder_tid = holder.tid;
+    owner.holder_pid = holder.pid;
+  }
+  owner.doing = segment.doing;
+  if (kind != Kind::kCpu) owner.syscall = segment.syscall;
+  return owner;
+}
+
+// The node that serves the call which `step` waits for, or kNone.
+uint32_t CalleeOf(const Request& request, const Step& step);
+
+}  // namespace stitch

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "analysis/explain/profile.h"
+#include "analysis/graph/request.h"
+
+namespace stitch {
+
+// Mergeable sums of blame by entry tier, latency bucket and cause. Its encoded size is bounded:
+// light causes are folded into coarser ones, so that the sums stay exact.
+class Summary {
+ public:
+  Summary();
+  Summary(Summary&&) noexcept;
+  Summary& operator=(Summary&&) noexcept;
+  ~Summary();
+
+  void Add(const Request& request);
+  // A hop that is still open at the end of `window`.
+  void AddOpenHop(Window window, const Hop& hop);
+  // Adds the output of Encode. Throws Error if it is damaged.
+  void Merge(std::string_view encoded);
+
+  std::string Encode() const;
+  // Valid until the summary changes.
+  Profile Read(std::optional<std::string_view> entry = {}) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stitch

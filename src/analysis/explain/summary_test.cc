@@ -1,0 +1,101 @@
+#include "analysis/explain/summary.h"
+
+#include <gmock/gmock.h>
+
+#include "analysis/explain/workload_test.h"
+#include "base/core/error.h"
+
+namespace stitch {
+namespace {
+
+using testing::Workload;
+
+std::map<Kind, Nanos> ByKind(const Profile& profile) {
+  std::map<Kind, Nanos> time;
+  for (const auto& [index, band] : profile.bands) {
+    for (const auto& row : band.rows) time[row.owner.kind] += row.ns;
+  }
+  return time;
+}
+
+TEST(Summary, SumsStayExactThroughFoldingAndMerging) {
+  const Workload workload{.orders = 200, .ledgers = 500, .rate = 20'000, .hold = 50 * kMillisecond};
+  std::map<Kind, Nanos> expected;
+  uint64_t requests = 0;
+  Summary whole;  // Large enough to fold itself on the way.
+  workload.Run(0, 3, [&](const Request& request) {
+    ++requests;
+    whole.Add(request);
+    for (const Step& step : request.path) expected[step.kind] += step.duration;
+  });
+  const Summary merged = workload.Summarize(0, 3, 8);
+  for (const Summary* summary : {&std::as_const(whole), &merged}) {
+    EXPECT_EQ(ByKind(summary->Read()), expected);
+    EXPECT_EQ(summary->Read().series.Total().Count(), requests);
+  }
+}
+
+TEST(Summary, StaysSmallWithAThousandHosts) {
+  const Workload workload{.orders = 400, .ledgers = 600, .rate = 2500, .hold = 50 * kMillisecond};
+  EXPECT_LT(workload.Summarize(0, 0.5).Encode().size(), 30'000);
+  EXPECT_LT(workload.Summarize(0, 30).Encode().size(), 30'000);
+}
+
+TEST(Summary, EncodesTheSameInputToTheSameBytes) {
+  const Workload workload{.hold = 50 * kMillisecond};
+  EXPECT_EQ(workload.Summarize(0, 2).Encode(), workload.Summarize(0, 2).Encode());
+}
+
+TEST(Summary, ReadsOneEntryAlone) {
+  const Workload workload{.trouble = [](Nanos now, Request& request) {
+    if (now < kSecond / 10) request.nodes[0].hop.tier = "admin";
+  }};
+  const Summary summary = workload.Summarize(0, 1);
+  const Profile admin = summary.Read("admin");
+  EXPECT_EQ(admin.entries.size(), 2);
+  EXPECT_EQ(admin.series.Total().Count(), admin.entries.at("admin"));
+  EXPECT_TRUE(summary.Read("nothing").bands.empty());
+}
+
+TEST(Summary, TellsTwoUntracedPeersOfOneHopApart) {
+  Request request{.latency = 3 * kMillisecond, .nodes = {{{.host = "h", .tier = "t"}}}};
+  Hop& hop = request.nodes[0].hop;
+  for (const uint16_t call : {0, 1}) {
+    hop.calls.push_back({.server = {.address = {0xfd}, .port = static_cast<uint16_t>(80 + call)}});
+    hop.segments.push_back({(1 + call) * kMillisecond, Kind::kNetwork, kNone, call});
+    request.path.push_back({hop.segments.back().duration, Kind::kExternal, 0, call});
+  }
+  Summary summary;
+  summary.Add(request);
+  const Profile profile = summary.Read();
+  std::map<std::string_view, Nanos> time;
+  for (const auto& row : profile.bands.begin()->second.rows) time[row.owner.label] += row.ns;
+  EXPECT_EQ(time,
+            (decltype(time){{"[fd00::]:80", kMillisecond}, {"[fd00::]:81", 2 * kMillisecond}}));
+}
+
+TEST(Summary, KeepsOnlyTheLatestReportOfAnOpenWait) {
+  Summary summary;
+  for (const Window window : {7, 9, 9, 8}) {
+    Summary piece;
+    piece.AddOpenHop(window,
+                     {.host = "h", .tier = "t", .segments = {{StartOf(window), Kind::kLock}}});
+    summary.Merge(piece.Encode());
+  }
+  const std::vector<OpenWait> open = summary.Read().open;
+  ASSERT_EQ(open.size(), 1);
+  EXPECT_EQ(open[0].hops, 2);
+  EXPECT_EQ(open[0].longest, StartOf(9));
+}
+
+TEST(Summary, RefusesDamage) {
+  const std::string whole = Workload{.rate = 20, .hold = kSecond / 2}.Summarize(0, 1).Encode();
+  for (size_t size = 0; size < whole.size(); ++size) {
+    EXPECT_THROW(Summary().Merge(whole.substr(0, size)), Error) << size;
+  }
+  EXPECT_THROW(Summary().Merge(whole + '\0'), Error);
+  EXPECT_THROW(Summary().Merge('\2' + whole.substr(1)), Error);
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,115 @@
+// A three-tier workload with real queues, for tests: one gateway, order hosts with a pool of
+// workers each, and ledger hosts with one lock each.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <functional>
+#include <queue>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "analysis/explain/summary.h"
+
+namespace stitch::testing {
+
+struct Workload {
+  static constexpr Nanos kStart = 1'800'000'000 * kSecond;
+  static constexpr uint64_t kLock = 0x7f3a;
+
+  int orders = 2;
+  int workers = 8;
+  int ledgers = 3;
+  double rate = 1000;
+  uint64_t seed = 1;
+  // How long ledger-0's compactor holds its lock at the start of each period.
+  Nanos hold = 0;
+  Nanos hold_period = kSecond;
+  // Changes a request's hops (gateway, order, ledger) before it waits for anything.
+  std::function<void(Nanos now, Request&)> trouble = [](Nanos, Request&) {};
+
+  // Requests that arrive in [from, to) seconds, each in the window of its end.
+  void Run(double from, double to, const std::function<void(const Request&)>& visit) const {
+    std::mt19937_64 random(seed * 1000 + static_cast<uint64_t>(from));
+    const auto exponential = [&](double mean) {
+      return static_cast<Nanos>(std::exponential_distribution<>(1 / mean)(random)) + 1;
+    };
+    using Pool = std::priority_queue<Nanos, std::vector<Nanos>, std::greater<>>;
+    std::vector<Pool> pools(orders, Pool({}, std::vector<Nanos>(workers)));
+    for (auto now = static_cast<Nanos>(from * kSecond); now < to * kSecond;
+         now += exponential(kSecond / rate)) {
+      const size_t order = random() % orders;
+      const size_t ledger = random() % ledgers;
+      const std::string order_name = fmt::format("order-{}", order);
+      const std::string ledger_name = fmt::format("ledger-{}", ledger);
+      Request request{.start = kStart + now};
+      AddHop(request, "gateway-0", "gateway", 11, exponential(100e3));
+      AddHop(request, order_name, "order", 20 + random() % workers, 300'000 + exponential(200e3));
+      AddHop(request, ledger_name, "ledger", 100 + random() % 64, 300'000 + exponential(300e3));
+      trouble(now, request);
+
+      Pool& pool = pools[order];
+      const Nanos begin = std::max(now, pool.top());
+      Spend(request, 1, {.duration = begin - now, .kind = Kind::kQueue, .doing = Kind::kNetwork});
+      if (ledger == 0) {
+        Spend(request, 2,
+              {.duration = hold - begin % hold_period,
+               .kind = Kind::kLock,
+               .actor = 0,
+               .lock = 0,
+               .holder = 1,
+               .doing = Kind::kDisk,
+               .syscall = 75});
+      }
+      pool.pop();
+      pool.push(now + request.latency);
+      request.id = {WindowOf(request.start + request.latency), random()};
+      visit(request);
+    }
+  }
+
+  // As a cluster would: a summary for each window and partition, merged from their encodings.
+  Summary Summarize(double from, double to, size_t partitions = 2) const {
+    std::map<std::pair<Window, size_t>, Summary> pieces;
+    Run(from, to, [&](const Request& request) {
+      pieces[{request.id.window, request.id.hash % partitions}].Add(request);
+    });
+    Summary merged;
+    for (const auto& [key, piece] : pieces) merged.Merge(piece.Encode());
+    return merged;
+  }
+
+  static WindowRange Windows(double from, double to) {
+    return {WindowOf(kStart + static_cast<Nanos>(from * kSecond)),
+            WindowOf(kStart + static_cast<Nanos>(to * kSecond))};
+  }
+
+  static void Spend(Request& request, uint32_t node, const Segment& segment) {
+    if (segment.duration <= 0) return;
+    auto& segments = request.nodes[node].hop.segments;
+    request.path.push_back(
+        {segment.duration, segment.kind, node, static_cast<uint32_t>(segments.size())});
+    segments.push_back(segment);
+    request.latency += segment.duration;
+  }
+
+ private:
+  static void AddHop(Request& request, std::string_view host, std::string_view tier, uint32_t tid,
+                     Nanos cpu) {
+    const auto index = static_cast<uint32_t>(request.nodes.size());
+    request.nodes.push_back({.hop = {.host = host,
+                                     .tier = tier,
+                                     .workers = 1,
+                                     .actors = {{"worker", tid, 10}, {"compactor", 9, 10}},
+                                     .locks = {{kLock}},
+                                     .calls = {{}}},
+                             .parent = index - 1,
+                             .call = index == 0 ? kNone : 0});
+    Spend(request, index, {.duration = cpu, .kind = Kind::kCpu, .actor = 0});
+    if (index > 0)
+      Spend(request, index - 1, {.duration = 100'000, .kind = Kind::kNetwork, .call = 0});
+  }
+};
+
+}  // namespace stitch::testing

@@ -1,0 +1,108 @@
+// A hop is the work that one host did for one inbound request. Its names are views: whoever hands
+// a hop over keeps them alive for that call.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/ledger.h"
+#include "trace/event/event.h"
+
+namespace stitch {
+
+enum class Kind : uint8_t {
+  kCpu,
+  kRunqueue,
+  kThrottled,
+  kLock,
+  kWait,
+  kQueue,
+  kDisk,
+  kSleep,
+  kIpc,
+  kNetwork,
+  kExternal,
+  kUnknown,
+};
+inline constexpr std::array<std::string_view, 12> kKindNames = {
+    "cpu",  "runqueue", "throttled", "lock",    "wait",     "queue",
+    "disk", "sleep",    "ipc",       "network", "external", "unknown"};
+
+enum class Evidence : uint8_t { kProven, kInferred };
+
+struct Actor {
+  std::string_view name;
+  uint32_t tid = 0;
+  uint32_t pid = 0;
+};
+
+struct LockName {
+  uint64_t address = 0;    // 0 if no address names the lock.
+  std::string_view label;  // A symbol, call site or file, if known.
+};
+
+// The first byte of a request on a connection: where a call and the hop that serves it meet.
+struct Link {
+  uint64_t connection = 0;  // ObjectInfo::key
+  uint32_t position = 0;
+};
+
+// Bytes [link.position, link.position + size) that a host wrote as a client.
+struct Call {
+  Link link;
+  uint32_t size = 0;
+  Nanos start = 0;  // Entry to the first write.
+  Nanos end = 0;    // Arrival of the last of the reply, or when the caller gave up.
+  bool answered = true;
+  Evidence evidence = Evidence::kProven;  // That the call was made for this hop.
+  Endpoint server;
+};
+
+inline constexpr uint32_t kNone = UINT32_MAX;
+
+// A part of a hop's critical path, with one owner.
+struct Segment {
+  Nanos duration = 0;
+  Kind kind = Kind::kUnknown;
+  uint32_t actor = kNone;   // Index in Hop::actors.
+  uint32_t call = kNone;    // Index in Hop::calls: a wait for that call. `kind` is then kNetwork.
+  uint32_t lock = kNone;    // Index in Hop::locks.
+  uint32_t holder = kNone;  // Index in Hop::actors: who had the lock, CPU or worker.
+  Kind doing = Kind::kUnknown;    // What the holder did meanwhile; kNetwork if it awaited a call.
+  uint16_t syscall = kNoSyscall;  // The call that the holder was in, or without one the actor.
+
+  static constexpr uint16_t kNoSyscall = UINT16_MAX;
+};
+
+// Bits of Hop::flags.
+inline constexpr uint8_t kHopTouchesGap = 1;  // Events were lost while it ran.
+inline constexpr uint8_t kHopTruncated = 2;   // Its stream began or ended, or a limit cut it.
+inline constexpr uint8_t kHopUnsplit = 4;     // It may hold several requests, or a part of one.
+inline constexpr uint8_t kHopNoReply = 8;     // It ended with no reply.
+inline constexpr uint8_t kHopSetUp = 16;      // An opening exchange: never a request by itself.
+
+struct Hop {
+  Link link;
+  uint32_t request_size = 0;
+  Evidence evidence = Evidence::kProven;  // That `link` is where this request begins.
+  uint8_t flags = 0;
+  std::string_view host;
+  std::string_view tier;
+  Endpoint client;
+  Endpoint server;
+  Nanos start = 0;  // On the host's monotonic clock, as are the times of calls.
+  Nanos end = 0;
+  Nanos clock_offset = 0;
+  Tally events;
+  uint32_t workers = 0;       // The first so many actors worked for the hop; the rest are holders.
+  std::vector<Actor> actors;  // The first one read the request.
+  std::vector<LockName> locks;
+  std::vector<Call> calls;
+  // They add up to end - start. Waits for calls stand at their true times. Between two of those,
+  // segments with the same owner may be summed into one.
+  std::vector<Segment> segments;
+};
+
+}  // namespace stitch

@@ -1,0 +1,84 @@
+#include "analysis/graph/labels.h"
+
+#include <bit>
+#include <string>
+
+#include "base/core/error.h"
+#include "base/core/hash.h"
+
+namespace stitch {
+namespace {
+
+template <typename Visit>
+void ForEachBit(std::string_view bitmap, Visit visit) {
+  for (size_t byte = 0; byte < bitmap.size(); ++byte) {
+    for (unsigned bits = static_cast<uint8_t>(bitmap[byte]); bits != 0; bits &= bits - 1) {
+      visit(8 * byte + std::countr_zero(bits));
+    }
+  }
+}
+
+uint64_t HashOf(uint64_t number, std::string_view text) { return Mix(number, HashBytes(text)); }
+
+void Put(uint64_t number, std::string_view text, WireWriter& out) {
+  out.Varint(number);
+  out.String(text);
+}
+
+}  // namespace
+
+Labels::Labels(WireReader& in) {
+  const std::string_view bitmap = in.String();
+  places_.assign(8 * bitmap.size(), kAbsent);
+  uint32_t count = 0;
+  ForEachBit(bitmap, [&](size_t index) { places_[index] = count++; });
+  if (count > in.left()) Absent();
+  labels_.resize(count);
+  for (Label& label : labels_) {
+    label.number = in.Varint();
+    label.text = in.String();
+    label.hash = HashOf(label.number, label.text);
+  }
+}
+
+void Labels::Encode(std::string_view bitmap, WireWriter& out) const {
+  out.String(bitmap);
+  ForEachBit(bitmap, [&](size_t index) {
+    const Label& label = (*this)[index];
+    Put(label.number, label.text, out);
+  });
+}
+
+void Labels::Absent() { throw Error("a hop refers to a label that is not there"); }
+
+uint32_t LabelWriter::IndexOf(uint64_t number, std::string_view text) {
+  Recent& recent = recent_[Mix(number) % recent_.size()];
+  if (recent.text_end != 0 && recent.number == number &&
+      labels_.view().substr(recent.text_end - recent.text_size, recent.text_size) == text) {
+    return recent.index;
+  }
+  const auto [at, added] = by_hash_.try_emplace(HashOf(number, text));
+  if (added) {
+    Put(number, text, labels_);
+    at->second = {number, static_cast<uint32_t>(by_hash_.size() - 1),
+                  static_cast<uint32_t>(labels_.size()), static_cast<uint32_t>(text.size())};
+  }
+  recent = at->second;
+  return recent.index;
+}
+
+void LabelWriter::Encode(WireWriter& out) const {
+  std::string bitmap(by_hash_.size() / 8, '\xff');
+  if (const size_t rest = by_hash_.size() % 8; rest != 0)
+    bitmap += static_cast<char>((1 << rest) - 1);
+  out.String(bitmap);
+  out.Raw(labels_.view());
+}
+
+void LabelWriter::Clear() {
+  recent_ = {};
+  by_hash_.clear();
+  labels_.Clear();
+}
+
+}  // namespace stitch

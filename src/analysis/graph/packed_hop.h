@@ -1,0 +1,115 @@
+// A hop as it is stored and sent: docs/formats/hops.md. All that routing and matching need stands
+// near its start, so a hop is decoded only where its request is put together.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string_view>
+
+#include "analysis/graph/hop.h"
+#include "analysis/graph/labels.h"
+#include "base/core/wire.h"
+
+namespace stitch {
+
+// The bytes that a call wrote. Positions wrap, so a range is at most 2^31 - 1 bytes long.
+struct CallRange {
+  Link link;
+  uint32_t size = 0;
+  bool answered = true;
+
+  void Encode(auto& out) const {
+    out.Fixed(link.connection);
+    out.Fixed(link.position);
+    out.Varint(std::min<uint32_t>(size, INT32_MAX) << 1 | (answered ? 1 : 0));
+  }
+  [[gnu::always_inline]] static CallRange Decode(WireReader& in) {
+    const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    const auto size = static_cast<uint32_t>(in.Varint());
+    return {link, size >> 1, (size & 1) != 0};
+  }
+};
+
+// A view of one packed hop and its labels. Whatever reads it throws Error if it is damaged.
+class PackedHop {
+ public:
+  PackedHop() = default;
+
+  static void Encode(const Hop& hop, LabelWriter& labels, WireWriter& out);
+  [[gnu::always_inline]] static PackedHop Read(WireReader& in, const Labels& labels) {
+    return {in.String(), labels};
+  }
+
+  std::string_view bytes() const { return bytes_; }
+  const Labels& labels() const { return *labels_; }
+  // The indexes of its labels, as varints. They differ with the other hops of its host window.
+  std::string_view references() const { return WireReader(bytes_).String(); }
+  // All the rest, which depends on this hop alone.
+  [[gnu::always_inline]] std::string_view body() const {
+    WireReader in(bytes_);
+    in.String();
+    return in.rest();
+  }
+  // Equal for equal hops, in whichever bundles.
+  uint64_t Fingerprint() const;
+
+  // Most hops are within this many bytes.
+  void Prefetch() const {
+    for (int offset = 0; offset < 192; offset += 64) __builtin_prefetch(bytes_.data() + offset);
+  }
+
+  // In this order, each some time after the last, and after Prefetch of both the hop and its
+  // labels.
+  void PrefetchLabels() const {
+    for (WireReader in(references()); !in.done();) __builtin_prefetch(&labels()[in.Varint()].hash);
+  }
+  void PrefetchPlace() const {
+    __builtin_prefetch(labels()[WireReader(references()).Varint()].text.data());
+  }
+
+  struct Prefix {
+    Link link;
+    uint64_t checksum = 0;
+    std::string_view calls;  // For CallRange::Decode.
+  };
+  [[gnu::always_inline]] Prefix prefix() const {
+    WireReader in(body());
+    return ReadPrefix(in);
+  }
+
+  struct Outline : Prefix {
+    Tally events;
+    Nanos cluster_start = 0;
+    Nanos duration = 0;
+    uint8_t flags = 0;
+  };
+  Outline outline() const;
+
+  // Reuses the memory of `hop`, whose names then point into the bundle. Its indexes are in range,
+  // it has a segment, and its segments add up: any excess is cut, and any lack is kUnknown.
+  void Decode(Hop& hop) const;
+
+  // The same in two steps. The first leaves the hop with no actors, locks or segments.
+  struct Path {
+    void DecodeInto(Hop& hop) const;
+
+    std::string_view references;
+    std::string_view segments;
+    const Labels* labels = nullptr;
+    uint64_t workers = 0;
+    uint64_t actors = 0;
+    int shift = 0;
+  };
+  void DecodeTimes(Hop& hop, Path& path) const;
+
+ private:
+  PackedHop(std::string_view bytes, const Labels& labels) : bytes_(bytes), labels_(&labels) {}
+  [[gnu::always_inline]] static Prefix ReadPrefix(WireReader& in) {
+    return {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.Fixed<uint64_t>(), in.String()};
+  }
+
+  std::string_view bytes_;
+  const Labels* labels_ = nullptr;
+};
+
+}  // namespace stitch

@@ -1,0 +1,48 @@
+// A request's graph and its blame. Names are views into the bytes that it was decoded from.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/hop.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+// Printed as 24 hex digits: the window, then the hash.
+struct RequestId {
+  Window window = 0;  // The one that holds the request.
+  uint64_t hash = 0;  // Of the root's link.
+
+  auto operator<=>(const RequestId&) const = default;
+};
+
+struct Node {
+  Hop hop;
+  uint32_t parent = kNone;                // Index in Request::nodes; parents come first.
+  uint32_t call = kNone;                  // Index in the parent's calls.
+  Evidence evidence = Evidence::kProven;  // Of the whole link to the parent.
+  Nanos offset = 0;   // From the request's start to the hop's, placed within its call. For display.
+  bool open = false;  // It had not ended when the request was settled; its events do not count.
+};
+
+// A stretch of the critical path.
+struct Step {
+  Nanos duration = 0;
+  Kind kind = Kind::kUnknown;  // The segment's, or for a call kNetwork, kExternal or kUnknown.
+  uint32_t node = 0;
+  uint32_t segment = 0;  // Index in that node's segments.
+};
+
+struct Request {
+  RequestId id;
+  Nanos start = 0;  // Cluster time.
+  Nanos latency = 0;
+  bool complete = true;
+  Tally events;
+  std::vector<Node> nodes;  // The root is first.
+  std::vector<Step> path;   // In time order. The durations add up to `latency`.
+};
+
+}  // namespace stitch

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "analysis/join/cover_index.h"
+#include "analysis/join/held_hop.h"
+#include "analysis/join/residue.h"
+
+namespace stitch::join {
+
+// The calls of closed hops that a callee may still arrive for. An answered call is forgotten once
+// the skew bound has passed. One that was given up, or whose callee is then still open, lingers
+// until the horizon.
+class Callers {
+ public:
+  // `life` is how many windows after its own an answered call still takes callees.
+  explicit Callers(Window life) : life_(life) {}
+
+  // Windows come in order. The result is valid until the next call that is not const.
+  const CoverIndex& Add(Window window, const std::vector<Cover>& covers);
+  // Every hop up to window `through` has been matched, and these are open at its end.
+  void Retire(Window through, std::span<const HeldHop> open_hops);
+
+  // The fate of a hop that begins at `link`. The newest call that covers it wins.
+  Fate Match(Link link) const;
+  Fate FateUnder(const Cover& cover) const;
+
+  // The call's request has taken all the callees that it ever will.
+  void Spend(const SpentCall& call) {
+    if (IsLive(call)) spent_.emplace(call.call, call);
+  }
+
+  // Saves what the windows before `frontier` left. Load takes the sum of all shares at once.
+  void Save(Window frontier, Residue& residue) const;
+  void Load(const Residue& residue);
+
+  size_t MemoryBytes() const;
+
+ private:
+  struct Recent {
+    Window window = 0;
+    CoverIndex index;
+  };
+
+  bool IsLive(const SpentCall& call) const {
+    return call.window + life_ > through_ ||
+           (!lingering_calls_.empty() && lingering_calls_.contains(call.call));
+  }
+  void SetLingering(const std::vector<Cover>& covers);
+
+  const Window life_;
+  Window through_ = INT64_MIN;
+  std::deque<Recent> recent_;
+  CoverIndex lingering_;
+  absl::flat_hash_set<CallId> lingering_calls_;
+  absl::flat_hash_map<CallId, SpentCall> spent_;
+};
+
+}  // namespace stitch::join

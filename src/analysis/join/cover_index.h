@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "analysis/graph/packed_hop.h"
+#include "analysis/join/buckets.h"
+#include "analysis/join/keys.h"
+#include "trace/event/window.h"
+
+namespace stitch::join {
+
+// Bytes [first, last] of a connection, and the call that wrote them.
+struct Cover {
+  uint64_t connection = 0;
+  uint32_t first = 0;
+  uint32_t last = 0;
+  CallId call = kAmbiguousCall;
+  Window window = 0;
+  bool lingers = false;  // Its callee may end long after it.
+};
+
+// Appends the call's cover, or two if its positions wrap.
+void AddCovers(const CallRange& range, CallId call, Window window, std::vector<Cover>& covers);
+
+// Finds the call that wrote a byte. Where covers overlap, the one that begins first keeps the
+// bytes, whatever order they were given in.
+class CoverIndex {
+ public:
+  CoverIndex() = default;
+  explicit CoverIndex(const std::vector<Cover>& covers);
+
+  const Cover* Find(Link link) const;
+
+  // With no overlaps left.
+  std::span<const Cover> covers() const { return buckets_.items(); }
+  size_t MemoryBytes() const { return buckets_.MemoryBytes(); }
+
+ private:
+  Buckets<Cover> buckets_;
+};
+
+}  // namespace stitch::join

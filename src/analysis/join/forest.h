@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/bundle.h"
+#include "analysis/join/buckets.h"
+#include "analysis/join/tree.h"
+
+namespace stitch::join {
+
+// For reserving memory.
+inline constexpr size_t kTypicalHopBytes = 64;
+
+// In the bundles of requests, a hop's tag has its request's index and its role there.
+enum class Role : uint8_t { kRoot, kCallee, kOpen };
+constexpr uint64_t TagOf(uint32_t request, Role role) {
+  return uint64_t{request} * 3 + static_cast<uint8_t>(role);
+}
+
+// Some requests of one window, in the bundles that their hops came in. Each hop is linked to the
+// call of its request that wrote its first byte, so no link need be sent or stored.
+//
+// A tree does not depend on the order or the bundles in which its hops came. All throws Error.
+class Forest {
+ public:
+  // The bytes must outlive it.
+  explicit Forest(std::span<const std::string_view> bundles);
+
+  uint32_t size() const { return roots_.size(); }
+  size_t bytes() const { return bundle_bytes_; }
+  PackedHop root(uint32_t request) const { return roots_[request]; }
+  // With its window, the request's id. It ends in the root's shard, which says where it is stored.
+  static uint64_t HashOf(const PackedHop::Prefix& root);
+
+  // Valid until the next call. It is quickest to take the requests in order.
+  Tree& Link(uint32_t request);
+
+  // Bundles of these requests alone, numbered by their place in the list.
+  void Copy(std::span<const uint32_t> requests, WireWriter& out) const;
+
+ private:
+  struct Member {
+    PackedHop hop;
+    uint32_t request = 0;
+    Role role = Role::kRoot;
+  };
+  struct Callee {
+    stitch::Link link;
+    const Member* member = nullptr;
+    std::string_view calls;
+    uint32_t next_free = 0;  // Its own index until it is taken.
+  };
+  struct Caller {
+    std::string_view calls;
+    int depth = 0;
+  };
+
+  void Prefetch(uint32_t request) const;
+  void SortCallees(uint32_t request);
+  uint32_t FirstFree(uint32_t index);
+  bool Attach(Tree::CallRef call, stitch::Link first, uint32_t last);
+
+  size_t bundle_bytes_ = 0;
+  BundleReader reader_;
+  std::vector<Member> members_;
+  std::vector<PackedHop> roots_;
+  Buckets<const Member*> by_request_;
+
+  Tree tree_;
+  std::vector<Callee> callees_;  // By link.
+  std::vector<Caller> callers_;  // One for each branch.
+  size_t bytes_ = 0;
+};
+
+}  // namespace stitch::join

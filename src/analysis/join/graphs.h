@@ -1,0 +1,57 @@
+// Stored requests: docs/formats/graphs.md.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/request.h"
+#include "analysis/join/forest.h"
+#include "base/core/bytes.h"
+#include "trace/event/window.h"
+
+namespace stitch::join {
+
+// A call to a traced server that no callee served. It is all of a tree that its hops do not say.
+struct Unserved {
+  uint32_t request = 0;
+  Tree::CallRef call;
+};
+
+// Lists are in the order of their requests.
+
+// All the requests of `bundles` but `others`. The bytes are kept as they came.
+Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
+                  std::span<const std::string_view> bundles, std::span<const Unserved> unserved);
+
+// These requests alone, copied and compressed.
+Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
+                std::span<const Unserved> unserved);
+
+// Reads what those two stored, and decodes only the requests that are asked for. The bytes must
+// outlive it. All throws Error.
+class StoredRequests {
+ public:
+  // What a request's root alone says.
+  struct Outline {
+    uint32_t index = 0;
+    RequestId id;
+    Nanos start = 0;
+    Nanos latency = 0;
+    std::string_view entry;  // The root's tier.
+  };
+
+  explicit StoredRequests(std::string_view graphs);
+  ~StoredRequests();
+
+  std::vector<Outline> Outlines() const;
+  // Valid until the next call.
+  const Request& Decode(uint32_t index);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stitch::join

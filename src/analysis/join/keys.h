@@ -1,0 +1,49 @@
+// The names that partitions must agree on without talking to each other.
+#pragma once
+
+#include <cstdint>
+
+#include "analysis/graph/packed_hop.h"
+#include "base/core/hash.h"
+#include "trace/event/window.h"
+
+namespace stitch::join {
+
+// A shard is whole in one partition, however many there are. So a limit on each shard bounds a
+// partition, and yet cuts the same hops with any count of them.
+inline constexpr size_t kShards = 1024;
+
+inline size_t ShardOf(uint64_t connection) { return ((Mix(connection) >> 32) * kShards) >> 32; }
+
+inline size_t PartitionOfShard(size_t shard, size_t partitions) {
+  return shard * partitions / kShards;
+}
+
+inline size_t PartitionOf(uint64_t connection, size_t partitions) {
+  return PartitionOfShard(ShardOf(connection), partitions);
+}
+
+// Orders links by connection and then position, in one comparison.
+inline unsigned __int128 OrderOf(Link link) {
+  return static_cast<unsigned __int128>(link.connection) << 64 | link.position;
+}
+
+// False for a call that only connected, or never got that far.
+inline bool WroteBytes(const CallRange& call) { return call.size > 0 && call.link.connection != 0; }
+
+using CallId = uint64_t;
+// Stands for calls that nothing tells apart. None of them gets the callee.
+inline constexpr CallId kAmbiguousCall = 0;
+
+// `window` holds the hop that made the call.
+inline CallId IdOf(const CallRange& call, Window window) {
+  const uint64_t bytes = Mix(call.link.connection, uint64_t{call.size} << 32 | call.link.position);
+  return Mix(bytes + window) | uint64_t{1} << 63;
+}
+
+inline uint64_t ServerKey(const Endpoint& server) {
+  return HashBytes({reinterpret_cast<const char*>(server.address.data()), server.address.size()},
+                   server.port);
+}
+
+}  // namespace stitch::join

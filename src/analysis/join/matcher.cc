@@ -1,0 +1,334 @@
+#include "analysis/join/matcher.h"
+
+#include <algorithm>
+#include <array>
+
+namespace stitch::join {
+namespace {
+
+// A key takes at least this many bytes of a share.
+constexpr size_t kLeastKeyBytes = 14;
+
+auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
+
+template <typename T>
+void Append(std::vector<T>& to, const std::vector<T>& from) {
+  to.insert(to.end(), from.begin(), from.end());
+}
+
+// The most that each may keep for all to stay within `room`.
+size_t FairShare(std::array<size_t, kShards> weights, size_t room) {
+  std::ranges::sort(weights);
+  for (size_t left = kShards; const size_t weight : weights) {
+    if (weight > room / left) return room / left;
+    room -= weight;
+    --left;
+  }
+  return SIZE_MAX;
+}
+
+}  // namespace
+
+void Matcher::AddRecords(Window window, Bytes share) {
+  unread_[window].push_back(std::move(share));
+}
+
+void Matcher::AddWaiting(Window window, Bytes share) {
+  waiting_[window].push_back(std::move(share));
+}
+
+void Matcher::AddResidue(const Residue& residue) {
+  for (const Mark& mark : residue.marks) {
+    marks_[{mark.link.connection, mark.link.position, mark.window}] = mark.fate;
+  }
+  for (const SeenServer& server : residue.servers) servers_.Add(server);
+  Append(residue_.recent_covers, residue.recent_covers);
+  Append(residue_.lingering_covers, residue.lingering_covers);
+  Append(residue_.spent, residue.spent);
+}
+
+std::vector<Root> Matcher::FindRoots(const Run& run) {
+  if (frontier_ == INT64_MIN) LoadResidues();
+  for (Shelf& shelf : shelves_) {
+    shelves_by_window_.emplace(shelf.window, &shelf);
+    for (HeldHop& held : shelf.hops) {
+      if (held.fate.undecided()) undecided_.push_back(&held);
+    }
+  }
+  std::vector<Root> roots;
+  for (Window window = run.windows.begin; window <= run.last(); ++window) {
+    if (undecided_.empty()) {
+      const Window next = unread_.empty() ? run.last() : unread_.begin()->first - run.lookahead;
+      window = std::clamp(next, window, run.last());
+    }
+    while (!unread_.empty() && unread_.begin()->first <= run.Visible(window)) {
+      auto records = unread_.extract(unread_.begin());
+      Read(records.key(), std::move(records.mapped()));
+    }
+    Decide(run, window, roots);
+    Shed(window, roots);
+  }
+  callers_.Retire(run.last() + run.lookahead, {});
+  for (const HeldHop* held : std::exchange(settled_before_, {})) {
+    roots.emplace_back() = {held, run.windows.begin, kDrop};
+  }
+  marks_ = {};
+  undecided_.clear();
+  return roots;
+}
+
+void Matcher::LoadResidues() {
+  callers_.Load(std::exchange(residue_, {}));
+  for (auto& [window, buffers] : std::exchange(waiting_, {})) {
+    std::vector<Share> shares;
+    for (HeldHop& held : Shelve(window, std::move(buffers), shares).hops) {
+      // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
+      const Fate* marked = MarkOf(held);
+      held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
+    }
+  }
+}
+
+const Fate* Matcher::MarkOf(const HeldHop& held) const {
+  if (marks_.empty()) return nullptr;
+  const auto mark = marks_.find({held.key.link.connection, held.key.link.position, held.window()});
+  return mark == marks_.end() ? nullptr : &mark->second;
+}
+
+// Decodes `buffers` into `shares`, and their keys onto a new shelf.
+Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers,
+                                std::vector<Share>& shares) {
+  Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(buffers)});
+  size_t bytes = 0;
+  for (const Bytes& buffer : shelf.buffers) {
+    bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
+    shelf.lots.push_back({shares.back().origin, window});
+  }
+  shelf.hops.reserve(bytes / kLeastKeyBytes);
+  for (size_t i = 0; i < shares.size(); ++i) {
+    HopKey key;
+    for (WireReader in(shares[i].keys); !in.done();) {
+      key.ReadNext(in);
+      (key.open() ? shelf.open_hops : shelf.hops).emplace_back() = {key, &shelf.lots[i]};
+    }
+  }
+  std::ranges::sort(shelf.open_hops, {}, LinkOrder);
+  return shelf;
+}
+
+void Matcher::Read(Window window, std::vector<Bytes> buffers) {
+  std::vector<Share> shares;
+  Shelf& shelf = Shelve(window, std::move(buffers), shares);
+  shelves_by_window_.emplace(window, &shelf);
+  std::vector<Cover> covers;
+  covers.reserve(shelf.hops.size());
+  std::vector<Probe> probes;
+  for (const Share& share : shares) {
+    shelf.open_calls.push_back(share.open_calls);
+    for (const uint64_t server : share.servers) servers_.Add({server, window});
+    for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
+    for (WireReader in(share.calls); !in.done();) {
+      const CallRange call = CallRange::Decode(in);
+      AddCovers(call, IdOf(call, window), window, covers);
+    }
+  }
+  FindAliases(shelf, probes);
+
+  callers_.Retire(window - 1, {});
+  const CoverIndex& calls = callers_.Add(window, covers);
+  std::erase_if(undecided_, [&](HeldHop* held) {
+    if (held->fate.state != Fate::kPending) return false;
+    if (const Cover* cover = calls.Find(held->key.link)) held->fate = callers_.FateUnder(*cover);
+    return held->fate.state == Fate::kChild;
+  });
+  MatchNewHops(shelf);
+  callers_.Retire(window, shelf.open_hops);
+}
+
+// It reads one window alone, so that reading it again after a restart finds the same.
+void Matcher::FindAliases(const Shelf& shelf, const std::vector<Probe>& probes) {
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> unknown;
+  for (const Probe& probe : probes) {
+    if (!servers_.SeenIn({probe.server, shelf.window})) {
+      unknown[probe.connection].push_back(probe.server);
+    }
+  }
+  for (auto held = shelf.hops.begin(); held != shelf.hops.end() && !unknown.empty(); ++held) {
+    const auto served = unknown.extract(held->key.link.connection);
+    if (served.empty()) continue;
+    for (const uint64_t server : served.mapped()) {
+      if (servers_.Add({server, shelf.window})) aliases_.push_back({server, shelf.window});
+    }
+  }
+}
+
+void Matcher::MatchNewHops(Shelf& shelf) {
+  for (HeldHop& held : shelf.hops) {
+    const Fate* marked = MarkOf(held);
+    held.fate = marked != nullptr ? *marked : callers_.Match(held.key.link);
+    if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
+    if (held.fate.undecided()) undecided_.push_back(&held);
+  }
+}
+
+void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
+  const bool flush = run.Flushes(window);
+  const CoverIndex open_calls = OpenCalls(run.Visible(window));
+  std::erase_if(undecided_, [&](HeldHop* held) {
+    if (held->window() > window && !flush) return false;
+    Purpose purpose = BookAs(Unmatched::kUnclaimed);
+    if (held->fate.state == Fate::kPending) {
+      // One that waits until the horizon is booked by its home.
+      if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
+      const bool edge = held->window() == window && held->key.near_edge();
+      if (edge && run.lookahead == 0 && !flush) return false;
+      purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
+    }
+    held->fate.state = Fate::kSettled;
+    roots.emplace_back() = {held, window, purpose};
+    return true;
+  });
+}
+
+// Only hops with no known parent are weighed, since whether a child still waits depends on pulls.
+// The oldest stay: they belong to the slowest requests.
+void Matcher::Shed(Window window, std::vector<Root>& roots) {
+  std::array<size_t, kShards> weights{};
+  const auto weight = [&](const HeldHop* held) -> size_t& {
+    return weights[ShardOf(held->key.link.connection)];
+  };
+  const auto waits = [&](const HeldHop* held) { return held->window() <= window; };
+  size_t total = 0;
+  for (const HeldHop* held : undecided_) {
+    if (!waits(held)) continue;
+    weight(held) += held->key.weight();
+    total += held->key.weight();
+  }
+  if (total <= std::min(limits_.each_shard, limits_.in_all)) return;
+  const size_t limit = std::min(limits_.each_shard, FairShare(weights, limits_.in_all));
+  std::vector<HeldHop*> crowded;
+  std::ranges::copy_if(undecided_, std::back_inserter(crowded),
+                       [&](const HeldHop* held) { return waits(held) && weight(held) > limit; });
+  const auto age = [](const HeldHop* held) { return std::pair(held->window(), LinkOrder(*held)); };
+  std::ranges::sort(crowded, std::greater(), age);
+  for (const HeldHop* last = nullptr; HeldHop * held : crowded) {
+    // Hops that the order does not tell apart go together.
+    if (weight(held) <= limit && (last == nullptr || age(last) != age(held))) continue;
+    last = held;
+    weight(held) -= held->key.weight();
+    held->fate.state = Fate::kSettled;
+    roots.emplace_back() = {held, window, BookAs(Unmatched::kOverLimit)};
+  }
+  std::erase_if(undecided_, [](const HeldHop* held) { return !held->fate.undecided(); });
+}
+
+CoverIndex Matcher::OpenCalls(Window window) const {
+  const Shelf* shelf = ShelfOf(window);
+  if (shelf == nullptr) return {};
+  std::vector<Cover> covers;
+  for (const std::string_view calls : shelf->open_calls) {
+    for (WireReader in(calls); !in.done();) {
+      AddCovers(CallRange::Decode(in), kAmbiguousCall, window, covers);
+    }
+  }
+  return CoverIndex(covers);
+}
+
+const Matcher::Shelf* Matcher::ShelfOf(Window window) const {
+  const auto found = shelves_by_window_.find(window);
+  return found == shelves_by_window_.end() ? nullptr : found->second;
+}
+
+Buckets<Matcher::Child> Matcher::Children() {
+  std::vector<Child> children;
+  size_t hops = 0;
+  for (const Shelf& shelf : shelves_) hops += shelf.hops.size();
+  children.reserve(hops);
+  for (Shelf& shelf : shelves_) {
+    for (HeldHop& held : shelf.hops) {
+      if (held.fate.state == Fate::kChild) children.emplace_back() = {held.fate.parent, &held};
+    }
+  }
+  return {children, children.size(), [](const Child& child) { return child.parent; }};
+}
+
+const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const {
+  const Shelf* shelf = ShelfOf(window);
+  if (shelf == nullptr) return nullptr;
+  const std::vector<HeldHop>& open = shelf->open_hops;
+  // The second try is for a call whose positions wrap.
+  for (const uint32_t from : {call.link.position, uint32_t{0}}) {
+    const auto found =
+        std::ranges::lower_bound(open, OrderOf({call.link.connection, from}), {}, LinkOrder);
+    if (found != open.end() && found->key.link.connection == call.link.connection &&
+        found->key.link.position - call.link.position < call.size) {
+      const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);
+      return alone ? &*found : nullptr;
+    }
+  }
+  return nullptr;
+}
+
+void Matcher::Close(const Run& run) {
+  for (Shelf& shelf : shelves_) {
+    if (!run.Reaches(shelf.window)) continue;
+    const bool expired = run.Reaches(shelf.window + kHorizonWindows);
+    const size_t gone = std::erase_if(shelf.hops, [&](const HeldHop& held) {
+      return expired || held.fate.state == Fate::kSettled;
+    });
+    if (gone > 0 || shelf.window >= frontier_) Compact(shelf);
+  }
+  std::erase_if(shelves_, [&](const Shelf& shelf) {
+    return run.Reaches(shelf.window) && shelf.hops.empty();
+  });
+  shelves_by_window_.clear();
+  frontier_ = run.windows.end;
+}
+
+// A few waiting hops must not keep all the bytes of their window alive.
+void Matcher::Compact(Shelf& shelf) {
+  shelf.open_hops = std::vector<HeldHop>();
+  shelf.open_calls.clear();
+  std::string calls;
+  for (const HeldHop& held : shelf.hops) calls += held.key.calls;
+  shelf.buffers = {Bytes(std::move(calls))};
+  WireReader in(shelf.buffers.front().view());
+  for (HeldHop& held : shelf.hops) held.key.calls = in.Raw(held.key.calls.size());
+  shelf.hops.shrink_to_fit();
+}
+
+Residue Matcher::Save() const {
+  Residue residue;
+  for (const Shelf& shelf : shelves_) {
+    for (const HeldHop& held : shelf.hops) {
+      const Fate& fate = held.fate;
+      // Reading a later window again repeats whatever its own and later calls decided.
+      const bool repeats = fate.state == Fate::kPending ||
+                           (fate.state == Fate::kChild && fate.parent_window >= frontier_);
+      if (shelf.window < frontier_ || !repeats) {
+        residue.marks.push_back({held.key.link, shelf.window, fate});
+      }
+    }
+  }
+  callers_.Save(frontier_, residue);
+  servers_.Save(frontier_, residue);
+  return residue;
+}
+
+bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && shelves_.empty(); }
+
+size_t Matcher::MemoryBytes() const {
+  size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes();
+  const auto add = [&](const std::vector<Bytes>& buffers) {
+    for (const Bytes& buffer : buffers) bytes += buffer.size();
+  };
+  for (const auto& [window, shares] : waiting_) add(shares);
+  for (const auto& [window, shares] : unread_) add(shares);
+  for (const Shelf& shelf : shelves_) {
+    add(shelf.buffers);
+    bytes += shelf.hops.capacity() * sizeof(HeldHop);
+  }
+  return bytes;
+}
+
+}  // namespace stitch::join

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "analysis/join/callers.h"
+#include "analysis/join/message.h"
+#include "analysis/join/run.h"
+#include "analysis/join/share.h"
+#include "analysis/join/traced_servers.h"
+#include "analysis/join/waiting_limits.h"
+#include "base/core/bytes.h"
+
+namespace stitch::join {
+
+// A hop whose tree is to be pulled in `window`: for a request, or else to be booked as unmatched.
+struct Root {
+  const HeldHop* held = nullptr;  // Valid until Matcher::Close.
+  Window window = 0;
+  Purpose purpose = kRoot;
+};
+
+// Holds the keys of the hops on one partition's connections, and gives each its parent or makes it
+// a root.
+//
+// It reads the records window by window, and needs no message. Pulls never change what it decides,
+// except that a late callee is an orphan, so a whole run can be matched before any pull.
+class Matcher {
+ public:
+  Matcher(Window lookahead, WaitingLimits limits)
+      : limits_(limits), callers_(std::max(lookahead, kSkewWindows)) {}
+
+  void AddRecords(Window window, Bytes share);
+  // The keys of a residue's hops, and the rest of a residue.
+  void AddWaiting(Window window, Bytes share);
+  void AddResidue(const Residue& residue);
+
+  // Reads every record that the run can see.
+  std::vector<Root> FindRoots(const Run& run);
+
+  // Between FindRoots and Close: the hops that wait for a pull, and ones that are open.
+  struct Child {
+    CallId parent = 0;
+    HeldHop* held = nullptr;
+  };
+  Buckets<Child> Children();
+  const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
+  void Spend(const SpentCall& call) { callers_.Spend(call); }
+  TracedServers& servers() { return servers_; }
+  // Other addresses of traced servers, which only this partition has found so far.
+  std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
+
+  // Frees the hops that are settled or have expired.
+  void Close(const Run& run);
+
+  Residue Save() const;
+  bool idle() const;
+  size_t MemoryBytes() const;
+
+ private:
+  // The records of one window.
+  struct Shelf {
+    Window window = 0;
+    std::vector<Bytes> buffers;
+    std::vector<Lot> lots;  // One for each share.
+    std::vector<HeldHop> hops;
+    std::vector<HeldHop> open_hops;  // By link.
+    std::vector<std::string_view> open_calls;
+  };
+
+  void LoadResidues();
+  Shelf& Shelve(Window window, std::vector<Bytes> buffers, std::vector<Share>& shares);
+  void Read(Window window, std::vector<Bytes> buffers);
+  const Fate* MarkOf(const HeldHop& held) const;
+  void FindAliases(const Shelf& shelf, const std::vector<Probe>& probes);
+  void MatchNewHops(Shelf& shelf);
+  void Decide(const Run& run, Window window, std::vector<Root>& roots);
+  void Shed(Window window, std::vector<Root>& roots);
+  CoverIndex OpenCalls(Window window) const;
+  const Shelf* ShelfOf(Window window) const;
+  static void Compact(Shelf& shelf);
+
+  const WaitingLimits limits_;
+  std::map<Window, std::vector<Bytes>> unread_;
+  // Of residues, until the first run.
+  std::map<Window, std::vector<Bytes>> waiting_;
+  Residue residue_;
+  absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;
+
+  Window frontier_ = INT64_MIN;  // Earlier windows are settled.
+  std::list<Shelf> shelves_;
+  std::map<Window, const Shelf*> shelves_by_window_;  // During a run.
+  std::vector<HeldHop*> undecided_;                   // During a run: pending hops and orphans.
+  std::vector<const HeldHop*> settled_before_;        // During a run: ones that were added again.
+  Callers callers_;
+  TracedServers servers_;
+  std::vector<SeenServer> aliases_;
+};
+
+}  // namespace stitch::join

@@ -1,0 +1,98 @@
+#include "analysis/join/partition.h"
+
+#include <optional>
+
+#include "analysis/join/assembler.h"
+#include "analysis/join/depot.h"
+#include "analysis/join/matcher.h"
+#include "analysis/join/puller.h"
+#include "base/core/error.h"
+
+namespace stitch {
+
+struct Partition::State {
+  // Leaves the share's cargo in the depot, and returns the rest.
+  Bytes Unload(Window window, const Bytes& bytes);
+
+  size_t index;
+  size_t partitions;
+  Window lookahead;
+  join::Matcher matcher;
+  join::Depot depot;
+  join::PieceBuilders pieces;
+  std::optional<join::Puller> puller;  // During a run.
+};
+
+Partition::Partition(size_t index, size_t partitions, Window lookahead, WaitingLimits waiting)
+    : state_(new State{index, partitions, lookahead, {lookahead, waiting}}) {}
+
+Partition::~Partition() = default;
+
+Bytes Partition::State::Unload(Window window, const Bytes& bytes) {
+  const join::Share share = join::Share::Decode(bytes.view());
+  if (share.origin.home >= partitions) throw Error("a share is from a partition that is not there");
+  if (!share.cargo.empty()) depot.Add(window, share.origin.lot, bytes.Share(share.cargo));
+  return bytes.Share(bytes.view().substr(0, bytes.size() - share.cargo.size()));
+}
+
+void Partition::AddRecords(Window window, Bytes share) {
+  if (!share.empty()) state_->matcher.AddRecords(window, state_->Unload(window, share));
+}
+
+void Partition::AddResidue(Bytes share) {
+  const join::Residue residue = join::Residue::Decode(share.view());
+  for (const auto& [bytes, window] : residue.shares) {
+    if (bytes.empty()) continue;
+    state_->matcher.AddWaiting(window, state_->Unload(window, share.Share(bytes)));
+  }
+  state_->matcher.AddResidue(residue);
+}
+
+Partition::Outbox Partition::Begin(WindowRange windows, bool everything) {
+  State& state = *state_;
+  STITCH_CHECK(!state.puller && windows.begin < windows.end);
+  const join::Run run{windows, state.lookahead, everything};
+  return state.puller
+      .emplace(state.index, state.partitions, run, state.matcher, state.depot, state.pieces)
+      .Begin();
+}
+
+Partition::Outbox Partition::Step(std::span<const Bytes> inbox) {
+  STITCH_CHECK(state_->puller);
+  return state_->puller->Step(inbox);
+}
+
+std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox) {
+  State& state = *state_;
+  STITCH_CHECK(state.puller);
+  const join::Run run = state.puller->run();
+  auto parcels = state.puller->Finish(inbox);
+  state.puller.reset();
+  // These come first, so that the requests are put together in the memory that they free.
+  state.matcher.Close(run);
+  state.depot.Close(run, state.pieces);
+  join::TracedServers& servers = state.matcher.servers();
+  for (auto& [window, some] : parcels) {
+    join::AssembleRequests(std::exchange(some, {}), window, run, servers, state.pieces[window]);
+  }
+  servers.Forget(run.windows.end);
+  return state.pieces.Finish();
+}
+
+Bytes Partition::Residue() const {
+  STITCH_CHECK(!state_->puller);
+  join::Residue residue = state_->matcher.Save();
+  state_->depot.Save(residue);
+  // Every partition knows the same servers.
+  if (state_->index != 0) residue.servers.clear();
+  return Bytes(residue.Encode());
+}
+
+bool Partition::idle() const { return state_->matcher.idle() && state_->depot.idle(); }
+
+size_t Partition::MemoryBytes() const {
+  return state_->matcher.MemoryBytes() + state_->depot.MemoryBytes() +
+         (state_->puller ? state_->puller->MemoryBytes() : 0);
+}
+
+}  // namespace stitch

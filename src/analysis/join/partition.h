@@ -1,0 +1,70 @@
+// The join, as partitions by connection that exchange messages in rounds. Any count of partitions
+// gives the same requests, ledger and digest, unless one meets its WaitingLimits::in_all.
+//
+// To settle window W, a driver does this with every partition:
+//   1. Add each share of each stream's records, for the windows up to W + lookahead.
+//   2. Begin, then deliver every message and call Step, until a round in which none asks.
+//   3. Deliver that round's messages to Finish.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "analysis/join/piece.h"
+#include "analysis/join/waiting_limits.h"
+#include "base/core/bytes.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+// Where the hops that are split together stay, until their requests take them.
+struct Origin {
+  uint32_t home = 0;  // Its share is by far the largest, so it had best be the splitter's own.
+  uint64_t lot = 0;   // Differs between all that is split for one home and window. Best if small.
+};
+
+// Splits encoded host windows of one window, or a residue, into a share for each partition.
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+                                size_t partitions);
+std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions);
+
+class Partition {
+ public:
+  struct Outbox {
+    // One for each partition. Empty bytes are no message, and this one's own is always empty.
+    std::vector<Bytes> messages;
+    bool asks = false;  // A partition that reads its message will have more to send.
+  };
+
+  // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
+  Partition(size_t index, size_t partitions, Window lookahead, WaitingLimits waiting = {});
+  ~Partition();
+
+  // Shares may come in any order. Residues come before the first run. Damaged bytes make these or
+  // later calls throw Error, after which the partition is of no use.
+  void AddRecords(Window window, Bytes share);
+  void AddResidue(Bytes share);
+
+  // Settles a run of windows in one set of rounds, with the results of settling them one by one.
+  // `everything` says that no records follow those added, so nothing may stay open.
+  Outbox Begin(WindowRange windows, bool everything);
+  Outbox Step(std::span<const Bytes> inbox);
+  // A piece for each window of the run that has anything, in order.
+  std::vector<Piece> Finish(std::span<const Bytes> inbox);
+
+  // After Finish: what is unsettled from the finished windows, and what was claimed from later
+  // ones. New partitions that get every residue, and the records of the later windows, go on as
+  // these would.
+  Bytes Residue() const;
+
+  // No hop or record is held, so windows without records would all be empty.
+  bool idle() const;
+  size_t MemoryBytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,373 @@
+#include "analysis/join/partition.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "analysis/join/testing.h"
+#include "analysis/join/tree.h"
+#include "base/core/error.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::HopBuilder;
+using ::testing::UnorderedElementsAre;
+
+class JoinTest : public ::testing::Test {
+ protected:
+  void Add(Window window, const Hop& hop) { writers_[window].AddHop(hop); }
+  void Notice(WindowRange windows, Link link) {
+    for (Window w = windows.begin; w < windows.end; ++w) writers_[w].AddOpenCall(link, 10);
+  }
+
+  // Settles windows one at a time, and describes each request as "window: the steps of its path".
+  std::vector<std::string> Settle(Window lookahead = kSkewWindows) {
+    for (auto& [window, writer] : writers_) records_[window] = Bytes(writer.Finish());
+    LocalJoin join(partitions_, lookahead, LocalJoin::InOrder, limits_);
+    for (const auto& [window, records] : records_) join.AddRecords(window, {&records, 1});
+    for (Window window = 0; window < 3 * kHorizonWindows; ++window) {
+      testing::AddPieces(join.Settle({window, window + 1}, false), settled_);
+    }
+    EXPECT_TRUE(join.idle());
+    extra_rounds_ = join.rounds() - 3 * kHorizonWindows;
+    std::vector<std::string> described;
+    for (const auto& [window, settled] : settled_) {
+      for (const Bytes& graphs : settled.graphs) {
+        ForEachRequest(graphs.view(), [&](const Request& request) {
+          described.push_back(Describe(request));
+          requests_.push_back(request);
+        });
+      }
+    }
+    return described;
+  }
+
+  static std::string Describe(const Request& request) {
+    std::string text = fmt::format("{}:", request.id.window);
+    for (const Step& step : request.path) {
+      text += fmt::format(" {}.{}={}", request.nodes[step.node].hop.tier,
+                          kKindNames[static_cast<size_t>(step.kind)], step.duration);
+    }
+    return request.complete ? text : text + " incomplete";
+  }
+
+  uint64_t Booked(Window window, Unmatched reason) {
+    return settled_[window].head.ledger.unmatched[static_cast<size_t>(reason)].count;
+  }
+
+  size_t partitions_ = 3;
+  WaitingLimits limits_;
+  std::map<Window, HostWindowWriter> writers_;
+  std::map<Window, Bytes> records_;
+  std::map<Window, testing::Settled> settled_;
+  std::vector<Request> requests_;  // Their names dangle.
+  uint64_t extra_rounds_ = 0;      // After the first of each window.
+};
+
+TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
+  Add(5, HopBuilder("a", {1, 0}, 7000).Spend(Kind::kCpu, 5).Call({2, 0}, 100).Spend(Kind::kCpu, 3));
+  Add(5 + kSkewWindows, HopBuilder("b", {2, 0}, -90).Spend(Kind::kQueue, 10).Call({3, 0}, 70));
+  Add(5 - kSkewWindows, HopBuilder("c", {3, 0}, 1 << 30).Spend(Kind::kLock, 60));
+  Notice({5, 5 + kSkewWindows}, {3, 0});
+  EXPECT_THAT(Settle(), ElementsAre("5: a.cpu=5 a.network=10 b.queue=10 b.network=5 c.lock=60 "
+                                    "b.network=5 a.network=10 a.cpu=3"));
+  EXPECT_EQ(requests_[0].events.count, 3);
+  EXPECT_EQ(requests_[0].nodes[2].offset, 30);
+  EXPECT_LE(1 + extra_rounds_, 3);
+}
+
+TEST_F(JoinTest, ParallelCallThatDelayedNothingGetsNothing) {
+  Add(0, HopBuilder("a", {1, 0}).Send({2, 0}, 40).Call({3, 0}, 100));
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kDisk, 40));
+  Add(0, HopBuilder("c", {3, 0}).Spend(Kind::kCpu, 100));
+  EXPECT_THAT(Settle(), ElementsAre("0: c.cpu=100"));
+  EXPECT_EQ(requests_[0].nodes.size(), 3);
+}
+
+TEST_F(JoinTest, CalleeIsClippedToTheCallersWait) {
+  Add(0, HopBuilder("a", {1, 0}).Send({2, 0}, 100).Spend(Kind::kCpu, 30).Await(0));
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kDisk, 40).Spend(Kind::kCpu, 90));
+  EXPECT_THAT(Settle(), ElementsAre("0: a.cpu=30 b.disk=10 b.cpu=60"));
+}
+
+TEST_F(JoinTest, OneCallCoversSeveralHopsAcrossTheWrap) {
+  Add(0, HopBuilder("a", {1, 0}).Call({2, UINT32_MAX - 4}, 100));
+  Add(0, HopBuilder("b", {2, 4}, 550).Spend(Kind::kDisk, 30));
+  Add(0, HopBuilder("b", {2, UINT32_MAX - 4}, 500).Spend(Kind::kCpu, 40));
+  Add(0, HopBuilder("b", {2, 5}).Spend(Kind::kSleep, 1));
+  EXPECT_THAT(Settle(),
+              UnorderedElementsAre("0: a.network=10 b.cpu=40 a.network=10 b.disk=30 a.network=10",
+                                   "0: b.sleep=1"));
+}
+
+TEST_F(JoinTest, UntracedPeerIsExternalAndConnectingIsNetwork) {
+  Add(0, HopBuilder("a", {1, 0}).Call({2, 0}, 7, 0).Call({2, 0}, 50));
+  EXPECT_THAT(Settle(), ElementsAre("0: a.network=7 a.external=50"));
+}
+
+TEST_F(JoinTest, MissingCalleeOfATracedServerIsUnknown) {
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 1));
+  Add(50, HopBuilder("a", {1, 0}).Call({2, 500}, 50));
+  EXPECT_THAT(Settle(), ElementsAre("0: b.cpu=1", "50: a.unknown=50 incomplete"));
+}
+
+TEST_F(JoinTest, MissingCalleeBehindATranslatedAddressIsUnknown) {
+  const auto call = [&](Window window, uint64_t connection, uint16_t port) {
+    HopBuilder caller = HopBuilder("a", {100 + connection, 0}).Call({connection, 0}, 50);
+    caller.hop().calls[0].server = {.address = {0xfe}, .port = port};
+    Add(window, caller);
+  };
+  call(0, 2, 80);
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 50));
+  for (uint64_t connection = 3; connection < 9; ++connection) call(50, connection, 80);
+  call(51, 9, 81);
+  call(1 + kHorizonWindows, 10, 80);
+  std::vector<std::string> expected(6, "50: a.unknown=50 incomplete");
+  expected.insert(expected.begin(), "0: b.cpu=50");
+  expected.insert(expected.end(), {"51: a.external=50", "121: a.external=50"});
+  EXPECT_EQ(Settle(), expected);
+}
+
+TEST_F(JoinTest, CalleeWaitsWhileItsCallerIsOpen) {
+  Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
+  Notice({1, 100}, {2, 0});
+  Add(100, HopBuilder("a", {1, 0}).Call({2, 0}, 10).Spend(Kind::kLock, 900));
+  EXPECT_THAT(Settle(), ElementsAre("100: b.cpu=10 a.lock=900"));
+}
+
+TEST_F(JoinTest, CalleeStopsWaitingAtTheHorizon) {
+  Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
+  Notice({1, 200}, {2, 0});
+  EXPECT_THAT(Settle(), ElementsAre());
+  EXPECT_EQ(Booked(1 + kHorizonWindows, Unmatched::kOverLimit), 1);
+}
+
+TEST_F(JoinTest, WaitingHopsPastTheLimitGoWithTheirCalleesAndTheOldestStay) {
+  for (const uint32_t i : {0, 1, 2}) {
+    HopBuilder middle = HopBuilder("b", {2, 10 * i}).Call({3, 10 * i}, 10);
+    middle.hop().segments.resize(kWaitingBytes / 5 / 2);  // Two bytes each.
+    Add(1 + i, middle);
+    Add(1 + i, HopBuilder("c", {3, 10 * i}).Spend(Kind::kCpu, 10));
+    Notice({1 + i, 9}, {2, 10 * i});
+  }
+  Add(9, HopBuilder("a", {1, 0}).Call({2, 0}, 10).Call({2, 10}, 10).Call({2, 20}, 10));
+  EXPECT_THAT(Settle(), ElementsAre("9: c.cpu=10 c.cpu=10 a.unknown=10 incomplete"));
+  EXPECT_EQ(Booked(3, Unmatched::kOverLimit), 2);
+}
+
+TEST_F(JoinTest, APartitionThatIsShortOfMemoryShedsItsBusiestConnectionAndCountsThat) {
+  partitions_ = 1;
+  limits_.in_all = 4096;
+  HopBuilder busy("a", {1, 0});
+  for (uint32_t i = 0; i < 200; ++i) {
+    Add(1, HopBuilder("b", {2, 10 * i}).Spend(Kind::kCpu, 10));
+    Notice({1, 9}, {2, 10 * i});
+    busy.Call({2, 10 * i}, 10);
+  }
+  Add(9, busy);
+  Add(1, HopBuilder("c", {4, 0}).Spend(Kind::kCpu, 10));
+  Notice({1, 8}, {4, 0});
+  Add(8, HopBuilder("a", {3, 0}).Call({4, 0}, 10));
+  EXPECT_THAT(Settle(), ElementsAre("8: c.cpu=10", ::testing::EndsWith("incomplete")));
+  const uint64_t kept = requests_[1].nodes.size() - 1;
+  EXPECT_THAT(kept, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(100)));
+  EXPECT_EQ(Booked(1, Unmatched::kOverLimit), 200 - kept);
+}
+
+TEST_F(JoinTest, HopBecomesARootWhenItsNoticeVanishes) {
+  Add(1, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
+  Notice({1, 8 + kSkewWindows}, {2, 0});
+  EXPECT_THAT(Settle(), ElementsAre("8: b.cpu=10"));
+}
+
+TEST_F(JoinTest, CallerThatGaveUpGetsTheOpenWaitAndLeavesItsCalleesUnclaimed) {
+  Add(4, HopBuilder("a", {1, 0}).Call({2, 0}, 100, 10, false));
+  const HopBuilder middle =
+      HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 5).Call({3, 0}, 500, 10, false);
+  const HopBuilder leaf = HopBuilder("c", {3, 0}).Spend(Kind::kLock, 500);
+  for (Window window = 4; window < 30; ++window) {
+    writers_[window].AddOpenHop(middle);
+    writers_[window].AddOpenHop(leaf);
+  }
+  Notice({4, 30}, {3, 0});
+  Add(30, middle);
+  Add(30, leaf);
+  EXPECT_THAT(Settle(), ElementsAre("4: b.cpu=5 c.lock=95 incomplete"));
+  EXPECT_EQ(requests_[0].events.count, 1);
+  EXPECT_TRUE(requests_[0].nodes[2].open);
+  EXPECT_EQ(Booked(30, Unmatched::kUnclaimed), 2);
+}
+
+TEST_F(JoinTest, AnsweredCalleeThatStaysOpenIsNoRoot) {
+  Add(4, HopBuilder("a", {1, 0}).Call({2, 0}, 100));
+  const HopBuilder callee = HopBuilder("b", {2, 0}).Spend(Kind::kSleep, 500);
+  for (Window window = 4; window < 20; ++window) writers_[window].AddOpenHop(callee);
+  Add(20, callee);
+  EXPECT_THAT(Settle(), ElementsAre("4: b.sleep=100 incomplete"));
+  EXPECT_EQ(Booked(20, Unmatched::kUnclaimed), 1);
+}
+
+TEST_F(JoinTest, SetUpIsARequestsPartButNoRequest) {
+  HopBuilder handshake = HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10);
+  handshake.hop().flags = kHopSetUp;
+  Add(0, handshake);
+  handshake.hop().link.connection = 3;
+  Add(0, handshake);
+  Add(0, HopBuilder("a", {1, 0}).Call({2, 0}, 10));
+  EXPECT_THAT(Settle(), ElementsAre("0: b.cpu=10"));
+  EXPECT_EQ(Booked(0, Unmatched::kSetUp), 1);
+}
+
+TEST_F(JoinTest, LinkIsInferredIfEitherEndIs) {
+  HopBuilder caller = HopBuilder("a", {1, 0}).Call({2, 0}, 1).Call({3, 0}, 1).Call({4, 0}, 1);
+  caller.hop().calls[0].evidence = Evidence::kInferred;
+  Add(0, caller);
+  for (const uint64_t connection : {2, 3, 4}) {
+    HopBuilder callee("b", {connection, 0});
+    if (connection == 3) callee.hop().evidence = Evidence::kInferred;
+    Add(0, callee);
+  }
+  Settle();
+  EXPECT_EQ(requests_[0].nodes[1].evidence, Evidence::kInferred);
+  EXPECT_EQ(requests_[0].nodes[2].evidence, Evidence::kInferred);
+  EXPECT_EQ(requests_[0].nodes[3].evidence, Evidence::kProven);
+}
+
+TEST_F(JoinTest, ProvisionalResultWaitsOneWindowAtTheEdge) {
+  const Nanos edge = StartOf(3) - kMillisecond;
+  Add(2, HopBuilder("a", {1, 0}, edge).Call({2, 0}, 10));
+  Add(3, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
+  Add(2, HopBuilder("d", {4, 0}, edge).Spend(Kind::kDisk, 10));
+  Add(3, HopBuilder("c", {3, 0}, StartOf(3)).Call({4, 0}, 10));
+  Add(2, HopBuilder("e", {5, 0}, StartOf(2)).Spend(Kind::kCpu, 1));
+  EXPECT_THAT(Settle(0), UnorderedElementsAre("2: e.cpu=1", "3: b.cpu=10", "3: d.disk=10"));
+}
+
+TEST_F(JoinTest, CycleIsBookedAtTheHorizon) {
+  Add(0, HopBuilder("a", {1, 0}).Call({2, 0}, 10));
+  Add(0, HopBuilder("b", {2, 0}).Call({1, 0}, 10));
+  EXPECT_THAT(Settle(), ElementsAre());
+  EXPECT_EQ(Booked(kHorizonWindows, Unmatched::kOverLimit), 2);
+}
+
+TEST_F(JoinTest, CalleeOfTwoIdenticalCallersGoesToNeither) {
+  for (int copy = 0; copy < 2; ++copy) Add(0, HopBuilder("a", {1, 0}).Call({2, 0}, 10));
+  Add(0, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
+  EXPECT_THAT(Settle(), ElementsAre("0: a.unknown=10 incomplete", "0: a.unknown=10 incomplete"));
+  EXPECT_EQ(Booked(0, Unmatched::kUnclaimed), 1);
+}
+
+TEST_F(JoinTest, DeepChainIsCutAtTheDepthLimit) {
+  for (uint64_t depth = 1; depth <= 1000; ++depth) {
+    Add(0, HopBuilder("a", {depth, 0}).Call({depth + 1, 0}, 10));
+  }
+  EXPECT_THAT(Settle(), ElementsAre("0: a.unknown=10 incomplete"));
+  EXPECT_EQ(requests_[0].nodes.size(), join::kMaxDepth + 1);
+  EXPECT_EQ(Booked(kHorizonWindows, Unmatched::kOverLimit), 1000 - join::kMaxDepth - 1);
+  EXPECT_LE(1 + extra_rounds_, join::kMaxDepth + 1);
+}
+
+TEST_F(JoinTest, WideTreeIsCutAtTheSizeLimit) {
+  HopBuilder root("a", {1, 0});
+  for (uint32_t call = 0; call < join::kMaxTreeHops + 99; ++call) {
+    root.Call({2, call * 10}, 1);
+    Add(0, HopBuilder("b", {2, call * 10}).Spend(Kind::kCpu, 1));
+  }
+  Add(0, root);
+  Settle();
+  ASSERT_EQ(requests_.size(), 1);
+  EXPECT_FALSE(requests_[0].complete);
+  EXPECT_EQ(requests_[0].nodes.size(), join::kMaxTreeHops);
+  EXPECT_EQ(Booked(0, Unmatched::kOverLimit), 100);
+}
+
+TEST_F(JoinTest, FindsEachRequestAmongMany) {
+  for (uint32_t i = 0; i < 9000; ++i) Add(1, HopBuilder("a", {1, i}).Spend(Kind::kCpu, i));
+  Settle();
+  for (size_t i = 0; i < requests_.size(); i += 37) {
+    std::vector<Nanos> found;
+    for (const Bytes& graphs : settled_[1].graphs) {
+      EXPECT_FALSE(FindRequest(graphs.view(), {1, requests_[i].id.hash + 1}));
+      EXPECT_FALSE(FindRequest(graphs.view(), {2, requests_[i].id.hash}));
+      ForEachRequest(FindRequest(graphs.view(), requests_[i].id).value_or(""),
+                     [&](const Request& request) { found.push_back(request.latency); });
+    }
+    EXPECT_THAT(found, ElementsAre(requests_[i].latency));
+  }
+}
+
+TEST_F(JoinTest, StoresEachRequestOfALargePieceOnceWithItsMissingCallee) {
+  constexpr uint32_t kRequests = 9000;
+  Add(0, HopBuilder("b", {2, 0}));
+  for (uint32_t i = 0; i < kRequests; ++i) {
+    Add(1, HopBuilder("a", {1, i}).Call({i % 3 == 0 ? 2U : 3U, 10 + 10 * i}, 1 + i));
+  }
+  Settle();
+  std::set<Nanos> latencies;
+  for (const Request& request : requests_) {
+    latencies.insert(request.latency);
+    EXPECT_EQ(request.complete, request.latency % 3 != 1);
+  }
+  EXPECT_EQ(requests_.size(), 1 + kRequests);
+  EXPECT_EQ(latencies.size(), 1 + kRequests);
+}
+
+TEST_F(JoinTest, KeepsTheSlowestRequestsApart) {
+  for (uint32_t i = 0; i < 1000; ++i) Add(1, HopBuilder("a", {1, i}).Spend(Kind::kCpu, i));
+  Settle();
+  std::vector<Nanos> slow;
+  ForEachRequest(settled_[1].graphs[0].view(),
+                 [&](const Request& request) { slow.push_back(request.latency); });
+  EXPECT_LT(slow.size(), 20);
+  for (Nanos latency = 990; latency < 1000; ++latency) {
+    EXPECT_THAT(slow, ::testing::Contains(latency));
+  }
+}
+
+TEST(JoinRunTest, WaitingCalleeIsNoRootWhenPartsOfTheResidueAreLost) {
+  constexpr uint64_t kCallers = 20;
+  std::array<HostWindowWriter, 2> writers;
+  for (uint64_t i = 1; i <= kCallers; ++i) {
+    writers[0].AddHop(HopBuilder("b", {i, 0}).Call({100 + i, 0}, 10));
+    writers[0].AddHop(HopBuilder("c", {100 + i, 0}));
+    writers[1].AddOpenCall({i, 0}, 10);
+  }
+  const std::array records = {Bytes(writers[0].Finish()), Bytes(writers[1].Finish())};
+  LocalJoin before(4, kSkewWindows);
+  for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
+  before.Settle({0, 1}, false);
+
+  // The first partition is the hops' home, and has the fates of a quarter of them.
+  LocalJoin after(4, kSkewWindows);
+  after.AddResidues(std::array{before.Residues()[0]});
+  std::map<Window, testing::Settled> settled;
+  testing::AddPieces(after.Settle({1, 2}, true), settled);
+  for (const Bytes& graphs : settled[1].graphs) {
+    ForEachRequest(graphs.view(),
+                   [](const Request& request) { EXPECT_EQ(request.nodes[0].hop.tier, "b"); });
+  }
+  Tally booked = settled[1].head.ledger.in_graphs;
+  for (const Tally& tally : settled[1].head.ledger.unmatched) booked += tally;
+  EXPECT_EQ(booked.count, 2 * kCallers);
+}
+
+TEST(JoinRunTest, YearsOfEmptyWindowsCostNothing) {
+  constexpr Window kLater = 4'000'000'000;
+  LocalJoin join(2, kSkewWindows);
+  for (const Window window : {Window{0}, kLater}) {
+    HostWindowWriter writer;
+    writer.AddHop(HopBuilder("a", {1, 0}));
+    const Bytes records(writer.Finish());
+    join.AddRecords(window, {&records, 1});
+  }
+  const std::vector<Piece> pieces = join.Settle({0, 2 * kLater}, false);
+  ASSERT_EQ(pieces.size(), 2);
+  EXPECT_EQ(pieces[1].window, kLater);
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,155 @@
+#include "analysis/join/residue.h"
+
+#include <map>
+
+#include "analysis/graph/fields.h"
+#include "analysis/join/partition.h"
+#include "base/core/version.h"
+
+namespace stitch {
+namespace join {
+namespace {
+
+constexpr uint8_t kVersion = 2;
+
+void Put(const Fate& fate, Window window, WireWriter& out) {
+  out.Fixed(fate.state);
+  if (fate.state != Fate::kChild) return;
+  out.Fixed(fate.parent);
+  out.Signed(fate.parent_window - window);
+}
+
+Fate GetFate(WireReader& in, Window window) {
+  const auto state = in.Fixed<Fate::State>();
+  if (state > Fate::kSettled) throw Error("the join's residue is damaged");
+  if (state != Fate::kChild) return {state};
+  return {state, in.Fixed<CallId>(), window + static_cast<int32_t>(in.Signed())};
+}
+
+// Each item's window is written before it, by PutAll.
+void Put(const WindowBytes& some, WireWriter& out) { out.String(some.bytes); }
+void Get(WireReader& in, WindowBytes& some) { some.bytes = in.String(); }
+
+void Put(const Mark& mark, WireWriter& out) {
+  Put(mark.fate, mark.window, out);
+  out.Fixed(mark.link.connection);
+  out.Fixed(mark.link.position);
+}
+void Get(WireReader& in, Mark& mark) {
+  mark.fate = GetFate(in, mark.window);
+  mark.link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+}
+
+void Put(const Cover& cover, WireWriter& out) {
+  out.Fixed(cover.connection);
+  out.Fixed(cover.first);
+  out.Varint(cover.last - cover.first);
+  out.Fixed(cover.call);
+  out.Fixed<uint8_t>(cover.lingers);
+}
+void Get(WireReader& in, Cover& cover) {
+  cover.connection = in.Fixed<uint64_t>();
+  cover.first = in.Fixed<uint32_t>();
+  cover.last = cover.first + in.Varint();
+  cover.call = in.Fixed<CallId>();
+  cover.lingers = in.Fixed<uint8_t>() != 0;
+}
+
+void Put(const SpentCall& spent, WireWriter& out) {
+  out.Fixed(spent.connection);
+  out.Fixed(spent.call);
+}
+void Get(WireReader& in, SpentCall& spent) {
+  spent.connection = in.Fixed<uint64_t>();
+  spent.call = in.Fixed<CallId>();
+}
+
+void Put(const SeenServer& server, WireWriter& out) { out.Fixed(server.key); }
+void Get(WireReader& in, SeenServer& server) { server.key = in.Fixed<uint64_t>(); }
+
+template <typename Item>
+void PutAll(const std::vector<Item>& items, WireWriter& out) {
+  out.Varint(items.size());
+  for (Window previous = 0; const Item& item : items) {
+    out.Signed(item.window - std::exchange(previous, item.window));
+    Put(item, out);
+  }
+}
+
+template <typename Item>
+void GetAll(WireReader& in, std::vector<Item>& items) {
+  uint64_t window = 0;
+  for (size_t left = in.Count(); left > 0; --left) {
+    Item& item = items.emplace_back();
+    item.window = static_cast<Window>(window += in.Signed());
+    Get(in, item);
+  }
+}
+
+template <typename Self, typename Visit>
+void ForEachList(Self& residue, Visit visit) {
+  visit(residue.waiting);
+  visit(residue.shares);
+  visit(residue.marks);
+  visit(residue.recent_covers);
+  visit(residue.lingering_covers);
+  visit(residue.spent);
+  visit(residue.servers);
+}
+
+}  // namespace
+
+std::string Residue::Encode() const {
+  size_t items = 0;
+  ForEachList(*this, [&](const auto& list) { items += list.size(); });
+  if (items == 0) return {};
+  WireWriter out;
+  out.Fixed(kVersion);
+  ForEachList(*this, [&](const auto& list) { PutAll(list, out); });
+  return out.Take();
+}
+
+Residue Residue::Decode(std::string_view bytes) {
+  Residue residue;
+  if (bytes.empty()) return residue;
+  WireReader in(bytes);
+  ExpectVersion(in, kVersion, "the join's residue");
+  ForEachList(residue, [&](auto& list) { GetAll(in, list); });
+  return residue;
+}
+
+}  // namespace join
+
+std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions) {
+  using namespace join;
+  const Residue whole = Residue::Decode(residue.view());
+  std::vector<Residue> parts(partitions, {.servers = whole.servers});
+  const auto part = [&](uint64_t connection) -> Residue& {
+    return parts[PartitionOf(connection, partitions)];
+  };
+  std::map<Window, Splitter> lots;
+  for (const auto& [bundles, window] : whole.waiting) {
+    lots.try_emplace(window, window, origin, partitions).first->second.AddWaiting(bundles);
+  }
+  std::vector<Bytes> kept;
+  for (auto& [window, lot] : lots) {
+    for (auto to = parts.begin(); Bytes & share : lot.Finish()) {
+      to++->shares.push_back({kept.emplace_back(std::move(share)).view(), window});
+    }
+  }
+  for (const Mark& mark : whole.marks) part(mark.link.connection).marks.push_back(mark);
+  for (const Cover& cover : whole.recent_covers) {
+    part(cover.connection).recent_covers.push_back(cover);
+  }
+  for (const Cover& cover : whole.lingering_covers) {
+    part(cover.connection).lingering_covers.push_back(cover);
+  }
+  for (const SpentCall& spent : whole.spent) part(spent.connection).spent.push_back(spent);
+
+  std::vector<Bytes> shares;
+  shares.reserve(partitions);
+  for (const Residue& share : parts) shares.emplace_back(share.Encode());
+  return shares;
+}
+
+}  // namespace stitch

@@ -1,0 +1,53 @@
+// What a partition carries from one window to the next: docs/formats/join.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "analysis/join/cover_index.h"
+#include "analysis/join/held_hop.h"
+
+namespace stitch::join {
+
+// The fate of the hops at `link` that wait, or that are in a later window, whose records will be
+// added again.
+struct Mark {
+  Link link;
+  Window window = 0;
+  Fate fate;
+};
+
+// A call that was pulled while callees could still arrive for it.
+struct SpentCall {
+  uint64_t connection = 0;
+  CallId call = 0;
+  Window window = 0;
+};
+
+struct SeenServer {
+  uint64_t key = 0;
+  Window window = 0;
+};
+
+struct WindowBytes {
+  std::string_view bytes;
+  Window window = 0;
+};
+
+struct Residue {
+  std::vector<WindowBytes> waiting;  // Bundles of hops. SplitResidue turns them into `shares`.
+  std::vector<WindowBytes> shares;
+  std::vector<Mark> marks;
+  std::vector<Cover> recent_covers;
+  std::vector<Cover> lingering_covers;
+  std::vector<SpentCall> spent;
+  std::vector<SeenServer> servers;
+
+  // Empty if there is nothing.
+  std::string Encode() const;
+  // It has views into `bytes`. Throws Error.
+  static Residue Decode(std::string_view bytes);
+};
+
+}  // namespace stitch::join

@@ -1,0 +1,151 @@
+#include "analysis/join/share.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "analysis/graph/fields.h"
+#include "analysis/join/concatenation.h"
+#include "analysis/join/keys.h"
+#include "base/core/version.h"
+
+namespace stitch {
+namespace join {
+namespace {
+
+constexpr uint8_t kVersion = 2;
+
+// With no lookahead, clocks may differ by this much before a hop near a window's end is decided
+// without its peer.
+constexpr Nanos kProvisionalSkew = 20 * kMillisecond;
+
+bool EndsNearEdge(const PackedHop::Outline& hop, Window window) {
+  return hop.cluster_start > StartOf(window + 1) - kProvisionalSkew - hop.duration;
+}
+
+// A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
+// large as it.
+uint8_t WeightBits(PackedHop hop, size_t calls) {
+  const size_t weight = hop.body().size() * (1 + calls);
+  return std::min<int>(std::bit_width(weight / HopKey::kLeastWeight), 15) << HopKey::kWeightShift;
+}
+
+}  // namespace
+
+Share Share::Decode(std::string_view bytes) {
+  WireReader in(bytes);
+  ExpectVersion(in, kVersion, "a share of records");
+  Share share{{static_cast<uint32_t>(in.Varint()), in.Varint()}};
+  share.servers.resize(in.Count());
+  for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
+  for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys}) {
+    *section = in.String();
+  }
+  share.cargo = in.rest();
+  return share;
+}
+
+Splitter::Splitter(Window window, Origin origin, size_t partitions)
+    : window_(window), origin_(origin), sections_(partitions) {
+  STITCH_CHECK(origin.home < partitions);
+}
+
+Splitter::Sections& Splitter::To(uint64_t connection) {
+  return sections_[PartitionOf(connection, sections_.size())];
+}
+
+void Splitter::Add(const HostWindow& host) {
+  ledger_ += host.ledger;
+  for (const Endpoint& server : host.servers) servers_.push_back(ServerKey(server));
+  for (const Dialled& dialled : host.dialled) {
+    To(dialled.connection).probes.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
+  }
+  for (WireReader in(host.open_calls); !in.done();) {
+    const CallRange call = CallRange::Decode(in);
+    call.Encode(To(call.link.connection).open_calls);
+  }
+  AddBundles(host.bundle, true);
+}
+
+void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
+  bundles_.push_back(bundles);
+  BundleReader().Read(bundles, [&](PackedHop hop, uint64_t tag) {
+    tag_.ReadNext(tag);
+    if (tag_.open) return AddOpenHop(hop);
+    const PackedHop::Outline outline = hop.outline();
+    const uint8_t bits = WeightBits(hop, AddCalls(outline.calls, with_calls)) |
+                         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0) |
+                         (EndsNearEdge(outline, window_) ? HopKey::kNearEdge : 0);
+    AddKey(outline.link, bits, outline.calls);
+  });
+}
+
+// Returns how many there are.
+size_t Splitter::AddCalls(std::string_view calls, bool send) {
+  size_t count = 0;
+  for (WireReader in(calls); !in.done(); ++count) {
+    const CallRange call = CallRange::Decode(in);
+    if (send && WroteBytes(call)) call.Encode(To(call.link.connection).calls);
+  }
+  return count;
+}
+
+// Only the call that an open hop now waits for is followed, so a cycle cannot multiply the pulls.
+void Splitter::AddOpenHop(PackedHop hop) {
+  hop.Decode(open_hop_);
+  awaited_.Clear();
+  if (const uint32_t index = open_hop_.segments.back().call; index != kNone) {
+    const Call& call = open_hop_.calls[index];
+    CallRange{call.link, call.size, call.answered}.Encode(awaited_);
+  }
+  AddKey(open_hop_.link, HopKey::kOpen, awaited_.view());
+}
+
+void Splitter::AddKey(Link link, uint8_t bits, std::string_view calls) {
+  Sections& to = To(link.connection);
+  to.keys.Varint(tag_.id - std::exchange(to.last_id, tag_.id));
+  to.keys.Fixed(link.connection);
+  to.keys.Fixed(link.position);
+  to.keys.Fixed<uint8_t>(bits | (calls.empty() ? 0 : HopKey::kHasCalls));
+  if (!calls.empty()) to.keys.String(calls);
+}
+
+std::vector<Bytes> Splitter::Finish() {
+  std::ranges::sort(servers_);
+  servers_.erase(std::ranges::unique(servers_).begin(), servers_.end());
+  WireWriter head;
+  head.Fixed(kVersion);
+  head.Varint(origin_.home);
+  head.Varint(origin_.lot);
+  head.Varint(servers_.size());
+  for (const uint64_t server : servers_) head.Fixed(server);
+  WireWriter ledger;
+  EncodeLedger(ledger_, ledger);
+
+  std::vector<Bytes> shares;
+  for (const auto& [probes, calls, open_calls, keys, last_id] : sections_) {
+    Concatenation share;
+    share.Raw(head.view());
+    for (const WireWriter* section : {&probes, &calls, &open_calls, &keys}) {
+      share.String(section->view());
+    }
+    const bool home = shares.size() == origin_.home;
+    if (home) {
+      share.Raw(ledger.view());
+      for (const std::string_view bundles : bundles_) share.Raw(bundles);
+    }
+    const size_t records = probes.size() + calls.size() + open_calls.size() + keys.size();
+    shares.push_back(home || records + servers_.size() > 0 ? share.Finish() : Bytes());
+  }
+  return shares;
+}
+
+}  // namespace join
+
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+                                size_t partitions) {
+  join::Splitter splitter(window, origin, partitions);
+  for (const Bytes& bytes : host_windows) splitter.Add(HostWindow::Decode(bytes.view()));
+  return splitter.Finish();
+}
+
+}  // namespace stitch

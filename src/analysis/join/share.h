@@ -1,0 +1,114 @@
+// One partition's share of a lot: docs/formats/join.md.
+//
+// A lot is the hops of one window that were split together. They stay at one partition, their
+// home, until a request takes them. Only their keys go to the partitions of their connections.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/host_window.h"
+#include "analysis/join/partition.h"
+#include "base/core/bytes.h"
+#include "trace/event/window.h"
+
+namespace stitch::join {
+
+// If a hop is served on this connection, then the server that its caller dialled is traced.
+struct Probe {
+  uint64_t connection = 0;
+  uint64_t server = 0;  // ServerKey
+};
+
+// What matching and pulling need to know about a hop.
+struct HopKey {
+  Link link;
+  std::string_view calls;  // For CallRange::Decode. Of an open hop, only the one that it awaits.
+  uint32_t id = 0;         // In its lot.
+  uint8_t bits = 0;
+
+  bool open() const { return bits & kOpen; }
+  bool set_up() const { return bits & kSetUp; }
+  // It ends so late in its window that a peer with another clock may be in the next.
+  bool near_edge() const { return bits & kNearEdge; }
+  // About the bytes that it keeps waiting, if it waits.
+  size_t weight() const { return kLeastWeight << (bits >> kWeightShift); }
+
+  // Reads the key that follows this one in a share.
+  [[gnu::always_inline]] void ReadNext(WireReader& in) {
+    id += in.Varint();
+    link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    bits = in.Fixed<uint8_t>();
+    calls = bits & kHasCalls ? in.String() : std::string_view();
+  }
+
+  enum Bit : uint8_t { kOpen = 1, kSetUp = 2, kNearEdge = 4, kHasCalls = 8 };
+  static constexpr int kWeightShift = 4;
+  static constexpr size_t kLeastWeight = 128;
+};
+
+// In a lot's bundles, a hop's tag says whether it is open, and how many ids are unused before it.
+// Ids count from 1.
+struct LotTag {
+  uint32_t id = 0;
+  bool open = false;
+
+  void ReadNext(uint64_t tag) { *this = {static_cast<uint32_t>(id + 1 + tag / 2), tag % 2 == 1}; }
+  static uint64_t OfClosed(uint32_t id, uint32_t previous) {
+    return uint64_t{id - previous - 1} * 2;
+  }
+};
+
+// Views into a share.
+struct Share {
+  Origin origin;
+  std::vector<uint64_t> servers;  // ServerKey. Every partition gets them all.
+  std::string_view probes;        // For WireReader::Fixed<Probe>.
+  std::string_view calls;         // For CallRange::Decode.
+  std::string_view open_calls;    // Likewise.
+  std::string_view keys;          // For HopKey::ReadNext.
+  std::string_view cargo;         // At the lot's home only: a ledger, and then bundles.
+
+  // Throws Error.
+  static Share Decode(std::string_view bytes);
+};
+
+// Makes the shares of one lot. What it is given must last until Finish. Throws Error.
+class Splitter {
+ public:
+  Splitter(Window window, Origin origin, size_t partitions);
+
+  void Add(const HostWindow& host);
+  // Hops of a residue. Their calls have been matched already.
+  void AddWaiting(std::string_view bundles) { AddBundles(bundles, false); }
+
+  std::vector<Bytes> Finish();
+
+ private:
+  struct Sections {
+    WireWriter probes;
+    WireWriter calls;
+    WireWriter open_calls;
+    WireWriter keys;
+    uint32_t last_id = 0;
+  };
+
+  Sections& To(uint64_t connection);
+  void AddBundles(std::string_view bundles, bool with_calls);
+  size_t AddCalls(std::string_view calls, bool send);
+  void AddOpenHop(PackedHop hop);
+  void AddKey(Link link, uint8_t bits, std::string_view calls);
+
+  const Window window_;
+  const Origin origin_;
+  std::vector<Sections> sections_;
+  std::vector<uint64_t> servers_;
+  Ledger ledger_;
+  std::vector<std::string_view> bundles_;
+  LotTag tag_;  // Of the latest hop.
+  Hop open_hop_;
+  WireWriter awaited_;
+};
+
+}  // namespace stitch::join

@@ -1,0 +1,17 @@
+#include "analysis/join/tree.h"
+
+#include "base/core/hash.h"
+
+namespace stitch::join {
+
+uint64_t Tree::Fingerprint() const {
+  uint64_t print = 0;
+  for (const Branch& branch : branches) {
+    const uint64_t place = (uint64_t{branch.parent} << 32 | branch.call) * 2 + branch.open;
+    print = Mix(print + place + branch.hop.Fingerprint());
+  }
+  for (const CallRef call : lost) print = Mix(print + (uint64_t{call.node} << 32 | call.call));
+  return print;
+}
+
+}  // namespace stitch::join

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "analysis/graph/packed_hop.h"
+#include "analysis/graph/request.h"
+
+namespace stitch::join {
+
+// A root pulls callees down to this depth. Deeper hops wait out the horizon.
+inline constexpr int kMaxDepth = 32;
+// Hops past either limit are left out of their request, and booked as over the limit.
+inline constexpr size_t kMaxTreeHops = 16384;
+inline constexpr size_t kMaxTreeBytes = 32 << 20;
+
+// A request's packed hops and their links. Its blame follows from these.
+struct Tree {
+  struct Branch {
+    PackedHop hop;
+    uint32_t parent = kNone;
+    uint32_t call = kNone;
+    bool open = false;
+  };
+  struct CallRef {
+    uint32_t node = 0;
+    uint32_t call = 0;
+  };
+
+  uint64_t hash = 0;
+  // Breadth first: by parent, then by call, then in the order of the call's bytes.
+  std::vector<Branch> branches;
+  std::vector<CallRef> lost;        // Calls whose callee should be here, and is not.
+  std::vector<PackedHop> left_out;  // Closed hops that came for it, and are past a limit.
+
+  // Of its branches and lost calls.
+  uint64_t Fingerprint() const;
+};
+
+}  // namespace stitch::join

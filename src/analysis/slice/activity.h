@@ -1,0 +1,28 @@
+// Keeps each thread's timeline, and each lock's timeline of holders. It knows nothing of requests.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+// The thread is on a CPU. If no event said so, what it did since it was last seen is unknown.
+void NoteRunning(Thread& thread, Nanos time);
+
+void NoteBirth(Thread& child, Thread& parent, Nanos time);
+void SwitchOut(Host& host, Thread& thread, const Event& event);
+void SwitchIn(Thread& thread, const Event& event);
+
+// The thread enters or leaves a sync. Its spans in between bear the call's number.
+void NoteSync(Thread& thread, Nanos time, uint16_t syscall);
+
+// `waker` is null for an interrupt. Returns whether that thread's own action ended a sleep.
+bool Wake(Host& host, Thread* waker, Thread& thread);
+
+// The sleep that has just ended turned out to be of another kind.
+void Reclassify(Thread& thread, State from, State to);
+
+Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event);
+void ExitFutexWait(Host& host, Thread& thread, const Event& event);
+void EnterFutexWake(Host& host, Thread& thread, const Event& event);
+
+}  // namespace stitch::slice

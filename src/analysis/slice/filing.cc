@@ -1,0 +1,155 @@
+#include "analysis/slice/filing.h"
+
+#include <algorithm>
+
+#include "analysis/slice/jobs.h"
+#include "analysis/slice/lifetime.h"
+#include "analysis/slice/one_way.h"
+#include "analysis/slice/stuck.h"
+
+namespace stitch::slice {
+namespace {
+
+// The next few replies may still show that some of a closed hop's work was another's.
+constexpr Nanos kSettlingTime = 2 * kMillisecond;
+// More windows than this are open at once only when the mapping to cluster time jumps.
+constexpr Window kMaxOpenWindows = 8;
+// A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
+constexpr size_t kBytesPerPart = 10;
+constexpr size_t kMaxParts = 1 << 22;
+
+}  // namespace
+
+void Filing::Follow(const BatchHeader& header) {
+  host_name_ = header.host;
+  clock_offset_ = header.clock_offset;
+}
+
+HostWindowWriter& Filing::WriterOf(Window window) {
+  const size_t index = std::clamp<Window>(window - next_, 0, kMaxOpenWindows - 1);
+  if (index >= writers_.size()) writers_.resize(index + 1);
+  return writers_[index];
+}
+
+size_t Filing::MemoryBytes() const {
+  return writers_.size() * std::max(parts_, last_parts_) * kBytesPerPart;
+}
+
+void Filing::Stamp(Hop& hop) const {
+  hop.host = host_name_;
+  hop.clock_offset = clock_offset_;
+}
+
+void Filing::File(OpenHop& open) {
+  Hop* hop = builder_.Take(open);
+  if (hop == nullptr) return;
+  parts_ += 8 + hop->calls.size() * 4 + hop->segments.size();
+  if (parts_ > kMaxParts) return Unmatch(host_, Unmatched::kOverLimit, hop->events);
+  Stamp(*hop);
+  const Window window = std::min(WindowOf(hop->end + clock_offset_), next_ + kMaxOpenWindows - 1);
+  WriterOf(window).AddHop(*hop);
+  for (Window earlier = next_; earlier < window; ++earlier) {
+    for (const Call& call : hop->calls) {
+      if (call.size > 0 && WindowOf(call.start + clock_offset_) <= earlier) {
+        WriterOf(earlier).AddOpenCall(call.link, call.size);
+      }
+    }
+  }
+}
+
+void Filing::FileSettledHops() {
+  const auto recent = std::ranges::find_if(
+      host_.closed, [&](const Closed& closed) { return host_.now - closed.time < kSettlingTime; });
+  FileFirstClosed(recent - host_.closed.begin());
+}
+
+void Filing::FileClosedHops() {
+  FindOneWayMessages(host_);
+  const size_t earlier = host_.closed.size();
+  host_.hops.ForEach([&](OpenHop& hop) {
+    if (!hop.closed) CloseIfQuiet(host_, hop);
+  });
+  // In order of time, the hops' paths read each timeline from front to back.
+  const auto quiet = std::span(host_.closed).subspan(earlier);
+  for (Closed& closed : quiet) closed.time = host_.hops.Find(closed.hop)->end;
+  std::ranges::sort(quiet);
+  FileFirstClosed(host_.closed.size());
+}
+
+void Filing::FileFirstClosed(size_t count) {
+  std::vector<Closed>& closed = host_.closed;
+  const auto hop_at = [&](size_t index) -> const OpenHop& {
+    return *host_.hops.Find(closed[std::min(index, closed.size() - 1)].hop);
+  };
+  const auto job_of = [&](size_t index) -> const Job& {
+    return *host_.jobs.Find(hop_at(index).job);
+  };
+  for (size_t i = 0; i < count; ++i) {
+    // Each level of a hop's work is fetched one hop sooner than the next.
+    Prefetch(hop_at(i + 4));
+    Prefetch(job_of(i + 3));
+    for (const Ref<Job> child : job_of(i + 2).children) Prefetch(*host_.jobs.Find(child));
+    for (const Ref<Job> child : job_of(i + 1).children) {
+      for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
+        Prefetch(*host_.calls.Find(call));
+    }
+    File(*host_.hops.Find(closed[i].hop));
+  }
+  closed.erase(closed.begin(), closed.begin() + count);
+}
+
+void Filing::FileEverything(Unmatched reason) {
+  host_.hops.ForEach([&](OpenHop& hop) {
+    if (hop.serving && hop.hung_up == 0) hop.flags |= kHopTruncated;
+    CloseHop(host_, hop);
+    File(hop);
+  });
+  host_.closed.clear();
+  host_.jobs.ForEach([&](Job& job) {
+    Tally events = RemoveJob(host_, job);
+    Unmatch(host_, reason, events);
+  });
+}
+
+void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
+  host_.calls.ForEach([&](const OpenCall& open) {
+    const Call& call = open.call;
+    if (call.size > 0 && call.start < until) writer.AddOpenCall(call.link, call.size);
+  });
+  for (const Stuck& stuck : FindStuckHops(host_)) {
+    Hop& hop = builder_.Peek(*stuck.hop, stuck.worker, stuck.queued);
+    Stamp(hop);
+    writer.AddOpenHop(hop);
+  }
+}
+
+void Filing::Emit(std::vector<SlicedWindow>& out) {
+  HostWindowWriter& writer = WriterOf(next_);
+  writer.ledger() += std::exchange(host_.ledger, {});
+  if (!writer.empty()) out.push_back({next_, Bytes(writer.Finish())});
+  // The buffers go to the back, to be used again.
+  writers_.push_back(std::move(writer));
+  writers_.pop_front();
+  ++next_;
+  last_parts_ = std::exchange(parts_, 0);
+}
+
+void Filing::EmitDue(std::vector<SlicedWindow>& out) {
+  const Window due = WindowOf(host_.now + clock_offset_ - kEmitDelay);
+  const Window stop = std::min(due, next_ + kMaxOpenWindows);
+  while (next_ < stop) {
+    AddNotices(WriterOf(next_), StartOf(next_ + 1) - clock_offset_);
+    Emit(out);
+  }
+  next_ = std::max(next_, due);
+}
+
+void Filing::EmitAll(std::vector<SlicedWindow>& out) {
+  const auto pending = [&] {
+    return host_.ledger != Ledger() || !std::ranges::all_of(writers_, &HostWindowWriter::empty);
+  };
+  while (pending()) Emit(out);
+  next_ = std::max(next_, WindowOf(host_.now + clock_offset_) + 1);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,59 @@
+// Files hops, notices and the ledger in windows of cluster time.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "analysis/graph/host_window.h"
+#include "analysis/slice/hop_builder.h"
+#include "analysis/slice/slicer.h"
+
+namespace stitch::slice {
+
+class Filing {
+ public:
+  explicit Filing(Host& host) : host_(host), builder_(host) {}
+
+  void Begin(Window first) { next_ = first; }
+  void Follow(const BatchHeader& header);
+
+  // Files the hops that were closed a moment ago, while their work is still in the cache.
+  void FileSettledHops();
+  // Files the hops that are closed, or that have been quiet for long enough.
+  void FileClosedHops();
+  // Closes and files every hop, and leaves no work behind.
+  void FileEverything(Unmatched reason);
+
+  // Appends the windows that the host's time has left far enough behind, or all of them.
+  void EmitDue(std::vector<SlicedWindow>& out);
+  void EmitAll(std::vector<SlicedWindow>& out);
+
+  Window next_window() const { return next_; }
+  size_t MemoryBytes() const;
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(next_, writers_, host_name_, clock_offset_, parts_, last_parts_);
+  }
+
+ private:
+  void FileFirstClosed(size_t count);
+  void File(OpenHop& open);
+  void Stamp(Hop& hop) const;
+  void AddNotices(HostWindowWriter& writer, Nanos until);
+  void Emit(std::vector<SlicedWindow>& out);
+  HostWindowWriter& WriterOf(Window window);
+
+  Host& host_;
+  HopBuilder builder_;
+  Window next_ = 0;
+  std::deque<HostWindowWriter> writers_;  // From `next_` on.
+  std::string host_name_;
+  Nanos clock_offset_ = 0;
+  // Hops, calls and segments filed since the last window was emitted, and in the stretch before.
+  size_t parts_ = 0;
+  size_t last_parts_ = 0;
+};
+
+}  // namespace stitch::slice

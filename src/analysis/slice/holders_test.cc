@@ -1,0 +1,343 @@
+#include <cerrno>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+// One request, whose thread is about to wait for something that others hold.
+struct Holders : testing::Test {
+  Holders() { trace.At(10).Receive(waiter, client); }
+  Hop Reply() {
+    sliced = trace.Write(waiter, client).Slice();
+    EXPECT_EQ(sliced.hops.size(), 1);
+    return sliced.hops.at(0);
+  }
+
+  Trace trace;
+  const Id waiter = trace.Thread("waiter");
+  const Id slow = trace.Thread("slow");
+  const Id quick = trace.Thread("quick");
+  const Id client = trace.Inbound();
+  const Id lock = trace.Object(ObjectKind::kFutex);
+  Sliced sliced{{}};
+};
+
+TEST_F(Holders, TheLongHolderIsBlamedRatherThanTheLastWaker) {
+  trace.Block(slow, Op::kSync).Lock(quick, lock).At(20).Lock(waiter, lock);
+  trace.At(5000).Unblock(slow, 0).Enter(slow, Op::kFutexWake, lock, 1).Wake(quick, slow).Exit(slow);
+  trace.At(5030).On(quick).Exit(quick).At(5080).Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 4980);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), 50);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 5060);  // The rest is hand-over.
+  EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
+  EXPECT_EQ(Longest(hop).syscall, static_cast<uint16_t>(Op::kSync));
+  EXPECT_EQ(hop.locks[Longest(hop).lock].address, lock * 64);
+}
+
+TEST_F(Holders, AFastSyncIsAllDisk) {
+  trace.Lock(waiter, lock).Enter(slow, Op::kSync).At(60).Off(slow, Off::kDisk).At(70).Wake(slow);
+  trace.At(90).On(slow).At(110).Exit(slow).Signal(slow, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Longest(hop).duration, 100 * kUnit);
+  EXPECT_EQ(Longest(hop).doing, Kind::kDisk);
+}
+
+TEST_F(Holders, MuslsConditionVariableAndSemaphoreAreNoLocks) {
+  const Id semaphore = trace.Object(ObjectKind::kFutex);
+  const Id mutex = trace.Object(ObjectKind::kFutex);
+  trace.Block(waiter, Op::kFutexWait, lock, 2, kFutexOnStack).At(1010).Signal(slow, lock, waiter);
+  trace.Block(waiter, Op::kFutexWait, semaphore, INT32_MIN);
+  trace.At(3010).Signal(slow, semaphore, waiter);
+  trace.Block(waiter, Op::kFutexWait, mutex, INT32_MIN + EBUSY, kFutexOnStack);
+  trace.At(7010).Signal(slow, mutex, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait), 3000);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 4000);
+}
+
+TEST_F(Holders, RepeatedSleepsAreOneWait) {
+  trace.Lock(waiter, lock).At(100).Signal(quick, lock, waiter).At(105).Lock(waiter, lock);
+  trace.At(300).Signal(slow, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), 90);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 200);
+}
+
+TEST_F(Holders, AHoldIsStillNamedAfterThousandsOfLaterOnes) {
+  trace.Lock(waiter, lock).At(100'010).Call(slow, Op::kFutexWake, lock);
+  const Id third = trace.Thread("third");
+  for (int i = 1; i <= 40'000; ++i) {
+    trace.At(100'010 + 10 * i).Call(i % 2 == 0 ? quick : third, Op::kFutexWake, lock);
+  }
+  trace.Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 100'000);
+  EXPECT_EQ(Spent(hop, Kind::kLock), 500'000);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "quick"), Spent(hop, Kind::kLock, "third"));
+  EXPECT_LT(hop.segments.size(), 8);
+}
+
+TEST_F(Holders, AConditionVariableIsAWaitForItsWaker) {
+  trace.Await(quick, lock).Await(waiter, lock).At(900).Signal(slow, lock, quick);
+  trace.At(950).Signal(quick, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait, "slow"), 890);
+  EXPECT_EQ(Spent(hop, Kind::kWait, "quick"), 50);
+}
+
+TEST_F(Holders, TimeoutsBeforeTheWakeAreTheWakersToo) {
+  for (const Nanos time : {5000, 10'000}) {
+    trace.Await(waiter, lock).At(time).Unblock(waiter, -ETIMEDOUT);
+  }
+  trace.Await(waiter, lock).At(12'010).Signal(slow, lock, waiter);
+  EXPECT_EQ(Spent(Reply(), Kind::kWait, "slow"), 12'000);
+}
+
+TEST_F(Holders, AConvoyOnTheSleepersOwnWordsIsALockWithNoAddress) {
+  const Id own = trace.Object(ObjectKind::kFutex);
+  trace.Await(quick, lock).Await(waiter, own).At(900).Signal(slow, lock, quick);
+  trace.At(950).Signal(quick, own, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 890);
+  EXPECT_TRUE(hop.locks.empty());
+}
+
+// Threads in the middle of requests, each asleep on a word of its own.
+struct Sleepers : testing::Test {
+  Sleepers() {
+    for (size_t i = 0; i < threads.size(); ++i) {
+      threads[i] = trace.Thread("worker");
+      clients[i] = trace.Inbound();
+      sockets[i] = trace.Outbound();
+      words[i] = trace.Object(ObjectKind::kFutex);
+      trace.At(10).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
+    }
+  }
+  // `slow` wakes the first few, and each of the others is woken by the one before it.
+  void ExpectWhenWokenAtOnce(size_t few, size_t checked_from, Kind kind) {
+    for (size_t i = 0; i < threads.size(); ++i) {
+      trace.At(1010 + 10 * i).Signal(i < few ? slow : threads[i - 1], words[i], threads[i]);
+    }
+    for (size_t i = 0; i < threads.size(); ++i) trace.At(2000 + i).Write(threads[i], clients[i]);
+    const Sliced sliced = trace.Slice();
+    ASSERT_EQ(sliced.hops.size(), threads.size());
+    for (size_t i = checked_from; i < threads.size(); ++i) {
+      EXPECT_GE(Spent(sliced.hops[i], kind, "slow"), 1000) << i;
+    }
+  }
+  void Call(Id thread, Nanos start, Nanos end) {
+    const Id socket = trace.Outbound();
+    trace.At(start).Write(thread, socket).At(end).Receive(thread, socket);
+  }
+  // The chain of wakes stops short of the last sleeper, which the first wakes after a call.
+  void ForkAfterACall(Nanos time) {
+    for (size_t i = 0; i + 1 < threads.size(); ++i) {
+      trace.At(time + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+    }
+    Call(threads[0], time + 50, time + 200);
+    trace.Signal(threads[0], words.back(), threads.back());
+  }
+  void ExpectEachWaited(Kind kind) {
+    for (size_t i = 0; i < threads.size(); ++i) trace.At(4000 + i).Write(threads[i], clients[i]);
+    const Sliced sliced = trace.Slice();
+    for (const Hop& hop : std::span(sliced.hops).last(threads.size())) {
+      EXPECT_GE(Spent(hop, kind), 1000);
+    }
+  }
+
+  Trace trace;
+  const Id slow = trace.Thread("slow");
+  std::array<Id, 5> threads{}, clients{}, sockets{}, words{};
+};
+
+TEST_F(Sleepers, WhatLetsThreeThroughAtOnceIsNoLock) { ExpectWhenWokenAtOnce(3, 0, Kind::kWait); }
+
+TEST_F(Sleepers, TwoMayBeTheWaitersOfNestedLocks) { ExpectWhenWokenAtOnce(2, 1, Kind::kLock); }
+
+TEST_F(Sleepers, AThreadThatLetsASecondThroughAfterACallShowsAPool) {
+  ForkAfterACall(1010);
+  ExpectEachWaited(Kind::kWait);
+}
+
+TEST_F(Sleepers, ANewcomerThatTakesTheLockInPassingDoesNotHideItsHolder) {
+  trace.At(9010).Signal(slow, words[0], threads[0]);
+  const Id newcomer = trace.At(0).Thread("newcomer");
+  trace.Block(newcomer, Op::kPoll).At(9020).Unblock(newcomer);
+  trace.At(9030).Signal(newcomer, words[1], threads[1]);
+  for (size_t i = 2; i < threads.size(); ++i) {
+    trace.At(9020 + 10 * i).Signal(threads[i - 1], words[i], threads[i]);
+  }
+  const Sliced sliced = trace.At(9900).Write(threads[2], clients[2]).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "slow"), 9000);
+}
+
+TEST_F(Sleepers, ThatPoolsNextConvoyNeedNotShowIt) {
+  ForkAfterACall(1010);
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(1500).Write(threads[i], clients[i]);
+    trace.At(1600).Receive(threads[i], clients[i]).Await(threads[i], words[i]);
+  }
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(3000 + 10 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+  }
+  ExpectEachWaited(Kind::kWait);
+}
+
+TEST_F(Sleepers, ALockThatIsHeldAcrossCallsIsStillALock) {
+  for (size_t i = 0; i < threads.size(); ++i) {
+    trace.At(1010 + 100 * i).Signal(i == 0 ? slow : threads[i - 1], words[i], threads[i]);
+    Call(threads[i], 1020 + 100 * i, 1100 + 100 * i);
+  }
+  ExpectEachWaited(Kind::kLock);
+}
+
+TEST_F(Sleepers, ThreeWhoseCallsOverlapWereInAPoolTogether) {
+  for (size_t i = 0; i < 3; ++i) {
+    const Id user = trace.At(0).Thread("user");
+    const Id own = trace.Object(ObjectKind::kFutex);
+    trace.Receive(user, trace.Inbound())
+        .Await(user, own)
+        .At(5)
+        .Signal(trace.Thread("last"), own, user);
+    trace.At(1010 + 10 * i).Write(user, sockets[i]);
+    trace.At(1100 + 10 * i).Receive(user, sockets[i]).Signal(user, words[i], threads[i]);
+    // The pool's inner lock makes a convoy of some wakes.
+    if (i < 2) trace.At(1105 + 10 * i).Signal(threads[i], words[3 + i], threads[3 + i]);
+  }
+  ExpectEachWaited(Kind::kWait);
+}
+
+TEST_F(Sleepers, WakesInEarlierConvoysDoNotAddUpToAPool) {
+  const Id other = trace.Thread("other");
+  for (const size_t i : {0, 1}) {
+    trace.At(20 + 10 * i).Signal(slow, words[i], threads[i]).Await(threads[i], words[i]);
+    trace.At(25 + 10 * i).Signal(other, words[i], threads[i]);
+  }
+  trace.At(1030)
+      .Signal(slow, words[2], threads[2])
+      .At(1040)
+      .Signal(threads[2], words[3], threads[3]);
+  for (size_t i = 0; i < threads.size(); ++i) trace.At(2000 + i).Write(threads[i], clients[i]);
+  EXPECT_GT(Spent(trace.Slice().hops.at(3), Kind::kLock), 1000);
+}
+
+TEST_F(Holders, AHolderThatSleepsAgainRightAfterItsReleaseWasStillAsleep) {
+  const Id own = trace.Object(ObjectKind::kFutex);
+  const Id timer = trace.Object(ObjectKind::kFutex);
+  trace.Await(slow, timer).Await(waiter, own).At(900).Unblock(slow, -ETIMEDOUT);
+  trace.At(910).Signal(slow, own, waiter).At(920).Await(slow, timer);
+  EXPECT_EQ(Longest(Reply()).doing, Kind::kSleep);
+}
+
+TEST(Pause, ARequestThatAStoppedDispatcherHasYetToHandOutWaitsForWhoeverStoppedIt) {
+  Trace trace;
+  const Id dispatcher = trace.Thread("dispatcher");
+  const Id worker = trace.Thread("worker");
+  const Id collector = trace.Thread("collector");
+  const Id client = trace.Inbound();
+  const Id feed = trace.Object(ObjectKind::kFutex);
+  const Id barrier = trace.Object(ObjectKind::kFutex);
+  trace.Await(worker, feed)
+      .At(10)
+      .Poll(dispatcher)
+      .Await(dispatcher, barrier)
+      .At(100)
+      .Arrive(client);
+  trace.At(5000).Signal(collector, barrier, dispatcher).At(5020).Signal(dispatcher, feed, worker);
+  const Sliced sliced = trace.At(5030).Read(worker, client).Write(worker, client).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kWait, "collector"), 4900);
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kQueue), 30);
+}
+
+TEST_F(Holders, APollThatASignalEndsIsALock) {
+  trace.Block(waiter, Op::kPoll).At(300).Unblock(waiter, -EINTR);
+  trace.Block(waiter, Op::kPoll).At(800).Enter(slow, Op::kSignal).Wake(waiter, slow).Exit(slow);
+  trace.On(waiter).Exit(waiter, 1);
+  EXPECT_EQ(Spent(Reply(), Kind::kLock, "slow"), 790);
+}
+
+TEST_F(Holders, AFileLockIsHeldByWhoeverUnlocksIt) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  trace.Block(waiter, Op::kFileLock, file).At(800).Enter(slow, Op::kFileUnlock, file);
+  trace.Wake(waiter, slow).Exit(slow).On(waiter).Exit(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 790);
+  EXPECT_EQ(hop.locks.at(0).address, 0);
+}
+
+TEST_F(Holders, ALockThatIsNeverReleasedIsNamedWhileHeld) {
+  trace.Block(slow, Op::kSleep);
+  trace.Add({0, waiter, lock, slow, 2, Type::kEnter, Op::kFutexWait}).Off(waiter, Off::kSleeping);
+  sliced = trace.At(3'000'000).Slice();
+  ASSERT_GE(sliced.open_hops.size(), 4);
+  const Hop& hop = sliced.open_hops.back();
+  EXPECT_GT(Spent(hop, Kind::kLock, "slow"), 2'000'000);
+  EXPECT_EQ(hop.segments.back().kind, Kind::kLock);
+  EXPECT_EQ(hop.segments.back().doing, Kind::kSleep);
+}
+
+TEST_F(Holders, SoIsAFileLock) {
+  const Id file = trace.Object(ObjectKind::kFile);
+  trace.Call(slow, Op::kFileLock, file).Block(waiter, Op::kFileLock, file);
+  sliced = trace.At(3'000'000).Slice();
+  EXPECT_GT(Spent(sliced.open_hops.back(), Kind::kLock, "slow"), 2'000'000);
+}
+
+TEST_F(Holders, TheCpuIsFollowedBackPastItsLastOwner) {
+  trace.Off(waiter, Off::kSleeping).Wake(waiter).Off(quick, Off::kPreempted, slow);
+  trace.At(9010)
+      .Off(slow, Off::kSleeping)
+      .Add({.thread = quick, .object = slow, .type = Type::kSwitchIn});
+  trace.At(9030)
+      .Off(quick, Off::kSleeping)
+      .Add({.thread = waiter, .object = quick, .type = Type::kSwitchIn});
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 9000);
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "quick"), 20);
+}
+
+TEST_F(Holders, TheBusiestNeighbourIsBlamedRatherThanTheFirst) {
+  const Id busy = trace.Neighbour("busy");
+  trace.Off(waiter, Off::kPreempted, trace.Neighbour("brief"));
+  trace.At(9010).Add({.thread = waiter, .object = busy, .type = Type::kSwitchIn});
+  EXPECT_EQ(Spent(Reply(), Kind::kRunqueue, "busy"), 9000);
+}
+
+TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
+  trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);
+  trace.Off(waiter, Off::kThrottled).At(9010).On(waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue, "slow"), 3000);
+  EXPECT_EQ(Spent(hop, Kind::kThrottled), 6000);
+}
+
+TEST_F(Holders, AWakeThatComesBeforeTheSwitchStillNamesItsWaker) {
+  trace.Enter(waiter, Op::kFutexWait, lock, 0, kFutexBitset);
+  trace.Enter(slow, Op::kFutexWake, lock, 1).Wake(waiter, slow).Exit(slow, 1);
+  trace.Off(waiter, Off::kSleeping).At(30).On(waiter).Exit(waiter);
+  EXPECT_EQ(Spent(Reply(), Kind::kUnknown), 0);
+}
+
+TEST_F(Holders, ABystanderThatDeliversAPacketIsNoWaker) {
+  const Id socket = trace.Outbound();
+  trace.Await(waiter, lock).At(500).Enter(quick, Op::kWrite, socket).Wake(waiter, quick);
+  trace.Exit(quick, 10).On(waiter).Exit(waiter, -EINTR);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kWait), 490);
+  EXPECT_EQ(Longest(hop).holder, kNone);
+}
+
+TEST_F(Holders, ASemaphoreThatEachWaiterPassesOnIsALock) {
+  for (const Nanos time : {100, 1000}) {
+    trace.At(time).Await(quick, lock).Await(waiter, lock).At(time + 400).Signal(slow, lock, quick);
+    trace.At(time + 410).Signal(quick, lock, waiter);
+  }
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock), 820);
+  EXPECT_EQ(Spent(hop, Kind::kWait), 0);
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,18 @@
+// The server's end of a connection: each turn from reading to writing and back is a hop.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event);
+// A read found the connection closed or broken.
+void ReadEnd(Host& host, const Thread& thread, const Object& object);
+
+// A reply is noted on entry, since the client may send again before the write returns.
+void EnterReply(Host& host, Thread& thread, Object& object);
+void ExitReply(Host& host, Thread& thread, Object& object, const Event& event);
+
+void CloseInbound(Host& host, Thread& thread, Object& object);
+
+}  // namespace stitch::slice

@@ -1,0 +1,206 @@
+#include "analysis/slice/slicer.h"
+
+#include <algorithm>
+
+#include "analysis/slice/archive.h"
+#include "analysis/slice/filing.h"
+#include "analysis/slice/markers.h"
+#include "analysis/slice/upkeep.h"
+#include "base/core/error.h"
+#include "base/core/version.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint8_t kCheckpointVersion = 4;
+// Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
+// graph depends on the mapping to cluster time.
+constexpr Nanos kTickPeriod = kFilingPeriod;
+// Nothing that was open lasts through a longer stretch with no batch and no event.
+constexpr Nanos kLongestSilence = 90 * kSecond;
+
+// As many of the first events as can be applied at once: up to a gap, or to the time `until`.
+std::span<const Event> FirstRun(std::span<const Event> events, Nanos until, bool has_gaps) {
+  events = events.first(std::min(events.size(), slice::kMaxEventsPerApply));
+  auto end = events.end();
+  if (events.back().time >= until) end = std::ranges::lower_bound(events, until, {}, &Event::time);
+  if (has_gaps) end = std::ranges::find(events.begin(), end, Type::kGap, &Event::type);
+  return {events.begin(), end};
+}
+
+}  // namespace
+
+struct Slicer::State {
+  void Push(std::string_view bytes, std::vector<SlicedWindow>& out);
+  void Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out);
+  // `serial` is as for slice::Apply, and moves past the events.
+  void BookLate(uint32_t count, uint64_t& serial);
+  void TakeRun(Id thread, QuietRun run, uint64_t& serial);
+  void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
+  void BookLosses(const BatchHeader& header);
+  void Finish(std::vector<SlicedWindow>& out);
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(host, filing, first, lost, next_tick, ended);
+  }
+
+  slice::Host host;
+  slice::Filing filing{host};
+  Window first = 0;
+  LossCounts lost{};
+  Nanos next_tick = 0;
+  bool ended = false;
+};
+
+void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out) {
+  // Shared by all the slicers that a thread runs, and so likely to be in its cache.
+  thread_local MarkedBatch batch;
+  bool malformed = false;
+  try {
+    DecodeBatch(bytes, batch);
+  } catch (const Error&) {
+    batch = {{ReadBatchHeader(bytes)}};
+    malformed = true;
+  }
+  const BatchHeader& header = batch.markers.header;
+  filing.Follow(header);
+  if (next_tick == 0) {
+    filing.Begin(std::max(first, WindowOf(header.begin + header.clock_offset)));
+  } else if (header.begin > host.now) {
+    slice::NoteGap(host, header.begin);
+  }
+  AdvanceTo(header.begin, out);
+  BookLosses(header);
+
+  Tally arrived = {header.events, RangeChecksum(header.stream, header.first_event, header.events)};
+  host.ledger.arrived += arrived;
+  if (malformed || header.begin < host.now) {
+    slice::Unmatch(host, Unmatched::kMalformed, arrived);
+    slice::NoteGap(host, std::max(host.now, header.progress));
+  } else {
+    Consume(batch, out);
+  }
+  AdvanceTo(header.progress, out);
+  slice::Tidy(host);
+  if (header.last) Finish(out);
+}
+
+void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>& out) {
+  const BatchHeader& header = batch.markers.header;
+  slice::Define(host, batch.markers);
+  uint64_t serial = header.stream + header.first_event;
+  const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
+  const std::span<const Event> markers = batch.markers.events;
+  host.upcoming.end = markers.data() + markers.size();
+  size_t i = 0;
+  for (; i < markers.size() && is_late(markers[i].time); ++i) {
+    BookLate(batch.runs[i].events() + (markers[i].type == Type::kGap ? 0 : 1), serial);
+  }
+  while (i < markers.size()) {
+    const Event& next = markers[i];
+    if (next.type == Type::kGap) {
+      TakeRun(next.thread, batch.runs[i++], serial);
+      slice::NoteGap(host, next.time);
+      AdvanceTo(next.time, out);
+      continue;
+    }
+    AdvanceTo(next.time, out);
+    const std::span<const Event> some = FirstRun(markers.subspan(i), next_tick, batch.has_gaps);
+    serial = slice::Apply(host, some, &batch.runs[i], serial);
+    i += some.size();
+    filing.FileSettledHops();
+    if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
+  }
+  for (const auto& [thread, run] : batch.tails) {
+    is_late(header.progress) ? BookLate(run.events(), serial) : TakeRun(thread, run, serial);
+  }
+}
+
+void Slicer::State::BookLate(uint32_t count, uint64_t& serial) {
+  Tally late = {count, RangeChecksum(0, serial, count)};
+  slice::Unmatch(host, Unmatched::kLate, late);
+  serial += count;
+}
+
+void Slicer::State::TakeRun(Id thread, QuietRun run, uint64_t& serial) {
+  if (run.empty()) return;
+  slice::ApplyQuietRun(host.threads[thread], run, RangeChecksum(0, serial, run.events()));
+  serial += run.events();
+}
+
+void Slicer::State::AdvanceTo(Nanos time, std::vector<SlicedWindow>& out) {
+  if (time - host.now > kLongestSilence) filing.FileEverything(Unmatched::kBackground);
+  while (next_tick <= time) {
+    if (host.jobs.size() == 0) next_tick = time / kTickPeriod * kTickPeriod;
+    host.now = std::max(host.now, next_tick / kTick * kTick);
+    next_tick += kTickPeriod;
+    filing.FileClosedHops();
+    filing.EmitDue(out);
+  }
+  host.now = std::max(host.now, time);
+}
+
+void Slicer::State::BookLosses(const BatchHeader& header) {
+  for (size_t i = 0; i < lost.size(); ++i) {
+    if (header.lost[i] <= lost[i]) continue;
+    host.ledger.lost[i] += header.lost[i] - lost[i];
+    lost[i] = header.lost[i];
+  }
+}
+
+void Slicer::State::Finish(std::vector<SlicedWindow>& out) {
+  filing.FileEverything(Unmatched::kBackground);
+  slice::SettleLooseEvents(host);
+  filing.EmitAll(out);
+  ended = true;
+}
+
+Slicer::Slicer(Window first, const LossCounts& lost_before, uint64_t damaged_events)
+    : state_(std::make_unique<State>()) {
+  state_->first = first;
+  state_->lost = lost_before;
+  state_->filing.Begin(first);
+  state_->host.ledger.lost[static_cast<size_t>(Loss::kSpoolDamaged)] = damaged_events;
+}
+
+Slicer::~Slicer() = default;
+
+std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
+  WireReader in(checkpoint);
+  ExpectVersion(in, kCheckpointVersion, "the checkpoint");
+  const auto checksum = in.Fixed<uint64_t>();
+  if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
+  auto slicer = std::make_unique<Slicer>(0);
+  slice::Archive archive(in);
+  archive(*slicer->state_);
+  return slicer;
+}
+
+std::string Slicer::Checkpoint() const {
+  WireWriter out;
+  out.Fixed(kCheckpointVersion);
+  out.Fixed(uint64_t{0});
+  const size_t head = out.size();
+  slice::Archive archive(out);
+  archive(*state_);
+  out.Patch<uint64_t>(sizeof kCheckpointVersion, HashBytes(out.view().substr(head)));
+  return out.Take();
+}
+
+void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
+  STITCH_CHECK(!state_->ended);
+  state_->Push(batch, out);
+}
+
+void Slicer::Truncate(std::vector<SlicedWindow>& out) {
+  if (!state_->ended) state_->Finish(out);
+}
+
+size_t Slicer::MemoryBytes() const {
+  return sizeof(State) + slice::EstimateMemory(state_->host) + state_->filing.MemoryBytes();
+}
+
+Window Slicer::next_window() const { return state_->filing.next_window(); }
+
+}  // namespace stitch

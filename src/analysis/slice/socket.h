@@ -1,0 +1,35 @@
+// What both ends of a connection have in common.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+void Arrive(Host& host, Object& object, uint32_t end, const Tally& event);
+
+// When the first and the last of the bytes that a read returned reached the socket.
+struct Arrived {
+  Nanos first = 0;
+  Nanos last = 0;
+  bool skipped = false;  // Bytes before them were read unseen.
+  bool whole = false;    // They begin and end where arrivals do.
+};
+// Moves the socket's position past the read.
+Arrived Consume(Socket& socket, const Thread& thread, const Event& read);
+
+inline bool Multiplexed(const Host& host, const Socket& socket) {
+  constexpr Nanos kRemembered = 30 * kSecond;
+  return socket.overlapped != 0 && host.now - socket.overlapped < kRemembered;
+}
+
+// Whether a whole message on a multiplexed connection is a ping or its echo, which gRPC may send
+// for each request. `way` is one of the socket's `pings`, and a `size` of 0 is not known.
+bool IsPing(Socket& socket, uint32_t size, bool& way);
+
+// A larger read is probably a part of something long.
+inline constexpr int32_t kSmallMessage = 1024;
+
+// After so many turns with no answer, a connection is taken for a one-way stream.
+inline constexpr uint8_t kOneWayTurns = 3;
+
+}  // namespace stitch::slice

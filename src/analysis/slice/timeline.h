@@ -1,0 +1,183 @@
+// The recent history of a thread or a lock, as spans that each last until the next one starts.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "analysis/graph/hop.h"
+
+namespace stitch::slice {
+
+enum class State : uint8_t {
+  kUnknown,
+  kUnborn,     // `other` had not yet started it.
+  kRunning,    // `object` had the CPU before.
+  kPreempted,  // `object` took the CPU, and `other` had it last.
+  kWoken,      // Runnable after a sleep. `other` had the CPU last.
+  kThrottled,
+  // In the rest the thread sleeps, on `object` if there is one, and `other` woke it.
+  kDisk,
+  kSleep,
+  kMutex,    // On a futex that behaves as a lock.
+  kBlocked,  // On a lock with no address: a file's, or one whose release sends a signal.
+  kWait,     // On any other futex.
+  kPoll,
+  kTimer,   // In a poll, or on a futex of its own, until the timeout.
+  kSocket,  // For the peer of a connection.
+  kPipe,    // For a pipe or a child process.
+  kIdle,    // For work.
+};
+
+struct Activity {
+  Id other = 0;
+  Id object = 0;
+  uint16_t syscall = Segment::kNoSyscall;
+  State state = State::kUnknown;
+
+  auto operator<=>(const Activity&) const = default;
+  uint64_t Hash() const {
+    return (uint64_t{other} << 32) + object * 977 + (syscall << 4) + static_cast<uint8_t>(state);
+  }
+};
+
+struct Span {
+  Nanos start = 0;
+  Activity activity;
+};
+
+// What a thread in this state is spending its time on.
+inline Kind KindOf(State state) {
+  switch (state) {
+    case State::kRunning:
+      return Kind::kCpu;
+    case State::kPreempted:
+    case State::kWoken:
+      return Kind::kRunqueue;
+    case State::kThrottled:
+      return Kind::kThrottled;
+    case State::kDisk:
+      return Kind::kDisk;
+    case State::kSleep:
+    case State::kTimer:
+      return Kind::kSleep;
+    case State::kMutex:
+    case State::kBlocked:
+      return Kind::kLock;
+    case State::kWait:
+    case State::kIdle:
+      return Kind::kWait;
+    case State::kPoll:
+    case State::kSocket:
+      return Kind::kNetwork;
+    case State::kPipe:
+      return Kind::kIpc;
+    case State::kUnknown:
+    case State::kUnborn:
+      break;
+  }
+  return Kind::kUnknown;
+}
+
+// What a holder is said to be doing. A fast sync is many short sleeps, wakes and runs, all for the
+// disk.
+inline State AsHolder(const Activity& activity, Nanos length) {
+  const bool awake = activity.state == State::kRunning ||
+                     (activity.state == State::kWoken && length < kMillisecond);
+  return awake && activity.syscall != Segment::kNoSyscall ? State::kDisk : activity.state;
+}
+
+class Timeline {
+ public:
+  static constexpr size_t kFewestSpans = 64;  // Coarsen needs more than this.
+
+  // `start` is no earlier than the last span's.
+  [[gnu::always_inline]] void Append(Nanos start, Activity activity) {
+    if (!spans_.empty() && spans_.back().start == start) spans_.pop_back();
+    spans_.emplace_back() = {start, activity};
+    __builtin_prefetch(&spans_.back() + 4, 1);
+  }
+
+  // The index of the span that holds the instant just before `time`, or -1 if that is forgotten.
+  ptrdiff_t Before(Nanos time) const {
+    // A question is usually about a time near the last one's, so the search widens from there.
+    const ptrdiff_t size = std::ssize(spans_);
+    if (size == 0 || spans_.back().start < time) return size - 1;
+    ptrdiff_t low = std::min(last_found_, size - 2);
+    ptrdiff_t high = low + 1;
+    for (ptrdiff_t step = 1; low >= 0 && spans_[low].start >= time; step *= 2) {
+      high = std::exchange(low, std::max<ptrdiff_t>(low - step, -1));
+    }
+    for (ptrdiff_t step = 1; spans_[high].start < time; step *= 2) {
+      low = std::exchange(high, std::min(high + step, size - 1));
+    }
+    while (high - low > 1) {
+      const ptrdiff_t middle = (low + high) / 2;
+      (spans_[middle].start < time ? low : high) = middle;
+    }
+    return last_found_ = low;
+  }
+
+  // Calls visit(begin, end, activity) for the parts of [from, to), the latest first, until it
+  // returns false. What is forgotten comes as State::kUnknown.
+  template <typename Visit>
+  void WalkBack(Nanos from, Nanos to, Visit visit) const {
+    for (ptrdiff_t index = Before(to); to > from; --index) {
+      const Nanos begin = index < 0 ? from : std::max(from, spans_[index].start);
+      if (!visit(begin, to, index < 0 ? kForgotten : spans_[index].activity)) return;
+      to = begin;
+    }
+  }
+
+  // As WalkBack with no stop, at a bounded cost. A range of many spans is cut into equal parts, and
+  // each is reported as whatever was going on at its middle. `visit` is also told whether that is
+  // so.
+  template <typename Visit>
+  void Survey(Nanos from, Nanos to, Visit visit) const {
+    constexpr ptrdiff_t kMostParts = 128;
+    const ptrdiff_t last = Before(to);
+    // Most ranges are short, and the far span is seldom in the cache.
+    constexpr ptrdiff_t kFewParts = 6;
+    if (last < kMostParts || spans_[last - kFewParts].start <= from ||
+        spans_[last - kMostParts].start <= from) {
+      return WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
+        visit(begin, end, activity, false);
+        return true;
+      });
+    }
+    const Nanos part = ((to - from) / kMostParts / kTick + 1) * kTick;
+    for (; to > from; to -= part) {
+      const Nanos begin = std::max(from, to - part);
+      const ptrdiff_t index = Before((begin + to + 1) / 2);
+      visit(begin, to, index < 0 ? kForgotten : spans_[index].activity, true);
+    }
+  }
+
+  // Drops the spans from `index` on.
+  void Truncate(size_t index) { spans_.resize(index); }
+  // May drop the spans that end by `time`.
+  void Forget(Nanos time);
+  // Shortens the history by a third or more. Among the older spans, long ones stay at their times
+  // and the short ones between them are summed by activity.
+  void Coarsen();
+
+  size_t size() const { return spans_.size(); }
+  bool empty() const { return spans_.empty(); }
+  Span& operator[](size_t index) { return spans_[index]; }
+  const Span& operator[](size_t index) const { return spans_[index]; }
+  Span& back() { return spans_.back(); }
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(spans_);
+  }
+
+ private:
+  static constexpr Activity kForgotten{};
+
+  std::vector<Span> spans_;
+  mutable ptrdiff_t last_found_ = 0;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,216 @@
+#include "analysis/slice/upkeep.h"
+
+#include <algorithm>
+
+#include "analysis/slice/jobs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxThreads = 1 << 15;
+constexpr size_t kMaxObjects = 1 << 16;
+// Beyond this many objects, closed ones go at once rather than when their definitions lapse.
+constexpr size_t kManyObjects = 1 << 11;
+constexpr size_t kMaxSpans = 3 << 16;
+constexpr size_t kMaxSpansPerTimeline = 1 << 15;
+// In all the lists of inputs, or in all those of arrivals, messages and waiting hops and calls.
+constexpr size_t kMaxListed = 1 << 18;
+constexpr uint32_t kUpkeepsPerSweep = 4;
+constexpr Nanos kIdleAfter = 100 * kMillisecond;
+constexpr Nanos kLapse = kDefinitionPeriod + kSecond;
+// Events that no request has claimed for this long are background.
+constexpr Nanos kLooseFor = kSecond;
+constexpr Nanos kAbandonedAfter = 5 * kSecond;
+constexpr int kMaxUnclaimedCalls = 1024;
+
+void Loosen(Host& host, Thread& thread) {
+  Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
+  if (job != nullptr) job->events += std::exchange(thread.events, {});
+  Unmatch(host, Unmatched::kBackground, thread.events);
+  Unmatch(host, Unmatched::kBackground, thread.idle_events);
+  thread.before_call = {};
+}
+
+// The earliest time that a hop's path may still have to explain.
+Nanos FindHorizon(Host& host) {
+  Nanos horizon = host.now;
+  host.processes.ForEach([&](Process& process) { process.oldest_read = host.now; });
+  host.hops.ForEach([&](const OpenHop& hop) {
+    horizon = std::min(horizon, hop.start);
+    Nanos& oldest = host.processes[hop.process].oldest_read;
+    oldest = std::min(oldest, hop.read);
+  });
+  std::erase_if(host.unread, [&](Id id) {
+    Object* object = host.objects.Find(id);
+    if (object == nullptr) return true;
+    Socket& socket = object->socket;
+    const bool waiting = !socket.arrivals.empty() && !object->closed &&
+                         host.now - socket.arrivals[0].time < kDefinitionPeriod;
+    if (waiting) {
+      if (object->info.accepted) horizon = std::min(horizon, socket.arrivals[0].time);
+      return false;
+    }
+    Unmatch(host, Unmatched::kBackground, socket.events);
+    socket.listed = false;
+    return true;
+  });
+  return horizon;
+}
+
+// Drops the calls and slices of a job with no request that came before `oldest`.
+void TrimJob(Host& host, Job& job, Nanos oldest) {
+  const auto stale = [&](Ref<OpenCall> ref) {
+    OpenCall& call = *host.calls.Find(ref);
+    if (call.call.start >= oldest) return false;
+    job.waiting -= call.call.end == 0;
+    host.calls.Remove(call);
+    return true;
+  };
+  job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
+  const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
+  host.slices -= kept - job.slices.begin();
+  job.slices.erase(job.slices.begin(), kept);
+  if (job.start < oldest - kLooseFor) {
+    Unmatch(host, Unmatched::kBackground, job.events);
+    job.start = oldest;
+  }
+}
+
+// A job with no request can only be claimed by one that was read before the job's last step. A
+// request that hangs must not keep all the background work of its process, though.
+void DropUnclaimedJobs(Host& host, Nanos horizon) {
+  host.jobs.ForEach([&](Job& job) {
+    if (job.hop || job.parent) return;
+    const Process* process = host.processes.Find(job.process);
+    Nanos oldest = process != nullptr ? process->oldest_read : horizon;
+    const Thread* thread = host.threads.Find(job.thread);
+    if (thread == nullptr || thread->job != job.self) {
+      oldest = job.last < host.now - kAbandonedAfter ? host.now : oldest;
+    }
+    if (std::ssize(job.calls) > kMaxUnclaimedCalls) {
+      oldest = std::max(oldest, host.calls.Find(job.calls.end()[-kMaxUnclaimedCalls])->call.start);
+    }
+    if (job.last >= oldest) return TrimJob(host, job, oldest);
+    Tally events = RemoveJob(host, job);
+    Unmatch(host, Unmatched::kBackground, events);
+  });
+}
+
+// The time before which entries must go for the table to be well within its limit.
+template <typename T>
+Nanos CutOff(const IdTable<T>& table, size_t limit) {
+  if (table.size() <= limit) return -1;
+  std::vector<Nanos> times;
+  table.ForEach([&](const T& entry) { times.push_back(entry.seen); });
+  std::ranges::nth_element(times, times.end() - limit * 3 / 4);
+  return times.end()[-static_cast<ptrdiff_t>(limit * 3 / 4)];
+}
+
+void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeline*>& timelines) {
+  const Nanos cut_off = CutOff(host.threads, kMaxThreads);
+  size_t listed = 0;
+  host.threads.RemoveIf([&](Thread& thread) {
+    if (thread.seen < seen_since && thread.events.count + thread.idle_events.count == 0)
+      return false;
+    const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
+    const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
+    if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
+    if (doomed) return true;
+    listed += thread.inputs.size();
+    if (listed > kMaxListed) thread.inputs = std::vector<Input>();
+    thread.timeline.Forget(horizon);
+    timelines.push_back(&thread.timeline);
+    if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {
+      awaited->seen = host.now;
+    }
+    return false;
+  });
+}
+
+size_t Listed(const Object& object) {
+  const Socket& socket = object.socket;
+  return socket.arrivals.size() + socket.waiting.size() + socket.calls.size() +
+         object.channel.messages.size();
+}
+
+void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
+  const Nanos cut_off = CutOff(host.objects, kMaxObjects);
+  const bool crowded = host.objects.size() > kManyObjects;
+  size_t listed = 0;
+  host.objects.RemoveIf([&](Object& object) {
+    const Nanos quiet = host.now - object.seen;
+    // An idle connection keeps what was learnt of it for much longer than a definition lasts.
+    const Nanos lapse = object.closed && crowded ? kLooseFor / 4
+                        : IsConnection(object.info) && object.user != 0 && !object.closed
+                            ? 30 * kLapse
+                            : kLapse;
+    const bool in_use = host.hops.Find(object.socket.hop) != nullptr ||
+                        (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
+    std::erase_if(object.channel.messages,
+                  [&](const Message& message) { return host.jobs.Find(message.job) == nullptr; });
+    const size_t lists = Listed(object);
+    listed += lists;
+    if ((quiet > lapse && !in_use) || object.seen <= cut_off ||
+        (lists > 0 && listed > kMaxListed)) {
+      Unmatch(host, Unmatched::kBackground, object.socket.events);
+      return true;
+    }
+    for (Timeline* holders : {&object.futex.holders, &object.futex.long_holders}) {
+      if (holders->size() < 2) continue;
+      holders->Forget(horizon);
+      timelines.push_back(holders);
+    }
+    return false;
+  });
+}
+
+// Coarsens the longest timelines first. Returns how many spans are left.
+size_t LimitHistory(const std::vector<Timeline*>& timelines) {
+  const auto total = [&](size_t limit) {
+    size_t sum = 0;
+    for (const Timeline* timeline : timelines) sum += std::min(timeline->size(), limit);
+    return sum;
+  };
+  size_t limit = kMaxSpansPerTimeline;
+  while (limit > Timeline::kFewestSpans && total(limit) > kMaxSpans) limit /= 2;
+  for (Timeline* timeline : timelines) {
+    while (timeline->size() > limit) timeline->Coarsen();
+  }
+  return total(limit);
+}
+
+}  // namespace
+
+void Tidy(Host& host) {
+  const Nanos horizon = FindHorizon(host);
+  DropUnclaimedJobs(host, horizon);
+  std::vector<Timeline*> timelines;
+  // A host may have tens of thousands of idle connections and threads, too many to visit after
+  // every batch.
+  const bool sweep = ++host.upkeeps % kUpkeepsPerSweep == 0 || host.objects.size() > kMaxObjects ||
+                     host.threads.size() > kMaxThreads;
+  TidyThreads(host, horizon, sweep ? 0 : host.now - kIdleAfter, timelines);
+  if (!sweep) return;
+  TidyObjects(host, horizon, timelines);
+  host.spans = LimitHistory(timelines);
+  const bool crowded = host.processes.size() > kManyObjects;
+  host.processes.RemoveIf([&](const Process& process) {
+    return process.serving.empty() && host.now - process.seen > (crowded ? 0 : 30 * kLapse);
+  });
+}
+
+size_t EstimateMemory(const Host& host) {
+  // Vectors are half empty on average, and a timeline is cut only once half of it is stale.
+  return sizeof host + host.threads.size() * sizeof(Thread) + host.objects.size() * sizeof(Object) +
+         host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
+         host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
+         host.slices * sizeof(Slice) + 3 * host.spans * sizeof(Span);
+}
+
+void SettleLooseEvents(Host& host) {
+  host.threads.ForEach([&](Thread& thread) { Loosen(host, thread); });
+  host.objects.ForEach(
+      [&](Object& object) { Unmatch(host, Unmatched::kBackground, object.socket.events); });
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,88 @@
+// Requests in progress on one host, and the work that is done for them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "analysis/graph/hop.h"
+#include "analysis/slice/pool.h"
+
+namespace stitch::slice {
+
+inline constexpr Nanos kNever = INT64_MAX;
+
+struct Job;
+struct OpenHop;
+
+// A run of one thread's time between two markers.
+struct Slice {
+  Nanos start = 0;
+  Nanos end = 0;
+  Id thread = 0;
+  bool aside = false;  // It is on the path only if another thread slept until it was done.
+};
+
+struct OpenCall {
+  Ref<OpenCall> self;
+  Ref<Job> job;
+  Id thread = 0;        // The one that began it.
+  Call call;            // Its end is 0 while the caller still waits.
+  uint32_t turn = 0;    // That thread's.
+  Nanos connected = 0;  // When `connect` returned, until the first write.
+  bool shared = false;  // It overlapped another call on its connection.
+};
+
+// A chain of slices and calls that belong together, whichever request they are for. A hop's work is
+// the tree under its first job, so a wrong guess is mended by moving one branch.
+struct Job {
+  Ref<Job> self;
+  Ref<OpenHop> hop;  // Set on a hop's first job, which has no parent.
+  Ref<Job> parent;
+  Id process = 0;          // Whose requests it may be for; 0 for any process's.
+  Id thread = 0;           // The last to work on it.
+  uint32_t waiting = 0;    // Calls with no answer yet.
+  bool sure = false;       // Nothing so far was chosen among several.
+  bool alone = false;      // Its first call had one input to follow from.
+  bool confirmed = false;  // A reply followed from it.
+  bool task = false;       // A helper did it.
+  bool prompted = false;   // Only a wake began it, and it has neither called nor been returned.
+  bool suspect = false;    // Its first call may have been a timer's.
+  uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
+  uint32_t turn = 0;       // That thread's, when the entry was made.
+  Nanos start = 0;
+  Nanos last = 0;
+  Nanos began = 0;  // When a worker took it, and when that handed it back, if it did.
+  Nanos finished = 0;
+  Nanos ready = 0;  // Its last step before that.
+  Id worker = 0;    // Who did, until a loop goes on with it.
+  Tally events;
+  absl::InlinedVector<Ref<Job>, 2> children;
+  absl::InlinedVector<Slice, 3> slices;
+  absl::InlinedVector<Ref<OpenCall>, 4> calls;
+};
+
+struct OpenHop {
+  Ref<OpenHop> self;
+  Ref<Job> job;
+  Id socket = 0;
+  Id process = 0;
+  Id reader = 0;
+  Id writer = 0;  // Of the last write. 0 until there is a reply.
+  Link link;
+  uint32_t request_size = 0;
+  Evidence evidence = Evidence::kProven;
+  uint8_t flags = 0;
+  bool serving = true;  // It has no reply and is not closed.
+  bool closed = false;  // It takes no more bytes, and is about to be filed.
+
+  Endpoint client;
+  Endpoint server;
+  Nanos start = 0;
+  Nanos read = 0;  // When the first read returned.
+  Nanos last_read = 0;
+  Nanos end = 0;
+  Nanos hung_up = 0;         // When its socket was closed with no reply.
+  Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
+  Nanos let_go = 0;          // See one_way.h.
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/core/error.h"
+#include "base/core/wire.h"
+
+namespace stitch {
+
+// Reads the byte that gives a format's version. `what` begins the error, as in "the batch".
+inline void ExpectVersion(WireReader& in, uint8_t version, std::string_view what) {
+  if (const auto found = in.Fixed<uint8_t>(); found != version) {
+    throw Error("{} has format version {}, and this program reads {}", what, found, version);
+  }
+}
+
+}  // namespace stitch

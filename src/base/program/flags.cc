@@ -1,0 +1,69 @@
+#include "base/program/flags.h"
+
+#include "base/core/duration.h"
+
+namespace stitch {
+namespace {
+
+using Units = std::vector<std::pair<std::string, int64_t>>;  // The largest first.
+
+std::string Shortest(uint64_t value, const Units& units) {
+  for (const auto& [unit, size] : units) {
+    if (value != 0 && value % size == 0) return std::to_string(value / size) + unit;
+  }
+  return "";
+}
+
+}  // namespace
+
+void AddSecurityFlags(CLI::App& command, Security& security) {
+  command
+      .add_option("--certs", security.certs, "Use mutual TLS, with a folder from `stitch certs`")
+      ->type_name("DIR");
+  command.add_flag("--insecure", security.insecure, "Allow addresses beyond loopback without TLS");
+}
+
+CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
+                              std::vector<std::string>& addresses, const std::string& help) {
+  return command.add_option(name, addresses, help)
+      ->type_name("ADDR,..")
+      ->delimiter(',')
+      ->transform([](const std::string& address) { return CLI::detail::trim_copy(address); })
+      ->allow_extra_args(false);
+}
+
+CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster) {
+  CLI::Option* option = AddAddressesFlag(command, "--cluster", cluster.addresses,
+                                         "Any of the stitchers, as HOST:PORT");
+  AddSecurityFlags(command, cluster.security);
+  return option;
+}
+
+CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& bytes,
+                         const std::string& help) {
+  return command.add_option(name, bytes, help)
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE")
+      ->default_str(Shortest(bytes, {{"G", 1 << 30}, {"M", 1 << 20}, {"B", 1}}));
+}
+
+CLI::Option* AddDurationFlag(CLI::App& command, const std::string& name, Nanos& duration,
+                             const std::string& help) {
+  const Units units = {{"d", 86400 * kSecond},
+                       {"h", 3600 * kSecond},
+                       {"m", 60 * kSecond},
+                       {"s", kSecond},
+                       {"ms", kMillisecond}};
+  const auto to_nanos = [](std::string text) {
+    std::erase(text, ' ');
+    const std::optional<Nanos> nanos = ParseDuration(text);
+    if (!nanos) throw CLI::ValidationError(text + " is not a duration such as 90s, 1h30m or 2d");
+    return std::to_string(*nanos);
+  };
+  return command.add_option(name, duration, help)
+      ->transform(to_nanos)
+      ->type_name("TIME")
+      ->default_str(Shortest(duration, units));
+}
+
+}  // namespace stitch

@@ -1,0 +1,50 @@
+#include "base/program/process.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <csignal>
+
+namespace stitch {
+namespace {
+
+std::atomic<bool> stop_requested = false;
+int stop_event = -1;
+
+}  // namespace
+
+void CatchStopSignals() {
+  stop_event = eventfd(0, EFD_CLOEXEC);
+  struct sigaction action{};
+  action.sa_handler = [](int) { RequestStop(); };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  for (const int signal : {SIGINT, SIGTERM}) sigaction(signal, &action, nullptr);
+}
+
+void RequestStop() {
+  stop_requested = true;
+  eventfd_write(stop_event, 1);
+}
+
+bool WaitForStop(Nanos timeout) {
+  const Nanos deadline = SteadyClock() + timeout;
+  for (Nanos left = timeout; left > 0 && !stop_requested; left = deadline - SteadyClock()) {
+    pollfd event{stop_event, POLLIN};
+    const timespec wait{left / kSecond, left % kSecond};
+    ppoll(&event, 1, &wait, nullptr);
+  }
+  return stop_requested;
+}
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::filesystem::path OwnProgram() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+}  // namespace stitch

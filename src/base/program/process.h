@@ -1,0 +1,24 @@
+// This process, as a long-running command needs it.
+#pragma once
+
+#include <filesystem>
+
+#include "base/core/time.h"
+
+namespace stitch {
+
+// From here on SIGINT and SIGTERM only end WaitForStop. The same signal again ends the process.
+void CatchStopSignals();
+
+// Ends WaitForStop as a signal would. Safe from any thread.
+void RequestStop();
+
+// Returns true if a stop has been requested, now or earlier, and false after `timeout`.
+bool WaitForStop(Nanos timeout);
+
+// The usual limit of 1,024 is too few for a connection or a file per host.
+void RaiseOpenFileLimit();
+
+std::filesystem::path OwnProgram();
+
+}  // namespace stitch

@@ -1,0 +1,95 @@
+#include "base/program/settings.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/core/testing.h"
+#include "base/program/flags.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class Settings : public ::testing::Test {
+ protected:
+  Settings() {
+    CLI::App& ask = *program_.add_subcommand("ask");
+    AddSettings(ask);
+    ask.add_option("--input", input_)->excludes(AddClusterFlags(ask, cluster_));
+    ask.add_option("--host-name", host_)->required();
+    AddSizeFlag(ask, "--memory", memory_, "");
+    AddDurationFlag(ask, "--keep", keep_, "");
+    program_.add_subcommand("other")->add_option("--elsewhere");
+  }
+  ~Settings() override { unsetenv("DEMO_HOST_NAME"); }
+
+  // Returns the error, if any.
+  std::string Parse(const std::string& file, const std::string& flags = "") {
+    const auto path = scratch_.path() / "demo.toml";
+    std::ofstream(path) << file;
+    try {
+      program_.parse("ask --config " + path.string() + " " + flags);
+    } catch (const UsageError& error) {
+      return error.what();
+    }
+    return "";
+  }
+
+  std::string HostFrom(const std::string& file, const std::string& flags = "") {
+    EXPECT_EQ(Parse(file, flags), "");
+    return host_;
+  }
+
+  ScratchFolder scratch_;
+  CLI::App program_{"", "demo"};
+  ClusterAccess cluster_;
+  std::string input_;
+  std::string host_;
+  uint64_t memory_ = 0;
+  Nanos keep_ = 0;
+};
+
+TEST_F(Settings, AFlagBeatsTheEnvironmentWhichBeatsASectionWhichBeatsTheTop) {
+  const std::string file = "host-name = 'top'\n[ask]\nhost-name = 'section'\n";
+  EXPECT_EQ(HostFrom("host-name = 'top'"), "top");
+  EXPECT_EQ(HostFrom(file), "section");
+  setenv("DEMO_HOST_NAME", "environment", 1);
+  EXPECT_EQ(HostFrom(file), "environment");
+  EXPECT_EQ(HostFrom(file, "--host-name flag"), "flag");
+}
+
+TEST_F(Settings, AFileSavedOnWindowsReadsRight) {
+  ASSERT_EQ(Parse("\xef\xbb\xbfhost-name = \"h\" # note\r\ncluster = [\"a:1\", \"b:2, c:3\"]\r\n"
+                  "insecure = true\r\nmemory = \"2 GiB\"\r\nkeep = \"15m\"\r\nelsewhere = 1.5\r\n"),
+            "");
+  EXPECT_EQ(host_, "h");
+  EXPECT_THAT(cluster_.addresses, ElementsAre("a:1", "b:2", "c:3"));
+  EXPECT_TRUE(cluster_.security.insecure);
+  EXPECT_EQ(memory_, uint64_t{2} << 30);
+  EXPECT_EQ(keep_, 900 * kSecond);
+}
+
+TEST_F(Settings, FalseMeansFalse) {
+  ASSERT_EQ(Parse("host-name = 'h'\ninsecure = false"), "");
+  EXPECT_FALSE(cluster_.security.insecure);
+}
+
+TEST_F(Settings, AFlagSetsAsideASettingThatItExcludes) {
+  ASSERT_EQ(Parse("host-name = 'h'\ncluster = 'a:1'", "--input x"), "");
+  EXPECT_TRUE(cluster_.addresses.empty());
+}
+
+TEST_F(Settings, AMistakeIsNamedWithItsLine) {
+  EXPECT_THAT(Parse("\nmemroy = 1"), HasSubstr("line 2: unknown key 'memroy'"));
+  EXPECT_THAT(Parse("[other]\nmemory = 1"), HasSubstr("unknown key 'memory' in [other]"));
+  EXPECT_THAT(Parse("[aks]"), HasSubstr("[aks] is not a command"));
+  EXPECT_THAT(Parse("memory = 'lots'"), HasSubstr("line 1: memory"));
+  EXPECT_THAT(Parse("keep = 15"), HasSubstr("line 1: keep"));
+  EXPECT_THAT(Parse("\n\nmemory = 2G"), HasSubstr("line 3"));
+}
+
+}  // namespace
+}  // namespace stitch

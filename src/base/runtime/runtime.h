@@ -1,0 +1,139 @@
+// Everything outside a process, behind interfaces, so that a seed can replay a failure. Cluster and
+// shipping code runs on one loop thread and uses nothing else.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/core/bytes.h"
+#include "base/core/time.h"
+
+namespace stitch {
+
+using Task = std::function<void()>;
+
+class Loop {
+ public:
+  // kBacklog shares the threads of kCompute, and yields to it: its jobs hold up no other node.
+  enum class Pool : uint8_t { kCompute, kBacklog, kDisk };
+
+  virtual ~Loop() = default;
+
+  virtual Nanos Wall() = 0;        // Unix time. It may step.
+  virtual Nanos Steady() = 0;      // For timeouts.
+  virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it may use.
+  virtual uint64_t Random() = 0;
+
+  // Runs `task` on the loop. This is the one call that any thread may make.
+  virtual void Post(Task task) = 0;
+  virtual void After(Nanos delay, Task task) = 0;
+  // Runs `work`, which must not throw, on another thread, and then `done` on the loop. Jobs run at
+  // the same time and in any order.
+  virtual void Offload(Pool pool, Task work, Task done) = 0;
+};
+
+// A flat folder of files. Calls block, so they belong in offloaded work, and throw Error. Contents
+// survive a power loss only after Sync; creation, renaming and removal only after SyncFolder.
+class Disk {
+ public:
+  struct Entry {
+    std::string name;
+    uint64_t size = 0;
+  };
+
+  static constexpr size_t kBlockBytes = 4096;
+  static constexpr size_t kLeastUncachedBytes = 32 << 10;  // Less goes through the cache anyway.
+
+  virtual ~Disk() = default;
+
+  virtual std::vector<Entry> List() = 0;
+  // Creates the file if need be.
+  virtual void Append(const std::string& name, const std::vector<Bytes>& parts) = 0;
+  // The same for bytes that will seldom be read: the whole blocks among them pass by the page
+  // cache.
+  virtual void AppendUncached(const std::string& name, const std::vector<Bytes>& parts) {
+    Append(name, parts);
+  }
+  // Fewer bytes come back at the end of the file.
+  virtual Bytes Read(const std::string& name, uint64_t offset, size_t size) = 0;
+  virtual void Sync(const std::string& name) = 0;
+  virtual void Rename(const std::string& from, const std::string& to) = 0;
+  virtual void Remove(const std::string& name) = 0;
+  virtual void SyncFolder() = 0;
+  virtual uint64_t FreeBytes() = 0;
+  // Frees the memory that caches a synced file. Later reads show what is on the disk.
+  virtual void Uncache(const std::string& name) = 0;
+};
+
+struct Message {
+  std::string head;          // A protocol buffer.
+  std::vector<Bytes> parts;  // Bulk data, which is not copied on the way to the socket.
+};
+
+// Calls between processes. A method's prefix says who may call it: "ingest." collectors, "query."
+// readers, and "peer." stitchers, which may call all three.
+class Network {
+ public:
+  // Lanes are separate connections, so that bulk data never delays a heartbeat, nor a copy the
+  // join.
+  enum class Lane : uint8_t { kControl, kBulk, kCopies };
+  // Called once, on the loop. No reply means that the outcome is unknown.
+  using Done = std::function<void(std::optional<Message> reply)>;
+  // Called at most once, on the loop, at any later time.
+  using Respond = std::function<void(Message reply)>;
+  using Handler = std::function<void(Message request, Respond respond)>;
+
+  virtual ~Network() = default;
+
+  // Calls to one address in one lane arrive in order while the connection lasts. After a timeout
+  // or a broken connection, an old call may still arrive behind a newer one. `address` may be ours.
+  virtual void Call(const std::string& address, Lane lane, std::string_view method, Message request,
+                    Nanos timeout, Done done) = 0;
+  // The same with no reply, and so no word of a loss. It is dropped if it cannot leave in time.
+  virtual void Tell(const std::string& address, Lane lane, std::string_view method, Message message,
+                    Nanos timeout) {
+    Call(address, lane, method, std::move(message), timeout, [](const auto&) {});
+  }
+  virtual void Handle(std::string_view method, Handler handler) = 0;
+};
+
+// A small linearizable store: etcd, or a file for a stitcher on its own.
+class MetaStore {
+ public:
+  struct Entry {
+    std::string key;
+    std::string value;
+    int64_t revision = 0;  // Of its last change.
+  };
+  struct Transaction {
+    struct Condition {
+      std::string key;
+      int64_t revision = 0;  // 0: the key does not exist.
+    };
+    struct Write {
+      std::string key;
+      std::optional<std::string> value;  // Nothing deletes the key.
+    };
+    std::vector<Condition> conditions;
+    std::vector<Write> writes;       // Applied if all conditions hold. At most 100.
+    std::vector<std::string> reads;  // Key prefixes, read afterwards either way.
+  };
+  struct Outcome {
+    bool applied = false;
+    int64_t revision = 0;  // Of the whole store.
+    std::vector<Entry> entries;
+  };
+
+  using Finished = std::function<void(std::optional<Outcome> outcome)>;
+
+  virtual ~MetaStore() = default;
+
+  // `done` is called once, on the loop, within two seconds. Nothing means an unknown outcome.
+  virtual void Run(Transaction transaction, Finished done) = 0;
+};
+
+}  // namespace stitch

@@ -1,0 +1,168 @@
+#include "base/sim/process.h"
+
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "base/sim/world.h"
+
+namespace stitch::sim {
+namespace {
+
+constexpr Nanos kLongestStraggle = 4 * kSecond;
+constexpr Nanos kEtcdTimeout = 2 * kSecond;
+
+}  // namespace
+
+Process::Process(World& world, Machine& machine, std::shared_ptr<FakeDisk> disk)
+    : world_(world),
+      machine_(machine),
+      address_(machine.address()),
+      disk_(std::move(disk)),
+      steady_origin_(world.Between(kSecond, 1000 * kSecond)) {}
+
+Process::~Process() {
+  // Callbacks may hold parts of the program, so they go first.
+  std::exchange(tasks_, {}).clear();
+  std::exchange(calls_, {}).clear();
+  handlers_.clear();
+  program_.reset();
+}
+
+Nanos Process::Wall() { return kEpoch + world_.now() + machine_.clock_error; }
+Nanos Process::Steady() { return steady_origin_ + world_.now(); }
+uint64_t Process::Random() { return world_.Random(); }
+
+uint64_t Process::Keep(Task task) {
+  tasks_[next_id_] = std::move(task);
+  return next_id_++;
+}
+
+void Process::After(Nanos delay, Task task) {
+  if (!alive_) return;
+  world_.After(delay, [weak = weak_from_this(), id = Keep(std::move(task))] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->due_.push_back(id);
+    if (self->due_.size() == 1) self->RunKept();
+  });
+}
+
+void Process::WakeAfter(Nanos delay) {
+  world_.After(delay, [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->RunKept();
+  });
+}
+
+void Process::RunKept() {
+  while (alive_ && !due_.empty()) {
+    if (const Nanos pause = machine_.paused_until_ - world_.now(); pause > 0) {
+      return WakeAfter(pause);
+    }
+    const auto task = tasks_.extract(due_.front());
+    due_.pop_front();
+    world_.running = address_;
+    task.mapped()();
+  }
+}
+
+void Process::Offload(Pool pool, Task work, Task done) {
+  if (!alive_) return;
+  const Nanos half = (pool == Pool::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
+  After(world_.Between(0, half),
+        [this, half, work = std::move(work), done = std::move(done)]() mutable {
+          work();
+          After(world_.Between(0, half), std::move(done));
+        });
+}
+
+void Process::Call(const std::string& address, Lane lane, std::string_view method, Message request,
+                   Nanos timeout, Done done) {
+  if (!alive_) return;
+  if (world_.on_call) world_.on_call(address_, address, method, request);
+  const uint64_t call = next_id_++;
+  calls_[call] = std::move(done);
+  const auto fail = [this, call] { Complete(call, std::nullopt); };
+  After(timeout, fail);
+  if (Lost(address_, address, world_.faults.lose_request)) return;
+
+  Nanos delay = Delay() + world_.Transmit(address_, address, request);
+  if (address != address_ && world_.Chance(world_.faults.straggle)) {
+    After(delay, fail);
+    delay += world_.Between(0, kLongestStraggle);
+  } else {
+    Nanos& arrival = last_arrival_[{address, lane}];
+    arrival = std::max(arrival, world_.now() + delay);
+    delay = arrival - world_.now();
+  }
+  world_.After(
+      delay, [&world = world_, weak = weak_from_this(), address, fail, method = std::string(method),
+              request = std::move(request), respond = ReplyPath(call, address)]() mutable {
+        Machine* server = world.Find(address);
+        if (server != nullptr && server->firewalled && weak.lock() != server->process_) return;
+        if (server != nullptr && server->up()) {
+          server->process().Receive(method, std::move(request), std::move(respond));
+        } else if (const auto self = weak.lock(); self && (server == nullptr || server->powered_)) {
+          self->After(self->Delay(), fail);
+        }
+      });
+}
+
+Network::Respond Process::ReplyPath(uint64_t call, const std::string& server) {
+  return [weak = weak_from_this(), call, server](Message reply) {
+    const auto self = weak.lock();
+    if (!self || self->Lost(server, self->address_, self->world_.faults.lose_reply)) return;
+    const Nanos delay = self->Delay() + self->world_.Transmit(server, self->address_, reply);
+    self->After(delay, [caller = self.get(), call, reply = std::move(reply)]() mutable {
+      caller->Complete(call, std::move(reply));
+    });
+  };
+}
+
+void Process::Receive(const std::string& method, Message request, Respond respond) {
+  Post([this, method, request = std::move(request), respond = std::move(respond)]() mutable {
+    const auto handler = handlers_.find(method);
+    if (handler == handlers_.end()) return;
+    handler->second(std::move(request), [this, respond = std::move(respond)](Message reply) {
+      if (alive_) respond(std::move(reply));
+    });
+  });
+}
+
+void Process::Complete(uint64_t call, std::optional<Message> reply) {
+  if (const auto pending = calls_.extract(call)) pending.mapped()(std::move(reply));
+}
+
+void Process::Handle(std::string_view method, Handler handler) {
+  handlers_[std::string(method)] = std::move(handler);
+}
+
+void Process::Run(Transaction transaction, std::function<void(std::optional<Outcome>)> done) {
+  if (!alive_) return;
+  STITCH_CHECK(transaction.writes.size() <= 100);  // etcd takes 128 operations.
+  const World::Faults& faults = world_.faults;
+  const bool arrives = !faults.etcd_away && !Lost(address_, kEtcd, faults.lose_request);
+  const bool straggles = world_.Chance(faults.straggle);
+  const bool answered = arrives && !straggles && !Lost(kEtcd, address_, faults.lose_reply);
+  const Nanos delay = straggles ? world_.Between(0, kLongestStraggle) : Delay();
+  const auto outcome = std::make_shared<std::optional<Outcome>>();
+  if (arrives) {
+    world_.After(delay, [&world = world_, transaction = std::move(transaction), outcome]() mutable {
+      if (world.on_transaction) world.on_transaction(transaction);
+      *outcome = world.etcd.Apply(transaction);
+    });
+  }
+  After(answered ? delay + Delay() : world_.Between(kMillisecond, kEtcdTimeout),
+        [answered, outcome, done = std::move(done)] {
+          done(answered ? std::move(*outcome) : std::nullopt);
+        });
+}
+
+bool Process::Lost(const std::string& from, const std::string& to, double chance) {
+  return from != to && (world_.blocked.contains({from, to}) || world_.Chance(chance));
+}
+
+Nanos Process::Delay() {
+  return world_.Between(world_.faults.least_delay, world_.faults.most_delay);
+}
+
+}  // namespace stitch::sim

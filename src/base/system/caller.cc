@@ -1,0 +1,98 @@
+#include "base/system/caller.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/connect.hpp>
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kConnectLimit = 3 * kSecond;
+
+}  // namespace
+
+void Caller::Connect(const HostPort& address, Resolver& resolver) {
+  OpenWithin(kConnectLimit);
+  ErrorCode not_numeric;
+  const auto numeric = boost::asio::ip::make_address(Unbracketed(address.host), not_numeric);
+  if (!not_numeric) return Dial({{numeric}}, address.port);
+  resolver.Resolve(address.host,
+                   [this, weak = weak_from_this(), port = address.port](const Resolved& resolved) {
+                     if (const auto alive = weak.lock(); alive && !closed()) Dial(resolved, port);
+                   });
+}
+
+void Caller::Dial(const Resolved& resolved, uint16_t port) {
+  if (resolved.addresses.empty()) return Close("cannot resolve its name: " + resolved.error);
+  std::vector<Tcp::endpoint> endpoints;
+  endpoints.reserve(resolved.addresses.size());
+  for (const auto& address : resolved.addresses) endpoints.emplace_back(address, port);
+  boost::asio::async_connect(connection_.socket(), endpoints,
+                             [this, alive = shared_from_this()](ErrorCode error, const auto&) {
+                               if (error) Close("cannot connect: " + error.message());
+                               if (!closed()) Open(Connection::Side::kCaller);
+                             });
+}
+
+bool Caller::Full() {
+  DropExpired(loop_.Steady());  // A stalled peer must not pin frames for ever.
+  return queued_bytes() > kMaxMessageBytes;
+}
+
+void Caller::Tell(std::string_view method, Message message, Nanos timeout) {
+  if (Full()) return;
+  traffic_.Of(method).out.Add(message);
+  Send({Frame::Kind::kCall, 0, std::string(method), std::move(message)}, loop_.Steady() + timeout);
+}
+
+void Caller::Call(std::string_view method, Message request, Nanos timeout, Network::Done done) {
+  if (Full()) {
+    trouble_ = "it takes data more slowly than it is sent";
+    loop_.Post([done = std::move(done)] { done(std::nullopt); });
+    return;
+  }
+  const uint64_t call = ++calls_;
+  const auto timer = loop_.StartTimer(timeout, [this, call, timeout] {
+    trouble_ = fmt::format("no answer within {:g} s", static_cast<double>(timeout) / kSecond);
+    if (!unanswered_since_) unanswered_since_ = loop_.Steady();
+    pending_.extract(call).mapped().done(std::nullopt);
+  });
+  Traffic::Flows& flows = traffic_.Of(method);
+  flows.out.Add(request);
+  pending_.emplace(call, Pending{std::move(done), timer, flows.in});
+  Send({Frame::Kind::kCall, call, std::string(method), std::move(request)}, timer->first);
+}
+
+void Caller::Receive(Frame frame) {
+  // A socket that calls an unused port of its own machine can be connected to itself.
+  if (frame.kind == Frame::Kind::kCall) return Close("it does not answer as a stitcher");
+  unanswered_since_.reset();
+  const auto found = pending_.extract(frame.call);
+  if (!found) return;
+  loop_.CancelTimer(found.mapped().timer);
+  found.mapped().replies.Add(frame.message);
+  if (frame.kind == Frame::Kind::kReply) {
+    found.mapped().done(std::move(frame.message));
+  } else {
+    trouble_ = std::move(frame.text);
+    found.mapped().done(std::nullopt);
+  }
+}
+
+void Caller::Review(Nanos idle) {
+  const Nanos limit = surroundings_.silence_limit;
+  if (unanswered_since_ && loop_.Steady() - *unanswered_since_ >= limit) {
+    Close("it has stopped answering");
+  } else if (idle >= limit && pending_.empty() && queued_bytes() == 0) {
+    rested_ = true;
+    Abandon();
+  }
+}
+
+void Caller::Closed(const std::string& why) {
+  trouble_ = why;
+  for (auto& [call, pending] : pending_) loop_.CancelTimer(pending.timer);
+  for (auto& [call, pending] : std::exchange(pending_, {})) pending.done(std::nullopt);
+}
+
+}  // namespace stitch

@@ -1,0 +1,50 @@
+// The calling end of a connection.
+#pragma once
+
+#include <map>
+
+#include "base/system/pipe.h"
+#include "base/system/traffic.h"
+
+namespace stitch {
+
+class Caller final : public Pipe {
+ public:
+  // `trouble` is kept up to date with why the last call failed.
+  Caller(EventLoop& loop, TlsContext tls, const Surroundings& surroundings, Traffic& traffic,
+         std::string& trouble)
+      : Pipe(loop, std::move(tls), surroundings), traffic_(traffic), trouble_(trouble) {}
+
+  void Connect(const HostPort& address, Resolver& resolver);
+  // These may come before Connect.
+  void Tell(std::string_view method, Message message, Nanos timeout);
+  void Call(std::string_view method, Message request, Nanos timeout, Network::Done done);
+
+  // A caller that has ended takes no more calls.
+  bool ended() const { return closed(); }
+  // It ended for lack of use, and not for any trouble.
+  bool rested() const { return rested_; }
+
+ private:
+  struct Pending {
+    Network::Done done;
+    EventLoop::Timer timer;
+    Traffic::Flow& replies;
+  };
+
+  void Dial(const Resolved& resolved, uint16_t port);
+  bool Full();
+  size_t Greeted() override { return kMaxMessageBytes; }
+  void Receive(Frame frame) override;
+  void Closed(const std::string& why) override;
+  void Review(Nanos idle) override;
+
+  Traffic& traffic_;
+  std::string& trouble_;
+  std::map<uint64_t, Pending> pending_;
+  uint64_t calls_ = 0;
+  std::optional<Nanos> unanswered_since_;  // The first timeout since the last answer.
+  bool rested_ = false;
+};
+
+}  // namespace stitch

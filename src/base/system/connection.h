@@ -1,0 +1,69 @@
+// A TCP connection, with or without mutual TLS.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ssl/error.hpp>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/core/time.h"
+#include "base/system/security.h"
+
+namespace stitch {
+
+using Tcp = boost::asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+
+// Null without certificates. Throws Error if they cannot be used.
+TlsContext MakeTlsContext(const Security& security);
+
+// When the certificate that `context` shows expires, in Unix time.
+Nanos ExpiryOf(const TlsContext& context);
+
+// The caller keeps the connection, and what it reads into or writes from, alive until `done` has
+// run.
+class Connection {
+ public:
+  enum class Side : uint8_t { kCaller, kCallee };
+  using Done = std::function<void(ErrorCode, size_t bytes)>;
+
+  Connection(boost::asio::io_context& io, TlsContext context)
+      : context_(std::move(context)), socket_(io) {}
+
+  Tcp::socket& socket() { return socket_; }
+  // Comes first, once the socket is connected.
+  void Shake(Side side, Done done);
+  // Without TLS every caller is a stitcher.
+  std::string PeerRole();
+  // Why the handshake refused the other end's certificate, if it did.
+  std::string CertificateFault() const;
+  // Whether that certificate, or an authority's above it, has run out since the handshake.
+  bool ExpiredAt(Nanos wall) const { return wall > expiry_; }
+
+  void ReadSome(std::span<char> into, Done done);
+  void WriteSome(const std::vector<boost::asio::const_buffer>& pieces, Done done);
+  // Makes pending operations fail.
+  void Close();
+
+ private:
+  void Handshake(Done done);
+  // Moves ciphertext between the socket and OpenSSL's memory.
+  void Fill(Done done);
+  void Flush(Done done);
+  // Nothing if OpenSSL only needs more input.
+  ErrorCode TlsError(int result);
+
+  TlsContext context_;
+  Tcp::socket socket_;
+  // Not Asio's TLS stream, which makes a system call and a packet of every 16 KiB.
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
+  Nanos expiry_ = INT64_MAX;
+  std::string plaintext_;
+  std::string ciphertext_in_;
+  std::string ciphertext_out_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,161 @@
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+
+#include <set>
+#include <thread>
+
+#include "base/core/log.h"
+#include "base/core/throttle.h"
+#include "base/system/etcd.pb.h"
+#include "base/system/etcd_dialer.h"
+#include "base/system/system.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kDeadline = 1900 * kMillisecond;
+// A read can be asked again, so it gives up on a stalled member early enough to try another.
+constexpr Nanos kReadAttempt = 900 * kMillisecond;
+constexpr int kMaxResponseBytes = 64 << 20;
+
+// etcd reads a lone zero byte as the lowest key, and as no end.
+etcd::Range PrefixRange(std::string prefix) {
+  etcd::Range range;
+  range.set_key(prefix.empty() ? std::string(1, '\0') : prefix);
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (!prefix.empty()) ++prefix.back();
+  range.set_range_end(prefix.empty() ? std::string(1, '\0') : prefix);
+  return range;
+}
+
+etcd::TxnRequest Encode(const MetaStore::Transaction& transaction) {
+  etcd::TxnRequest request;
+  for (const auto& [key, revision] : transaction.conditions) {
+    etcd::Compare& compare = *request.add_compare();
+    compare.set_target(etcd::Compare::MOD);
+    compare.set_key(key);
+    compare.set_mod_revision(revision);
+  }
+  for (const auto& [key, value] : transaction.writes) {
+    etcd::Operation& operation = *request.add_success();
+    if (value) {
+      operation.mutable_put()->set_key(key);
+      operation.mutable_put()->set_value(*value);
+    } else {
+      operation.mutable_erase()->set_key(key);
+    }
+  }
+  for (const std::string& prefix : transaction.reads) {
+    *request.add_success()->mutable_read() = PrefixRange(prefix);
+    *request.add_failure()->mutable_read() = PrefixRange(prefix);
+  }
+  return request;
+}
+
+MetaStore::Outcome Decode(const etcd::TxnResponse& response) {
+  MetaStore::Outcome outcome{response.succeeded(), response.header().revision()};
+  for (const etcd::OperationResult& result : response.results()) {
+    for (const etcd::KeyValue& entry : result.read().entries()) {
+      outcome.entries.push_back({entry.key(), entry.value(), entry.mod_revision()});
+    }
+  }
+  return outcome;
+}
+
+class Etcd final : public MetaStore {
+ public:
+  Etcd(Loop& loop, const ClusterAccess& access) : loop_(loop), addresses_(access.addresses) {
+    const EtcdDialer dialer(access.security);
+    for (const std::string& address : addresses_) {
+      members_.emplace_back(dialer.Dial(address, kMaxResponseBytes));
+    }
+    thread_ = std::thread([this] { Complete(); });
+  }
+
+  ~Etcd() override {
+    for (Attempt* attempt : attempts_) attempt->context.TryCancel();
+    queue_.Shutdown();
+    thread_.join();
+  }
+
+  void Run(Transaction transaction, Finished done) override {
+    Try({Encode(transaction), transaction.writes.empty(), loop_.Steady() + kDeadline,
+         members_.size(), std::move(done)});
+  }
+
+ private:
+  using Stub = grpc::TemplatedGenericStub<etcd::TxnRequest, etcd::TxnResponse>;
+
+  struct Job {
+    etcd::TxnRequest request;
+    bool repeatable = false;  // A write that was applied unseen would fail its own conditions.
+    Nanos deadline = 0;
+    size_t tries_left = 0;
+    Finished done;
+  };
+  struct Attempt {
+    Job job;
+    size_t member = 0;
+    grpc::ClientContext context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<etcd::TxnResponse>> call;
+    etcd::TxnResponse response;
+    grpc::Status status;
+  };
+
+  void Try(Job job) {
+    const Nanos left = job.deadline - loop_.Steady();
+    const Nanos timeout =
+        job.repeatable && job.tries_left > 1 ? std::min(left, kReadAttempt) : left;
+    const auto attempt = std::make_shared<Attempt>();
+    attempt->job = std::move(job);
+    attempt->member = current_;
+    attempt->context.set_deadline(gpr_time_from_nanos(timeout, GPR_TIMESPAN));
+    attempt->context.AddMetadata("hasleader", "true");  // A member that is cut off fails at once.
+    attempt->call = members_[current_].PrepareUnaryCall(&attempt->context, "/etcdserverpb.KV/Txn",
+                                                        attempt->job.request, &queue_);
+    attempts_.insert(attempt.get());
+    attempt->call->StartCall();
+    attempt->call->Finish(&attempt->response, &attempt->status,
+                          new Task([this, attempt] { Finish(*attempt); }));
+  }
+
+  // gRPC needs a thread that waits in its queue.
+  void Complete() {
+    pthread_setname_np(pthread_self(), "stitch-etcd");
+    void* tag = nullptr;
+    for (bool ok = false; queue_.Next(&tag, &ok);) {
+      loop_.Post(std::move(*std::unique_ptr<Task>(static_cast<Task*>(tag))));
+    }
+  }
+
+  void Finish(Attempt& attempt) {
+    attempts_.erase(&attempt);
+    Job& job = attempt.job;
+    if (attempt.status.ok()) return job.done(Decode(attempt.response));
+    const Nanos now = loop_.Steady();
+    if (complaints_.Due(now)) {
+      Log("etcd at {} failed: {}", addresses_[attempt.member], Describe(attempt.status));
+    }
+    if (attempt.member == current_) current_ = (current_ + 1) % members_.size();
+    if (job.repeatable && --job.tries_left > 0 && now < job.deadline) return Try(std::move(job));
+    job.done(std::nullopt);
+  }
+
+  Loop& loop_;
+  grpc::CompletionQueue queue_;
+  const std::vector<std::string> addresses_;
+  std::vector<Stub> members_;
+  size_t current_ = 0;
+  std::set<Attempt*> attempts_;
+  Throttle complaints_{10 * kSecond};
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<MetaStore> OpenEtcd(SystemLoop& loop, const ClusterAccess& members) {
+  PrepareGrpc();
+  return std::make_unique<Etcd>(loop, members);
+}
+
+}  // namespace stitch

@@ -1,0 +1,110 @@
+#include "base/system/event_loop.h"
+
+#include <sched.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <ctime>
+#include <fstream>
+#include <future>
+
+#include "base/core/log.h"
+
+namespace stitch {
+namespace {
+
+// Disk jobs mostly sleep in a sync, so their number does not follow the cores.
+constexpr int kDiskThreads = 8;
+constexpr Nanos kLongestSleep = 60 * kSecond;
+
+std::mt19937_64 SeededGenerator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+int UsableCores() {
+  cpu_set_t allowed;
+  int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0
+                  ? CPU_COUNT(&allowed)
+                  : static_cast<int>(std::thread::hardware_concurrency());
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && period > 0) {
+    cores = static_cast<int>(std::min<int64_t>(cores, (quota + period - 1) / period));
+  }
+  return std::max(cores, 1);
+}
+
+std::unique_ptr<SystemLoop> StartLoop(int compute_threads) {
+  return std::make_unique<EventLoop>(compute_threads);
+}
+
+EventLoop::EventLoop(int compute_threads)
+    : random_(SeededGenerator()),
+      compute_pool_(std::in_place, "stitch-compute", compute_threads),
+      disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
+      thread_([this] { Run(); }) {}
+
+Nanos EventLoop::CpuPerCore() {
+  static const int kCores = UsableCores();
+  return std::clock() * (kSecond / CLOCKS_PER_SEC) / kCores;
+}
+
+void EventLoop::Post(Task task) { boost::asio::post(io_, std::move(task)); }
+
+EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
+  return timers_.emplace(Steady() + delay, std::move(task));
+}
+
+void EventLoop::Offload(Pool pool, Task work, Task done) {
+  Task job = [this, work = std::move(work), done = std::move(done)]() mutable {
+    work();
+    // `work` goes back too, so that what it holds is destroyed on the loop.
+    Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
+  };
+  (pool == Pool::kDisk ? disk_pool_ : compute_pool_)->Run(std::move(job), pool == Pool::kBacklog);
+}
+
+void EventLoop::Await(const Task& task) {
+  auto packaged = std::make_shared<std::packaged_task<void()>>(task);
+  auto result = packaged->get_future();
+  Post([packaged] { (*packaged)(); });
+  result.get();
+}
+
+void EventLoop::Stop() {
+  if (!thread_.joinable()) return;
+  stopping_ = true;
+  Post([] {});
+  thread_.join();
+  compute_pool_.reset();
+  disk_pool_.reset();
+}
+
+void EventLoop::Run() {
+  pthread_setname_np(pthread_self(), "stitch-loop");
+  const auto work = boost::asio::make_work_guard(io_);
+  try {
+    while (!stopping_) {
+      RunDueTimers();
+      const Nanos wait = timers_.empty() ? kLongestSleep : timers_.begin()->first - Steady();
+      wait > 0 ? io_.run_one_for(std::chrono::nanoseconds(wait)) : io_.poll_one();
+    }
+  } catch (const std::exception& error) {
+    // The task left its state half changed. A restart recovers from the disk, as after a crash.
+    Log("stopping: {}", error.what());
+    std::_Exit(1);
+  }
+}
+
+void EventLoop::RunDueTimers() {
+  const Nanos now = Steady();
+  while (!timers_.empty() && timers_.begin()->first < now) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+}  // namespace stitch

@@ -1,0 +1,149 @@
+#include "base/system/listener.h"
+
+#include <sys/resource.h>
+
+#include <limits>
+
+#include "base/core/error.h"
+#include "base/core/log.h"
+
+namespace stitch {
+namespace {
+
+// Only stitchers send more, and there may be a thousand others.
+constexpr size_t kMaxClientMessageBytes = 16 << 20;
+// A caller that leaves this much unread is not listened to until it catches up.
+constexpr size_t kMaxUnreadBytes = 16 << 20;
+constexpr Nanos kGreetingLimit = 10 * kSecond;
+// After a failed accept, such as for lack of descriptors.
+constexpr Nanos kAcceptPause = 100 * kMillisecond;
+
+class Callee final : public Pipe {
+ public:
+  Callee(EventLoop& loop, TlsContext tls, const Surroundings& surroundings,
+         const Handlers& handlers, Traffic& traffic)
+      : Pipe(loop, std::move(tls), surroundings), handlers_(handlers), traffic_(traffic) {}
+
+  void Serve(Tcp::socket socket) {
+    connection_.socket() = std::move(socket);
+    OpenWithin(kGreetingLimit);
+    Open(Connection::Side::kCallee);
+  }
+
+ private:
+  size_t Greeted() override {
+    role_ = connection_.PeerRole();
+    return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
+  }
+  void Closed(const std::string& /*why*/) override {}
+  bool WantsInput() const override { return queued_bytes() < kMaxUnreadBytes; }
+  void Review(Nanos idle) override {
+    if (idle >= 2 * surroundings_.silence_limit) Close("it has gone silent");
+  }
+
+  void Receive(Frame frame) override {
+    if (frame.kind != Frame::Kind::kCall) return Close("it sent an answer");
+    const uint64_t call = frame.call;
+    const auto handler = handlers_.find(frame.text);
+    if (!MayCall(role_, frame.text)) {
+      Fail(call, fmt::format("a {}'s certificate may not call {}", role_, frame.text));
+    } else if (handler == handlers_.end()) {
+      Fail(call, fmt::format("it does not serve {}", frame.text));
+    } else {
+      Dispatch(handler->second, std::move(frame));
+    }
+  }
+
+  void Dispatch(const Network::Handler& handler, Frame frame) {
+    Traffic::Flows& flows = traffic_.Of(frame.text);
+    flows.in.Add(frame.message);
+    try {
+      handler(std::move(frame.message),
+              [weak = weak_from_this(), call = frame.call, &flows](Message reply) {
+                if (call == 0) return;
+                flows.out.Add(reply);
+                if (const auto self = weak.lock())
+                  static_cast<Callee&>(*self).Reply(call, std::move(reply));
+              });
+    } catch (const Error& error) {
+      Fail(frame.call, error.what());
+    }
+  }
+
+  void Reply(uint64_t call, Message reply) {
+    if (const size_t size = MessageSize(reply); size > kMaxMessageBytes) {
+      Log("a reply of {} bytes is over the limit of {}", size, kMaxMessageBytes);
+      Fail(call, "its reply is too large");
+    } else {
+      Answer({Frame::Kind::kReply, call, "", std::move(reply)});
+    }
+  }
+
+  void Fail(uint64_t call, std::string reason) {
+    if (call != 0) Answer({Frame::Kind::kFailure, call, std::move(reason)});
+  }
+  void Answer(Frame frame) { Send(std::move(frame), std::numeric_limits<Nanos>::max()); }
+
+  const Handlers& handlers_;
+  Traffic& traffic_;
+  std::string role_;
+};
+
+// The other descriptors are for files and for the process's own calls.
+size_t MostConnections() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return descriptors.rlim_cur / 4 * 3;
+}
+
+Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try {
+  const auto [host, port] = SplitAddress(address);
+  // Callers try each address of a name, so one is enough.
+  const auto found = Tcp::resolver(io).resolve(Unbracketed(host), std::to_string(port),
+                                               Tcp::resolver::numeric_service);
+  const auto ipv4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
+    return entry.endpoint().address().is_v4();
+  });
+  return {io, ipv4 != found.end() ? *ipv4 : *found.begin()};
+} catch (const boost::system::system_error& error) {
+  throw Error("cannot listen on {}: it is in use, or not an address of this machine ({})", address,
+              error.code().message());
+}
+
+}  // namespace
+
+Listener::Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+                   const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic)
+    : loop_(loop),
+      tls_(std::move(tls)),
+      surroundings_(surroundings),
+      handlers_(handlers),
+      traffic_(traffic),
+      acceptor_(Bind(loop.io(), address)),
+      most_connections_(MostConnections()) {
+  AcceptNext();
+}
+
+Listener::~Listener() {
+  for (const auto& weak : callees_) {
+    if (const auto callee = weak.lock()) callee->Abandon();
+  }
+}
+
+void Listener::AcceptNext() {
+  acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
+    if (error) return loop_.After(kAcceptPause, [this] { AcceptNext(); });
+    std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
+    if (callees_.size() < most_connections_) {
+      const auto callee = std::make_shared<Callee>(loop_, tls_, surroundings_, handlers_, traffic_);
+      callees_.push_back(callee);
+      callee->Serve(std::move(socket));
+    } else if (complaints_.Due(loop_.Steady())) {
+      Log("refusing connections: {} are open, and more need a higher limit on open files",
+          callees_.size());
+    }
+    AcceptNext();
+  });
+}
+
+}  // namespace stitch

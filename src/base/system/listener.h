@@ -1,0 +1,39 @@
+// The serving end of connections.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/core/throttle.h"
+#include "base/system/pipe.h"
+#include "base/system/traffic.h"
+
+namespace stitch {
+
+using Handlers = std::map<std::string, Network::Handler, std::less<>>;
+
+class Listener {
+ public:
+  // The last three must outlive this. Throws Error.
+  Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+           const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic);
+  ~Listener();
+
+  int port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  void AcceptNext();
+
+  EventLoop& loop_;
+  const TlsContext tls_;
+  const Surroundings& surroundings_;
+  const Handlers& handlers_;
+  Traffic& traffic_;
+  Tcp::acceptor acceptor_;
+  const size_t most_connections_;
+  Throttle complaints_{10 * kSecond};
+  std::vector<std::weak_ptr<Pipe>> callees_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,58 @@
+#include "base/system/thread_pool.h"
+
+namespace stitch {
+namespace {
+
+constexpr int kMostPasses = 4;
+
+}  // namespace
+
+ThreadPool::~ThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  for (Worker& worker : workers_) {
+    worker.wake.notify_one();
+    worker.thread.join();
+  }
+}
+
+void ThreadPool::Run(Task job, bool yields) {
+  std::unique_lock lock(mutex_);
+  if (idle_.empty() && workers_.size() < most_threads_) idle_.push_back(&workers_.emplace_back());
+  if (idle_.empty()) return (yields ? yielding_ : waiting_).push_back(std::move(job));
+  Worker& worker = *idle_.back();
+  idle_.pop_back();
+  worker.job = std::move(job);
+  if (std::exchange(worker.ended, false)) {
+    if (worker.thread.joinable()) worker.thread.join();
+    worker.thread = std::thread([this, &worker] { Work(worker); });
+  } else {
+    lock.unlock();
+    worker.wake.notify_one();
+  }
+}
+
+void ThreadPool::Work(Worker& worker) {
+  pthread_setname_np(pthread_self(), name_);
+  std::unique_lock lock(mutex_);
+  while (!stopping_ && !worker.ended) {
+    lock.unlock();
+    std::exchange(worker.job, nullptr)();
+    lock.lock();
+    if (waiting_.empty() && yielding_.empty()) {
+      idle_.push_back(&worker);
+      worker.ended =
+          !worker.wake.wait_for(lock, patience_, [&] { return worker.job || stopping_; });
+    } else {
+      const bool pass = !waiting_.empty() && (yielding_.empty() || passes_ < kMostPasses);
+      passes_ = pass && !yielding_.empty() ? passes_ + 1 : 0;
+      std::deque<Task>& queue = pass ? waiting_ : yielding_;
+      worker.job = std::move(queue.front());
+      queue.pop_front();
+    }
+  }
+}
+
+}  // namespace stitch

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/runtime/runtime.h"
+
+namespace stitch {
+
+// Gives each job to the thread that was busy last, and starts a thread only when none is idle. So a
+// light load keeps few threads' buffers in memory, and those in the cache. A thread that stays
+// idle for `patience` ends, so that the buffers of one burst do not stay for ever.
+class ThreadPool {
+ public:
+  ThreadPool(const char* name, size_t most_threads,
+             std::chrono::nanoseconds patience = std::chrono::seconds(10))
+      : name_(name), most_threads_(most_threads), patience_(patience) {}
+  // Waits for the jobs that are running, and drops the rest.
+  ~ThreadPool();
+
+  // A job that `yields` is passed by others, but by only a few while it is the oldest.
+  void Run(Task job, bool yields);
+
+ private:
+  struct Worker {
+    std::condition_variable wake;
+    Task job;
+    std::thread thread;
+    bool ended = true;
+  };
+
+  void Work(Worker& worker);
+
+  const char* const name_;
+  const size_t most_threads_;
+  const std::chrono::nanoseconds patience_;
+  std::mutex mutex_;
+  std::deque<Worker> workers_;
+  std::vector<Worker*> idle_;
+  std::deque<Task> waiting_;
+  std::deque<Task> yielding_;
+  int passes_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace stitch

@@ -1,0 +1,53 @@
+#include "cluster/control/effort.h"
+
+#include <algorithm>
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kMemory = 20 * kSecond;
+// Below about this share of its cores, a node's speed does not matter and cannot be told.
+constexpr double kIdleShare = 0.1;
+constexpr double kNoise = 0.1;
+// A node that took many more streams than the rest would run out of link, disk or memory first.
+constexpr double kFastest = 0.75;
+constexpr double kSlowest = 2;
+
+}  // namespace
+
+void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work) {
+  const double elapsed = steady - std::exchange(observed_at_, steady);
+  const double used = cpu_per_core - std::exchange(cpu_per_core_, cpu_per_core);
+  if (elapsed <= 0 || elapsed > kMemory) return;
+  const double part = elapsed / kMemory;
+  effort_.set_cpu(effort_.cpu() + part * (used / elapsed - effort_.cpu()));
+  effort_.set_work(effort_.work() + part * (work - effort_.work()));
+  effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
+}
+
+std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts) {
+  struct Average {
+    double cpu = 0;
+    double work = 0;
+  };
+  std::map<NodeId, Average> settled;
+  Average total;
+  for (const auto& [node, effort] : efforts) {
+    if (effort.seen() <= 0.3) continue;  // A node that has just started is busy catching up.
+    const Average& own =
+        settled[node] = {effort.cpu() / effort.seen(), effort.work() / effort.seen()};
+    total.cpu += own.cpu;
+    total.work += own.work;
+  }
+  if (total.work == 0) return {};
+  std::map<NodeId, double> slowness;
+  for (const auto& [node, own] : settled) {
+    const double part = kSharedWork / settled.size() + (1 - kSharedWork) * own.work / total.work;
+    const double ratio = (own.cpu + kIdleShare) / (total.cpu * part + kIdleShare);
+    const double clear = std::clamp(1.0, ratio - kNoise, ratio + kNoise);
+    slowness[node] = std::clamp(clear, kFastest, kSlowest);
+  }
+  return slowness;
+}
+
+}  // namespace stitch

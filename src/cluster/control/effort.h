@@ -1,0 +1,32 @@
+// How hard each node works for the streams that it has, so that slow nodes can be given fewer.
+#pragma once
+
+#include <map>
+
+#include "cluster/control/beat.pb.h"
+#include "cluster/control/view.h"
+
+namespace stitch {
+
+// The part of a node's CPU time that does not follow its streams: mostly its share of the join.
+inline constexpr double kSharedWork = 0.4;
+// What following a stream costs, beside owning it.
+inline constexpr double kFollowerWork = 0.4;
+
+// Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
+class EffortMeter {
+ public:
+  void Observe(Nanos steady, Nanos cpu_per_core, double work);
+  const pb::Effort& effort() const { return effort_; }
+
+ private:
+  pb::Effort effort_;
+  Nanos observed_at_ = 0;
+  Nanos cpu_per_core_ = 0;
+};
+
+// Each node's CPU use over what the average node would use for its work. It is 1 for nodes that are
+// about average, and for all in a cluster that is nearly idle.
+std::map<NodeId, double> SlownessOf(const std::map<NodeId, pb::Effort>& efforts);
+
+}  // namespace stitch

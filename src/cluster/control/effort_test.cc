@@ -1,0 +1,40 @@
+#include "cluster/control/effort.h"
+
+#include <gtest/gtest.h>
+
+namespace stitch {
+namespace {
+
+pb::Effort Measured(double cpu, double work, Nanos duration = 60 * kSecond) {
+  EffortMeter meter;
+  const Nanos start = 1000 * kSecond;
+  for (Nanos time = 0; time <= duration; time += 200 * kMillisecond) {
+    meter.Observe(start + time, static_cast<Nanos>(cpu * time), work);
+  }
+  return meter.effort();
+}
+
+TEST(Slowness, TellsASlowNodeFromABusyOne) {
+  const auto slowness = SlownessOf({{1, Measured(0.3, 100)},
+                                    {2, Measured(0.3, 100)},
+                                    {3, Measured(0.3, 100)},
+                                    {4, Measured(0.55, 200)},
+                                    {5, Measured(0.55, 100)}});
+  EXPECT_LE(slowness.at(1), 1);
+  EXPECT_EQ(slowness.at(4), 1);
+  EXPECT_GT(slowness.at(5), 1.3);
+}
+
+TEST(Slowness, IsOneInAnIdleCluster) {
+  const auto slowness = SlownessOf({{1, Measured(0.004, 100)}, {2, Measured(0.008, 0)}});
+  EXPECT_EQ(slowness, (std::map<NodeId, double>{{1, 1}, {2, 1}}));
+}
+
+TEST(Slowness, LeavesOutANodeThatHasJustStarted) {
+  const auto slowness =
+      SlownessOf({{1, Measured(0.3, 100)}, {2, Measured(1, 0, 3 * kSecond)}, {3, {}}});
+  EXPECT_EQ(slowness, (std::map<NodeId, double>{{1, 1}}));
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,233 @@
+#include "cluster/control/enroller.h"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <set>
+
+#include "cluster/control/planner.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kForwardTimeout = 3 * kSecond;
+
+pb::OpenReply Reply(pb::OpenReply::Status status, const std::string& error = "") {
+  pb::OpenReply reply;
+  reply.set_status(status);
+  reply.set_error(error);
+  return reply;
+}
+
+// Each stream has an open tenure, or has ended for good and is in `past`.
+pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& state,
+                     const Control::Departures& past,
+                     const std::function<const pb::Tenure*(StreamId)>& open_tenure) {
+  pb::OpenReply reply = Reply(pb::OpenReply::OK);
+  for (const pb::OpenRequest::Stream& stream : request.streams()) {
+    pb::OpenReply::Stream& answer = *reply.add_streams();
+    if (const pb::Tenure* tenure = open_tenure(stream.stream())) {
+      answer.set_owner(AddressOf(state, tenure->owner()));
+      answer.set_next_sequence(tenure->start().next_sequence());
+      answer.set_damaged_events(tenure->damaged_events());
+      if (answer.owner().empty()) return Reply(pb::OpenReply::RETRY, "its owner is changing");
+    } else {
+      answer.set_next_sequence(past.at(stream.stream()).end().next_sequence());
+    }
+  }
+  for (const pb::Member& member : state.members()) {
+    if (member.live() && !member.address().empty()) reply.add_nodes(member.address());
+  }
+  return reply;
+}
+
+// Adds the tenures of requests to one version of the state.
+class Admission {
+ public:
+  // `past` has how each stream that is not open last ended, or an empty entry for a new one.
+  Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
+            const Control::Departures& past)
+      : state_(state), seal_(seal), past_(past), placement_(PlacementOf(state, peers)) {
+    for (const pb::Tenure& tenure : state.roster()) {
+      if (tenure.ending() == pb::NOT_ENDED) open_[tenure.stream()] = &tenure;
+    }
+  }
+
+  pb::OpenReply Admit(const pb::OpenRequest& request) {
+    if (std::optional<pb::OpenReply> refusal = Check(request)) return *refusal;
+    for (const pb::OpenRequest::Stream& stream : request.streams()) {
+      if (NeedsTenure(stream)) Add(stream);
+    }
+    return Locate(request, state_, past_, [&](StreamId stream) {
+      return open_.contains(stream) ? open_.at(stream) : nullptr;
+    });
+  }
+
+ private:
+  bool NeedsTenure(const pb::OpenRequest::Stream& stream) const {
+    return !open_.contains(stream.stream()) && !EndsForGood(past_.at(stream.stream()).ending());
+  }
+
+  std::optional<pb::OpenReply> Check(const pb::OpenRequest& request) const {
+    size_t added = 0;
+    // A replay that was killed and run again may have closed some of its streams already.
+    const bool resumed = std::ranges::any_of(
+        request.streams(), [&](const auto& stream) { return open_.contains(stream.stream()); });
+    for (const pb::OpenRequest::Stream& stream : request.streams()) {
+      if (open_.contains(stream.stream())) continue;
+      if (!past_.contains(stream.stream())) return Reply(pb::OpenReply::RETRY, "it has just ended");
+      if (resumed && !NeedsTenure(stream)) continue;
+      if (request.refuse_sealed() && WindowOf(stream.begin()) < seal_.read_before()) {
+        return Reply(pb::OpenReply::REFUSED,
+                     fmt::format("its times are sealed: a stream begins at {:.1f}, and results are "
+                                 "final for the events before {:.1f} (Unix seconds)",
+                                 1e-9 * stream.begin(), 1e-9 * StartOf(seal_.read_before())));
+      }
+      added += NeedsTenure(stream);
+    }
+    if (added > 0 && state_.roster_size() + added > kMaxStreams) {
+      return Reply(pb::OpenReply::RETRY, fmt::format("the roster is full, at {}", kMaxStreams));
+    }
+    if (added > 0 && !placement_.possible()) {
+      return Reply(pb::OpenReply::RETRY, "too few stitchers are live to keep two copies");
+    }
+    return std::nullopt;
+  }
+
+  void Add(const pb::OpenRequest::Stream& stream) {
+    state_.set_roster_revision(state_.roster_revision() + 1);
+    pb::Tenure& tenure = *state_.add_roster();
+    tenure.set_id(state_.roster_revision());
+    tenure.set_stream(stream.stream());
+    tenure.set_host(stream.host());
+    pb::Mark& start = *tenure.mutable_start();
+    start = past_.at(stream.stream()).end();
+    if (stream.first_sequence() > start.next_sequence() &&
+        stream.behind_damage() > start.next_event()) {
+      tenure.set_damaged_events(stream.behind_damage() - start.next_event());
+      start.set_next_event(stream.behind_damage());
+    }
+    start.set_next_sequence(std::max(start.next_sequence(), stream.first_sequence()));
+    start.set_events(0);
+    tenure.set_first_window(std::max(WindowOf(stream.begin()), seal_.read_before()));
+    placement_.PlaceNew(tenure);
+    open_[stream.stream()] = &tenure;
+  }
+
+  pb::ControlState& state_;
+  const pb::Seal& seal_;
+  const Control::Departures& past_;
+  Placement placement_;
+  std::map<StreamId, const pb::Tenure*> open_;
+};
+
+}  // namespace
+
+struct Enroller::Round {
+  std::vector<Call> calls;
+  uint64_t roster_revision = 0;  // When `past` was gathered.
+  Control::Departures past;
+};
+
+Enroller::Enroller(Network& network, Control& control, Peers& peers)
+    : network_(network), control_(control), peers_(peers) {
+  Serve<pb::OpenRequest>(network, kOpenMethod, [this](auto request, auto, auto respond) {
+    Receive(std::move(request), std::move(respond));
+  });
+}
+
+std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
+  if (request.version() != kIngestVersion) {
+    return fmt::format("the collector speaks version {}, and this stitcher version {}",
+                       request.version(), kIngestVersion);
+  }
+  if (std::cmp_greater(request.streams_size(), kMaxStreams)) {
+    return fmt::format("a cluster takes at most {} streams", kMaxStreams);
+  }
+  for (const pb::OpenRequest::Stream& stream : request.streams()) {
+    if (stream.host().size() > kMaxNameBytes) return "a host's name is too long";
+    if (stream.first_sequence() >= kMaxSequence) return "a sequence number is out of range";
+    if (stream.begin() < 0) return "a stream begins before 1970";
+    // One that is on the roster only looks for its owner, which checks each batch.
+    const pb::Tenure* tenure = control_.TenureOf(stream.stream());
+    if (tenure && tenure->ending() == pb::NOT_ENDED) continue;
+    if (stream.begin() > peers_.Now() + kMaxClockLead) {
+      return fmt::format("a stream begins {} s ahead of the cluster's clock",
+                         (stream.begin() - peers_.Now()) / kSecond);
+    }
+  }
+  return "";
+}
+
+void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
+  if (const std::string fault = FaultOf(request); !fault.empty()) {
+    return respond(Pack(Reply(pb::OpenReply::REFUSED, fault)));
+  }
+  if (!started_ || waiting_streams_ > 2 * kMaxStreams) {
+    return respond(Pack(Reply(pb::OpenReply::RETRY, "the stitcher is starting or busy")));
+  }
+  // Finding an owner needs neither the planner nor the meta store, either of which may be down.
+  if (std::ranges::all_of(request.streams(), [&](const pb::OpenRequest::Stream& stream) {
+        const pb::Tenure* tenure = control_.TenureOf(stream.stream());
+        return tenure && tenure->ending() == pb::NOT_ENDED;
+      })) {
+    return respond(Pack(Locate(request, control_.state(), {},
+                               [&](StreamId stream) { return control_.TenureOf(stream); })));
+  }
+  const NodeId planner = peers_.Planner();
+  if (!request.forwarded() && planner != 0 && planner != control_.self()) {
+    request.set_forwarded(true);
+    return network_.Call(AddressOf(control_.state(), planner), Network::Lane::kControl, kOpenMethod,
+                         Pack(request), kForwardTimeout,
+                         [respond](auto reply) { respond(reply.value_or(Message{})); });
+  }
+  waiting_streams_ += 1 + request.streams_size();
+  waiting_.push_back({std::move(request), std::move(respond)});
+  Next();
+}
+
+void Enroller::Next() {
+  if (waiting_.empty() || std::exchange(running_, true)) return;
+  waiting_streams_ = 0;
+  auto round = std::make_shared<Round>(
+      Round{std::exchange(waiting_, {}), control_.state().roster_revision()});
+  std::vector<StreamId> absent;
+  for (const Call& call : round->calls) {
+    for (const pb::OpenRequest::Stream& stream : call.request.streams()) {
+      const pb::Tenure* tenure = control_.TenureOf(stream.stream());
+      if (!tenure) {
+        if (round->past.try_emplace(stream.stream()).second) absent.push_back(stream.stream());
+      } else if (tenure->ending() != pb::NOT_ENDED) {
+        round->past[stream.stream()].set_ending(tenure->ending());
+        *round->past[stream.stream()].mutable_end() = tenure->end();
+      }
+    }
+  }
+  const auto admit = [this, round](Control::Edit& edit) {
+    // A tenure that another node added meanwhile could have moved a high mark.
+    const bool current = edit.state.roster_revision() == round->roster_revision;
+    Admission admission(edit.state, control_.seal(), peers_, round->past);
+    for (Call& call : round->calls) {
+      call.reply = current ? admission.Admit(call.request) : pb::OpenReply();
+    }
+    return current && edit.state.roster_revision() != round->roster_revision;
+  };
+  control_.ReadDepartures(absent, [=, this](std::optional<Control::Departures> departures) {
+    if (!departures) return Finish(*round, false);
+    for (const auto& [stream, departure] : *departures) round->past[stream] = departure;
+    control_.Update(admit, [=, this](bool ok) { Finish(*round, ok); });
+  });
+}
+
+void Enroller::Finish(Round& round, bool ok) {
+  if (control_.state().roster_revision() != round.roster_revision) peers_.BeatAll();
+  for (const Call& call : round.calls) {
+    call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
+  }
+  running_ = false;
+  Next();
+}
+
+}  // namespace stitch

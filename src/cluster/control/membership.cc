@@ -1,0 +1,146 @@
+#include "cluster/control/membership.h"
+
+#include <memory>
+
+#include "base/core/log.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kJoinRetry = 200 * kMillisecond;
+
+pb::AdminReply Reply(pb::AdminReply::Status status, const std::string& error = "") {
+  pb::AdminReply reply;
+  reply.set_status(status);
+  reply.set_error(error);
+  return reply;
+}
+
+pb::AdminReply Retire(const pb::RetireRequest& request, pb::ControlState& state, bool& changed) {
+  bool found = false;
+  for (pb::Tenure& tenure : *state.mutable_roster()) {
+    if (tenure.host() != request.host() || tenure.ending() != pb::NOT_ENDED) continue;
+    if (request.up_to_tenure() != 0 && tenure.id() > request.up_to_tenure()) continue;
+    found = true;
+    changed |= !tenure.retiring();
+    tenure.set_retiring(true);
+  }
+  pb::AdminReply reply = Reply(found ? pb::AdminReply::STARTED : pb::AdminReply::ABSENT);
+  reply.set_roster_revision(state.roster_revision());
+  return reply;
+}
+
+pb::AdminReply Drain(const pb::DrainRequest& request, pb::ControlState& state, bool& changed) {
+  auto& members = *state.mutable_members();
+  const auto member = std::ranges::find_if(members, [&](const pb::Member& m) {
+    return m.address() == request.address() || fmt::format("{:016x}", m.id()) == request.address();
+  });
+  if (member == members.end()) return Reply(pb::AdminReply::ABSENT);
+  if (std::ranges::none_of(members, [&](const pb::Member& other) {
+        return other.id() != member->id() && other.live() && !other.draining();
+      })) {
+    return Reply(pb::AdminReply::REFUSED, "no other live node could take its work");
+  }
+  if (request.force() && member->live()) {
+    return Reply(pb::AdminReply::REFUSED, "it is live, so it can be drained without force");
+  }
+  changed = request.force() || !member->draining();
+  member->set_draining(true);
+  if (request.force()) members.erase(member);
+  state.set_epoch(state.epoch() + 1);
+  return Reply(pb::AdminReply::STARTED);
+}
+
+}  // namespace
+
+Membership::Membership(Loop& loop, Network& network, Control& control, const NodeOptions& options)
+    : loop_(loop), control_(control), options_(options), incarnation_(loop.Random() | 1) {
+  control.OnState([this] { FollowState(); });
+  Serve<pb::RetireRequest>(network, kRetireMethod, [this](auto request, auto, auto respond) {
+    Run(std::bind_front(Retire, request), respond);
+  });
+  Serve<pb::DrainRequest>(network, kDrainMethod, [this](auto request, auto, auto respond) {
+    Run(std::bind_front(Drain, request), respond);
+  });
+}
+
+void Membership::Join(Task joined) {
+  const auto finish = [this, joined](bool ok) {
+    if (ok) {
+      joined_ = true;
+      FollowState();
+      return joined();
+    }
+    if (!std::exchange(complained_, true)) Log("waiting for the meta store");
+    loop_.After(kJoinRetry, [this, joined] { Join(joined); });
+  };
+  // Reading comes first, so that nothing is written to a store that has gone back.
+  control_.Sync([this, finish](bool synced) {
+    if (!synced) return finish(false);
+    control_.Update([this](Control::Edit& edit) { return Register(edit.state); }, finish);
+  });
+}
+
+bool Membership::Register(pb::ControlState& state) {
+  const NodeId self = control_.self();
+  if (state.cluster() == 0) state.set_cluster(loop_.Random() | 1);
+  auto& members = *state.mutable_members();
+  if (!FindById(members, self)) {
+    // A new disk at a known address: the old disk is gone, and nothing should wait for it.
+    EraseIf(members, [&](const auto& other) { return other.address() == options_.address; });
+    members.Add()->set_id(self);
+    std::ranges::sort(members, {}, &pb::Member::id);
+  }
+  for (pb::Member& other : members) {
+    // Known nodes have swapped addresses, and the other will say where it is now.
+    if (other.address() == options_.address) other.clear_address();
+  }
+  pb::Member& member = *FindById(members, self);
+  member.set_address(options_.address);
+  member.set_incarnation(incarnation_);
+  member.set_live(true);
+  state.set_epoch(state.epoch() + 1);
+  for (pb::Tenure& tenure : *state.mutable_roster()) {
+    if (Serves(tenure, self)) tenure.set_epoch(tenure.epoch() + 1);
+  }
+  return true;
+}
+
+void Membership::FollowState() {
+  if (!joined_) return;
+  const auto& members = control_.state().members();
+  const pb::Member* self = FindById(members, control_.self());
+  if (!self)
+    return control_.Stop(false,
+                         "drained: this node has left the cluster, or a new one has its address");
+  if (self->incarnation() != incarnation_) {
+    return control_.Stop(
+        true, fmt::format("the node at {} runs on a copy of this data folder", self->address()));
+  }
+  for (const pb::Member& member : members) {
+    const pb::Member* was = FindById(known_.members(), member.id());
+    if (was && was->live() != member.live()) {
+      Log("node {} is {}", member.address(), member.live() ? "back" : "down");
+    }
+  }
+  *known_.mutable_members() = members;
+}
+
+void Membership::Run(Command command, Network::Respond respond) {
+  if (!joined_) return respond({});
+  control_.Sync([=, this](bool synced) {
+    if (!synced) return respond(Pack(Reply(pb::AdminReply::RETRY, "the meta store is away")));
+    auto reply = std::make_shared<pb::AdminReply>();
+    control_.Update(
+        [=](Control::Edit& edit) {
+          bool changed = false;
+          *reply = command(edit.state, changed);
+          return changed;
+        },
+        [=](bool ok) { respond(ok ? Pack(*reply) : Message{}); });
+  });
+}
+
+}  // namespace stitch

@@ -1,0 +1,35 @@
+// How nodes join and leave, and an operator's commands.
+#pragma once
+
+#include "cluster/control/control.h"
+#include "trace/protocol/admin.pb.h"
+
+namespace stitch {
+
+class Membership {
+ public:
+  Membership(Loop& loop, Network& network, Control& control, const NodeOptions& options);
+
+  // Registers a new incarnation of this node, trying until it works. From then on the node is
+  // stopped if it is no longer a member.
+  void Join(Task joined);
+
+  uint64_t incarnation() const { return incarnation_; }
+
+ private:
+  using Command = std::function<pb::AdminReply(pb::ControlState& state, bool& changed)>;
+
+  bool Register(pb::ControlState& state);
+  void FollowState();
+  void Run(Command command, Network::Respond respond);
+
+  Loop& loop_;
+  Control& control_;
+  const NodeOptions& options_;
+  const uint64_t incarnation_;
+  bool joined_ = false;
+  bool complained_ = false;
+  pb::ControlState known_;  // The members as last seen, and no more.
+};
+
+}  // namespace stitch

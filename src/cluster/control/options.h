@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/core/time.h"
+
+namespace stitch {
+
+struct NodeOptions {
+  std::string address;  // At which peers and collectors reach this node.
+  uint64_t memory = uint64_t{2} << 30;
+  uint64_t disk = uint64_t{20} << 30;
+  // A host that holds up the oldest window and does not move for this long is retired.
+  Nanos silence_limit = 900 * kSecond;
+  // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
+  Nanos raw_retention = 60 * kSecond;
+  // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
+  Nanos keep_graphs = 6 * 3600 * kSecond;
+  Nanos keep_summaries = 28 * 24 * 3600 * kSecond;
+
+  // Called once, when the node is a member, has read its disk and serves.
+  std::function<void()> on_ready = [] {};
+  // The process must end, with this message: the node was drained, or must not go on (`failed`).
+  std::function<void(bool failed, const std::string& message)> on_stop;
+};
+
+}  // namespace stitch

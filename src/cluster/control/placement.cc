@@ -1,0 +1,158 @@
+#include "cluster/control/placement.h"
+
+#include "cluster/control/effort.h"
+
+namespace stitch {
+namespace {
+
+// A move holds up its stream's acknowledgements and repeats some slicing, so a little imbalance
+// is left alone.
+constexpr double kImbalance = 0.2;
+constexpr int kMovesAtOnce = 4;
+
+}  // namespace
+
+void MarkWhole(const pb::ControlState& state, pb::Tenure& tenure) {
+  tenure.set_whole_epoch(tenure.epoch());
+  tenure.clear_holders();
+  for (const NodeId node : {tenure.owner(), tenure.follower()}) {
+    if (const pb::Member* member = FindById(state.members(), node)) {
+      pb::Tenure::Holder& holder = *tenure.add_holders();
+      holder.set_node(node);
+      holder.set_incarnation(member->incarnation());
+    }
+  }
+}
+
+Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of,
+                     const std::map<NodeId, double>& slowness)
+    : state_(state), load_of_(std::move(load_of)), copies_(CopiesOf(state)) {
+  for (const bool take_failing : {false, true}) {
+    if (possible()) break;
+    for (const pb::Member& member : state.members()) {
+      if (member.live() && !member.draining() && (take_failing || !failing.contains(member.id()))) {
+        const auto known = slowness.find(member.id());
+        nodes_[member.id()].slowness = known == slowness.end() ? 1 : known->second;
+      }
+    }
+  }
+  int64_t sum = 0;
+  int64_t known = 0;
+  for (const pb::Tenure& tenure : state.roster()) {
+    sum += load_of_(tenure.id());
+    known += load_of_(tenure.id()) != 0;
+  }
+  if (known > 0) usual_load_ = sum / known;
+  for (const pb::Tenure& tenure : state.roster()) Count(tenure, 1);
+  for (const auto& [node, load] : nodes_) {
+    shared_load_ += load.owned * kSharedWork / (1 - kSharedWork) / std::ssize(nodes_);
+  }
+}
+
+double Placement::Burden(const Load& load, int64_t Load::* role) const {
+  return load.*role + (load.slowness - 1) * (load.*role + shared_load_);
+}
+
+int64_t Placement::Weight(const pb::Tenure& tenure) const {
+  if (tenure.ending() != pb::NOT_ENDED) return 0;
+  const int64_t load = load_of_(tenure.id());
+  return load == 0 ? usual_load_ : load;
+}
+
+void Placement::Count(const pb::Tenure& tenure, int sign) {
+  const int64_t weight = sign * Weight(tenure);
+  if (nodes_.contains(tenure.owner())) nodes_[tenure.owner()].owned += weight;
+  if (nodes_.contains(tenure.follower())) nodes_[tenure.follower()].followed += weight;
+  pairs_[{tenure.owner(), tenure.follower()}] += weight;
+}
+
+void Placement::Assign(pb::Tenure& tenure, NodeId owner, NodeId follower) {
+  Count(tenure, -1);
+  tenure.set_owner(owner);
+  tenure.set_follower(follower);
+  tenure.set_epoch(tenure.epoch() + 1);
+  Count(tenure, 1);
+}
+
+NodeId Placement::Idlest(int64_t Load::* role) const {
+  return std::ranges::min_element(nodes_, {},
+                                  [&](const auto& node) { return Burden(node.second, role); })
+      ->first;
+}
+
+NodeId Placement::ChooseOwner(const pb::Tenure& tenure) const {
+  if (nodes_.contains(tenure.owner())) return tenure.owner();
+  // A holder has nothing to fetch.
+  for (const pb::Tenure::Holder& holder : tenure.holders()) {
+    if (nodes_.contains(holder.node())) return holder.node();
+  }
+  return Idlest(&Load::owned);
+}
+
+NodeId Placement::ChooseFollower(const pb::Tenure& tenure, NodeId owner) const {
+  if (copies_ == 1) return 0;
+  NodeId best = 0;
+  std::pair<bool, double> least;
+  for (const auto& [node, load] : nodes_) {
+    if (node == owner) continue;
+    // The pair's load is what this node takes over if the owner dies, so it is spread above all.
+    const auto pair = pairs_.find({owner, node});
+    const std::pair cost(
+        !Involves(tenure, node),
+        Burden(load, &Load::followed) + (pair == pairs_.end() ? 0 : 4 * pair->second));
+    if (best == 0 || cost < least) std::tie(best, least) = std::pair(node, cost);
+  }
+  return best;
+}
+
+void Placement::PlaceNew(pb::Tenure& tenure) {
+  const NodeId owner = Idlest(&Load::owned);
+  Assign(tenure, owner, ChooseFollower(tenure, owner));
+  MarkWhole(state_, tenure);
+}
+
+bool Placement::Repair() {
+  bool moved = false;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    const bool has_follower =
+        copies_ == 1 ? tenure.follower() == 0 : nodes_.contains(tenure.follower());
+    if (nodes_.contains(tenure.owner()) && has_follower) continue;
+    const NodeId owner = ChooseOwner(tenure);
+    Assign(tenure, owner, ChooseFollower(tenure, owner));
+    moved = true;
+  }
+  return moved;
+}
+
+bool Placement::Balance() {
+  int moves = 0;
+  while (moves < kMovesAtOnce && (MoveOne(&Load::owned) || MoveOne(&Load::followed))) ++moves;
+  return moves > 0;
+}
+
+bool Placement::MoveOne(int64_t Load::* role) {
+  const bool owning = role == &Load::owned;
+  const NodeId to = Idlest(role);
+  const auto& [from, most] = *std::ranges::max_element(
+      nodes_, {}, [&](const auto& node) { return Burden(node.second, role); });
+  const double gap = Burden(most, role) - Burden(nodes_[to], role);
+  if (gap <= kImbalance * Burden(most, role)) return false;
+  const double slowness = (most.slowness + nodes_[to].slowness) / 2;
+  pb::Tenure* best = nullptr;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    if ((owning ? tenure.owner() : tenure.follower()) != from) continue;
+    if (tenure.whole_epoch() != tenure.epoch() || (!owning && tenure.owner() == to)) continue;
+    // The move must narrow the gap by a good part, or noise in the loads would move it back.
+    if (Weight(tenure) == 0 || 3 * slowness * Weight(tenure) > 2 * gap) continue;
+    if (!best || Weight(tenure) > Weight(*best)) best = &tenure;
+  }
+  if (!best) return false;
+  if (owning) {
+    Assign(*best, to, best->follower() == to ? from : best->follower());
+  } else {
+    Assign(*best, best->owner(), to);
+  }
+  return true;
+}
+
+}  // namespace stitch

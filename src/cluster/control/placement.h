@@ -1,0 +1,63 @@
+// Chooses each tenure's owner and follower. Pure.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "cluster/control/state.h"
+
+namespace stitch {
+
+// Makes the owner and the follower the tenure's holders.
+void MarkWhole(const pb::ControlState& state, pb::Tenure& tenure);
+
+class Placement {
+ public:
+  // A tenure's measured load, or 0 if it is unknown.
+  using LoadOf = std::function<uint64_t(TenureId)>;
+
+  // Nodes in `failing` are used only if there are too few others. A node that `slowness` leaves out
+  // is of average speed.
+  Placement(pb::ControlState& state, const std::set<NodeId>& failing, LoadOf load_of,
+            const std::map<NodeId, double>& slowness = {});
+
+  // Whether there are enough nodes for every copy. If not, nothing below may be called.
+  bool possible() const { return std::ssize(nodes_) >= copies_; }
+
+  // Places a tenure that has no batches yet.
+  void PlaceNew(pb::Tenure& tenure);
+  // Moves tenures off the nodes that cannot serve them. These two return whether any moved.
+  bool Repair();
+  // Moves a few tenures from the busiest nodes to the idlest, if they differ by much.
+  bool Balance();
+
+ private:
+  struct Load {
+    int64_t owned = 0;
+    int64_t followed = 0;
+    double slowness = 1;
+  };
+
+  int64_t Weight(const pb::Tenure& tenure) const;
+  // The load that would keep a node of average speed as busy.
+  double Burden(const Load& load, int64_t Load::* role) const;
+  void Count(const pb::Tenure& tenure, int sign);
+  void Assign(pb::Tenure& tenure, NodeId owner, NodeId follower);
+  NodeId Idlest(int64_t Load::* role) const;
+  NodeId ChooseOwner(const pb::Tenure& tenure) const;
+  NodeId ChooseFollower(const pb::Tenure& tenure, NodeId owner) const;
+  bool MoveOne(int64_t Load::* role);
+
+  pb::ControlState& state_;
+  LoadOf load_of_;
+  int copies_;
+  int64_t usual_load_ = 1;
+  // The load that costs as much as what each node does beside its streams.
+  double shared_load_ = 0;
+  std::map<NodeId, Load> nodes_;  // Those that can serve.
+  std::map<std::pair<NodeId, NodeId>, int64_t> pairs_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,104 @@
+#include "cluster/control/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+namespace stitch {
+namespace {
+
+class PlacementTest : public ::testing::Test {
+ protected:
+  void Make(int nodes, int tenures) {
+    for (int i = 0; i < nodes; ++i) AddNode();
+    Placement placement = Place();
+    for (int id = 1; id <= tenures; ++id) {
+      pb::Tenure& tenure = *state_.add_roster();
+      tenure.set_id(id);
+      placement.PlaceNew(tenure);
+    }
+  }
+
+  void AddNode() {
+    pb::Member& member = *state_.add_members();
+    member.set_id(state_.members_size());
+    member.set_live(true);
+  }
+
+  Placement Place() { return {state_, failing_, load_of_, slowness_}; }
+
+  // Returns the number of rounds that moved anything.
+  int Settle() {
+    int rounds = 0;
+    for (; rounds < 1000 && Place().Balance(); ++rounds) {
+      for (pb::Tenure& tenure : *state_.mutable_roster()) MarkWhole(state_, tenure);
+    }
+    return rounds;
+  }
+
+  // The busiest owner's load over the mean.
+  double Imbalance() const {
+    std::map<NodeId, double> loads;
+    double sum = 0;
+    for (const pb::Tenure& tenure : state_.roster()) {
+      EXPECT_NE(tenure.owner(), tenure.follower());
+      loads[tenure.owner()] += load_of_(tenure.id());
+      sum += load_of_(tenure.id());
+    }
+    return std::ranges::max(loads | std::views::values) * state_.members_size() / sum;
+  }
+
+  pb::ControlState state_;
+  std::set<NodeId> failing_;
+  std::map<NodeId, double> slowness_;
+  Placement::LoadOf load_of_ = [](TenureId) { return 0; };
+};
+
+TEST_F(PlacementTest, ADeadNodesStreamsGoToTheirFollowersAllOverTheCluster) {
+  Make(32, 1000);
+  const pb::ControlState before = state_;
+  state_.mutable_members(4)->set_live(false);
+  EXPECT_TRUE(Place().Repair());
+  std::map<NodeId, int> inherited;
+  for (int i = 0; i < state_.roster_size(); ++i) {
+    const pb::Tenure& was = before.roster(i);
+    const pb::Tenure& now = state_.roster(i);
+    EXPECT_FALSE(Serves(now, 5));
+    EXPECT_EQ(now.epoch() != was.epoch(), Serves(was, 5));
+    EXPECT_EQ(now.owner(), was.owner() == 5 ? was.follower() : was.owner());
+    EXPECT_LE(inherited[now.owner()] += was.owner() == 5, 2);
+  }
+  EXPECT_FALSE(Place().Repair());
+}
+
+TEST_F(PlacementTest, UnevenLoadsAreEvenedOutAndThenLeftAlone) {
+  Make(32, 600);
+  load_of_ = [](TenureId id) { return 100 + Mix(id) % 900 + (id % 32 == 0 ? 1500 : 0); };
+  AddNode();
+  EXPECT_GT(Imbalance(), 2);
+  EXPECT_LT(Settle(), 60);
+  EXPECT_LT(Imbalance(), 1.15);
+}
+
+TEST_F(PlacementTest, ASlowNodeShedsStreamsUntilItIsNoBusierThanTheRest) {
+  Make(10, 200);
+  slowness_ = {{3, 1.5}};
+  EXPECT_LT(Settle(), 10);
+  // With 9 of its 20 it would be exactly as busy.
+  EXPECT_NEAR(std::ranges::count(state_.roster(), 3, &pb::Tenure::owner), 11, 2);
+  EXPECT_NEAR(std::ranges::count(state_.roster(), 3, &pb::Tenure::follower), 11, 2);
+}
+
+TEST_F(PlacementTest, AFailingDiskIsUsedOnlyIfThereIsNoOther) {
+  Make(3, 6);
+  failing_ = {1};
+  EXPECT_TRUE(Place().Repair());
+  for (const pb::Tenure& tenure : state_.roster()) EXPECT_FALSE(Serves(tenure, 1));
+  state_.mutable_members(1)->set_live(false);
+  EXPECT_TRUE(Place().possible());
+  state_.mutable_members(2)->set_live(false);
+  EXPECT_FALSE(Place().possible());
+}
+
+}  // namespace
+}  // namespace stitch

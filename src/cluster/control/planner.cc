@@ -1,0 +1,171 @@
+#include "cluster/control/planner.h"
+
+#include <vector>
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kTickInterval = 50 * kMillisecond;
+constexpr Nanos kRoundInterval = kSecond;
+// A node that cannot read the state cannot follow a new placement.
+constexpr Nanos kMetaSilenceLimit = 3 * kSecond;
+
+}  // namespace
+
+Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
+  std::set<NodeId> failing;
+  std::map<NodeId, pb::Effort> efforts;
+  for (const pb::Member& member : state.members()) {
+    const pb::Beat& beat = peers.BeatOf(member.id());
+    if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
+    if (member.live()) efforts[member.id()] = beat.effort();
+  }
+  return {state, failing, [&peers](TenureId tenure) { return peers.ReportOf(tenure).load(); },
+          SlownessOf(efforts)};
+}
+
+Planner::Planner(Loop& loop, Control& control, Peers& peers)
+    : loop_(loop), control_(control), peers_(peers) {}
+
+void Planner::Tick() {
+  loop_.After(kTickInterval, [this] { Tick(); });
+  if (planning_ || !Chosen()) return;
+  const bool round = loop_.Steady() >= next_round_;
+  std::set<NodeId> living = Living();
+  if (!round && living == living_ && version_ == control_.state().version() &&
+      proposals_ == peers_.proposals()) {
+    return;
+  }
+  if (round) next_round_ = loop_.Steady() + kRoundInterval;
+  living_ = std::move(living);
+  version_ = control_.state().version();
+  proposals_ = peers_.proposals();
+  planning_ = true;
+  control_.Update([this, round](Control::Edit& edit) { return Chosen() && Plan(edit, round); },
+                  [this](bool ok) {
+                    planning_ = false;
+                    if (!ok) version_ = 0;
+                    if (ok && version_ != control_.state().version()) peers_.BeatAll();
+                  });
+}
+
+bool Planner::Chosen() const {
+  const auto& members = control_.state().members();
+  if (!control_.reachable() || peers_.Planner() != control_.self()) return false;
+  const auto votes = std::ranges::count_if(members, [&](const pb::Member& member) {
+    return member.id() == control_.self() ||
+           (peers_.Hears(member.id()) && peers_.BeatOf(member.id()).planner() == control_.self());
+  });
+  // Of two equal halves, the first to act marks the other down, which then lacks this extra vote.
+  return 2 * votes + FindById(members, control_.self())->live() > members.size();
+}
+
+std::set<NodeId> Planner::Living() const {
+  std::set<NodeId> living = {control_.self()};
+  const auto deaf = [&](NodeId from, NodeId to) {
+    const auto& unheard = peers_.BeatOf(from).deaf_to();
+    return !unheard.empty() &&
+           std::ranges::count(unheard, FindById(control_.state().members(), to)->incarnation()) > 0;
+  };
+  // Of two nodes with a broken link between them only one can stay, and a live one is preferred.
+  for (const bool was_live : {true, false}) {
+    for (const pb::Member& member : control_.state().members()) {
+      const NodeId node = member.id();
+      if (member.live() != was_live || !peers_.Hears(node)) continue;
+      if (peers_.BeatOf(node).meta_silence() > kMetaSilenceLimit &&
+          (!was_live || control_.presence() > kMetaSilenceLimit)) {
+        continue;
+      }
+      if (std::ranges::none_of(living, [&](NodeId n) { return deaf(n, node) || deaf(node, n); })) {
+        living.insert(node);
+      }
+    }
+  }
+  return living;
+}
+
+bool Planner::Plan(Control::Edit& edit, bool balance) const {
+  pb::ControlState& state = edit.state;
+  bool changed = MarkLiving(state);
+  changed |= AcceptProposals(state);
+  changed |= RemoveSealed(edit);
+  changed |= RemoveDrained(state);
+  Placement placement = PlacementOf(state, peers_);
+  if (!placement.possible()) return changed;
+  changed |= placement.Repair();
+  const bool calm = std::ranges::all_of(
+      state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
+  if (balance && calm) changed |= placement.Balance();
+  return changed;
+}
+
+bool Planner::MarkLiving(pb::ControlState& state) const {
+  const std::set<NodeId> living = Living();
+  bool changed = false;
+  for (pb::Member& member : *state.mutable_members()) {
+    changed |= member.live() != living.contains(member.id());
+    member.set_live(living.contains(member.id()));
+  }
+  state.set_epoch(state.epoch() + changed);
+  return changed;
+}
+
+bool Planner::AcceptProposals(pb::ControlState& state) const {
+  bool changed = false;
+  for (pb::Tenure& tenure : *state.mutable_roster()) {
+    const pb::Report& report = peers_.ReportOf(tenure.id());
+    if (report.epoch() != tenure.epoch() || !report.whole()) continue;
+    if (tenure.whole_epoch() != tenure.epoch()) {
+      MarkWhole(state, tenure);
+      changed = true;
+    }
+    if (report.ending() != pb::NOT_ENDED && tenure.ending() == pb::NOT_ENDED) {
+      tenure.set_ending(report.ending());
+      *tenure.mutable_end() = report.acknowledged();
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+bool Planner::RemoveSealed(Control::Edit& edit) const {
+  IngestTotals totals = DepartedTotals(edit.state);
+  std::set<StreamId> seen;
+  std::set<TenureId> leaving;
+  for (const pb::Tenure& tenure : edit.state.roster()) {
+    // A stream's tenures leave in order, so that its high mark only rises.
+    if (!seen.insert(tenure.stream()).second || tenure.ending() == pb::NOT_ENDED) continue;
+    const Progress progress = peers_.ProgressOf(tenure);
+    if (progress.complete_before != kEndOfTime ||
+        progress.data_before > control_.seal().sealed_before() ||
+        leaving.size() == Control::kMaxDeparturesAtOnce) {
+      continue;
+    }
+    leaving.insert(tenure.id());
+    AddToTotals(tenure, tenure.end(), totals);
+    pb::Departure& departure = edit.departures[tenure.stream()];
+    departure.set_ending(tenure.ending());
+    *departure.mutable_end() = tenure.end();
+  }
+  EraseIf(*edit.state.mutable_roster(), [&](const auto& t) { return leaving.contains(t.id()); });
+  edit.state.set_departed_events(totals.acknowledged);
+  edit.state.mutable_departed_lost()->Assign(totals.lost.begin(), totals.lost.end());
+  return !leaving.empty();
+}
+
+bool Planner::RemoveDrained(pb::ControlState& state) const {
+  const int before = state.members_size();
+  EraseIf(*state.mutable_members(), [&](const pb::Member& member) {
+    if (!member.draining()) return false;
+    const pb::Beat& beat = peers_.BeatOf(member.id());
+    if (member.live() && (beat.holds_results() || beat.state_version() < state.version())) {
+      return false;
+    }
+    return std::ranges::none_of(state.roster(),
+                                [&](const auto& tenure) { return Involves(tenure, member.id()); });
+  });
+  state.set_epoch(state.epoch() + (state.members_size() != before));
+  return state.members_size() != before;
+}
+
+}  // namespace stitch

@@ -1,0 +1,46 @@
+// Keeps the control state in step with what the heartbeats say: who is live, where tenures are,
+// which are whole, which have ended and which can leave.
+//
+// Every node has a planner, and the one that most members name acts. Two at once would only waste
+// work: each change is a compare-and-swap, and none relies on a suspicion being true.
+#pragma once
+
+#include <set>
+
+#include "cluster/control/control.h"
+#include "cluster/control/peers.h"
+#include "cluster/control/placement.h"
+
+namespace stitch {
+
+// A placement of `state` under the loads, speeds and disks that `peers` has heard of.
+Placement PlacementOf(pb::ControlState& state, const Peers& peers);
+
+class Planner {
+ public:
+  Planner(Loop& loop, Control& control, Peers& peers);
+
+  void Start() { Tick(); }
+
+ private:
+  void Tick();
+  bool Chosen() const;
+  std::set<NodeId> Living() const;
+  bool Plan(Control::Edit& edit, bool balance) const;
+  bool MarkLiving(pb::ControlState& state) const;
+  bool AcceptProposals(pb::ControlState& state) const;
+  bool RemoveSealed(Control::Edit& edit) const;
+  bool RemoveDrained(pb::ControlState& state) const;
+
+  Loop& loop_;
+  Control& control_;
+  Peers& peers_;
+  bool planning_ = false;
+  Nanos next_round_ = 0;
+  // What the last plan was made from.
+  std::set<NodeId> living_;
+  uint64_t version_ = 0;
+  uint64_t proposals_ = 0;
+};
+
+}  // namespace stitch

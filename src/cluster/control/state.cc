@@ -1,0 +1,50 @@
+#include "cluster/control/state.h"
+
+#include <absl/strings/ascii.h>
+
+namespace stitch {
+namespace {
+
+LossCounts ToCounts(const google::protobuf::RepeatedField<uint64_t>& field) {
+  LossCounts counts{};
+  std::copy_n(field.begin(), std::min<size_t>(field.size(), counts.size()), counts.begin());
+  return counts;
+}
+
+}  // namespace
+
+std::string AddressOf(const pb::ControlState& state, NodeId node) {
+  const pb::Member* member = FindById(state.members(), node);
+  return member ? member->address() : "";
+}
+
+bool Involves(const pb::Tenure& tenure, NodeId node) {
+  return Serves(tenure, node) ||
+         std::ranges::any_of(tenure.holders(), [&](const auto& h) { return h.node() == node; });
+}
+
+const pb::Member* TrustedMember(const pb::ControlState& state, const pb::Tenure::Holder& holder) {
+  const pb::Member* member = FindById(state.members(), holder.node());
+  return member && member->live() && member->incarnation() == holder.incarnation() ? member
+                                                                                   : nullptr;
+}
+
+std::string EndingName(pb::Ending ending) { return absl::AsciiStrToLower(pb::Ending_Name(ending)); }
+
+LossCounts LostAt(const pb::Mark& mark) { return ToCounts(mark.lost()); }
+
+void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& totals) {
+  totals.acknowledged += mark.events();
+  const LossCounts before = LostAt(tenure.start());
+  const LossCounts after = LostAt(mark);
+  for (size_t i = 0; i < after.size(); ++i)
+    totals.lost[i] += after[i] - std::min(before[i], after[i]);
+  totals.lost[static_cast<size_t>(Loss::kUncleanEnd)] += tenure.ending() == pb::UNCLEAN_END;
+  totals.lost[static_cast<size_t>(Loss::kSpoolDamaged)] += tenure.damaged_events();
+}
+
+IngestTotals DepartedTotals(const pb::ControlState& state) {
+  return {state.departed_events(), ToCounts(state.departed_lost())};
+}
+
+}  // namespace stitch

@@ -1,0 +1,51 @@
+// Questions about a control state.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "cluster/control/state.pb.h"
+#include "cluster/control/view.h"
+
+namespace stitch {
+
+// Finds by id in `members` or `roster`. Null if there is none.
+template <typename Sorted>
+auto* FindById(Sorted& sorted, uint64_t id) {
+  const auto at = std::partition_point(sorted.begin(), sorted.end(),
+                                       [&](const auto& entry) { return entry.id() < id; });
+  return at != sorted.end() && at->id() == id ? &*at : nullptr;
+}
+
+template <typename Entries, typename Predicate>
+void EraseIf(Entries& entries, Predicate erase) {
+  entries.erase(std::remove_if(entries.begin(), entries.end(), erase), entries.end());
+}
+
+// Empty if `node` is not a member.
+std::string AddressOf(const pb::ControlState& state, NodeId node);
+
+inline bool Serves(const pb::Tenure& tenure, NodeId node) {
+  return tenure.owner() == node || tenure.follower() == node;
+}
+
+// Whether the node must keep its copy of the tenure.
+bool Involves(const pb::Tenure& tenure, NodeId node);
+
+// The holder's member if it is live and has run ever since it was whole, or else null.
+const pb::Member* TrustedMember(const pb::ControlState& state, const pb::Tenure::Holder& holder);
+
+// Whether the stream can never have another tenure.
+inline bool EndsForGood(pb::Ending ending) {
+  return ending == pb::CLOSED || ending == pb::UNCLEAN_END;
+}
+
+// The name of an ending, as `status` and the log print it.
+std::string EndingName(pb::Ending ending);
+
+// Adds what a tenure has taken up to `mark`.
+void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& totals);
+IngestTotals DepartedTotals(const pb::ControlState& state);
+LossCounts LostAt(const pb::Mark& mark);
+
+}  // namespace stitch

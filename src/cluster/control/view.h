@@ -1,0 +1,104 @@
+// What the results plane needs from the control and ingest planes. For the loop thread only.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/core/bytes.h"
+#include "base/runtime/runtime.h"
+#include "cluster/control/state.pb.h"
+#include "trace/event/batch.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+using NodeId = uint64_t;
+using TenureId = uint64_t;
+
+inline constexpr Window kEndOfTime = std::numeric_limits<Window>::max() / kWindowLength / 2;
+
+struct Progress {
+  // The tenure's records of earlier windows are decided. kEndOfTime once its slicer has ended.
+  Window complete_before = 0;
+  Window data_before = 0;  // One past its latest window with records; 0 if there is none.
+};
+
+struct TenureWindow {
+  TenureId tenure = 0;
+  Window window = 0;
+  Bytes records;
+};
+
+struct IngestTotals {
+  uint64_t acknowledged = 0;
+  LossCounts lost{};
+};
+
+// For the status.
+struct ResultsHealth {
+  std::optional<uint64_t> whole_in;  // The epoch in which no final result was seen to lack a copy.
+  bool lost = false;                 // Apart from those that have none left, if this is set.
+};
+
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual NodeId self() const = 0;
+  // Unix time by the middle one of the members' clocks.
+  virtual Nanos Now() const = 0;
+  // The same, but where one wrong clock cannot be outvoted, by the faster and not the slower.
+  virtual Nanos NowOrLater() const = 0;
+  // From one moment of the meta store, and never older than before. References last until the
+  // current task of the loop ends.
+  virtual const pb::ControlState& state() const = 0;
+  virtual const pb::Seal& seal() const = 0;
+  // Called, in a task of its own, after the state, the seal or any tenure's progress has changed.
+  virtual void Watch(Task changed) = 0;
+  // Reads the meta store now: for when a peer seems to know more. That takes 200 ms by itself.
+  // `done` is called when the read has ended, well or not.
+  virtual void Refresh(Task done) = 0;
+
+  // Sends this node's progress to the first live member now, and not with the next heartbeat.
+  virtual void ReportProgress() = 0;
+
+  // Stores `next` as seal number `next.number()`, if the last seal is the one before, the epoch is
+  // still `epoch`, and no tenure newer than `roster_revision` starts before `next.read_before()`.
+  // If `done` gets false the seal may have moved all the same: seal() will show it.
+  virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
+                        std::function<void(bool moved)> done) = 0;
+
+  // The furthest that any owner has reported, up to 200 ms ago. It never falls.
+  virtual Progress ProgressOf(const pb::Tenure& tenure) const = 0;
+  // How far ReadRecords can serve a tenure here. Nothing unless this node owns it. After a change
+  // of owner it starts behind ProgressOf, and catches up.
+  virtual std::optional<Progress> LocalProgress(TenureId tenure) const = 0;
+  // The records of these tenures in `windows`, from memory or disk. Every owner gives the same
+  // bytes. Nothing if one is not complete here to `windows.end`, or `windows.begin` is sealed.
+  virtual void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
+                           std::function<void(std::optional<std::vector<TenureWindow>>)> done) = 0;
+  // The bytes that ReadRecords would give, for the first `most` of `windows` that have any.
+  virtual std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures,
+                                                 WindowRange windows, size_t most) const = 0;
+
+  // Asks every live node, so the totals include all that was acknowledged before the call.
+  // Nothing if some stream's count cannot be had just now.
+  virtual void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) = 0;
+
+  // A live node that drains stays a member while this is true. It is false at first.
+  virtual void SetHoldsResults(bool holds) = 0;
+  virtual void SetResultsHealth(const ResultsHealth& health) = 0;
+};
+
+// How many disks hold whatever is acknowledged or sealed.
+inline int CopiesOf(const pb::ControlState& state) {
+  int staying = 0;
+  for (const pb::Member& member : state.members()) staying += !member.draining();
+  return staying > 1 ? 2 : 1;
+}
+
+}  // namespace stitch

@@ -1,0 +1,119 @@
+#include "cluster/ingest/backbone.h"
+
+#include "base/core/error.h"
+#include "cluster/control/identity.h"
+#include "cluster/control/status.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+// Watchers look at the whole roster, so they are not called for each stream's progress.
+constexpr Nanos kGatherChanges = 5 * kMillisecond;
+
+}  // namespace
+
+Backbone::Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
+                   const NodeOptions& options, Task ready)
+    : loop_(loop),
+      budget_(budget),
+      control_(loop, disk, meta, options),
+      membership_(loop, network, control_, options),
+      peers_(loop, network, control_,
+             {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
+      planner_(loop, control_, peers_),
+      enroller_(network, control_, peers_),
+      ingest_(loop, disk, network, control_, peers_, budget, options, [this] { Notify(); }) {
+  control_.OnState([this] { Notify(); });
+  control_.OnSeal([this] { Notify(); });
+  Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto, auto, auto respond) {
+    respond(ready_ ? Pack(Status()) : Message{});
+  });
+  // Offloading from a task keeps the job from running before the node's other parts are built.
+  loop.Post([this, &disk, ready = std::move(ready)] { Boot(disk, ready); });
+}
+
+void Backbone::Boot(Disk& disk, Task ready) {
+  struct Start {
+    pb::Identity identity;
+    std::string error;
+  };
+  const auto start = std::make_shared<Start>();
+  start->identity.set_format(kFolderFormat);
+  start->identity.set_node(loop_.Random() | 1);
+  const auto read_disk = [this, start, &disk] {
+    try {
+      if (const auto found = LoadIdentity(disk)) {
+        start->identity = *found;
+      } else {
+        SaveIdentity(disk, start->identity);
+      }
+      ingest_.Recover(start->identity.node());
+    } catch (const Error& error) {
+      start->error = fmt::format("cannot use the data folder: {}", error.what());
+    }
+  };
+  const auto serve = [this, ready] {
+    if (control_.stopped()) return;
+    ready_ = true;
+    ingest_.Start(membership_.incarnation());
+    peers_.Start(membership_.incarnation());
+    planner_.Start();
+    enroller_.Start();
+    ready();
+  };
+  loop_.Offload(Loop::Pool::kDisk, read_disk, [=, this] {
+    if (!start->error.empty()) return control_.Stop(true, start->error);
+    control_.Start(start->identity);
+    membership_.Join(serve);
+  });
+}
+
+pb::ClusterStatus Backbone::Status() const {
+  pb::ClusterStatus status = DescribeCluster(control_, peers_, Now());
+  const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
+  status.set_results_lost(results_health_.lost);
+  status.set_repairing(results_health_.whole_in != status.epoch() ||
+                       std::ranges::any_of(status.hosts(), lacks_a_copy));
+  return status;
+}
+
+void Backbone::Describe(pb::Beat& beat) const {
+  ingest_.Describe(beat);
+  beat.set_holds_results(holds_results_);
+  pb::NodeUsage& usage = *beat.mutable_usage();
+  usage.set_memory_bytes(budget_.memory_used());
+  usage.set_memory_limit(budget_.memory_limit());
+  usage.set_disk_bytes(budget_.disk_used());
+  usage.set_disk_limit(budget_.disk_limit());
+}
+
+void Backbone::Notify() {
+  if (!ready_ || std::exchange(notifying_, true)) return;
+  loop_.After(kGatherChanges, [this] {
+    notifying_ = false;
+    if (ready()) std::ranges::for_each(watchers_, &Task::operator());
+  });
+}
+
+void Backbone::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
+                        std::function<void(bool)> done) {
+  control_.MoveSeal(std::move(next), epoch, roster_revision, std::move(done));
+}
+
+void Backbone::CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) {
+  const auto count = [this, done](bool all_answered) {
+    const bool known = std::ranges::all_of(state().roster(), [&](const pb::Tenure& tenure) {
+      const pb::Report& report = peers_.ReportOf(tenure.id());
+      return tenure.ending() != pb::NOT_ENDED ||
+             (all_answered && report.active() && report.epoch() == tenure.epoch());
+    });
+    done(known ? std::optional(peers_.Totals()) : std::nullopt);
+  };
+  // With the meta store away the roster cannot grow, so the copy here will do.
+  if (!control_.reachable()) return peers_.BeatAll(count);
+  control_.Sync([this, count](bool) { peers_.BeatAll(count); });
+}
+
+}  // namespace stitch

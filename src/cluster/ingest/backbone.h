@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/control/enroller.h"
+#include "cluster/control/membership.h"
+#include "cluster/control/planner.h"
+#include "cluster/control/view.h"
+#include "cluster/ingest/ingest_plane.h"
+
+namespace stitch {
+
+// A stitcher less its results plane: the control and ingest planes, started in order and shown as
+// one ClusterView. Its lifetime is that of a Stitcher.
+class Backbone : public ClusterView {
+ public:
+  // `ready` is called once the view is valid.
+  Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
+           const NodeOptions& options, Task ready);
+
+  bool ready() const { return ready_ && !control_.stopped(); }
+  pb::ClusterStatus Status() const;
+
+  NodeId self() const override { return control_.self(); }
+  Nanos Now() const override { return peers_.Now(); }
+  Nanos NowOrLater() const override { return peers_.NowOrLater(); }
+  const pb::ControlState& state() const override { return control_.state(); }
+  const pb::Seal& seal() const override { return control_.seal(); }
+  void Watch(Task changed) override { watchers_.push_back(std::move(changed)); }
+  void Refresh(Task done) override {
+    control_.Sync([done = std::move(done)](bool) { done(); });
+  }
+  void ReportProgress() override { peers_.TellPlanner(); }
+  void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
+                std::function<void(bool)> done) override;
+  Progress ProgressOf(const pb::Tenure& tenure) const override { return peers_.ProgressOf(tenure); }
+  std::optional<Progress> LocalProgress(TenureId tenure) const override {
+    return ingest_.LocalProgress(tenure);
+  }
+  void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
+                   std::function<void(std::optional<std::vector<TenureWindow>>)> done) override {
+    ingest_.ReadRecords(tenures, windows, std::move(done));
+  }
+  std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures, WindowRange windows,
+                                         size_t most) const override {
+    return ingest_.RecordBytes(tenures, windows, most);
+  }
+  void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
+  void SetHoldsResults(bool holds) override { holds_results_ = holds; }
+  void SetResultsHealth(const ResultsHealth& health) override { results_health_ = health; }
+
+ private:
+  void Boot(Disk& disk, Task ready);
+  void Describe(pb::Beat& beat) const;
+  void Notify();
+
+  Loop& loop_;
+  Budget& budget_;
+  Control control_;
+  Membership membership_;
+  Peers peers_;
+  Planner planner_;
+  Enroller enroller_;
+  IngestPlane ingest_;
+  std::vector<Task> watchers_;
+  bool ready_ = false;
+  bool notifying_ = false;
+  bool holds_results_ = false;
+  ResultsHealth results_health_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,35 @@
+#include "cluster/ingest/checkpoint.h"
+
+#include "base/core/compress.h"
+#include "base/core/error.h"
+#include "base/core/wire.h"
+
+namespace stitch {
+
+Bytes EncodeCheckpoint(const Checkpoint& checkpoint) {
+  WireWriter out;
+  out.String(checkpoint.head.SerializeAsString());
+  out.Raw(checkpoint.slicer);
+  return Bytes(out.Take());
+}
+
+Checkpoint DecodeCheckpoint(std::string_view bytes) {
+  WireReader in(bytes);
+  const std::string_view head = in.String();
+  Checkpoint checkpoint{.slicer = in.rest()};
+  if (!checkpoint.head.ParseFromArray(head.data(), head.size())) {
+    throw Error("a checkpoint is damaged");
+  }
+  return checkpoint;
+}
+
+std::string PackSlicer(const Slicer& slicer) { return Compress(slicer.Checkpoint()); }
+
+std::unique_ptr<Slicer> UnpackSlicer(std::string_view packed) {
+  constexpr size_t kMaxSlicerBytes = size_t{1} << 30;
+  std::string bytes;
+  Decompress(packed, kMaxSlicerBytes, bytes);
+  return Slicer::Restore(bytes);
+}
+
+}  // namespace stitch

@@ -1,0 +1,63 @@
+#include "cluster/ingest/flow.h"
+
+#include <algorithm>
+
+#include "trace/protocol/methods.h"
+
+namespace stitch {
+namespace {
+
+// In windows past the oldest open one. The first leaves room for the skew and a step of the join.
+constexpr Window kUrgentLead = 8;
+constexpr Window kFarLead = 60;
+constexpr Nanos kSealSpeedPeriod = 1500 * kMillisecond;
+
+// What is in memory may all go to disk at once, so it must fit into the disk's reserve too.
+uint64_t LimitOf(const Budget& budget, Budget::Account account) {
+  return std::min(budget.limit(account), budget.limit(Budget::kLogDisk) / 10);
+}
+
+}  // namespace
+
+void Flow::Tick(Nanos now) {
+  // Half of the lead, so that hosts a little apart are not taken for late ones.
+  join_lags_ = std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
+    return LeadOf(tenure) >= kUrgentLead / 2;
+  });
+  if (now - measured_at_ < kSealSpeedPeriod) return;
+  const Window sealed = control_.seal().sealed_before();
+  // The first seal jumps from 1970.
+  seal_gains_ = sealed_then_ != 0 && StartOf(sealed - sealed_then_) > (now - measured_at_) * 3 / 2;
+  measured_at_ = now;
+  sealed_then_ = sealed;
+}
+
+uint64_t Flow::Allowance() const {
+  return std::clamp<uint64_t>(LimitOf(budget_, Budget::kBatchMemory) / copies_, 1, 2 * kMaxCredit);
+}
+
+uint64_t Flow::DiskAllowance() const {
+  return std::clamp<uint64_t>(budget_.limit(Budget::kLogDisk) / 5 / copies_, 1, 32 << 20);
+}
+
+uint64_t Flow::RecordLimit() const {
+  // The rest is for the jobs and the writes that are under way.
+  return LimitOf(budget_, Budget::kRecordMemory) / 4 * 3;
+}
+
+Window Flow::LeadOf(const pb::Tenure& tenure) const {
+  return control_.Lead(peers_.ProgressOf(tenure).complete_before);
+}
+
+bool Flow::Urgent(const pb::Tenure& tenure) const { return LeadOf(tenure) < kUrgentLead; }
+
+bool Flow::FarAhead(const pb::Tenure& tenure) const {
+  const bool short_of_memory = budget_.used(Budget::kRecordMemory) > RecordLimit() / 2;
+  return LeadOf(tenure) >= (short_of_memory ? kUrgentLead : kFarLead);
+}
+
+pb::DiskLevel Flow::DiskFor(const pb::Tenure& tenure) const {
+  return std::max(storage_.level(), peers_.BeatOf(tenure.follower()).disk());
+}
+
+}  // namespace stitch

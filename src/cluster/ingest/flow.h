@@ -1,0 +1,56 @@
+// The node-wide side of flow control: what each stream may hold, and which must yield.
+#pragma once
+
+#include "cluster/control/control.h"
+#include "cluster/control/peers.h"
+#include "cluster/ingest/storage.h"
+#include "cluster/store/budget.h"
+
+namespace stitch {
+
+class Flow {
+ public:
+  Flow(const Control& control, const Peers& peers, const Storage& storage, const Budget& budget)
+      : control_(control), peers_(peers), storage_(storage), budget_(budget) {}
+
+  void set_copies(size_t copies) { copies_ = std::max<size_t>(copies, 1); }
+
+  void Tick(Nanos now);
+
+  // The batches that one stream may have in memory, and so the size of a transfer or a slicing job.
+  uint64_t Allowance() const;
+  // The size of a reply to a fetch. It is small, since the wait for a lost one grows with it.
+  uint64_t FetchBytes() const { return std::min<uint64_t>(Allowance(), 1 << 20); }
+  // The batches that one stream may have on disk and not yet sliced, or not yet checkpointed.
+  uint64_t DiskAllowance() const;
+
+  uint64_t SlicerShare() const { return budget_.limit(Budget::kSlicerMemory) / copies_; }
+
+  // Whether sealing may depend on more from this tenure. It is then never refused for good.
+  bool Urgent(const pb::Tenure& tenure) const;
+  // Whether more from this tenure would only have to be spilled.
+  bool FarAhead(const pb::Tenure& tenure) const;
+  // Whether windows seal faster than time passes, so that records ahead are worth waiting with.
+  bool SealGains() const { return seal_gains_; }
+  // Whether every tenure is well past the seal, so that it waits for the join alone.
+  bool JoinLags() const { return join_lags_; }
+  // The worse of the owner's and the follower's.
+  pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
+  bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
+
+ private:
+  uint64_t RecordLimit() const;
+  Window LeadOf(const pb::Tenure& tenure) const;
+
+  const Control& control_;
+  const Peers& peers_;
+  const Storage& storage_;
+  const Budget& budget_;
+  size_t copies_ = 1;
+  Nanos measured_at_ = 0;
+  Window sealed_then_ = 0;
+  bool seal_gains_ = false;
+  bool join_lags_ = false;
+};
+
+}  // namespace stitch

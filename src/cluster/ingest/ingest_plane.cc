@@ -1,0 +1,159 @@
+#include "cluster/ingest/ingest_plane.h"
+
+#include <fmt/core.h>
+
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kTickInterval = 50 * kMillisecond;
+
+}  // namespace
+
+IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& control, Peers& peers,
+                         Budget& budget, const NodeOptions& options, Task on_progress)
+    : on_progress_(std::move(on_progress)),
+      storage_(loop, disk, control, budget, options.raw_retention),
+      flow_(control, peers, storage_, budget),
+      workbench_(loop, budget.limit(Budget::kSlicerMemory) / 2),
+      context_{loop,  network,    control, peers,   storage_,
+               flow_, workbench_, budget,  options, counters_},
+      replicas_(context_),
+      raw_(loop, disk, control, storage_) {
+  control.OnState([this] { FollowState(); });
+  control.OnSeal([this] { replicas_.FollowSeal(); });
+  Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
+    started() ? raw_.Read(request, respond) : respond({});
+  });
+  Serve<pb::ClockRequest>(network, kClockMethod, [&peers](auto, auto, auto respond) {
+    pb::ClockReply reply;
+    reply.set_now(peers.Now());
+    respond(Pack(reply));
+  });
+  Serve<pb::AppendRequest>(network, kAppendMethod, [this](auto request, auto parts, auto respond) {
+    Append(request, parts, std::move(respond), false);
+  });
+}
+
+void IngestPlane::Start(uint64_t incarnation) {
+  context_.incarnation = incarnation;
+  FollowState();
+  remains_.clear();
+  storage_.Start();
+  Tick();
+}
+
+void IngestPlane::FollowState() {
+  if (!started()) return;
+  replicas_.FollowState(remains_);
+  flow_.set_copies(replicas_.size());
+  auto before = std::exchange(owners_, {});
+  for (const pb::Tenure& tenure : context_.control.state().roster()) {
+    if (tenure.owner() != context_.control.self()) continue;
+    std::unique_ptr<Owner>& owner = owners_[tenure.id()] = std::move(before[tenure.id()]);
+    if (!owner) {
+      owner = std::make_unique<Owner>(context_, replicas_.Of(tenure.id()), tenure, on_progress_);
+    }
+    owner->Follow(tenure);
+  }
+  for (const auto& [id, owner] : before) {
+    if (owner) owner->Resign();
+  }
+}
+
+void IngestPlane::Tick() {
+  context_.loop.After(kTickInterval, [this] { Tick(); });
+  flow_.Tick(context_.loop.Steady());
+  uint64_t record_bytes = 0;
+  for (const auto& [id, owner] : owners_) {
+    owner->Advance();
+    record_bytes += owner->slicing().record_bytes();
+  }
+  context_.budget.Set(Budget::kRecordMemory, record_bytes);
+  context_.budget.Set(Budget::kBatchMemory, replicas_.cached_bytes());
+}
+
+void IngestPlane::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+                         Network::Respond respond, bool synced) {
+  if (!started() || context_.control.stopped()) return respond({});
+  const pb::Tenure* tenure = context_.control.TenureOf(request.stream());
+  const bool open = tenure && tenure->ending() == pb::NOT_ENDED;
+  pb::AppendReply reply;
+  if (request.version() != kIngestVersion) {
+    reply.set_status(pb::AppendReply::MALFORMED);
+    reply.set_error(fmt::format("this stitcher speaks version {}", kIngestVersion));
+  } else if (open && owners_.contains(tenure->id())) {
+    return owners_.at(tenure->id())->Append(request, batches, std::move(respond));
+  } else if (open) {
+    reply.set_owner(AddressOf(context_.control.state(), tenure->owner()));
+    if (!reply.owner().empty()) reply.set_status(pb::AppendReply::NOT_OWNER);
+  } else if (!synced) {
+    // The stream may have been opened a moment ago, through another node. Its batches are not kept
+    // meanwhile, since nothing would bound them.
+    return context_.control.Sync([=, this, asks = batches.empty()](bool ok) {
+      const pb::Tenure* now = context_.control.TenureOf(request.stream());
+      if (!ok || (!asks && now && owners_.contains(now->id()) && now->ending() == pb::NOT_ENDED)) {
+        return respond({});
+      }
+      Append(request, {}, respond, true);
+    });
+  } else if (tenure) {
+    reply = ReplyAfterEnd(*tenure);
+  } else {
+    reply.set_status(pb::AppendReply::NOT_OPEN);
+  }
+  respond(Pack(reply));
+}
+
+void IngestPlane::Describe(pb::Beat& beat) const {
+  beat.set_disk(storage_.level());
+  *beat.mutable_counters() = counters_;
+  storage_.Count(*beat.mutable_counters());
+  for (const auto& [id, owner] : owners_) *beat.add_reports() = owner->Report();
+}
+
+std::optional<Progress> IngestPlane::LocalProgress(TenureId tenure) const {
+  const auto owner = owners_.find(tenure);
+  if (owner == owners_.end()) return std::nullopt;
+  return owner->second->slicing().progress();
+}
+
+void IngestPlane::ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
+                              std::function<void(std::optional<std::vector<TenureWindow>>)> done) {
+  std::vector<TenureWindow> found;
+  std::vector<Blob> blobs;
+  for (const TenureId tenure : tenures) {
+    const std::optional<Progress> progress = LocalProgress(tenure);
+    // A peer may have told the copy of a seal that this node has not read yet.
+    if (!progress || progress->complete_before < windows.end ||
+        windows.begin < replicas_.Of(tenure)->sealed_before()) {
+      return context_.loop.Post([done] { done(std::nullopt); });
+    }
+    for (auto& [window, blob] : owners_.at(tenure)->slicing().Records(windows, SIZE_MAX)) {
+      found.push_back({tenure, window});
+      blobs.push_back(std::move(blob));
+    }
+  }
+  storage_.Load(std::move(blobs), [this, found, done](std::vector<Bytes> loaded) mutable {
+    for (size_t i = 0; i < found.size(); ++i) found[i].records = std::move(loaded[i]);
+    context_.loop.Post([found = std::move(found), done] { done(found); });
+  });
+}
+
+std::map<Window, uint64_t> IngestPlane::RecordBytes(const std::vector<TenureId>& tenures,
+                                                    WindowRange windows, size_t most) const {
+  std::map<Window, uint64_t> bytes;
+  for (const TenureId tenure : tenures) {
+    const auto owner = owners_.find(tenure);
+    if (owner == owners_.end()) continue;
+    for (const auto& [window, blob] : owner->second->slicing().Records(windows, most)) {
+      bytes[window] += blob.size();
+    }
+  }
+  while (bytes.size() > most) bytes.erase(std::prev(bytes.end()));
+  return bytes;
+}
+
+}  // namespace stitch

@@ -1,0 +1,53 @@
+// Takes batches from collectors, keeps them on two disks, and slices those of the tenures that this
+// node owns.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/ingest/owner.h"
+#include "cluster/ingest/raw.h"
+#include "cluster/ingest/replicas.h"
+
+namespace stitch {
+
+class IngestPlane {
+ public:
+  // `on_progress` is called when a slicer here has completed a window.
+  IngestPlane(Loop& loop, Disk& disk, Network& network, Control& control, Peers& peers,
+              Budget& budget, const NodeOptions& options, Task on_progress);
+
+  // Blocks while it reads the logs. It must come first, and nothing else may run meanwhile.
+  void Recover(NodeId self) { remains_ = storage_.Recover(self); }
+  // Call this once the incarnation is registered.
+  void Start(uint64_t incarnation);
+
+  void Describe(pb::Beat& beat) const;
+
+  // As in ClusterView.
+  std::optional<Progress> LocalProgress(TenureId tenure) const;
+  void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
+                   std::function<void(std::optional<std::vector<TenureWindow>>)> done);
+  std::map<Window, uint64_t> RecordBytes(const std::vector<TenureId>& tenures, WindowRange windows,
+                                         size_t most) const;
+
+ private:
+  bool started() const { return context_.incarnation != 0; }
+  void FollowState();
+  void Tick();
+  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+              Network::Respond respond, bool synced);
+
+  Task on_progress_;
+  pb::NodeCounters counters_;
+  Storage storage_;
+  Flow flow_;
+  Workbench workbench_;
+  IngestContext context_;
+  std::map<uint64_t, Remains> remains_;
+  Replicas replicas_;
+  RawService raw_;
+  std::map<TenureId, std::unique_ptr<Owner>> owners_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,207 @@
+#include "cluster/ingest/intake.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/core/error.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+using Reply = pb::AppendReply;
+
+// A stream that is far ahead is held to a little more than real time, and is never stopped. So a
+// replay at full speed waits for the others, while a live host never waits for a late one.
+constexpr double kPace = 1.25;
+constexpr Nanos kPaceBurst = kSecond;
+constexpr Nanos kLiveLag = 15 * kSecond;
+constexpr double kLoadMemorySeconds = 30;
+constexpr double kLeastLoadSeconds = 3;
+
+// Throws Error.
+Nanos ClusterTimeOf(const BatchHeader& header) {
+  Nanos time = 0;
+  if (__builtin_add_overflow(header.progress, header.clock_offset, &time) || time < 0) {
+    throw Error("its time is out of range");
+  }
+  return time;
+}
+
+}  // namespace
+
+Reply ReplyAfterEnd(const pb::Tenure& tenure) {
+  Reply reply;
+  reply.set_status(EndsForGood(tenure.ending()) ? Reply::ENDED : Reply::NOT_OPEN);
+  reply.set_next_sequence(tenure.end().next_sequence());
+  return reply;
+}
+
+Intake::Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy,
+               const Replicator& replicator, const Slicing& slicing)
+    : context_(context),
+      tenure_(tenure),
+      copy_(copy),
+      replicator_(replicator),
+      slicing_(slicing),
+      quiet_since_(context.loop.Steady()) {}
+
+void Intake::BeginEpoch() { closing_ = pb::NOT_ENDED; }
+
+pb::Ending Intake::Closing() const {
+  if (copy_.received().last()) return pb::CLOSED;
+  return closing_ == pb::NOT_ENDED && tenure_.retiring() ? pb::RETIRED : closing_;
+}
+
+pb::Ending Intake::Proposal() const {
+  const bool settled = replicator_.committed() == copy_.received().next_sequence();
+  return replicator_.active() && settled ? Closing() : pb::NOT_ENDED;
+}
+
+void Intake::Close(pb::Ending ending) {
+  if (Closing() == pb::NOT_ENDED) closing_ = ending;
+}
+
+uint64_t Intake::load() const {
+  return recent_seconds_ < kLeastLoadSeconds ? 0 : 1 + recent_bytes_ / recent_seconds_;
+}
+
+uint64_t Intake::Credit() const {
+  const Flow& flow = context_.flow;
+  const pb::DiskLevel disk = flow.DiskFor(tenure_);
+  if (disk != pb::DISK_OK && !flow.Urgent(tenure_)) return 0;
+  if (disk >= pb::DISK_EXHAUSTED) return copy_.BytesFrom(0) == 0;
+  if (!live_ && context_.loop.Steady() < paced_until_ && flow.FarAhead(tenure_)) return 0;
+  if (copy_.BytesFrom(slicing_.position()) >= flow.DiskAllowance()) return 0;
+  return std::min<uint64_t>(flow.Allowance() - std::min(flow.Allowance(), copy_.cached_bytes()),
+                            kMaxCredit);
+}
+
+void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+                    Network::Respond respond) {
+  Dismiss();
+  call_ = {std::move(respond), context_.loop.Steady() + kCreditWait, batches.empty()};
+  if (!replicator_.active()) {
+    if (!batches.empty() || request.unclean_end() || request.damaged_before() != 0) Dismiss();
+    return;
+  }
+  if (request.first_sequence() > copy_.received().next_sequence()) {
+    // Or this node is no longer the owner, in which case its proposal is void.
+    Close(pb::COPIES_LOST);
+  } else if (request.unclean_end()) {
+    Close(pb::UNCLEAN_END);
+  } else if (request.damaged_before() > copy_.received().next_sequence()) {
+    Close(pb::SPOOL_DAMAGED);
+  }
+  if (!batches.empty() && Closing() == pb::NOT_ENDED) Take(batches, call_->reply);
+  call_->wants_committed = copy_.received().next_sequence();
+}
+
+void Intake::Take(const std::vector<Bytes>& batches, Reply& reply) {
+  pb::NodeCounters& counters = context_.counters;
+  int64_t credit = std::max(std::exchange(granted_, 0), Credit());
+  size_t taken = 0;
+  reply.set_status(Reply::OK);
+  try {
+    while (taken < batches.size() && reply.status() == Reply::OK) {
+      // Streams that came first may still hold more than the allowance has since become.
+      const bool room = taken == 0 || !context_.budget.Full(Budget::kBatchMemory);
+      reply.set_status(credit > 0 && room ? TakeOne(batches[taken]) : Reply::OVERLOADED);
+      if (reply.status() == Reply::OK) credit -= batches[taken++].size();
+    }
+  } catch (const Error& error) {
+    reply.set_status(Reply::MALFORMED);
+    reply.set_error(
+        fmt::format("batch {} is malformed: {}", copy_.received().next_sequence(), error.what()));
+    counters.set_refused_malformed(counters.refused_malformed() + 1);
+  }
+  const size_t refused = batches.size() - taken;
+  if (reply.status() == Reply::OVERLOADED) {
+    counters.set_refused_overloaded(counters.refused_overloaded() + refused);
+  } else if (reply.status() == Reply::TOO_EARLY) {
+    counters.set_refused_too_early(counters.refused_too_early() + refused);
+  }
+}
+
+Reply::Status Intake::TakeOne(const Bytes& batch) {
+  const BatchHeader header = ReadBatchHeader(batch.view());
+  const pb::Mark& tail = copy_.received();
+  if (header.stream != tenure_.stream()) throw Error("it belongs to another stream");
+  if (header.sequence < tail.next_sequence()) {
+    context_.counters.set_duplicate_batches(context_.counters.duplicate_batches() + 1);
+    return Reply::OK;
+  }
+  if (header.sequence > tail.next_sequence()) return Reply::RETRY;
+  if (tail.last()) throw Error("it follows the stream's last batch");
+  if (header.sequence != tenure_.start().next_sequence() &&
+      header.first_event != tail.next_event()) {
+    throw Error("its events are numbered from {}, not {}", header.first_event, tail.next_event());
+  }
+  const Nanos lead = ClusterTimeOf(header) - context_.peers.Now();
+  if (lead > kMaxClockLead) return Reply::TOO_EARLY;
+
+  copy_.AddBatch(batch, header);
+  context_.budget.Add(Budget::kBatchMemory, batch.size());
+  pb::NodeCounters& counters = context_.counters;
+  counters.set_batches(counters.batches() + 1);
+  counters.set_events(counters.events() + header.events);
+  counters.set_bytes(counters.bytes() + batch.size());
+  live_ = lead > -kLiveLag;
+  const double seconds = std::clamp(1e-9 * header.progress - 1e-9 * header.begin, 0.0, 1.0);
+  paced_until_ = std::max(paced_until_, context_.loop.Steady() - kPaceBurst);
+  if (context_.flow.FarAhead(tenure_)) paced_until_ += std::lround(seconds / kPace * kSecond);
+  const double decay = 1 - seconds / kLoadMemorySeconds;
+  recent_bytes_ = recent_bytes_ * decay + batch.size();
+  recent_seconds_ = recent_seconds_ * decay + seconds;
+  return Reply::OK;
+}
+
+void Intake::Advance() {
+  if (tenure_.ending() != pb::NOT_ENDED) {
+    if (call_) std::exchange(call_, {})->respond(Pack(ReplyAfterEnd(tenure_)));
+    return;
+  }
+  const bool flowing = replicator_.active() && Closing() == pb::NOT_ENDED &&
+                       replicator_.committed() == copy_.received().next_sequence();
+  const uint64_t credit = replicator_.active() ? Credit() : 0;
+  WatchSilence(credit);
+
+  if (!call_) return;
+  if (Proposal() == pb::CLOSED) return Answer(Reply::ENDED, 0);
+  const bool expired = context_.loop.Steady() >= call_->deadline;
+  if (!flowing) {
+    if (expired) Dismiss();
+  } else if (!call_->wants_credit) {
+    const bool stored = replicator_.committed() >= call_->wants_committed;
+    const Reply::Status status = stored ? call_->reply.status() : Reply::RETRY;
+    Answer(status, status == Reply::OK ? credit : 0);
+  } else if (credit > 0 || expired) {
+    Answer(Reply::OK, credit);
+  }
+}
+
+void Intake::WatchSilence(uint64_t credit) {
+  const Nanos now = context_.loop.Steady();
+  // Batches that complete no window do not end a silence. Time in which the host could not have
+  // sent, or kept nobody waiting, is none.
+  const Window window = slicing_.progress().complete_before;
+  const bool moved = std::exchange(quiet_window_, window) != window;
+  const bool refused = credit == 0 || (call_ && now >= call_->deadline);
+  if (moved || refused || !context_.flow.Urgent(tenure_)) quiet_since_ = now;
+  if (now - quiet_since_ >= context_.options.silence_limit) Close(pb::SILENT);
+}
+
+void Intake::Dismiss() {
+  if (call_) Answer(Reply::RETRY, 0);
+}
+
+void Intake::Answer(Reply::Status status, uint64_t credit) {
+  Call call = *std::exchange(call_, {});
+  call.reply.set_status(status);
+  call.reply.set_next_sequence(replicator_.committed());
+  call.reply.set_credit(granted_ = credit);
+  call.respond(Pack(call.reply));
+}
+
+}  // namespace stitch

@@ -1,0 +1,72 @@
+// Answers one tenure's collector: checks and takes its batches, acknowledges them once they are
+// committed, grants credit, and decides when to propose the tenure's end.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/ingest/context.h"
+#include "cluster/ingest/copy.h"
+#include "cluster/ingest/replicator.h"
+#include "cluster/ingest/slicing.h"
+#include "trace/protocol/ingest.pb.h"
+
+namespace stitch {
+
+// The reply for a stream whose latest tenure has ended.
+pb::AppendReply ReplyAfterEnd(const pb::Tenure& tenure);
+
+class Intake {
+ public:
+  Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy, const Replicator& replicator,
+         const Slicing& slicing);
+
+  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+              Network::Respond respond);
+  void BeginEpoch();
+  // Answers the waiting call if its time has come, and watches for the long silence.
+  void Advance();
+  // Answers the waiting call now, and tells the collector to try again.
+  void Dismiss();
+
+  // The ending to propose, once nothing more can be committed in this epoch.
+  pb::Ending Proposal() const;
+  // Bytes for each second of the stream's own time, so that a replay's speed does not matter.
+  uint64_t load() const;
+
+ private:
+  struct Call {
+    Network::Respond respond;
+    Nanos deadline = 0;
+    bool wants_credit = false;
+    uint64_t wants_committed = 0;
+    pb::AppendReply reply;
+  };
+
+  pb::Ending Closing() const;
+  void Close(pb::Ending ending);
+  uint64_t Credit() const;
+  void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
+  pb::AppendReply::Status TakeOne(const Bytes& batch);
+  void WatchSilence(uint64_t credit);
+  void Answer(pb::AppendReply::Status status, uint64_t credit);
+
+  IngestContext& context_;
+  const pb::Tenure& tenure_;
+  Copy& copy_;
+  const Replicator& replicator_;
+  const Slicing& slicing_;
+
+  std::optional<Call> call_;
+  uint64_t granted_ = 0;
+  pb::Ending closing_ = pb::NOT_ENDED;
+  Nanos quiet_since_;
+  Window quiet_window_ = 0;
+  Nanos paced_until_ = 0;
+  bool live_ = true;  // Its batches are about now.
+  double recent_bytes_ = 0;
+  double recent_seconds_ = 0;
+};
+
+}  // namespace stitch

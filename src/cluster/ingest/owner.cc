@@ -1,0 +1,95 @@
+#include "cluster/ingest/owner.h"
+
+#include "base/core/log.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kReopenPatience = 10 * kSecond;
+
+}  // namespace
+
+Owner::Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
+             Task on_progress)
+    : context_(context),
+      copy_(std::move(copy)),
+      tenure_(tenure),
+      on_progress_(std::move(on_progress)),
+      replicator_(context, tenure_, *copy_, [this] { Advance(); }),
+      slicing_(context, tenure_, *copy_, [this] { Advance(); }),
+      intake_(context, tenure_, *copy_, replicator_, slicing_) {
+  copy_->on_change = [this] { Advance(); };
+  replicator_.BeginEpoch();
+}
+
+Owner::~Owner() {
+  copy_->on_change = [] {};
+  copy_->CacheFrom(UINT64_MAX);
+}
+
+void Owner::Follow(const pb::Tenure& tenure) {
+  if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
+    Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
+        tenure.end().next_sequence(), EndingName(tenure.ending()));
+  }
+  if (std::exchange(tenure_, tenure).epoch() != tenure.epoch()) {
+    replicator_.BeginEpoch();
+    intake_.BeginEpoch();
+  }
+  Advance();
+}
+
+void Owner::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+                   Network::Respond respond) {
+  intake_.Append(request, batches, std::move(respond));
+  Advance();
+}
+
+void Owner::Advance() {
+  if (context_.control.stopped()) return;
+  replicator_.Advance();
+
+  // What an earlier owner acknowledged can be sliced while the follower still catches up.
+  const uint64_t acknowledged = context_.peers.AcknowledgedOf(tenure_).next_sequence();
+  const bool ended = tenure_.ending() != pb::NOT_ENDED;
+  const uint64_t limit = ended ? acknowledged : std::max(acknowledged, replicator_.committed());
+  const uint64_t durable = copy_->durable().next_sequence();
+  // If it is active and still short of the end, the rest was destroyed.
+  const bool complete = ended && (durable >= limit || replicator_.active());
+  slicing_.Advance(std::min(limit, durable), complete && !AwaitsSuccessor());
+  intake_.Advance();
+
+  if (const Window window = slicing_.progress().complete_before; window != reported_window_) {
+    reported_window_ = window;
+    context_.peers.Note(Report());
+    on_progress_();
+  }
+  const bool proposing = (replicator_.whole() && tenure_.whole_epoch() != tenure_.epoch()) ||
+                         (!ended && intake_.Proposal() != pb::NOT_ENDED);
+  if (!std::exchange(proposing_, proposing) && proposing) context_.peers.TellPlanner();
+}
+
+// An unfinished slicer holds the windows open for the batches behind the damage.
+bool Owner::AwaitsSuccessor() {
+  const pb::Tenure* latest = context_.control.TenureOf(tenure_.stream());
+  if (tenure_.ending() != pb::SPOOL_DAMAGED || !latest || latest->id() != tenure_.id())
+    return false;
+  if (!awaits_until_) awaits_until_ = context_.loop.Steady() + kReopenPatience;
+  return context_.loop.Steady() < *awaits_until_;
+}
+
+pb::Report Owner::Report() const {
+  pb::Report report;
+  report.set_tenure(tenure_.id());
+  report.set_epoch(tenure_.epoch());
+  report.set_whole(replicator_.whole());
+  report.set_active(replicator_.active());
+  *report.mutable_acknowledged() = copy_->MarkAt(replicator_.committed());
+  report.set_ending(intake_.Proposal());
+  report.set_complete_before(slicing_.progress().complete_before);
+  report.set_data_before(slicing_.progress().data_before);
+  report.set_load(intake_.load());
+  return report;
+}
+
+}  // namespace stitch

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cluster/ingest/intake.h"
+#include "cluster/ingest/replicator.h"
+#include "cluster/ingest/slicing.h"
+
+namespace stitch {
+
+// All that a node does for a tenure that it owns. Each part looks at the others and does what is
+// due, so Advance may be called at any time, and must be called now and then.
+class Owner {
+ public:
+  // `on_progress` is called when the slicer has completed a window.
+  Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
+        Task on_progress);
+  ~Owner();
+
+  void Follow(const pb::Tenure& tenure);
+  void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+              Network::Respond respond);
+  void Advance();
+  // Call this before dropping it while the node runs.
+  void Resign() { intake_.Dismiss(); }
+
+  pb::Report Report() const;
+  const Slicing& slicing() const { return slicing_; }
+
+ private:
+  bool AwaitsSuccessor();
+
+  IngestContext& context_;
+  std::shared_ptr<Copy> copy_;
+  pb::Tenure tenure_;
+  Task on_progress_;
+  Replicator replicator_;
+  Slicing slicing_;
+  Intake intake_;
+  Window reported_window_ = 0;
+  bool proposing_ = false;
+  std::optional<Nanos> awaits_until_;
+};
+
+}  // namespace stitch

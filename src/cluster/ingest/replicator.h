@@ -1,0 +1,56 @@
+// The owner's side of replication. In each epoch it:
+//   1. takes all that a trusted holder has, or, if every holder has restarted, all that any has;
+//   2. brings the follower level, and is then whole;
+//   3. waits for the planner to record that, and is then active;
+//   4. commits each batch that both disks have synced.
+// Without step 3, a later owner could recover from an old holder that lacks the new batches.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/ingest/context.h"
+#include "cluster/ingest/copy.h"
+
+namespace stitch {
+
+class Replicator {
+ public:
+  // `tenure` is kept up to date by the caller. `changed` is called when anything below has changed.
+  Replicator(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed);
+
+  void BeginEpoch();
+  // Call this when the tenure or the copy has changed.
+  void Advance();
+
+  bool whole() const { return whole_; }
+  bool active() const;
+  // Earlier batches are on both disks. It never falls.
+  uint64_t committed() const { return committed_; }
+
+ private:
+  using OnReply = std::function<void(const pb::CopyReply&, std::vector<Bytes> parts)>;
+
+  void Recover();
+  void Fetch(std::vector<pb::Member> sources);
+  void Push();
+  // Calls `on_reply` if the node served the call, and otherwise `retry` a little later.
+  void Call(const pb::Member& node, std::string_view method, pb::CopyRequest request,
+            std::vector<Bytes> parts, OnReply on_reply, Task retry);
+  void Later(Task task);
+
+  IngestContext& context_;
+  const pb::Tenure& tenure_;
+  Copy& copy_;
+  Task changed_;
+  Lifetime epoch_;
+
+  std::optional<uint64_t> recovered_;  // No batch from this one on was acknowledged before.
+  std::optional<pb::Holdings> follower_;
+  bool pushing_ = false;
+  bool whole_ = false;
+  uint64_t committed_;
+};
+
+}  // namespace stitch

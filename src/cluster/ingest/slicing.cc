@@ -1,0 +1,258 @@
+#include "cluster/ingest/slicing.h"
+
+#include "analysis/slice/slicer.h"
+#include "base/core/error.h"
+#include "cluster/ingest/checkpoint.h"
+
+namespace stitch {
+namespace {
+
+// A new owner slices again from the last stored checkpoint, so these bound its work.
+constexpr Nanos kSnapshotInterval = 10 * kSecond;
+constexpr Nanos kSealPatience = 4 * kSecond;
+// A join that lags is short of CPU or network, and a spill would take more of both.
+constexpr Nanos kSlowJoinPatience = 20 * kSecond;
+// Records leave memory with a checkpoint, so those that wait for a late host need one more often.
+constexpr Nanos kSpillInterval = 2 * kSecond;
+constexpr Nanos kStoreRetry = 200 * kMillisecond;
+// A job's records are counted against the budget only when it ends.
+constexpr uint64_t kJobBatches = 16;
+// A slicer that is restored takes about so many times the size of its checkpoint.
+constexpr uint64_t kUnpackingFactor = 16;
+
+}  // namespace
+
+struct Slicing::Job {
+  Engine engine;
+  pb::CheckpointHead at;
+  bool restore = false;  // The first input is a checkpoint.
+  bool truncate = false;
+  bool snapshot = false;
+  bool pack = false;
+  uint64_t growth = 0;  // A slicer that grows by more is packed too, since no room was set aside.
+  std::vector<Bytes> inputs;
+
+  std::vector<SlicedWindow> windows;
+  std::string saved;
+  std::string error;
+
+  void Run() {
+    try {
+      std::shared_ptr<Slicer> slicer = std::move(engine.slicer);
+      if (!slicer) {
+        slicer = UnpackSlicer(restore ? DecodeCheckpoint(inputs[0].view()).slicer : engine.packed);
+      }
+      for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
+      if (truncate && !at.mark().last()) slicer->Truncate(windows);
+      at.set_finished(truncate || at.mark().last());
+      at.set_next_window(slicer->next_window());
+      if (!windows.empty()) at.set_data_before(windows.back().window + 1);
+      if (at.finished()) at.set_data_before(at.next_window());
+      engine = at.finished() ? Engine() : PutAway(std::move(slicer));
+    } catch (const Error& failure) {
+      error = failure.what();
+    }
+    inputs.clear();
+  }
+
+  Engine PutAway(std::shared_ptr<Slicer> slicer) {
+    // Its own count leaves out indexes, short lists and what the allocator adds.
+    const uint64_t bytes = slicer->MemoryBytes() / 2 * 3;
+    pack |= bytes > engine.unpacked_bytes + growth;
+    if (snapshot || pack) saved = PackSlicer(*slicer);
+    return pack ? Engine{nullptr, saved, bytes} : Engine{std::move(slicer), {}, bytes};
+  }
+};
+
+Slicing::Slicing(IngestContext& context, const pb::Tenure& tenure, Copy& copy, Task changed)
+    : context_(context),
+      tenure_(tenure),
+      copy_(copy),
+      changed_(std::move(changed)),
+      at_(copy.checkpoint()),
+      replay_before_(copy.received().next_sequence()),
+      // Streams that start together must not all save at once.
+      next_snapshot_(context.loop.Steady() + context.loop.Random() % kSnapshotInterval) {}
+
+Slicing::~Slicing() { ChargeSlicer(0); }
+
+Progress Slicing::progress() const {
+  return {at_.finished() ? kEndOfTime : at_.next_window(), at_.data_before()};
+}
+
+uint64_t Slicing::record_bytes() const {
+  return record_bytes_ + (snapshot_ ? snapshot_->slicer.size() : 0);
+}
+
+std::map<Window, Blob> Slicing::Records(WindowRange windows, size_t most) const {
+  std::map<Window, Blob> found;
+  const auto gather = [&](const auto& source, auto to_blob) {
+    size_t taken = 0;
+    for (auto at = source.lower_bound(windows.begin);
+         at != source.end() && at->first < windows.end && taken++ < most; ++at) {
+      found.try_emplace(at->first, to_blob(at->second));
+    }
+  };
+  gather(records_, [](const Bytes& bytes) { return Blob{bytes}; });
+  gather(copy_.windows(), [](const Location& location) { return Blob{.location = location}; });
+  while (found.size() > most) found.erase(std::prev(found.end()));
+  return found;
+}
+
+void Slicing::Charge(int64_t bytes) {
+  record_bytes_ += bytes;
+  context_.budget.Add(Budget::kRecordMemory, bytes);
+}
+
+void Slicing::ChargeSlicer(uint64_t bytes) {
+  context_.budget.Add(Budget::kSlicerMemory, bytes - std::exchange(slicer_bytes_, bytes));
+}
+
+bool Slicing::MustPack() const {
+  const uint64_t limit = context_.budget.limit(Budget::kSlicerMemory);
+  const uint64_t others = context_.budget.used(Budget::kSlicerMemory) - slicer_bytes_;
+  // The margin keeps the same slicers unpacked from one batch to the next.
+  return others + engine_.unpacked_bytes > (engine_.slicer ? limit : limit / 8 * 7);
+}
+
+void Slicing::Forget(Window before) {
+  while (!records_.empty() && records_.begin()->first < before) {
+    Charge(-std::ssize(records_.extract(records_.begin()).mapped()));
+  }
+}
+
+void Slicing::Advance(uint64_t limit, bool truncate) {
+  if (!running_ && RankOf(copy_.checkpoint()) > RankOf(at_)) {
+    // Another owner has been further.
+    engine_ = {};
+    at_ = copy_.checkpoint();
+    replay_before_ = copy_.received().next_sequence();
+  }
+  if (snapshot_ && RankOf(snapshot_->head) <= copy_.holdings().checkpoint()) snapshot_.reset();
+  Forget(std::max(context_.control.seal().sealed_before(), copy_.holdings().windows_before()));
+  // New batches would wait too long behind a replay to be worth their memory.
+  copy_.CacheFrom(position() < replay_before_ ? UINT64_MAX : position());
+  StoreSnapshot();
+  if (running_ || at_.finished()) return;
+  const bool yields = context_.flow.RecordsMustSpill() && !context_.flow.Urgent(tenure_) &&
+                      position() >= replay_before_;
+  yields ? Slice(position(), false) : Slice(limit, truncate);
+}
+
+bool Slicing::Pressed() const {
+  return context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
+         (context_.flow.RecordsMustSpill() && !records_.empty());
+}
+
+bool Slicing::WaitsForLateHost() const {
+  const Flow& flow = context_.flow;
+  return !records_.empty() && !flow.Urgent(tenure_) && !flow.JoinLags() && !flow.SealGains();
+}
+
+bool Slicing::SnapshotDue() const {
+  const Nanos due = next_snapshot_ - (WaitsForLateHost() ? kSnapshotInterval - kSpillInterval : 0);
+  const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
+  return !snapshot_ && uncovered > 0 &&
+         (context_.loop.Steady() >= due || Pressed() ||
+          uncovered >= context_.flow.DiskAllowance() / 2);
+}
+
+void Slicing::Slice(uint64_t limit, bool truncate) {
+  std::vector<Blob> inputs = copy_.Batches(position(), std::min(limit, position() + kJobBatches),
+                                           context_.flow.Allowance());
+  const uint64_t end = position() + inputs.size();
+  truncate &= end >= limit;
+  const bool snapshot = SnapshotDue();
+  if (inputs.empty() && !truncate && !snapshot) return;
+
+  running_ = true;
+  const bool restore =
+      !engine_.slicer && engine_.packed.empty() && copy_.checkpoint_location().segment != nullptr;
+  if (restore) engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;
+  const auto job = std::make_shared<Job>(Job{.at = at_,
+                                             .restore = restore,
+                                             .truncate = truncate,
+                                             .snapshot = snapshot,
+                                             .pack = MustPack(),
+                                             .growth = context_.flow.SlicerShare()});
+  *job->at.mutable_mark() = copy_.MarkAt(end);
+  // Charged now, so that the slicers that start before this job ends see the change.
+  if (!job->pack || engine_.slicer) ChargeSlicer(job->pack ? 0 : engine_.unpacked_bytes);
+  job->engine = std::exchange(engine_, {});
+  if (restore) {
+    inputs.insert(inputs.begin(), {.location = copy_.checkpoint_location()});
+  } else if (!job->engine.slicer && job->engine.packed.empty()) {
+    job->engine.slicer = std::make_shared<Slicer>(tenure_.first_window(), LostAt(tenure_.start()),
+                                                  tenure_.damaged_events());
+  }
+  context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
+    job->inputs = std::move(loaded);
+    const Task work = [job] { job->Run(); };
+    const Task done = lifetime_.Guard([this, job] { Sliced(*job); });
+    // One that is still unpacked has its memory already, and this job frees it.
+    const bool unpacks = job->pack && !job->engine.slicer;
+    unpacks ? context_.workbench.Run(job->engine.unpacked_bytes, work, done)
+            : context_.loop.Offload(Loop::Pool::kBacklog, work, done);
+  }));
+}
+
+void Slicing::Sliced(Job& job) {
+  if (!job.error.empty()) {
+    return context_.control.Stop(true, fmt::format("cannot restore a slicer: {}", job.error));
+  }
+  running_ = false;
+  engine_ = std::move(job.engine);
+  ChargeSlicer(engine_.slicer ? engine_.unpacked_bytes : engine_.packed.size());
+  at_ = job.at;
+  for (SlicedWindow& sliced : job.windows) {
+    Charge(std::ssize(sliced.records));
+    records_[sliced.window] = std::move(sliced.records);
+  }
+  if (job.snapshot || at_.finished()) {
+    snapshot_ = {at_, std::move(job.saved), context_.loop.Steady()};
+    next_snapshot_ = context_.loop.Steady() + kSnapshotInterval;
+  }
+  changed_();
+}
+
+void Slicing::StoreSnapshot() {
+  const Nanos now = context_.loop.Steady();
+  if (!snapshot_ || storing_ || now < next_store_) return;
+  pb::CheckpointHead& head = snapshot_->head;
+  const auto open_end = records_.lower_bound(head.next_window());
+  const bool sealed = open_end == records_.begin();
+  const Nanos patience = context_.flow.JoinLags() ? kSlowJoinPatience : kSealPatience;
+  const bool overdue = now - snapshot_->taken_at >= patience || WaitsForLateHost();
+  const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
+                        copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
+  if (!sealed && can_wait) return;
+
+  pb::Chunk chunk;
+  chunk.set_sealed_before(context_.control.seal().sealed_before());
+  chunk.set_checkpoint(true);
+  std::vector<Bytes> parts;
+  for (auto at = records_.begin(); at != open_end; ++at) {
+    chunk.add_windows(at->first);
+    parts.push_back(at->second);
+    context_.counters.set_spilled_bytes(context_.counters.spilled_bytes() + at->second.size());
+  }
+  head.clear_spilled();
+  pb::CheckpointHead::Run* run = nullptr;
+  const auto list = [&](Window window) {
+    if (!run || run->end() != window) (run = head.add_spilled())->set_begin(window);
+    run->set_end(window + 1);
+  };
+  for (const auto& [window, location] : copy_.windows()) {
+    if (window < head.next_window()) list(window);
+  }
+  std::ranges::for_each(chunk.windows(), list);
+  parts.push_back(EncodeCheckpoint({head, snapshot_->slicer}));
+
+  storing_ = true;
+  copy_.Accept(chunk, std::move(parts), lifetime_.Guard([this, rank = RankOf(head)] {
+    storing_ = false;
+    if (copy_.holdings().checkpoint() < rank) next_store_ = context_.loop.Steady() + kStoreRetry;
+  }));
+}
+
+}  // namespace stitch

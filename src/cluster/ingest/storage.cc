@@ -1,0 +1,138 @@
+#include "cluster/ingest/storage.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/core/error.h"
+#include "base/core/log.h"
+#include "cluster/ingest/checkpoint.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kTickInterval = 200 * kMillisecond;
+// A disk whose writes have failed for so long is avoided for a while, and then tried again.
+constexpr Nanos kFailingAfter = kSecond;
+constexpr Nanos kAvoidFor = 10 * kSecond;
+constexpr Nanos kHungAfter = 5 * kSecond;
+constexpr int kReadAttempts = 3;
+
+// Space comes back a segment at a time, so a segment is small beside the reserve.
+uint64_t SegmentBytes(const Budget& budget) {
+  return std::min<uint64_t>(budget.limit(Budget::kLogDisk) / 64, 32 << 20);
+}
+
+}  // namespace
+
+Storage::Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention)
+    : batches(loop, disk, "batches", SegmentBytes(budget), RecordLog::Reads::kSeldom),
+      windows(loop, disk, "windows", SegmentBytes(budget) / 2),
+      checkpoints(loop, disk, "checkpoints", SegmentBytes(budget) / 2),
+      loop_(loop),
+      disk_(disk),
+      control_(control),
+      budget_(budget),
+      raw_retention_(raw_retention) {}
+
+std::map<uint64_t, Remains> Storage::Recover(NodeId self) {
+  std::map<uint64_t, Remains> found;
+  damaged_ += batches.Recover(self, [&](const Record& record, Location location) {
+    found[record.key.owner].batches[record.key.index] = {ReadBatchHeader(record.payload), location};
+  });
+  damaged_ += windows.Recover(self, [&](const Record& record, Location location) {
+    found[record.key.owner].windows[record.key.index] = location;
+  });
+  damaged_ += checkpoints.Recover(self, [&](const Record& record, Location location) {
+    if (record.key.index == kTenureNote) return;
+    found[record.key.owner].checkpoints[record.key.index] = {DecodeCheckpoint(record.payload).head,
+                                                             location};
+  });
+  if (damaged_ > 0) Log("the log is cut off or damaged in {} places", damaged_);
+  return found;
+}
+
+void Storage::Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes>)> done) {
+  const auto missing = [](const Blob& blob) { return blob.cached.empty(); };
+  const auto shared = std::make_shared<std::vector<Blob>>(std::move(blobs));
+  const auto finish = [=, this, done = std::move(done)] {
+    std::vector<Bytes> loaded;
+    for (const Blob& blob : *shared) {
+      if (missing(blob)) {
+        return control_.Stop(true, fmt::format("{}.log is damaged at byte {}; starting the node "
+                                               "again repairs it from the other copy",
+                                               blob.location.segment->stem, blob.location.offset));
+      }
+      loaded.push_back(blob.cached);
+    }
+    done(std::move(loaded));
+  };
+  if (std::ranges::none_of(*shared, missing)) return finish();
+  loop_.Offload(
+      Loop::Pool::kDisk,
+      [=, this] {
+        for (Blob& blob : *shared) {
+          for (int attempt = 0; attempt < kReadAttempts && missing(blob); ++attempt) {
+            blob.cached = ReadRecord(disk_, blob.location).value_or(Bytes());
+          }
+        }
+      },
+      finish);
+}
+
+void Storage::Note(const pb::Tenure& tenure) {
+  checkpoints.Append({RecordOwner(tenure), kTenureNote}, Bytes(tenure.SerializeAsString()),
+                     [](auto) {});
+}
+
+uint64_t Storage::reserve() const {
+  return std::min<uint64_t>(budget_.limit(Budget::kLogDisk) / 4, 256 << 20);
+}
+
+pb::DiskLevel Storage::level() const {
+  if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter) return pb::DISK_FAILING;
+  const uint64_t needed = batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes();
+  const uint64_t limit = budget_.limit(Budget::kLogDisk);
+  if (needed > limit / 5 * 4 || free_bytes_ < reserve() / 2) return pb::DISK_EXHAUSTED;
+  if (needed > limit / 5 * 3 || free_bytes_ < reserve()) return pb::DISK_RESERVE;
+  return pb::DISK_OK;
+}
+
+void Storage::Tick() {
+  const Nanos now = loop_.Steady();
+  if (std::exchange(errors_seen_, errors()) != errors()) {
+    for (const RecordLog* log : {&batches, &windows, &checkpoints}) {
+      if (now - log->failing_since().value_or(now) >= kFailingAfter)
+        failing_until_ = now + kAvoidFor;
+    }
+  }
+  const uint64_t room = free_bytes_ < 2 * reserve() ? 0 : budget_.limit(Budget::kLogDisk) / 2;
+  windows.Sweep(0, 0);
+  const uint64_t left = room - std::min(room, windows.bytes() + batches.live_bytes());
+  // A checkpoint is retired before the batches that follow it, and they are useless without it.
+  checkpoints.Sweep(2 * raw_retention_, left / 4);
+  const uint64_t sliced = windows.bytes() + checkpoints.bytes();
+  batches.Sweep(raw_retention_, room - std::min(room, sliced));
+  budget_.Set(Budget::kLogDisk, sliced + batches.bytes());
+
+  auto free_bytes = std::make_shared<uint64_t>();
+  loop_.Offload(
+      Loop::Pool::kDisk,
+      [this, free_bytes] {
+        try {
+          *free_bytes = disk_.FreeBytes();
+        } catch (const Error&) {
+          *free_bytes = 0;
+        }
+      },
+      [this, free_bytes] {
+        free_bytes_ = *free_bytes;
+        loop_.After(kTickInterval, [this] { Tick(); });
+      });
+}
+
+void Storage::Count(pb::NodeCounters& counters) const {
+  counters.set_disk_errors(errors());
+  counters.set_damaged_records(damaged_);
+}
+
+}  // namespace stitch

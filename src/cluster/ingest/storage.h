@@ -1,0 +1,78 @@
+// A node's three logs, and how full its disk is.
+//
+// Batches, spilled records and checkpoints have a log each because they die at different times: in
+// one log, a window that waits minutes for a late host would keep its segment's batches alive.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cluster/control/beat.pb.h"
+#include "cluster/control/control.h"
+#include "cluster/ingest/replication.pb.h"
+#include "cluster/store/budget.h"
+#include "cluster/store/record_log.h"
+#include "trace/event/batch.h"
+
+namespace stitch {
+
+// Bytes that are in memory, on disk, or both.
+struct Blob {
+  Bytes cached;
+  Location location;
+
+  size_t size() const { return cached.empty() ? location.size : cached.size(); }
+};
+
+// The sound records of one tenure that a start found.
+struct Remains {
+  std::map<uint64_t, std::pair<BatchHeader, Location>> batches;
+  std::map<Window, Location> windows;
+  std::map<uint64_t, std::pair<pb::CheckpointHead, Location>> checkpoints;  // By rank.
+};
+
+// Names a tenure's records. With the stream in it, those of another cluster's tenure never match.
+inline uint64_t RecordOwner(const pb::Tenure& tenure) { return Mix(tenure.id(), tenure.stream()); }
+
+// In the checkpoint log, the index of a pb::Tenure, which is there for the deep audit alone.
+inline constexpr int64_t kTenureNote = -1;
+
+class Storage {
+ public:
+  Storage(Loop& loop, Disk& disk, Control& control, Budget& budget, Nanos raw_retention);
+
+  // Blocks, and must come first. The result is by RecordOwner.
+  std::map<uint64_t, Remains> Recover(NodeId self);
+  void Start() { Tick(); }
+
+  // Calls `done` at once if all is in memory. Damage stops the node: its next start finds the
+  // damage, trusts nothing and takes what is missing from the other copy.
+  void Load(std::vector<Blob> blobs, std::function<void(std::vector<Bytes>)> done);
+
+  void Note(const pb::Tenure& tenure);
+
+  pb::DiskLevel level() const;
+  void Count(pb::NodeCounters& counters) const;
+
+  RecordLog batches;
+  RecordLog windows;
+  RecordLog checkpoints;
+
+ private:
+  void Tick();
+  uint64_t errors() const { return batches.errors() + windows.errors() + checkpoints.errors(); }
+  uint64_t reserve() const;
+
+  Loop& loop_;
+  Disk& disk_;
+  Control& control_;
+  Budget& budget_;
+  const Nanos raw_retention_;
+  uint64_t free_bytes_ = UINT64_MAX;
+  uint64_t damaged_ = 0;
+  uint64_t errors_seen_ = 0;
+  Nanos failing_until_ = 0;
+};
+
+}  // namespace stitch

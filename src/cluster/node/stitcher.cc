@@ -1,0 +1,42 @@
+#include "cluster/node/stitcher.h"
+
+#include "cluster/ingest/backbone.h"
+#include "cluster/results/plane.h"
+
+namespace stitch {
+
+struct Stitcher::Planes {
+  Planes(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions node_options)
+      : loop(loop),
+        options(std::move(node_options)),
+        budget(options.memory, options.disk),
+        backbone(loop, disk, network, meta, budget, options, [this] { Start(); }),
+        results(loop, disk, network, backbone, budget, options) {}
+
+  void Start() {
+    results.Start();
+    AnnounceWhenReady();
+  }
+
+  void AnnounceWhenReady() {
+    if (results.ready()) return options.on_ready();
+    loop.After(10 * kMillisecond, [this] { AnnounceWhenReady(); });
+  }
+
+  Loop& loop;
+  const NodeOptions options;
+  Budget budget;
+  Backbone backbone;
+  ResultsPlane results;
+};
+
+Stitcher::Stitcher(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options)
+    : planes_(std::make_unique<Planes>(loop, disk, network, meta, std::move(options))) {}
+
+Stitcher::~Stitcher() = default;
+
+bool Stitcher::ready() const { return planes_->backbone.ready() && planes_->results.ready(); }
+
+pb::ClusterStatus Stitcher::Status() const { return planes_->backbone.Status(); }
+
+}  // namespace stitch

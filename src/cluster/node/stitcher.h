@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "base/runtime/runtime.h"
+#include "cluster/control/options.h"
+#include "trace/protocol/admin.pb.h"
+
+namespace stitch {
+
+// One stitcher: the control, ingest and results planes. The constructor registers every handler
+// and starts the work. Construct and use it on the loop, or before the loop runs. Destroy it only
+// when none of its tasks, jobs or handlers can run any more.
+class Stitcher {
+ public:
+  // `disk` is the data folder.
+  Stitcher(Loop& loop, Disk& disk, Network& network, MetaStore& meta, NodeOptions options);
+  ~Stitcher();
+
+  bool ready() const;
+  // The whole cluster, as this node last heard. Also served as "query.status".
+  pb::ClusterStatus Status() const;
+
+ private:
+  struct Planes;
+  std::unique_ptr<Planes> planes_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,25 @@
+#include "cluster/results/calls.h"
+
+namespace stitch::results {
+
+Message Failure(std::string_view error) {
+  wire::Status status;
+  status.set_error(std::string(error));
+  return Pack(status);
+}
+
+void Attempt(Loop& loop, Loop::Pool pool, Task work, Finished done) {
+  const auto error = std::make_shared<std::string>();
+  loop.Offload(
+      pool,
+      [work = std::move(work), error] {
+        try {
+          work();
+        } catch (const Error& thrown) {
+          *error = thrown.what();
+        }
+      },
+      [done = std::move(done), error] { done(*error); });
+}
+
+}  // namespace stitch::results

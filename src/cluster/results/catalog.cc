@@ -1,0 +1,141 @@
+#include "cluster/results/catalog.h"
+
+#include <algorithm>
+
+#include "analysis/join/piece.h"
+#include "base/core/error.h"
+#include "cluster/results/window_set.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr uint32_t kFormat = 1;
+// The catalog travels with every seal. An era begins when nodes fail, join or leave.
+constexpr int kMaxEras = 1024;
+
+Window FloorOf(const Catalogs& catalogs, Shelf shelf, bool provisional) {
+  const Window sealed_before = EndOf(catalogs.sealed);
+  if (provisional) return sealed_before;
+  if (shelf == Shelf::kResidue) return sealed_before - 1;
+  const wire::Floors& floors = catalogs.sealed.floors();
+  return shelf == Shelf::kGraphs ? floors.graphs() : floors.kept();
+}
+
+}  // namespace
+
+wire::Range ToWire(WindowRange range) {
+  wire::Range out;
+  out.set_begin(range.begin);
+  out.set_end(range.end);
+  return out;
+}
+
+Series FromWire(const wire::Series& series) {
+  return {series.era(), series.partition(), static_cast<Shelf>(series.shelf()),
+          series.provisional()};
+}
+
+wire::Series ToWire(const Series& series) {
+  wire::Series out;
+  out.set_era(series.era);
+  out.set_partition(series.partition);
+  out.set_shelf(static_cast<uint32_t>(series.shelf));
+  out.set_provisional(series.provisional);
+  return out;
+}
+
+bool Raise(wire::Floors& floors, const wire::Floors& other) {
+  const bool rose = other.kept() > floors.kept() || other.graphs() > floors.graphs();
+  floors.set_kept(std::max(floors.kept(), other.kept()));
+  floors.set_graphs(std::max({floors.graphs(), other.graphs(), floors.kept()}));
+  return rose;
+}
+
+wire::Catalog ParseCatalog(std::string_view payload) {
+  wire::Catalog catalog;
+  if (!payload.empty() &&
+      (!catalog.ParseFromArray(payload.data(), payload.size()) || catalog.format() != kFormat)) {
+    throw Error("the seal's catalog has format {}, and this program reads {}", catalog.format(),
+                kFormat);
+  }
+  return catalog;
+}
+
+std::string SerializeCatalog(wire::Catalog catalog) {
+  catalog.set_format(kFormat);
+  return catalog.SerializeAsString();
+}
+
+Window EndOf(const wire::Catalog& catalog) {
+  return catalog.eras().empty() ? 0 : catalog.eras().rbegin()->windows().end();
+}
+
+Ledger LedgerOf(const wire::Catalog& catalog) {
+  WireReader in(catalog.total());
+  return in.done() ? Ledger{} : PieceHead::Decode(in).ledger;
+}
+
+void Extend(wire::Catalog& catalog, const Settled& step) {
+  auto& eras = *catalog.mutable_eras();
+  while (!eras.empty() && eras.rbegin()->windows().begin() >= step.windows.begin) eras.RemoveLast();
+  if (EndOf(catalog) > step.windows.begin) {
+    eras.rbegin()->mutable_windows()->set_end(step.windows.begin);
+  }
+  if (eras.empty() || eras.rbegin()->id() != step.era) {
+    wire::Era& era = *eras.Add();
+    era.set_id(step.era);
+    era.set_partitions(step.partitions);
+    *era.mutable_windows() = ToWire(step.windows);
+  }
+  eras.rbegin()->mutable_windows()->set_end(step.windows.end);
+  if (catalog.data_from() == 0 && step.first_data) catalog.set_data_from(*step.first_data + 1);
+
+  PieceHead total{.ledger = LedgerOf(catalog)};
+  total.ledger += step.ledger;
+  WireWriter out;
+  total.Encode(out);
+  catalog.set_total(out.Take());
+}
+
+bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
+  auto& eras = *catalog.mutable_eras();
+  const Window crowded =
+      eras.size() > kMaxEras ? eras[eras.size() - kMaxEras].windows().begin() : 0;
+  wire::Floors allowed;
+  allowed.set_kept(std::clamp(wanted.kept(), crowded, EndOf(catalog)));
+  allowed.set_graphs(std::min(wanted.graphs(), EndOf(catalog)));
+  if (!Raise(*catalog.mutable_floors(), allowed)) return false;
+  // The last era stays, for its end and its residue.
+  int gone = 0;
+  while (gone + 1 < eras.size() && eras[gone].windows().end() <= catalog.floors().kept()) ++gone;
+  eras.DeleteSubrange(0, gone);
+  return true;
+}
+
+void Catalogs::Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional) {
+  if (other_sealed.version() > sealed.version()) sealed = other_sealed;
+  if (other_provisional.version() > provisional.version()) provisional = other_provisional;
+}
+
+std::vector<Span> Catalogs::Spans(Shelf shelf, WindowRange windows) const {
+  std::vector<Span> spans;
+  for (const bool unsealed : {false, true}) {
+    if (unsealed && shelf == Shelf::kResidue) break;
+    windows.begin = std::max(windows.begin, FloorOf(*this, shelf, unsealed));
+    for (const wire::Era& era : (unsealed ? provisional : sealed).eras()) {
+      const WindowRange part = Overlap(FromWire(era.windows()), windows);
+      if (!Empty(part)) spans.push_back({era.id(), era.partitions(), unsealed, part});
+    }
+  }
+  return spans;
+}
+
+WindowRange Catalogs::Needed(const Series& series) const {
+  const auto& eras = (series.provisional ? provisional : sealed).eras();
+  const auto era = std::ranges::find(eras, series.era, &wire::Era::id);
+  if (era == eras.end()) return {};
+  const Window floor = FloorOf(*this, series.shelf, series.provisional);
+  return {std::max(era->windows().begin(), floor), era->windows().end()};
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/ledger.h"
+#include "cluster/results/block.h"
+#include "cluster/results/results.pb.h"
+
+namespace stitch::results {
+
+inline WindowRange FromWire(const wire::Range& range) { return {range.begin(), range.end()}; }
+wire::Range ToWire(WindowRange range);
+Series FromWire(const wire::Series& series);
+wire::Series ToWire(const Series& series);
+
+// Raises each floor to at least the other's. Returns whether any rose.
+bool Raise(wire::Floors& floors, const wire::Floors& other);
+
+// Reads a seal's payload. Throws Error for another format.
+wire::Catalog ParseCatalog(std::string_view payload);
+std::string SerializeCatalog(wire::Catalog catalog);
+// One past the last window of the catalog.
+Window EndOf(const wire::Catalog& catalog);
+Ledger LedgerOf(const wire::Catalog& catalog);
+
+// What one step of a chain settled.
+struct Settled {
+  uint64_t era = 0;
+  uint32_t partitions = 0;
+  WindowRange windows;
+  std::optional<Window> first_data;
+  Ledger ledger;
+  wire::Floors wanted;  // By the nodes that stored it.
+};
+
+// Adds a step, in place of anything that the catalog has from its first window on.
+void Extend(wire::Catalog& catalog, const Settled& step);
+// Raises the floors, but not past the catalog's end, and forgets the eras below them. Returns
+// whether that changed anything.
+bool Expire(wire::Catalog& catalog, const wire::Floors& wanted);
+
+// The part of an era that a range of windows meets.
+struct Span {
+  uint64_t era = 0;
+  uint32_t partitions = 0;
+  bool provisional = false;
+  WindowRange windows;
+
+  Series Of(uint32_t partition, Shelf shelf) const { return {era, partition, shelf, provisional}; }
+};
+
+// The two catalogs together: which stored blocks count.
+struct Catalogs {
+  // Takes each of these that is newer.
+  void Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional);
+  // In order. Only what is still kept on `shelf`; provisional only where nothing is final.
+  std::vector<Span> Spans(Shelf shelf, WindowRange windows) const;
+  // The windows of a series that count.
+  WindowRange Needed(const Series& series) const;
+
+  wire::Catalog sealed;
+  wire::Catalog provisional;
+};
+
+}  // namespace stitch::results

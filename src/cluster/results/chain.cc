@@ -1,0 +1,357 @@
+#include "cluster/results/chain.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/core/log.h"
+#include "cluster/results/seat.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kPatience = 3 * kSecond;
+constexpr int kMostDoublings = 4;
+constexpr int kMostFailedLoads = 3;
+constexpr size_t kMostUnsealed = 2;
+constexpr Nanos kPostponement = 50 * kMillisecond;
+constexpr Nanos kProbation = 20 * kSecond;
+constexpr Nanos kLogInterval = 5 * kSecond;
+constexpr Nanos kLostAfter = 30 * kSecond;
+// A step that catches up covers at most this many windows with records,
+constexpr uint32_t kStepWindows = 64;
+// and about this many bytes of them for each node.
+constexpr uint64_t kStepBytes = 7 << 20;
+
+// Where the records that fit into one step end.
+Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room) {
+  std::map<Window, uint64_t> total;
+  for (const auto& [size, parts] : sizes.each) {
+    for (int i = 0; i < std::min(size.windows_size(), size.bytes_size()); ++i) {
+      total[size.windows(i)] += size.bytes(i);
+    }
+  }
+  uint32_t windows = 0;
+  for (const auto& [window, bytes] : total) {
+    if (bytes > room || ++windows > kStepWindows) return window;
+    room -= bytes;
+  }
+  return reach;
+}
+
+// Tells each partition how many letters it must wait for.
+template <typename Request>
+Addressed<Request> Announcing(Addressed<Request> requests, const Replies<wire::RoundReply>& sent) {
+  for (const auto& reply : sent.each) {
+    for (const uint32_t partition : reply.head.sent_to()) {
+      if (partition >= requests.size()) continue;
+      Request& request = requests[partition].second.head;
+      request.set_letters(request.letters() + 1);
+    }
+  }
+  return requests;
+}
+
+// The block of each window's summed heads. It notes their totals in `settled`.
+Parts AddUp(const Replies<wire::Status>& heads, Nanos now, Settled& settled) {
+  std::vector<Block> blocks;
+  blocks.reserve(heads.each.size());
+  for (const auto& reply : heads.each) blocks.push_back(DecodeBlock(reply.parts));
+  Block sums = SumHeads(blocks);
+  sums.written = now;
+  if (!sums.entries.empty()) settled.first_data = sums.entries[0].window;
+  for (const Entry& entry : sums.entries) settled.ledger += HeadOf(entry).ledger;
+  return EncodeBlock(sums);
+}
+
+}  // namespace
+
+Chain::Chain(Site& site, Options options)
+    : site_(site),
+      options_(std::move(options)),
+      lookahead_(options_.provisional ? 0 : kSkewWindows),
+      patience_(kPatience << std::min(options_.timeouts, kMostDoublings)),
+      era_(site.loop.Random() | 1),
+      epoch_(site.view.state().epoch()),
+      epoch_since_(site.loop.Steady()),
+      addresses_(LiveAddresses(site.view.state(), true)),
+      position_{options_.first, options_.first, site.view.state().roster_revision()} {
+  std::ranges::copy_if(site.view.state().members(), std::back_inserter(members_), Staying);
+}
+
+bool Chain::Broken() {
+  const pb::ControlState& state = site_.view.state();
+  const Nanos now = site_.loop.Steady();
+  if (std::exchange(epoch_, state.epoch()) != epoch_) {
+    epoch_since_ = now;
+    const auto gone = [&](const pb::Member& was) {
+      const auto is = std::ranges::find(state.members(), was.id(), &pb::Member::id);
+      return is == state.members().end() || !Staying(*is) || is->incarnation() != was.incarnation();
+    };
+    const std::vector<std::string> live = LiveAddresses(state, false);
+    const auto dead = [&](const auto& source) {
+      return std::ranges::count(live, source.first) == 0;
+    };
+    outdated_ |= std::ranges::any_of(members_, gone) || std::ssize(members_) < CopiesOf(state) ||
+                 (joining_ && std::ranges::any_of(plan_.sources, dead));
+  }
+  // A node that crashes again and again must not start an era each time: their number is limited.
+  const bool outgrown = now - epoch_since_ >= kProbation &&
+                        std::ranges::count_if(state.members(), Staying) > std::ssize(members_);
+  return failed_ || outdated_ || outgrown;
+}
+
+template <typename F>
+auto Chain::IfAlive(F callback) {
+  return [weak = weak_from_this(), callback = std::move(callback)](auto&& result) {
+    if (const auto alive = weak.lock()) callback(std::forward<decltype(result)>(result));
+  };
+}
+
+template <typename M, typename F>
+void Chain::Command(const M& method, Addressed<typename M::Request> requests, F next) {
+  asked_at_ = site_.loop.Steady();
+  // Long enough for the node to make calls of its own, and try another holder.
+  CallAll(site_.network, method, std::move(requests), 3 * patience_,
+          IfAlive([this, next = std::move(next)](const Replies<typename M::Reply>& replies) {
+            replies.error.empty() ? next(replies) : Fail(replies.error);
+          }));
+}
+
+bool Chain::CanJoin() const {
+  return !joining_ && joined_.size() < kMostUnsealed && site_.loop.Steady() >= not_before_;
+}
+
+void Chain::Join(Goal goal) {
+  STITCH_CHECK(!std::exchange(joining_, true));
+  plan_ = {.after = {.roster_revision = site_.view.state().roster_revision()},
+           .began = site_.loop.Steady()};
+  if (!ChooseSources(goal.reach)) return Postpone();
+  Addressed<wire::MeasureRequest> requests;
+  for (const auto& [address, tenures] : plan_.sources) {
+    wire::MeasureRequest request;
+    request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
+    *request.mutable_windows() = ToWire(WindowRange{position_.read_before, goal.reach});
+    request.set_most(kStepWindows + 1);
+    requests.push_back({address, {request}});
+  }
+  CallAll(site_.network, kMeasure, std::move(requests), patience_,
+          IfAlive([this, goal](const auto& sizes) { Size(goal, sizes); }));
+}
+
+bool Chain::ChooseSources(Window reach) {
+  const pb::ControlState& state = site_.view.state();
+  for (const pb::Tenure& tenure : state.roster()) {
+    const Progress progress = site_.view.ProgressOf(tenure);
+    const bool spent =
+        progress.complete_before >= reach && progress.data_before <= position_.read_before;
+    if (spent || tenure.first_window() >= reach) continue;
+    const auto owner = std::ranges::find(state.members(), tenure.owner(), &pb::Member::id);
+    if (owner != state.members().end() && owner->live()) {
+      plan_.sources[owner->address()].push_back(tenure.id());
+    } else if (!options_.provisional) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Chain::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
+  if (!sizes.error.empty()) return Postpone();
+  NotePhase("measure", sizes.slowest);
+  const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 24,
+                                  site_.budget.limit(Budget::kResultDisk) / 96});
+  const Window least = std::max(position_.next, options_.keep_from) + 1;
+  Window reach = Fit(sizes, goal.reach, room * addresses_.size());
+  reach = std::min(std::max(reach, least + lookahead_), goal.reach);
+  if (!options_.provisional) {
+    // A new owner may not yet have sliced as far as the old one did.
+    for (const auto& size : sizes.each) reach = std::min(reach, size.head.complete_before());
+  }
+  plan_.after.read_before = reach;
+  plan_.after.drained = goal.everything && reach == goal.reach;
+  plan_.after.next = plan_.after.drained ? reach : reach - lookahead_;
+  plan_.windows = {position_.next, plan_.after.next};
+  if (plan_.windows.end < least) return Postpone();
+  begun_ ? Load({}) : Open();
+}
+
+void Chain::Open() {
+  wire::OpenRequest request;
+  request.set_era(era_);
+  request.set_provisional(options_.provisional);
+  request.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  auto requests = ToEach(addresses_, request);
+  for (size_t i = 0; i < requests.size(); ++i) requests[i].second.head.set_index(i);
+  Command(kOpen, std::move(requests),
+          [this](const auto&) { options_.provisional ? Load({}) : FindResidues(); });
+}
+
+void Chain::FindResidues() {
+  const WindowRange last{position_.next - 1, position_.next};
+  const auto choose = [this, last,
+                       spans = site_.catalogs.Spans(Shelf::kResidue, last)](const Atlas& atlas) {
+    if (EndOf(atlas.catalogs.sealed) != position_.next)
+      return Fail("another node has moved the seal");
+    std::map<std::string, std::vector<Series>> residues;
+    size_t missing = 0;
+    for (const Span& span : spans) {
+      for (uint32_t partition = 0; partition < span.partitions; ++partition) {
+        const Series series = span.Of(partition, Shelf::kResidue);
+        const Atlas::Source source = atlas.Find(series, last, site_.loop.Random());
+        source.node ? residues[source.node->address].push_back(series) : void(++missing);
+      }
+    }
+    if (missing == 0) return Load(residues);
+    if (!LostForGood(atlas)) return Fail("no live node holds a part of the seal's residue");
+    Log("every copy of {} parts of the seal's residue is gone: the requests that were open at {} s "
+        "will be incomplete, and the audit will not balance",
+        missing, StartOf(position_.next) / kSecond);
+    Load(residues);
+  };
+  TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, patience_,
+             IfAlive(choose));
+}
+
+// Waiting is right while any disk may yet turn up. After that it would stop the cluster for ever.
+bool Chain::LostForGood(const Atlas& atlas) {
+  const Nanos now = site_.loop.Steady();
+  auto& [seal, since] = site_.residue_missing;
+  const bool all_heard = std::ssize(atlas.nodes) == site_.view.state().members_size() &&
+                         std::ranges::none_of(atlas.nodes, &Atlas::Node::unwilling);
+  if (!all_heard || seal != std::pair(position_.next, epoch_))
+    site_.residue_missing = {{position_.next, epoch_}, now};
+  return now - since >= kLostAfter;
+}
+
+void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
+  wire::LoadRequest common;
+  common.set_era(era_);
+  common.set_round(++round_);
+  common.set_provisional(options_.provisional);
+  common.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
+  *common.mutable_windows() = ToWire(WindowRange{position_.read_before, plan_.after.read_before});
+  common.set_residue_window(position_.next - 1);
+  common.set_timeout_ns(patience_);
+  for (const auto& [address, series] : residues) plan_.sources[address];
+  Addressed<wire::LoadRequest> requests;
+  for (const auto& [address, tenures] : plan_.sources) {
+    wire::LoadRequest request = common;
+    request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
+    if (const auto held = residues.find(address); held != residues.end()) {
+      for (const Series& series : held->second) *request.add_residues() = ToWire(series);
+    }
+    requests.push_back({address, {std::move(request)}});
+  }
+  asked_at_ = site_.loop.Steady();
+  // Streams move between owners with no change of members, and that should not end an era.
+  CallAll(site_.network, kLoad, std::move(requests), 2 * patience_,
+          IfAlive([this](const Replies<wire::RoundReply>& replies) {
+            NotePhase("load", replies.slowest);
+            failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
+            if (failed_loads_ == 0) return Round(true, replies);
+            failed_loads_ < kMostFailedLoads ? Postpone() : Fail(replies.error);
+          }));
+}
+
+void Chain::Round(bool first, const Replies<wire::RoundReply>& before) {
+  wire::RoundRequest request;
+  request.set_era(era_);
+  request.set_round(first ? round_ : ++round_);
+  request.set_timeout_ns(patience_);
+  if (first) {
+    *request.mutable_begin() = ToWire(plan_.windows);
+    request.set_everything(plan_.after.drained);
+    begun_ = true;
+    position_ = plan_.after;
+  }
+  Command(kRound, Announcing(ToEach(addresses_, request), before),
+          [this](const Replies<wire::RoundReply>& replies) {
+            NotePhase("round", replies.slowest);
+            const auto asked = [](const auto& reply) { return reply.head.asked(); };
+            std::ranges::any_of(replies.each, asked) ? Round(false, replies) : Finish(replies);
+          });
+}
+
+void Chain::Finish(const Replies<wire::RoundReply>& before) {
+  const WindowRange kept{std::max(plan_.windows.begin, options_.keep_from), plan_.windows.end};
+  wire::FinishRequest request;
+  request.set_era(era_);
+  request.set_round(++round_);
+  request.set_timeout_ns(patience_);
+  *request.mutable_windows() = ToWire(kept);
+  Command(
+      kFinish, Announcing(ToEach(addresses_, request), before),
+      [this, kept](const Replies<wire::Status>& replies) {
+        const auto joined = std::make_shared<Joined>();
+        joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                        plan_.after,
+                        site_.loop.Steady() - plan_.began};
+        NotePhase("finish", replies.slowest);
+        LogIfSlow(joined->step);
+        // One block that is dated too early would expire all results before it.
+        const Nanos now = std::max(site_.view.NowOrLater(), StartOf(kept.end));
+        Attempt(
+            site_.loop, Loop::Pool::kCompute,
+            [joined, replies, now] { joined->heads = AddUp(replies, now, joined->step.settled); },
+            IfAlive([this, joined](const std::string& error) {
+              if (!error.empty()) return Fail(error);
+              joined_.push_back(*joined);
+              joining_ = false;
+              options_.changed();
+            }));
+      });
+}
+
+std::optional<Chain::Step> Chain::Store() {
+  if (joined_.empty()) return std::nullopt;
+  Joined& oldest = joined_.front();
+  if (oldest.state == Joined::State::kStored) {
+    Step step = std::move(oldest.step);
+    joined_.pop_front();
+    return step;
+  }
+  if (std::exchange(oldest.state, Joined::State::kStoring) == Joined::State::kStoring)
+    return std::nullopt;
+  wire::StoreRequest request;
+  request.set_era(era_);
+  request.set_seal(site_.view.seal().number() + 1);
+  request.set_copies(options_.provisional ? 1 : CopiesOf(site_.view.state()));
+  request.set_timeout_ns(patience_);
+  Command(kStore, ToEach(addresses_, request, oldest.heads), [this, &oldest](const auto& replies) {
+    for (const auto& reply : replies.each) Raise(oldest.step.settled.wanted, reply.head.wanted());
+    oldest.state = Joined::State::kStored;
+    options_.changed();
+  });
+  return std::nullopt;
+}
+
+void Chain::NotePhase(std::string_view name, const std::string& slowest) {
+  const Nanos now = site_.loop.Steady();
+  const Nanos took = now - std::exchange(plan_.phase_began, now);
+  plan_.phases.push_back(fmt::format("{} {} ms ({})", name, took / kMillisecond, slowest));
+}
+
+void Chain::LogIfSlow(const Step& step) {
+  const Nanos now = site_.loop.Steady();
+  if (step.join_time < kWindowLength || now < quiet_until_) return;
+  quiet_until_ = now + kLogInterval;
+  Log("a {} join of {} windows took {} ms; its phases and their slowest nodes: {}",
+      options_.provisional ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
+      step.join_time / kMillisecond, fmt::join(plan_.phases, ", "));
+}
+
+void Chain::Postpone() {
+  joining_ = false;
+  not_before_ = site_.loop.Steady() + kPostponement;
+}
+
+void Chain::Fail(const std::string& error) {
+  Log("the {} join failed near window {}, and will start again: {}",
+      options_.provisional ? "provisional" : "final", position_.next, error);
+  failed_ = true;
+  timed_out_ = site_.loop.Steady() - asked_at_ >= patience_;
+  options_.changed();
+}
+
+}  // namespace stitch::results

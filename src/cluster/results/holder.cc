@@ -1,0 +1,231 @@
+#include "cluster/results/holder.h"
+
+#include "analysis/join/graphs.h"
+#include "analysis/join/keys.h"
+#include "analysis/join/piece.h"
+#include "base/core/log.h"
+#include "cluster/results/heads.h"
+#include "cluster/results/rollup.h"
+#include "cluster/results/schedule.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
+constexpr Nanos kRefreshWait = 100 * kMillisecond;
+constexpr Nanos kShunAfterFailure = 5 * kSecond;
+
+bool AllFasterThan(Nanos least, const Entry& graphs) {
+  return std::ranges::all_of(join::StoredRequests(graphs.bytes.view()).Outlines(),
+                             [&](const auto& request) { return request.latency < least; });
+}
+
+Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
+  const Series series = FromWire(request.series());
+  const WindowRange windows = FromWire(request.windows());
+  if (request.reduction() == wire::ReadRequest::SUMMARIZE) {
+    const Bytes summary = SummarizeSeries(store, series, windows);
+    return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
+  }
+  if (request.reduction() == wire::ReadRequest::HEADS)
+    return ReadHeads(store, series, windows, request.span());
+  Block block = store.Read(series, windows, {.fields = request.fields()});
+  if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
+  if (request.reduction() == wire::ReadRequest::FIND) {
+    for (const Entry& entry : std::exchange(block.entries, {})) {
+      if (auto found = FindRequest(entry.bytes.view(), {entry.window, request.hash()})) {
+        block.entries.push_back({entry.window, entry.field, Bytes(std::move(*found))});
+      }
+    }
+  }
+  if (request.reduction() == wire::ReadRequest::SLOW) {
+    std::erase_if(block.entries,
+                  [&](const Entry& entry) { return AllFasterThan(request.least_ns(), entry); });
+  }
+  return block;
+}
+
+}  // namespace
+
+Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::kResultDisk)) {
+  Serve(site.network, kPublish, [this](const auto& request, const auto& respond) {
+    if (site_.open) site_.catalogs.Learn(request.head.sealed(), request.head.provisional());
+    respond({});
+  });
+  Serve(site.network, kSurvey, [this](const auto& request, const auto& respond) {
+    request.head.read_seal() ? SurveyAfterRefresh(request.head, respond)
+                             : Survey(request.head, respond);
+  });
+  Serve(site.network, kRead,
+        [this](const auto& request, const auto& respond) { Read(request.head, respond); });
+  Serve(site.network, kFind, [this](const auto& request, const auto& respond) {
+    Find({request.head.window(), request.head.hash()}, respond);
+  });
+  Serve(site.network, kPut, [this](auto request, const auto& respond) {
+    site_.RequireOpen();
+    Put(std::move(request.parts), request.head.seal(), [this, respond](const std::string& error) {
+      wire::PutReply reply;
+      reply.set_error(error);
+      *reply.mutable_wanted() = usage_.wanted;
+      respond(Pack(reply));
+    });
+  });
+}
+
+void Holder::Start() {
+  settled_ = site_.catalogs;
+  scrubber_.Start();
+  Upkeep();
+}
+
+void Holder::Put(Parts parts, uint64_t seal, Finished done) {
+  const auto append = [this, parts = std::move(parts), seal, now = site_.loop.Wall()] {
+    std::vector<Block> blocks = DecodeBlocks(parts);
+    // The later of two clocks, so that one slow clock makes nothing old.
+    for (Block& block : blocks) block.written = std::max(block.written, now);
+    site_.store.Append(blocks, seal);
+  };
+  Change(append, [this, done = std::move(done)](const std::string& error) {
+    if (!error.empty()) {
+      if (!Failing()) Log("cannot store results: {}", error);
+      failing_until_ = site_.loop.Steady() + kShunAfterFailure;
+    }
+    done(error);
+  });
+}
+
+void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
+  site_.RequireOpen();
+  wire::Survey survey;
+  for (const auto& [series, held] : site_.store.Held()) {
+    const WindowSet asked = held & AsInterval(FromWire(request.windows()));
+    if (series.shelf >= Shelf::kRollup || asked.empty()) continue;
+    wire::Survey::Holding& holding = *survey.add_holdings();
+    *holding.mutable_series() = ToWire(series);
+    for (const Interval run : asked) *holding.add_windows() = ToWire(AsRange(run));
+  }
+  *survey.mutable_sealed() = site_.catalogs.sealed;
+  *survey.mutable_provisional() = site_.catalogs.provisional;
+  *survey.mutable_wanted() = usage_.wanted;
+  survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
+  survey.set_members(site_.view.state().members_size());
+  survey.set_now(site_.loop.Wall());
+  survey.set_unverified(!scrubber_.verified() || Failing());
+  if (request.with_hosts()) {
+    survey.set_data_before(Front::Of(site_.view).data_before);
+    for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
+      survey.add_live_addresses(address);
+    }
+    for (const pb::Tenure& tenure : site_.view.state().roster()) {
+      const Window complete_before = site_.view.ProgressOf(tenure).complete_before;
+      if (complete_before == kEndOfTime) continue;
+      wire::Survey::Host& host = *survey.add_hosts();
+      host.set_name(tenure.host());
+      host.set_complete_before(complete_before);
+    }
+  }
+  respond(Pack(survey));
+}
+
+void Holder::SurveyAfterRefresh(const wire::SurveyRequest& request,
+                                const Network::Respond& respond) {
+  site_.RequireOpen();
+  const Task answer = [this, request, respond, answered = std::make_shared<bool>()] {
+    if (std::exchange(*answered, true)) return;
+    try {
+      site_.catalogs.Learn(ParseCatalog(site_.view.seal().payload()), {});
+      Survey(request, respond);
+    } catch (const Error& error) {
+      respond(Failure(error.what()));
+    }
+  };
+  site_.view.Refresh(answer);
+  site_.loop.After(kRefreshWait, answer);
+}
+
+void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {
+  const auto read = [this, request] {
+    const Block block = Reduce(site_.store, request);
+    wire::ReadReply head;
+    head.set_end(block.windows.end);
+    return Pack(head, EncodeBlock(block));
+  };
+  ReplyFromDisk(read, respond);
+}
+
+void Holder::Find(RequestId id, const Network::Respond& respond) {
+  const WindowRange window{id.window, id.window + 1};
+  std::vector<Series> places;
+  for (const Shelf shelf : {Shelf::kKept, Shelf::kGraphs}) {
+    for (const Span& span : site_.catalogs.Spans(shelf, window)) {
+      const size_t partition = join::PartitionOfShard(id.hash % join::kShards, span.partitions);
+      if (!span.provisional) places.push_back(span.Of(partition, shelf));
+    }
+  }
+  const auto find = [this, id, window, places] {
+    for (const Series& series : places) {
+      for (const Entry& entry :
+           site_.store.Read(series, window, {.fields = kGraphFields}).entries) {
+        if (auto found = FindRequest(entry.bytes.view(), id)) {
+          return Message{.parts = {Bytes(std::move(*found))}};
+        }
+      }
+    }
+    return Message();
+  };
+  ReplyFromDisk(find, respond);
+}
+
+void Holder::ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond) {
+  site_.RequireOpen();
+  const auto reply = std::make_shared<Message>();
+  Attempt(
+      site_.loop, Loop::Pool::kDisk, [read = std::move(read), reply] { *reply = read(); },
+      [reply, respond](const std::string& error) {
+        respond(error.empty() ? std::move(*reply) : Failure(error));
+      });
+}
+
+void Holder::Change(Task work, Finished done) {
+  const auto usage = std::make_shared<std::optional<Usage>>();
+  const auto change = [this, work = std::move(work), usage, catalogs = site_.catalogs,
+                       limit = allowance_.limit(), now = site_.earliest_clock] {
+    work();
+    const std::vector<SegmentInfo> segments = site_.store.Segments();
+    *usage = Usage{.free = site_.disk.FreeBytes(),
+                   .wanted = WantedFloors(segments, catalogs, limit, site_.options, now)};
+    for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
+  };
+  Attempt(site_.loop, Loop::Pool::kDisk, change,
+          [this, usage, done = std::move(done)](const std::string& error) {
+            if (*usage) {
+              usage_ = **usage;
+              allowance_.Observe(usage_.bytes, usage_.free, site_.loop.Steady());
+              site_.budget.Set(Budget::kResultDisk, usage_.bytes);
+            }
+            done(error);
+          });
+}
+
+void Holder::Upkeep() {
+  const auto work = [this, settled = std::exchange(settled_, site_.catalogs),
+                     catalogs = site_.catalogs, limit = allowance_.limit(), failing = Failing()] {
+    Sweep(site_.store, settled, limit);
+    site_.store.RetryUnread();
+    const Holdings held = site_.store.Held();
+    for (const auto& [series, windows] : held) {
+      if (series.shelf != Shelf::kKept || failing) continue;
+      RollUp(site_.store, held, series, catalogs.Needed(series));
+    }
+  };
+  Change(work, [this](const std::string& error) {
+    if (!error.empty()) Log("cannot look after stored results: {}", error);
+    const uint64_t read_errors = site_.store.read_errors();
+    if (std::exchange(read_errors_, read_errors) != read_errors || !error.empty()) {
+      failing_until_ = site_.loop.Steady() + kShunAfterFailure;
+    }
+    site_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });
+  });
+}
+
+}  // namespace stitch::results

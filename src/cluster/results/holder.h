@@ -1,0 +1,49 @@
+#pragma once
+
+#include "analysis/graph/request.h"
+#include "cluster/results/calls.h"
+#include "cluster/results/retention.h"
+#include "cluster/results/scrubber.h"
+#include "cluster/results/site.h"
+
+namespace stitch::results {
+
+// Serves a node's stored results, and looks after them: roll-ups, retention and scrubbing.
+class Holder {
+ public:
+  explicit Holder(Site& site);
+
+  // For a site that is open.
+  void Start();
+  // Syncs the blocks that `parts` encode, for seal number `seal`.
+  void Put(Parts parts, uint64_t seal, Finished done);
+  // The disk has given an error lately.
+  bool Failing() const { return site_.loop.Steady() < failing_until_; }
+
+ private:
+  struct Usage {
+    uint64_t bytes = 0;
+    uint64_t free = 0;
+    wire::Floors wanted;
+  };
+
+  void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
+  void SurveyAfterRefresh(const wire::SurveyRequest& request, const Network::Respond& respond);
+  void Read(const wire::ReadRequest& request, const Network::Respond& respond);
+  void Find(RequestId id, const Network::Respond& respond);
+  // Replies with what `read` returns off the loop.
+  void ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond);
+  // Runs `work` on the store off the loop, and then takes note of what the store uses.
+  void Change(Task work, Finished done);
+  void Upkeep();
+
+  Site& site_;
+  Allowance allowance_;
+  Usage usage_;
+  Nanos failing_until_ = 0;
+  uint64_t read_errors_ = 0;
+  Catalogs settled_;  // As of the last upkeep, so that a reader has time to use what it was told.
+  Scrubber scrubber_{site_};
+};
+
+}  // namespace stitch::results

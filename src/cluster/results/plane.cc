@@ -1,0 +1,163 @@
+#include "cluster/results/plane.h"
+
+#include <algorithm>
+
+#include "base/core/log.h"
+#include "cluster/results/holder.h"
+#include "cluster/results/previewer.h"
+#include "cluster/results/repairer.h"
+#include "cluster/results/sealer.h"
+#include "cluster/results/worker.h"
+
+namespace stitch {
+
+using namespace results;
+
+namespace {
+
+constexpr Nanos kPokePeriod = 100 * kMillisecond;
+
+// Space is freed by whole segments, so each is a small part of the limit.
+uint64_t SegmentBytes(const Budget& budget) {
+  return std::min<uint64_t>(budget.limit(Budget::kResultDisk) / 128, 64 << 20);
+}
+
+bool CaughtUp(const ClusterView& view, const wire::Catalog& sealed) {
+  const Front front = Front::Of(view);
+  return view.seal().number() == sealed.version() && front.passed.empty() &&
+         !FinalGoal(front, PositionOf(view.seal(), sealed), kEndOfTime);
+}
+
+}  // namespace
+
+class ResultsPlane::Plane {
+ public:
+  Plane(Loop& loop, Disk& disk, Network& network, ClusterView& view, Budget& budget,
+        const NodeOptions& options)
+      : site_{loop,
+              disk,
+              network,
+              view,
+              budget,
+              options,
+              {disk, loop.Random(), SegmentBytes(budget)}} {
+    Serve(network, kAudit, [this](const auto&, const auto& respond) { Audit(respond); });
+  }
+
+  void Start() {
+    site_.view.SetHoldsResults(true);
+    Attempt(
+        site_.loop, Loop::Pool::kDisk, [this] { site_.store.Open(); },
+        [this](const std::string& error) {
+          if (error.empty()) return Run();
+          Log("cannot open stored results: {}", error);
+          site_.loop.After(kSecond, [this] { Start(); });
+        });
+  }
+
+  bool ready() const { return site_.open; }
+
+ private:
+  void Run() {
+    if (!ReadSeal()) return;
+    site_.open = true;
+    site_.view.Watch([this] { Poke(); });
+    holder_.Start();
+    repairer_.Survey();
+    Tick();
+  }
+
+  void Tick() {
+    Poke();
+    site_.loop.After(kPokePeriod, [this] { Tick(); });
+  }
+
+  bool ReadSeal() {
+    const pb::Seal& seal = site_.view.seal();
+    try {
+      if (seal.number() > site_.catalogs.sealed.version()) {
+        site_.catalogs.sealed = ParseCatalog(seal.payload());
+      }
+      return true;
+    } catch (const Error& error) {
+      site_.options.on_stop(true, error.what());
+      return false;
+    }
+  }
+
+  void Poke() {
+    if (!ReadSeal()) return;
+    const auto& members = site_.view.state().members();
+    const auto coordinator = std::ranges::find_if(members, Staying);
+    if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
+      ReportProgress();
+      sealer_.Stop();
+      previewer_.Stop();
+      return;
+    }
+    Publish();
+    const Front front = Front::Of(site_.view);
+    previewer_.Poke(front, sealer_.Standing());
+    sealer_.Poke(front);
+  }
+
+  // The coordinator waits for the slowest stream, so only that one is worth a message.
+  void ReportProgress() {
+    Window slowest = kEndOfTime;
+    for (const pb::Tenure& tenure : site_.view.state().roster()) {
+      if (tenure.owner() != site_.view.self()) continue;
+      slowest = std::min(slowest, site_.view.ProgressOf(tenure).complete_before);
+    }
+    if (std::exchange(reported_, slowest) < slowest) site_.view.ReportProgress();
+  }
+
+  // A lost call is made good by the next one, or by a survey.
+  void Publish() {
+    const Catalogs& catalogs = site_.catalogs;
+    const std::pair versions(catalogs.sealed.version(), catalogs.provisional.version());
+    if (std::exchange(published_, versions) == versions) return;
+    wire::PublishRequest request;
+    *request.mutable_sealed() = catalogs.sealed;
+    *request.mutable_provisional() = catalogs.provisional;
+    CallAll(site_.network, kPublish, ToEach(LiveAddresses(site_.view.state(), false), request),
+            kSecond, [](const auto&) {});
+  }
+
+  // The seal is read first, so all that it has settled is in the count.
+  void Audit(const Network::Respond& respond) {
+    site_.RequireOpen();
+    const wire::Catalog sealed = ParseCatalog(site_.view.seal().payload());
+    if (sealed.version() < site_.catalogs.sealed.version()) site_.view.Refresh([] {});
+    site_.view.CountAcknowledged([this, sealed, respond](std::optional<IngestTotals> totals) {
+      if (!totals) return respond(Failure("some stream's owner cannot be reached just now"));
+      wire::AuditReply reply;
+      reply.set_acknowledged(totals->acknowledged);
+      reply.mutable_lost()->Assign(totals->lost.begin(), totals->lost.end());
+      *reply.mutable_sealed() = sealed;
+      reply.set_caught_up(CaughtUp(site_.view, sealed));
+      respond(Pack(reply));
+    });
+  }
+
+  Site site_;
+  const Task poke_ = [this] { site_.loop.Post([this] { Poke(); }); };
+  Holder holder_{site_};
+  Worker worker_{site_};
+  Sealer sealer_{site_, poke_};
+  Previewer previewer_{site_, poke_};
+  Repairer repairer_{site_, holder_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
+  std::pair<uint64_t, uint64_t> published_;
+  Window reported_ = 0;
+};
+
+ResultsPlane::ResultsPlane(Loop& loop, Disk& disk, Network& network, ClusterView& view,
+                           Budget& budget, const NodeOptions& options)
+    : plane_(std::make_unique<Plane>(loop, disk, network, view, budget, options)) {}
+
+ResultsPlane::~ResultsPlane() = default;
+
+void ResultsPlane::Start() { plane_->Start(); }
+
+bool ResultsPlane::ready() const { return plane_->ready(); }
+
+}  // namespace stitch

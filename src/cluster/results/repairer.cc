@@ -1,0 +1,186 @@
+#include "cluster/results/repairer.h"
+
+#include <algorithm>
+
+#include "base/core/hash.h"
+#include "base/core/log.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kSurveyPeriod = 1 * kSecond;
+constexpr Nanos kSurveyTimeout = 2 * kSecond;
+constexpr Nanos kCopyTimeout = 10 * kSecond;
+constexpr Nanos kPlanLife = 2 * kSecond;
+constexpr Nanos kLostAfter = 5 * kSecond;
+constexpr size_t kMostCopies = 256;
+constexpr WindowRange kAllTime{0, kEndOfTime};
+
+class Planner {
+ public:
+  Planner(const Atlas& atlas, const std::vector<std::string>& staying, const std::string& self,
+          int copies)
+      : atlas_(atlas), copies_(copies) {
+    for (const Atlas::Node& node : atlas.nodes) {
+      if (node.address == self) self_ = &node;
+      if (std::ranges::count(staying, node.address) > 0) staying_.push_back(&node);
+    }
+  }
+
+  void Check(const Series& series, WindowRange needed) {
+    if (self_ == nullptr || Empty(needed)) return;
+    WindowSet once;
+    WindowSet twice;
+    for (const Atlas::Node* node : staying_) {
+      if (node->Held(series).empty()) continue;
+      twice += once & node->Held(series);
+      once += node->Held(series);
+    }
+    WindowSet lacking = WindowSet(AsInterval(needed)) - (copies_ > 1 ? twice : once);
+    if (lacking.empty()) return;
+    plan.needed |= intersects(lacking, self_->Held(series));
+
+    WindowSet lost = lacking;
+    for (const Atlas::Node& node : atlas_.nodes) lost -= node.Held(series);
+    if (!lost.empty()) plan.lost.push_back(series);
+    plan.whole &= lacking == lost;
+    Assign(series, lacking - lost);
+  }
+
+  RepairPlan plan;
+
+ private:
+  // Each window goes to the first node, in an order that all agree on, that lacks it.
+  void Assign(const Series& series, WindowSet lacking) {
+    std::vector<const Atlas::Node*> order = staying_;
+    std::ranges::sort(order, {}, [&](const Atlas::Node* node) {
+      return HashBytes(node->address, Mix(series.era, series.partition));
+    });
+    for (const Atlas::Node* node : order) {
+      if (node->unwilling) continue;
+      if (node == self_) return Fetch(series, lacking - node->Held(series));
+      lacking &= node->Held(series);
+    }
+  }
+
+  void Fetch(const Series& series, const WindowSet& windows) {
+    for (const Interval run : windows) {
+      for (WindowRange rest = AsRange(run); !Empty(rest) && plan.copies.size() < kMostCopies;) {
+        const Atlas::Source source = atlas_.Find(series, rest, 0);
+        plan.copies.push_back({series, {rest.begin, source.reach}, source.node->address});
+        rest.begin = source.reach;
+      }
+    }
+  }
+
+  const Atlas& atlas_;
+  int copies_;
+  const Atlas::Node* self_ = nullptr;
+  std::vector<const Atlas::Node*> staying_;
+};
+
+}  // namespace
+
+RepairPlan PlanRepair(const Atlas& atlas, const Catalogs& before,
+                      const std::vector<std::string>& staying, const std::string& self,
+                      int copies) {
+  Planner planner(atlas, staying, self, copies);
+  for (const Shelf shelf : {Shelf::kResidue, Shelf::kKept, Shelf::kGraphs}) {
+    for (const Span& span : before.Spans(shelf, kAllTime)) {
+      if (span.provisional) continue;
+      // What has expired since may be gone already.
+      const WindowRange needed = Overlap(span.windows, atlas.catalogs.Needed(span.Of(0, shelf)));
+      for (uint32_t i = 0; i < span.partitions; ++i) planner.Check(span.Of(i, shelf), needed);
+    }
+  }
+  return std::move(planner.plan);
+}
+
+void Repairer::Survey() {
+  const pb::ControlState& state = site_.view.state();
+  if (std::exchange(epoch_, state.epoch()) != state.epoch()) not_lost_at_ = site_.loop.Steady();
+  // The view's own seal, which is from the same moment as its list of who drains.
+  const Catalogs before{ParseCatalog(site_.view.seal().payload())};
+  seal_ = before.sealed.version();
+  const auto self = std::ranges::find(state.members(), site_.view.self(), &pb::Member::id);
+  if (self == state.members().end() || !self->live()) return SurveyAfter(kSurveyPeriod);
+
+  const auto plan_repair = [this, before, staying = LiveAddresses(state, true), self = *self,
+                            copies = CopiesOf(state)](Atlas atlas) {
+    surveyed_(atlas.wanted);
+    site_.catalogs.Learn(atlas.catalogs.sealed, atlas.catalogs.provisional);
+    // A node that did not answer may well have its copies.
+    if (!atlas.silent.empty()) {
+      site_.view.SetResultsHealth({});
+      not_lost_at_ = site_.loop.Steady();
+      return SurveyAfter(kSurveyPeriod);
+    }
+    site_.earliest_clock = atlas.earliest_clock;
+    const bool verified = !atlas.unverified;
+    const auto plan = std::make_shared<RepairPlan>();
+    site_.loop.Offload(
+        Loop::Pool::kCompute,
+        [=, atlas = std::move(atlas)] {
+          *plan = PlanRepair(atlas, before, staying, self.address(), copies);
+        },
+        [this, plan, verified, draining = self.draining()] {
+          Report(*plan, verified, draining);
+          Follow(std::move(*plan));
+        });
+  };
+  TakeSurvey(site_.network, LiveAddresses(state, false), kAllTime, kSurveyTimeout, plan_repair);
+}
+
+void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
+  // A failing disk may hold more than it can show just now.
+  site_.view.SetHoldsResults(!draining || plan.needed || (!plan.lost.empty() && holder_.Failing()));
+  // What no live node holds may be on a member that is down.
+  const pb::ControlState& state = site_.view.state();
+  const bool all_heard =
+      state.epoch() == epoch_ && std::ranges::all_of(state.members(), &pb::Member::live);
+  const Nanos now = site_.loop.Steady();
+  // Or on one whose restart is not known here yet.
+  if (plan.lost.empty() || !verified || !all_heard) not_lost_at_ = now;
+  const bool lost = now - not_lost_at_ >= kLostAfter;
+  ResultsHealth health{.lost = lost};
+  if (verified && plan.whole && (plan.lost.empty() || lost)) health.whole_in = epoch_;
+  site_.view.SetResultsHealth(health);
+  if (lost && !warned_)
+    Log("every copy of a part of {} series of final results is gone", plan.lost.size());
+  warned_ = lost;
+}
+
+void Repairer::Follow(RepairPlan plan) {
+  for (const Series& series : plan.lost) site_.store.ForgetReadErrors(series);
+  if (plan.copies.empty()) return SurveyAfter(kSurveyPeriod);
+  copies_ = std::move(plan.copies);
+  expires_ = site_.loop.Steady() + kPlanLife;
+  CopyNext();
+}
+
+void Repairer::CopyNext() {
+  const Nanos began = site_.loop.Steady();
+  if (copies_.empty() || began > expires_ || site_.view.state().epoch() != epoch_) return Survey();
+  wire::ReadRequest request;
+  *request.mutable_series() = ToWire(copies_.front().series);
+  *request.mutable_windows() = ToWire(copies_.front().windows);
+  request.set_fields(kAllFields);
+  const auto stored = [this, began](Window end, const std::string& error) {
+    if (!error.empty()) return SurveyAfter(kSurveyPeriod);
+    copies_.front().windows.begin = end;
+    if (Empty(copies_.front().windows)) copies_.pop_front();
+    // Resting as long as the copy took leaves at least half of the link and the disk to ingest.
+    site_.loop.After(site_.loop.Steady() - began, [this] { CopyNext(); });
+  };
+  Call(site_.network, copies_.front().from, kRead, {request}, kCopyTimeout,
+       [this, stored](Letter<wire::ReadReply> reply) {
+         if (!reply.head.error().empty()) return stored(0, reply.head.error());
+         holder_.Put(std::move(reply.parts), seal_, std::bind_front(stored, reply.head.end()));
+       });
+}
+
+void Repairer::SurveyAfter(Nanos delay) {
+  site_.loop.After(delay, [this] { Survey(); });
+}
+
+}  // namespace stitch::results

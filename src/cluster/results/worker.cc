@@ -1,0 +1,319 @@
+#include "cluster/results/worker.h"
+
+#include <deque>
+#include <map>
+
+#include "base/core/hash.h"
+#include "cluster/results/seat.h"
+
+namespace stitch::results {
+
+// This node's place in a chain.
+struct Worker::Member {
+  Seat::Mail TakeMail(uint64_t round) {
+    Seat::Mail taken = std::move(mail[round]);
+    mail.erase(mail.begin(), mail.upper_bound(round));
+    return taken;
+  }
+
+  Series series;
+  std::vector<std::string> addresses;
+  Seat seat;
+  std::map<uint64_t, Seat::Mail> mail;  // By round.
+  std::deque<Seat::Output> unstored;
+  size_t memory = 0;
+  // The command that waits for letters. It returns whether it had them all.
+  std::function<bool()> waiting;
+  uint64_t waiting_round = 0;
+};
+
+namespace {
+
+// Puts blocks on the first `copies` of `candidates` that take them.
+class Placing : public std::enable_shared_from_this<Placing> {
+ public:
+  Placing(Network& network, std::vector<std::string> candidates, Letter<wire::PutRequest> request,
+          Nanos timeout, Network::Respond respond)
+      : network_(network),
+        candidates_(std::move(candidates)),
+        request_(std::move(request)),
+        timeout_(timeout),
+        respond_(std::move(respond)) {}
+
+  void Place(size_t copies) {
+    if (copies == 0) reply_.clear_error();
+    if (copies == 0 || copies > candidates_.size()) return respond_(Pack(reply_));
+    const std::vector chosen(candidates_.begin(), candidates_.begin() + copies);
+    candidates_.erase(candidates_.begin(), candidates_.begin() + copies);
+    CallAll(network_, kPut, ToEach(chosen, request_.head, request_.parts), timeout_,
+            [self = shared_from_this()](const Replies<wire::PutReply>& replies) {
+              size_t failed = 0;
+              for (const auto& reply : replies.each) {
+                failed += !reply.head.error().empty();
+                Raise(*self->reply_.mutable_wanted(), reply.head.wanted());
+              }
+              self->reply_.set_error(replies.error);
+              self->Place(failed);
+            });
+  }
+
+ private:
+  Network& network_;
+  std::vector<std::string> candidates_;
+  Letter<wire::PutRequest> request_;
+  Nanos timeout_;
+  Network::Respond respond_;
+  wire::PutReply reply_;
+};
+
+// A hop that waits takes about six times its weight, with its copies in residues. And a residue
+// must fit into one message.
+WaitingLimits WaitingLimitsOf(const Budget& budget) {
+  return {.in_all =
+              std::clamp<size_t>(budget.limit(Budget::kResultMemory) / 6, 4 << 20, 128 << 20)};
+}
+
+// The partition's own node, then the others in a turn that gives each node one second copy.
+std::vector<std::string> Candidates(std::vector<std::string> addresses, const Series& series) {
+  std::ranges::rotate(addresses, addresses.begin() + series.partition);
+  if (addresses.size() > 2) {
+    const size_t turn = Mix(series.era) % (addresses.size() - 1);
+    std::rotate(addresses.begin() + 1, addresses.begin() + 1 + turn, addresses.end());
+  }
+  return addresses;
+}
+
+// Hops stay on the node that has them. One that is leaving has no partition, and picks another's.
+Origin OriginOf(const wire::LoadRequest& request, const std::string& self) {
+  const auto& addresses = request.addresses();
+  if (addresses.empty()) throw Error("a chain has no partition");
+  const auto own = std::ranges::find(addresses, self);
+  const uint64_t lot = own != addresses.end() ? own - addresses.begin() : HashBytes(self);
+  return {static_cast<uint32_t>(lot % addresses.size()), lot};
+}
+
+Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Origin origin,
+                                            const std::vector<TenureWindow>& records,
+                                            BlockStore& store) {
+  wire::DeliverRequest head;
+  head.set_era(request.era());
+  head.set_round(request.round());
+  auto letters = ToEach({request.addresses().begin(), request.addresses().end()}, head);
+  const auto add = [&](std::vector<Bytes> shares, std::optional<Window> window) {
+    for (size_t i = 0; i < letters.size(); ++i) {
+      if (shares[i].empty()) continue;
+      if (window) letters[i].second.head.add_windows(*window);
+      letters[i].second.parts.push_back(std::move(shares[i]));
+    }
+  };
+
+  std::map<Window, std::vector<Bytes>> by_window;
+  for (const TenureWindow& record : records) by_window[record.window].push_back(record.records);
+  for (const auto& [window, hosts] : by_window) {
+    add(SplitRecords(window, hosts, origin, letters.size()), window);
+  }
+  for (const wire::Series& series : request.residues()) {
+    const Window window = request.residue_window();
+    const Block block = store.Read(FromWire(series), {window, window + 1}, {});
+    if (Empty(block.windows)) throw Error("a residue is not held here");
+    for (const Entry& entry : block.entries) {
+      origin.lot += letters.size();
+      add(SplitResidue(entry.bytes, origin, letters.size()), {});
+    }
+  }
+  std::erase_if(letters, [](const auto& letter) { return letter.second.parts.empty(); });
+  return letters;
+}
+
+}  // namespace
+
+template <typename Request>
+void Worker::AwaitMail(const Request& request, const Network::Respond& respond,
+                       void (Worker::*next)(const Request&, const Network::Respond&)) {
+  const auto member = Find(request.era());
+  const auto attempt = [=, this, &mail = member->mail] {
+    if (mail[request.round()].size() < request.letters()) return false;
+    (this->*next)(request, respond);
+    return true;
+  };
+  if (attempt()) return;
+  member->waiting = attempt;
+  member->waiting_round = request.round();
+  site_.loop.After(request.timeout_ns(),
+                   [weak = std::weak_ptr(member), round = request.round(), respond] {
+                     const auto member = weak.lock();
+                     if (!member || !member->waiting || member->waiting_round != round) return;
+                     member->waiting = nullptr;
+                     respond(Failure("letters from other partitions did not come"));
+                   });
+}
+
+Worker::Worker(Site& site) : site_(site) {
+  Network& network = site.network;
+  Serve(network, kMeasure, [this](auto request, auto respond) { Measure(request.head, respond); });
+  Serve(network, kOpen, [this](auto request, auto respond) {
+    Open(request.head);
+    respond({});
+  });
+  Serve(network, kLoad, [this](auto request, auto respond) { Load(request.head, respond); });
+  Serve(network, kRound,
+        [this](auto request, auto respond) { AwaitMail(request.head, respond, &Worker::Round); });
+  Serve(network, kDeliver, [this](auto request, auto respond) {
+    const auto member = Find(request.head.era());
+    member->mail[request.head.round()].push_back(std::move(request));
+    if (member->waiting && member->waiting()) member->waiting = nullptr;
+    respond({});
+  });
+  Serve(network, kFinish,
+        [this](auto request, auto respond) { AwaitMail(request.head, respond, &Worker::Finish); });
+  Serve(network, kStore,
+        [this](auto request, auto respond) { Store(std::move(request), respond); });
+}
+
+void Worker::Measure(const wire::MeasureRequest& request, const Network::Respond& respond) {
+  site_.RequireOpen();
+  const std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
+  wire::MeasureReply reply;
+  reply.set_complete_before(kEndOfTime);
+  for (const TenureId tenure : tenures) {
+    const Progress progress = site_.view.LocalProgress(tenure).value_or(Progress{});
+    reply.set_complete_before(std::min(reply.complete_before(), progress.complete_before));
+  }
+  for (const auto& [window, bytes] :
+       site_.view.RecordBytes(tenures, FromWire(request.windows()), request.most())) {
+    reply.add_windows(window);
+    reply.add_bytes(bytes);
+  }
+  respond(Pack(reply));
+}
+
+void Worker::Open(const wire::OpenRequest& request) {
+  site_.RequireOpen();
+  const size_t partitions = request.addresses().size();
+  if (request.index() >= partitions) throw Error("no partition has index {}", request.index());
+  const Series series{request.era(), request.index(), Shelf::kKept, request.provisional()};
+  std::shared_ptr<Member> member(
+      new Member{series,
+                 {request.addresses().begin(), request.addresses().end()},
+                 Seat(series, partitions, WaitingLimitsOf(site_.budget))});
+  std::swap(member, members_[request.provisional()]);
+  if (member) member->waiting = nullptr;
+  // Freeing a large partition takes a while.
+  site_.loop.Offload(
+      Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
+}
+
+void Worker::Load(const wire::LoadRequest& request, const Network::Respond& respond) {
+  site_.RequireOpen();
+  const WindowRange windows = FromWire(request.windows());
+  std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
+  if (request.provisional()) {
+    std::erase_if(tenures, [&](TenureId tenure) {
+      return site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before < windows.end;
+    });
+  }
+  const auto scatter = [this, request, respond](std::optional<std::vector<TenureWindow>> records) {
+    if (!records) return respond(Failure("its records are not complete"));
+    Send(
+        request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
+        {request.addresses().begin(), request.addresses().end()},
+        [this, request, records = std::move(*records)](wire::RoundReply&) {
+          return SplitShares(request, OriginOf(request, site_.options.address), records,
+                             site_.store);
+        },
+        request.timeout_ns(), respond);
+  };
+  if (tenures.empty()) return scatter(std::vector<TenureWindow>());
+  site_.view.ReadRecords(tenures, windows, scatter);
+}
+
+void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  auto work = [member, request,
+               mail = member->TakeMail(request.round())](wire::RoundReply& reply) mutable {
+    const auto [outbox, asks] =
+        request.has_begin()
+            ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
+            : member->seat.Step(std::move(mail));
+    reply.set_asked(asks);
+    wire::DeliverRequest head;
+    head.set_era(request.era());
+    head.set_round(request.round() + 1);
+    head.set_from(member->series.partition);
+    Letters letters;
+    for (size_t i = 0; i < outbox.size(); ++i) {
+      if (!outbox[i].empty()) letters.push_back({member->addresses[i], {head, {outbox[i]}}});
+    }
+    return letters;
+  };
+  Send(Loop::Pool::kCompute, member->addresses, std::move(work), request.timeout_ns(), respond);
+}
+
+void Worker::Send(Loop::Pool pool, std::vector<std::string> addresses,
+                  std::function<Letters(wire::RoundReply&)> write, Nanos timeout,
+                  const Network::Respond& respond) {
+  const auto written = std::make_shared<std::pair<Letters, wire::RoundReply>>();
+  auto work = [written, write = std::move(write)] { written->first = write(written->second); };
+  Attempt(site_.loop, pool, std::move(work),
+          [=, this, addresses = std::move(addresses)](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            auto& [letters, reply] = *written;
+            for (auto& [address, letter] : letters) {
+              reply.add_sent_to(std::ranges::find(addresses, address) - addresses.begin());
+              site_.network.Tell(address, kDeliver.lane, kDeliver.name,
+                                 Pack(letter.head, std::move(letter.parts)), timeout);
+            }
+            respond(Pack(reply));
+          });
+}
+
+void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  const auto result = std::make_shared<std::pair<Seat::Output, size_t>>();
+  Attempt(
+      site_.loop, Loop::Pool::kCompute,
+      [member, result, mail = member->TakeMail(request.round()),
+       windows = FromWire(request.windows())]() mutable {
+        result->first = member->seat.Finish(std::move(mail), windows);
+        result->second = member->seat.MemoryBytes();
+      },
+      [this, member, result, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        member->unstored.push_back(std::move(result->first));
+        member->memory = result->second;
+        size_t memory = 0;
+        for (const auto& each : members_) memory += each ? each->memory : 0;
+        site_.budget.Set(Budget::kResultMemory, memory);
+        respond({.parts = EncodeBlock(member->unstored.back().heads)});
+      });
+}
+
+void Worker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {
+  const auto member = Find(request.head.era());
+  if (request.head.copies() > member->addresses.size()) throw Error("too few nodes for the copies");
+  if (member->unstored.empty()) throw Error("it has no step to store");
+  Seat::Output output = std::move(member->unstored.front());
+  member->unstored.pop_front();
+  const auto put = std::make_shared<Letter<wire::PutRequest>>();
+  put->head.set_seal(request.head.seal());
+  Attempt(
+      site_.loop, Loop::Pool::kCompute,
+      [put, output = std::move(output), sums = std::move(request.parts)] {
+        put->parts = EncodeBlocks(output.Blocks(DecodeBlock(sums)));
+      },
+      [this, member, put, head = request.head, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        std::make_shared<Placing>(site_.network, Candidates(member->addresses, member->series),
+                                  std::move(*put), head.timeout_ns(), respond)
+            ->Place(head.copies());
+      });
+}
+
+std::shared_ptr<Worker::Member> Worker::Find(uint64_t era) const {
+  for (const auto& member : members_) {
+    if (member && member->series.era == era) return member;
+  }
+  throw Error("it has no partition of this chain");
+}
+
+}  // namespace stitch::results

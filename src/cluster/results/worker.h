@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "cluster/results/calls.h"
+#include "cluster/results/site.h"
+
+namespace stitch::results {
+
+// A node's side of the join: it supplies its streams' records, and runs one partition of the final
+// chain and one of the provisional. It does what a Chain tells it, and all its state is a cache.
+class Worker {
+ public:
+  explicit Worker(Site& site);
+
+ private:
+  struct Member;
+  using Letters = Addressed<wire::DeliverRequest>;
+
+  void Measure(const wire::MeasureRequest& request, const Network::Respond& respond);
+  void Open(const wire::OpenRequest& request);
+  void Load(const wire::LoadRequest& request, const Network::Respond& respond);
+  void Round(const wire::RoundRequest& request, const Network::Respond& respond);
+  // Sends the letters that `write` makes off the loop, and says to whom in the reply.
+  void Send(Loop::Pool pool, std::vector<std::string> addresses,
+            std::function<Letters(wire::RoundReply&)> write, Nanos timeout,
+            const Network::Respond& respond);
+  // Calls `next` with the request once its round's letters are all here, or else fails it.
+  template <typename Request>
+  void AwaitMail(const Request& request, const Network::Respond& respond,
+                 void (Worker::*next)(const Request&, const Network::Respond&));
+  void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
+  void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
+  std::shared_ptr<Member> Find(uint64_t era) const;
+
+  Site& site_;
+  std::array<std::shared_ptr<Member>, 2> members_;  // Final, then provisional.
+};
+
+}  // namespace stitch::results

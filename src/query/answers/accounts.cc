@@ -1,0 +1,115 @@
+// The answers about the service itself: the audit and the status.
+#include <algorithm>
+
+#include "query/answers/answers.h"
+#include "query/answers/json_writer.h"
+#include "query/answers/parameters.h"
+#include "trace/protocol/admin.pb.h"
+
+namespace stitch {
+namespace {
+
+void WriteLost(JsonWriter& json, const auto& counts) {
+  json.Object("lost", [&] {
+    for (int i = 0; i < std::ssize(kLossNames); ++i) {
+      json.Field(kLossNames[i], i < std::ssize(counts) ? counts[i] : 0);
+    }
+  });
+}
+
+void WriteNode(JsonWriter& json, const pb::ClusterStatus::Node& node) {
+  json.Field("id", fmt::format("{:016x}", node.id()))
+      .Field("address", node.address())
+      .Field("live", node.live())
+      .Field("draining", node.draining())
+      .Field("disk_full", node.disk_full())
+      .Field("owned", node.owned())
+      .Field("followed", node.followed());
+  // By reflection, so that a new counter shows with no change here.
+  for (const google::protobuf::Message* part :
+       std::initializer_list<const google::protobuf::Message*>{&node.usage(), &node.counters()}) {
+    for (int i = 0; i < part->GetDescriptor()->field_count(); ++i) {
+      const auto* field = part->GetDescriptor()->field(i);
+      json.Field(field->name(), part->GetReflection()->GetUInt64(*part, field));
+    }
+  }
+}
+
+void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now) {
+  const bool ended =
+      host.state() != "open" && host.state() != "recovering" && host.state() != "retiring";
+  json.Field("host", host.host())
+      .Field("stream", fmt::format("{:016x}", host.stream()))
+      .Field("state", host.state())
+      .Optional("owner", host.owner())
+      .Optional("follower", host.follower())
+      .Field("copies", host.copies())
+      .Optional("progress_ns", host.progress());
+  ended || host.progress() == 0 ? json.Field("lag_ns", nullptr)
+                                : json.Field("lag_ns", std::max<Nanos>(now - host.progress(), 0));
+  json.Field("holds_up", host.holds_up())
+      .Field("acknowledged", host.acknowledged())
+      .Field("bytes_per_second", host.bytes_per_second());
+  WriteLost(json, host.lost());
+}
+
+}  // namespace
+
+Page AnswerAudit(Results& results, const Question& question, Nanos now) {
+  const Parameters none(question, {}, now);
+  const Audit audit = results.GetAudit();
+  const Ledger& ledger = audit.settled;
+  Tally settled = ledger.in_graphs;
+  for (const Tally& tally : ledger.unmatched) settled += tally;
+  // `open` is what is left, so the sum alone proves nothing. The log's count must cover what the
+  // slicers saw, and that what was settled; at the end all three are the same events.
+  const bool balanced =
+      audit.caught_up
+          ? audit.acknowledged == ledger.arrived.count && settled == ledger.arrived
+          : audit.acknowledged >= ledger.arrived.count && ledger.arrived.count >= settled.count;
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    json.Field("acknowledged", audit.acknowledged)
+        .Field("in_graphs", ledger.in_graphs.count)
+        .Object("unmatched",
+                [&] {
+                  for (size_t i = 0; i < kUnmatchedNames.size(); ++i) {
+                    json.Field(kUnmatchedNames[i], ledger.unmatched[i].count);
+                  }
+                })
+        .Field("open", static_cast<int64_t>(audit.acknowledged - settled.count));
+    WriteLost(json, audit.lost);
+    json.Field("balanced", balanced).Field("caught_up", audit.caught_up);
+  });
+  return page;
+}
+
+Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
+  const Parameters none(question, {}, status.now());
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    json.Field("answered_by", fmt::format("{:016x}", status.answered_by()))
+        .Field("now_ns", status.now())
+        .Field("epoch", status.epoch())
+        .Field("copies", status.copies())
+        .Field("meta_store_reachable", status.meta_store_reachable())
+        .Field("repairing", status.repairing())
+        .Field("results_lost", status.results_lost())
+        .Optional("final_before_ns", status.final_before())
+        .Field("acknowledged", status.acknowledged());
+    WriteLost(json, status.lost());
+    std::vector<std::string_view> late;
+    for (const auto& host : status.hosts()) {
+      if (host.holds_up()) late.push_back(host.host());
+    }
+    json.Values("waiting_for", late)
+        .Objects("nodes", status.nodes(), [&](const auto& node) { WriteNode(json, node); })
+        .Objects("hosts", status.hosts(),
+                 [&](const auto& host) { WriteHost(json, host, status.now()); });
+  });
+  return page;
+}
+
+}  // namespace stitch

@@ -1,0 +1,26 @@
+// One function for each question of docs/api.md.
+#pragma once
+
+#include "query/answers/question.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+class Bookmarks;
+namespace pb {
+class ClusterStatus;
+}
+
+Page AnswerWhy(Results& results, const Question& question, Nanos now);
+// A page of a list ends when it is full, or soon after `page_time`.
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
+                    Nanos page_time = 2 * kSecond);
+Page AnswerShow(Results& results, const Question& question, Nanos now);
+Page AnswerBlame(Results& results, const Question& question, Nanos now);
+Page AnswerWindows(Results& results, const Question& question, Nanos now);
+Page AnswerExtent(Results& results, const Question& question, Nanos now);
+Page AnswerHeatmap(Results& results, const Question& question, Nanos now);
+Page AnswerAudit(Results& results, const Question& question, Nanos now);
+Page AnswerStatus(const pb::ClusterStatus& status, const Question& question);
+
+}  // namespace stitch

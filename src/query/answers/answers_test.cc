@@ -1,0 +1,328 @@
+#include "query/answers/answers.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "analysis/explain/workload_test.h"
+#include "query/answers/local_answerer.h"
+#include "query/answers/parameters.h"
+#include "query/answers/sentence.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+using testing::Workload;
+using Json = nlohmann::json;
+
+const Workload kCalm{.rate = 300};
+const Workload kLocked{.rate = 300, .hold = 150 * kMillisecond};
+const Workload kBusy{.rate = 1000};
+const Workload kBurst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};
+
+// Heads and summaries, and no graphs.
+class FakeResults : public Results {
+ public:
+  FakeResults& Add(const Workload& workload, double from, double to) {
+    workload.Run(from, to, [&](const Request& request) {
+      auto& [head, summary] = windows_[request.id.window];
+      ++head.requests;
+      head.latencies.Add(request.nodes.front().hop.tier, request.latency);
+      summary.Add(request);
+    });
+    extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
+    extent.final_before = extent.windows.end - 4;
+    return *this;
+  }
+  // A nightly job's calls straight to the last tier, as slow as `latency`.
+  FakeResults& AddBatch(double rate, Nanos latency, double from, double to) {
+    Workload batch{.workers = 1000, .rate = rate, .seed = 9};
+    batch.trouble = [&](Nanos, Request& request) {
+      request.nodes[0].hop.tier = "batch";
+      Workload::Spend(request, 2, {latency, Kind::kDisk, 0});
+    };
+    return Add(batch, from, to);
+  }
+  // A hop that waits for a lock all that time.
+  FakeResults& AddHang(double from, double to) {
+    const Segment wait{.duration = static_cast<Nanos>((to - from) * kSecond), .kind = Kind::kLock};
+    extent.windows.end = Workload::Windows(from, to).end;
+    const Window last = extent.windows.end - 1;
+    windows_[last].second.AddOpenHop(last,
+                                     {.host = "ledger-0", .tier = "ledger", .segments = {wait}});
+    return *this;
+  }
+  Json Why(std::map<std::string, std::string> parameters = {}) {
+    return Json::parse(
+        AnswerWhy(*this, {"why", std::move(parameters)}, StartOf(extent.windows.end)).lines);
+  }
+
+  Extent GetExtent() override { return extent; }
+  std::vector<WindowInfo> Windows(WindowRange range) override {
+    std::vector<WindowInfo> infos;
+    for (const auto& [window, stored] : windows_) {
+      if (window >= range.begin && window < range.end)
+        infos.push_back({window, true, stored.first});
+    }
+    return infos;
+  }
+  Summary Summarize(WindowRange range) override {
+    Summary merged;
+    for (const WindowInfo& info : Windows(range))
+      merged.Merge(windows_[info.window].second.Encode());
+    return merged;
+  }
+  std::vector<Bytes> Graphs(Window, bool) override { return {}; }
+  std::optional<Bytes> Graph(RequestId) override { return std::nullopt; }
+  Audit GetAudit() override { return audit; }
+
+  Extent extent{.live = true};
+  Audit audit;
+
+ private:
+  std::map<Window, std::pair<PieceHead, Summary>> windows_;
+};
+
+double Seconds(const Json& time) { return 1.0 * (time.get<Nanos>() - Workload::kStart) / kSecond; }
+
+TEST(Why, ComparesALiveClustersLatestMinuteWithTheCalmBeforeTheIncident) {
+  const Json why = FakeResults().Add(kCalm, 0, 70).Add(kLocked, 70, 160).Why();
+  EXPECT_EQ(why["range"]["to_ns"].get<Nanos>() - why["range"]["from_ns"].get<Nanos>(),
+            60 * kSecond);
+  EXPECT_EQ(Seconds(why["baseline"]["to_ns"]), 70);
+  EXPECT_EQ(why["final"], false);
+  EXPECT_THAT(why["verdict"],
+              HasSubstr("on ledger-0 waiting on lock 0x7f3a, held by compactor (in fdatasync)"));
+}
+
+TEST(Why, ARangeCutOffAtTheSealIsNotFinalUntilEndedStreamsAreSealed) {
+  FakeResults results;
+  results.Add(kCalm, 0, 8).Add(kLocked, 8, 16);
+  results.extent.final_before = results.extent.windows.end;
+  results.extent.live = false;
+  for (const bool draining : {true, false}) {
+    results.extent.draining = draining;
+    EXPECT_EQ(results.Why({{"range", "-4s..now"}})["final"], !draining);
+  }
+}
+
+TEST(Why, FindsARiseThatIsTooNewToMoveTheMinute) {
+  const Json why = FakeResults().Add(kCalm, 0, 100).Add(kLocked, 100, 104).Why();
+  EXPECT_EQ(Seconds(why["range"]["from_ns"]), 100);
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  EXPECT_THAT(why["note"], HasSubstr("as a whole did not rise"));
+}
+
+TEST(Why, MakesDoWithAShortHistory) {
+  FakeResults results;
+  results.Add(kCalm, 0, 8).Add(kLocked, 8, 16);
+  EXPECT_THAT(results.Why()["note"], HasSubstr("too little history"));
+  for (const Json& why : {results.Why(), results.Why({{"range", "-1m..now"}})}) {
+    EXPECT_EQ(why["causes"][0]["kind"], "lock");
+    EXPECT_EQ(Seconds(why["baseline"]["to_ns"]), 8);
+  }
+}
+
+TEST(Why, ForgetsAnIncidentThatEndedOverAMinuteAgo) {
+  const Json why = FakeResults().Add(kCalm, 0, 20).Add(kLocked, 20, 30).Add(kCalm, 30, 120).Why();
+  EXPECT_EQ(why["causes"], Json::array());
+}
+
+TEST(Why, NotesAHostThatHasTooFewRequestsToMoveThePercentile) {
+  const Workload calm{.ledgers = 250, .rate = 2000};
+  Workload incident = calm;
+  incident.trouble = [](Nanos, Request& request) {
+    if (request.nodes[2].hop.host != "ledger-7") return;
+    Workload::Spend(request, 2, {20 * kMillisecond, Kind::kDisk, 0});
+  };
+  const Json why = FakeResults().Add(calm, 0, 10).Add(incident, 10, 16).Why();
+  EXPECT_EQ(why["causes"], Json::array());
+  EXPECT_THAT(why["note"], HasSubstr("But p99.9 rose"));
+  EXPECT_THAT(why["note"], HasSubstr("on ledger-7 waiting for the disk"));
+}
+
+TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
+  FakeResults results;
+  results.Add(kCalm, 0, 12).Add(kBurst, 12, 12.5).Add(kCalm, 12.5, 16);
+  const Json why = results.Why({{"range", "-6s..now"}});
+  EXPECT_EQ(why["causes"], Json::array());
+  const std::string note = why["note"];
+  const size_t range = note.find("--range ") + 8;
+  EXPECT_EQ(
+      results.Why({{"range", note.substr(range, note.size() - range - 1)}})["causes"][0]["kind"],
+      "lock");
+}
+
+TEST(Why, FindsAShortRiseUnasked) {
+  for (const bool live : {false, true}) {
+    for (const double start : {2, 80}) {
+      FakeResults results;
+      results.Add(kBusy, 0, start).Add(kBurst, start, start + 0.5).Add(kBusy, start + 1, start + 3);
+      results.extent.live = live;
+      const Json why = results.Why();
+      EXPECT_EQ(Seconds(why["range"]["from_ns"]), start);
+      EXPECT_THAT(why["verdict"], HasSubstr("on ledger-0 waiting on lock"));
+    }
+  }
+}
+
+// Every fifth request waits `wait` for a CPU.
+Workload Crowded(Nanos wait) {
+  return {.workers = 64, .trouble = [=](Nanos now, Request& request) {
+            if (now % 5 == 0) Workload::Spend(request, 1, {wait, Kind::kRunqueue, 0});
+          }};
+}
+
+TEST(Why, OnlyNotesABusyMomentOfTheMachineUnlessItIsGreat) {
+  const auto why = [](Nanos wait) {
+    return FakeResults().Add(kBusy, 0, 10).Add(Crowded(wait), 10, 11).Add(kBusy, 11, 14).Why();
+  };
+  const Json slight = why(15 * kMillisecond);
+  EXPECT_EQ(slight["causes"], Json::array());
+  EXPECT_THAT(slight["note"], ContainsRegex("There was a blip at --range .* waiting for a CPU"));
+  EXPECT_EQ(why(70 * kMillisecond)["causes"][0]["kind"], "runqueue");
+}
+
+TEST(Why, ExplainsTheGreaterOfTwoRisesAndPointsToTheOther) {
+  FakeResults results;
+  results.Add(kBusy, 0, 5).Add(Crowded(150 * kMillisecond), 5, 5.2).Add(kBusy, 6, 20);
+  results.Add(kBurst, 20, 22).Add(kBusy, 22, 26).extent.live = false;
+  const Json why = results.Why();
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  const WindowRange other = Workload::Windows(5, 5.5);
+  EXPECT_THAT(why["note"], HasSubstr("another rise at --range " + RangeText(other)));
+}
+
+TEST(Why, LetsNoEarlierRiseHideAHang) {
+  FakeResults results;
+  results.Add(kBusy, 0, 3).Add(kLocked, 3, 7).Add(kBusy, 7, 20).AddHang(20, 26).extent.live = false;
+  const Json why = results.Why();
+  EXPECT_THAT(why["verdict"], HasSubstr("hung for"));
+  EXPECT_THAT(why["note"], HasSubstr("another rise"));
+}
+
+TEST(Why, FindsARiseAmongFewRequests) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const Workload calm{.ledgers = 1, .rate = 15, .seed = seed};
+    const Workload locked{.ledgers = 1, .rate = 15, .seed = seed, .hold = 300 * kMillisecond};
+    EXPECT_EQ(FakeResults().Add(calm, 0, 8).Add(locked, 8, 16).Why()["causes"][0]["kind"], "lock")
+        << seed;
+  }
+}
+
+TEST(Why, SearchesEachEntryTierByItself) {
+  FakeResults results;
+  results.Add(kCalm, 0, 12)
+      .Add(kLocked, 12, 18)
+      .Add(kCalm, 18, 30)
+      .AddBatch(20, 800 * kMillisecond, 0, 29);
+  const Json why = results.Why();
+  EXPECT_EQ(why["entry"], "gateway");
+  EXPECT_EQ(Seconds(why["range"]["from_ns"]), 12);
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  EXPECT_EQ(results.Why({{"entry", "batch"}})["causes"], Json::array());
+}
+
+TEST(Why, FindsTheRiseOfAMinorEntryTierThatIsAskedFor) {
+  FakeResults results;
+  results.Add({.rate = 4000}, 0, 24)
+      .AddBatch(20, kMillisecond, 0, 15)
+      .AddBatch(20, 90 * kMillisecond, 15, 20);
+  const Json why = results.Why({{"entry", "batch"}});
+  EXPECT_NEAR(Seconds(why["range"]["from_ns"]), 15, 1);
+  EXPECT_EQ(why["causes"][0]["kind"], "disk");
+}
+
+TEST(Heatmap, KeepsEntryTiersApart) {
+  FakeResults results;
+  results.Add(kCalm, 0, 10).AddBatch(20, 800 * kMillisecond, 0, 9);
+  const Json map =
+      Json::parse(AnswerHeatmap(results, {"heatmap", {{"entry", "gateway"}}}, 0).lines);
+  EXPECT_LT(map["p99_ns"], 10 * kMillisecond);
+  for (const Json& column : map["columns"]) EXPECT_LT(column["p99_ns"], 10 * kMillisecond);
+  EXPECT_EQ(map["entries"][0]["entry"], "batch");
+  EXPECT_GT(map["entries"][0]["p50_ns"], 700 * kMillisecond);
+  EXPECT_EQ(map["entries"][1]["requests"], map["requests"]);
+}
+
+TEST(Why, AnswersWithNoResultsAtAll) {
+  EXPECT_EQ(FakeResults().Why()["verdict"], "No request finished in this range");
+}
+
+TEST(Answers, SayWhatHasExpired) {
+  FakeResults results;
+  results.Add(kCalm, 0, 10).extent.expired = true;
+  const auto expired = ::testing::ThrowsMessage<NotFound>(HasSubstr("has expired"));
+  EXPECT_THAT([&] { results.Why({{"range", "-2h..-1h"}}); }, expired);
+  EXPECT_THAT([&] { AnswerShow(results, {"show", {{"id", IdText({5, 5})}}}, 0); }, expired);
+  EXPECT_THAT(results.Why({{"range", "-2h..now"}})["note"], HasSubstr("have expired"));
+  results.extent.graphs_from = results.extent.windows.end;
+  EXPECT_THAT(LocalAnswerer(results).Ask({"requests"}).note, HasSubstr("all but the slow ones"));
+}
+
+TEST(Audit, BalancesOnlyIfCountsAndChecksumsAgree) {
+  const auto balanced = [](uint64_t acknowledged, Tally in_graphs, bool caught_up) {
+    FakeResults results;
+    results.audit = {acknowledged, {.arrived = {10, 77}, .in_graphs = in_graphs}, {}, caught_up};
+    return Json::parse(AnswerAudit(results, {"audit"}, 0).lines)["balanced"].get<bool>();
+  };
+  EXPECT_TRUE(balanced(10, {10, 77}, true));
+  EXPECT_FALSE(balanced(10, {10, 78}, true)) << "one lost and one doubled";
+  EXPECT_FALSE(balanced(11, {10, 77}, true));
+  EXPECT_TRUE(balanced(15, {6, 1}, false));
+  EXPECT_FALSE(balanced(15, {11, 1}, false));
+  EXPECT_FALSE(balanced(9, {6, 1}, false));
+}
+
+TEST(Parameters, ReadEveryFormOfTime) {
+  const auto range = [](const std::string& text) {
+    const Question question{"why", {{"range", text}}};
+    return *Parameters(question, {"range"}, 100'000 * kSecond).Range("range", {4, 400'000});
+  };
+  using ::testing::FieldsAre;
+  EXPECT_THAT(range("-5m..now"), FieldsAre(199'400, 200'000));
+  EXPECT_THAT(range("-1d..-1h30m"), FieldsAre(27'200, 189'200));
+  EXPECT_THAT(range("10.499999999..11.000000001"), FieldsAre(20, 23));
+  EXPECT_THAT(range("1970-01-01T01:00:10+01:00..1970-01-01T00:00:11.5Z"), FieldsAre(20, 23));
+  EXPECT_THAT(range(".."), FieldsAre(4, 400'000));
+  for (const char* bad : {"", "now", "5..4", "1e3..now", "-5..now", "1..99999999999999999999",
+                          "1..infinite-future"}) {
+    EXPECT_THROW(range(bad), UsageError) << bad;
+  }
+}
+
+TEST(Parameters, TakeOnlyTrueOrFalseAsASwitch) {
+  FakeResults results;
+  EXPECT_THROW(LocalAnswerer(results).Ask({"requests", {{"brief", "yes"}}}), UsageError);
+}
+
+TEST(Words, TellAHolderFromWaitersOfTheSameName) {
+  const std::string route = std::string("postgres") + kRouteEnd;
+  EXPECT_EQ(Describe({.route = route,
+                      .host = "db-1",
+                      .thread = "postgres",
+                      .holder = "postgres",
+                      .holder_tid = 27,
+                      .kind = Kind::kLock}),
+            "postgres threads on db-1 waiting on a lock, held by postgres thread 27");
+}
+
+TEST(Words, KeepTextAndEscapeAllElse) {
+  EXPECT_EQ(Printable("wörker-日本"), "wörker-日本");
+  EXPECT_EQ(Printable("a\n\x1b[m"), "a\\x0a\\x1b[m");
+  EXPECT_EQ(Printable("cut\xe6\x97"), "cut\\xe6\\x97");
+  EXPECT_EQ(Printable("\xc0\xaf\xc2\x9b\xed\xa0\x80"), "\\xc0\\xaf\\xc2\\x9b\\xed\\xa0\\x80");
+}
+
+TEST(Words, RoundDurationsToThreeDigits) {
+  EXPECT_EQ(DurationText(39'849'000), "39.8 ms");
+  EXPECT_EQ(DurationText(999'600), "1 ms");
+  EXPECT_EQ(DurationText(-1500), "-1.5 us");
+  EXPECT_EQ(DurationText(7200 * kSecond), "120 min");
+}
+
+}  // namespace
+}  // namespace stitch

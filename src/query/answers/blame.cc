@@ -1,0 +1,37 @@
+#include <ranges>
+
+#include "query/answers/answers.h"
+#include "query/answers/parameters.h"
+#include "query/answers/reading.h"
+#include "query/answers/request_json.h"
+
+namespace stitch {
+
+Page AnswerBlame(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "entry", "slower_than"}, now);
+  const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
+  const Extent extent = results.GetExtent();
+  Page page;
+  const Summary summary = results.Summarize(
+      Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, page.note));
+  std::map<Owner, Nanos> sums;
+  for (const auto& [index, band] : summary.Read(parameters.Text("entry")).bands) {
+    if (index < first_band) continue;
+    for (const auto& row : band.rows) sums[row.owner] += row.ns;
+  }
+  JsonWriter json(page.lines);
+  for (const auto& [owner, ns] : sums) {
+    std::vector<std::string_view> route;
+    for (const auto tier : std::views::split(owner.route, kRouteEnd)) {
+      if (!tier.empty()) route.emplace_back(tier.begin(), tier.end());
+    }
+    json.Line([&] {
+      json.Values("route", route);
+      WriteOwner(json, owner);
+      json.Field("ns", ns);
+    });
+  }
+  return page;
+}
+
+}  // namespace stitch

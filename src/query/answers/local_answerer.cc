@@ -1,0 +1,32 @@
+#include "query/answers/local_answerer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "query/answers/answers.h"
+#include "query/answers/words.h"
+#include "trace/protocol/admin.pb.h"
+
+namespace stitch {
+
+Page LocalAnswerer::Ask(const Question& question) {
+  static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
+      {"why", AnswerWhy},         {"show", AnswerShow},   {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit}, {"extent", AnswerExtent},
+      {"blame", AnswerBlame}};
+  const Nanos now = WallClock();
+  bookmarks_.Expire(now);
+  if (question.name == "requests") {
+    lists_.acquire();
+    const absl::Cleanup release = [this] { lists_.release(); };
+    return AnswerRequests(results_, bookmarks_, question, WallClock());
+  }
+  if (const auto at = answers.find(question.name); at != answers.end()) {
+    return at->second(results_, question, now);
+  }
+  if (question.name != "status")
+    throw NotFound("no question is named \"{}\"", Printable(question.name));
+  if (!status_) throw NotFound("recordings have no status; only a cluster has");
+  return AnswerStatus(status_(), question);
+}
+
+}  // namespace stitch

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <semaphore>
+
+#include "query/answers/bookmarks.h"
+#include "query/answers/question.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+namespace pb {
+class ClusterStatus;
+}
+
+// Answers from results that are at hand. Any thread may ask.
+class LocalAnswerer : public Answerer {
+ public:
+  using GetStatus = std::function<pb::ClusterStatus()>;
+
+  // Recordings have no status. Lists of requests take much memory, so those beyond `lists` at once
+  // wait their turn.
+  explicit LocalAnswerer(Results& results, GetStatus status = {}, int lists = 4)
+      : results_(results), status_(std::move(status)), lists_(lists) {}
+
+  Page Ask(const Question& question) override;
+
+ private:
+  Results& results_;
+  GetStatus status_;
+  std::counting_semaphore<> lists_;
+  Bookmarks bookmarks_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,125 @@
+#include "query/answers/parameters.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/core/duration.h"
+#include "base/core/number.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kLatest = 9'000'000'000 * kSecond;
+
+// Through durations, since a double cannot hold Unix seconds to the nanosecond.
+std::optional<absl::Time> ParseInstant(const std::string& text, Nanos now) {
+  if (text == "now") return absl::FromUnixNanos(now);
+  if (text.starts_with('-')) {
+    const std::optional<Nanos> ago = ParseDuration(text.substr(1));
+    if (!ago) return std::nullopt;
+    return absl::FromUnixNanos(now) - absl::Nanoseconds(*ago);
+  }
+  if (text.find_first_not_of("0123456789.") == std::string::npos) {
+    absl::Duration duration;
+    if (!absl::ParseDuration(text + "s", &duration)) return std::nullopt;
+    return absl::UnixEpoch() + duration;
+  }
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return std::nullopt;
+  return time;
+}
+
+Nanos ParseTime(const std::string& name, const std::string& text, Nanos now) {
+  const std::optional<absl::Time> time = ParseInstant(text, now);
+  if (!time || *time > absl::FromUnixNanos(kLatest)) {
+    throw UsageError(
+        "{}: \"{}\" is not a time; use RFC 3339 (2027-01-05T14:00:00Z), Unix seconds, now, or a "
+        "relative time such as -5m",
+        name, Printable(text));
+  }
+  return absl::ToUnixNanos(std::max(*time, absl::UnixEpoch()));
+}
+
+}  // namespace
+
+Parameters::Parameters(const Question& question, std::initializer_list<std::string_view> known,
+                       Nanos now)
+    : question_(question), now_(now) {
+  for (const auto& [name, value] : question.parameters) {
+    if (std::ranges::find(known, name) != known.end()) continue;
+    throw UsageError("{} has no parameter \"{}\"; it takes: {}", question.name, Printable(name),
+                     known.size() == 0 ? "none" : fmt::to_string(fmt::join(known, ", ")));
+  }
+}
+
+std::optional<std::string> Parameters::Text(const std::string& name) const {
+  const auto at = question_.parameters.find(name);
+  if (at == question_.parameters.end()) return std::nullopt;
+  return at->second;
+}
+
+bool Parameters::Switch(const std::string& name) const {
+  const std::string text = Text(name).value_or("false");
+  if (text != "true" && text != "false") {
+    throw UsageError("{}: \"{}\" is neither true nor false", name, Printable(text));
+  }
+  return text == "true";
+}
+
+std::optional<uint64_t> Parameters::Count(const std::string& name, uint64_t most) const {
+  const auto text = Text(name);
+  if (!text) return std::nullopt;
+  uint64_t count = 0;
+  if (!ParseNumber(*text, count) || count == 0 || count > most) {
+    throw UsageError("{}: \"{}\" is not a whole number from 1 to {}", name, Printable(*text), most);
+  }
+  return count;
+}
+
+std::optional<Nanos> Parameters::Duration(const std::string& name) const {
+  const auto text = Text(name);
+  if (!text) return std::nullopt;
+  const std::optional<Nanos> duration = ParseDuration(*text);
+  if (!duration) {
+    throw UsageError("{}: \"{}\" is not a duration such as 50ms", name, Printable(*text));
+  }
+  return duration;
+}
+
+double Parameters::Percentile() const {
+  const std::string text = Text("percentile").value_or("99");
+  double percentile = 0;
+  if (!ParseNumber(text, percentile) || !(percentile > 0 && percentile < 100)) {
+    throw UsageError("percentile: \"{}\" is not a number between 0 and 100", Printable(text));
+  }
+  return percentile;
+}
+
+RequestId Parameters::Id() const {
+  const std::string text = Text("id").value_or("");
+  const std::optional<RequestId> id = ParseId(text);
+  if (!id) throw UsageError("\"{}\" is not a request id, which is 24 hex digits", Printable(text));
+  return *id;
+}
+
+std::optional<WindowRange> Parameters::Range(const std::string& name, WindowRange all) const {
+  const auto text = Text(name);
+  if (!text) return std::nullopt;
+  const size_t dots = text->find("..");
+  if (dots == std::string::npos) {
+    throw UsageError("{}: \"{}\" is not a range A..B, such as -5m..now", name, Printable(*text));
+  }
+  const std::string from = text->substr(0, dots);
+  const std::string to = text->substr(dots + 2);
+  const Nanos begin = from.empty() ? StartOf(all.begin) : ParseTime(name, from, now_);
+  const Nanos end = to.empty() ? StartOf(all.end) : ParseTime(name, to, now_);
+  if (!from.empty() && !to.empty() && end <= begin) {
+    throw UsageError("{}: \"{}\" does not end after it begins", name, Printable(*text));
+  }
+  return WindowRange{WindowOf(begin), WindowOf(std::max(begin, end) + kWindowLength - 1)};
+}
+
+}  // namespace stitch

@@ -1,0 +1,43 @@
+// Every question is a name and string parameters, and its answer is JSON. The command line, the
+// cluster protocol and HTTP all carry this one form. docs/api.md lists the questions.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/core/error.h"
+
+namespace stitch {
+
+struct Question {
+  std::string name;
+  std::map<std::string, std::string> parameters;
+};
+
+struct Page {
+  std::string lines;  // One JSON object a line.
+  std::string next;   // If not empty, more follows: ask again with this as the parameter `after`.
+  std::string note;   // What the user should know about a list, such as that a part has expired.
+};
+
+// What was asked for does not exist, or no longer does. Asking elsewhere will not help.
+class NotFound : public Error {
+ public:
+  using Error::Error;
+};
+
+class Answerer {
+ public:
+  virtual ~Answerer() = default;
+
+  // Blocks. Throws UsageError, NotFound, or Error if there is no answer at present.
+  virtual Page Ask(const Question& question) = 0;
+};
+
+// Calls `visit` with each line of each page, and logs the notes.
+void ForEachLine(Answerer& answerer, Question question,
+                 const std::function<void(std::string_view line)>& visit);
+
+}  // namespace stitch

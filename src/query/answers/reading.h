@@ -1,0 +1,29 @@
+// Ways of reading Results that several answers share.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "query/answers/results.h"
+
+namespace stitch {
+
+// The part of `range` that has results. Throws NotFound if all of it has expired, and adds a
+// sentence to `note` if a part has.
+WindowRange Kept(WindowRange range, const Extent& extent, std::string& note);
+
+void AddNote(std::string& note, std::string_view sentence);
+
+// Unclean ends are left out: they count ends, not events.
+uint64_t LostEvents(const LossCounts& lost);
+
+// In order, until `visit` returns false. A long range is read in parts, which grow from
+// `first_part` windows, since a caller that fills a page stops early.
+void ForEachWindow(Results& results, WindowRange range,
+                   const std::function<bool(WindowInfo&)>& visit, Window first_part = 4096);
+
+// Throws NotFound, with the reason.
+void WithRequest(Results& results, RequestId id,
+                 const std::function<void(const Request&, bool final)>& visit);
+
+}  // namespace stitch

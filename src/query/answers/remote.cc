@@ -1,0 +1,152 @@
+#include "query/answers/remote.h"
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+#include <thread>
+
+#include "base/system/system.h"
+#include "query/answers/query.pb.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::string_view kAskMethod = "query.ask";
+constexpr uint32_t kAskVersion = 1;
+constexpr size_t kThreads = 4;
+constexpr size_t kMaxWaiting = 64;
+constexpr Nanos kAskTimeout = 30 * kSecond;
+// Long enough for the cluster to get over a node's death.
+constexpr Nanos kPatience = 15 * kSecond;
+
+Message Refusal(pb::AskReply::Status status, const std::string& error) {
+  pb::AskReply reply;
+  reply.set_status(status);
+  reply.set_error(error);
+  return {reply.SerializeAsString()};
+}
+
+Message Reply(Answerer& answerer, const std::string& head) try {
+  pb::AskRequest request;
+  if (!request.ParseFromString(head) || request.version() != kAskVersion) {
+    throw UsageError("the stitcher speaks version {} of {}, and this question is of another",
+                     kAskVersion, kAskMethod);
+  }
+  Question question{request.name()};
+  for (const auto& parameter : request.parameters()) {
+    question.parameters[parameter.name()] = parameter.value();
+  }
+  Page page = answerer.Ask(question);
+  pb::AskReply reply;
+  reply.set_status(pb::AskReply::OK);
+  reply.set_next(page.next);
+  reply.set_note(page.note);
+  return {reply.SerializeAsString(), {Bytes(std::move(page.lines))}};
+} catch (const UsageError& error) {
+  return Refusal(pb::AskReply::USAGE, error.what());
+} catch (const NotFound& error) {
+  return Refusal(pb::AskReply::NOT_FOUND, error.what());
+} catch (const std::exception& error) {
+  return Refusal(pb::AskReply::UNAVAILABLE, error.what());
+}
+
+class ClusterAnswerer : public Answerer {
+ public:
+  explicit ClusterAnswerer(const ClusterAccess& cluster)
+      : addresses_(cluster.addresses), network_(OpenClientNetwork(*loop_, cluster)) {}
+  ~ClusterAnswerer() override { loop_->Stop(); }
+
+  Page Ask(const Question& question) override {
+    pb::AskRequest request;
+    request.set_version(kAskVersion);
+    request.set_name(question.name);
+    for (const auto& [name, value] : question.parameters) {
+      auto* parameter = request.add_parameters();
+      parameter->set_name(name);
+      parameter->set_value(value);
+    }
+    const Nanos deadline = SteadyClock() + kPatience;
+    while (true) {
+      Round round;
+      for (size_t left = addresses_.size(); left > 0; --left) {
+        if (auto page = AskOne(addresses_[current_], request, round)) return std::move(*page);
+        current_ = (current_ + 1) % addresses_.size();
+      }
+      if (!round.reached || SteadyClock() > deadline) {
+        throw Error("no stitcher answered{}", round.troubles);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+  }
+
+ private:
+  struct Round {
+    bool reached = false;  // A node is there, so waiting may help.
+    std::string troubles;
+  };
+
+  std::optional<Page> AskOne(const std::string& address, const pb::AskRequest& request,
+                             Round& round) {
+    std::promise<std::optional<Message>> done;
+    std::string trouble;
+    loop_->Post([&] {
+      network_->Call(address, Network::Lane::kBulk, kAskMethod, {request.SerializeAsString()},
+                     kAskTimeout, [&](std::optional<Message> message) {
+                       if (!message) trouble = network_->Trouble(address);
+                       done.set_value(std::move(message));
+                     });
+    });
+    const std::optional<Message> message = done.get_future().get();
+    if (pb::AskReply reply; message && reply.ParseFromString(message->head)) {
+      if (reply.status() == pb::AskReply::USAGE) throw UsageError("{}", reply.error());
+      if (reply.status() == pb::AskReply::NOT_FOUND) throw NotFound("{}", reply.error());
+      if (reply.status() == pb::AskReply::OK && message->parts.size() == 1) {
+        return Page{std::string(message->parts[0].view()), reply.next(), reply.note()};
+      }
+      round.reached = true;
+      trouble = reply.error();
+    }
+    round.troubles += fmt::format("\n  {}: {}", address, trouble);
+    return std::nullopt;
+  }
+
+  std::vector<std::string> addresses_;
+  size_t current_ = 0;
+  std::unique_ptr<SystemLoop> loop_ = StartLoop();
+  std::unique_ptr<SystemNetwork> network_;
+};
+
+}  // namespace
+
+// Shared with the handler, which the network keeps for longer than the service lives.
+struct QueryService::State {
+  std::atomic<size_t> waiting = 0;
+  boost::asio::thread_pool threads{kThreads};
+};
+
+QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer)
+    : state_(std::make_shared<State>()) {
+  network.Handle(kAskMethod, [state = state_, &loop, &answerer](Message request, auto respond) {
+    if (state->waiting >= kMaxWaiting) {
+      return respond(Refusal(pb::AskReply::UNAVAILABLE, "too many questions are waiting"));
+    }
+    ++state->waiting;
+    boost::asio::post(state->threads, [&waiting = state->waiting, &loop, &answerer,
+                                       head = std::move(request.head), respond]() mutable {
+      loop.Post([respond = std::move(respond), reply = Reply(answerer, head)] { respond(reply); });
+      --waiting;
+    });
+  });
+}
+
+QueryService::~QueryService() {
+  state_->threads.stop();
+  state_->threads.join();
+}
+
+std::unique_ptr<Answerer> AskCluster(const ClusterAccess& cluster) {
+  return std::make_unique<ClusterAnswerer>(cluster);
+}
+
+}  // namespace stitch

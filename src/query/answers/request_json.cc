@@ -1,0 +1,202 @@
+#include "query/answers/request_json.h"
+
+#include <deque>
+#include <map>
+#include <ranges>
+#include <vector>
+
+#include "trace/event/endpoint.h"
+
+namespace stitch {
+namespace {
+
+std::string_view Name(Kind kind) { return kKindNames[static_cast<size_t>(kind)]; }
+std::string_view Name(Evidence evidence) {
+  return evidence == Evidence::kProven ? "proven" : "inferred";
+}
+
+std::vector<std::string_view> FlagNames(const Node& node) {
+  std::vector<std::string_view> names;
+  for (const auto& [flag, name] :
+       {std::pair(kHopTouchesGap, "touches_gap"), std::pair(kHopTruncated, "truncated"),
+        std::pair(kHopUnsplit, "unsplit"), std::pair(kHopNoReply, "no_reply"),
+        std::pair(kHopSetUp, "set_up")}) {
+    if ((node.hop.flags & flag) != 0) names.emplace_back(name);
+  }
+  if (node.open) names.emplace_back("open");
+  return names;
+}
+
+// The kind of kernel record from which the slicer names this sort of holder.
+std::string_view HolderEvidence(const Owner& owner, const Node& node) {
+  if (owner.holder.empty() && owner.holder_tid == 0) return "";
+  if (owner.kind == Kind::kRunqueue) return "switch";
+  if (owner.kind == Kind::kQueue) return "arrival";
+  if (node.open || (node.hop.flags & kHopTruncated) != 0) return "unreleased";
+  return owner.kind == Kind::kLock && owner.lock != 0 ? "release" : "wake";
+}
+
+class RequestWriter {
+ public:
+  RequestWriter(JsonWriter& json, const Request& request) : json_(json), request_(request) {}
+
+  void Write(bool final, Detail detail) {
+    std::map<std::string_view, Nanos> tiers;
+    std::map<Owner, Nanos> by_owner;
+    for (const Step& step : request_.path) {
+      const Owner owner = OwnerOfStep(step);
+      tiers[TierOf(owner)] += step.duration;
+      by_owner[owner] += step.duration;
+    }
+    std::multimap<Nanos, const Owner*, std::greater<>> blame;
+    for (const auto& [owner, ns] : by_owner) blame.emplace(ns, &owner);
+
+    json_.Field("id", IdText(request_.id))
+        .Field("start_ns", request_.start)
+        .Field("latency_ns", request_.latency)
+        .Field("complete", request_.complete)
+        .Field("final", final)
+        .Field("events", request_.events.count)
+        .Object("tiers", [&] {
+          for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
+        });
+    if (detail == Detail::kBrief) {
+      json_.Field("hop_count", request_.nodes.size());
+    } else {
+      json_.Objects("hops", request_.nodes, [&](const Node& node) {
+        WriteHop(node);
+        if (detail == Detail::kWaterfall) WriteHopDetail(node);
+      });
+    }
+    const size_t rows = detail == Detail::kBrief ? 1 : blame.size();
+    json_.Objects("blame", blame | std::views::take(rows), [&](const auto& row) {
+      WriteOwner(json_, *row.second);
+      json_.Field("ns", row.first);
+    });
+    if (detail == Detail::kWaterfall) WritePath();
+  }
+
+ private:
+  Owner OwnerOfSegment(const Hop& hop, const Segment& segment, Kind kind) {
+    Owner owner = OwnerOf<std::string_view>(hop, segment, kind, [&](std::string_view name) {
+      return kind == Kind::kExternal ? std::string_view(kept_.emplace_back(name)) : name;
+    });
+    owner.route = hop.tier;
+    return owner;
+  }
+
+  Owner OwnerOfStep(const Step& step) {
+    const Hop& hop = request_.nodes[step.node].hop;
+    Owner owner = OwnerOfSegment(hop, hop.segments[step.segment], step.kind);
+    const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request_, step) : kNone;
+    if (callee != kNone) owner.label = std::exchange(owner.host, request_.nodes[callee].hop.host);
+    return owner;
+  }
+
+  void Index(std::string_view key, uint32_t index) {
+    index == kNone ? json_.Field(key, nullptr) : json_.Field(key, index);
+  }
+  void Address(std::string_view key, const Endpoint& endpoint) {
+    endpoint == Endpoint{} ? json_.Field(key, nullptr) : json_.Field(key, EndpointText(endpoint));
+  }
+
+  void WriteHop(const Node& node) {
+    const Hop& hop = node.hop;
+    json_.Field("host", hop.host)
+        .Field("tier", hop.tier)
+        .Optional("pid", hop.actors.empty() ? 0 : hop.actors[0].pid)
+        .Values("tids",
+                hop.actors | std::views::take(hop.workers) | std::views::transform(&Actor::tid));
+    Index("parent", node.parent);
+    json_.Field("evidence", Name(node.evidence));
+    Address("client", hop.client);
+    Address("server", hop.server);
+    json_.Field("start_mono_ns", hop.start)
+        .Field("end_mono_ns", hop.end)
+        .Field("offset_ns", node.offset)
+        .Values("flags", FlagNames(node));
+  }
+
+  void WriteLink(const Link& link, uint32_t size) {
+    json_.Field("connection", fmt::format("{:016x}", link.connection))
+        .Field("position", link.position)
+        .Field("bytes", size);
+  }
+
+  void WriteHopDetail(const Node& node) {
+    const Hop& hop = node.hop;
+    Index("call", node.call);
+    json_.Field("events", hop.events.count).Object("link", [&] {
+      WriteLink(hop.link, hop.request_size);
+    });
+    json_.Objects("threads", hop.actors | std::views::take(hop.workers), [&](const Actor& actor) {
+      json_.Field("thread", actor.name).Field("tid", actor.tid).Field("pid", actor.pid);
+    });
+    json_.Objects("calls", hop.calls, [&](const Call& call) {
+      WriteLink(call.link, call.size);
+      Address("server", call.server);
+      json_.Field("offset_ns", node.offset + (call.start - hop.start))
+          .Field("ns", call.end - call.start)
+          .Field("answered", call.answered)
+          .Field("evidence", Name(call.evidence));
+    });
+    Nanos offset = node.offset;
+    json_.Objects("segments", hop.segments, [&](const Segment& segment) {
+      WriteOwner(json_, OwnerOfSegment(hop, segment, segment.kind));
+      Index("call", segment.call);
+      json_.Field("offset_ns", std::exchange(offset, offset + segment.duration))
+          .Field("ns", segment.duration);
+    });
+  }
+
+  void WritePath() {
+    Nanos offset = 0;
+    json_.Objects("path", request_.path, [&](const Step& step) {
+      const Owner owner = OwnerOfStep(step);
+      WriteOwner(json_, owner);
+      json_.Optional("holder_evidence", HolderEvidence(owner, request_.nodes[step.node]))
+          .Field("hop", step.node)
+          .Field("segment", step.segment)
+          .Field("offset_ns", std::exchange(offset, offset + step.duration))
+          .Field("ns", step.duration);
+    });
+  }
+
+  JsonWriter& json_;
+  const Request& request_;
+  std::deque<std::string> kept_;  // Names that are made up on the way.
+};
+
+}  // namespace
+
+void WriteOwner(JsonWriter& json, const Owner& owner) {
+  json.Optional("tier", TierOf(owner))
+      .Optional("host", owner.host)
+      .Optional("thread", owner.thread)
+      .Optional("tid", owner.tid)
+      .Field("kind", Name(owner.kind))
+      .Optional("lock", owner.lock == 0 ? "" : fmt::format("{:#x}", owner.lock));
+  if (!owner.label.empty()) json.Field(IsRemote(owner.kind) ? "peer" : "lock_name", owner.label);
+  const auto syscall = [&] {
+    if (owner.syscall != Segment::kNoSyscall) json.Field("syscall", SyscallName(owner.syscall));
+  };
+  if (!HasHolder(owner)) {
+    syscall();
+    json.Field("holder", nullptr);
+    return;
+  }
+  json.Object("holder", [&] {
+    json.Optional("host", owner.host)
+        .Optional("thread", owner.holder)
+        .Optional("tid", owner.holder_tid)
+        .Optional("pid", owner.holder_pid)
+        .Field("doing", Name(owner.doing));
+    syscall();
+  });
+}
+
+void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail) {
+  RequestWriter(json, request).Write(final, detail);
+}
+
+}  // namespace stitch

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "analysis/explain/owner.h"
+#include "query/answers/json_writer.h"
+
+namespace stitch {
+
+// The fields of a blame row, but for its time.
+void WriteOwner(JsonWriter& json, const Owner& owner);
+
+enum class Detail : uint8_t {
+  kBrief,  // Only the number of hops, and the largest row of blame.
+  kBlame,
+  kWaterfall,
+};
+
+// The fields of a request.
+void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail);
+
+}  // namespace stitch

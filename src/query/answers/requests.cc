@@ -1,0 +1,301 @@
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <tuple>
+
+#include "query/answers/answers.h"
+#include "query/answers/bookmarks.h"
+#include "query/answers/parameters.h"
+#include "query/answers/reading.h"
+#include "query/answers/request_json.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kPageBytes = 4 << 20;
+// Windows are read together while they are this small, or a quiet system would take a round for
+// each.
+constexpr uint64_t kRequestsAtOnce = 1024;
+constexpr Window kQuietWindowsAtOnce = 256;
+constexpr uint64_t kMaxSlowest = 10'000;
+
+std::string LineOf(const Request& request, bool final, Detail detail) {
+  std::string line;
+  JsonWriter json(line);
+  json.Line([&] { WriteRequest(json, request, final, detail); });
+  return line;
+}
+
+// Visits the requests of each window that pass, and perhaps some that are a little too fast. It
+// reads only the slow graphs if they will do.
+void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
+                         RequestFilter filter,
+                         const std::function<void(const WindowInfo&, WindowRequests)>& visit) {
+  const int bucket = Histogram::BucketOf(filter.least);
+  filter.least = Histogram::LowerBound(bucket);
+  const auto wanted = [&](const WindowInfo& info) {
+    return info.head.latencies.Of(filter.entry).CountFrom(bucket);
+  };
+  const auto only_some = [&](const WindowInfo& info) { return wanted(info) < info.head.requests; };
+  std::vector<Window> partly;
+  for (const WindowInfo& info : windows) {
+    if (wanted(info) > 0 && only_some(info)) partly.push_back(info.window);
+  }
+  std::vector<std::vector<Bytes>> slow = results.SlowGraphs(partly, filter.least);
+  std::map<Window, WindowRequests> at_hand;
+  std::vector<Window> whole;
+  uint64_t in_whole = 0;
+  for (auto next = slow.begin(); const WindowInfo& info : windows) {
+    if (wanted(info) == 0) continue;
+    WindowRequests some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
+    if (some.list().size() >= wanted(info)) {
+      at_hand.emplace(info.window, std::move(some));
+    } else if (in_whole + info.head.requests <= kRequestsAtOnce) {
+      in_whole += info.head.requests;
+      whole.push_back(info.window);
+    }
+  }
+  for (auto window = whole.begin(); std::vector<Bytes> & graphs : results.AllGraphs(whole)) {
+    at_hand.try_emplace(*window++, std::move(graphs), filter);
+  }
+  for (const WindowInfo& info : windows) {
+    if (wanted(info) == 0) continue;
+    const auto found = at_hand.find(info.window);
+    visit(info, found != at_hand.end()
+                    ? std::move(found->second)
+                    : WindowRequests(results.Graphs(info.window, false), filter));
+  }
+}
+
+// One page of all the requests that pass, in time order.
+class Listing {
+ public:
+  Listing(Results& results, Bookmarks& bookmarks, RequestFilter filter, Detail detail, Nanos now,
+          Nanos page_time)
+      : results_(results),
+        bookmarks_(bookmarks),
+        filter_(std::move(filter)),
+        detail_(detail),
+        now_(now),
+        deadline_(SteadyClock() + page_time) {}
+
+  Page First(WindowRange range) {
+    end_ = range.end;
+    return Fill(range);
+  }
+
+  Page After(const std::string& cursor, WindowRange kept) {
+    auto& [window, start, hash] = last_;
+    if (std::sscanf(cursor.c_str(), "%10lx_%lx_%lx_%10lx", &window, &start, &hash, &end_) != 4) {
+      throw UsageError("after: \"{}\" is not from an earlier page", Printable(cursor));
+    }
+    WindowRange range{std::max(window, kept.begin), std::min(end_, kept.end)};
+    if (std::optional<WindowRequests> rest = bookmarks_.Take({cursor, filter_})) {
+      range.begin = std::max(range.begin, window + 1);
+      Write(std::move(*rest), true);
+    }
+    return Fill(range);
+  }
+
+ private:
+  // A cursor is a place in the order, not a count, so a provisional window that changes between two
+  // pages repeats no request.
+  using Place = std::tuple<Window, Nanos, uint64_t>;
+  static Place PlaceOf(const RequestOutline& request) {
+    return {request.id.window, request.start, request.id.hash};
+  }
+
+  Page Fill(WindowRange range) {
+    if (!page_.next.empty()) return std::move(page_);
+    const auto add = [&](const WindowInfo& info, WindowRequests requests) {
+      if (!page_.next.empty()) return;
+      std::erase_if(requests.list(), [&](const RequestOutline& request) {
+        return !filter_.Passes(request) || PlaceOf(request) <= last_;
+      });
+      std::ranges::sort(requests.list(), std::greater(), PlaceOf);
+      if (!requests.list().empty()) Write(std::move(requests), info.final);
+    };
+    std::vector<WindowInfo> unread;
+    uint64_t in_unread = 0;
+    const auto read = [&] {
+      ForEachWithRequests(results_, std::exchange(unread, {}), filter_, add);
+      in_unread = 0;
+    };
+    const auto next = [&](WindowInfo& info) {
+      const bool full =
+          in_unread + info.head.requests > kRequestsAtOnce || unread.size() == kQuietWindowsAtOnce;
+      if (full && !unread.empty()) {
+        read();
+        // Even with no line yet, or a filter that few pass would outlast any caller's patience.
+        if (page_.next.empty() && SteadyClock() >= deadline_) EndAt({info.window, INT64_MIN, 0});
+      }
+      in_unread += info.head.requests;
+      unread.push_back(std::move(info));
+      return page_.next.empty();
+    };
+    ForEachWindow(results_, range, next, kQuietWindowsAtOnce);
+    if (page_.next.empty()) read();
+    return std::move(page_);
+  }
+
+  // Takes requests from the back of the list, and ends the page if it is full.
+  void Write(WindowRequests requests, bool final) {
+    JsonWriter json(page_.lines);
+    auto& list = requests.list();
+    for (; !list.empty() && page_.lines.size() < kPageBytes; list.pop_back()) {
+      json.Line([&] { WriteRequest(json, list.back().Decode(), final, detail_); });
+      last_ = PlaceOf(list.back());
+    }
+    if (page_.lines.size() < kPageBytes) return;
+    EndAt(last_);
+    if (final) bookmarks_.Put({page_.next, filter_}, std::move(requests), now_);
+  }
+
+  void EndAt(const Place& place) {
+    const auto& [window, start, hash] = place;
+    page_.next =
+        fmt::format("{:x}_{:x}_{:x}_{:x}", window, static_cast<uint64_t>(start), hash, end_);
+  }
+
+  Results& results_;
+  Bookmarks& bookmarks_;
+  RequestFilter filter_;
+  Detail detail_;
+  Nanos now_;
+  Nanos deadline_;
+  Window end_ = 0;  // Of the whole list.
+  Place last_{INT64_MIN, 0, 0};
+  Page page_;
+};
+
+// Heads say how slow the slowest request of a span of windows is. So spans are opened, and windows
+// read, slowest first, until none can have a request for the list.
+class SlowestSearch {
+ public:
+  SlowestSearch(Results& results, RequestFilter filter, Detail detail, size_t count)
+      : results_(results), filter_(std::move(filter)), detail_(detail), count_(count) {}
+
+  Page List(WindowRange range) {
+    const Histogram all = Open(range);
+    int least = Histogram::BucketOf(filter_.least);
+    while (all.CountFrom(least + 1) >= count_) ++least;
+    filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
+    std::vector<WindowInfo> windows;
+    while (!spans_.empty() && -spans_.begin()->first.first >= filter_.least) {
+      Span span = std::move(spans_.extract(spans_.begin()).mapped());
+      if (span.windows.end - span.windows.begin > 1) {
+        Open(span.windows);
+      } else {
+        windows.push_back(std::move(span.total));
+        --unread_;
+      }
+      if (AreEnough(windows)) Read(std::exchange(windows, {}));
+    }
+    Read(windows);
+    Page page;
+    size_t bytes = 0;
+    for (const auto& [key, line] : slowest_) bytes += line.size();
+    page.lines.reserve(bytes);
+    while (!slowest_.empty()) page.lines += slowest_.extract(slowest_.begin()).mapped();
+    return page;
+  }
+
+ private:
+  static constexpr Window kMostParts = 512;
+  static constexpr size_t kWindowsAtOnce = 8;
+
+  struct Span {
+    WindowRange windows;
+    WindowInfo total;
+  };
+
+  static bool AreEnough(std::span<const WindowInfo> windows) {
+    uint64_t requests = 0;
+    for (const WindowInfo& info : windows) requests += info.head.requests;
+    return windows.size() >= (requests >= kRequestsAtOnce ? kWindowsAtOnce : kQuietWindowsAtOnce);
+  }
+
+  // Returns the latencies of the whole range.
+  Histogram Open(WindowRange range) {
+    Window length = 1;
+    while ((range.end - range.begin) / length > kMostParts) length *= kSpanFactor;
+    Histogram all;
+    for (WindowInfo& total : results_.Totals(range, length)) {
+      const Histogram latencies = total.head.latencies.Of(filter_.entry);
+      all += latencies;
+      const Nanos slowest = total.head.latencies.SlowestOf(filter_.entry);
+      if (latencies.Count() == 0 || slowest < filter_.least) continue;
+      const WindowRange windows{std::max(total.window, range.begin),
+                                std::min(total.window + length, range.end)};
+      total.window = windows.begin;
+      spans_.emplace(std::pair(-slowest, windows.begin), Span{windows, std::move(total)});
+      // Each span has a request as slow as its key, so those before the last fill the list.
+      if (spans_.size() > unread_) spans_.erase(std::prev(spans_.end()));
+    }
+    return all;
+  }
+
+  void Read(const std::vector<WindowInfo>& windows) {
+    ForEachWithRequests(results_, windows, filter_, [&](const WindowInfo& info, auto requests) {
+      std::ranges::sort(requests.list(), std::greater(), &RequestOutline::latency);
+      for (const WindowRequests::One& request : requests.list()) Add(request, info.final);
+    });
+  }
+
+  void Add(const WindowRequests::One& request, bool final) {
+    if (!filter_.Passes(request)) return;
+    slowest_[{-request.latency, request.id}] = LineOf(request.Decode(), final, detail_);
+    if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
+    if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
+  }
+
+  Results& results_;
+  RequestFilter filter_;  // Its `least` rises as the list fills.
+  Detail detail_;
+  size_t count_;
+  size_t unread_ = count_;  // No more windows than this can still be needed.
+  // Both in the order of the list: by the negative of the latency, and then by time.
+  std::map<std::pair<Nanos, Window>, Span> spans_;
+  std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
+};
+
+}  // namespace
+
+Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
+                    Nanos page_time) {
+  const Parameters parameters(question,
+                              {"range", "slowest", "slower_than", "entry", "brief", "after"}, now);
+  const auto slowest = parameters.Count("slowest", kMaxSlowest);
+  const Detail detail = parameters.Switch("brief") ? Detail::kBrief : Detail::kBlame;
+  const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
+                             parameters.Text("entry")};
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range =
+      Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
+  if (range.begin < std::min(range.end, extent.graphs_from)) {
+    AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
+                              TimeText(StartOf(extent.graphs_from))));
+  }
+  const auto after = parameters.Text("after");
+  Listing listing(results, bookmarks, filter, detail, now, page_time);
+  Page page = slowest ? SlowestSearch(results, filter, detail, *slowest).List(range)
+              : after ? listing.After(*after, extent.windows)
+                      : listing.First(range);
+  if (filter.entry && !after && page.lines.empty() && page.next.empty()) {
+    AddNote(note, fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
+  }
+  page.note = note;
+  return page;
+}
+
+Page AnswerShow(Results& results, const Question& question, Nanos now) {
+  Page page;
+  WithRequest(results, Parameters(question, {"id"}, now).Id(),
+              [&](const Request& request, bool final) {
+                page.lines = LineOf(request, final, Detail::kWaterfall);
+              });
+  return page;
+}
+
+}  // namespace stitch

@@ -1,0 +1,42 @@
+#include "query/answers/results.h"
+
+namespace stitch {
+namespace {
+
+std::vector<std::vector<Bytes>> GraphsOfEach(Results& results, std::span<const Window> windows,
+                                             bool slow_only) {
+  std::vector<std::vector<Bytes>> graphs;
+  graphs.reserve(windows.size());
+  for (const Window window : windows) graphs.push_back(results.Graphs(window, slow_only));
+  return graphs;
+}
+
+}  // namespace
+
+std::vector<WindowInfo> Results::Totals(WindowRange range, Window span) {
+  std::vector<WindowInfo> totals;
+  for (const WindowInfo& info : Windows(range)) {
+    const Window first = info.window / span * span;
+    if (totals.empty() || totals.back().window != first) totals.push_back({first, true});
+    totals.back().final &= info.final;
+    totals.back().head += info.head;
+  }
+  return totals;
+}
+
+std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges) {
+  std::vector<Summary> summaries;
+  summaries.reserve(ranges.size());
+  for (const WindowRange range : ranges) summaries.push_back(Summarize(range));
+  return summaries;
+}
+
+std::vector<std::vector<Bytes>> Results::AllGraphs(std::span<const Window> windows) {
+  return GraphsOfEach(*this, windows, false);
+}
+
+std::vector<std::vector<Bytes>> Results::SlowGraphs(std::span<const Window> windows, Nanos) {
+  return GraphsOfEach(*this, windows, true);
+}
+
+}  // namespace stitch

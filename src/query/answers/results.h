@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/explain/summary.h"
+#include "analysis/join/piece.h"
+#include "base/core/bytes.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+// Each level of roll-ups covers this many of the level below.
+inline constexpr Window kSpanFactor = 8;
+
+struct WindowInfo {
+  Window window = 0;
+  bool final = false;
+  PieceHead head;
+  std::vector<std::string> waiting_for;  // Hosts.
+};
+
+struct Extent {
+  WindowRange windows;      // From the oldest that is kept to the newest with a result.
+  Window final_before = 0;  // Earlier windows are final.
+  Window graphs_from = 0;   // Earlier windows have only their slow graphs left.
+  bool expired = false;     // Windows before `windows.begin` were deleted.
+  bool live = false;        // A stream is open, so the latest minute is the default range.
+  bool draining = false;    // Some events are not settled yet, even if every stream has ended.
+};
+
+struct Audit {
+  uint64_t acknowledged = 0;  // Counted from the log, apart from the ledger.
+  Ledger settled;             // The sum over all final windows, expired ones too.
+  LossCounts lost{};          // As the streams last reported.
+  bool caught_up = false;     // Every stream has ended and every window is final.
+};
+
+// Where answers come from: a cluster, or recordings stitched in this process. Calls block, may come
+// from any thread, and throw Error rather than return a part of the answer.
+class Results {
+ public:
+  virtual ~Results() = default;
+
+  // The calls that follow answer as of this one, or later.
+  virtual Extent GetExtent() = 0;
+  // Windows that have nothing and wait for nobody may be left out.
+  virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
+  // The sums of the range's windows in each aligned `span`, under its first window. A cluster is
+  // quick with a multiple of a power of kSpanFactor.
+  virtual std::vector<WindowInfo> Totals(WindowRange range, Window span);
+  virtual Summary Summarize(WindowRange range) = 0;
+  // The same for several ranges, which a cluster reads at the same time.
+  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges);
+  // Inputs for ForEachRequest.
+  virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
+  // All of each window, which a cluster reads at the same time.
+  virtual std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows);
+  // The slow ones of each window, perhaps without those that took under `least`.
+  virtual std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least);
+  virtual std::optional<Bytes> Graph(RequestId id) = 0;
+  // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
+  virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }
+  virtual Audit GetAudit() = 0;
+};
+
+}  // namespace stitch

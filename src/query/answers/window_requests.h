@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/join/graphs.h"
+
+namespace stitch {
+
+using RequestOutline = join::StoredRequests::Outline;
+
+struct RequestFilter {
+  bool Passes(const RequestOutline& request) const {
+    return request.latency >= least && (!entry || request.entry == *entry);
+  }
+  bool operator==(const RequestFilter&) const = default;
+
+  Nanos least = 0;
+  std::optional<std::string> entry;
+};
+
+// The requests of one window that pass a filter. None is decoded until it is asked for.
+class WindowRequests {
+ public:
+  struct One : RequestOutline {
+    // Valid until the next call for any request of the window.
+    const Request& Decode() const { return stored->Decode(index); }
+
+    join::StoredRequests* stored = nullptr;
+  };
+
+  WindowRequests(std::vector<Bytes> graphs, const RequestFilter& filter);
+  WindowRequests(WindowRequests&&) = default;
+
+  std::vector<One>& list() { return list_; }
+
+ private:
+  std::vector<Bytes> graphs_;
+  std::list<join::StoredRequests> stored_;
+  std::vector<One> list_;
+};
+
+}  // namespace stitch

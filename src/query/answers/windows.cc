@@ -1,0 +1,141 @@
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <map>
+
+#include "query/answers/answers.h"
+#include "query/answers/json_writer.h"
+#include "query/answers/parameters.h"
+#include "query/answers/reading.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kPageWindows = 4096;
+constexpr uint64_t kMaxColumns = 2000;
+constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
+
+void WriteLatencies(JsonWriter& json, const Histogram& latencies) {
+  json.Field("requests", latencies.Count())
+      .Optional("p50_ns", latencies.Percentile(50))
+      .Optional("p90_ns", latencies.Percentile(90))
+      .Optional("p99_ns", latencies.Percentile(99));
+}
+
+void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
+                 const std::string& note) {
+  json.Field("from_ns", StartOf(range.begin))
+      .Field("to_ns", StartOf(range.end))
+      .Field("oldest_ns", StartOf(extent.windows.begin))
+      .Field("newest_ns", StartOf(extent.windows.end))
+      .Field("final_before_ns", StartOf(std::min(extent.final_before, extent.windows.end)))
+      .Field("live", extent.live)
+      .Optional("note", note);
+}
+
+WindowRange DefaultHeatmap(const Extent& extent) {
+  const Window length = extent.live ? kDefaultHeatmap : 8 * kDefaultHeatmap;
+  return {std::max(extent.windows.begin, extent.windows.end - length), extent.windows.end};
+}
+
+// Widened by up to a quarter, to a width that is quick to sum.
+Window ColumnWidth(WindowRange range, Window columns) {
+  const Window least = std::max<Window>((range.end - range.begin + columns - 1) / columns, 1);
+  Window width = least;
+  for (Window unit = kSpanFactor; unit <= 2 * least; unit *= kSpanFactor) {
+    const Window wider = (least + unit - 1) / unit * unit;
+    if (4 * wider <= 5 * least) width = wider;
+  }
+  return width;
+}
+
+void WriteColumn(JsonWriter& json, const WindowInfo& column, EntryFilter entry) {
+  const Histogram latencies = column.head.latencies.Of(entry);
+  json.Field("start_ns", StartOf(column.window)).Field("final", column.final);
+  WriteLatencies(json, latencies);
+  std::map<int, uint64_t> bands;
+  latencies.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
+  json.Array("cells", bands, [&](const auto& band) {
+    const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
+                                       Histogram::LowerBound(4 * band.first + 4),
+                                       static_cast<Nanos>(band.second)};
+    json.Array(cell, [&](Nanos value) { json.Value(value); });
+  });
+}
+
+}  // namespace
+
+Page AnswerWindows(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "entry", "after"}, now);
+  const auto entry = parameters.Text("entry");
+  const Extent extent = results.GetExtent();
+  Page page;
+  WindowRange range = parameters.Range("range", extent.windows).value_or(extent.windows);
+  if (const auto after = parameters.Text("after");
+      after && std::sscanf(after->c_str(), "%10lx_%10lx", &range.begin, &range.end) != 2) {
+    throw UsageError("after: \"{}\" is not from an earlier page", Printable(*after));
+  }
+  range = Kept(range, extent, page.note);
+  JsonWriter json(page.lines);
+  size_t listed = 0;
+  ForEachWindow(results, range, [&](const WindowInfo& info) {
+    json.Line([&] {
+      json.Field("start_ns", StartOf(info.window))
+          .Field("end_ns", StartOf(info.window + 1))
+          .Field("final", info.final)
+          .Field("digest", fmt::format("{:016x}", info.head.digest));
+      WriteLatencies(json, info.head.latencies.Of(entry));
+      json.Field("events", info.head.ledger.arrived.count)
+          .Field("lost", LostEvents(info.head.ledger.lost))
+          .Values("waiting_for", info.waiting_for);
+    });
+    if (++listed < kPageWindows) return true;
+    page.next = fmt::format("{:x}_{:x}", info.window + 1, range.end);
+    return false;
+  });
+  return page;
+}
+
+Page AnswerExtent(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range"}, now);
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range =
+      Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] { WriteExtent(json, range, extent, note); });
+  return page;
+}
+
+Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "columns", "entry"}, now);
+  const auto entry = parameters.Text("entry");
+  const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
+  const Extent extent = results.GetExtent();
+  std::string note;
+  const WindowRange range = Kept(
+      parameters.Range("range", extent.windows).value_or(DefaultHeatmap(extent)), extent, note);
+  // Columns stand at multiples of their width, so they stay put while a live range moves on.
+  const Window step = ColumnWidth(range, most);
+  const std::vector<WindowInfo> columns = results.Totals(range, step);
+  EntryLatencies all;
+  for (const WindowInfo& column : columns) all += column.head.latencies;
+
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    WriteExtent(json, range, extent, note);
+    json.Field("step_ns", StartOf(step));
+    json.Optional("entry", entry.value_or(""));
+    WriteLatencies(json, all.Of(entry));
+    json.Objects("entries", all.entries(), [&](const auto& each) {
+      WriteLatencies(json.Field("entry", each.name), each.histogram);
+    });
+    json.Objects("columns", columns,
+                 [&](const WindowInfo& column) { WriteColumn(json, column, entry); });
+  });
+  return page;
+}
+
+}  // namespace stitch

@@ -1,0 +1,141 @@
+#include "query/answers/words.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <map>
+
+#include "base/core/error.h"
+#include "base/core/number.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::array<std::pair<const char*, int>, 6> kUnits = {
+    {{"us", 1000}, {"ms", 1000}, {"s", 1000}, {"min", 60}, {"h", 60}, {"d", 24}}};
+
+// The length of the character that `text` begins with, or 0 if it is malformed or a control.
+size_t PrintableLength(std::string_view text) {
+  const auto first = static_cast<uint8_t>(text[0]);
+  if (first < 0x80) return first >= ' ' && first != 0x7f ? 1 : 0;
+  const size_t length = std::countl_one(first);
+  if (length < 2 || length > 4 || length > text.size()) return 0;
+  uint32_t code = first & (0x7f >> length);
+  for (const char next : text.substr(1, length - 1)) {
+    if ((next & 0xc0) != 0x80) return 0;
+    code = code << 6 | (next & 0x3f);
+  }
+  const uint32_t least = length == 2 ? 0xa0 : length == 3 ? 0x800 : 0x10000;
+  const bool surrogate = code >= 0xd800 && code < 0xe000;
+  const bool reorders = (code >= 0x2028 && code <= 0x202e) || (code >= 0x2066 && code <= 0x2069);
+  return code < least || code > 0x10ffff || surrogate || reorders ? 0 : length;
+}
+
+}  // namespace
+
+std::string Printable(std::string_view name) {
+  std::string text;
+  while (!name.empty()) {
+    const size_t length = PrintableLength(name);
+    if (length == 1) {
+      text += name[0];
+    } else if (length > 1) {
+      text += name.substr(0, length);
+    } else {
+      text += fmt::format("\\x{:02x}", static_cast<uint8_t>(name[0]));
+    }
+    name.remove_prefix(std::max<size_t>(length, 1));
+  }
+  return text;
+}
+
+std::string Unescape(std::string_view text) {
+  std::string plain;
+  for (size_t i = 0; i < text.size(); ++i) {
+    auto byte = static_cast<uint8_t>(text[i]);
+    if (byte == '%') {
+      const std::string_view digits = text.substr(i + 1, 2);
+      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+        throw UsageError("%{} is a bad escape", Printable(digits));
+      }
+      i += 2;
+    }
+    plain += static_cast<char>(byte);
+  }
+  return plain;
+}
+
+std::string DurationText(Nanos duration) {
+  auto value = static_cast<double>(duration);
+  const char* unit = "ns";
+  for (const auto& [larger, factor] : kUnits) {
+    if (std::abs(value) < 999.5) break;
+    value /= factor;
+    unit = larger;
+  }
+  return fmt::format("{:.{}g} {}", value, std::abs(value) < 999.5 ? 3 : 6, unit);
+}
+
+std::string TimeText(Nanos time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixNanos(time), absl::UTCTimeZone());
+}
+
+std::string RangeText(WindowRange range) {
+  return TimeText(StartOf(range.begin)) + ".." + TimeText(StartOf(range.end));
+}
+
+std::string CountText(uint64_t count) { return fmt::format("{}", fmt::group_digits(count)); }
+
+std::string SyscallName(uint16_t number) {
+  // The x86-64 calls in which a thread commonly waits.
+  // clang-format off
+  static const std::map<uint16_t, std::string_view> names = {
+      {0, "read"}, {1, "write"}, {2, "open"}, {3, "close"}, {4, "stat"}, {5, "fstat"},
+      {6, "lstat"}, {7, "poll"}, {8, "lseek"}, {9, "mmap"}, {10, "mprotect"}, {11, "munmap"},
+      {12, "brk"}, {16, "ioctl"}, {17, "pread64"}, {18, "pwrite64"}, {19, "readv"},
+      {20, "writev"}, {21, "access"}, {23, "select"}, {24, "sched_yield"}, {25, "mremap"},
+      {26, "msync"}, {28, "madvise"}, {33, "dup2"}, {34, "pause"}, {35, "nanosleep"},
+      {40, "sendfile"}, {41, "socket"}, {42, "connect"}, {43, "accept"}, {44, "sendto"},
+      {45, "recvfrom"}, {46, "sendmsg"}, {47, "recvmsg"}, {48, "shutdown"}, {49, "bind"},
+      {50, "listen"}, {53, "socketpair"}, {54, "setsockopt"}, {56, "clone"}, {57, "fork"},
+      {58, "vfork"}, {59, "execve"}, {61, "wait4"}, {62, "kill"}, {65, "semop"}, {69, "msgsnd"},
+      {70, "msgrcv"}, {72, "fcntl"}, {73, "flock"}, {74, "fsync"}, {75, "fdatasync"},
+      {76, "truncate"}, {77, "ftruncate"}, {82, "rename"}, {83, "mkdir"}, {84, "rmdir"},
+      {86, "link"}, {87, "unlink"}, {89, "readlink"}, {128, "rt_sigtimedwait"},
+      {130, "rt_sigsuspend"}, {149, "mlock"}, {162, "sync"}, {187, "readahead"}, {202, "futex"},
+      {208, "io_getevents"}, {209, "io_submit"}, {217, "getdents64"}, {220, "semtimedop"},
+      {221, "fadvise64"}, {230, "clock_nanosleep"}, {231, "exit_group"}, {232, "epoll_wait"},
+      {233, "epoll_ctl"}, {234, "tgkill"}, {242, "mq_timedsend"}, {243, "mq_timedreceive"},
+      {247, "waitid"}, {257, "openat"}, {258, "mkdirat"}, {262, "newfstatat"}, {263, "unlinkat"},
+      {264, "renameat"}, {270, "pselect6"}, {271, "ppoll"}, {275, "splice"}, {276, "tee"},
+      {277, "sync_file_range"}, {278, "vmsplice"}, {281, "epoll_pwait"}, {285, "fallocate"},
+      {288, "accept4"}, {290, "eventfd2"}, {293, "pipe2"}, {295, "preadv"}, {296, "pwritev"},
+      {299, "recvmmsg"}, {306, "syncfs"}, {307, "sendmmsg"}, {316, "renameat2"},
+      {318, "getrandom"}, {322, "execveat"}, {324, "membarrier"}, {326, "copy_file_range"},
+      {327, "preadv2"}, {328, "pwritev2"}, {332, "statx"}, {333, "io_pgetevents"},
+      {426, "io_uring_enter"}, {435, "clone3"}, {437, "openat2"}, {441, "epoll_pwait2"},
+      {449, "futex_waitv"}};
+  // clang-format on
+  if (number == Segment::kNoSyscall) return "";
+  const auto at = names.find(number);
+  return at == names.end() ? fmt::format("syscall {}", number) : std::string(at->second);
+}
+
+std::string IdText(RequestId id) { return fmt::format("{:08x}{:016x}", id.window, id.hash); }
+
+std::optional<RequestId> ParseId(std::string_view text) {
+  uint64_t window = 0;
+  uint64_t hash = 0;
+  if (text.size() < 24 || text.size() > 25 ||
+      !ParseNumber(text.substr(0, text.size() - 16), window, 16) ||
+      !ParseNumber(text.substr(text.size() - 16), hash, 16)) {
+    return std::nullopt;
+  }
+  return RequestId{static_cast<Window>(window), hash};
+}
+
+}  // namespace stitch

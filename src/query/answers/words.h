@@ -1,0 +1,32 @@
+// Values as people read them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "analysis/graph/request.h"
+#include "base/core/time.h"
+
+namespace stitch {
+
+// A traced name as valid UTF-8 that cannot steer a terminal: other bytes become \xNN.
+std::string Printable(std::string_view name);
+
+// Undoes a URL's %NN escapes, and throws UsageError for a bad one. A plus stays a plus: it is
+// likelier a time zone's sign than a space.
+std::string Unescape(std::string_view text);
+
+std::string DurationText(Nanos duration);  // "39.8 ms"
+std::string TimeText(Nanos time);          // RFC 3339 in UTC, to the millisecond.
+std::string RangeText(WindowRange range);  // As --range takes it.
+std::string CountText(uint64_t count);     // "1,234,567"
+
+// Empty for Segment::kNoSyscall.
+std::string SyscallName(uint16_t number);
+
+std::string IdText(RequestId id);
+std::optional<RequestId> ParseId(std::string_view text);
+
+}  // namespace stitch

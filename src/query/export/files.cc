@@ -1,0 +1,137 @@
+#include "query/export/files.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/core/time.h"
+
+namespace stitch {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Each host is a process, renumbered so that pids cannot collide. Each hop is a track of its own,
+// since hops overlap on one thread and slices on a track must nest.
+class TraceWriter {
+ public:
+  explicit TraceWriter(const Json& request) : request_(request) {}
+
+  Json Write() {
+    Name("process_name", {1, 0}, "request " + request_["id"].get<std::string>());
+    Name("thread_name", kPathTrack, "critical path");
+    for (const Json& step : request_["path"]) Slice(kPathTrack, step, Title(step, true));
+    for (size_t i = 0; i < request_["hops"].size(); ++i) WriteHop(i);
+    return {{"displayTimeUnit", "ns"}, {"traceEvents", events_}};
+  }
+
+ private:
+  struct Track {
+    size_t pid;
+    size_t tid;
+  };
+  static constexpr Track kPathTrack{1, 1};
+
+  // Microseconds from the request's start; since the epoch, a double would be too coarse.
+  static double Micros(Nanos ns) { return static_cast<double>(ns) / kMicrosecond; }
+
+  static std::string Title(const Json& row, bool with_host) {
+    std::string title = row["kind"];
+    if (!row["lock"].is_null())
+      title += " " + row.value("lock_name", row["lock"].get<std::string>());
+    if (with_host && !row["host"].is_null()) title += " on " + row["host"].get<std::string>();
+    return title;
+  }
+
+  Json& Event(const char* phase, Track track, const std::string& name) {
+    return events_.emplace_back(
+        Json{{"ph", phase}, {"pid", track.pid}, {"tid", track.tid}, {"name", name}});
+  }
+  void Name(const char* what, Track track, const std::string& name) {
+    Event("M", track, what)["args"] = {{"name", name}};
+  }
+  // Readers round the start and the length apart, so a slice ends two nanoseconds early to be sure
+  // that it overlaps neither the next one nor the end of its hop.
+  void Slice(Track track, const Json& row, const std::string& name) {
+    if (row["ns"] < 4) return;
+    Event("X", track, name)
+        .update({{"ts", Micros(row["offset_ns"])},
+                 {"dur", Micros(row["ns"].get<Nanos>() - 2)},
+                 {"args", row}});
+  }
+
+  Track TrackOf(size_t index) {
+    const std::string host = request_["hops"][index]["host"];
+    const auto [at, added] = pids_.try_emplace(host, pids_.size() + 2);
+    if (added) Name("process_name", {at->second, 0}, host);
+    // Thread ids must differ from every process id too.
+    return {at->second, request_["hops"].size() + 2 + index};
+  }
+
+  void WriteHop(size_t index) {
+    Json hop = request_["hops"][index];
+    const Track track = TrackOf(index);
+    const Json segments = hop["segments"];
+    hop.erase("segments");
+    const Nanos duration = hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>();
+    Name("thread_name", track, fmt::format("hop {}", index));
+    Event("X", track, hop["tier"])
+        .update({{"ts", Micros(hop["offset_ns"])}, {"dur", Micros(duration)}, {"args", hop}});
+    for (const Json& segment : segments) {
+      Slice(track, segment, segment["call"].is_null() ? Title(segment, false) : "call");
+    }
+    if (hop["parent"].is_null()) return;
+    const Json& parent = request_["hops"][hop["parent"].get<size_t>()];
+    const Nanos sent = parent["calls"][hop["call"].get<size_t>()]["offset_ns"];
+    Event("s", TrackOf(hop["parent"]), "call")
+        .update({{"cat", "call"}, {"id", index}, {"ts", Micros(sent)}});
+    Event("f", track, "call")
+        .update({{"cat", "call"},
+                 {"id", index},
+                 {"bp", "e"},
+                 {"ts", Micros(std::max(hop["offset_ns"].get<Nanos>(), sent))}});
+  }
+
+  const Json& request_;
+  Json events_ = Json::array();
+  std::map<std::string, size_t> pids_;
+};
+
+}  // namespace
+
+std::string PerfettoTrace(Answerer& answerer, Question question) {
+  question.name = "show";
+  return TraceWriter(Json::parse(answerer.Ask(question).lines)).Write().dump() + '\n';
+}
+
+std::string FoldedStacks(Answerer& answerer, Question question) {
+  question.name = "blame";
+  std::map<std::string, Nanos> stacks;
+  ForEachLine(answerer, question, [&](std::string_view line) {
+    const Json row = Json::parse(line);
+    std::string stack;
+    const auto frame = [&](const char* prefix, const Json& name) {
+      if (name.is_null()) return;
+      std::string text = name;
+      std::ranges::replace(text, ';', ':');
+      stack += (stack.empty() ? "" : ";") + (prefix + text);
+    };
+    for (const Json& tier : row["route"]) frame("", tier);
+    frame("[", row["kind"].get<std::string>() + "]");
+    frame("", row["host"]);
+    frame("", row.value("peer", Json()));
+    frame("lock ", row.value("lock_name", row["lock"]));
+    frame("holder ", row["holder"].is_null() ? Json() : row["holder"]["thread"]);
+    frame("", row["thread"]);
+    // A number after a space would be read as a second count, which marks a differential graph.
+    const size_t last = stack.find_last_not_of("0123456789.");
+    if (last + 1 < stack.size() && stack[last] == ' ') stack[last] = '_';
+    stacks[stack] += row["ns"].get<Nanos>();
+  });
+  std::string text;
+  for (const auto& [stack, ns] : stacks) text += fmt::format("{} {}\n", stack, ns);
+  return text;
+}
+
+}  // namespace stitch

@@ -1,0 +1,16 @@
+// Files for other tools, made from the answers to questions. See docs/exports.md.
+#pragma once
+
+#include <string>
+
+#include "query/answers/question.h"
+
+namespace stitch {
+
+// One request in the Trace Event format, which Perfetto opens. Takes the parameters of "show".
+std::string PerfettoTrace(Answerer& answerer, Question question);
+
+// Lines of "frame;frame nanoseconds", for flame graphs. Takes the parameters of "blame".
+std::string FoldedStacks(Answerer& answerer, Question question);
+
+}  // namespace stitch

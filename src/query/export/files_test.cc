@@ -1,0 +1,34 @@
+#include "query/export/files.h"
+
+#include <gtest/gtest.h>
+
+namespace stitch {
+namespace {
+
+class OneRow final : public Answerer {
+ public:
+  explicit OneRow(std::string thread) : thread_(std::move(thread)) {}
+
+  Page Ask(const Question&) override {
+    return {R"({"route":["api"],"kind":"cpu","host":"a 1","lock":null,"holder":null,"ns":500,)"
+            R"("thread":")" +
+            thread_ + "\"}\n"};
+  }
+
+ private:
+  std::string thread_;
+};
+
+std::string Folded(const char* thread) {
+  OneRow answerer(thread);
+  return FoldedStacks(answerer, {});
+}
+
+TEST(FoldedStacksTest, ANameNeverEndsInWhatLooksLikeACount) {
+  EXPECT_EQ(Folded("Worker 12"), "api;[cpu];a 1;Worker_12 500\n");
+  EXPECT_EQ(Folded("Worker 1.5"), "api;[cpu];a 1;Worker_1.5 500\n");
+  EXPECT_EQ(Folded("GC Thread#0"), "api;[cpu];a 1;GC Thread#0 500\n");
+}
+
+}  // namespace
+}  // namespace stitch

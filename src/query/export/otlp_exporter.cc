@@ -1,0 +1,163 @@
+#include "query/export/otlp_exporter.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <ranges>
+
+#include "base/core/log.h"
+#include "query/answers/words.h"
+#include "query/export/spans.h"
+#include "query/offline/workers.h"
+
+namespace stitch {
+namespace {
+
+// As in OpenTelemetry's own libraries. A request that is too large is refused for good.
+constexpr size_t kBatchSpans = 512;
+// Making spans takes several times longer than listing and sending them, so threads share that.
+constexpr size_t kLotBytes = 1 << 20;
+constexpr size_t kLotsAtOnce = 8;
+constexpr size_t kLongestReason = 500;
+constexpr Nanos kFirstBackoff = 250 * kMillisecond;
+constexpr Nanos kLongestBackoff = 30 * kSecond;
+
+struct Stopped {};
+
+// As the OTLP specification lists them. Any other failure would only repeat.
+bool MayRetry(unsigned status) {
+  return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
+}
+
+struct Body {
+  std::string bytes;
+  size_t spans = 0;
+};
+
+// Requests that one thread turns into spans.
+struct Lot {
+  std::vector<Body> Encode() const {
+    std::vector<Body> bodies;
+    for (auto line = lines.begin(); line != lines.end();) {
+      SpanBatch batch;
+      while (line != lines.end() && batch.spans() < kBatchSpans) batch.Add(*line++);
+      bodies.push_back({batch.Encode(), batch.spans()});
+    }
+    return bodies;
+  }
+
+  std::vector<std::string> lines;
+  size_t bytes = 0;
+};
+
+class Exporter {
+ public:
+  Exporter(Answerer& answerer, const Receiver& receiver, Nanos patience, const Pause& pause)
+      : answerer_(answerer), receiver_(receiver), patience_(patience), pause_(pause) {}
+
+  // A span cannot be taken back, so only final windows go.
+  void Send(Question question, WindowRange range) {
+    if (range.begin >= range.end) return;
+    question.parameters["range"] = RangeText(range);
+    std::vector<Lot> lots(1);
+    ForEachLine(answerer_, question, [&](std::string_view line) {
+      lots.back().bytes += lots.back().lines.emplace_back(line).size();
+      if (lots.back().bytes < kLotBytes) return;
+      if (lots.size() == kLotsAtOnce) DeliverAll(std::exchange(lots, {}));
+      lots.emplace_back();
+    });
+    DeliverAll(lots);
+  }
+
+  const ExportCounts& counts() const { return counts_; }
+
+ private:
+  void DeliverAll(const std::vector<Lot>& lots) {
+    std::vector<std::vector<Body>> bodies(lots.size());
+    offline::InParallel(lots.size(), [&](size_t index) { bodies[index] = lots[index].Encode(); });
+    for (const Body& body : bodies | std::views::join) Deliver(body);
+  }
+
+  void Deliver(const Body& body) {
+    const Nanos start = SteadyClock();
+    for (Nanos backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kLongestBackoff)) {
+      if (pause_(0)) throw Stopped();
+      const PostReply reply = PostProtobuf(receiver_, body.bytes);
+      if (!MayRetry(reply.status)) return Count(reply, body.spans);
+      const std::string why =
+          reply.status == 0 ? reply.body : fmt::format("status {}", reply.status);
+      const Nanos wait =
+          std::max(reply.retry_after, std::uniform_int_distribution(backoff / 2, backoff)(random_));
+      if (wait > patience_ - (SteadyClock() - start))
+        throw Error("{} takes no spans: {}", receiver_.url, why);
+      Log("{}: {}; trying again in {}", receiver_.url, why, DurationText(wait));
+      if (pause_(wait)) throw Stopped();
+    }
+  }
+
+  void Count(const PostReply& reply, uint64_t spans) {
+    uint64_t rejected = reply.status / 100 == 2 ? 0 : spans;
+    std::string why;
+    if (otlp::ExportResponse response; rejected == 0 && response.ParseFromString(reply.body)) {
+      rejected = std::min<uint64_t>(response.partial_success().rejected_spans(), spans);
+      why = response.partial_success().error_message();
+    } else if (otlp::Failure failure; rejected > 0 && failure.ParseFromString(reply.body)) {
+      why = failure.message();
+    }
+    if (rejected > 0 || !why.empty()) {
+      Log("{} rejected {} spans with status {} {}", receiver_.url, rejected, reply.status,
+          Printable(why.substr(0, kLongestReason)));
+    }
+    counts_.sent += spans - rejected;
+    counts_.rejected += rejected;
+  }
+
+  Answerer& answerer_;
+  const Receiver& receiver_;
+  Nanos patience_;
+  const Pause& pause_;
+  std::minstd_rand random_{std::random_device()()};
+  ExportCounts counts_;
+};
+
+// The final part of the question's range.
+WindowRange FinalPart(Answerer& answerer, const Question& question) {
+  Question extent{"extent"};
+  if (question.parameters.contains("range"))
+    extent.parameters["range"] = question.parameters.at("range");
+  const auto answer = nlohmann::json::parse(answerer.Ask(extent).lines);
+  if (!answer["note"].is_null()) LogLine(answer["note"].get<std::string>());
+  return {WindowOf(answer["from_ns"]),
+          std::min(WindowOf(answer["to_ns"]), WindowOf(answer["final_before_ns"]))};
+}
+
+}  // namespace
+
+ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
+                        bool follow, Nanos patience, const Pause& pause) {
+  question.name = "requests";
+  Exporter exporter(answerer, receiver, follow ? INT64_MAX : patience, pause);
+  WindowRange range = FinalPart(answerer, question);
+  if (follow && !question.parameters.contains("range")) range.begin = range.end;
+  try {
+    exporter.Send(question, range);
+    for (Window next = std::max(range.begin, range.end); follow && !pause(kSecond);) {
+      try {
+        range = FinalPart(answerer, {});
+        // Left to the cluster, which says so if a part has expired while the receiver was away.
+        exporter.Send(question, {next, range.end});
+        next = std::max(next, range.end);
+      } catch (const NotFound& error) {
+        LogLine(error.what());
+        next = std::max(next, range.begin);
+      } catch (const Error& error) {
+        LogLine(error.what());
+      }
+    }
+  } catch (const Stopped&) {
+    Log("stopped with spans unsent");
+  }
+  return exporter.counts();
+}
+
+}  // namespace stitch

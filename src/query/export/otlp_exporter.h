@@ -1,0 +1,26 @@
+// Sends final requests to an OpenTelemetry receiver. It is a client of the cluster like any other,
+// so a slow or dead receiver costs the stitchers nothing: what is unsent simply stays stored.
+#pragma once
+
+#include <functional>
+
+#include "query/answers/question.h"
+#include "query/export/post.h"
+
+namespace stitch {
+
+struct ExportCounts {
+  uint64_t sent = 0;      // Spans that the receiver took.
+  uint64_t rejected = 0;  // Spans that it refused for good.
+};
+
+// Waits for so long, and returns true if the export should stop.
+using Pause = std::function<bool(Nanos)>;
+
+// Takes the parameters of "requests". With `follow` it goes on with each window as it becomes
+// final, and waits for the receiver and the cluster for as long as it takes. Without, it throws
+// Error when the receiver has failed for `patience`.
+ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
+                        bool follow, Nanos patience, const Pause& pause);
+
+}  // namespace stitch

@@ -1,0 +1,152 @@
+#include "query/export/post.h"
+
+#include <absl/time/clock.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/gzip_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <charconv>
+#include <regex>
+
+#include "base/core/error.h"
+#include "base/system/tls_identity.h"
+
+namespace stitch {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::awaitable;
+using asio::use_awaitable;
+using Request = http::request<http::string_body>;
+
+constexpr size_t kMaxUrl = 2000;
+
+struct Url {
+  bool tls = false;
+  std::string authority;
+  std::string host;
+  std::string port;
+  std::string path;
+};
+
+Url ParseUrl(const std::string& text) {
+  static const std::regex pattern(
+      R"(http(s?)://((?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::(\d{1,5}))?)(/[!-~]*)?)");
+  std::smatch parts;
+  if (text.size() > kMaxUrl || !std::regex_match(text, parts, pattern)) {
+    throw UsageError("{} is not a URL such as http://127.0.0.1:4318", text.substr(0, kMaxUrl));
+  }
+  const bool tls = parts[1].length() > 0;
+  return {tls, parts[2], parts[3].str() + parts[4].str(),
+          parts[5].matched ? parts[5].str()
+          : tls            ? "443"
+                           : "80",
+          parts[6].matched ? parts[6].str() : "/"};
+}
+
+// Seconds, or a date.
+Nanos RetryAfter(const std::string& text) {
+  uint16_t seconds = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), seconds).ec == std::errc()) {
+    return seconds * kSecond;
+  }
+  absl::Time time;
+  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", text, &time, nullptr)) return 0;
+  return absl::ToInt64Nanoseconds(time - absl::Now());
+}
+
+std::string Gzipped(const std::string& plain) {
+  namespace io = google::protobuf::io;
+  std::string packed;
+  io::StringOutputStream sink(&packed);
+  io::GzipOutputStream gzip(&sink);
+  io::CodedOutputStream(&gzip).WriteString(plain);
+  gzip.Close();
+  return packed;
+}
+
+asio::ssl::context TlsContext(const Receiver& receiver) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  receiver.ca_file.empty() ? context.set_default_verify_paths()
+                           : context.load_verify_file(receiver.ca_file);
+  if (!receiver.key_file.empty()) {
+    UseIdentity(context, receiver.certificate_file, receiver.key_file);
+  }
+  return context;
+}
+
+awaitable<PostReply> Exchange(auto& stream, const Request& request) {
+  co_await http::async_write(stream, request, use_awaitable);
+  beast::flat_buffer buffer;
+  http::response<http::string_body> response;
+  co_await http::async_read(stream, buffer, response, use_awaitable);
+  co_return PostReply{response.result_int(), RetryAfter(response[http::field::retry_after]),
+                      response.body()};
+}
+
+awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Request& request) {
+  const auto executor = co_await asio::this_coro::executor;
+  asio::ip::tcp::resolver resolver(executor);
+  beast::tcp_stream stream(executor);
+  if (receiver.timeout > 0) stream.expires_after(std::chrono::nanoseconds(receiver.timeout));
+  co_await stream.async_connect(resolver.resolve(url.host, url.port), use_awaitable);
+  if (!url.tls) co_return co_await Exchange(stream, request);
+
+  asio::ssl::context context = TlsContext(receiver);
+  beast::ssl_stream<beast::tcp_stream> secure(std::move(stream), context);
+  secure.set_verify_mode(asio::ssl::verify_peer);
+  secure.set_verify_callback(asio::ssl::host_name_verification(url.host));
+  // TLS allows no address as the server's name.
+  boost::system::error_code is_name;
+  asio::ip::make_address(url.host, is_name);
+  if (is_name) SSL_set_tlsext_host_name(secure.native_handle(), url.host.c_str());
+  co_await secure.async_handshake(asio::ssl::stream_base::client, use_awaitable);
+  co_return co_await Exchange(secure, request);
+}
+
+}  // namespace
+
+void CheckReceiver(const Receiver& receiver) {
+  try {
+    if (ParseUrl(receiver.url).tls) TlsContext(receiver);
+  } catch (const boost::system::system_error& error) {
+    throw UsageError("cannot use the certificates: {}", error.what());
+  }
+  for (const std::string& header : receiver.headers) {
+    if (header.find('=') == std::string::npos || header.starts_with('=') ||
+        header.find_first_of("\r\n") != std::string::npos) {
+      throw UsageError("a header must be NAME=VALUE, on one line");
+    }
+  }
+}
+
+PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
+  const Url url = ParseUrl(receiver.url);
+  Request request(http::verb::post, url.path, 11, receiver.gzip ? Gzipped(body) : body);
+  if (receiver.gzip) request.set(http::field::content_encoding, "gzip");
+  request.set(http::field::host, url.authority);
+  request.set(http::field::content_type, "application/x-protobuf");
+  request.set(http::field::user_agent, "stitch");
+  for (const std::string& header : receiver.headers) {
+    request.set(header.substr(0, header.find('=')), header.substr(header.find('=') + 1));
+  }
+  request.keep_alive(false);
+  request.prepare_payload();
+  asio::io_context io;
+  auto reply = asio::co_spawn(io, Send(url, receiver, request), asio::use_future);
+  io.run();
+  try {
+    return reply.get();
+  } catch (const boost::system::system_error& error) {
+    return {.body = error.code().message()};
+  }
+}
+
+}  // namespace stitch

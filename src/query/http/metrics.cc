@@ -1,0 +1,150 @@
+#include "query/http/metrics.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/core/time.h"
+#include "base/heap/heap.h"
+
+namespace stitch {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+class Exposition {
+ public:
+  // A name that ends in _total is a counter.
+  Exposition& Family(std::string_view name, std::string_view help) {
+    name_ = fmt::format("stitch_{}", name);
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
+                         name.ends_with("_total") ? "counter" : "gauge");
+    return *this;
+  }
+  void Sample(double value) { text_ += fmt::format("{} {}\n", name_, value); }
+  // Names are printable, so JSON's escapes for them are Prometheus's too.
+  void Sample(std::string_view label, const Json& name, double value) {
+    text_ += fmt::format("{}{{{}={}}} {}\n", name_, label, name.dump(), value);
+  }
+  void Reasons(const Json& counts) {
+    for (const auto& [reason, count] : counts.items()) Sample("reason", reason, count);
+  }
+  std::string Take() { return std::move(text_); }
+
+ private:
+  std::string name_;
+  std::string text_;
+};
+
+double Seconds(const Json& ns) { return ns.is_null() ? 0 : ns.get<double>() / kSecond; }
+
+void OwnNode(const Json& node, Exposition& out) {
+  struct Metric {
+    const char* field;
+    const char* name;
+    const char* help;
+  };
+  for (const Metric& metric : std::initializer_list<Metric>{
+           {"events", "ingested_events_total", "Events that this stitcher acknowledged."},
+           {"batches", "ingested_batches_total", "Batches that this stitcher acknowledged."},
+           {"bytes", "ingested_bytes_total", "Bytes that this stitcher acknowledged."},
+           {"duplicate_batches", "duplicate_batches_total", "Retries of batches already stored."},
+           {"disk_errors", "disk_errors_total", "Failed reads, writes and syncs."},
+           {"damaged_records", "damaged_records_total",
+            "Stored records that failed their checksum."},
+           {"memory_bytes", "memory_bytes", "Memory counted against --memory."},
+           {"memory_limit", "memory_limit_bytes", "The value of --memory."},
+           {"disk_bytes", "disk_bytes", "Disk counted against --disk."},
+           {"disk_limit", "disk_limit_bytes", "The value of --disk."},
+           {"owned", "owned_streams", "Streams that this stitcher slices."},
+           {"followed", "followed_streams", "Streams of which it keeps the second copy."}}) {
+    out.Family(metric.name, metric.help).Sample(node[metric.field]);
+  }
+  out.Family("disk_full", "1 while batches are refused for lack of disk.")
+      .Sample(node["disk_full"] == true);
+  out.Family("refused_batches_total", "Batches that this stitcher refused.");
+  for (const std::string reason : {"overloaded", "too_early", "malformed"}) {
+    out.Sample("reason", reason, node["refused_" + reason]);
+  }
+}
+
+void Cluster(const Json& status, Exposition& out) {
+  size_t live = 0;
+  for (const Json& node : status["nodes"]) {
+    live += node["live"] ? 1 : 0;
+    if (node["id"] == status["answered_by"]) OwnNode(node, out);
+  }
+  out.Family("stitchers", "Members of the cluster.").Sample("state", "live", live);
+  out.Sample("state", "down", status["nodes"].size() - live);
+  out.Family("meta_store_reachable", "1 if this stitcher reaches etcd, or needs none.")
+      .Sample(status["meta_store_reachable"] == true);
+  out.Family("repairing", "1 while some batch or final result may lack a copy.")
+      .Sample(status["repairing"] == true);
+  out.Family("results_lost", "1 while every copy of some final result is gone.")
+      .Sample(status["results_lost"] == true);
+  out.Family("final_timestamp_seconds", "Results before this time are final.")
+      .Sample(Seconds(status["final_before_ns"]));
+  std::map<std::string, double> lags;  // A host may have had several streams.
+  size_t short_of_copies = 0;
+  for (const Json& host : status["hosts"]) {
+    if (host["lag_ns"].is_null()) continue;
+    lags[host["host"]] = std::max(lags[host["host"]], Seconds(host["lag_ns"]));
+    short_of_copies += host["copies"] < status["copies"] ? 1 : 0;
+  }
+  out.Family("streams_short_of_copies", "Open streams with fewer copies than are promised.")
+      .Sample(short_of_copies);
+  out.Family("host_lag_seconds", "How far the slicing of a host's events is behind the clock.");
+  for (const auto& [host, lag] : lags) out.Sample("host", host, lag);
+}
+
+void Latency(const Json& minute, Exposition& out) {
+  out.Family("last_minute_requests", "Requests of the last minute, by the tier that they entered.");
+  for (const Json& tier : minute["entries"]) out.Sample("entry", tier["entry"], tier["requests"]);
+  for (const std::string percentile : {"p50", "p90", "p99"}) {
+    out.Family("latency_" + percentile + "_seconds", "The " + percentile + " of the last minute.");
+    for (const Json& tier : minute["entries"]) {
+      out.Sample("entry", tier["entry"], Seconds(tier[percentile + "_ns"]));
+    }
+  }
+}
+
+// The cluster's counters come from here. Those of the status fall on a stitcher that has restarted
+// and not yet heard every owner, and Prometheus would count their return as new events.
+void Audit(const Json& audit, Exposition& out) {
+  out.Family("events_acknowledged_total", "Events acknowledged by the cluster.")
+      .Sample(audit["acknowledged"]);
+  out.Family("events_lost_total", "Events that collectors dropped; unclean_end counts ends.")
+      .Reasons(audit["lost"]);
+  out.Family("events_in_graphs_total", "Events in final request graphs.")
+      .Sample(audit["in_graphs"]);
+  out.Family("events_unmatched_total", "Events settled in no graph.").Reasons(audit["unmatched"]);
+  out.Family("events_open", "Events that no final window has settled yet.").Sample(audit["open"]);
+  out.Family("audit_balanced", "1 if every acknowledged event is accounted for.")
+      .Sample(audit["balanced"] == true);
+}
+
+}  // namespace
+
+std::string Metrics(Answerer& answerer, bool ready) {
+  Exposition out;
+  out.Family("build_info", "Always 1.").Sample("version", STITCH_VERSION, 1);
+  out.Family("ready", "1 if this stitcher serves.").Sample(ready);
+  out.Family("heap_bytes", "Memory that is allocated, whether a budget counts it or not.")
+      .Sample(AllocatedBytes());
+  bool answered = true;
+  const auto add = [&](const Question& question, void (*write)(const Json&, Exposition&)) {
+    try {
+      if (answered) write(Json::parse(answerer.Ask(question).lines), out);
+    } catch (const NotFound&) {
+      return;  // Recordings have no status.
+    } catch (const Error&) {
+      answered = false;
+    }
+  };
+  add({"status"}, Cluster);
+  add({"heatmap", {{"range", "-1m..now"}, {"columns", "1"}}}, Latency);
+  add({"audit"}, Audit);
+  out.Family("answering", "1 if the questions behind this scrape were answered.").Sample(answered);
+  return out.Take();
+}
+
+}  // namespace stitch

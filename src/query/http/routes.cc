@@ -1,0 +1,166 @@
+#include "query/http/routes.h"
+
+#include <arpa/inet.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iomanip>
+#include <ranges>
+
+#include "base/system/security.h"
+#include "query/answers/json_writer.h"
+#include "query/export/files.h"
+#include "query/http/metrics.h"
+#include "web/assets.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::string_view kApi = "/api/v1/";
+constexpr size_t kLeastToken = 16;
+constexpr int kLongestToken = 1024;
+constexpr const char* kText = "text/plain; charset=utf-8";
+
+bool IsTokenCharacter(unsigned char character) {
+  return std::isgraph(character) != 0 && character != '"' && character != '\'';
+}
+
+std::string ReadToken(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in) throw UsageError("cannot read the token file {}", file.string());
+  std::string token;
+  std::string more;
+  in >> std::setw(kLongestToken) >> token >> std::setw(1) >> more;
+  // A comment, a quote or a byte-order mark would otherwise become the token.
+  if (!more.empty() || !std::ranges::all_of(token, IsTokenCharacter)) {
+    throw UsageError("{} must hold only a token: one word of up to {} ASCII characters, unquoted",
+                     file.string(), kLongestToken);
+  }
+  if (token.size() < kLeastToken) {
+    throw UsageError(
+        "{} must hold a token of at least {} characters, such as one from `openssl rand -hex 16`",
+        file.string(), kLeastToken);
+  }
+  return token;
+}
+
+// A rebinding attack needs a name of the attacker's; it cannot make a browser send these.
+bool IsOwnName(std::string host) {
+  if (host.starts_with('[')) return true;
+  host = host.substr(0, host.find(':'));
+  in_addr ipv4{};
+  return host.empty() || host == "localhost" || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
+}
+
+std::string_view PathOf(std::string_view target) { return target.substr(0, target.find('?')); }
+
+Question QuestionOf(std::string_view target) {
+  Question question;
+  target.remove_prefix(std::min(PathOf(target).size() + 1, target.size()));
+  for (const auto part : std::views::split(target, '&')) {
+    const std::string_view pair(part.begin(), part.end());
+    if (pair.empty()) continue;
+    const size_t equals = std::min(pair.find('='), pair.size());
+    question.parameters[Unescape(pair.substr(0, equals))] =
+        Unescape(pair.substr(std::min(equals + 1, pair.size())));
+  }
+  return question;
+}
+
+}  // namespace
+
+HttpReply ErrorReply(int status, std::string_view message) {
+  HttpReply reply{.status = status};
+  JsonWriter json(reply.body);
+  json.Line([&] { json.Field("error", message); });
+  return reply;
+}
+
+Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
+    : answerer_(answerer),
+      ready_(std::move(ready)),
+      token_(options.token_file.empty() ? "" : ReadToken(options.token_file)),
+      check_host_(token_.empty() && IsLoopback(options.address)) {
+  if (options.insecure || IsLoopback(options.address)) return;
+  if (token_.empty()) {
+    throw UsageError("{} is not a loopback address: give --token-file or --insecure",
+                     options.address);
+  }
+  if (options.certs.empty()) {
+    throw UsageError(
+        "{} is not a loopback address, and the token would travel in clear: give --http-certs or "
+        "--insecure",
+        options.address);
+  }
+}
+
+std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) const {
+  if (request.method != "GET" && request.method != "HEAD")
+    return ErrorReply(405, "only GET is served");
+  const std::string_view path = PathOf(request.target);
+  if (path == "/healthz") return HttpReply{.type = kText, .body = "alive\n"};
+  if (path == "/readyz") return std::nullopt;
+  if (check_host_ && !IsOwnName(request.host)) {
+    return ErrorReply(403,
+                      "use localhost or an IP address as the host, or serve with --token-file");
+  }
+  if (path != "/metrics" && !path.starts_with(kApi)) {
+    const std::optional<web::Asset> asset = web::FindAsset(path);
+    if (!asset) return ErrorReply(404, "there is no such page");
+    return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
+  }
+  const std::string expected = "Bearer " + token_;
+  if (!token_.empty() &&
+      (request.authorization.size() != expected.size() ||
+       CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) != 0)) {
+    return ErrorReply(401, "this needs the header Authorization: Bearer TOKEN");
+  }
+  return std::nullopt;
+}
+
+HttpReply Routes::Answer(const HttpRequest& request) const try {
+  const std::string_view path = PathOf(request.target);
+  if (path == "/readyz") {
+    return ready_() ? HttpReply{.type = kText, .body = "ready\n"} : ErrorReply(503, "not ready");
+  }
+  if (path == "/metrics") {
+    return {.type = "text/plain; version=0.0.4; charset=utf-8",
+            .body = Metrics(answerer_, ready_())};
+  }
+  return AnswerApi(path.substr(kApi.size()), QuestionOf(request.target));
+} catch (const UsageError& error) {
+  return ErrorReply(400, error.what());
+} catch (const NotFound& error) {
+  return ErrorReply(404, error.what());
+} catch (const std::exception& error) {
+  return ErrorReply(503, error.what());
+}
+
+HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
+  constexpr std::string_view kRequest = "requests/";
+  constexpr std::string_view kTrace = "/trace";
+  if (path == "stacks") return {.type = kText, .body = FoldedStacks(answerer_, question)};
+  question.name = path;
+  if (path == "requests" || path == "windows" || path == "blame") return List(question);
+  if (path.starts_with(kRequest)) {
+    path.remove_prefix(kRequest.size());
+    const bool trace = path.ends_with(kTrace);
+    question.name = "show";
+    question.parameters["id"] = path.substr(0, path.size() - (trace ? kTrace.size() : 0));
+    if (trace) return {.body = PerfettoTrace(answerer_, question)};
+  }
+  return {.body = answerer_.Ask(question).lines};
+}
+
+HttpReply Routes::List(Question question) const {
+  Page page = answerer_.Ask(question);
+  HttpReply reply{.type = "application/x-ndjson", .body = std::move(page.lines), .note = page.note};
+  if (!page.next.empty()) {
+    question.parameters["after"] = page.next;
+    reply.more = [this, question] { return List(question); };
+  }
+  return reply;
+}
+
+}  // namespace stitch

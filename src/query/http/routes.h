@@ -1,0 +1,50 @@
+// What each URL answers, and who may ask. No sockets.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "query/http/server.h"
+
+namespace stitch {
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::string host;
+  std::string authorization;
+};
+
+struct HttpReply {
+  int status = 200;
+  std::string type = "application/json";
+  std::string body;
+  std::string note;
+  // If set, gives the next part of the body, with a `more` of its own. Throws Error.
+  std::function<HttpReply()> more;
+};
+
+HttpReply ErrorReply(int status, std::string_view message);
+
+class Routes {
+ public:
+  // Throws UsageError for unsafe options.
+  Routes(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready);
+
+  // Refusals, liveness and the page's files, which never wait. Else the request is for Answer.
+  std::optional<HttpReply> AnswerAtOnce(const HttpRequest& request) const;
+  // Blocks, and does not throw.
+  HttpReply Answer(const HttpRequest& request) const;
+
+ private:
+  HttpReply AnswerApi(std::string_view path, Question question) const;
+  HttpReply List(Question question) const;
+
+  Answerer& answerer_;
+  std::function<bool()> ready_;
+  std::string token_;
+  bool check_host_;
+};
+
+}  // namespace stitch

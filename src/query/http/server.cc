@@ -1,0 +1,252 @@
+#include "query/http/server.h"
+
+#include <boost/asio.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast.hpp>
+#include <thread>
+
+#include "base/core/log.h"
+#include "base/core/throttle.h"
+#include "base/system/security.h"
+#include "base/system/tls_identity.h"
+#include "query/http/routes.h"
+
+namespace stitch {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::awaitable;
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+constexpr size_t kMaxConnections = 256;
+constexpr size_t kAnswerThreads = 4;
+constexpr auto kIdle = std::chrono::seconds(30);
+constexpr size_t kSmallAnswerBytes = 64 << 10;
+
+// One connection's part of the answers that wait for their readers. A list keeps the room of its
+// largest page to its end, since a later page cannot be refused.
+class Unsent {
+ public:
+  explicit Unsent(size_t& total) : total_(total) {}
+  Unsent(const Unsent&) = delete;
+  ~Unsent() { total_ -= own_; }
+
+  void Hold(const HttpReply& reply) {
+    const size_t more = std::max(own_, reply.body.size()) - own_;
+    own_ += more;
+    total_ += more;
+  }
+
+ private:
+  size_t& total_;
+  size_t own_ = 0;
+};
+
+tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
+  auto [host, port] = SplitAddress(address);
+  host = Unbracketed(host);
+  if (host == "localhost") host = "127.0.0.1";
+  return *tcp::resolver(io).resolve(host, std::to_string(port)).begin();
+}
+
+std::optional<asio::ssl::context> TlsOf(const std::filesystem::path& certs) try {
+  if (certs.empty()) return std::nullopt;
+  asio::ssl::context tls(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  UseIdentity(tls, certs / "cert.pem", certs / "key.pem");
+  return tls;
+} catch (const boost::system::system_error& error) {
+  throw UsageError("cannot serve HTTPS: {}", error.what());
+}
+
+http::response<http::empty_body> HeadOf(const HttpReply& reply, unsigned version, bool keep_alive) {
+  http::response<http::empty_body> head(static_cast<http::status>(reply.status), version);
+  head.set(http::field::content_type, reply.type);
+  head.set(http::field::cache_control, "no-store");
+  head.set("X-Content-Type-Options", "nosniff");
+  head.set("Content-Security-Policy",
+           "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; "
+           "frame-ancestors 'none'");
+  if (reply.status == 401) head.set(http::field::www_authenticate, "Bearer");
+  if (reply.status == 405) head.set(http::field::allow, "GET, HEAD");
+  if (!reply.note.empty()) head.set("Stitch-Note", reply.note);
+  if (!reply.more) head.content_length(reply.body.size());
+  if (reply.more && version >= 11) head.chunked(true);
+  // HTTP/1.0 has no chunks, so there the end of the connection ends a list.
+  head.keep_alive(keep_alive && (!reply.more || version >= 11));
+  return head;
+}
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
+      : routes_(options, answerer, std::move(ready)),
+        tls_(TlsOf(options.certs)),
+        unsent_limit_(options.unsent_bytes) {
+    try {
+      acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
+    } catch (const boost::system::system_error& error) {
+      throw Error("cannot serve HTTP on {}: {}", options.address, error.code().message());
+    }
+    url_ = fmt::format("{}://{}:{}", tls_ ? "https" : "http", SplitAddress(options.address).host,
+                       acceptor_.local_endpoint().port());
+    asio::co_spawn(io_, Accept(), asio::detached);
+    thread_ = std::thread([this] { io_.run(); });
+  }
+
+  ~Listener() {
+    io_.stop();
+    thread_.join();
+    for (asio::thread_pool* pool : {&answers_, &scrapes_, &probes_}) {
+      pool->stop();
+      pool->join();
+    }
+  }
+
+  const std::string& url() const { return url_; }
+
+ private:
+  awaitable<void> Accept() {
+    while (true) {
+      auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple(use_awaitable));
+      if (error) {  // Out of descriptors, most likely.
+        co_await asio::steady_timer(io_, std::chrono::milliseconds(100)).async_wait(use_awaitable);
+      } else if (connections_ < kMaxConnections) {
+        ++connections_;
+
+        // Whatever ends a connection is the client's doing, or has been told to it by the cut.
+        asio::co_spawn(io_, Greet(beast::tcp_stream(std::move(socket))),
+                       [this](const std::exception_ptr&) { --connections_; });
+      }
+    }
+  }
+
+  awaitable<void> Greet(beast::tcp_stream stream) {
+    stream.socket().set_option(tcp::no_delay(true));
+    stream.expires_after(kIdle);
+    beast::flat_buffer buffer;
+    if (!tls_ || !co_await beast::async_detect_ssl(stream, buffer, use_awaitable)) {
+      co_return co_await Serve(stream, buffer, tls_.has_value());
+    }
+    asio::ssl::stream<beast::tcp_stream> secure(std::move(stream), *tls_);
+    buffer.consume(co_await secure.async_handshake(asio::ssl::stream_base::server, buffer.data(),
+                                                   use_awaitable));
+    co_await Serve(secure, buffer, false);
+    co_await secure.async_shutdown(use_awaitable);
+  }
+
+  static void ResetTimeout(auto& stream) { beast::get_lowest_layer(stream).expires_after(kIdle); }
+
+  template <typename Stream>
+  awaitable<void> Serve(Stream& stream, beast::flat_buffer& buffer, bool lacks_tls) {
+    for (bool open = true; open;) {
+      http::request_parser<http::string_body> parser;
+      parser.body_limit(1024);
+      ResetTimeout(stream);
+      co_await http::async_read(stream, buffer, parser, use_awaitable);
+      const auto& message = parser.get();
+      const HttpRequest request{message.method_string(), message.target(),
+                                message[http::field::host], message[http::field::authorization]};
+      std::optional<HttpReply> reply = lacks_tls
+                                           ? ErrorReply(400, "this port serves https, not http")
+                                           : routes_.AnswerAtOnce(request);
+      if (!reply) {
+        // Slow questions must not make the node look unready or unscraped.
+        asio::thread_pool& pool = request.target.starts_with("/api/")      ? answers_
+                                  : request.target.starts_with("/metrics") ? scrapes_
+                                                                           : probes_;
+        reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
+        if (&pool == &answers_ && !Fits(*reply)) reply = Refuse();
+      }
+      Unsent unsent(unsent_);
+      unsent.Hold(*reply);
+      const auto head = HeadOf(*reply, message.version(), message.keep_alive());
+      http::response_serializer<http::empty_body> serializer(head);
+      ResetTimeout(stream);
+      co_await http::async_write_header(stream, serializer, use_awaitable);
+      if (request.method != "HEAD")
+        co_await WriteBody(stream, std::move(*reply), head.chunked(), unsent);
+      open = head.keep_alive();
+    }
+  }
+
+  bool Fits(const HttpReply& reply) const {
+    return unsent_ < unsent_limit_ || (!reply.more && reply.body.size() <= kSmallAnswerBytes);
+  }
+
+  HttpReply Refuse() {
+    ++refused_;
+    if (complaints_.Due(SteadyClock())) {
+      Log("refusing large answers, {} so far: {} MB wait for their readers", refused_,
+          unsent_ >> 20);
+    }
+    return ErrorReply(503, "too many large answers are being read: try again");
+  }
+
+  template <typename Stream>
+  awaitable<void> WriteBody(Stream& stream, HttpReply reply, bool chunked, Unsent& unsent) {
+    while (true) {
+      const auto body = asio::buffer(reply.body);
+      ResetTimeout(stream);
+      if (!chunked) {
+        co_await asio::async_write(stream, body, use_awaitable);
+      } else if (body.size() > 0) {
+        co_await asio::async_write(stream, http::make_chunk(body), use_awaitable);
+      }
+      if (!reply.more) break;
+      reply = co_await On(answers_, std::move(reply.more));
+      unsent.Hold(reply);
+    }
+    if (chunked) co_await asio::async_write(stream, http::make_chunk_last(), use_awaitable);
+  }
+
+  // Not co_spawn, whose result would wait in the pool's queue behind every other question.
+  static awaitable<HttpReply> On(asio::thread_pool& pool, std::function<HttpReply()> work) {
+    auto start = [&pool](auto resume, std::function<HttpReply()> task) {
+      asio::post(pool, [resume = std::move(resume), task = std::move(task)]() mutable {
+        std::exception_ptr error;
+        HttpReply reply;
+        try {
+          reply = task();
+        } catch (...) {
+          error = std::current_exception();
+        }
+        const auto home = asio::get_associated_executor(resume);
+        asio::post(home, [resume = std::move(resume), error, reply = std::move(reply)]() mutable {
+          resume(error, std::move(reply));
+        });
+      });
+    };
+    return asio::async_initiate<decltype(use_awaitable), void(std::exception_ptr, HttpReply)>(
+        start, use_awaitable, std::move(work));
+  }
+
+  Routes routes_;
+  std::optional<asio::ssl::context> tls_;
+  const size_t unsent_limit_;
+  size_t unsent_ = 0;
+  uint64_t refused_ = 0;
+  Throttle complaints_{10 * kSecond};
+  size_t connections_ = 0;
+  asio::io_context io_;
+  // After `io_`: their waiting jobs hold connections, which must end first.
+  asio::thread_pool answers_{kAnswerThreads};
+  asio::thread_pool scrapes_{2};
+  asio::thread_pool probes_{1};
+  tcp::acceptor acceptor_{io_};
+  std::string url_;
+  std::thread thread_;
+};
+
+HttpServer::HttpServer(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
+    : listener_(std::make_unique<Listener>(options, answerer, std::move(ready))) {}
+HttpServer::~HttpServer() = default;
+
+std::string HttpServer::url() const { return listener_->url(); }
+
+}  // namespace stitch

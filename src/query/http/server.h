@@ -1,0 +1,39 @@
+// The API, the metrics and the page. See docs/api.md.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "query/answers/question.h"
+
+namespace stitch {
+
+struct HttpOptions {
+  std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
+  std::filesystem::path token_file;
+  std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
+  bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
+  // Large answers are refused while this much waits for its readers.
+  size_t unsent_bytes = 256 << 20;
+};
+
+// Serves on threads of its own from construction. The destructor waits for answers under way.
+class HttpServer {
+ public:
+  // `ready` and `answerer` are called from those threads. Throws UsageError for unsafe options, and
+  // Error if it cannot listen.
+  HttpServer(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready);
+  ~HttpServer();
+
+  // With the scheme and the port filled in.
+  std::string url() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,84 @@
+#include "query/http/server.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio.hpp>
+#include <deque>
+#include <semaphore>
+
+#include "base/core/number.h"
+
+namespace stitch {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+// More than a connection's buffers take.
+constexpr size_t kLargeBytes = 64 << 20;
+
+struct HttpServerTest : ::testing::Test, Answerer {
+  Page Ask(const Question& question) override {
+    if (question.name == "large") return {std::string(kLargeBytes, 'x')};
+    if (question.name == "first" || question.name == "slow") {
+      begun.release();
+      (question.name == "first" ? first_may_end : slow_may_end).acquire();
+    }
+    return {"{}\n"};
+  }
+
+  tcp::socket Get(std::string_view name) {
+    const std::string url = server.url();
+    uint16_t port = 0;
+    EXPECT_TRUE(ParseNumber(url.substr(url.rfind(':') + 1), port));
+    tcp::socket socket(io);
+    socket.connect({asio::ip::address_v4::loopback(), port});
+    asio::write(socket, asio::buffer(fmt::format("GET /api/v1/{} HTTP/1.1\r\n\r\n", name)));
+    return socket;
+  }
+  static std::string StatusOf(tcp::socket& socket) {
+    std::string line(12, '\0');
+    asio::read(socket, asio::buffer(line));
+    return line.substr(9);
+  }
+  std::string StatusOf(std::string_view name) {
+    tcp::socket socket = Get(name);
+    return StatusOf(socket);
+  }
+
+  std::counting_semaphore<> begun{0};
+  std::counting_semaphore<> first_may_end{0};
+  std::counting_semaphore<> slow_may_end{0};
+  asio::io_context io;
+  HttpServer server{
+      {.address = "127.0.0.1:0", .unsent_bytes = 1 << 20}, *this, [] { return true; }};
+};
+
+TEST_F(HttpServerTest, LargeAnswersAreRefusedWhileOthersLieUnread) {
+  tcp::socket idle_reader = Get("large");
+  ASSERT_EQ(StatusOf(idle_reader), "200");
+  EXPECT_EQ(StatusOf("large"), "503");
+  EXPECT_EQ(StatusOf("small"), "200");
+  idle_reader.close();
+  while (StatusOf("large") != "200") std::this_thread::yield();
+}
+
+TEST_F(HttpServerTest, AnAnswerDoesNotWaitBehindLaterQuestions) {
+  constexpr int kSlow = 16;
+  tcp::socket first = Get("first");
+  begun.acquire();
+  std::deque<tcp::socket> later;
+  for (int i = 0; i < kSlow; ++i) later.push_back(Get("slow"));
+  // This one needs no answering thread, and is accepted after all of those.
+  tcp::socket probe(io);
+  probe.connect(first.remote_endpoint());
+  asio::write(probe, asio::buffer(std::string_view("GET /healthz HTTP/1.1\r\n\r\n")));
+  EXPECT_EQ(StatusOf(probe), "200");
+  first_may_end.release();
+  EXPECT_EQ(StatusOf(first), "200");
+  slow_may_end.release(kSlow);
+  for (tcp::socket& socket : later) EXPECT_EQ(StatusOf(socket), "200");
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,174 @@
+// A write that ends at some byte of a connection, and the arrival of that byte at the other end,
+// are nearly one instant on two clocks. The median over such pairs relates two recordings.
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <numeric>
+#include <optional>
+
+#include "analysis/graph/fields.h"
+#include "base/core/error.h"
+#include "base/core/log.h"
+#include "query/offline/inputs.h"
+#include "query/offline/workers.h"
+#include "trace/event/recording.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kFirstBatches = 3;
+constexpr size_t kMaxAnchors = 4096;
+constexpr size_t kMaxSockets = 1 << 18;
+// Well within the join's skew bound, which must also cover drift and hops that are filed late.
+constexpr Nanos kTolerance = 200 * kMillisecond;
+static_assert(2 * kTolerance < kSkewWindows * kWindowLength);
+// A smaller difference may be the network's delay, and harms nothing.
+constexpr Nanos kLeastMove = kTolerance / 4;
+
+// Reads a recording from its start, and keeps the anchors with the lowest hashes. Both ends of a
+// connection thus keep the same ones.
+class Sampler {
+ public:
+  explicit Sampler(const std::filesystem::path& path) : reader_(path) {}
+
+  void Read(size_t batches) {
+    MarkedBatch batch;
+    for (; batches > 0 && !ended(); --batches) {
+      const Bytes bytes = *reader_.Next();
+      try {
+        DecodeBatch(bytes.view(), batch);
+      } catch (const Error&) {
+        continue;  // The slicer counts it as malformed.
+      }
+      Sample(batch.markers);
+    }
+  }
+
+  bool ended() const { return reader_.header().last; }
+  // Cluster times by hash. The lowest bit of a hash tells an arrival from its write.
+  const absl::btree_map<uint64_t, Nanos>& anchors() const { return anchors_; }
+
+ private:
+  struct Socket {
+    uint64_t key = 0;
+    bool accepted = false;
+  };
+
+  void Sample(const Batch& batch) {
+    if (sockets_.size() > kMaxSockets) sockets_.clear();
+    for (const ObjectInfo& object : batch.objects) {
+      const bool socket = object.kind == ObjectKind::kTcp || object.kind == ObjectKind::kUnix;
+      if (socket && object.key != 0) sockets_[object.id] = {object.key, object.accepted};
+    }
+    for (const Event& event : batch.events) {
+      const bool arrival = event.type == Type::kArrive;
+      const bool write = event.type == Type::kExit && event.op == Op::kWrite && event.value > 0;
+      const auto socket = arrival || write ? sockets_.find(event.object) : sockets_.end();
+      if (socket == sockets_.end()) continue;
+      const uint32_t end = event.position + (write ? event.value : 0);
+      const uint64_t from_server = socket->second.accepted == write;
+      const uint64_t hash = Mix(socket->second.key, from_server << 32 | end) << 1 | arrival;
+      if (anchors_.size() == kMaxAnchors && hash > anchors_.rbegin()->first) continue;
+      anchors_.emplace(hash, WrappingSum(event.time, batch.header.clock_offset));
+      if (anchors_.size() > kMaxAnchors) anchors_.erase(std::prev(anchors_.end()));
+    }
+  }
+
+  RecordingReader reader_;
+  absl::flat_hash_map<Id, Socket> sockets_;
+  absl::btree_map<uint64_t, Nanos> anchors_;
+};
+
+Nanos Median(std::vector<Nanos> values) {
+  const auto middle = values.begin() + (values.size() - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+// How far ahead a peer seems to be. The network's delay adds to it one way, and takes from it the
+// other.
+struct Samples {
+  std::array<std::vector<Nanos>, 2> by_direction;
+
+  Nanos Estimate() const {
+    const auto& [there, back] = by_direction;
+    return std::midpoint(Median(there.empty() ? back : there), Median(back.empty() ? there : back));
+  }
+};
+// For each recording, its peers.
+using Peers = std::vector<std::map<size_t, Samples>>;
+
+Peers FindPeers(const std::deque<Sampler>& samplers) {
+  Peers peers(samplers.size());
+  absl::flat_hash_map<uint64_t, std::pair<size_t, Nanos>> seen;
+  for (size_t index = 0; index < samplers.size(); ++index) {
+    for (const auto& [hash, time] : samplers[index].anchors()) {
+      const auto other = seen.find(hash ^ 1);
+      if (other == seen.end()) {
+        seen.try_emplace(hash, index, time);
+      } else if (const auto [peer, peer_time] = other->second; peer != index) {
+        peers[index][peer].by_direction[hash & 1].push_back(WrappingDifference(peer_time, time));
+        peers[peer][index].by_direction[hash & 1 ? 0 : 1].push_back(
+            WrappingDifference(time, peer_time));
+      }
+    }
+  }
+  return peers;
+}
+
+// How far ahead of `first` each recording is that it is connected with.
+std::map<size_t, Nanos> GroupOf(size_t first, const Peers& peers) {
+  std::map<size_t, Nanos> ahead = {{first, 0}};
+  for (std::deque<size_t> queue = {first}; !queue.empty(); queue.pop_front()) {
+    for (const auto& [peer, samples] : peers[queue.front()]) {
+      if (ahead.contains(peer)) continue;
+      ahead[peer] = WrappingSum(ahead.at(queue.front()), samples.Estimate());
+      queue.push_back(peer);
+    }
+  }
+  return ahead;
+}
+
+void Align(const std::map<size_t, Nanos>& group, std::vector<std::optional<Nanos>>& moves) {
+  std::vector<Nanos> offsets;
+  offsets.reserve(group.size());
+  for (const auto& [index, ahead] : group) offsets.push_back(ahead);
+  const auto [least, most] = std::ranges::minmax(offsets);
+  const bool apart = static_cast<uint64_t>(WrappingDifference(most, least)) > kTolerance;
+  const Nanos majority = Median(offsets);
+  for (const auto& [index, ahead] : group) {
+    const Nanos move = WrappingDifference(majority, ahead) / kMillisecond * kMillisecond;
+    moves[index] = apart && std::abs(move) >= kLeastMove ? move : 0;
+  }
+}
+
+}  // namespace
+
+std::vector<Nanos> AlignRecordings(const std::vector<std::filesystem::path>& recordings) {
+  std::deque<Sampler> samplers(recordings.begin(), recordings.end());
+  // Most sets of recordings are connected within their first batches.
+  Peers peers = FindPeers(samplers);
+  for (size_t batches = kFirstBatches; !samplers.empty(); batches *= 2) {
+    if (GroupOf(0, peers).size() == samplers.size()) break;
+    if (std::ranges::all_of(samplers, &Sampler::ended)) break;
+    offline::InParallel(samplers.size(), [&](size_t index) { samplers[index].Read(batches); });
+    peers = FindPeers(samplers);
+  }
+
+  std::vector<std::optional<Nanos>> moves(samplers.size());
+  std::vector<Nanos> result;
+  for (size_t index = 0; index < samplers.size(); ++index) {
+    if (!moves[index]) Align(GroupOf(index, peers), moves);
+    const Nanos move = result.emplace_back(*moves[index]);
+    if (move == 0) continue;
+    Log("{}: its clock is {:.3f} s {} its peers'; its times are moved to match",
+        recordings[index].string(), std::abs(move) / 1e9, move > 0 ? "behind" : "ahead of");
+  }
+  return result;
+}
+
+}  // namespace stitch

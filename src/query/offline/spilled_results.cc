@@ -1,0 +1,95 @@
+#include "query/offline/spilled_results.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+
+#include "base/core/error.h"
+
+namespace stitch::offline {
+
+SpilledResults::SpilledResults() : folder_(std::filesystem::temp_directory_path()) {
+  std::string path = folder_ + "/stitch-XXXXXX";
+  file_ = mkstemp(path.data());
+  if (file_ < 0) {
+    throw Error("cannot make a temporary file in {}: {}; set TMPDIR to another folder", folder_,
+                std::strerror(errno));
+  }
+  unlink(path.c_str());
+}
+
+SpilledResults::~SpilledResults() { close(file_); }
+
+void SpilledResults::Add(const Piece& piece) {
+  Stored& stored = windows_[piece.window];
+  stored.head += piece.head;
+  audit_.settled += piece.head.ledger;
+  Write(piece.summary, stored.summaries);
+  Write(piece.slow_graphs, stored.slow_graphs);
+  Write(piece.other_graphs, stored.other_graphs);
+}
+
+void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
+  extent_ = {.windows = windows, .final_before = windows.end, .graphs_from = windows.begin};
+  audit_.acknowledged = events;
+  audit_.lost = lost;
+  audit_.caught_up = true;
+}
+
+std::vector<WindowInfo> SpilledResults::Windows(WindowRange range) {
+  std::vector<WindowInfo> found;
+  for (const auto& [window, stored] : Within(range)) found.push_back({window, true, stored.head});
+  return found;
+}
+
+Summary SpilledResults::Summarize(WindowRange range) {
+  Summary summary;
+  for (const auto& [window, stored] : Within(range)) {
+    for (const Place place : stored.summaries) summary.Merge(Read(place).view());
+  }
+  return summary;
+}
+
+std::vector<Bytes> SpilledResults::Graphs(Window window, bool slow_only) {
+  std::vector<Bytes> graphs;
+  const auto found = windows_.find(window);
+  if (found == windows_.end()) return graphs;
+  for (const Place place : found->second.slow_graphs) graphs.push_back(Read(place));
+  if (slow_only) return graphs;
+  for (const Place place : found->second.other_graphs) graphs.push_back(Read(place));
+  return graphs;
+}
+
+std::optional<Bytes> SpilledResults::Graph(RequestId id) {
+  for (const Bytes& graphs : Graphs(id.window, false)) {
+    if (auto found = FindRequest(graphs.view(), id)) return Bytes(std::move(*found));
+  }
+  return std::nullopt;
+}
+
+void SpilledResults::Write(const Bytes& bytes, std::vector<Place>& places) {
+  if (bytes.empty()) return;
+  places.push_back({size_, bytes.size()});
+  for (std::string_view rest = bytes.view(); !rest.empty();) {
+    const ssize_t written = write(file_, rest.data(), rest.size());
+    if (written < 0) {
+      throw Error("cannot keep the stitched requests in {}: {}; set TMPDIR to a folder with room",
+                  folder_, std::strerror(errno));
+    }
+    rest.remove_prefix(written);
+  }
+  size_ += bytes.size();
+}
+
+Bytes SpilledResults::Read(Place place) const {
+  std::string bytes(place.size, '\0');
+  if (pread(file_, bytes.data(), place.size, place.offset) != std::ssize(bytes)) {
+    throw Error("cannot read the stitched requests back from {}", folder_);
+  }
+  return Bytes(std::move(bytes));
+}
+
+}  // namespace stitch::offline

@@ -1,0 +1,115 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "query/answers/words.h"
+#include "query/report/report.h"
+#include "query/report/table.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kBarWidth = 48;
+constexpr size_t kBlameRows = 12;
+
+double PartOf(const Json& request, const Json& ns) {
+  return ns.get<double>() / std::max(request["latency_ns"].get<double>(), 1.0);
+}
+
+// One bar for each hop: thin where it was open, and solid where it was on the critical path.
+std::vector<std::string> Bars(const Json& request) {
+  const Nanos cell = request["latency_ns"].get<Nanos>() / kBarWidth + 1;
+  std::vector<std::vector<Nanos>> critical(request["hops"].size(), std::vector<Nanos>(kBarWidth));
+  for (const Json& step : request["path"]) {
+    if (step["kind"] == "network") continue;
+    const Nanos begin = step["offset_ns"];
+    const Nanos end = begin + step["ns"].get<Nanos>();
+    for (Nanos i = begin / cell; i * cell < end && i < kBarWidth; ++i) {
+      critical[step["hop"]][i] += std::min(end, (i + 1) * cell) - std::max(begin, i * cell);
+    }
+  }
+  std::vector<std::string> bars;
+  for (const Json& hop : request["hops"]) {
+    const Nanos begin = hop["offset_ns"];
+    const Nanos end = begin + hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>();
+    std::string bar = "|";
+    for (Nanos i = 0; i < kBarWidth; ++i) {
+      const Nanos own = critical[bars.size()][i];
+      const bool open = begin < (i + 1) * cell && end >= i * cell;
+      bar += 2 * own >= cell ? "█" : own > 0 ? "▒" : open ? "─" : " ";
+    }
+    bars.push_back(bar + "|");
+  }
+  return bars;
+}
+
+std::string Waterfall(const Json& request) {
+  const Json& hops = request["hops"];
+  const std::vector<std::string> bars = Bars(request);
+  std::vector<std::vector<size_t>> children(hops.size());
+  for (size_t i = 1; i < hops.size(); ++i) children[hops[i]["parent"]].push_back(i);
+  Table table("<<><<");
+  table.Add({"HOST", "TIER", "TIME", "█ on the critical path", "LINK"});
+  std::vector<std::pair<size_t, size_t>> pending = {{0, 0}};  // A hop and its depth.
+  while (!pending.empty()) {
+    const auto [index, depth] = pending.back();
+    pending.pop_back();
+    const Json& hop = hops[index];
+    std::string link = Cell(hop["evidence"]);
+    for (const Json& flag : hop["flags"]) link += ", " + Cell(flag);
+    table.Add({std::string(2 * depth, ' ') + Cell(hop["host"]), Cell(hop["tier"]),
+               DurationText(hop["end_mono_ns"].get<Nanos>() - hop["start_mono_ns"].get<Nanos>()),
+               bars[index], link});
+    std::ranges::sort(children[index], std::greater(),
+                      [&](size_t child) { return hops[child]["offset_ns"].get<Nanos>(); });
+    for (const size_t child : children[index]) pending.emplace_back(child, depth + 1);
+  }
+  return table.Text();
+}
+
+std::string Blame(const Json& request) {
+  Table table(">><<<<<");
+  table.Add(WithOwnerHeading({"SHARE", "TIME"}));
+  size_t rows = 0;
+  Nanos rest = 0;
+  for (const Json& row : request["blame"]) {
+    if (++rows > kBlameRows) {
+      rest += row["ns"].get<Nanos>();
+    } else {
+      table.Add(WithOwner({PercentCell(PartOf(request, row["ns"])), DurationCell(row["ns"])}, row));
+    }
+  }
+  if (rest > 0) table.Add({PercentCell(PartOf(request, rest)), DurationText(rest), "others"});
+  return table.Text();
+}
+
+}  // namespace
+
+std::string ShowText(std::string_view line) {
+  const Json request = Json::parse(line);
+  std::vector<std::string> tiers;
+  for (const auto& [tier, ns] : request["tiers"].items())
+    tiers.push_back(tier + " " + DurationCell(ns));
+  return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n\n{}\n{}",
+                     Cell(request["id"]), DurationCell(request["latency_ns"]),
+                     TimeText(request["start_ns"]), request["complete"] ? "complete" : "incomplete",
+                     request["final"] ? "final" : "provisional", CountText(request["events"]),
+                     fmt::join(tiers, ", "), Waterfall(request), Blame(request));
+}
+
+std::string RequestRow(std::string_view brief_line) {
+  const Json request = Json::parse(brief_line);
+  std::string mostly;
+  if (!request["blame"].empty()) {
+    const Json& top = request["blame"][0];
+    mostly = fmt::format("{:>4} {} on {}", PercentCell(PartOf(request, top["ns"])),
+                         Cell(top["kind"]), Cell(top["host"]));
+  }
+  return fmt::format(
+      "{}  {}  {:>9}  {:>4}  {}{}{}\n", Cell(request["id"]), TimeText(request["start_ns"]),
+      DurationCell(request["latency_ns"]), request["hop_count"].get<size_t>(), mostly,
+      request["complete"] ? "" : ", incomplete", request["final"] ? "" : ", provisional");
+}
+
+}  // namespace stitch

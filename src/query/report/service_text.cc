@@ -1,0 +1,127 @@
+// Windows, the audit and the status.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "query/answers/words.h"
+#include "query/report/report.h"
+#include "query/report/table.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kHostRows = 30;
+
+uint64_t Total(const Json& counts) {
+  uint64_t total = 0;
+  for (const Json& count : counts) total += count.get<uint64_t>();
+  return total;
+}
+
+std::string Reasons(const Json& counts) {
+  std::vector<std::string> parts;
+  for (const auto& [reason, count] : counts.items()) {
+    if (count != 0) parts.push_back(CountText(count) + " " + reason);
+  }
+  return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string SizeText(double bytes) {
+  const char* unit = "B";
+  for (const char* larger : {"KiB", "MiB", "GiB", "TiB"}) {
+    if (bytes < 1000) break;
+    bytes /= 1024;
+    unit = larger;
+  }
+  return fmt::format("{:.3g} {}", bytes, unit);
+}
+
+std::string Nodes(const Json& nodes) {
+  Table table("<<>>>>>");
+  table.Add({"STITCHER", "STATE", "OWNS", "FOLLOWS", "MEMORY", "DISK", "EVENTS"});
+  for (const Json& node : nodes) {
+    const char* state = !node["live"]       ? "down"
+                        : node["draining"]  ? "draining"
+                        : node["disk_full"] ? "disk full"
+                                            : "live";
+    table.Add({Cell(node["address"]), state, CountText(node["owned"]), CountText(node["followed"]),
+               SizeText(node["memory_bytes"]) + " of " + SizeText(node["memory_limit"]),
+               SizeText(node["disk_bytes"]) + " of " + SizeText(node["disk_limit"]),
+               CountText(node["events"])});
+  }
+  return table.Text();
+}
+
+// Those that need attention come first.
+std::string Hosts(const Json& all) {
+  std::multimap<std::tuple<bool, bool, Nanos>, const Json*, std::greater<>> hosts;
+  for (const Json& host : all) {
+    const Nanos lag = host["lag_ns"].is_null() ? -kSecond : host["lag_ns"].get<Nanos>();
+    hosts.emplace(std::tuple(host["holds_up"], Total(host["lost"]) > 0, lag / kSecond), &host);
+  }
+  Table table("<<><>>><");
+  table.Add({"HOST", "STATE", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
+  size_t rows = 0;
+  for (const auto& [rank, entry] : hosts) {
+    if (++rows > kHostRows) break;
+    const Json& host = *entry;
+    table.Add({Cell(host["host"]), Cell(host["state"]), DurationCell(host["lag_ns"]),
+               Cell(host["owner"]), CountText(host["copies"]), CountText(host["acknowledged"]),
+               SizeText(host["bytes_per_second"]) + "/s", Reasons(host["lost"])});
+  }
+  if (all.size() <= kHostRows) return table.Text();
+  return fmt::format("{}and {} more; --json lists all\n", table.Text(), all.size() - kHostRows);
+}
+
+}  // namespace
+
+std::string WindowRow(std::string_view line) {
+  const Json window = Json::parse(line);
+  const Json& late = window["waiting_for"];
+  return fmt::format("{}  {:<11}  {:>8}  {:>8}  {:>8}  {}{}\n", TimeText(window["start_ns"]),
+                     window["final"] ? "final" : "provisional", CountText(window["requests"]),
+                     DurationCell(window["p50_ns"]), DurationCell(window["p99_ns"]),
+                     Cell(window["digest"]), late.empty() ? "" : "  waiting for " + NameList(late));
+}
+
+std::string AuditText(std::string_view line) {
+  const Json audit = Json::parse(line);
+  Table table("<><");
+  table.Add({"acknowledged", CountText(audit["acknowledged"])});
+  table.Add({"  in graphs", CountText(audit["in_graphs"])});
+  table.Add({"  unmatched", CountText(Total(audit["unmatched"])), Reasons(audit["unmatched"])});
+  table.Add({"  open", audit["open"] < 0 ? audit["open"].dump() : CountText(audit["open"])});
+  return fmt::format("{}\n\n{}\nLost before reaching a stitcher: {}\n",
+                     audit["balanced"]
+                         ? "The audit balances: every acknowledged event is accounted for."
+                         : "The audit does NOT balance: events are missing or counted twice.",
+                     table.Text(), Reasons(audit["lost"]));
+}
+
+bool Balances(std::string_view line) { return Json::parse(line)["balanced"]; }
+
+std::string StatusText(std::string_view line) {
+  const Json status = Json::parse(line);
+  const auto live =
+      std::ranges::count_if(status["nodes"], [](const Json& node) { return node["live"] == true; });
+  Table facts("<<");
+  facts.Add({"stitchers",
+             fmt::format("{} of {} live, keeping {} of each batch", live, status["nodes"].size(),
+                         status["copies"] == 1 ? "one copy" : "two copies")});
+  if (status["meta_store_reachable"] == false)
+    facts.Add({"etcd", "unreachable: no window can become final"});
+  if (status["repairing"] == true) facts.Add({"copies", "being checked or rebuilt: lose no disk"});
+  if (status["results_lost"] == true)
+    facts.Add({"results", "some have lost every copy: questions about them fail"});
+  const Json& sealed = status["final_before_ns"];
+  facts.Add({"final", sealed.is_null() ? "nothing yet" : "before " + TimeText(sealed)});
+  if (!status["waiting_for"].empty())
+    facts.Add({"next window", "waits for " + NameList(status["waiting_for"])});
+  facts.Add({"events", CountText(status["acknowledged"]) + " acknowledged"});
+  facts.Add({"lost", Reasons(status["lost"])});
+  return fmt::format(
+      "{}\n{}\n{}", facts.Text(), Nodes(status["nodes"]),
+      status["hosts"].empty() ? "No collector is connected.\n" : Hosts(status["hosts"]));
+}
+
+}  // namespace stitch

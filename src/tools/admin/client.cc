@@ -1,0 +1,57 @@
+#include "tools/admin/client.h"
+
+#include <future>
+
+#include "base/core/error.h"
+#include "trace/protocol/admin.pb.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kTimeout = 10 * kSecond;
+
+}  // namespace
+
+ClusterClient::ClusterClient(const ClusterAccess& cluster)
+    : addresses_(cluster.addresses), network_(OpenClientNetwork(*loop_, cluster)) {}
+
+ClusterClient::~ClusterClient() { loop_->Stop(); }
+
+Message ClusterClient::Call(const std::string& address, std::string_view method,
+                            const Message& request) {
+  const auto done = std::make_shared<std::promise<std::optional<Message>>>();
+  loop_->Await([&] {
+    network_->Call(address, Network::Lane::kBulk, method, request, kTimeout,
+                   [done](std::optional<Message> reply) { done->set_value(std::move(reply)); });
+  });
+  std::optional<Message> reply = done->get_future().get();
+  if (!reply) loop_->Await([&] { throw Error("{}: {}", address, network_->Trouble(address)); });
+  return std::move(*reply);
+}
+
+Message ClusterClient::CallAny(std::string_view method, const Message& request) {
+  std::string troubles;
+  for (size_t i = 0; i < addresses_.size(); ++i) {
+    try {
+      return Call(addresses_[turn_++ % addresses_.size()], method, request);
+    } catch (const Error& error) {
+      troubles += fmt::format("\n  {}", error.what());
+    }
+  }
+  throw Error("no stitcher answered{}", troubles);
+}
+
+std::vector<std::string> ClusterClient::LiveNodes() {
+  std::vector<std::string> nodes;
+  const auto status =
+      Unpack<pb::ClusterStatus>(CallAny(kStatusMethod, {})).value_or(pb::ClusterStatus());
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live()) nodes.push_back(node.address());
+  }
+  if (nodes.empty()) throw Error("the cluster is not ready");
+  return nodes;
+}
+
+}  // namespace stitch

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/system/system.h"
+
+namespace stitch {
+
+// Blocking calls to stitchers, for commands.
+class ClusterClient {
+ public:
+  explicit ClusterClient(const ClusterAccess& cluster);
+  ~ClusterClient();
+
+  // These throw an Error that says why there was no reply.
+  Message Call(const std::string& address, std::string_view method, const Message& request);
+  // Tries the cluster's addresses, beginning with another one each time.
+  Message CallAny(std::string_view method, const Message& request);
+  // Their addresses. There is at least one.
+  std::vector<std::string> LiveNodes();
+
+  Loop& loop() { return *loop_; }
+  Network& network() { return *network_; }
+
+ private:
+  std::vector<std::string> addresses_;
+  size_t turn_ = 0;
+  std::unique_ptr<SystemLoop> loop_ = StartLoop();
+  std::unique_ptr<SystemNetwork> network_;
+};
+
+}  // namespace stitch

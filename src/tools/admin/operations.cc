@@ -1,0 +1,65 @@
+#include "tools/admin/operations.h"
+
+#include <thread>
+
+#include "base/core/error.h"
+#include "base/core/log.h"
+#include "trace/protocol/admin.pb.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod(200);
+
+// Repeats a request until what it names is absent. `ask` is given the reply that started it, if
+// any.
+void Pursue(const std::string& what, const std::string& if_absent, Nanos patience,
+            const std::function<Message(const pb::AdminReply& started)>& ask) {
+  pb::AdminReply started;
+  for (const Nanos deadline = SteadyClock() + patience;; std::this_thread::sleep_for(kPollPeriod)) {
+    const auto reply = Unpack<pb::AdminReply>(ask(started)).value_or(pb::AdminReply());
+    const bool has_started = started.status() == pb::AdminReply::STARTED;
+    if (reply.status() == pb::AdminReply::ABSENT) {
+      if (has_started) return;
+      throw Error("{}; `stitch status` lists them", if_absent);
+    }
+    if (reply.status() == pb::AdminReply::REFUSED && !has_started) {
+      throw Error("{} is refused: {}", what, reply.error());
+    }
+    if (reply.status() == pb::AdminReply::STARTED && !has_started) {
+      started = reply;
+      Log("{} has started", what);
+    } else if (SteadyClock() > deadline) {
+      if (has_started) throw Error("{} has not ended yet, and goes on; see `stitch status`", what);
+      throw Error("{} could not start: {}", what,
+                  reply.error().empty() ? "the cluster is not ready" : reply.error());
+    }
+  }
+}
+
+}  // namespace
+
+void RetireHost(ClusterClient& client, const std::string& host, Nanos patience) {
+  Pursue(fmt::format("retiring {:?}", host), fmt::format("no host {:?} has an open stream", host),
+         patience, [&](const pb::AdminReply& started) {
+           pb::RetireRequest request;
+           request.set_host(host);
+           request.set_up_to_tenure(started.roster_revision());
+           return client.CallAny(kRetireMethod, Pack(request));
+         });
+}
+
+void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience) {
+  if (node.empty()) throw UsageError("name the stitcher by its address or id");
+  Pursue(fmt::format("draining {:?}", node), fmt::format("no stitcher is at {:?}", node), patience,
+         [&](const pb::AdminReply&) {
+           pb::DrainRequest request;
+           request.set_address(node);
+           request.set_force(force);
+           return client.CallAny(kDrainMethod, Pack(request));
+         });
+}
+
+}  // namespace stitch

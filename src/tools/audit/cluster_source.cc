@@ -1,0 +1,158 @@
+#include <map>
+
+#include "base/core/error.h"
+#include "cluster/ingest/checkpoint.h"
+#include "cluster/ingest/raw.h"
+#include "tools/audit/raw_stream.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint64_t kMaxBytes = uint64_t{2} << 30;
+
+struct Found {
+  std::optional<pb::Tenure> tenure;
+  Bytes checkpoint;
+  pb::CheckpointHead head;
+  std::map<uint64_t, Bytes> batches;
+
+  const pb::Mark& start() const { return checkpoint.empty() ? tenure->start() : head.mark(); }
+  uint64_t first_sequence() const { return start().next_sequence(); }
+};
+
+// Of what the nodes say of one tenure's end, the least is the most exact.
+auto EndBound(const pb::Tenure& tenure) {
+  return std::tuple(tenure.ending() == pb::NOT_ENDED, tenure.end().next_sequence(),
+                    tenure.end().progress());
+}
+
+class LogReader {
+ public:
+  explicit LogReader(ClusterClient& client) : client_(client), nodes_(client.LiveNodes()) {}
+
+  // Finds the latest place before `from` at which each tenure's slicer can start.
+  void ReadStarts(Nanos from) {
+    pb::RawRequest request;
+    request.set_until(from);
+    Scan(request, [&](Found& found, const Bytes& bytes) {
+      const pb::CheckpointHead head = DecodeCheckpoint(bytes.view()).head;
+      // The windows that a slicer's end emits are not in its last checkpoint.
+      if (head.finished() && head.next_window() > WindowOf(from)) return;
+      if (RankOf(head) <= RankOf(found.head)) return;
+      found.head = head;
+      found.checkpoint = Bytes(std::string(bytes.view()));
+    });
+    std::erase_if(found_, [](const auto& entry) {
+      const Found& found = entry.second;
+      return found.head.finished() || (!found.tenure && found.checkpoint.empty());
+    });
+  }
+
+  void ReadBatches(const RawQuery& query) {
+    pb::RawRequest request;
+    request.set_until(query.until);
+    for (const auto& [owner, found] : found_)
+      (*request.mutable_from())[owner] = found.first_sequence();
+    request.set_host(query.host.value_or(""));
+    uint64_t size = 0;
+    if (found_.empty()) return;
+    Scan(request, [&](Found& found, const Bytes& bytes) {
+      Bytes& kept = found.batches[ReadBatchHeader(bytes.view()).sequence];
+      if (!kept.empty()) return;
+      kept = Bytes(std::string(bytes.view()));
+      size += kept.size();
+      if (size > kMaxBytes) {
+        throw UsageError("that is over {} GiB of batches: give a --host or a shorter --range",
+                         kMaxBytes >> 30);
+      }
+    });
+  }
+
+  const std::map<uint64_t, Found>& found() const { return found_; }
+
+ private:
+  void Scan(pb::RawRequest request, const std::function<void(Found&, const Bytes&)>& visit) {
+    for (const std::string& node : nodes_) {
+      do {
+        const Message message = client_.Call(node, kRawMethod, Pack(request));
+        const auto reply = Unpack<pb::RawReply>(message);
+        if (!reply || !reply->ok() || std::ssize(message.parts) != reply->owners_size()) {
+          throw Error("{} could not read its log", node);
+        }
+        for (const pb::Tenure& tenure : reply->tenures()) {
+          std::optional<pb::Tenure>& known = found_[RecordOwner(tenure)].tenure;
+          if (!known || EndBound(tenure) < EndBound(*known)) known = tenure;
+        }
+        for (int i = 0; i < reply->owners_size(); ++i)
+          visit(found_[reply->owners(i)], message.parts[i]);
+        request.set_after(reply->segment());
+      } while (!request.after().empty());
+    }
+  }
+
+  ClusterClient& client_;
+  std::vector<std::string> nodes_;
+  std::map<uint64_t, Found> found_;  // By record owner.
+};
+
+// A stream with batches in the range must have all since the place at which its slicer starts.
+void RequireStart(const Found& found, Nanos from) {
+  if (found.batches.empty() || found.batches.contains(found.first_sequence())) return;
+  const BatchHeader last = ReadBatchHeader(found.batches.rbegin()->second.view());
+  if (last.progress + last.clock_offset <= from) return;
+  throw Error("the raw batches of host {:?} for that range have expired; see --keep-events",
+              last.host);
+}
+
+// The time that the batches before `end` reach, unless the stream closes there.
+std::optional<Nanos> StopOf(const Found& found, uint64_t end) {
+  if (end == found.first_sequence()) {
+    if (found.start().last()) return std::nullopt;
+    return found.checkpoint.empty() ? StartOf(found.tenure->first_window())
+                                    : found.start().progress();
+  }
+  const BatchHeader header = ReadBatchHeader(found.batches.at(end - 1).view());
+  return header.last ? std::nullopt : std::optional(header.progress + header.clock_offset);
+}
+
+RawStream StreamOf(const Found& found, Nanos from) {
+  RawStream stream;
+  stream.slicer =
+      found.checkpoint.empty()
+          ? std::make_unique<Slicer>(found.tenure->first_window(), LostAt(found.tenure->start()),
+                                     found.tenure->damaged_events())
+          : UnpackSlicer(DecodeCheckpoint(found.checkpoint.view()).slicer);
+  const bool ended = found.tenure && found.tenure->ending() != pb::NOT_ENDED;
+  uint64_t end = found.first_sequence();
+  while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))
+    ++end;
+  stream.truncated = ended && end == found.tenure->end().next_sequence();
+  const bool over = ended && found.tenure->end().progress() <= from;
+  if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
+  // No window before its first waited for a tenure, however old its batches are.
+  if (stream.stops_at && found.tenure) {
+    stream.stops_at = std::max(*stream.stops_at, StartOf(found.tenure->first_window()));
+  }
+  stream.next = [&found, end, at = found.first_sequence()]() mutable {
+    return at == end ? std::nullopt : std::optional(found.batches.at(at++));
+  };
+  return stream;
+}
+
+}  // namespace
+
+RawSource ClusterSource(ClusterClient& client) {
+  return [&client](const RawQuery& query, const auto& visit) {
+    LogReader reader(client);
+    reader.ReadStarts(query.from);
+    reader.ReadBatches(query);
+    for (const auto& [owner, found] : reader.found()) {
+      RequireStart(found, query.from);
+      const bool named = found.tenure && found.tenure->host() == query.host;
+      if (!query.host || named || !found.batches.empty()) visit(StreamOf(found, query.from));
+    }
+  };
+}
+
+}  // namespace stitch

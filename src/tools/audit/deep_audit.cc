@@ -1,0 +1,245 @@
+#include "tools/audit/deep_audit.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "analysis/graph/host_window.h"
+#include "analysis/graph/packed_hop.h"
+#include "base/core/error.h"
+#include "tools/audit/provenance.h"
+
+namespace stitch {
+namespace {
+
+// How far past the range slicing goes on, for the hops that are open at its end.
+constexpr Window kMargin = WindowOf(6 * kSecond);
+// Watching begins earlier than the range, since a thread's first events may be summed with ones
+// that were not listed.
+constexpr Nanos kRunUp = 2 * kSecond;
+constexpr std::string_view kOpen = "open";
+constexpr std::string_view kNobody = "none";
+constexpr std::string_view kSeveral = "several";
+
+std::string_view NameOf(Unmatched reason) { return kUnmatchedNames[static_cast<size_t>(reason)]; }
+
+struct Verdict {
+  std::optional<RequestId> request;
+  std::string_view reason;
+
+  bool operator==(const Verdict&) const = default;
+};
+
+// The hops of final graphs, by their events. Windows are read as they are needed.
+class Claims {
+ public:
+  Claims(Results& results, WindowRange range, const std::optional<std::string>& host)
+      : results_(results),
+        extent_(results.GetExtent()),
+        range_(range),
+        host_(host),
+        next_(range.begin - WindowOf(kRunUp) - kSkewWindows) {
+    while (next_ < range.end) ReadWindow();
+  }
+
+  Verdict Of(const PackedHop::Outline& hop, Window window) {
+    const Window horizon = window + kHorizonWindows + kSkewWindows;
+    while (!claims_.contains(hop.events.checksum) &&
+           next_ < std::min(horizon, extent_.final_before)) {
+      ReadWindow();
+    }
+    if (const auto at = claims_.find(hop.events.checksum); at != claims_.end()) {
+      at->second.expected = false;
+      return at->second.verdict;
+    }
+    if ((extent_.live || extent_.draining) && extent_.final_before < horizon)
+      return {.reason = kOpen};
+    return {.reason = NameOf(hop.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kUnclaimed)};
+  }
+
+  const Tally& InGraphs(Window window) { return in_graphs_[window]; }
+
+  // Every stream that goes on has acknowledged batches up to here.
+  Window final_before() const { return extent_.final_before; }
+  // Those with a hop that slicing the range must give.
+  const std::set<std::string>& hosts() const { return hosts_; }
+
+  uint64_t unexplained() const {
+    return std::ranges::count_if(claims_, [](const auto& entry) { return entry.second.expected; });
+  }
+
+ private:
+  struct Claim {
+    Verdict verdict;
+    bool expected = false;  // Slicing the range must give this hop, and has not yet.
+  };
+
+  void ReadWindow() {
+    const Window window = next_++;
+    if (window < extent_.windows.begin) return;
+    for (const Bytes& graphs : results_.Graphs(window, false)) {
+      ForEachRequest(graphs.view(), [&](const Request& request) {
+        in_graphs_[window] += request.events;
+        for (const Node& node : request.nodes) {
+          const Hop& hop = node.hop;
+          if (node.open || hop.events.count == 0 || (host_ && *host_ != hop.host)) continue;
+          const bool inside =
+              window < range_.end && WindowOf(hop.end + hop.clock_offset) > range_.begin;
+          if (inside) hosts_.emplace(hop.host);
+          const auto [at, added] =
+              claims_.emplace(hop.events.checksum, Claim{{request.id}, inside});
+          if (!added) at->second.verdict = {.reason = kSeveral};
+        }
+      });
+    }
+  }
+
+  Results& results_;
+  const Extent extent_;
+  const WindowRange range_;
+  const std::optional<std::string>& host_;
+  Window next_;
+  absl::flat_hash_map<uint64_t, Claim> claims_;
+  std::map<Window, Tally> in_graphs_;
+  std::set<std::string> hosts_;
+};
+
+// One stream, sliced again.
+struct Sliced {
+  std::vector<SlicedWindow> windows;
+  std::string host;      // Empty if there was no batch.
+  BatchHeader header;    // Of the first batch that overlaps the range.
+  uint64_t skipped = 0;  // Events that were listed before it,
+  uint64_t events = 0;   // and in the range.
+  bool ended = false;
+};
+
+Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& provenance) {
+  Sliced sliced;
+  std::optional<Bytes> batch;
+  while (!sliced.ended && (batch = stream.next())) {
+    const BatchHeader header = ReadBatchHeader(batch->view());
+    const Nanos begin = header.begin + header.clock_offset;
+    const Nanos progress = header.progress + header.clock_offset;
+    if (begin >= StartOf(range.end + kMargin)) break;
+    if (!provenance && progress + kRunUp > StartOf(range.begin)) provenance.emplace();
+    if (provenance) provenance->AddBatch(batch->view());
+    if (progress <= StartOf(range.begin)) {
+      sliced.skipped += provenance ? header.events : 0;
+    } else if (begin < StartOf(range.end)) {
+      if (sliced.events == 0) sliced.header = header;
+      sliced.events += header.events;
+    }
+    stream.slicer->Push(batch->view(), sliced.windows);
+    std::erase_if(sliced.windows, [&](const auto& one) {
+      return StartOf(one.window) < StartOf(range.begin) - kRunUp;
+    });
+    sliced.host = header.host;
+    sliced.ended = header.last;
+  }
+  if (!sliced.ended && !batch && stream.truncated) {
+    stream.slicer->Truncate(sliced.windows);
+    sliced.ended = true;
+  }
+  return sliced;
+}
+
+class Auditor {
+ public:
+  Auditor(Results& results, WindowRange range, const std::optional<std::string>& host,
+          const std::function<void(const OwnedEvents&)>& list)
+      : range_(range), claims_(results, range, host), list_(list) {}
+
+  void Audit(RawStream stream) {
+    std::optional<Provenance> provenance;
+    const Sliced sliced = Slice(stream, range_, provenance);
+    const Nanos needed = StartOf(std::min(range_.end + kMargin, claims_.final_before()));
+    cut_short_ |= stream.stops_at && *stream.stops_at < needed;
+    if (!sliced.host.empty()) hosts_.insert(sliced.host);
+    std::vector<Tally> owners;
+    std::vector<Verdict> verdicts;
+    for (const SlicedWindow& one : sliced.windows) {
+      const HostWindow window = HostWindow::Decode(one.records.view());
+      arrived_[one.window] += window.ledger.arrived;
+      for (size_t reason = 0; reason < kUnmatchedNames.size(); ++reason) {
+        owners.push_back(window.ledger.unmatched[reason]);
+        verdicts.push_back({.reason = kUnmatchedNames[reason]});
+      }
+      window.ForEachHop([&](PackedHop packed, bool open) {
+        const PackedHop::Outline hop = packed.outline();
+        if (open || hop.events.count == 0) return;
+        owners.push_back(hop.events);
+        verdicts.push_back(claims_.Of(hop, one.window));
+      });
+    }
+    if (sliced.events == 0) return;
+    const std::vector<int32_t> found = provenance->Resolve(owners);
+    const auto verdict_of = [&](uint64_t event) -> Verdict {
+      const int32_t owner = found[sliced.skipped + event];
+      if (owner >= 0) return verdicts[owner];
+      return {.reason = owner == Provenance::kTwoOwners ? kSeveral
+                        : sliced.ended                  ? kNobody
+                                                        : kOpen};
+    };
+    for (uint64_t begin = 0, end = 0; begin < sliced.events; begin = end) {
+      const Verdict verdict = verdict_of(begin);
+      while (end < sliced.events && verdict_of(end) == verdict) ++end;
+      Book({sliced.header.host, sliced.header.stream, sliced.header.first_event + begin,
+            end - begin, verdict.request, verdict.reason});
+    }
+  }
+
+  DeepAudit Finish(const std::vector<WindowInfo>& windows, bool every_host) {
+    audit_.hops_not_in_log = claims_.unexplained();
+    std::map<Window, Ledger> booked;
+    for (const WindowInfo& info : windows) booked[info.window] = info.head.ledger;
+    // Missing batches cannot explain these faults.
+    bool certain = audit_.without_owner + audit_.with_several_owners > 0;
+    for (Window window = range_.begin; window < range_.end; ++window) {
+      const bool graphs_differ = booked[window].in_graphs != claims_.InGraphs(window);
+      certain |= graphs_differ;
+      audit_.windows_differing +=
+          graphs_differ || (every_host && booked[window].arrived != arrived_[window]);
+    }
+    const bool missing = cut_short_ || !std::ranges::includes(hosts_, claims_.hosts());
+    if (missing && !certain) {
+      throw Error(
+          "some raw batches of that range have expired, went with a disk or are on a stitcher "
+          "that is down, so it cannot be checked; see --keep-events");
+    }
+    return audit_;
+  }
+
+ private:
+  void Book(const OwnedEvents& events) {
+    audit_.events += events.count;
+    (events.request              ? audit_.in_graphs
+     : events.reason == kOpen    ? audit_.open
+     : events.reason == kNobody  ? audit_.without_owner
+     : events.reason == kSeveral ? audit_.with_several_owners
+                                 : audit_.unmatched[events.reason]) += events.count;
+    list_(events);
+  }
+
+  const WindowRange range_;
+  Claims claims_;
+  const std::function<void(const OwnedEvents&)>& list_;
+  std::map<Window, Tally> arrived_;
+  std::set<std::string> hosts_;  // With any batch.
+  bool cut_short_ = false;       // Some stream lacks batches that it must have had.
+  DeepAudit audit_;
+};
+
+}  // namespace
+
+DeepAudit RunDeepAudit(Results& results, const RawSource& source, WindowRange range,
+                       const std::optional<std::string>& host,
+                       const std::function<void(const OwnedEvents&)>& list) {
+  Auditor auditor(results, range, host, list);
+  // A little more, so that a clock's correction at the margin's end does not look like a hole.
+  source({StartOf(range.begin) - kRunUp, StartOf(range.end + kMargin + kSkewWindows), host},
+         [&](RawStream stream) { auditor.Audit(std::move(stream)); });
+  return auditor.Finish(results.Windows(range), !host);
+}
+
+}  // namespace stitch

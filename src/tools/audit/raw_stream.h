@@ -1,0 +1,37 @@
+// The raw side of a deep audit: batches, and a slicer that stands just before them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/slice/slicer.h"
+#include "tools/admin/client.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+struct RawStream {
+  std::unique_ptr<Slicer> slicer;
+  std::function<std::optional<Bytes>()> next;  // Nothing after the last batch that there is.
+  bool truncated = false;                      // The stream was ended there without its consent.
+  // The cluster time at which the batches stop although the stream goes on, if they do.
+  std::optional<Nanos> stops_at;
+};
+
+struct RawQuery {
+  Nanos from = 0;  // In cluster time. A stream may have more at either end.
+  Nanos until = 0;
+  std::optional<std::string> host;
+};
+
+// Calls its argument for each stream. Throws Error.
+using RawSource = std::function<void(const RawQuery&, const std::function<void(RawStream)>&)>;
+
+RawSource RecordingsSource(std::vector<std::string> paths);
+// Reads the logs of all live stitchers. `client` must outlive it.
+RawSource ClusterSource(ClusterClient& client);
+
+}  // namespace stitch

@@ -1,0 +1,67 @@
+// retire and drain.
+#include <fmt/core.h>
+
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "tools/admin/operations.h"
+
+namespace stitch {
+namespace {
+
+struct Flags {
+  ClusterAccess cluster;
+  std::string target;
+  bool force = false;
+  int wait_seconds = 600;
+};
+
+std::shared_ptr<Flags> AddFlags(CLI::App& command, const char* target, const char* help) {
+  auto flags = std::make_shared<Flags>();
+  AddClusterFlags(command, flags->cluster)->required();
+  command.add_option(target, flags->target, help)->required();
+  command.add_option("--wait", flags->wait_seconds, "How long to wait for it to end")
+      ->type_name("SECONDS")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  return flags;
+}
+
+Command::Run DeclareRetire(CLI::App& command) {
+  const auto flags = AddFlags(command, "HOST", "The host's name, as `status` shows it");
+  command.footer(
+      R"(Its streams end at their last stored batch, and what was open there is truncated. If the
+host returns it joins again, and its events for windows that were sealed meanwhile count as late.
+
+Example:
+  stitch retire --cluster 127.0.0.1:7400 ledger-7)");
+  return [flags] {
+    ClusterClient client(flags->cluster);
+    RetireHost(client, flags->target, flags->wait_seconds * kSecond);
+    fmt::print("retired {:?}\n", flags->target);
+    return 0;
+  };
+}
+
+Command::Run DeclareDrain(CLI::App& command) {
+  const auto flags =
+      AddFlags(command, "NODE", "The stitcher's address or id, as `status` shows it");
+  command.add_flag("--force", flags->force,
+                   "It is down and its disk is gone for good: wait for nothing that was on it");
+  command.footer(
+      R"(Its streams and results move to the other stitchers, and then its process ends.
+
+Example:
+  stitch drain --cluster 127.0.0.1:7400 127.0.0.1:7404)");
+  return [flags] {
+    ClusterClient client(flags->cluster);
+    DrainNode(client, flags->target, flags->force, flags->wait_seconds * kSecond);
+    fmt::print("drained {}\n", flags->target);
+    return 0;
+  };
+}
+
+const Command kRetire(70, "retire", "Stop waiting for a host that has gone", DeclareRetire);
+const Command kDrain(71, "drain", "Move all work off a stitcher and remove it", DeclareDrain);
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,41 @@
+#include "base/core/log.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "tools/launch/certificates.h"
+
+namespace stitch {
+namespace {
+
+Command::Run Declare(CLI::App& command) {
+  struct Flags {
+    std::filesystem::path output;
+    std::vector<std::string> etcd_hosts;
+    std::vector<std::string> http_hosts;
+    int days = 825;
+  };
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("--output", flags->output, "Gets a folder for each role")
+      ->type_name("DIR")
+      ->required();
+  AddAddressesFlag(command, "--etcd-hosts", flags->etcd_hosts, "Where etcd's members will run")
+      ->type_name("HOST,..");
+  AddAddressesFlag(command, "--http-hosts", flags->http_hosts,
+                   "Names by which browsers reach stitchers")
+      ->type_name("HOST,..");
+  command.add_option("--days", flags->days, "How long the certificates last")
+      ->check(CLI::Range(1, 36500).description(""))
+      ->capture_default_str();
+  command.footer("Example:\n  stitch certs --output certs --etcd-hosts a,b,c");
+  return [flags] {
+    MakeCertificates(flags->output, flags->etcd_hosts, flags->days, flags->http_hosts);
+    Log("wrote {}/{{stitcher,collector,reader,etcd}}: give each machine only its role's folder, "
+        "and pass that as --certs",
+        flags->output.string());
+    return 0;
+  };
+}
+
+const Command kCerts(210, "certs", "Make a cluster's certificates for mutual TLS", Declare);
+
+}  // namespace
+}  // namespace stitch

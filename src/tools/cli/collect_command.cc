@@ -1,0 +1,53 @@
+#include <memory>
+
+#include "base/core/log.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "tools/cli/collector_flags.h"
+#include "trace/ship/sender.h"
+
+namespace stitch {
+namespace {
+
+// How long a stopping collector waits for a cluster that takes nothing.
+constexpr Nanos kPatience = 10 * kSecond;
+// So that a size without its unit is not taken for bytes.
+constexpr uint64_t kLeastSpool = 16 << 10;
+
+struct Options {
+  CollectorOptions collector;
+  Sender::Options sender{.live = true};
+};
+
+int Collect(Options options) {
+  Collector collector(options.collector);
+  if (options.sender.spool.empty()) options.sender.spool = DefaultSpool(collector.host());
+  Sender sender(options.sender);
+  const int exit_code =
+      collector.Run([&](std::string batch) { return sender.Offer(std::move(batch)); });
+  if (!sender.Drain(kPatience)) {
+    const ShipCounts counts = sender.counts();
+    Log("{} events wait in {}, and the next collector that uses it will send them",
+        counts.sent - counts.acknowledged, options.sender.spool.string());
+  }
+  return exit_code;
+}
+
+const Command kCollect(30, "collect", "Trace this host into a cluster",
+                       [](CLI::App& command) -> Command::Run {
+                         auto options = std::make_shared<Options>();
+                         AddClusterFlags(command, options->sender.cluster)->required();
+                         command.add_option("--spool", options->sender.spool,
+                                            "Where batches wait for the cluster");
+                         AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
+                                     "Past this, new batches are dropped and counted")
+                             ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
+                         AddCollectorFlags(command, options->collector);
+                         command.footer(
+                             "Example:\n  stitch collect --cluster 127.0.0.1:7400 --tier web "
+                             "--cgroup /sys/fs/cgroup/system.slice/nginx.service");
+                         return [options] { return Collect(*options); };
+                       });
+
+}  // namespace
+}  // namespace stitch

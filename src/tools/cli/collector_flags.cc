@@ -1,0 +1,30 @@
+#include "tools/cli/collector_flags.h"
+
+#include "base/program/flags.h"
+
+namespace stitch {
+
+void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
+  command.add_option("--host", options.host, "This host's name (default: the machine's)");
+  command.add_option("--tier", options.tier,
+                     "The tier of a process that no rule matches (default: its program's name)");
+  command
+      .add_option("--tier-rule", options.tier_rules,
+                  "TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER; the first match wins")
+      ->allow_extra_args(false);
+  AddSizeFlag(command, "--ring-size", options.ring_bytes, "Kernel buffer for each CPU")
+      ->check(CLI::Range(uint64_t{16} << 10, uint64_t{256} << 20).description(""));
+  CLI::Option* cgroup =
+      command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it");
+  CLI::Option* pid =
+      command.add_option("--pid", options.pid, "Trace this process and its descendants")
+          ->check(CLI::Range(1, 1 << 22))
+          ->excludes(cgroup);
+  command
+      .add_option("command", options.command,
+                  "After --, a command to run and trace. With no scope: this whole PID namespace")
+      ->excludes(cgroup)
+      ->excludes(pid);
+}
+
+}  // namespace stitch

@@ -1,0 +1,136 @@
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "base/core/error.h"
+#include "base/program/program.h"
+#include "trace/event/endpoint.h"
+#include "trace/event/recording.h"
+
+namespace stitch {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kTypes = {"enter",  "exit", "switch_out", "switch_in", "wake",
+                               "arrive", "fork", "exec",       "end",       "gap"};
+constexpr std::array kOps = {"other",   "read",       "write", "peek",       "accept",
+                             "connect", "close",      "poll",  "futex_wait", "futex_wake",
+                             "sleep",   "yield",      "sync",  "file_lock",  "file_unlock",
+                             "signal",  "wait_child", "uring"};
+constexpr std::array kOffs = {"preempted", "sleeping", "disk", "throttled"};
+constexpr std::array kKinds = {"tcp", "unix", "pipe", "eventfd", "futex", "file", "other"};
+constexpr std::array kFlags = {"unsure", "bitset", "pi", "timed", "on_stack"};
+static_assert(kTypes.size() == size_t(Type::kGap) + 1 && kOps.size() == size_t(Op::kUring) + 1 &&
+              kKinds.size() == size_t(ObjectKind::kOther) + 1);
+
+Json Describe(const BatchHeader& header) {
+  Json lost = Json::object();
+  for (size_t reason = 0; reason < header.lost.size(); ++reason) {
+    if (header.lost[reason] != 0) lost[std::string(kLossNames[reason])] = header.lost[reason];
+  }
+  return {{"type", "batch"},
+          {"host", header.host},
+          {"sequence", header.sequence},
+          {"events", header.events},
+          {"begin", header.begin},
+          {"progress", header.progress},
+          {"clock_offset", header.clock_offset},
+          {"lost", lost},
+          {"last", header.last}};
+}
+
+Json Describe(const ThreadInfo& thread) {
+  return {{"type", "thread"},    {"id", thread.id},    {"process", thread.process},
+          {"tid", thread.tid},   {"pid", thread.pid},  {"traced", thread.traced},
+          {"name", thread.name}, {"tier", thread.tier}};
+}
+
+Json Describe(const ObjectInfo& object) {
+  Json line = {{"type", "object"},
+               {"id", object.id},
+               {"kind", kKinds[size_t(object.kind)]},
+               {"key", fmt::format("{:#x}", object.key)},
+               {"label", object.label}};
+  if (object.kind == ObjectKind::kFutex) line["process"] = object.process;
+  if (object.kind == ObjectKind::kTcp || object.kind == ObjectKind::kUnix)
+    line["accepted"] = object.accepted;
+  if (object.kind == ObjectKind::kUnix) line["paired"] = object.paired;
+  if (object.kind == ObjectKind::kTcp) {
+    line["local"] = EndpointText(object.local);
+    line["remote"] = EndpointText(object.remote);
+  }
+  return line;
+}
+
+Json Describe(const Event& event) {
+  Json line = {{"type", kTypes[size_t(event.type)]},
+               {"time", event.time},
+               {"thread", event.thread},
+               {"object", event.object}};
+  if (event.type == Type::kSwitchOut)
+    line["off"] = event.flags < kOffs.size() ? kOffs[event.flags] : "unknown";
+  if (event.type == Type::kArrive) line["position"] = event.position;
+  if (event.type != Type::kEnter && event.type != Type::kExit) return line;
+  line.update({{"op", kOps[size_t(event.op)]},
+               {"syscall", event.syscall},
+               {"position", event.position},
+               {"value", event.value},
+               {"flags", Json::array()}});
+  for (size_t bit = 0; bit < kFlags.size(); ++bit) {
+    if ((event.flags >> bit & 1) != 0) line["flags"].push_back(kFlags[bit]);
+  }
+  return line;
+}
+
+// Escaped to ASCII, since a traced name may hold anything.
+std::string Text(const Json& value) {
+  return value.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+void Print(const Json& line, bool json) {
+  if (json) return fmt::print("{}\n", Text(line));
+  std::string text = fmt::format("{:10}", line["type"].get<std::string>());
+  for (const auto& [name, value] : line.items()) {
+    const std::string shown = Text(value);
+    if (name != "type" && !value.empty() && shown != "0" && shown != R"("")")
+      text += fmt::format(" {}={}", name, shown);
+  }
+  fmt::print("{}\n", text);
+}
+
+struct Options {
+  std::string path;
+  bool json = false;
+  bool definitions_only = false;
+};
+
+int Dump(const Options& options) {
+  RecordingReader recording(options.path);
+  Batch batch;
+  while (const std::optional<Bytes> bytes = recording.Next()) {
+    try {
+      DecodeBatch(bytes->view(), batch);
+    } catch (const Error& error) {
+      throw Error("{}: {}", recording.Place(), error.what());
+    }
+    Print(Describe(batch.header), options.json);
+    for (const ThreadInfo& thread : batch.threads) Print(Describe(thread), options.json);
+    for (const ObjectInfo& object : batch.objects) Print(Describe(object), options.json);
+    if (options.definitions_only) continue;
+    for (const Event& event : batch.events) Print(Describe(event), options.json);
+  }
+  return 0;
+}
+
+const Command kDump(34, "dump", "Print a recording's raw events",
+                    [](CLI::App& command) -> Command::Run {
+                      auto options = std::make_shared<Options>();
+                      command.add_option("file", options->path, "A recording")->required();
+                      command.add_flag("--json", options->json, "One JSON object a line");
+                      command.add_flag("--no-events", options->definitions_only,
+                                       "Only batch headers, threads and objects");
+                      return [options] { return Dump(*options); };
+                    });
+
+}  // namespace
+}  // namespace stitch

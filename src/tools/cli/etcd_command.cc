@@ -1,0 +1,44 @@
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "tools/launch/etcd_member.h"
+
+namespace stitch {
+namespace {
+
+Command::Run Declare(CLI::App& command) {
+  const auto options = std::make_shared<EtcdMemberOptions>();
+  command.add_option("--data", options->data, "This member's folder")->type_name("DIR")->required();
+  command.add_option("--listen", options->listen, "This member. Its peers use the next port")
+      ->type_name("ADDR")
+      ->required();
+  AddAddressesFlag(command, "--members", options->members.addresses, "All members, as HOST:PORT")
+      ->required();
+  CLI::Option* bootstrap =
+      command
+          .add_flag("--bootstrap", options->bootstrap, "For the very first start, and never again")
+          ->configurable(false);
+  command
+      .add_option("--replaces", options->replaces, "A member that is gone, and that this succeeds")
+      ->type_name("ADDR")
+      ->excludes(bootstrap);
+  const CLI::Option* recover =
+      command.add_flag("--recover")
+          ->description("The other members' disks are lost: drop those members, and end")
+          ->configurable(false)
+          ->excludes(bootstrap);
+  AddSecurityFlags(command, options->members.security);
+  command.footer(
+      "Example:\n  stitch etcd --data /var/lib/stitch/etcd --certs certs/etcd --bootstrap \\\n"
+      "    --listen a:2379 --members a:2379,b:2379,c:2379");
+  return [options, recover] {
+    if (recover->count() == 0) BecomeEtcdMember(*options);
+    RecoverEtcdMember(*options);
+    return 0;
+  };
+}
+
+const Command kEtcd(200, "etcd", "Run one etcd member, safely after a lost or restored disk",
+                    Declare);
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,90 @@
+// trace, stacks and otlp.
+#include <fmt/core.h>
+
+#include "base/program/flags.h"
+#include "base/program/process.h"
+#include "base/program/program.h"
+#include "query/export/files.h"
+#include "query/export/otlp_exporter.h"
+#include "tools/cli/source.h"
+
+namespace stitch {
+namespace {
+
+Command::Run Printing(std::shared_ptr<Source> source, std::string (*make)(Answerer&, Question)) {
+  return [=] {
+    fmt::print("{}", make(source->Open(), source->question()));
+    FlushOutput();
+    return 0;
+  };
+}
+
+Command::Run DeclareTrace(CLI::App& command) {
+  auto source = std::make_shared<Source>(command);
+  source->AddId();
+  command.footer(
+      "Example:\n  stitch trace --cluster 127.0.0.1:7400 d679b6609c41e07a5b3d2f68 > request.json");
+  return Printing(source, PerfettoTrace);
+}
+
+Command::Run DeclareStacks(CLI::App& command) {
+  auto source = std::make_shared<Source>(command);
+  source->AddRange();
+  source->AddEntry();
+  source->AddSlowerThan();
+  command.footer(
+      "Example:\n  stitch stacks --input recordings/ --slower-than 20ms | flamegraph.pl "
+      "--countname ns > blame.svg");
+  return Printing(source, FoldedStacks);
+}
+
+Command::Run DeclareOtlp(CLI::App& command) {
+  struct Flags {
+    Receiver receiver;
+    bool follow = false;
+    Nanos patience = 60 * kSecond;
+  };
+  auto flags = std::make_shared<Flags>();
+  auto source = std::make_shared<Source>(command);
+  source->AddRange();
+  source->AddSlowerThan();
+  command
+      .add_option("--endpoint", flags->receiver.url,
+                  "The receiver; with no path, /v1/traces is added")
+      ->type_name("URL");
+  command
+      .add_option("--header", flags->receiver.headers, "A header to send, such as one with a key")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--ca-file", flags->receiver.ca_file,
+                  "For HTTPS, the authority to trust instead of the system's")
+      ->check(CLI::ExistingFile.description(""))
+      ->type_name("FILE");
+  command.add_flag("--follow", flags->follow, "Go on with each window as it becomes final")
+      ->excludes("--input");
+  AddDurationFlag(command, "--patience", flags->patience,
+                  "Without --follow, give up on a receiver that fails for so long");
+  command.footer(
+      "The OTEL_EXPORTER_OTLP_* variables fill in what no flag gives.\n\n"
+      "Example:\n  stitch otlp --cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint "
+      "http://127.0.0.1:4318");
+  return [=] {
+    const Receiver receiver = WithStandardVariables(flags->receiver);
+    CheckReceiver(receiver);
+    Answerer& answerer = source->Open();
+    CatchStopSignals();
+    const ExportCounts counts = ExportOtlp(answerer, source->question(), receiver, flags->follow,
+                                           flags->patience, WaitForStop);
+    fmt::print("{{\"sent\":{},\"rejected\":{}}}\n", counts.sent, counts.rejected);
+    return counts.rejected == 0 ? 0 : 1;
+  };
+}
+
+const Command kTrace(60, "trace", "Print one request as a trace file for Perfetto", DeclareTrace);
+const Command kStacks(61, "stacks", "Print blame as folded stacks for a flame graph",
+                      DeclareStacks);
+const Command kOtlp(62, "otlp", "Send final requests to an OpenTelemetry receiver", DeclareOtlp);
+
+}  // namespace
+}  // namespace stitch

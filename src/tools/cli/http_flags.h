@@ -1,0 +1,25 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "query/http/server.h"
+
+namespace stitch {
+
+// Adds --http, --token-file and --http-certs. `insecure` is the caller's to set, from its own
+// --insecure.
+inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
+  command.add_option("--http", options.address, "Where to serve the page, the API and the metrics")
+      ->type_name("ADDR")
+      ->capture_default_str();
+  command
+      .add_option("--token-file", options.token_file,
+                  "A file with the token that HTTP clients must send")
+      ->type_name("FILE");
+  command
+      .add_option("--http-certs", options.certs,
+                  "Serve HTTPS with this folder's cert.pem and key.pem")
+      ->type_name("DIR");
+}
+
+}  // namespace stitch

@@ -1,0 +1,139 @@
+// why, requests, show, windows, audit and status.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/core/log.h"
+#include "base/program/program.h"
+#include "query/report/report.h"
+#include "tools/cli/source.h"
+
+namespace stitch {
+namespace {
+
+// A question whose answer is printed as JSON or as text.
+class Printer : public Source {
+ public:
+  using Render = std::string (*)(std::string_view line);
+
+  Printer(CLI::App& command, Render render, From from = From::kEither)
+      : Source(command, from), render_(render) {
+    command.add_flag("--json", json_, "Print JSON, one object a line");
+  }
+
+  bool json() const { return json_; }
+
+  // Returns the last line.
+  std::string Print(std::string_view heading = "") {
+    std::string last;
+    ForEachLine(Open(), question(), [&](std::string_view line) {
+      if (json_) {
+        fmt::print("{}\n", line);
+      } else {
+        fmt::print("{}{}", std::exchange(heading, ""), render_(line));
+      }
+      last = line;
+    });
+    FlushOutput();
+    return last;
+  }
+
+  // A cluster that fails to answer for a while is what one watches for, so that ends nothing.
+  [[noreturn]] void Watch() {
+    const bool redraw = isatty(STDOUT_FILENO) != 0;
+    Print(redraw ? kClearScreen : "");
+    while (true) {
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+      try {
+        Print(redraw ? kClearScreen : "\n");
+      } catch (const Error& error) {
+        if (std::ferror(stdout) != 0) throw;
+        LogLine(error.what());
+      }
+    }
+  }
+
+ private:
+  static constexpr std::string_view kClearScreen = "\033[H\033[2J";
+
+  Render render_;
+  bool json_ = false;
+};
+
+Command::Run Printing(std::shared_ptr<Printer> printer, std::string_view heading = "") {
+  return [=] {
+    printer->Print(heading);
+    return 0;
+  };
+}
+
+Command::Run DeclareWhy(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, WhyText);
+  printer->AddRange();
+  printer->AddParameter("baseline", "A..B", "What to compare with; by default the calm before");
+  printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
+  printer->AddEntry();
+  auto* watch =
+      command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
+  command.footer(
+      R"(With no --range, it takes a live cluster's latest minute, or finds the rise in recordings.
+
+Examples:
+  stitch why --cluster 127.0.0.1:7400 --watch
+  stitch why --cluster 127.0.0.1:7400 --range -5m..now --baseline -1h..-30m --percentile 99.9
+  stitch why --input recordings/)");
+  return [=] {
+    if (watch->as<bool>()) printer->Watch();
+    return Printing(printer)();
+  };
+}
+
+Command::Run DeclareRequests(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, RequestRow);
+  printer->AddRange();
+  printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
+  printer->AddEntry();
+  printer->AddSlowerThan();
+  command.footer(
+      "Example:\n  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10");
+  return [=] {
+    if (!printer->json()) printer->question().parameters["brief"] = "true";
+    return Printing(printer, kRequestsHeading)();
+  };
+}
+
+Command::Run DeclareShow(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, ShowText);
+  printer->AddId();
+  command.footer("Example:\n  stitch show --input recordings/ d679b6609c41e07a5b3d2f68");
+  return Printing(printer);
+}
+
+Command::Run DeclareWindows(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, WindowRow);
+  printer->AddRange();
+  printer->AddEntry();
+  command.footer("Example:\n  stitch windows --cluster 127.0.0.1:7400 --range -10s..now");
+  return Printing(printer, kWindowsHeading);
+}
+
+Command::Run DeclareAudit(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, AuditText);
+  command.footer("Exits with 1 if the audit does not balance.");
+  return [=] { return Balances(printer->Print()) ? 0 : 1; };
+}
+
+Command::Run DeclareStatus(CLI::App& command) {
+  return Printing(std::make_shared<Printer>(command, StatusText, Source::From::kCluster));
+}
+
+const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
+const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
+const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);
+const Command kWindows(4, "windows", "List time windows, final or provisional", DeclareWindows);
+const Command kAudit(5, "audit", "Account for every acknowledged event", DeclareAudit);
+const Command kStatus(6, "status", "Show stitchers' load and hosts' lag and loss", DeclareStatus);
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,152 @@
+#include <atomic>
+#include <optional>
+
+#include "base/core/error.h"
+#include "base/core/log.h"
+#include "base/core/throttle.h"
+#include "base/heap/heap.h"
+#include "base/program/flags.h"
+#include "base/program/process.h"
+#include "base/program/program.h"
+#include "base/system/system.h"
+#include "cluster/node/stitcher.h"
+#include "cluster/results/cluster_results.h"
+#include "query/answers/local_answerer.h"
+#include "query/answers/remote.h"
+#include "tools/cli/http_flags.h"
+#include "tools/launch/ports.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint64_t kLeastMemory = 64 << 20;
+constexpr uint64_t kLeastDisk = 8 << 20;
+// A compute thread keeps buffers of up to some tens of megabytes, which no budget counts.
+constexpr uint64_t kMemoryPerThread = 128 << 20;
+// A list of requests holds a window's graphs and up to some tens of megabytes of text.
+constexpr uint64_t kMemoryPerList = 512 << 20;
+constexpr size_t kThreadCacheBytes = 8 << 20;
+constexpr Nanos kTrimPeriod = 20 * kSecond;
+constexpr Nanos kMemoryCheckPeriod = 100 * kMillisecond;
+
+struct Flags {
+  std::filesystem::path data;
+  std::string listen = fmt::format("127.0.0.1:{}", kDefaultPort);
+  std::string advertise;
+  HttpOptions http;
+  std::vector<std::string> etcd;
+  Security security;
+  NodeOptions node;
+};
+
+// Else the resident memory would stay at that of the worst moment, such as a failover. Near the
+// limit it cannot wait, since as much may be free and resident as is in use.
+void GiveMemoryBackUntilStopped(uint64_t limit) {
+  Throttle routine(kTrimPeriod);
+  Throttle complaints(kTrimPeriod);
+  for (uint64_t kept = 0; !WaitForStop(kMemoryCheckPeriod);) {
+    const bool pressed = ResidentBytes() > std::max(limit / 4 * 3, kept + limit / 16);
+    if (!routine.Due(SteadyClock()) && !pressed) continue;
+    ReturnFreeMemory();
+    kept = ResidentBytes();
+    // Between two checks a busy stitcher can free, and take elsewhere, a third of its limit.
+    ReturnMemoryAsItIsFreed(kept > limit / 2);
+    if (kept > limit && complaints.Due(SteadyClock())) {
+      Log("using {} MB, over its --memory of {} MB: its load needs more, or more stitchers",
+          kept >> 20, limit >> 20);
+    }
+  }
+}
+
+std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
+  if (flags.etcd.empty()) {
+    Log("running alone, without --etcd: there is one copy of everything");
+    return OpenLocalMetaStore(loop, flags.data / "alone");
+  }
+  Security security = flags.security;
+  if (!security.certs.empty()) security.certs /= kEtcdRole;
+  return OpenEtcd(loop, {flags.etcd, security});
+}
+
+int RunStitcher(Flags flags) {
+  if (flags.node.memory < kLeastMemory || flags.node.disk < kLeastDisk) {
+    throw UsageError("a stitcher needs at least --memory {}M and --disk {}M", kLeastMemory >> 20,
+                     kLeastDisk >> 20);
+  }
+  CheckAddress(flags.listen, flags.security);
+  if (!flags.advertise.empty()) CheckAddress(flags.advertise, flags.security);
+  flags.http.unsent_bytes = flags.node.memory / 16;
+  flags.http.insecure = flags.security.insecure;
+  if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
+    flags.http.certs = flags.security.certs;
+  }
+  std::atomic<bool> failed = false;
+  flags.node.on_ready = [&] { Log("ready at {}", flags.node.address); };
+  flags.node.on_stop = [&](bool failure, const std::string& message) {
+    Log("stopping: {}", message);
+    failed = failure;
+    RequestStop();
+  };
+  const int threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
+  LimitThreadCaches(kThreadCacheBytes);
+  RaiseOpenFileLimit();
+  CatchStopSignals();
+
+  const auto disk = OpenDisk(flags.data);
+  const auto loop = StartLoop(threads);
+  const auto network = OpenNetwork(*loop, flags.security);
+  const auto meta = OpenMetaStore(*loop, flags);
+  std::optional<Stitcher> node;
+  const StopsLoop stops_loop(*loop);
+  loop->Await([&] {
+    flags.node.address = network->Listen(flags.listen, flags.advertise);
+    node.emplace(*loop, *disk, *network, *meta, flags.node);
+  });
+
+  ClusterResults results(*loop, *network, flags.node.address);
+  LocalAnswerer answerer(
+      results, [&] { return loop->Get([&] { return node->Status(); }); },
+      std::max<int>(flags.node.memory / kMemoryPerList, 1));
+  std::optional<QueryService> queries;
+  loop->Await([&] { queries.emplace(*loop, *network, answerer); });
+  const HttpServer http(flags.http, answerer,
+                        [&] { return loop->Get([&] { return node->ready(); }); });
+  Log("the page is at {}", http.url());
+  GiveMemoryBackUntilStopped(flags.node.memory);
+  // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
+  // not go on should not wait for the answers that are under way.
+  std::_Exit(failed ? 1 : 0);
+}
+
+Command::Run Declare(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("--data", flags->data, "This stitcher's folder")->type_name("DIR")->required();
+  command.add_option("--listen", flags->listen, "For collectors, queries and other stitchers")
+      ->type_name("ADDR")
+      ->capture_default_str();
+  command.add_option("--advertise", flags->advertise, "Where they reach it, if not at --listen")
+      ->type_name("ADDR");
+  AddHttpFlags(command, flags->http);
+  AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone");
+  AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
+  AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
+  AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
+                  "Retire a silent host that has held up the windows for this long");
+  AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
+                  "Keep raw events this long, for the deep audit");
+  AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,
+                  "Keep every request this long");
+  AddDurationFlag(command, "--keep-summaries", flags->node.keep_summaries,
+                  "Keep slow requests and sums of blame this long");
+  AddSecurityFlags(command, flags->security);
+  command.footer(
+      "Examples:\n  stitch serve --data /var/lib/stitch/data\n"
+      "  stitch serve --data /var/lib/stitch/data --listen 0.0.0.0:7400 --certs certs/stitcher \\\n"
+      "    --etcd a:2379,b:2379,c:2379");
+  return [flags] { return RunStitcher(*flags); };
+}
+
+const Command kServe(21, "serve", "Run one stitcher", Declare);
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,61 @@
+#include "tools/cli/source.h"
+
+#include "base/program/flags.h"
+#include "query/answers/local_answerer.h"
+#include "query/answers/remote.h"
+#include "query/offline/offline.h"
+
+namespace stitch {
+
+Source::Source(CLI::App& command, From from) : command_(command), question_{command.get_name()} {
+  AddClusterFlags(command, cluster_)->required(from == From::kCluster);
+  if (from == From::kCluster) return;
+  command.add_option("--input", inputs_, "A recording or a folder of them, instead of a cluster")
+      ->type_name("PATH")
+      ->allow_extra_args(false)
+      ->excludes("--cluster");
+}
+
+CLI::Option* Source::AddParameter(const std::string& name, const std::string& type,
+                                  const std::string& help, bool positional) {
+  std::string key = name;
+  std::ranges::replace(key, '-', '_');
+  const auto set = [this, key](const std::string& value) { question_.parameters[key] = value; };
+  return command_.add_option_function<std::string>(positional ? name : "--" + name, set, help)
+      ->type_name(type);
+}
+
+void Source::AddId() {
+  AddParameter("id", "ID", "A request's id, from why or requests", true)->required();
+}
+
+void Source::AddEntry() {
+  AddParameter("entry", "TIER", "Only requests that entered at this tier");
+}
+
+void Source::AddRange() {
+  AddParameter("range", "A..B", "Each end is RFC 3339, Unix seconds, now, or relative like -5m");
+}
+
+void Source::AddSlowerThan() {
+  AddParameter("slower-than", "TIME", "Only requests that took at least so long, such as 50ms");
+}
+
+Answerer& Source::Open() {
+  if (answerer_) return *answerer_;
+  if (!inputs_.empty()) {
+    results_ = StitchRecordings(inputs_);
+    answerer_ = std::make_unique<LocalAnswerer>(*results_);
+  } else if (!cluster_.addresses.empty()) {
+    answerer_ = AskCluster(cluster_);
+  } else {
+    throw UsageError("{} needs --cluster ADDR or --input PATH", command_.get_name());
+  }
+  return *answerer_;
+}
+
+void FlushOutput() {
+  if (std::fflush(stdout) != 0) throw Error("cannot write the answer to standard output");
+}
+
+}  // namespace stitch

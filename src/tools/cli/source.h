@@ -1,0 +1,46 @@
+// The flags of the commands that ask a question.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/system/security.h"
+#include "query/answers/question.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+class Source {
+ public:
+  enum class From : uint8_t { kEither, kCluster };
+
+  // Adds --cluster and --input. The question has the command's name.
+  explicit Source(CLI::App& command, From from = From::kEither);
+
+  // Adds --NAME, or with `positional` NAME, as a parameter of the question.
+  CLI::Option* AddParameter(const std::string& name, const std::string& type,
+                            const std::string& help, bool positional = false);
+  void AddId();
+  void AddRange();
+  void AddEntry();
+  void AddSlowerThan();
+
+  // Connects, or stitches the recordings, at the first call.
+  Answerer& Open();
+  Question& question() { return question_; }
+
+ private:
+  CLI::App& command_;
+  Question question_;
+  ClusterAccess cluster_;
+  std::vector<std::string> inputs_;
+  std::unique_ptr<Results> results_;
+  std::unique_ptr<Answerer> answerer_;
+};
+
+// Throws Error if standard output could not be written.
+void FlushOutput();
+
+}  // namespace stitch

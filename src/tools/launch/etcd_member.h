@@ -1,0 +1,29 @@
+// Runs Debian's etcd with our settings, and keeps a member with an old or empty disk from voting.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/system/security.h"
+
+namespace stitch {
+
+struct EtcdMemberOptions {
+  std::filesystem::path data;
+  std::string listen;      // One of the members. Each uses its port, and the next for its peers.
+  ClusterAccess members;   // All of them.
+  bool bootstrap = false;  // The cluster is new.
+  std::string replaces;    // A member that is gone, and whose place this one takes.
+};
+
+// Replaces this process with etcd. Throws Error.
+[[noreturn]] void BecomeEtcdMember(const EtcdMemberOptions& options);
+
+// Makes this stopped member's disk a cluster of one, which the others can join. For when their
+// disks are lost. Throws Error.
+void RecoverEtcdMember(const EtcdMemberOptions& options);
+
+// Whether the member at `address` is part of a working majority. Blocks for up to a second.
+bool EtcdHasQuorum(const std::string& address, const Security& security);
+
+}  // namespace stitch

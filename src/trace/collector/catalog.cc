@@ -1,0 +1,173 @@
+#include "trace/collector/catalog.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace stitch {
+namespace {
+
+constexpr uint32_t kDefinitionEpochs = 3;
+constexpr uint32_t kNoteEpochs = 3600;
+constexpr size_t kMaxNotes = 1 << 15;
+
+template <size_t size>
+std::string Text(const char (&bytes)[size]) {
+  return {bytes, strnlen(bytes, size)};
+}
+
+template <typename Map>
+void DropOlder(Map& map, uint32_t now, uint32_t epochs) {
+  absl::erase_if(map, [&](const auto& item) { return now - item.second.epoch > epochs; });
+}
+
+template <typename Map>
+void DropNotes(Map& map, uint32_t now) {
+  DropOlder(map, now, map.size() > kMaxNotes ? kDefinitionEpochs : kNoteEpochs);
+}
+
+bool NamesThread(Type type) {
+  return type == Type::kSwitchOut || type == Type::kSwitchIn || type == Type::kWake ||
+         type == Type::kFork;
+}
+
+}  // namespace
+
+template <typename Info>
+void Catalog::Store(Entry<Info>& entry, Info info) {
+  entry.epoch = epoch_;
+  if (entry.info == info) return;
+  if (entry.era != 0) changed_.push_back(info.id);
+  told_[info.id % told_.size()] = 0;
+  entry.info = std::move(info);
+  entry.era = 0;
+}
+
+template <typename Info>
+void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
+  if (std::exchange(entry.era, era_) != era_) definitions.push_back(entry.info);
+  const size_t slot = entry.info.id % told_.size();
+  if (!entry.on_ruled_port && slot != 0) told_[slot] = entry.info.id;
+}
+
+void Catalog::Define(const cgroups_record& record) {
+  cgroups_[record.id] = {CgroupPaths({record.names, record.bytes}), epoch_};
+}
+
+void Catalog::Define(const thread_record& record) {
+  ++fresh_;
+  ThreadInfo info{record.id,  record.process,     record.tid,
+                  record.pid, record.traced != 0, Text(record.name)};
+  if (info.traced) {
+    auto& [facts, epoch] = processes_[record.process];
+    epoch = epoch_;
+    if (record.program[0] != 0) facts.program = Text(record.program);
+    if (facts.program.empty()) facts.program = info.name;
+    if (record.cgroups != 0) facts.cgroups = cgroups_[record.cgroups].value;
+    info.tier = tiers_.TierOf(facts);
+    tids_[{record.process, record.own_tid}] = {record.tid, epoch_};
+  }
+  Store(threads_[record.id], std::move(info));
+}
+
+void Catalog::Define(const object_record& record) {
+  ++fresh_;
+  ObjectInfo info{record.id,
+                  static_cast<ObjectKind>(record.kind),
+                  record.accepted != 0,
+                  record.paired != 0,
+                  record.key,
+                  record.process};
+  if (info.kind == ObjectKind::kUnix && info.key != 0) info.key = Mix(salt_, info.key);
+  std::ranges::copy(record.local, info.local.address.begin());
+  std::ranges::copy(record.remote, info.remote.address.begin());
+  info.local.port = record.local_port;
+  info.remote.port = record.remote_port;
+  info.label = Text(record.name);
+  if (const auto label = labels_.find(record.id); label != labels_.end()) {
+    label->second.epoch = epoch_;
+    info.label = label->second.value;
+  } else if (!info.label.empty() && info.kind == ObjectKind::kFile) {
+    labels_[record.id] = {info.label, epoch_};
+  }
+  Entry<ObjectInfo>& entry = objects_[record.id];
+  // Two CPUs can define a socket at once, and the one from before its handshake come second.
+  if (info.key == 0 && entry.info.key != 0) info = entry.info;
+  entry.on_ruled_port = info.accepted && tiers_.UsesPort(info.local.port);
+  Store(entry, std::move(info));
+}
+
+void Catalog::Label(Id object, std::string label) {
+  label.resize(std::min(label.size(), kMaxNameBytes));
+  if (const auto found = objects_.find(object); found != objects_.end()) {
+    ObjectInfo info = found->second.info;
+    info.label = label;
+    Store(found->second, std::move(info));
+  }
+  labels_[object] = {std::move(label), epoch_};
+}
+
+void Catalog::NoteServing(Id thread, uint16_t port) {
+  const auto server = threads_.find(thread);
+  if (server == threads_.end()) return;
+  const Id process = server->second.info.process;
+  ProcessFacts& facts = processes_[process].value;
+  if (std::ranges::count(facts.ports, port) != 0) return;
+  facts.ports.push_back(port);
+  for (auto& [id, entry] : threads_) {
+    if (entry.info.process != process) continue;
+    ThreadInfo info = entry.info;
+    info.tier = tiers_.TierOf(facts);
+    Store(entry, std::move(info));
+  }
+}
+
+void Catalog::IntroduceThread(Id id, Batch& batch) {
+  if (const auto found = threads_.find(id); found != threads_.end())
+    Tell(found->second, batch.threads);
+}
+
+void Catalog::Introduce(Event& event, Batch& batch) {
+  if (NamesThread(event.type)) {
+    if (event.object != 0) IntroduceThread(event.object, batch);
+  } else if (event.object != 0) {
+    if (const auto found = objects_.find(event.object); found != objects_.end()) {
+      if (found->second.on_ruled_port) NoteServing(event.thread, found->second.info.local.port);
+      Tell(found->second, batch.objects);
+    }
+  }
+  const auto thread = threads_.find(event.thread);
+  if (thread != threads_.end()) Tell(thread->second, batch.threads);
+  if (event.op == Op::kFutexWait && event.position != 0) {
+    const auto owner = thread == threads_.end()
+                           ? tids_.end()
+                           : tids_.find({thread->second.info.process, event.position});
+    event.position = owner == tids_.end() ? 0 : owner->second.value;
+  }
+}
+
+void Catalog::AddChanges(size_t most, Batch& batch) {
+  for (size_t count = 0; count < most && !changed_.empty(); ++count, changed_.pop_back()) {
+    const Id id = changed_.back();
+    IntroduceThread(id, batch);
+    if (const auto found = objects_.find(id); found != objects_.end())
+      Tell(found->second, batch.objects);
+  }
+}
+
+void Catalog::ForgetWhatWasSent() {
+  ++era_;
+  told_.fill(0);
+}
+
+void Catalog::NextEpoch() {
+  ++epoch_;
+  fresh_ = 0;
+  DropOlder(threads_, epoch_, kDefinitionEpochs);
+  DropOlder(objects_, epoch_, kDefinitionEpochs);
+  DropNotes(processes_, epoch_);
+  DropNotes(labels_, epoch_);
+  DropOlder(cgroups_, epoch_, kDefinitionEpochs);
+  DropNotes(tids_, epoch_);
+}
+
+}  // namespace stitch

@@ -1,0 +1,92 @@
+// What the ids in a stream stand for, and which of them a reader has been told.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "trace/collector/bpf/records.h"
+#include "trace/collector/tiers.h"
+#include "trace/event/batch.h"
+
+namespace stitch {
+
+// A cache: the kernel defines an id again in each epoch in which it is used.
+class Catalog {
+ public:
+  // `salt` is the same for all collectors on a machine, and differs between machines.
+  Catalog(TierRules tiers, uint64_t salt) : tiers_(std::move(tiers)), salt_(salt) {}
+
+  const TierRules& tiers() const { return tiers_; }
+
+  void Define(const cgroups_record& record);
+  void Define(const thread_record& record);
+  void Define(const object_record& record);
+  void Label(Id object, std::string label);
+  bool HasLabel(Id object) const { return labels_.contains(object); }
+
+  // Adds to `batch` the definitions that `event` needs. Clears an owner's tid that is none.
+  void Introduce(Event& event, Batch& batch);
+
+  // If false, that would do nothing.
+  bool NeedsIntroduction(const Event& event) const {
+    return Untold(event.thread) | Untold(event.object) |
+           (event.op == Op::kFutexWait ? event.position : 0);
+  }
+
+  // Adds up to `most` of those that changed after the reader was told.
+  void AddChanges(size_t most, Batch& batch);
+
+  // The reader may have missed any definition.
+  void ForgetWhatWasSent();
+
+  // Drops what the kernel did not define in the last few epochs. Events that were stamped before
+  // the previous call must have been introduced.
+  void NextEpoch();
+
+  // How many definitions came since then.
+  size_t fresh() const { return fresh_; }
+
+ private:
+  template <typename Info>
+  struct Entry {
+    Info info;
+    uint32_t epoch = 0;  // In which the kernel last defined it.
+    uint32_t era = 0;    // In which the reader was last told.
+    bool on_ruled_port = false;
+  };
+  // What is known of a process or a lock beyond its kernel definition. It is kept for longer.
+  template <typename Value>
+  struct Note {
+    Value value;
+    uint32_t epoch = 0;
+  };
+
+  template <typename Info>
+  void Store(Entry<Info>& entry, Info info);
+  template <typename Info>
+  void Tell(Entry<Info>& entry, std::vector<Info>& definitions);
+  // Not 0 if the reader may not know it. Ids come in no pattern, so this takes no branch.
+  Id Untold(Id id) const { return told_[id % told_.size()] ^ id; }
+  void IntroduceThread(Id id, Batch& batch);
+  void NoteServing(Id thread, uint16_t port);
+
+  TierRules tiers_;
+  uint64_t salt_;
+  absl::flat_hash_map<Id, Entry<ThreadInfo>> threads_;
+  absl::flat_hash_map<Id, Entry<ObjectInfo>> objects_;
+  absl::flat_hash_map<Id, Note<ProcessFacts>> processes_;
+  absl::flat_hash_map<Id, Note<std::string>> labels_;
+  absl::flat_hash_map<Id, Note<std::vector<std::string>>> cgroups_;
+  // From a process and a tid in its own PID namespace, to that in ours.
+  absl::flat_hash_map<std::pair<Id, uint32_t>, Note<uint32_t>> tids_;
+  std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables. The first is 0.
+  std::vector<Id> changed_;
+  uint32_t epoch_ = 0;
+  uint32_t era_ = 1;  // A stretch of the stream in which a definition is sent once.
+  size_t fresh_ = 0;
+};
+
+}  // namespace stitch

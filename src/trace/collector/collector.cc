@@ -1,0 +1,160 @@
+#include "trace/collector/collector.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include <random>
+#include <thread>
+
+#include "base/core/log.h"
+#include "base/heap/heap.h"
+#include "trace/collector/give_way.h"
+#include "trace/collector/self_check.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kEpochTime = kSecond;
+// An epoch ends early with this many, which bounds the catalog however fast objects come and go.
+constexpr size_t kEpochDefinitions = 1 << 14;
+constexpr uint64_t kMaxIds = 4'000'000'000;
+
+std::string HostName(const std::string& given) {
+  if (given.size() > kMaxNameBytes)
+    throw UsageError("a host's name may have {} bytes at most", kMaxNameBytes);
+  if (!given.empty()) return given;
+  std::array<char, kMaxNameBytes + 1> name{};
+  Must(gethostname(name.data(), kMaxNameBytes), "read the machine's name");
+  return name.data();
+}
+
+// Each look costs a dozen system calls. No CPU makes events fast enough to fill its ring in
+// between.
+Nanos PollTime(uint64_t ring_bytes) {
+  constexpr Nanos kShortestEvent = 160;
+  return std::clamp<Nanos>(ring_bytes / sizeof(event_record) * kShortestEvent, 2 * kMillisecond,
+                           20 * kMillisecond);
+}
+
+uint64_t BootSalt() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  if (boot.empty()) throw Error("cannot read /proc/sys/kernel/random/boot_id");
+  return HashBytes(boot);
+}
+
+Scope ChooseScope(const CollectorOptions& options, int pid) {
+  if (pid != 0) return ProcessScope(pid);
+  return options.cgroup.empty() ? NamespaceScope() : CgroupScope(options.cgroup);
+}
+
+// The wall clock is read once, so that a later step of it changes nothing.
+BatchHeader FirstHeader(const std::string& host) {
+  std::random_device random;
+  const Nanos now = SteadyClock();
+  return {.stream = std::uniform_int_distribution<StreamId>(1)(random),
+          .begin = now,
+          .clock_offset = WallClock() - now,
+          .host = host};
+}
+
+}  // namespace
+
+Collector::Collector(const CollectorOptions& options)
+    : has_command_(!options.command.empty()),
+      poll_time_(PollTime(options.ring_bytes)),
+      host_(HostName(options.host)),
+      cgroup_(options.cgroup),
+      catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
+      watch_(options.command, options.pid),
+      scope_(ChooseScope(options, watch_.pid())),
+      probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
+  RunSelfTest(*probe_);
+  ReturnFreeMemory();   // Loading took several copies of the kernel's types.
+  GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.
+}
+
+int Collector::Run(const BatchSink& sink) {
+  try {
+    return Trace(sink);
+  } catch (const Error& error) {
+    probe_.reset();
+    if (has_command_ && !exit_code_) {
+      Log("tracing has stopped, and the command runs on: {}", error.what());
+      while (!watch_.Wait(kSecond)) {
+      }
+    }
+    throw;
+  }
+}
+
+int Collector::Trace(const BatchSink& sink) {
+  Batcher batcher(FirstHeader(host_), catalog_, sink);
+  probe_->Trace(scope_);
+  Log("tracing as host {}", host_);
+  watch_.StartCommand();
+  while (!(exit_code_ = watch_.Wait(poll_time_))) {
+    Step(batcher);
+    if (probe_->ids_used() > kMaxIds) {
+      batcher.Close();
+      throw Error("the stream has used up its ids and was closed; start the collector again");
+    }
+  }
+  // A process's last event comes just after its parent hears of its end.
+  constexpr Nanos kLinger = 10 * kMillisecond;
+  const Nanos end = SteadyClock() + kLinger;
+  while (harvest_.progress < end) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kLinger / 2));
+    Step(batcher);
+  }
+  batcher.Close();
+  Log("{}: {} events, {} lost", host_, batcher.delivered(), batcher.lost());
+  probe_.reset();
+  return *exit_code_;
+}
+
+void Collector::Step(Batcher& batcher) {
+  probe_->Poll(harvest_);
+  for (const cgroups_record& record : harvest_.cgroups) catalog_.Define(record);
+  for (const thread_record& record : harvest_.threads) catalog_.Define(record);
+  for (const object_record& record : harvest_.objects) catalog_.Define(record);
+  for (const site_record& site : harvest_.sites) {
+    if (!catalog_.HasLabel(site.id)) labeler_.Ask(site);
+  }
+  for (auto& [futex, label] : labeler_.TakeAnswers()) catalog_.Label(futex, std::move(label));
+  batcher.CountLoss(harvest_.lost);
+  if (harvest_.hole_end != 0) {
+    const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();
+    batcher.OpenHole(harvest_.hole_begin, harvest_.hole_end, static_cast<Loss>(reason));
+  }
+  batcher.Add(harvest_.events, harvest_.progress);
+  const Nanos age = harvest_.progress - epoch_began_;
+  if (FollowCgroup() || age >= kEpochTime ||
+      (age >= Batcher::kBatchTime && catalog_.fresh() >= kEpochDefinitions)) {
+    probe_->NextEpoch();
+    catalog_.NextEpoch();
+    epoch_began_ = SteadyClock();
+  }
+  ReportLoss(batcher);
+}
+
+// Returns whether the scope has changed.
+bool Collector::FollowCgroup() {
+  const uint64_t successor = cgroup_.empty() ? 0 : SuccessorCgroup(scope_, cgroup_);
+  if (successor == 0) return false;
+  scope_.cgroup = successor;
+  probe_->TraceCgroup(successor);
+  return true;
+}
+
+void Collector::ReportLoss(const Batcher& batcher) {
+  const BatchHeader& header = batcher.header();
+  const uint64_t lost = batcher.lost();
+  if (lost == loss_reported_ || header.progress < next_loss_report_) return;
+  Log("{} events lost so far, {} of them to a full ring (see --ring-size)", lost,
+      header.lost[static_cast<size_t>(Loss::kRingFull)]);
+  loss_reported_ = lost;
+  next_loss_report_ = header.progress + 60 * kSecond;
+}
+
+}  // namespace stitch

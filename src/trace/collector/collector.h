@@ -1,0 +1,60 @@
+// Traces a scope, and hands its stream to a sink.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "trace/collector/batcher.h"
+#include "trace/collector/labeler.h"
+#include "trace/collector/probe.h"
+#include "trace/collector/watch.h"
+
+namespace stitch {
+
+struct CollectorOptions {
+  std::string host;  // Empty: the machine's name.
+  std::string tier;
+  std::vector<std::string> tier_rules;
+  // At most one of these three. With none, the scope is our PID namespace.
+  std::string cgroup;
+  int pid = 0;
+  std::vector<std::string> command;
+  uint64_t ring_bytes = 4 << 20;  // For each CPU.
+};
+
+class Collector {
+ public:
+  // Loads the kernel side and tests it. Make it before any thread. Throws Error.
+  explicit Collector(const CollectorOptions& options);
+
+  const std::string& host() const { return host_; }
+
+  // Traces until a signal comes or the scope's process ends, and closes the stream. Returns the
+  // command's exit code, or 0. If the sink throws, tracing stops but the command runs to its end.
+  int Run(const BatchSink& sink);
+
+ private:
+  int Trace(const BatchSink& sink);
+  void Step(Batcher& batcher);
+  bool FollowCgroup();
+  void ReportLoss(const Batcher& batcher);
+
+  bool has_command_;
+  Nanos poll_time_;
+  std::string host_;
+  std::string cgroup_;
+  Catalog catalog_;
+  Watch watch_;
+  Scope scope_;
+  std::unique_ptr<Probe> probe_;
+  Labeler labeler_;
+  Harvest harvest_;
+  std::optional<int> exit_code_;
+  Nanos epoch_began_ = 0;
+  Nanos next_loss_report_ = 0;
+  uint64_t loss_reported_ = 0;
+};
+
+}  // namespace stitch

@@ -1,0 +1,33 @@
+#include "trace/collector/give_way.h"
+
+#include <linux/sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace stitch {
+namespace {
+
+// The kernel's sched_attr, whose header clashes with the C library's.
+struct Attributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime;
+  uint64_t deadline;
+  uint64_t period;
+};
+
+}  // namespace
+
+// It is a hint: where a sandbox refuses it, we trace all the same.
+void GiveWay(Nanos slice) {
+  Attributes own{};
+  if (syscall(SYS_sched_getattr, 0, &own, sizeof(own), 0) != 0 || own.policy != SCHED_NORMAL)
+    return;
+  own.runtime = slice;
+  syscall(SYS_sched_setattr, 0, &own, 0);
+}
+
+}  // namespace stitch

@@ -1,0 +1,294 @@
+#include "trace/collector/probe.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdarg>
+#include <cstdio>
+#include <fstream>
+#include <thread>
+
+#include "base/core/descriptor.h"
+#include "trace/collector/requirements.h"
+#include "trace/collector/syscalls.h"
+// The skeleton uses the types of records.h, and these of the kernel side.
+using s32 = int32_t;
+using u32 = uint32_t;
+using u64 = uint64_t;
+#include "trace.skel.h"
+#include "trace_without_casts.skel.h"
+
+namespace stitch {
+namespace {
+
+// The kernel's fast clock may lag a little behind ours while it is being adjusted.
+constexpr Nanos kClockSlack = 20 * kMicrosecond;
+
+constexpr int kSitesPerEpoch = 256;
+
+std::string& LibraryMessages() {
+  thread_local std::string messages;
+  return messages;
+}
+
+int KeepLibraryMessage(libbpf_print_level level, const char* format, va_list arguments) {
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, arguments) < 0) return 0;
+  constexpr size_t kKept = 3000;  // A verifier's log gives its reason last.
+  std::string& messages = LibraryMessages();
+  messages += text;
+  messages.erase(0, messages.size() - std::min(messages.size(), kKept));
+  free(text);
+  return 0;
+}
+
+Nanos TimeNamespaceShift() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (Nanos seconds = 0, nanos = 0; offsets >> clock >> seconds >> nanos;) {
+    if (clock == "monotonic") return seconds * kSecond + nanos;
+  }
+  return 0;
+}
+
+bpf_prog_info Describe(const bpf_program* program) {
+  bpf_prog_info info{};
+  uint32_t size = sizeof(info);
+  if (bpf_program__autoload(program)) {
+    Must(bpf_obj_get_info_by_fd(bpf_program__fd(program), &info, &size), "query a BPF program");
+  }
+  return info;
+}
+
+// Both builds have the same programs, maps and variables, so one skeleton describes either.
+Probe::Programs Open(const KernelFeatures& features) {
+  trace_bpf* programs = features.casts
+                            ? trace_bpf__open()
+                            : reinterpret_cast<trace_bpf*>(trace_without_casts_bpf__open());
+  if (programs == nullptr) throw Error("cannot open the BPF programs:\n{}", LibraryMessages());
+  return {programs, trace_bpf__destroy};
+}
+
+void Attach(trace_bpf& programs) {
+  if (trace_bpf__attach(&programs) != 0) {
+    throw Error("cannot attach to a tracepoint:\n{}", LibraryMessages());
+  }
+}
+
+void AttachOnce(bpf_program* program, bpf_link*& link) {
+  if (link != nullptr || !bpf_program__autoload(program)) return;
+  link = bpf_program__attach(program);
+  if (link == nullptr) throw Error("cannot attach to {}", bpf_program__section_name(program));
+}
+
+template <typename Record>
+bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
+  if (bytes.size() != sizeof(Record)) return false;
+  std::memcpy(&records.emplace_back(), bytes.data(), sizeof(Record));
+  return true;
+}
+
+}  // namespace
+
+Probe::Probe(size_t ring_bytes, bool wants_cgroups)
+    : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
+      clock_shift_(TimeNamespaceShift()),
+      programs_(nullptr, trace_bpf__destroy) {
+  libbpf_set_print(KeepLibraryMessage);
+  RequireKernelAndRights();
+  Load(std::bit_ceil(ring_bytes), wants_cgroups);
+  Attach(*programs_);
+}
+
+Probe::~Probe() = default;
+
+void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
+  const KernelFeatures features = ReadKernelFeatures();
+  programs_ = Open(features);
+  struct stat pid_namespace{};
+  Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
+  programs_->rodata->pid_namespace = pid_namespace.st_ino;
+  programs_->rodata->own_pid = getpid();
+  programs_->rodata->wants_cgroups = wants_cgroups;
+  FillSyscallRules(programs_->rodata->rules);
+
+  bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
+  bpf_program__set_autoload(programs_->progs.after_data_ready, features.data_ready);
+  bpf_program__set_autoload(programs_->progs.on_sched_wakeup, features.throttled_queues);
+  bpf_program__set_autoload(programs_->progs.on_tcp_segment, !features.data_ready);
+  for (bpf_program* program : {programs_->progs.on_send, programs_->progs.on_receive}) {
+    bpf_program__set_autoload(program, features.transfers);
+    bpf_program__set_autoattach(program, false);
+  }
+  NextEpoch();
+  const int bits = std::countr_zero(ring_bytes / sizeof(event_record));
+  programs_->rodata->ring_bits = bits;
+  const auto& maps = programs_->maps;
+  bpf_map__set_max_entries(maps.events, cpus_ << bits);
+  bpf_map__set_max_entries(maps.cpus, cpus_);
+  bpf_map__set_max_entries(maps.definitions, 2 * ring_bytes);
+  if (trace_bpf__load(programs_.get()) != 0) {
+    throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
+  }
+  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, bits);
+  definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
+}
+
+// A second copy of the kernel side, with the first one's maps and no other programs.
+Probe::Programs Probe::AttachStandIns() const {
+  Programs copy = Open(ReadKernelFeatures());
+  bpf_map* map = nullptr;
+  bpf_object__for_each_map(map, copy->obj) {
+    Must(
+        bpf_map__reuse_fd(map, bpf_object__find_map_fd_by_name(programs_->obj, bpf_map__name(map))),
+        "share a BPF map");
+  }
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, copy->obj) {
+    bpf_program__set_autoload(program, !bpf_program__autoload(program));
+  }
+  if (bpf_object__load(copy->obj) != 0) {
+    throw Error("the kernel refused the stand-ins:\n{}", LibraryMessages());
+  }
+  std::atomic_ref(programs_->bss->standing_in) = true;
+  Attach(*copy);
+  return copy;
+}
+
+void Probe::Trace(Scope scope) {
+  const std::atomic_ref kind(programs_->bss->scope.kind);
+  STITCH_CHECK(kind == SCOPE_NONE);
+  scope.started -= clock_shift_;
+  const uint32_t wanted = std::exchange(scope.kind, SCOPE_NONE);
+  programs_->bss->scope = scope;
+  kind = wanted;
+  NextEpoch();
+}
+
+void Probe::TraceCgroup(uint64_t id) { std::atomic_ref(programs_->bss->scope.cgroup) = id; }
+
+void Probe::TraceOwnThread() {
+  const std::atomic_ref tid(programs_->bss->self_test_tid);
+  tid = gettid();
+  NextEpoch();
+  std::this_thread::yield();  // The kernel takes a thread in at a system call.
+  tid = 0;
+}
+
+void Probe::NextEpoch() {
+  ++std::atomic_ref(programs_->bss->epoch);
+  std::atomic_ref(programs_->bss->site_allowance).store(kSitesPerEpoch);
+}
+
+uint64_t Probe::ids_used() const { return std::atomic_ref(programs_->bss->last_id); }
+
+uint32_t Probe::verified_instructions() const {
+  uint32_t most = 0;
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, programs_->obj) most =
+      std::max(most, Describe(program).verified_insns);
+  return most;
+}
+
+void Probe::Poll(Harvest& harvest) {
+  harvest.cgroups.clear();
+  harvest.threads.clear();
+  harvest.objects.clear();
+  harvest.sites.clear();
+
+  if (std::atomic_ref(programs_->bss->uring_in_use) != 0) {
+    AttachOnce(programs_->progs.on_send, programs_->links.on_send);
+    AttachOnce(programs_->progs.on_receive, programs_->links.on_receive);
+  }
+  const Nanos previous_progress = progress_;
+  DrainRings(harvest);
+  CountLosses(previous_progress, harvest);
+  harvest.events = merger_.Release(progress_);
+  harvest.progress = progress_;
+}
+
+void Probe::DrainRings(Harvest& harvest) {
+  const Nanos before = SteadyClock() - kClockSlack;
+  const Nanos events_emptied = events_->Drain(before, clock_shift_, merger_.pending());
+  const bool all_definitions = definitions_->Drain([&](std::span<const std::byte> bytes) {
+    STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
+                 TakeIf(bytes, harvest.sites) || TakeIf(bytes, harvest.cgroups));
+  });
+  if (all_definitions) definitions_emptied_ = before;
+  progress_ = std::min(events_emptied, definitions_emptied_);
+}
+
+// The kernel counts how often it skipped each program, but not when.
+uint64_t Probe::SkippedRuns() const {
+  const auto& all = programs_->progs;
+  uint64_t skipped = 0;
+  for (const bpf_program* program :
+       {all.on_sched_switch, all.on_sched_waking, all.on_sched_wakeup, all.on_fork, all.on_exec}) {
+    skipped += Describe(program).recursion_misses;
+  }
+  return skipped;
+}
+
+// Entries and exits that no program has handled. One that is on its way to a stand-in looks the
+// same, so we look again. If it is held up for longer it counts as lost, which errs on the safe
+// side.
+uint64_t Probe::NewlyMissedCalls() {
+  constexpr int kLooks = 20;
+  int64_t missed = std::numeric_limits<int64_t>::max();
+  for (int looks = 0; looks < kLooks && missed > missed_calls_; ++looks) {
+    int64_t seen = 0;
+    for (cpu_state& cpu : events_->states()) seen -= std::atomic_ref(cpu.rescued_calls);
+    seen += Describe(programs_->progs.on_sys_enter).recursion_misses +
+            Describe(programs_->progs.on_sys_exit).recursion_misses;
+    missed = std::min(missed, seen);
+  }
+  return std::max<int64_t>(missed - std::exchange(missed_calls_, missed), 0);
+}
+
+// These leave no hole: the read that follows an arrival tells the same, only later.
+uint64_t Probe::MissedTransfers() {
+  int64_t missed = skipped_transfers_;  // As of the last poll, so that any rescue has been counted.
+  for (cpu_state& cpu : events_->states()) missed -= std::atomic_ref(cpu.rescued_arrivals);
+  const auto& all = programs_->progs;
+  skipped_transfers_ = 0;
+  for (const bpf_program* program :
+       {all.on_data_ready, all.on_tcp_segment, all.on_send, all.on_receive}) {
+    skipped_transfers_ += Describe(program).recursion_misses;
+  }
+  return std::max<int64_t>(missed, counted_.missed_transfers);
+}
+
+void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
+  constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+  if (stand_ins_.valid() &&
+      stand_ins_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+    stand_ins_.get();  // Throws if they failed.
+  const uint64_t calls = NewlyMissedCalls();
+  if (calls != 0) {
+    if (!stand_ins_.valid())
+      stand_ins_ = std::async(std::launch::async, &Probe::AttachStandIns, this);
+    ++std::atomic_ref(programs_->bss->unseen_calls);
+  }
+  Counters now{.skipped = SkippedRuns(), .missed_transfers = MissedTransfers()};
+  Nanos since = calls == 0 && now.skipped == counted_.skipped ? kNever : previous_progress;
+  for (cpu_state& cpu : events_->states()) {
+    if (const std::atomic_ref first(cpu.lost_since); first != 0) {
+      since = std::min<Nanos>(since, first.exchange(0) + clock_shift_);
+    }
+    now.ring_full += std::atomic_ref(cpu.ring_full);
+    now.table_full += std::atomic_ref(cpu.table_full);
+  }
+  harvest.lost = {};
+  harvest.lost[static_cast<size_t>(Loss::kRingFull)] = now.ring_full - counted_.ring_full;
+  harvest.lost[static_cast<size_t>(Loss::kTableFull)] = now.table_full - counted_.table_full;
+  harvest.lost[static_cast<size_t>(Loss::kRecursion)] =
+      calls + now.skipped - counted_.skipped + now.missed_transfers - counted_.missed_transfers;
+  counted_ = now;
+  harvest.hole_begin = since;
+  harvest.hole_end = since == kNever ? 0 : SteadyClock();
+}
+
+}  // namespace stitch

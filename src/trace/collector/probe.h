@@ -1,0 +1,98 @@
+// The kernel programs, loaded and attached, and the rings that they fill.
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "trace/collector/bpf/records.h"
+#include "trace/collector/merger.h"
+#include "trace/collector/ring.h"
+#include "trace/collector/scope.h"
+#include "trace/event/batch.h"
+
+struct trace_bpf;
+
+namespace stitch {
+
+// What the kernel reported since the last poll.
+struct Harvest {
+  std::vector<cgroups_record> cgroups;
+  std::vector<thread_record> threads;
+  std::vector<object_record> objects;
+  std::vector<site_record> sites;
+  std::span<const Event> events;  // In time order, and all before `progress`.
+  Nanos progress = 0;             // No CPU can still deliver an earlier event.
+  LossCounts lost{};              // Since the last poll.
+  // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
+  Nanos hole_begin = 0;
+  Nanos hole_end = 0;
+};
+
+// Times are this process's CLOCK_MONOTONIC, which a time namespace shifts against the kernel's.
+class Probe {
+ public:
+  using Programs = std::unique_ptr<trace_bpf, void (*)(trace_bpf*)>;
+
+  // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
+  explicit Probe(size_t ring_bytes, bool wants_cgroups = false);
+  ~Probe();
+
+  // Once only.
+  void Trace(Scope scope);
+
+  // Replaces the scope's cgroup by another of its hierarchy, from the next epoch at the latest.
+  void TraceCgroup(uint64_t id);
+
+  // For the self-test: the calling thread, until it ends.
+  void TraceOwnThread();
+
+  // Replaces the contents of `harvest`, whose events are valid until the next call.
+  void Poll(Harvest& harvest);
+
+  // Those of bpf/stand_ins.h for system calls. Poll attaches them once the kernel has skipped one.
+  [[nodiscard]] Programs AttachStandIns() const;
+
+  // The kernel defines each id again before its next use.
+  void NextEpoch();
+
+  // For an id's whole life; a stream must end before they run out.
+  uint64_t ids_used() const;
+
+  // The verifier's work for the largest program, of a million allowed.
+  uint32_t verified_instructions() const;
+
+ private:
+  struct Counters {
+    uint64_t ring_full = 0;
+    uint64_t table_full = 0;
+    uint64_t skipped = 0;
+    uint64_t missed_transfers = 0;
+  };
+
+  void Load(size_t ring_bytes, bool wants_cgroups);
+  void DrainRings(Harvest& harvest);
+  uint64_t SkippedRuns() const;
+  uint64_t NewlyMissedCalls();
+  uint64_t MissedTransfers();
+  void CountLosses(Nanos previous_progress, Harvest& harvest);
+
+  const size_t cpus_;
+  const Nanos clock_shift_;
+
+  Programs programs_;
+  std::shared_future<Programs> stand_ins_;  // Verifying them takes longer than the rings last.
+  std::optional<EventRings> events_;
+  std::optional<RecordRing> definitions_;
+  Merger merger_;
+
+  Counters counted_;
+  uint64_t skipped_transfers_ = 0;
+  int64_t missed_calls_ = 0;
+  Nanos definitions_emptied_ = 0;
+  Nanos progress_ = 0;
+};
+
+}  // namespace stitch

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <linux/bpf.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "trace/collector/bpf/records.h"
+#include "trace/event/event.h"
+
+namespace stitch {
+
+// A record is open for nanoseconds, so a reader looks this often before it gives up for now.
+inline constexpr int kLooksAtOpenRecord = 2000;
+
+// A shared mapping of a BPF map.
+class Mapping {
+ public:
+  Mapping(int fd, size_t offset, size_t size, bool writable);
+  Mapping(const Mapping&) = delete;
+  ~Mapping();
+
+  template <typename T>
+  T* as() const {
+    return static_cast<T*>(address_);
+  }
+
+ private:
+  void* address_;
+  size_t size_;
+};
+
+// A BPF ring buffer. libbpf's reader would do, but it does not tell an empty ring from one that
+// stops at a record still being written, and safe progress depends on that.
+class RecordRing {
+ public:
+  static constexpr size_t kPage = 4096;
+
+  RecordRing(int fd, size_t size);
+
+  // Passes on all records that were begun before the call. Returns false if one is not finished.
+  template <typename Visit>
+  bool Drain(Visit visit) {
+    const uint64_t end = std::atomic_ref(*producer_.as<uint64_t>()).load(std::memory_order_acquire);
+    const std::atomic_ref consumed(*consumer_.as<uint64_t>());
+    uint64_t at = consumed.load(std::memory_order_relaxed);
+    for (int looks = 0; at < end && looks < kLooksAtOpenRecord;) {
+      // The data is mapped twice in a row, so a record never wraps.
+      std::byte* record = producer_.as<std::byte>() + kPage + (at & (size_ - 1));
+      const uint32_t length =
+          std::atomic_ref(*reinterpret_cast<uint32_t*>(record)).load(std::memory_order_acquire);
+      if ((length & BPF_RINGBUF_BUSY_BIT) != 0) {
+        ++looks;
+        continue;
+      }
+      visit(std::span<const std::byte>(record + BPF_RINGBUF_HDR_SZ, length));
+      at += (length + BPF_RINGBUF_HDR_SZ + 7) & ~7U;
+    }
+    consumed.store(at, std::memory_order_release);
+    return at == end;
+  }
+
+ private:
+  size_t size_;
+
+  Mapping consumer_;
+  Mapping producer_;
+};
+
+// The rings of events, one for each CPU. bpf/output.h has the writing side.
+class EventRings {
+ public:
+  EventRings(int events_fd, int states_fd, size_t cpus, int bits);
+
+  std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
+
+  // Appends all events whose slots were taken before the call, with `shift` added to their times.
+  // A ring is read only up to an event that is still being written. Returns the time before which
+  // no more can come: `now`, or that of the last call that read such a ring to its end.
+  Nanos Drain(Nanos now, Nanos shift, std::vector<Event>& out);
+
+ private:
+  size_t cpus_;
+  int bits_;
+  Mapping events_;
+  Mapping states_;
+  std::vector<Nanos> emptied_;  // By CPU.
+};
+
+}  // namespace stitch

@@ -1,0 +1,90 @@
+#include "trace/collector/watch.h"
+
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+namespace stitch {
+namespace {
+
+// The exit codes are those of a shell.
+[[noreturn]] void RunCommand(std::vector<std::string> command, int gate, const sigset_t& mask) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  char go = 0;
+  if (read(gate, &go, 1) != 1) _exit(1);
+  sigprocmask(SIG_SETMASK, &mask, nullptr);
+  execvp(arguments[0], arguments.data());
+  const int error = errno;
+  fmt::print(stderr, "stitch: cannot run {}: {}\n", command[0], std::strerror(error));
+  _exit(error == ENOENT ? 127 : 126);
+}
+
+}  // namespace
+
+Watch::Watch(const std::vector<std::string>& command, int pid)
+    : pid_(pid), own_child_(!command.empty()) {
+  sigset_t watched, before;
+  sigemptyset(&watched);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGCHLD}) sigaddset(&watched, signal);
+  if (own_child_) {
+    for (const int signal : {SIGUSR1, SIGUSR2, SIGWINCH}) sigaddset(&watched, signal);
+  }
+  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, the command's exit code would be lost.
+  sigset_t blocked = watched;
+  for (const int signal : {SIGPIPE, SIGXFSZ}) sigaddset(&blocked, signal);  // Errors tell more.
+  sigprocmask(SIG_BLOCK, &blocked, &before);
+  signals_ = Descriptor(signalfd(-1, &watched, SFD_CLOEXEC), "watch for signals");
+  if (own_child_) {
+    std::array<int, 2> ends{};
+    Must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a socket pair");
+    const Descriptor childs(ends[0], "");
+    gate_ = Descriptor(ends[1], "");
+    pid_ = Must(fork(), "start the command");
+    if (pid_ == 0) {
+      gate_ = {};
+      RunCommand(command, childs.get(), before);
+    }
+  } else if (pid != 0) {
+    process_ = Descriptor(syscall(SYS_pidfd_open, pid, 0), fmt::format("find process {}", pid));
+  }
+}
+
+void Watch::StartCommand() {
+  if (own_child_) Must(send(gate_.get(), "g", 1, MSG_NOSIGNAL), "start the command");
+}
+
+std::optional<int> Watch::Wait(Nanos timeout) {
+  std::array<pollfd, 2> watched = {{{signals_.get(), POLLIN}, {process_.get(), POLLIN}}};
+  if (poll(watched.data(), watched.size(), timeout / kMillisecond) <= 0) return std::nullopt;
+  return watched[0].revents != 0 ? OnSignal() : 0;
+}
+
+std::optional<int> Watch::OnSignal() {
+  signalfd_siginfo signal{};
+  Must(read(signals_.get(), &signal, sizeof(signal)), "read a signal");
+  if (signal.ssi_signo == SIGCHLD) {
+    // As the first process of a PID namespace, we inherit its orphans.
+    int status = 0;
+    for (int child = 0; (child = waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (own_child_ && child == pid_)
+        return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+    }
+    return std::nullopt;
+  }
+  if (!own_child_) return 0;
+  // A key at the terminal has reached the command already, if it is still in our group.
+  const bool typed =
+      signal.ssi_code == SI_KERNEL && signal.ssi_signo != SIGHUP && getpgid(pid_) == getpgrp();
+  if (!typed) kill(pid_, static_cast<int>(signal.ssi_signo));
+  return std::nullopt;
+}
+
+}  // namespace stitch

@@ -1,0 +1,124 @@
+#include "trace/event/batch.h"
+
+#include <algorithm>
+
+#include "base/core/error.h"
+#include "base/core/version.h"
+#include "base/core/wire.h"
+#include "trace/event/body.h"
+
+namespace stitch {
+namespace {
+
+// Damage is found after a batch is made, so only the cluster counts it.
+constexpr auto kHeaderLosses = static_cast<size_t>(Loss::kSpoolDamaged);
+constexpr uint8_t kVersion = 2;
+// Sums and differences of times below this cannot overflow.
+constexpr Nanos kEndOfTime = Nanos{1} << 62;
+
+void Validate(const BatchHeader& header) {
+  if (header.events > kMaxBatchEvents) {
+    throw Error("the batch has {} events; the limit is {}", header.events, kMaxBatchEvents);
+  }
+  if (header.host.empty() || header.host.size() > kMaxNameBytes) {
+    throw Error("a host name must have 1 to {} bytes", kMaxNameBytes);
+  }
+  if (header.begin < 0 || header.progress < header.begin || header.progress >= kEndOfTime ||
+      header.clock_offset < -header.begin || header.clock_offset >= kEndOfTime - header.progress) {
+    throw Error("the batch's times are out of range");
+  }
+}
+
+std::string Assemble(const BatchHeader& header, std::string_view body) {
+  Validate(header);
+  WireWriter fields;
+  fields.Fixed(header.stream);
+  fields.Varint(header.sequence);
+  fields.Varint(header.first_event);
+  fields.Varint(header.events);
+  fields.Varint(header.last ? 1 : 0);
+  fields.Varint(header.begin / kTick);
+  fields.Varint(header.progress / kTick - header.begin / kTick);
+  fields.Signed(header.clock_offset);
+  for (size_t i = 0; i < kHeaderLosses; ++i) fields.Varint(header.lost[i]);
+  fields.String(header.host);
+
+  WireWriter out;
+  out.Raw(kBatchMagic);
+  out.Fixed(kVersion);
+  out.Fixed(HashBytes(body, HashBytes(fields.view())));
+  out.String(fields.view());
+  out.Raw(body);
+  if (out.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
+  return out.Take();
+}
+
+// Returns the body.
+std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
+  if (bytes.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
+  if (!bytes.starts_with(kBatchMagic)) throw Error("this is not a batch");
+  WireReader in(bytes.substr(kBatchMagic.size()));
+  ExpectVersion(in, kVersion, "the batch");
+  const auto checksum = in.Fixed<uint64_t>();
+  WireReader fields(in.String());
+  if (checksum != HashBytes(in.rest(), HashBytes(fields.rest()))) {
+    throw Error("the batch is damaged: its checksum is wrong");
+  }
+  const auto ticks = [&] {
+    return static_cast<Nanos>(std::min<uint64_t>(fields.Varint(), kEndOfTime / kTick - 1)) * kTick;
+  };
+  header.stream = fields.Fixed<StreamId>();
+  header.sequence = fields.Varint();
+  header.first_event = fields.Varint();
+  header.events = std::min<uint64_t>(fields.Varint(), UINT32_MAX);
+  header.last = fields.Varint() != 0;
+  header.begin = ticks();
+  header.progress = header.begin + ticks();
+  header.clock_offset = fields.Signed();
+  for (size_t i = 0; i < kHeaderLosses; ++i) header.lost[i] = fields.Varint();
+  header.host = fields.String();
+  Validate(header);
+  return in.rest();
+}
+
+uint32_t CountEvents(const std::vector<Event>& events) {
+  return std::ranges::count_if(events, [](const Event& event) { return event.type != Type::kGap; });
+}
+
+}  // namespace
+
+std::string EncodeBatch(const Batch& batch, KnownFiles& files) {
+  for (const ObjectInfo& object : batch.objects) files.Learn(object);
+  BatchHeader header = batch.header;
+  header.events = CountEvents(batch.events);
+  return Assemble(header, EncodeBody(batch, files));
+}
+
+std::string EncodeBatch(const Batch& batch) {
+  KnownFiles files;
+  return EncodeBatch(batch, files);
+}
+
+BatchHeader ReadBatchHeader(std::string_view bytes) {
+  BatchHeader header;
+  Disassemble(bytes, header);
+  return header;
+}
+
+void DecodeBatch(std::string_view bytes, Batch& batch) {
+  DecodeBody(Disassemble(bytes, batch.header), batch);
+}
+
+void DecodeBatch(std::string_view bytes, MarkedBatch& batch) {
+  WireReader body(Disassemble(bytes, batch.markers.header));
+  DecodeMarkers(body, batch);
+}
+
+std::string ReplaceBatchHeader(std::string_view bytes, const BatchHeader& header) {
+  BatchHeader old;
+  const std::string_view body = Disassemble(bytes, old);
+  STITCH_CHECK(header.events == old.events);
+  return Assemble(header, body);
+}
+
+}  // namespace stitch

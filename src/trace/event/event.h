@@ -1,0 +1,119 @@
+// What a collector reports about one host.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "base/core/time.h"
+
+namespace stitch {
+
+// Names a thread, process, socket, pipe, futex or file within one stream. The collector counts up
+// from 1 across all kinds and never reuses a value. 0 means none.
+using Id = uint32_t;
+
+// Event times are multiples of this. Events of one tick keep their order.
+inline constexpr Nanos kTick = 256;
+
+enum class Type : uint8_t {
+  kEnter,      // `thread` enters a system call: see Op.
+  kExit,       // It returns. `value` is the result, a negated errno on failure.
+  kSwitchOut,  // `thread` leaves its CPU. `flags` is an Off. If preempted, `object` took the CPU.
+  kSwitchIn,   // `thread` gets a CPU. `object` is the thread that had it, 0 if it was idle. After
+               // an untraced thread, it is the untraced one that had most of that CPU lately.
+  kWake,       // `thread` wakes the thread `object`. `thread` is 0 for an interrupt.
+  kArrive,     // Data reaches the socket `object`, up to offset `position`. `thread` is 0.
+  kFork,       // `thread` starts the thread or process `object`.
+  kExec,       // `thread` runs a new program. Its definition is replaced.
+  kEnd,        // `thread` is gone.
+  kGap,        // Not an event: an unknown set of events is missing just before here.
+};
+
+// What a system call does, whichever call it is. Enter and exit both carry `op` and `object`.
+enum class Op : uint8_t {
+  kOther,
+  kRead,       // Exit: `value` bytes of `object` were consumed, from offset `position`.
+  kWrite,      // Exit: `value` bytes were written to `object`, from offset `position`.
+  kPeek,       // A read that consumes nothing.
+  kAccept,     // Exit: `object` is the new socket.
+  kConnect,    // `object` is the socket; it may be 0 on entry.
+  kClose,      // A descriptor of `object` is closed. Others may remain.
+  kPoll,       // Waits for any of several descriptors. Enter: if kTimed, `value` is at most the
+               // timeout in milliseconds. Exit: how many are ready.
+  kFutexWait,  // Enter: `value` is the expected word. `position` is the owner's tid, if hinted.
+  kFutexWake,  // Enter: `value` is how many to wake. Exit: how many were woken.
+  kSleep,
+  kYield,
+  kSync,      // fsync and its like.
+  kFileLock,  // Takes a lock on the file `object`.
+  kFileUnlock,
+  kSignal,  // Sends a signal.
+  kWaitChild,
+  kUring,  // io_uring_enter: I/O that no event describes.
+};
+
+// Why a thread left its CPU.
+enum class Off : uint8_t { kPreempted, kSleeping, kDisk, kThrottled };
+
+// Bits of `flags` on kEnter and kExit.
+inline constexpr uint8_t kPositionUnsure = 1;  // Calls overlapped, or bytes went uncounted.
+inline constexpr uint8_t kFutexBitset = 2;     // FUTEX_WAIT_BITSET or FUTEX_WAKE_BITSET.
+inline constexpr uint8_t kFutexPi = 4;         // A priority-inheriting lock or unlock.
+inline constexpr uint8_t kTimed = 8;           // The wait has a timeout.
+inline constexpr uint8_t kFutexOnStack = 16;   // The word is the waiter's own local variable.
+
+// Fields that a type does not mention are 0.
+struct Event {
+  Nanos time = 0;  // The host's CLOCK_MONOTONIC.
+  Id thread = 0;
+  Id object = 0;
+  uint32_t position = 0;  // Bytes since the first in that direction, modulo 2^32.
+  int32_t value = 0;      // For Op::kOther, 0 or a negated errno: results may be addresses.
+  Type type = Type::kEnter;
+  Op op = Op::kOther;
+  uint8_t flags = 0;
+  uint16_t syscall = 0;  // The x86-64 number, for display only.
+
+  bool operator==(const Event&) const = default;
+};
+
+struct ThreadInfo {
+  Id id = 0;
+  Id process = 0;
+  uint32_t tid = 0;  // As the collector's PID namespace sees them. Labels, never keys.
+  uint32_t pid = 0;
+  bool traced = true;  // False for a neighbour that only takes the CPU or wakes a traced thread.
+  std::string name;
+  std::string tier;
+
+  bool operator==(const ThreadInfo&) const = default;
+};
+
+struct Endpoint {
+  std::array<uint8_t, 16> address{};  // IPv6, or IPv4 mapped into it. All zero for a Unix socket.
+  uint16_t port = 0;
+
+  bool operator==(const Endpoint&) const = default;
+};
+
+enum class ObjectKind : uint8_t { kTcp, kUnix, kPipe, kEventFd, kFutex, kFile, kOther };
+
+struct ObjectInfo {
+  Id id = 0;
+  ObjectKind kind = ObjectKind::kOther;
+  bool accepted = false;  // A socket: this is the server's end.
+  bool paired = false;    // A Unix socket from socketpair, which has no server's end.
+  // A socket: equal at both ends, on whichever hosts; 0 until the connection is established. For
+  // TCP, the sequence number of the client's first byte << 32 | that of the server's.
+  // A futex: its address. A file: its inode number.
+  uint64_t key = 0;
+  Id process = 0;  // A private futex: whose address it is.
+  Endpoint local;
+  Endpoint remote;
+  std::string label;  // A futex: its symbol or call site. A file or Unix socket: its name.
+
+  bool operator==(const ObjectInfo&) const = default;
+};
+
+}  // namespace stitch

@@ -1,0 +1,29 @@
+// The methods and limits of ingest.proto and admin.proto.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "base/core/time.h"
+
+namespace stitch {
+
+inline constexpr uint32_t kIngestVersion = 1;
+
+inline constexpr std::string_view kClockMethod = "ingest.clock";
+inline constexpr std::string_view kOpenMethod = "ingest.open";
+inline constexpr std::string_view kAppendMethod = "ingest.append";
+inline constexpr std::string_view kStatusMethod = "query.status";
+inline constexpr std::string_view kRetireMethod = "peer.retire";
+inline constexpr std::string_view kDrainMethod = "peer.drain";
+
+inline constexpr size_t kMaxStreams = 4096;    // On the roster at once.
+inline constexpr size_t kMaxCredit = 3 << 20;  // No append is larger.
+inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;
+inline constexpr Nanos kMaxClockLead = 10 * kSecond;
+// A running owner answers an append within about this long, with RETRY if need be. So a collector
+// that has waited for twice as long, plus the time to send, should ask another node.
+inline constexpr Nanos kCreditWait = 500 * kMillisecond;
+
+}  // namespace stitch

@@ -1,0 +1,119 @@
+#include "trace/ship/backlog.h"
+
+namespace stitch {
+namespace {
+
+// A file is read back whole.
+constexpr size_t kFileBytes = 2 << 20;
+
+}  // namespace
+
+Backlog::Backlog(Spool* spool, uint64_t& memory_bytes, Task changed)
+    : spool_(spool), memory_bytes_(memory_bytes), changed_(std::move(changed)) {}
+
+Backlog::Extent Backlog::Through(const QueuedBatch& batch) {
+  return {batch.header.first_event + batch.header.events, batch.header.last};
+}
+
+void Backlog::Adopt(std::deque<SpoolSegment> segments) {
+  for (const SpoolSegment& segment : segments) files_.push_back({segment});
+  if (!segments.empty()) next_sequence_ = segments.front().first;
+}
+
+void Backlog::Add(QueuedBatch batch, Nanos now) {
+  memory_bytes_ += batch.bytes.size();
+  fresh_.push_back(std::move(batch));
+  arrivals_.push_back(now);
+  Acknowledge(next_sequence_);
+}
+
+void Backlog::Acknowledge(uint64_t sequence) {
+  next_sequence_ = std::max(next_sequence_, sequence);
+  for (; !spent_.empty() && spent_.front().segment.end <= next_sequence_; spent_.pop_front()) {
+    acknowledged_ = spent_.front().extent;
+    spool_->Remove(spent_.front().segment);
+  }
+  for (; !files_.empty() && files_.front().segment.end <= next_sequence_; files_.pop_front()) {
+    acknowledged_ = files_.front().extent;
+    spool_->Remove(files_.front().segment);
+    loaded_.reset();
+  }
+  while (loaded_ && !loaded_->empty() && loaded_->front().header.sequence < next_sequence_) {
+    acknowledged_ = Through(loaded_->front());
+    loaded_->pop_front();
+  }
+  if (loaded_ && loaded_->empty()) {
+    spent_.push_back(files_.front());
+    files_.pop_front();
+    loaded_.reset();
+  }
+  for (; !fresh_.empty() && fresh_.front().header.sequence < next_sequence_; PopFresh()) {
+    acknowledged_ = Through(fresh_.front());
+  }
+}
+
+void Backlog::Clear() {
+  for (const File& file : std::exchange(spent_, {})) spool_->Remove(file.segment);
+  for (const File& file : std::exchange(files_, {})) spool_->Remove(file.segment);
+  loaded_.reset();
+  while (!fresh_.empty()) PopFresh();
+}
+
+uint64_t Backlog::size() const {
+  if (!fresh_.empty()) return fresh_.back().header.sequence + 1 - next_sequence_;
+  return files_.empty() ? 0 : files_.back().segment.end - next_sequence_;
+}
+
+void Backlog::PopFresh() {
+  memory_bytes_ -= fresh_.front().bytes.size();
+  fresh_.pop_front();
+  arrivals_.pop_front();
+}
+
+void Backlog::Spill(Nanos before) {
+  spill_before_ = std::max(spill_before_, before);
+  if (spool_ == nullptr || spilling_ || fresh_.empty() || arrivals_.front() >= spill_before_)
+    return;
+  std::vector<QueuedBatch> batches;
+  for (size_t bytes = 0; bytes < kFileBytes && batches.size() < fresh_.size();) {
+    bytes += batches.emplace_back(fresh_[batches.size()]).bytes.size();
+  }
+  spilling_ = true;
+  spool_->Write(batches, [this, extent = Through(batches.back())](auto segment) {
+    spilling_ = false;
+    if (!segment) return;
+    const auto written = [&] {
+      return !fresh_.empty() && fresh_[0].header.sequence < segment->end;
+    };
+    if (written()) {
+      files_.push_back({*segment, extent});
+    } else {
+      spool_->Remove(*segment);
+    }
+    while (written()) PopFresh();
+    Spill(spill_before_);
+    changed_();
+  });
+}
+
+const std::deque<QueuedBatch>* Backlog::Oldest() {
+  if (files_.empty()) return &fresh_;
+  if (loaded_) return &*loaded_;
+  if (!loading_) Load();
+  return nullptr;
+}
+
+void Backlog::Load() {
+  loading_ = true;
+  const SpoolSegment segment = files_.front().segment;
+  spool_->Read(segment, [this, first = segment.first](std::vector<QueuedBatch> batches) {
+    loading_ = false;
+    if (!files_.empty() && files_.front().segment.first == first) {
+      loaded_.emplace(batches.begin(), batches.end());
+      Acknowledge(next_sequence_);
+    }
+    changed_();
+  });
+}
+
+}  // namespace stitch

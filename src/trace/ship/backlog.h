@@ -1,0 +1,71 @@
+// One stream's batches that the cluster has not acknowledged: the older on disk, the newer in
+// memory. A batch goes to disk only if it has to wait, so a healthy collector writes nothing.
+#pragma once
+
+#include <deque>
+
+#include "trace/ship/spool.h"
+
+namespace stitch {
+
+class Backlog {
+ public:
+  // `spool` may be null. `memory_bytes` is a total that all backlogs keep together. `changed` is
+  // called when disk work has ended.
+  Backlog(Spool* spool, uint64_t& memory_bytes, Task changed);
+
+  // For a stream of an earlier process.
+  void Adopt(std::deque<SpoolSegment> segments);
+  void Add(QueuedBatch batch, Nanos now);
+  // Drops the batches before `sequence`, and those added later too.
+  void Acknowledge(uint64_t sequence);
+  // Drops everything.
+  void Clear();
+  // Starts to write what is in memory, if any of it came before `before`.
+  void Spill(Nanos before);
+
+  // The oldest sound batches: all, or those of one file. Null while that is being read. Damaged
+  // ones leave holes, also before the first.
+  const std::deque<QueuedBatch>* Oldest();
+
+  bool empty() const { return files_.empty() && fresh_.empty(); }
+  // How many batches wait, with any that are damaged or missing.
+  uint64_t size() const;
+  uint64_t next_sequence() const { return next_sequence_; }
+  // These two know only of batches that went through Add.
+  uint64_t acknowledged_events() const { return acknowledged_.events; }
+  bool last_acknowledged() const { return acknowledged_.last; }
+
+ private:
+  // The stream up to and with some batch.
+  struct Extent {
+    uint64_t events = 0;
+    bool last = false;
+  };
+  struct File {
+    SpoolSegment segment;
+    Extent extent;
+  };
+
+  static Extent Through(const QueuedBatch& batch);
+  void PopFresh();
+  void Load();
+
+  Spool* const spool_;
+  uint64_t& memory_bytes_;
+  const Task changed_;
+  // Files with only damaged batches left. They stay until the cluster has passed them, so that a
+  // later process finds the damage too.
+  std::deque<File> spent_;
+  std::deque<File> files_;
+  std::optional<std::deque<QueuedBatch>> loaded_;  // What is left of the first file.
+  std::deque<QueuedBatch> fresh_;
+  std::deque<Nanos> arrivals_;  // Of `fresh_`.
+  uint64_t next_sequence_ = 0;
+  Extent acknowledged_;
+  Nanos spill_before_ = 0;
+  bool loading_ = false;
+  bool spilling_ = false;
+};
+
+}  // namespace stitch

@@ -1,0 +1,38 @@
+// Measures the cluster's clock against this host's monotonic one. The host's wall clock plays no
+// part.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "trace/event/batch.h"
+#include "trace/ship/directory.h"
+
+namespace stitch {
+
+class ClusterClock {
+ public:
+  // `measured` is called once, after the first measurement.
+  ClusterClock(Loop& loop, Network& network, Directory& directory, Task measured);
+
+  // Cluster time less monotonic time. It errs low, by one message's delay, so that a host never
+  // claims to have passed an instant that the cluster has not.
+  std::optional<Nanos> offset() const { return offset_; }
+
+ private:
+  void Measure();
+  void Conclude(const std::vector<Nanos>& samples);
+
+  Loop& loop_;
+  Network& network_;
+  Directory& directory_;
+  Task measured_;
+  std::deque<Nanos> rounds_;
+  std::optional<Nanos> offset_;
+};
+
+// The offset for the batch `header`, given the one before it and the one measured. It follows the
+// measurement downward only slowly, so that the stream's progress in cluster time never falls.
+Nanos NextClockOffset(Nanos previous, Nanos measured, const BatchHeader& header);
+
+}  // namespace stitch

@@ -1,0 +1,143 @@
+#include "trace/ship/directory.h"
+
+#include <set>
+
+#include "base/core/hash.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kLeastPause = 100 * kMillisecond;
+constexpr Nanos kMostPause = 500 * kMillisecond;
+constexpr Nanos kTimeout = 1500 * kMillisecond;
+constexpr Nanos kRefreshPeriod = 10 * kSecond;
+constexpr Nanos kShunTime = 5 * kSecond;
+
+}  // namespace
+
+Nanos Jitter(Loop& loop, Nanos delay) {
+  return delay - static_cast<Nanos>(loop.Random() % (delay / 2 + 1));
+}
+
+Directory::Directory(Loop& loop, Network& network, std::vector<std::string> seeds,
+                     Listener listener)
+    : loop_(loop),
+      network_(network),
+      seeds_(std::move(seeds)),
+      listener_(std::move(listener)),
+      nodes_(seeds_),
+      backoff_(kLeastPause) {}
+
+void Directory::Ask(uint64_t stream, Question question) {
+  questions_[stream] = std::move(question);
+  if (!busy_ && holds_ == 0) Schedule(0);
+}
+
+void Directory::Release() {
+  if (--holds_ == 0 && !busy_) Schedule(0);
+}
+
+std::vector<std::string> Directory::Pick(size_t count) {
+  std::vector<std::string> order = nodes_;
+  std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second < loop_.Steady(); });
+  const uint64_t shuffle = loop_.Random();
+  std::ranges::sort(order, {}, [&](const std::string& address) {
+    const auto found = shunned_until_.find(address);
+    return std::pair(found == shunned_until_.end() ? 0 : found->second,
+                     HashBytes(address, shuffle));
+  });
+  order.resize(std::min(count, order.size()));
+  return order;
+}
+
+void Directory::Shun(const std::string& address) {
+  shunned_until_[address] = loop_.Steady() + kShunTime;
+}
+
+void Directory::NoteSilence(const std::string& address) {
+  Shun(address);
+  listener_.silent(address);
+}
+
+void Directory::Schedule(Nanos delay) {
+  busy_ = true;
+  loop_.After(delay, [this] { Call(); });
+}
+
+void Directory::Call() {
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  request.set_refuse_sealed(true);
+  std::erase_if(questions_, [&](const auto& entry) {
+    pb::OpenRequest::Stream stream;
+    if (!entry.second.describe(stream)) return true;
+    *request.add_streams() = std::move(stream);
+    if (!entry.second.refuse_sealed) request.set_refuse_sealed(false);
+    return false;
+  });
+  busy_ = !questions_.empty();
+  singly_ &= busy_;
+  if (!busy_) return;
+  if (singly_) {
+    auto& streams = *request.mutable_streams();
+    streams.SwapElements(0, static_cast<int>(turn_++ % streams.size()));
+    streams.DeleteSubrange(1, streams.size() - 1);
+  }
+  const std::string address = Pick(1)[0];
+  network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
+                [this, address, request](std::optional<Message> message) {
+                  const auto reply = Unpack<pb::OpenReply>(message);
+                  if (!message) NoteSilence(address);
+                  const bool answered = reply && Take(request, *reply);
+                  backoff_ = answered ? kLeastPause : std::min(backoff_ * 3 / 2, kMostPause);
+                  Schedule(Jitter(loop_, backoff_));
+                });
+}
+
+// A stream that never moves asks nothing, while every stitcher that we know of may be replaced.
+void Directory::RefreshAfter(Nanos delay) {
+  loop_.After(Jitter(loop_, delay), [this] {
+    pb::OpenRequest request;
+    request.set_version(kIngestVersion);
+    const std::string address = Pick(1)[0];
+    network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
+                  [this, address](const std::optional<Message>& message) {
+                    const auto reply = Unpack<pb::OpenReply>(message);
+                    const bool told = reply && !reply->nodes().empty();
+                    told ? Learn(*reply) : Shun(address);
+                    RefreshAfter(told ? kRefreshPeriod : kMostPause);
+                  });
+  });
+}
+
+void Directory::Remember(const std::string& address) {
+  if (std::ranges::find(nodes_, address) == nodes_.end()) nodes_.push_back(address);
+}
+
+void Directory::Learn(const pb::OpenReply& reply) {
+  if (reply.nodes().empty()) return;
+  std::set<std::string> all(seeds_.begin(), seeds_.end());
+  all.insert(reply.nodes().begin(), reply.nodes().end());
+  nodes_.assign(all.begin(), all.end());
+}
+
+bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply) {
+  if (!std::exchange(ever_answered_, true)) RefreshAfter(kRefreshPeriod);
+  Learn(reply);
+  if (reply.status() == pb::OpenReply::REFUSED) {
+    singly_ = !request.refuse_sealed();  // Those that insist are enrolled all or none.
+    listener_.refused(reply.error());
+  }
+  if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {
+    return false;
+  }
+  for (int i = 0; i < reply.streams_size(); ++i) {
+    const auto question = questions_.extract(request.streams(i).stream());
+    if (question) question.mapped().answered(reply.streams(i));
+  }
+  return true;
+}
+
+}  // namespace stitch

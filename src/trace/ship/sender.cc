@@ -1,0 +1,166 @@
+#include "trace/ship/sender.h"
+
+#include <unistd.h>
+
+#include <future>
+#include <list>
+
+#include "base/core/error.h"
+#include "base/core/log.h"
+#include "base/system/system.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kFirstContactLimit = 30 * kSecond;
+constexpr Nanos kRecheckPeriod = 100 * kMillisecond;
+
+QueuedBatch Checked(std::string batch) {
+  BatchHeader header = ReadBatchHeader(batch);
+  return {std::move(header), Bytes(std::move(batch))};
+}
+
+}  // namespace
+
+class Sender::Impl {
+ public:
+  explicit Impl(const Options& options)
+      : live_(options.live),
+        network_(OpenClientNetwork(*loop_, options.cluster)),
+        disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)) {
+    loop_->Await([&] {
+      shipper_.emplace(*loop_, *network_, disk_.get(),
+                       Shipper::Options{options.cluster.addresses, options.spool_bytes,
+                                        options.memory_bytes, options.live, [this] { Changed(); },
+                                        [this](const std::string& address) { Complain(address); }});
+    });
+  }
+  ~Impl() { loop_->Stop(); }
+
+  // Runs `attempt` on the loop, now and after each change, until it returns true.
+  void Until(const std::function<bool()>& attempt) {
+    Waiter waiter{attempt};
+    std::future<void> done = waiter.done.get_future();
+    loop_->Post([&] {
+      if (!Settle(waiter)) waiters_.push_back(&waiter);
+    });
+    while (done.wait_for(std::chrono::nanoseconds(kRecheckPeriod)) != std::future_status::ready) {
+      loop_->Post([this] { Changed(); });
+    }
+    done.get();
+  }
+
+  SystemLoop& loop() { return *loop_; }
+  Shipper& shipper() { return *shipper_; }
+
+ private:
+  struct Waiter {
+    const std::function<bool()>& attempt;
+    std::promise<void> done;
+  };
+
+  bool Settle(Waiter& waiter) {
+    std::exception_ptr failure;
+    try {
+      if (shipper_->failure()) throw Error("{}", *shipper_->failure());
+      if (!live_ && !shipper_->ever_answered() && !last_trouble_.empty() &&
+          SteadyClock() - started_ > kFirstContactLimit) {
+        throw Error("cannot reach the cluster: {}", last_trouble_);
+      }
+      if (!waiter.attempt()) return false;
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+    std::promise<void> done = std::move(waiter.done);  // The waiter is gone once this is set.
+    failure ? done.set_exception(failure) : done.set_value();
+    return true;
+  }
+
+  void Changed() {
+    if (waiters_.empty() || std::exchange(recheck_posted_, true)) return;
+    loop_->Post([this] {
+      recheck_posted_ = false;
+      waiters_.remove_if([this](Waiter* waiter) { return Settle(*waiter); });
+    });
+  }
+
+  void Complain(const std::string& address) {
+    last_trouble_ = fmt::format("{}: {}", address, network_->Trouble(address));
+    if (complaints_.Due(SteadyClock())) Log("retrying, after no answer from {}", last_trouble_);
+  }
+
+  const bool live_;
+  const Nanos started_ = SteadyClock();
+  const std::unique_ptr<SystemLoop> loop_ = StartLoop();
+  const std::unique_ptr<SystemNetwork> network_;
+  const std::unique_ptr<Disk> disk_;
+  std::list<Waiter*> waiters_;
+  bool recheck_posted_ = false;
+  std::string last_trouble_;
+  Throttle complaints_{10 * kSecond};
+  std::optional<Shipper> shipper_;
+};
+
+Sender::Sender(const Options& options) : impl_(std::make_unique<Impl>(options)) {}
+
+Sender::~Sender() = default;
+
+void Sender::Enroll(const std::vector<BatchHeader>& firsts) {
+  impl_->loop().Await([&] { impl_->shipper().Enroll(firsts); });
+  impl_->Until([&] { return impl_->shipper().enrolled(); });
+}
+
+bool Sender::Acknowledged(const BatchHeader& header) {
+  return impl_->loop().Get([&] { return impl_->shipper().Acknowledged(header); });
+}
+
+void Sender::Send(std::string batch) {
+  const QueuedBatch queued = Checked(std::move(batch));
+  impl_->Until([&] { return impl_->shipper().HasRoom(queued) && impl_->shipper().Offer(queued); });
+}
+
+bool Sender::Offer(std::string batch) {
+  const QueuedBatch queued = Checked(std::move(batch));
+  return impl_->loop().Get([&] { return impl_->shipper().Offer(queued); });
+}
+
+bool Sender::Drain(Nanos patience) {
+  Shipper& shipper = impl_->shipper();
+  bool drained = false;
+  uint64_t progress = 0;
+  Nanos since = SteadyClock();
+  impl_->Until([&] {
+    if (shipper.progress() != progress) since = SteadyClock();
+    progress = shipper.progress();
+    drained = shipper.drained();
+    return drained || SteadyClock() - since > patience;
+  });
+  if (drained) return true;
+  impl_->loop().Await([&] { shipper.Flush(); });
+  impl_->Until([&] { return shipper.spool_idle(); });
+  return false;
+}
+
+ShipCounts Sender::counts() const {
+  return impl_->loop().Get([&] { return impl_->shipper().counts(); });
+}
+
+std::filesystem::path DefaultSpool(const std::string& host) {
+  std::string name;
+  for (const unsigned char c : host) {
+    const bool plain = std::isalnum(c) != 0 || c == '-' || (c == '.' && !name.empty());
+    name += plain ? std::string(1, static_cast<char>(c)) : fmt::format("%{:02x}", c);
+  }
+  if (name.size() > 200) name = fmt::format("{:.180}-{:016x}", name, HashBytes(host));
+  const char* const state = std::getenv("XDG_STATE_HOME");
+  const char* const home = std::getenv("HOME");
+  std::filesystem::path base = "/var/lib";
+  if (state != nullptr && *state == '/') {
+    base = state;
+  } else if (geteuid() != 0 && home != nullptr) {
+    base = std::filesystem::path(home) / ".local/state";
+  }
+  return base / "stitch/spool" / name;
+}
+
+}  // namespace stitch

@@ -1,0 +1,68 @@
+// Ships one or many streams to a cluster, from a thread of its own.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/system/security.h"
+#include "trace/event/batch.h"
+#include "trace/ship/shipper.h"
+
+namespace stitch {
+
+// Any thread may call any method, but one stream's batches must be handed over in order. Methods
+// that wait throw Error once the cluster has refused a stream for good, or if no stitcher
+// has ever answered after half a minute. Neither happens to live streams.
+class Sender {
+ public:
+  struct Options {
+    ClusterAccess cluster;
+    // Batches that the cluster does not take at once wait here, and outlive the process: the next
+    // Sender on this folder finishes their streams. Empty: they wait in memory only.
+    std::filesystem::path spool;
+    uint64_t spool_bytes = uint64_t{512} << 20;
+    uint64_t memory_bytes = uint64_t{16} << 20;  // For all streams together.
+    // The batches' times are this machine's CLOCK_MONOTONIC, and the Sender sets `clock_offset`.
+    bool live = false;
+  };
+
+  // Does not wait for the cluster. Throws Error if the spool cannot be used.
+  explicit Sender(const Options& options);
+  // Abandons what is neither acknowledged nor spooled. Call Drain first.
+  ~Sender();
+
+  // Puts streams on the roster, so that no window seals without them, and waits until that is done.
+  // Takes the header of each one's first batch. Optional: a first batch does the same for its
+  // stream.
+  void Enroll(const std::vector<BatchHeader>& firsts);
+
+  // Whether the cluster is known to have this batch. Its first answer to a batch tells how far an
+  // earlier process came.
+  bool Acknowledged(const BatchHeader& header);
+
+  // Hands over an encoded batch, waiting for room. A batch marked `last` closes its stream.
+  void Send(std::string batch);
+
+  // The same, but never waits. With no room it drops the batch and returns false: the caller then
+  // sends its definitions again, and goes on numbering as if nothing had happened. The Sender adds
+  // the gap, counts the loss and renumbers what follows. A batch marked `last` is never dropped.
+  bool Offer(std::string batch);
+
+  // Waits until all is acknowledged, and returns true; or until nothing has been for `patience`,
+  // and returns false with the rest in the spool.
+  bool Drain(Nanos patience);
+
+  ShipCounts counts() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Where a collector keeps its spool unless told otherwise.
+std::filesystem::path DefaultSpool(const std::string& host);
+
+}  // namespace stitch

@@ -1,0 +1,172 @@
+#include "trace/ship/shipper.h"
+
+#include "base/core/log.h"
+
+namespace stitch {
+namespace {
+
+// How long a batch waits for its acknowledgement before it is spooled.
+constexpr Nanos kSpillAfter = 750 * kMillisecond;
+constexpr Nanos kTickPeriod = 250 * kMillisecond;
+
+}  // namespace
+
+Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
+    : loop_(loop),
+      options_(std::move(options)),
+      directory_(loop, network, options_.cluster,
+                 {options_.silent, [this](const std::string& error) { Refused(error); }}),
+      context_{loop, network, directory_} {
+  context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
+  context_.changed = options_.changed;
+  context_.broken = [this](StreamId stream, const std::string& why) {
+    Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));
+  };
+  if (spool != nullptr) {
+    context_.spool = &spool_.emplace(loop, *spool, options_.spool_bytes / 4);
+    for (auto& [stream, leftover] : spool_->TakeLeftovers()) {
+      inherited_.emplace_back(context_, stream, std::move(leftover));
+    }
+  }
+  if (options_.live || !inherited_.empty()) {
+    clock_.emplace(loop, network, directory_, [this] { SettleEarlyOffsets(); });
+  }
+  Tick();
+}
+
+void Shipper::Enroll(const std::vector<BatchHeader>& firsts) {
+  for (const BatchHeader& first : firsts) SourceOf(first).uplink->Enroll(!options_.live);
+}
+
+bool Shipper::Acknowledged(const BatchHeader& header) {
+  return header.sequence < SourceOf(header).uplink->backlog().next_sequence();
+}
+
+bool Shipper::HasRoom(const QueuedBatch& batch) {
+  // The stream that the cluster waits for must never be kept out by those that it holds back.
+  if (batch.header.last || SourceOf(batch.header).uplink->backlog().empty()) return true;
+  const uint64_t in_memory = context_.memory_bytes + batch.bytes.size();
+  return in_memory <= options_.memory_bytes &&
+         (!spool_ || spool_->bytes() + in_memory <= options_.spool_bytes);
+}
+
+bool Shipper::Offer(QueuedBatch batch) {
+  Source& source = SourceOf(batch.header);
+  const bool broken = source.uplink->broken();
+  if (broken && !options_.live) return false;
+  if (broken) {
+    BatchHeader first = batch.header;
+    first.stream = loop_.Random();
+    first.sequence = 0;
+    source.numbering.Restart(first.stream, batch.header);
+    source.uplink = &StartUplink(first);
+  }
+  // A new stream needs the definitions again, and only a drop makes the caller send them.
+  if ((broken && !batch.header.last) || !HasRoom(batch)) {
+    source.numbering.Drop(batch.header);
+    dropped_events_ += batch.header.events;
+    if (!broken && drop_warnings_.Due(loop_.Steady())) {
+      Log("the spool is full: dropping batches, and counting their events as lost");
+    }
+    return false;
+  }
+  if (const std::optional<Batch> gap = source.numbering.TakeGap()) {
+    Forward(source, gap->header, {gap->header, Bytes(EncodeBatch(*gap))});
+  }
+  Forward(source, source.numbering.Keep(batch.header), batch);
+  if (context_.memory_bytes > options_.memory_bytes / 2) Flush();
+  return true;
+}
+
+void Shipper::Forward(Source& source, BatchHeader header, const QueuedBatch& original) {
+  if (options_.live) {
+    if (const std::optional<Nanos> measured = clock_->offset()) {
+      const Nanos previous = source.clock_offset.value_or(source.uplink->early().offset);
+      source.clock_offset = NextClockOffset(previous, *measured, header);
+    }
+    header.clock_offset = source.clock_offset.value_or(0);
+  }
+  Bytes bytes = header == original.header
+                    ? original.bytes
+                    : Bytes(ReplaceBatchHeader(original.bytes.view(), header));
+  source.uplink->Add({std::move(header), std::move(bytes)});
+}
+
+Shipper::Source& Shipper::SourceOf(const BatchHeader& header) {
+  const auto found = sources_.find(header.stream);
+  if (found != sources_.end()) return found->second;
+  return sources_.emplace(header.stream, Source{Numbering(header.stream), &StartUplink(header)})
+      .first->second;
+}
+
+Uplink& Shipper::StartUplink(BatchHeader first) {
+  EarlyOffset early{0, true};
+  if (options_.live) {
+    first.clock_offset = 0;
+    early = {clock_->offset().value_or(loop_.Wall() - loop_.Steady()),
+             clock_->offset().has_value()};
+  }
+  return uplinks_.emplace_back(context_, first, early);
+}
+
+void Shipper::SettleEarlyOffsets() {
+  const Nanos offset = *clock_->offset();
+  for (Uplink& uplink : uplinks_) {
+    if (!uplink.early().measured) uplink.SettleEarlyOffset(offset);
+  }
+  // These may be of another boot, so only the wall clock connects them with the present.
+  const Nanos wall_error = loop_.Wall() - (loop_.Steady() + offset);
+  for (Uplink& uplink : inherited_) {
+    if (!uplink.early().measured) uplink.SettleEarlyOffset(uplink.early().offset - wall_error);
+  }
+}
+
+void Shipper::Flush() {
+  if (!spool_) return;
+  for (Uplink& uplink : uplinks_) uplink.backlog().Spill(loop_.Steady() + 1);
+}
+
+void Shipper::Tick() {
+  for (Uplink& uplink : uplinks_) uplink.backlog().Spill(loop_.Steady() - kSpillAfter);
+  loop_.After(kTickPeriod, [this] { Tick(); });
+}
+
+void Shipper::Refused(const std::string& error) {
+  if (!options_.live) {
+    if (!failure_) failure_ = error;
+    options_.changed();
+  } else if (refusal_warnings_.Due(loop_.Steady())) {
+    Log("{}", error);
+  }
+}
+
+bool Shipper::enrolled() const { return std::ranges::all_of(uplinks_, &Uplink::enrolled); }
+
+bool Shipper::drained() const {
+  const auto at_rest = [](const Uplink& uplink) { return uplink.at_rest(); };
+  return spool_idle() && std::ranges::all_of(uplinks_, at_rest) &&
+         std::ranges::all_of(inherited_, at_rest);
+}
+
+uint64_t Shipper::progress() const {
+  uint64_t sum = 0;
+  for (const auto* uplinks : {&uplinks_, &inherited_}) {
+    for (const Uplink& uplink : *uplinks) sum += uplink.backlog().next_sequence();
+  }
+  return sum;
+}
+
+ShipCounts Shipper::counts() const {
+  ShipCounts counts{.lost = dropped_events_};
+  for (const Uplink& uplink : uplinks_) {
+    const uint64_t acknowledged = uplink.acknowledged_events();
+    const uint64_t given_up =
+        uplink.broken() ? uplink.added_events() - acknowledged : uplink.damaged_events();
+    counts.sent += uplink.added_events() - given_up;
+    counts.acknowledged += acknowledged;
+    counts.lost += given_up;
+  }
+  return counts;
+}
+
+}  // namespace stitch

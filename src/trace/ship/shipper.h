@@ -1,0 +1,93 @@
+// Ships streams to a cluster. It runs on a loop; Sender is its front for ordinary threads.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/core/throttle.h"
+#include "trace/ship/cluster_clock.h"
+#include "trace/ship/numbering.h"
+#include "trace/ship/uplink.h"
+
+namespace stitch {
+
+// In events. sent = acknowledged + those that still wait. Streams of earlier processes do not
+// count.
+struct ShipCounts {
+  uint64_t sent = 0;
+  uint64_t acknowledged = 0;
+  uint64_t lost = 0;  // Dropped for lack of room, damaged, or given up with a broken stream.
+};
+
+class Shipper {
+ public:
+  struct Options {
+    std::vector<std::string> cluster;
+    uint64_t spool_bytes = uint64_t{512} << 20;
+    uint64_t memory_bytes = uint64_t{16} << 20;  // For all streams together.
+    // The batches' times are on the loop's steady clock, and their `clock_offset` is set here. A
+    // live stream that the cluster will not continue goes on under a new id instead of failing.
+    bool live = false;
+    // There may be room, or what the accessors below return may have changed.
+    Task changed = [] {};
+    std::function<void(const std::string& address)> silent = [](const std::string&) {};
+  };
+
+  // Finishes the streams that it finds in `spool`, which may be null. Destroy this only when the
+  // loop runs no more of its tasks.
+  Shipper(Loop& loop, Network& network, Disk* spool, Options options);
+
+  // Puts streams on the roster together, given the header of each one's first batch. Unless they
+  // are live, the cluster refuses them if they begin in sealed time.
+  void Enroll(const std::vector<BatchHeader>& firsts);
+  // Whether the cluster is known to have this batch.
+  bool Acknowledged(const BatchHeader& header);
+  bool HasRoom(const QueuedBatch& batch);
+  // Takes the batch, or for lack of room drops it and returns false. See Sender::Offer.
+  bool Offer(QueuedBatch batch);
+  // Starts to move all that waits in memory to the spool.
+  void Flush();
+
+  bool enrolled() const;
+  // All that was handed over or found is acknowledged, and the spool is at rest.
+  bool drained() const;
+  bool spool_idle() const { return !spool_ || spool_->idle(); }
+  bool ever_answered() const { return directory_.ever_answered(); }
+  // Grows with every batch that is acknowledged.
+  uint64_t progress() const;
+  ShipCounts counts() const;
+  // Why a stream that is not live cannot be delivered.
+  const std::optional<std::string>& failure() const { return failure_; }
+
+ private:
+  // One of the caller's streams.
+  struct Source {
+    Numbering numbering;
+    Uplink* uplink = nullptr;
+    std::optional<Nanos> clock_offset;
+  };
+
+  Source& SourceOf(const BatchHeader& header);
+  Uplink& StartUplink(BatchHeader first);
+  void Forward(Source& source, BatchHeader header, const QueuedBatch& original);
+  void SettleEarlyOffsets();
+  void Tick();
+  void Refused(const std::string& error);
+
+  Loop& loop_;
+  const Options options_;
+  std::optional<Spool> spool_;
+  Directory directory_;
+  std::optional<ClusterClock> clock_;
+  Uplink::Context context_;
+  std::deque<Uplink> inherited_;
+  std::deque<Uplink> uplinks_;
+  std::map<StreamId, Source> sources_;
+  uint64_t dropped_events_ = 0;
+  std::optional<std::string> failure_;
+  Throttle drop_warnings_{60 * kSecond};
+  Throttle refusal_warnings_{10 * kSecond};
+};
+
+}  // namespace stitch

@@ -1,0 +1,84 @@
+// The files in which batches wait for the cluster. See docs/formats/spool.md.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/core/throttle.h"
+#include "base/runtime/runtime.h"
+#include "trace/event/batch.h"
+
+namespace stitch {
+
+// One file: a run of one stream's batches, written once.
+struct SpoolSegment {
+  StreamId stream = 0;
+  uint64_t first = 0;  // Sequence numbers.
+  uint64_t end = 0;
+  uint64_t bytes = 0;
+};
+
+// The `clock_offset` for a stream's batches that were made before any was measured.
+struct EarlyOffset {
+  Nanos offset = 0;
+  bool measured = false;  // Otherwise it rests on the host's own wall clock.
+};
+
+// What an earlier process left of one stream.
+struct Leftover {
+  std::deque<SpoolSegment> segments;
+  std::optional<EarlyOffset> early;
+};
+
+struct QueuedBatch {
+  BatchHeader header;
+  Bytes bytes;
+};
+
+std::vector<Bytes> EncodeSegment(const std::vector<QueuedBatch>& batches);
+// The sound batches, in order, those behind damage too.
+std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes& file);
+
+// Does one thing at a time, in the order asked, and calls back on the loop.
+class Spool {
+ public:
+  // Blocks to list the folder. Writing stops when the disk has less than `reserve_bytes` free.
+  Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes);
+
+  std::map<StreamId, Leftover> TakeLeftovers() { return std::move(leftovers_); }
+
+  // Also marks the stream as running, until Forget. `done` is called even if the disk fails.
+  void Note(StreamId stream, EarlyOffset early, Task done);
+  void Write(const std::vector<QueuedBatch>& batches,
+             std::function<void(std::optional<SpoolSegment>)> done);
+  void Read(const SpoolSegment& segment, std::function<void(std::vector<QueuedBatch>)> done);
+  void Remove(const SpoolSegment& segment);
+  void Forget(StreamId stream);
+
+  uint64_t bytes() const { return bytes_; }
+  bool idle() const { return jobs_.empty(); }
+
+ private:
+  struct Job {
+    Task work;
+    std::function<void(bool ok)> done;
+  };
+
+  void Adopt(const Disk::Entry& file);
+  void WriteFile(const std::string& name, const std::vector<Bytes>& parts);
+  void Queue(Task work, std::function<void(bool ok)> done);
+  void RunNext();
+
+  Loop& loop_;
+  Disk& disk_;
+  const uint64_t reserve_bytes_;
+  std::map<StreamId, Leftover> leftovers_;
+  std::deque<Job> jobs_;  // The first is running.
+  uint64_t bytes_ = 0;
+  Throttle complaints_{60 * kSecond};
+};
+
+}  // namespace stitch

@@ -1,0 +1,297 @@
+#include "trace/ship/uplink.h"
+
+#include "base/core/log.h"
+#include "trace/event/window.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kRetryPause = 150 * kMillisecond;
+// A slow call is left to run while we ask whether the owner has changed. So the timeout can be long
+// enough never to add load to a busy cluster, and failover still does not wait for it.
+constexpr Nanos kSuspectAfter = 2 * kCreditWait;
+constexpr Nanos kSuspectPeriod = 200 * kMillisecond;
+constexpr Nanos kTimeout = 4 * kSecond;
+constexpr Nanos kTimeoutPerByte = 4 * kMicrosecond;
+// No answer depends on a batch until its window is complete, and every call costs both stitchers a
+// sync and several wake-ups. So batches wait for company, within these limits.
+constexpr Nanos kGatherSpan = 250 * kMillisecond;
+constexpr size_t kGatherBytes = 256 << 10;
+// A running collector sends several batches in this time, even when its host is idle.
+constexpr Nanos kOrphanWatch = 1500 * kMillisecond;
+
+}  // namespace
+
+Uplink::Uplink(Context& context, StreamId stream)
+    : context_(context), stream_(stream), backlog_(context.spool, context.memory_bytes, [this] {
+        Step();
+        context_.changed();
+      }) {}
+
+Uplink::Uplink(Context& context, const BatchHeader& first, EarlyOffset early)
+    : Uplink(context, first.stream) {
+  upcoming_ = first;
+  early_ = early;
+  backlog_.Acknowledge(first.sequence);
+  if (early.measured) {
+    SettleEarlyOffset(early.offset);
+  } else if (context_.spool != nullptr) {
+    context_.spool->Note(stream_, early, [] {});
+  }
+}
+
+Uplink::Uplink(Context& context, StreamId stream, Leftover leftover) : Uplink(context, stream) {
+  orphan_ = true;
+  // A later stream that reached the roster first would let the seal pass this one's windows.
+  holding_ = true;
+  context_.directory.Hold();
+  early_ = leftover.early.value_or(EarlyOffset{context.loop.Wall() - context.loop.Steady()});
+  early_saved_ = early_.measured;
+  backlog_.Adopt(std::move(leftover.segments));
+  context_.loop.Post([this] { Step(); });
+}
+
+void Uplink::Enroll(bool refuse_sealed) {
+  refuse_sealed_ = refuse_sealed;
+  enrolling_ = true;
+  Step();
+}
+
+void Uplink::Add(QueuedBatch batch) {
+  upcoming_ = batch.header;
+  upcoming_->begin = batch.header.progress;
+  added_events_ = batch.header.first_event + batch.header.events;
+  closed_ = batch.header.last;
+  backlog_.Add(std::move(batch), context_.loop.Steady());
+  Step();
+}
+
+void Uplink::SettleEarlyOffset(Nanos offset) {
+  early_ = {offset, true};
+  const auto saved = [this] {
+    early_saved_ = true;
+    Step();
+  };
+  // On disk first, so that a later process resends the same bytes.
+  context_.spool != nullptr ? context_.spool->Note(stream_, early_, saved) : saved();
+}
+
+Nanos Uplink::OffsetOf(const BatchHeader& header) const {
+  return header.clock_offset == 0 ? early_.offset : header.clock_offset;
+}
+
+uint64_t Uplink::acknowledged_events() const {
+  return std::max(
+      acknowledged_before_damage_,
+      backlog_.acknowledged_events() - std::min(backlog_.acknowledged_events(), damaged_events_));
+}
+
+void Uplink::Step() {
+  if (finished_ || !early_saved_) return;
+  if (backlog_.last_acknowledged() || (ended_ && orphan_)) return Finish();
+  if (ended_ && !backlog_.empty()) return Break("the cluster has ended it");
+  if (closed_ && backlog_.empty() && !orphan_ && !ended_) return Break("its last batch is damaged");
+  if (enrolling_ && !enrolled_) return Locate();
+  if (busy_ || (backlog_.empty() && !orphan_)) return;
+  const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
+  if (oldest == nullptr) return;
+  if (std::exchange(holding_, false)) context_.directory.Release();
+  if (owner_.empty()) {
+    if (!backlog_.empty()) return Locate();
+    owner_ = context_.directory.Pick(1)[0];  // There is nothing to open it with. It will redirect.
+  }
+  if (!Gather(*oldest)) Append(*oldest);
+}
+
+bool Uplink::Gather(const std::deque<QueuedBatch>& oldest) {
+  if (context_.memory_bytes > context_.gather_bytes || orphan_ || credit_ == 0 ||
+      oldest.size() != backlog_.size())
+    return false;
+  const BatchHeader& first = oldest.front().header;
+  const BatchHeader& newest = oldest.back().header;
+  size_t bytes = 0;
+  for (const QueuedBatch& batch : oldest) bytes += batch.bytes.size();
+  if (newest.last || newest.progress - first.begin >= kGatherSpan ||
+      bytes >= std::min(kGatherBytes, credit_ / 2) ||
+      CompleteBefore(first.begin, OffsetOf(first)) !=
+          CompleteBefore(newest.progress, OffsetOf(newest))) {
+    return false;
+  }
+  if (!gather_until_) {
+    gather_until_ = context_.loop.Steady() + kGatherSpan;
+    context_.loop.After(kGatherSpan, [this] { Step(); });
+  }
+  return context_.loop.Steady() < *gather_until_;
+}
+
+void Uplink::Locate() {
+  context_.directory.Ask(stream_, {[this](auto& stream) { return Describe(stream); },
+                                   [this](const pb::OpenReply::Stream& reply) {
+                                     enrolled_ = true;
+                                     ended_ |= reply.owner().empty();
+                                     if (reply.next_sequence() > backlog_.next_sequence()) {
+                                       acknowledged_before_damage_ = acknowledged_events();
+                                       damaged_events_ += reply.damaged_events();
+                                     }
+                                     backlog_.Acknowledge(reply.next_sequence());
+                                     Redirect(reply.owner());
+                                     Step();
+                                     context_.changed();
+                                   },
+                                   refuse_sealed_ && !enrolled_});
+}
+
+bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
+  if (finished_ || !early_saved_) return false;
+  const std::deque<QueuedBatch>* oldest = backlog_.Oldest();
+  if (oldest == nullptr || (oldest->empty() && orphan_)) return false;
+  const BatchHeader& header = oldest->empty() ? *upcoming_ : oldest->front().header;
+  stream.set_stream(stream_);
+  stream.set_host(header.host);
+  stream.set_first_sequence(backlog_.next_sequence());
+  if (!oldest->empty() && header.sequence > backlog_.next_sequence()) {
+    stream.set_first_sequence(header.sequence);
+    stream.set_behind_damage(header.first_event);
+  }
+  stream.set_begin(header.begin + OffsetOf(header));
+  return true;
+}
+
+void Uplink::Redirect(const std::string& owner) {
+  if (owner == owner_) return;
+  owner_ = owner;
+  if (!owner.empty()) context_.directory.Remember(owner);
+  credit_ = 0;
+  busy_ = false;
+  ++calls_;
+}
+
+void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
+  pb::AppendRequest request;
+  request.set_version(kIngestVersion);
+  request.set_stream(stream_);
+  request.set_first_sequence(backlog_.next_sequence());
+  request.set_unclean_end(certainly_dead_);
+  if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {
+    request.set_damaged_before(oldest.front().header.sequence);
+  }
+  Message message = Pack(request);
+  uint64_t size = 0;
+  for (const auto& [header, bytes] : oldest) {
+    if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
+    Bytes part = bytes;
+    if (OffsetOf(header) != header.clock_offset) {
+      BatchHeader stamped = header;
+      stamped.clock_offset = OffsetOf(header);
+      part = Bytes(ReplaceBatchHeader(bytes.view(), stamped));
+    }
+    if (credit_ == 0 || (size > 0 && size + part.size() > credit_)) break;
+    size += part.size();
+    message.parts.push_back(std::move(part));
+  }
+  busy_ = true;
+  gather_until_.reset();
+  credit_ = 0;
+  const uint64_t call = ++calls_;
+  context_.network.Call(owner_, Network::Lane::kBulk, kAppendMethod, std::move(message),
+                        kTimeout + static_cast<Nanos>(size) * kTimeoutPerByte,
+                        [this, call](std::optional<Message> answer) {
+                          if (call != calls_) return;
+                          ++calls_;
+                          busy_ = false;
+                          if (const auto reply = Unpack<pb::AppendReply>(answer))
+                            return Take(*reply);
+                          context_.directory.NoteSilence(std::exchange(owner_, {}));
+                          Pause(kRetryPause);
+                        });
+  WatchCall(call, kSuspectAfter);
+}
+
+void Uplink::WatchCall(uint64_t call, Nanos delay) {
+  context_.loop.After(delay, [this, call] {
+    if (call != calls_) return;
+    context_.directory.Shun(owner_);
+    Locate();
+    WatchCall(call, kSuspectPeriod);
+  });
+}
+
+void Uplink::Take(const pb::AppendReply& reply) {
+  const bool had_batches = !backlog_.empty();
+  backlog_.Acknowledge(reply.next_sequence());
+  switch (reply.status()) {
+    case pb::AppendReply::OK:
+      credit_ = std::min<uint64_t>(reply.credit(), kMaxCredit);
+      if (orphan_ && !had_batches) TakeAsOrphan(reply);
+      break;
+    case pb::AppendReply::ENDED:
+      ended_ = true;
+      break;
+    case pb::AppendReply::MALFORMED:
+      Break(reply.error());
+      Pause(kRetryPause);
+      break;
+    case pb::AppendReply::NOT_OPEN:
+      ended_ |= orphan_ && !had_batches;
+      Redirect("");
+      Pause(kRetryPause);
+      break;
+    case pb::AppendReply::NOT_OWNER:
+      Redirect(reply.owner());
+      Pause(kRetryPause / 5);
+      break;
+    case pb::AppendReply::RETRY:
+      // This node may be the one that is cut off.
+      orphan_&& backlog_.empty() ? Redirect("") : Locate();
+      Pause(kRetryPause);
+      break;
+    default:
+      Pause(kRetryPause);
+  }
+  Step();
+  context_.changed();
+}
+
+// The spool may be a copy, in a cloned image, of one whose collector still runs. So the stream is
+// ended only once it has been seen to stand still.
+void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
+  if (!watched_sequence_) {
+    watched_sequence_ = backlog_.next_sequence();
+    Pause(kOrphanWatch);
+  } else if (reply.next_sequence() > *watched_sequence_ && !broken_) {
+    Log("stream {:016x} in the spool is still running elsewhere, and is left to it", stream_);
+    ended_ = true;
+  } else if (std::exchange(certainly_dead_, true)) {
+    Pause(kRetryPause);
+  }
+}
+
+void Uplink::Pause(Nanos delay) {
+  busy_ = true;
+  context_.loop.After(Jitter(context_.loop, delay), [this, call = calls_] {
+    if (call != calls_) return;
+    busy_ = false;
+    Step();
+  });
+}
+
+void Uplink::Break(const std::string& why) {
+  broken_ = true;
+  orphan_ = true;
+  const uint64_t given_up = backlog_.size();
+  backlog_.Clear();
+  context_.loop.Post([this] { Step(); });
+  context_.broken(stream_, fmt::format("{} (batches given up: {})", why, given_up));
+}
+
+void Uplink::Finish() {
+  finished_ = true;
+  ++calls_;
+  backlog_.Clear();
+  if (context_.spool != nullptr) context_.spool->Forget(stream_);
+  context_.changed();
+}
+
+}  // namespace stitch

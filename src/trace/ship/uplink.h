@@ -1,0 +1,94 @@
+// Delivers one stream to whichever stitcher owns it, by the protocol in protocol/ingest.proto.
+#pragma once
+
+#include "trace/ship/backlog.h"
+#include "trace/ship/directory.h"
+
+namespace stitch {
+
+class Uplink {
+ public:
+  // What all the uplinks of a process share.
+  struct Context {
+    Loop& loop;
+    Network& network;
+    Directory& directory;
+    Spool* spool = nullptr;
+    uint64_t memory_bytes = 0;
+    uint64_t gather_bytes = 0;  // With more in memory, no batch waits for company.
+    Task changed;  // There may be room, or an uplink has been enrolled, broken or finished.
+    std::function<void(StreamId, const std::string& why)> broken;
+  };
+
+  // For a new stream, whose first batch has the header `first`.
+  Uplink(Context& context, const BatchHeader& first, EarlyOffset early);
+  // For what an earlier process left. Such a stream ends uncleanly unless its last batch is there.
+  Uplink(Context& context, StreamId stream, Leftover leftover);
+  Uplink(const Uplink&) = delete;
+
+  void Enroll(bool refuse_sealed);
+  void Add(QueuedBatch batch);
+  // Nothing is sent until the early offset is a measured one. It goes to each batch whose own is 0.
+  void SettleEarlyOffset(Nanos offset);
+
+  Backlog& backlog() { return backlog_; }
+  const Backlog& backlog() const { return backlog_; }
+  const EarlyOffset& early() const { return early_; }
+  bool enrolled() const { return enrolled_; }
+  // It has nothing to tell the cluster.
+  bool at_rest() const { return finished_ || (!orphan_ && backlog_.empty()); }
+  // It has dropped what it held, and takes no more batches.
+  bool broken() const { return broken_; }
+  // Of the batches that went through Add.
+  uint64_t added_events() const { return added_events_; }
+  uint64_t acknowledged_events() const;
+  uint64_t damaged_events() const { return damaged_events_; }
+
+ private:
+  Uplink(Context& context, StreamId stream);
+
+  void Step();
+  // Whether these batches should wait for the next.
+  bool Gather(const std::deque<QueuedBatch>& oldest);
+  void Locate();
+  bool Describe(pb::OpenRequest::Stream& stream);
+  void Redirect(const std::string& owner);
+  void Append(const std::deque<QueuedBatch>& oldest);
+  void WatchCall(uint64_t call, Nanos delay);
+  void Take(const pb::AppendReply& reply);
+  void TakeAsOrphan(const pb::AppendReply& reply);
+  void Pause(Nanos delay);
+  void Break(const std::string& why);
+  void Finish();
+  Nanos OffsetOf(const BatchHeader& header) const;
+
+  Context& context_;
+  const StreamId stream_;
+  Backlog backlog_;
+  EarlyOffset early_;
+  bool early_saved_ = false;
+  std::optional<BatchHeader> upcoming_;  // Its host, begin and offset stand for the next batch.
+  uint64_t added_events_ = 0;
+  uint64_t damaged_events_ = 0;  // As the cluster has counted them.
+  uint64_t acknowledged_before_damage_ = 0;
+  bool closed_ = false;  // The last batch was added.
+
+  std::string owner_;
+  uint64_t credit_ = 0;
+  std::optional<Nanos> gather_until_;
+  uint64_t calls_ = 0;  // A reply to any call but the latest is ignored.
+  bool busy_ = false;   // In a call or a pause.
+  bool enrolling_ = false;
+  bool refuse_sealed_ = false;
+  bool enrolled_ = false;
+  bool ended_ = false;  // The cluster takes no more.
+  bool finished_ = false;
+  bool broken_ = false;
+
+  bool orphan_ = false;   // No batch will be added.
+  bool holding_ = false;  // The directory waits until its oldest batch has been read.
+  std::optional<uint64_t> watched_sequence_;
+  bool certainly_dead_ = false;
+};
+
+}  // namespace stitch
