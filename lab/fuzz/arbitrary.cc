@@ -28,7 +28,7 @@ void Define(FuzzedDataProvider& input, Batch& batch) {
       batch.threads.push_back({id, 100U + bits % 2, id, 1, bits < 224, "thread", "tier"});
     } else {
       batch.objects.push_back({.id = id,
-                               .kind = UpTo(input, ObjectKind::kOther),
+                               .kind = UpTo(input, kLastObjectKind),
                                .accepted = (bits & 1) != 0,
                                .paired = (bits & 2) != 0,
                                .key = uint64_t{bits} >> 5});
@@ -38,7 +38,7 @@ void Define(FuzzedDataProvider& input, Batch& batch) {
 
 Event ArbitraryEvent(FuzzedDataProvider& input, Nanos time) {
   Event event{time};
-  event.type = input.ConsumeBool() ? UpTo(input, Type::kGap) : UpTo(input, Type::kExit);
+  event.type = input.ConsumeBool() ? UpTo(input, kLastType) : UpTo(input, Type::kExit);
   if (event.type == Type::kGap) return event;
   event.thread = input.ConsumeIntegralInRange<Id>(0, kThreads);
   event.object = input.ConsumeIntegralInRange<Id>(0, kIds);
@@ -46,6 +46,7 @@ Event ArbitraryEvent(FuzzedDataProvider& input, Nanos time) {
   event.position = Number(input);
   event.value = static_cast<int32_t>(Number(input));
   event.flags = input.ConsumeBool() ? input.ConsumeIntegral<uint8_t>() : 0;
+  if (event.type > Type::kGap) event.syscall = input.ConsumeIntegral<uint16_t>();
   return event;
 }
 

@@ -14,7 +14,7 @@ void CheckWellFormed(const Batch& batch, uint64_t unlisted) {
   uint64_t events = unlisted;
   for (const Event& event : batch.events) {
     STITCH_CHECK(event.time >= time && event.time <= batch.header.progress);
-    STITCH_CHECK(event.type <= Type::kGap && event.op <= Op::kUring);
+    STITCH_CHECK(event.type <= kLastType && event.op <= Op::kUring);
     time = event.time;
     events += event.type == Type::kGap ? 0 : 1;
   }

@@ -8,7 +8,10 @@
 #include <vector>
 
 #include "analysis/graph/ledger.h"
+#include "base/core/hash.h"
 #include "trace/event/event.h"
+#include "trace/event/frame.h"
+#include "trace/event/reason.h"
 
 namespace stitch {
 
@@ -36,7 +39,18 @@ struct Actor {
   std::string_view name;
   uint32_t tid = 0;
   uint32_t pid = 0;
+  uint32_t inner_pid = 0;  // These three are as in ThreadInfo. With a task, `tid` ran it.
+  std::string_view unit;
+  uint64_t task = 0;
 };
+
+// The class of a request: its method and route, or its gRPC method.
+struct Route {
+  uint64_t id = 0;        // 0 if unknown.
+  std::string_view name;  // Empty unless the collector names routes.
+};
+
+using TraceId = std::array<uint8_t, 16>;  // All zero for none.
 
 struct LockName {
   uint64_t address = 0;    // 0 if no address names the lock.
@@ -48,6 +62,12 @@ struct Link {
   uint64_t connection = 0;  // ObjectInfo::key
   uint32_t position = 0;
 };
+
+// Each HTTP/2 stream is joined as a connection of its own, under this key. Given that key and the
+// stream, it returns the connection's.
+constexpr uint64_t StreamKey(uint64_t connection, uint32_t stream) {
+  return stream == 0 || connection == 0 ? connection : connection ^ Mix(stream);
+}
 
 // Bytes [link.position, link.position + size) that a host wrote as a client.
 struct Call {
@@ -72,6 +92,9 @@ struct Segment {
   uint32_t holder = kNone;  // Index in Hop::actors: who had the lock, CPU or worker.
   Kind doing = Kind::kUnknown;    // What the holder did meanwhile; kNetwork if it awaited a call.
   uint16_t syscall = kNoSyscall;  // The call that the holder was in, or without one the actor.
+  Reason reason = Reason::kNone;  // The holder's, or without one the actor's.
+  uint32_t stack = kNone;         // Index in Hop::stacks: where the actor was.
+  uint32_t holder_stack = kNone;  // Where the holder was.
 
   static constexpr uint16_t kNoSyscall = UINT16_MAX;
 };
@@ -103,6 +126,11 @@ struct Hop {
   // They add up to end - start. Waits for calls stand at their true times. Between two of those,
   // segments with the same owner may be summed into one.
   std::vector<Segment> segments;
+  uint32_t stream = 0;  // The HTTP/2 stream id. `link` then has the StreamKey.
+  Status status = Status::kUnknown;
+  Route route;
+  TraceId trace{};
+  std::vector<std::string_view> stacks;  // Each as the label of an ObjectKind::kStack.
 };
 
 }  // namespace stitch

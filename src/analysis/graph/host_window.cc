@@ -9,7 +9,8 @@
 namespace stitch {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kOldestVersion = 2;
+constexpr uint8_t kVersion = 3;
 constexpr size_t kMaxServers = 64;
 constexpr size_t kMaxDialled = 16;
 
@@ -17,7 +18,7 @@ constexpr size_t kMaxDialled = 16;
 
 HostWindow HostWindow::Decode(std::string_view bytes) {
   WireReader in(bytes);
-  ExpectVersion(in, kVersion, "a host window");
+  ReadVersion(in, kOldestVersion, kVersion, "a host window");
   HostWindow window;
   window.ledger = DecodeLedger(in);
   window.servers.resize(in.Count());

@@ -12,8 +12,22 @@ namespace stitch {
 namespace {
 
 // Bits of the body's first byte, above the hop's flags.
+constexpr uint8_t kHasExtras = 32;
 constexpr uint8_t kInferred = 64;
 constexpr uint8_t kInTicks = 128;
+// Bits of the byte that follows the calls with kHasExtras.
+constexpr uint8_t kHasStream = 1;
+constexpr uint8_t kHasRoute = 2;
+constexpr uint8_t kHasTrace = 4;
+constexpr uint8_t kHasStacks = 8;
+constexpr uint8_t kHasUnits = 16;
+constexpr uint8_t kHasTasks = 32;
+constexpr int kStatusShift = 6;
+// In place of a kind, this begins a remark on the next segment, with the bits below.
+constexpr uint8_t kRemark = 15;
+constexpr uint8_t kHasReason = 16;
+constexpr uint8_t kHasStack = 32;
+constexpr uint8_t kHasHolderStack = 64;
 // A segment's first byte: its kind, then this bit, then its actor's index if that is small.
 constexpr uint8_t kHasDetails = 16;
 constexpr int kActorShift = 5;
@@ -27,10 +41,11 @@ constexpr int kDoingShift = 4;
 constexpr uint8_t kNoDetails = static_cast<uint8_t>(Kind::kUnknown) << kDoingShift;
 
 // The most that each part of a hop can take, with every varint at its longest.
-constexpr size_t kMostFixedBytes = 128;
+constexpr size_t kMostFixedBytes = 176;
 constexpr size_t kMostIndexBytes = 5;
+constexpr size_t kMostActorBytes = 20;
 constexpr size_t kMostCallBytes = 64;
-constexpr size_t kMostSegmentBytes = 40;
+constexpr size_t kMostSegmentBytes = 52;
 
 constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
 
@@ -65,8 +80,30 @@ Kind ToKind(uint8_t value) {
   return static_cast<Kind>(value);
 }
 
+void PutRemark(uint8_t remark, const Segment& segment, const Hop& hop, WireCursor& out) {
+  out.Fixed<uint8_t>(kRemark | remark);
+  if (remark & kHasReason) out.Fixed(segment.reason);
+  if (remark & kHasStack) out.Varint(FromIndex(segment.stack, hop.stacks.size()));
+  if (remark & kHasHolderStack) out.Varint(FromIndex(segment.holder_stack, hop.stacks.size()));
+}
+
+[[gnu::always_inline]] void GetRemark(uint8_t remark, WireReader& in, const Hop& hop,
+                                      Segment& segment) {
+  if (remark & kHasReason) {
+    const auto reason = in.Fixed<uint8_t>();
+    if (reason >= kReasonNames.size()) NoSuchPart();
+    segment.reason = static_cast<Reason>(reason);
+  }
+  if (remark & kHasStack) segment.stack = ToIndex(in.Varint(), hop.stacks.size());
+  if (remark & kHasHolderStack) segment.holder_stack = ToIndex(in.Varint(), hop.stacks.size());
+}
+
 [[gnu::always_inline]] void PutSegment(const Segment& segment, const Hop& hop, int shift,
                                        WireCursor& out) {
+  const uint8_t remark = (segment.reason != Reason::kNone ? kHasReason : 0) |
+                         (segment.stack != kNone ? kHasStack : 0) |
+                         (segment.holder_stack != kNone ? kHasHolderStack : 0);
+  if (remark != 0) PutRemark(remark, segment, hop, out);
   const uint8_t details = (segment.call != kNone ? kHasCall : 0) |
                           (segment.lock != kNone ? kHasLock : 0) |
                           (segment.holder != kNone ? kHasHolder : 0) |
@@ -89,7 +126,11 @@ Kind ToKind(uint8_t value) {
 // The decoders are inlined so that the reader stays in registers.
 [[gnu::always_inline]] void GetSegment(WireReader& in, const Hop& hop, int shift,
                                        Segment& segment) {
-  const auto head = in.Fixed<uint8_t>();
+  auto head = in.Fixed<uint8_t>();
+  if (head % kHasDetails == kRemark) [[unlikely]] {
+    GetRemark(head, in, hop, segment);
+    head = in.Fixed<uint8_t>();
+  }
   const uint32_t actor = head >> kActorShift;
   segment.kind = ToKind(head % kHasDetails);
   segment.actor = ToIndex(actor == kActorFollows ? in.Varint() : actor, hop.actors.size());
@@ -133,10 +174,38 @@ std::string_view PlaceOf(const Hop& hop) {
   return last.text.view();
 }
 
-[[gnu::always_inline]] void PutReferences(const Hop& hop, LabelWriter& labels, WireCursor& out) {
+uint8_t ExtrasOf(const Hop& hop) {
+  uint8_t extras = (hop.stream != 0 ? kHasStream : 0) | (hop.route.id != 0 ? kHasRoute : 0) |
+                   (hop.trace != TraceId{} ? kHasTrace : 0) |
+                   (hop.stacks.empty() ? 0 : kHasStacks) |
+                   static_cast<uint8_t>(hop.status) << kStatusShift;
+  for (const Actor& actor : hop.actors) {
+    extras |= (actor.inner_pid != 0 || !actor.unit.empty() ? kHasUnits : 0) |
+              (actor.task != 0 ? kHasTasks : 0);
+  }
+  return extras;
+}
+
+[[gnu::always_inline]] void PutExtras(const Hop& hop, uint8_t extras, WireCursor& out) {
+  out.Fixed(extras);
+  if (extras & kHasStream) out.Varint(hop.stream);
+  if (extras & kHasTrace) out.Fixed(hop.trace);
+  if (extras & kHasStacks) out.Varint(hop.stacks.size());
+  if (extras & kHasTasks) {
+    for (const Actor& actor : hop.actors) out.Varint(actor.task);
+  }
+}
+
+[[gnu::always_inline]] void PutReferences(const Hop& hop, uint8_t extras, LabelWriter& labels,
+                                          WireCursor& out) {
   char* const references = out.BeginString();
   out.Varint(labels.IndexOf(hop.clock_offset, PlaceOf(hop)));
-  for (const Actor& actor : hop.actors) out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
+  if (extras & kHasRoute) out.Varint(labels.IndexOf(hop.route.id, hop.route.name));
+  for (const Actor& actor : hop.actors) {
+    out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
+    if (extras & kHasUnits) out.Varint(labels.IndexOf(actor.inner_pid, actor.unit));
+  }
+  for (const std::string_view stack : hop.stacks) out.Varint(labels.IndexOf(0, stack));
   for (const LockName& lock : hop.locks) out.Varint(labels.IndexOf(lock.address, lock.label));
   out.EndString(references);
 }
@@ -151,9 +220,9 @@ std::string_view PlaceOf(const Hop& hop) {
   if (left > 0 || hop.segments.empty()) hop.segments.push_back({.duration = left});
 }
 
-[[gnu::always_inline]] void PutBody(const Hop& hop, WireCursor& out) {
+[[gnu::always_inline]] void PutBody(const Hop& hop, uint8_t extras, WireCursor& out) {
   const int shift = ShiftOf(hop);
-  STITCH_CHECK(hop.flags < kInferred);
+  STITCH_CHECK(hop.flags < kHasExtras);
   out.Fixed(hop.link.connection);
   out.Fixed(hop.link.position);
   out.Fixed(hop.events.checksum);
@@ -161,7 +230,7 @@ std::string_view PlaceOf(const Hop& hop) {
   for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(out);
   out.EndString(ranges);
   out.Fixed<uint8_t>(hop.flags | (hop.evidence == Evidence::kInferred ? kInferred : 0) |
-                     (shift > 0 ? kInTicks : 0));
+                     (shift > 0 ? kInTicks : 0) | (extras != 0 ? kHasExtras : 0));
   out.Fixed<uint32_t>(hop.start);
   PutDuration(WrappingDifference(hop.end, hop.start), shift, out);
   out.Varint(hop.events.count);
@@ -175,6 +244,7 @@ std::string_view PlaceOf(const Hop& hop) {
     PutDuration(WrappingDifference(call.end, call.start), shift, out);
     EncodeEndpoint(call.server, out);
   }
+  if (extras != 0) PutExtras(hop, extras, out);
   for (const Segment& segment : hop.segments) PutSegment(segment, hop, shift, out);
 }
 
@@ -187,7 +257,7 @@ struct Opening {
         duration(GetDuration(in, shift)),
         events(in.Varint()) {}
 
-  uint8_t flags() const { return bits % kInferred; }
+  uint8_t flags() const { return bits % kHasExtras; }
 
   uint8_t bits;
   int shift;
@@ -215,11 +285,13 @@ struct Opening {
 
 void PackedHop::Encode(const Hop& hop, LabelWriter& labels, WireWriter& out) {
   WireCursor cursor =
-      out.Open(kMostFixedBytes + kMostIndexBytes * (hop.actors.size() + hop.locks.size()) +
+      out.Open(kMostFixedBytes + kMostActorBytes * hop.actors.size() +
+               kMostIndexBytes * (hop.stacks.size() + hop.locks.size()) +
                kMostCallBytes * hop.calls.size() + kMostSegmentBytes * hop.segments.size());
   char* const whole = cursor.BeginString();
-  PutReferences(hop, labels, cursor);
-  PutBody(hop, cursor);
+  const uint8_t extras = ExtrasOf(hop);
+  PutReferences(hop, extras, labels, cursor);
+  PutBody(hop, extras, cursor);
   cursor.EndString(whole);
   out.Close(cursor);
 }
@@ -274,24 +346,43 @@ void PackedHop::DecodeTimes(Hop& hop, Path& path) const {
   const uint64_t workers = in.Varint();
   const uint64_t actors = in.Varint();
   GetCalls(in, WireReader(prefix.calls), opening.shift, hop);
+  const uint8_t extras = opening.bits & kHasExtras ? in.Fixed<uint8_t>() : 0;
+  hop.status = static_cast<Status>(extras >> kStatusShift);
+  hop.stream = extras & kHasStream ? in.Varint() : 0;
+  hop.trace = extras & kHasTrace ? in.Fixed<TraceId>() : TraceId{};
+  const uint64_t stacks = extras & kHasStacks ? in.Varint() : 0;
+  hop.route = {};
+  if (extras & kHasRoute) {
+    const Label& route = labels()[references.Varint()];
+    hop.route = {route.number, route.text};
+  }
   hop.workers = 0;
+  hop.stacks.clear();
   hop.actors.clear();
   hop.locks.clear();
   hop.segments.clear();
-  path = {references.rest(), in.rest(), labels_, workers, actors, opening.shift};
+  path = {references.rest(), in.rest(), labels_, workers, actors, opening.shift, extras, stacks};
 }
 
 void PackedHop::Path::DecodeInto(Hop& hop) const {
   WireReader indexes(references);
+  WireReader in(segments);
   for (uint64_t left = actors; left > 0; --left) {
-    hop.actors.emplace_back() = ActorOf((*labels)[indexes.Varint()]);
+    Actor& actor = hop.actors.emplace_back() = ActorOf((*labels)[indexes.Varint()]);
+    if (extras & kHasUnits) {
+      const Label& unit = (*labels)[indexes.Varint()];
+      actor.inner_pid = static_cast<uint32_t>(unit.number);
+      actor.unit = unit.text;
+    }
+    if (extras & kHasTasks) actor.task = in.Varint();
   }
+  for (uint64_t left = stacks; left > 0; --left)
+    hop.stacks.push_back((*labels)[indexes.Varint()].text);
   hop.workers = std::min(workers, actors);
   while (!indexes.done()) {
     const Label& lock = (*labels)[indexes.Varint()];
     hop.locks.emplace_back() = {lock.number, lock.text};
   }
-  WireReader in(segments);
   GetSegments(in, shift, WrappingDifference(hop.end, hop.start), hop);
 }
 

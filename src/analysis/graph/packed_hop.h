@@ -89,7 +89,7 @@ class PackedHop {
   // it has a segment, and its segments add up: any excess is cut, and any lack is kUnknown.
   void Decode(Hop& hop) const;
 
-  // The same in two steps. The first leaves the hop with no actors, locks or segments.
+  // The same in two steps. The first leaves the hop with no actors, locks, stacks or segments.
   struct Path {
     void DecodeInto(Hop& hop) const;
 
@@ -99,6 +99,8 @@ class PackedHop {
     uint64_t workers = 0;
     uint64_t actors = 0;
     int shift = 0;
+    uint8_t extras = 0;
+    uint64_t stacks = 0;
   };
   void DecodeTimes(Hop& hop, Path& path) const;
 

@@ -73,6 +73,30 @@ TEST(PackedHopTest, KeepsEveryFieldInTicksOrNot) {
   }
 }
 
+TEST(PackedHopTest, KeepsWhatFramersRuntimesAndSamplesAdd) {
+  Hop hop = FullHop(1);
+  hop.stream = 2'000'001;
+  hop.status = Status::kFailed;
+  hop.route = {77, "POST /accounts/*/refund"};
+  hop.trace[15] = 9;
+  hop.stacks = {"lock\nmain\n", "fsync\ncompact\n"};
+  hop.actors[1] = {"compactor", 970, 961, 44, "ledger.service", UINT64_MAX};
+  hop.segments[1].reason = Reason::kMemoryReclaim;
+  hop.segments[1].stack = 0;
+  hop.segments[1].holder_stack = 1;
+  WireWriter out;
+  const Hop decoded = RoundTrip(hop, out);
+  EXPECT_EQ(Fields(decoded), Fields(hop));
+  const auto extras = [](const Hop& of) {
+    const Actor& holder = of.actors.at(1);
+    const Segment& wait = of.segments.at(1);
+    return std::tuple(of.stream, of.status, of.route.id, of.route.name, of.trace, of.stacks,
+                      holder.inner_pid, holder.unit, holder.task, of.actors[0].task, wait.reason,
+                      wait.stack, wait.holder_stack, of.segments.at(2).stack, Fields(wait));
+  };
+  EXPECT_EQ(extras(decoded), extras(hop));
+}
+
 TEST(PackedHopTest, HoldsManyCallsAndActors) {
   for (const uint32_t count : {6, 7, 255, 256, 20'000}) {
     Hop hop = FullHop(1);

@@ -13,7 +13,8 @@ namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kOldestVersion = 2;
+constexpr uint8_t kVersion = 3;
 constexpr std::string_view kWhat = "a block of stored requests";
 
 void PutHead(Window window, std::span<const uint32_t> others, std::span<const Unserved> unserved,
@@ -34,7 +35,7 @@ std::span<const Unserved> Of(uint32_t request, std::span<const Unserved> unserve
 
 struct Stored {
   explicit Stored(std::string_view graphs) : in(graphs) {
-    ExpectVersion(in, kVersion, kWhat);
+    ReadVersion(in, kOldestVersion, kVersion, kWhat);
     window = in.Signed();
     const auto number = [&] { return static_cast<uint32_t>(in.Varint()); };
     others.resize(in.Count());

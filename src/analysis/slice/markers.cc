@@ -182,7 +182,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
 // One jump by type and operation together costs one mispredicted branch instead of two or three.
 using Rule = void (*)(Host&, Thread&, const Event&, uint64_t);
 constexpr size_t kOps = static_cast<size_t>(Op::kUring) + 1;
-constexpr size_t kTypes = static_cast<size_t>(Type::kGap);
+constexpr size_t kTypes = static_cast<size_t>(kLastType) + 1;
 
 template <size_t index>
 constexpr Rule RuleAt() {
@@ -193,7 +193,7 @@ constexpr Rule RuleAt() {
   return ApplyOther<type>;
 }
 constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
-  return std::array{RuleAt<index>()...};
+  return std::array<Rule, sizeof...(index)>{RuleAt<index>()...};
 }(std::make_index_sequence<kTypes * kOps>());
 
 }  // namespace

@@ -15,4 +15,14 @@ inline void ExpectVersion(WireReader& in, uint8_t version, std::string_view what
   }
 }
 
+// The same for a format whose versions from `oldest` to `newest` are all read.
+inline uint8_t ReadVersion(WireReader& in, uint8_t oldest, uint8_t newest, std::string_view what) {
+  const auto found = in.Fixed<uint8_t>();
+  if (found < oldest || found > newest) {
+    throw Error("{} has format version {}, and this program reads {} to {}", what, found, oldest,
+                newest);
+  }
+  return found;
+}
+
 }  // namespace stitch

@@ -12,16 +12,18 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::array kTypes = {"enter",  "exit", "switch_out", "switch_in", "wake",
-                               "arrive", "fork", "exec",       "end",       "gap"};
+                               "arrive", "fork", "exec",       "end",       "gap",
+                               "frame",  "note", "task",       "sample",    "socket"};
 constexpr std::array kOps = {"other",   "read",       "write", "peek",       "accept",
                              "connect", "close",      "poll",  "futex_wait", "futex_wake",
                              "sleep",   "yield",      "sync",  "file_lock",  "file_unlock",
                              "signal",  "wait_child", "uring"};
 constexpr std::array kOffs = {"preempted", "sleeping", "disk", "throttled"};
-constexpr std::array kKinds = {"tcp", "unix", "pipe", "eventfd", "futex", "file", "other"};
+constexpr std::array kKinds = {"tcp",  "unix",  "pipe",     "eventfd", "futex",
+                               "file", "other", "endpoint", "trace",   "stack"};
 constexpr std::array kFlags = {"unsure", "bitset", "pi", "timed", "on_stack"};
-static_assert(kTypes.size() == size_t(Type::kGap) + 1 && kOps.size() == size_t(Op::kUring) + 1 &&
-              kKinds.size() == size_t(ObjectKind::kOther) + 1);
+static_assert(kTypes.size() == size_t(kLastType) + 1 && kOps.size() == size_t(Op::kUring) + 1 &&
+              kKinds.size() == size_t(kLastObjectKind) + 1);
 
 Json Describe(const BatchHeader& header) {
   Json lost = Json::object();
@@ -40,9 +42,10 @@ Json Describe(const BatchHeader& header) {
 }
 
 Json Describe(const ThreadInfo& thread) {
-  return {{"type", "thread"},    {"id", thread.id},    {"process", thread.process},
-          {"tid", thread.tid},   {"pid", thread.pid},  {"traced", thread.traced},
-          {"name", thread.name}, {"tier", thread.tier}};
+  return {{"type", "thread"},    {"id", thread.id},     {"process", thread.process},
+          {"tid", thread.tid},   {"pid", thread.pid},   {"traced", thread.traced},
+          {"name", thread.name}, {"tier", thread.tier}, {"inner_pid", thread.inner_pid},
+          {"unit", thread.unit}, {"task", thread.task}};
 }
 
 Json Describe(const ObjectInfo& object) {
@@ -70,6 +73,13 @@ Json Describe(const Event& event) {
   if (event.type == Type::kSwitchOut)
     line["off"] = event.flags < kOffs.size() ? kOffs[event.flags] : "unknown";
   if (event.type == Type::kArrive) line["position"] = event.position;
+  if (event.type > Type::kGap) {
+    line.update({{"op", kOps[size_t(event.op)]},
+                 {"position", event.position},
+                 {"value", event.value},
+                 {"bits", event.flags},
+                 {"detail", event.syscall}});
+  }
   if (event.type != Type::kEnter && event.type != Type::kExit) return line;
   line.update({{"op", kOps[size_t(event.op)]},
                {"syscall", event.syscall},

@@ -12,7 +12,7 @@ namespace {
 
 // Damage is found after a batch is made, so only the cluster counts it.
 constexpr auto kHeaderLosses = static_cast<size_t>(Loss::kSpoolDamaged);
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kOldestVersion = 2;
 // Sums and differences of times below this cannot overflow.
 constexpr Nanos kEndOfTime = Nanos{1} << 62;
 
@@ -29,7 +29,7 @@ void Validate(const BatchHeader& header) {
   }
 }
 
-std::string Assemble(const BatchHeader& header, std::string_view body) {
+std::string Assemble(const BatchHeader& header, uint8_t version, std::string_view body) {
   Validate(header);
   WireWriter fields;
   fields.Fixed(header.stream);
@@ -45,7 +45,7 @@ std::string Assemble(const BatchHeader& header, std::string_view body) {
 
   WireWriter out;
   out.Raw(kBatchMagic);
-  out.Fixed(kVersion);
+  out.Fixed(version);
   out.Fixed(HashBytes(body, HashBytes(fields.view())));
   out.String(fields.view());
   out.Raw(body);
@@ -58,7 +58,7 @@ std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   if (bytes.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
   if (!bytes.starts_with(kBatchMagic)) throw Error("this is not a batch");
   WireReader in(bytes.substr(kBatchMagic.size()));
-  ExpectVersion(in, kVersion, "the batch");
+  header.version = ReadVersion(in, kOldestVersion, kBatchVersion, "the batch");
   const auto checksum = in.Fixed<uint64_t>();
   WireReader fields(in.String());
   if (checksum != HashBytes(in.rest(), HashBytes(fields.rest()))) {
@@ -91,7 +91,7 @@ std::string EncodeBatch(const Batch& batch, KnownFiles& files) {
   for (const ObjectInfo& object : batch.objects) files.Learn(object);
   BatchHeader header = batch.header;
   header.events = CountEvents(batch.events);
-  return Assemble(header, EncodeBody(batch, files));
+  return Assemble(header, kBatchVersion, EncodeBody(batch, files));
 }
 
 std::string EncodeBatch(const Batch& batch) {
@@ -118,7 +118,7 @@ std::string ReplaceBatchHeader(std::string_view bytes, const BatchHeader& header
   BatchHeader old;
   const std::string_view body = Disassemble(bytes, old);
   STITCH_CHECK(header.events == old.events);
-  return Assemble(header, body);
+  return Assemble(header, old.version, body);
 }
 
 }  // namespace stitch

@@ -32,6 +32,8 @@ inline constexpr std::string_view kBatchMagic = "STB";
 inline constexpr size_t kMaxBatchEvents = 1 << 17;
 inline constexpr size_t kMaxBatchBytes = 3 << 20;
 inline constexpr size_t kMaxNameBytes = 255;
+inline constexpr size_t kMaxStackBytes = 2048;
+inline constexpr uint8_t kBatchVersion = 3;
 // A definition is sent with an id's first use in each period of this length, and after a gap. So a
 // reader may forget an id that has been quiet for longer.
 inline constexpr Nanos kDefinitionPeriod = 10 * kSecond;
@@ -47,6 +49,7 @@ struct BatchHeader {
   Nanos clock_offset = 0;    // Cluster time (Unix nanoseconds) less the host's monotonic time.
   LossCounts lost{};         // Since the stream began.
   std::string host;
+  uint8_t version = kBatchVersion;  // Of the bytes that it was read from.
 
   bool operator==(const BatchHeader&) const = default;
 };

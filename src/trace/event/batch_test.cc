@@ -39,7 +39,7 @@ Batch RandomBatch(uint64_t seed, size_t events, uint32_t spread) {
     const auto draw = [&] { return static_cast<uint32_t>(random() % spread); };
     time +=
         kTick * static_cast<Nanos>(random() % 50 == 0 ? random() % 1'000'000'000 : draw() % 300);
-    const auto type = static_cast<Type>(random() % 10);
+    const auto type = static_cast<Type>(random() % (static_cast<int>(kLastType) + 1));
     batch.events.push_back({.time = time,
                             .thread = draw(),
                             .object = draw(),

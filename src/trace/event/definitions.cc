@@ -9,13 +9,21 @@ constexpr uint8_t kAccepted = 1;
 constexpr uint8_t kPaired = 2;
 constexpr uint8_t kHasEndpoints = 4;
 
-void WriteName(std::string_view name, WireWriter& out) {
-  out.String(name.substr(0, kMaxNameBytes));
+constexpr uint8_t kTraced = 1;
+constexpr uint8_t kInUnit = 2;
+constexpr uint8_t kIsTask = 4;
+
+size_t LongestLabel(ObjectKind kind) {
+  return kind == ObjectKind::kStack ? kMaxStackBytes : kMaxNameBytes;
 }
 
-std::string_view ReadName(WireReader& in) {
+void WriteName(std::string_view name, WireWriter& out, size_t longest = kMaxNameBytes) {
+  out.String(name.substr(0, longest));
+}
+
+std::string_view ReadName(WireReader& in, size_t longest = kMaxNameBytes) {
   const std::string_view name = in.String();
-  if (name.size() > kMaxNameBytes) throw Error("a name is over {} bytes", kMaxNameBytes);
+  if (name.size() > longest) throw Error("a name is over {} bytes", longest);
   return name;
 }
 
@@ -42,9 +50,16 @@ void WriteDefinitions(const Batch& batch, WireWriter& out) {
     out.Varint(thread.process);
     out.Varint(thread.tid);
     out.Varint(thread.pid);
-    out.Varint(thread.traced ? 1 : 0);
+    const bool in_unit = thread.inner_pid != 0 || !thread.unit.empty();
+    out.Varint((thread.traced ? kTraced : 0) | (in_unit ? kInUnit : 0) |
+               (thread.task != 0 ? kIsTask : 0));
     WriteName(thread.name, out);
     WriteName(thread.tier, out);
+    if (in_unit) {
+      out.Varint(thread.inner_pid);
+      WriteName(thread.unit, out);
+    }
+    if (thread.task != 0) out.Varint(thread.task);
   }
   out.Varint(batch.objects.size());
   for (const ObjectInfo& object : batch.objects) {
@@ -59,7 +74,7 @@ void WriteDefinitions(const Batch& batch, WireWriter& out) {
       out.Fixed(object.local);
       out.Fixed(object.remote);
     }
-    WriteName(object.label, out);
+    WriteName(object.label, out, LongestLabel(object.kind));
   }
 }
 
@@ -71,16 +86,19 @@ void ReadDefinitions(WireReader& in, Batch& batch) {
     thread.process = in.Varint();
     thread.tid = in.Varint();
     thread.pid = in.Varint();
-    thread.traced = in.Varint() != 0;
+    const uint64_t bits = in.Varint();
+    thread.traced = (bits & kTraced) != 0;
     thread.name = ReadName(in);
     thread.tier = ReadName(in);
+    thread.inner_pid = (bits & kInUnit) != 0 ? in.Varint() : 0;
+    thread.unit = (bits & kInUnit) != 0 ? ReadName(in) : "";
+    thread.task = (bits & kIsTask) != 0 ? in.Varint() : 0;
   }
   batch.objects.resize(ReadCount(in));
   for (ObjectInfo& object : batch.objects) {
     object.id = ReadId(previous, in);
     const uint64_t kind = in.Varint();
-    if (kind > static_cast<uint8_t>(ObjectKind::kOther))
-      throw Error("unknown object kind {}", kind);
+    if (kind > static_cast<uint8_t>(kLastObjectKind)) throw Error("unknown object kind {}", kind);
     object.kind = static_cast<ObjectKind>(kind);
     const uint64_t bits = in.Varint();
     object.accepted = (bits & kAccepted) != 0;
@@ -89,7 +107,7 @@ void ReadDefinitions(WireReader& in, Batch& batch) {
     object.process = in.Varint();
     object.local = (bits & kHasEndpoints) != 0 ? in.Fixed<Endpoint>() : Endpoint{};
     object.remote = (bits & kHasEndpoints) != 0 ? in.Fixed<Endpoint>() : Endpoint{};
-    object.label = ReadName(in);
+    object.label = ReadName(in, LongestLabel(object.kind));
   }
 }
 

@@ -28,7 +28,14 @@ enum class Type : uint8_t {
   kExec,       // `thread` runs a new program. Its definition is replaced.
   kEnd,        // `thread` is gone.
   kGap,        // Not an event: an unknown set of events is missing just before here.
+  kFrame,      // An edge of a message on the socket `object`: see frame.h.
+  kNote,       // The request that the last kFrame of socket `object` and stream `value` began has
+               // the endpoint or trace whose id is `position`.
+  kTask,       // `thread` runs, starts or parks a task of a user-space scheduler.
+  kSample,     // `thread` has the stack `object`.
+  kSocket,     // What the kernel knows of delays on the socket `object`.
 };
+inline constexpr Type kLastType = Type::kSocket;
 
 // What a system call does, whichever call it is. Enter and exit both carry `op` and `object`.
 enum class Op : uint8_t {
@@ -86,6 +93,9 @@ struct ThreadInfo {
   bool traced = true;  // False for a neighbour that only takes the CPU or wakes a traced thread.
   std::string name;
   std::string tier;
+  uint32_t inner_pid = 0;  // In its own PID namespace, if that is another.
+  std::string unit;        // Its container, pod or systemd unit, if it has one.
+  uint64_t task = 0;       // Not a thread but a goroutine or virtual thread, with this id.
 
   bool operator==(const ThreadInfo&) const = default;
 };
@@ -97,7 +107,19 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
-enum class ObjectKind : uint8_t { kTcp, kUnix, kPipe, kEventFd, kFutex, kFile, kOther };
+enum class ObjectKind : uint8_t {
+  kTcp,
+  kUnix,
+  kPipe,
+  kEventFd,
+  kFutex,
+  kFile,
+  kOther,
+  kEndpoint,  // `key` is its opaque id. `label` is its name, if routes are named.
+  kTrace,     // `label` is a trace id of 16 bytes.
+  kStack,     // `label` has the names of functions, innermost first, each followed by a newline.
+};
+inline constexpr ObjectKind kLastObjectKind = ObjectKind::kStack;
 
 struct ObjectInfo {
   Id id = 0;

@@ -34,7 +34,7 @@ void LaneDecoder::ReadTables(WireReader in) {
 }
 
 LaneDecoder::Recipe LaneDecoder::Prepare(const Form& form) const {
-  if (form.type > Type::kGap || form.op > Op::kUring) throw Error("unknown type of event");
+  if (form.type > kLastType || form.op > Op::kUring) throw Error("unknown type of event");
   if (form.object >= object_ids_.size()) Malformed();
   const auto has = [&](uint8_t bits) { return Mask((form.varies & bits) != 0); };
   return {.event = {.object = object_ids_[form.object],

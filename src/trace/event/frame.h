@@ -1,0 +1,60 @@
+// What the collector's framers tell of the messages on a socket. No field holds content.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace stitch {
+
+// How a connection's bytes divide into exchanges.
+enum class Framing : uint8_t {
+  kUnknown,  // No frames are reported: an exchange is a turn from reading to writing.
+  kHttp1,    // The nth reply answers the nth request, as in the next two.
+  kRedis,
+  kPostgres,
+  kHttp2,  // An exchange is one stream id.
+  kPush,   // Neither end answers the other: WebSocket, a subscription, replication.
+};
+inline constexpr std::array<std::string_view, 6> kFramingNames = {"unknown",  "http1", "redis",
+                                                                  "postgres", "http2", "push"};
+
+// A Type::kFrame event marks an edge of one message on the socket `object`:
+//
+//   op        kRead if the message comes in, kWrite if it goes out
+//   position  the offset in the socket's bytes of the message's first byte if kFrameBegins, and
+//             otherwise of its last frame. Under TLS, that of the record, or of the transfer
+//   value     the HTTP/2 stream id, or 0
+//   flags     the bits below
+//   syscall   FrameDetail::Pack()
+//
+// It follows the exit of the read or write that carried those bytes, on the same thread. Frames
+// from inside TLS come when the library has the plaintext: after the read, or before the write.
+// From its first such event, every message of that connection is reported, until a kFrameLost.
+inline constexpr uint8_t kFrameBegins = 1;    // A request or a reply begins.
+inline constexpr uint8_t kFrameEnds = 2;      // It ends. With kFrameBegins, it is whole.
+inline constexpr uint8_t kFrameReset = 4;     // The stream is cancelled.
+inline constexpr uint8_t kFrameControl = 8;   // The transfer holds only set-up, pings or the like.
+inline constexpr uint8_t kFrameGoodbye = 16;  // With kFrameControl: the sender is leaving.
+inline constexpr uint8_t kFrameLost = 32;     // The framer lost its place, and may find it again.
+inline constexpr uint8_t kFrameInTls = 64;    // The connection has TLS.
+inline constexpr uint8_t kFrameMore = 128;    // A further message of a stream that has begun.
+
+// The class of a reply's status.
+enum class Status : uint8_t { kUnknown, kOk, kClientError, kFailed };
+
+struct FrameDetail {
+  static constexpr FrameDetail Unpack(uint16_t bits) {
+    return {static_cast<Framing>(bits & 0xff), static_cast<Status>(bits >> 8 & 3)};
+  }
+  constexpr uint16_t Pack() const {
+    return static_cast<uint16_t>(framing) | static_cast<uint16_t>(status) << 8;
+  }
+
+  // With kFrameInTls and kUnknown, only the records are seen: set-up and alerts are reported, and
+  // the rest takes turns.
+  Framing framing = Framing::kUnknown;
+  Status status = Status::kUnknown;
+};
+
+}  // namespace stitch

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace stitch {
+
+// Why the kernel or a runtime held a thread or its bytes up. Values are stored, so add at the end.
+enum class Reason : uint8_t {
+  kNone,
+  kMemoryReclaim,
+  kRefault,
+  kPageFault,
+  kDescriptorTable,
+  kKernelLock,
+  kGarbageCollection,
+  kJustStarted,
+  kSpinning,
+  kRoundTrip,
+  kRetransmission,
+  kListenQueue,
+  kHeldBack,
+  kClosedWindow,
+};
+inline constexpr std::array<std::string_view, 14> kReasonNames = {
+    "",
+    "memory reclaim",
+    "reading back pages that memory reclaim evicted",
+    "page faults",
+    "a descriptor table that grows",
+    "a kernel lock",
+    "a garbage collection",
+    "a process that has just started",
+    "spinning on a lock",
+    "the round-trip time",
+    "retransmissions",
+    "a full listen queue",
+    "bytes held back by Nagle's algorithm or a cork",
+    "a peer that does not read"};
+
+}  // namespace stitch
