@@ -14,6 +14,13 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       ->allow_extra_args(false);
   AddSizeFlag(command, "--ring-size", options.ring_bytes, "Kernel buffer for each CPU")
       ->check(CLI::Range(uint64_t{16} << 10, uint64_t{256} << 20).description(""));
+  CLI::Option* kernel_only =
+      command.add_flag("--kernel-only", options.kernel_only,
+                       "Read no byte of any message, and place no probe in any program");
+  command
+      .add_flag("--name-routes", options.name_routes,
+                "Send the names of endpoints, such as GET /users/*, and trace ids")
+      ->excludes(kernel_only);
   CLI::Option* cgroup =
       command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it");
   CLI::Option* pid =

@@ -18,7 +18,7 @@ int Doctor() {
     }
   }
   if (!ready) throw Error("this host cannot be traced");
-  Probe probe(64 << 10);
+  Probe probe({.ring_bytes = 64 << 10});
   fmt::print("ok       the programs load ({} of the verifier's 1000000 instructions)\n",
              probe.verified_instructions());
   RunSelfTest(probe);

@@ -1,4 +1,8 @@
-file(GLOB kernel_side CONFIGURE_DEPENDS bpf/*)
+file(GLOB_RECURSE kernel_side CONFIGURE_DEPENDS *.h *.c)
+list(FILTER kernel_side INCLUDE REGEX "/bpf/")
+file(GLOB parts CONFIGURE_DEPENDS */*.cc)
+file(GLOB tests_of_parts CONFIGURE_DEPENDS */*_test.cc)
+list(FILTER parts EXCLUDE REGEX "_test\\.cc$")
 find_program(BPFTOOL bpftool REQUIRED PATHS /usr/sbin)
 
 # Compiles the kernel side into generated/NAME.skel.h. Linking through bpftool drops the DWARF.
@@ -9,7 +13,7 @@ function(bpf_skeleton name)
     OUTPUT ${skeleton}
     COMMAND ${CMAKE_C_COMPILER} -target bpf -mcpu=v3 -O2 -g -Wall -Werror ${ARGN}
             -I/usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=
-            -c ${CMAKE_CURRENT_SOURCE_DIR}/bpf/trace.bpf.c -o ${object}.debug
+            -I${CMAKE_SOURCE_DIR}/src -c ${CMAKE_CURRENT_SOURCE_DIR}/bpf/trace.bpf.c -o ${object}.debug
     COMMAND ${BPFTOOL} gen object ${object} ${object}.debug
     COMMAND ${BPFTOOL} gen skeleton ${object} name ${name}_bpf > ${skeleton}
     DEPENDS ${kernel_side})
@@ -18,6 +22,7 @@ endfunction()
 
 bpf_skeleton(trace)
 bpf_skeleton(trace_without_casts -DWITHOUT_CASTS)
-stitch_library(collector DEPS event heap ext_absl ext_bpf SOURCES ${skeletons})
+stitch_library(collector DEPS event heap ext_absl ext_bpf SOURCES ${skeletons} ${parts})
+target_sources(collector_test PRIVATE ${tests_of_parts})
 # Clang 19 warns about the inside of libstdc++ 12's stable_sort.
 target_compile_options(collector PRIVATE -Wno-deprecated-declarations)

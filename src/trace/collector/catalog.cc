@@ -96,6 +96,28 @@ void Catalog::Define(const object_record& record) {
   Store(entry, std::move(info));
 }
 
+void Catalog::Define(ThreadInfo info) {
+  ++fresh_;
+  Entry<ThreadInfo>& entry = threads_[info.id];
+  Store(entry, std::move(info));
+}
+
+void Catalog::Define(ObjectInfo info) {
+  ++fresh_;
+  Entry<ObjectInfo>& entry = objects_[info.id];
+  Store(entry, std::move(info));
+}
+
+const ThreadInfo* Catalog::FindThread(Id id) const {
+  const auto found = threads_.find(id);
+  return found == threads_.end() ? nullptr : &found->second.info;
+}
+
+const ObjectInfo* Catalog::FindObject(Id id) const {
+  const auto found = objects_.find(id);
+  return found == objects_.end() ? nullptr : &found->second.info;
+}
+
 void Catalog::Label(Id object, std::string label) {
   label.resize(std::min(label.size(), kMaxNameBytes));
   if (const auto found = objects_.find(object); found != objects_.end()) {
@@ -126,7 +148,13 @@ void Catalog::IntroduceThread(Id id, Batch& batch) {
     Tell(found->second, batch.threads);
 }
 
+void Catalog::IntroduceObject(Id id, Batch& batch) {
+  if (const auto found = objects_.find(id); found != objects_.end())
+    Tell(found->second, batch.objects);
+}
+
 void Catalog::Introduce(Event& event, Batch& batch) {
+  if (event.type == Type::kNote) IntroduceObject(event.position, batch);
   if (NamesThread(event.type)) {
     if (event.object != 0) IntroduceThread(event.object, batch);
   } else if (event.object != 0) {
@@ -149,8 +177,7 @@ void Catalog::AddChanges(size_t most, Batch& batch) {
   for (size_t count = 0; count < most && !changed_.empty(); ++count, changed_.pop_back()) {
     const Id id = changed_.back();
     IntroduceThread(id, batch);
-    if (const auto found = objects_.find(id); found != objects_.end())
-      Tell(found->second, batch.objects);
+    IntroduceObject(id, batch);
   }
 }
 

@@ -24,6 +24,13 @@ class Catalog {
   void Define(const cgroups_record& record);
   void Define(const thread_record& record);
   void Define(const object_record& record);
+  // For ids that user space gives. They too are dropped unless defined again every second or so.
+  void Define(ThreadInfo info);
+  void Define(ObjectInfo info);
+  // Null if there is none. Valid until the next definition or epoch.
+  const ThreadInfo* FindThread(Id id) const;
+  const ObjectInfo* FindObject(Id id) const;
+  uint32_t epoch() const { return epoch_; }
   void Label(Id object, std::string label);
   bool HasLabel(Id object) const { return labels_.contains(object); }
 
@@ -33,7 +40,8 @@ class Catalog {
   // If false, that would do nothing.
   bool NeedsIntroduction(const Event& event) const {
     return Untold(event.thread) | Untold(event.object) |
-           (event.op == Op::kFutexWait ? event.position : 0);
+           (event.op == Op::kFutexWait ? event.position : 0) |
+           Untold(event.type == Type::kNote ? event.position : 0);
   }
 
   // Adds up to `most` of those that changed after the reader was told.
@@ -71,6 +79,7 @@ class Catalog {
   // Not 0 if the reader may not know it. Ids come in no pattern, so this takes no branch.
   Id Untold(Id id) const { return told_[id % told_.size()] ^ id; }
   void IntroduceThread(Id id, Batch& batch);
+  void IntroduceObject(Id id, Batch& batch);
   void NoteServing(Id thread, uint16_t port);
 
   TierRules tiers_;

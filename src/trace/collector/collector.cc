@@ -68,7 +68,8 @@ Collector::Collector(const CollectorOptions& options)
       catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
-      probe_(std::make_unique<Probe>(options.ring_bytes, catalog_.tiers().uses_cgroups())) {
+      probe_(std::make_unique<Probe>(options, catalog_.tiers().uses_cgroups(),
+                                     MakeExtensions(options, catalog_))) {
   RunSelfTest(*probe_);
   ReturnFreeMemory();   // Loading took several copies of the kernel's types.
   GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.
@@ -122,6 +123,7 @@ void Collector::Step(Batcher& batcher) {
     if (!catalog_.HasLabel(site.id)) labeler_.Ask(site);
   }
   for (auto& [futex, label] : labeler_.TakeAnswers()) catalog_.Label(futex, std::move(label));
+  probe_->StepExtensions(harvest_);
   batcher.CountLoss(harvest_.lost);
   if (harvest_.hole_end != 0) {
     const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();

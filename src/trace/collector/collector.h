@@ -8,21 +8,11 @@
 
 #include "trace/collector/batcher.h"
 #include "trace/collector/labeler.h"
+#include "trace/collector/options.h"
 #include "trace/collector/probe.h"
 #include "trace/collector/watch.h"
 
 namespace stitch {
-
-struct CollectorOptions {
-  std::string host;  // Empty: the machine's name.
-  std::string tier;
-  std::vector<std::string> tier_rules;
-  // At most one of these three. With none, the scope is our PID namespace.
-  std::string cgroup;
-  int pid = 0;
-  std::vector<std::string> command;
-  uint64_t ring_bytes = 4 << 20;  // For each CPU.
-};
 
 class Collector {
  public:

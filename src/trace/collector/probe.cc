@@ -12,13 +12,9 @@
 #include <thread>
 
 #include "base/core/descriptor.h"
+#include "trace/collector/programs.h"
 #include "trace/collector/requirements.h"
 #include "trace/collector/syscalls.h"
-// The skeleton uses the types of records.h, and these of the kernel side.
-using s32 = int32_t;
-using u32 = uint32_t;
-using u64 = uint64_t;
-#include "trace.skel.h"
 #include "trace_without_casts.skel.h"
 
 namespace stitch {
@@ -85,27 +81,28 @@ void AttachOnce(bpf_program* program, bpf_link*& link) {
 }
 
 template <typename Record>
-bool TakeIf(std::span<const std::byte> bytes, std::vector<Record>& records) {
-  if (bytes.size() != sizeof(Record)) return false;
-  std::memcpy(&records.emplace_back(), bytes.data(), sizeof(Record));
-  return true;
+void Keep(std::span<const std::byte> bytes, std::vector<Record>& records) {
+  records.push_back(RecordOf<Record>(bytes));
 }
 
 }  // namespace
 
-Probe::Probe(size_t ring_bytes, bool wants_cgroups)
+Probe::Probe(const CollectorOptions& options, bool wants_cgroups, Extensions extensions)
     : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
       clock_shift_(TimeNamespaceShift()),
-      programs_(nullptr, trace_bpf__destroy) {
+      programs_(nullptr, trace_bpf__destroy),
+      extensions_(std::move(extensions)) {
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
-  Load(std::bit_ceil(ring_bytes), wants_cgroups);
+  Load(options, wants_cgroups);
   Attach(*programs_);
+  for (const auto& extension : extensions_) extension->Start(*programs_);
 }
 
 Probe::~Probe() = default;
 
-void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
+void Probe::Load(const CollectorOptions& options, bool wants_cgroups) {
+  const size_t ring_bytes = std::bit_ceil(options.ring_bytes);
   const KernelFeatures features = ReadKernelFeatures();
   programs_ = Open(features);
   struct stat pid_namespace{};
@@ -113,6 +110,8 @@ void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
   programs_->rodata->wants_cgroups = wants_cgroups;
+  programs_->rodata->kernel_only = options.kernel_only;
+  programs_->rodata->name_routes = options.name_routes;
   FillSyscallRules(programs_->rodata->rules);
 
   bpf_program__set_autoload(programs_->progs.on_data_ready, features.data_ready);
@@ -130,6 +129,7 @@ void Probe::Load(size_t ring_bytes, bool wants_cgroups) {
   bpf_map__set_max_entries(maps.events, cpus_ << bits);
   bpf_map__set_max_entries(maps.cpus, cpus_);
   bpf_map__set_max_entries(maps.definitions, 2 * ring_bytes);
+  for (const auto& extension : extensions_) extension->Prepare(*programs_);
   if (trace_bpf__load(programs_.get()) != 0) {
     throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
   }
@@ -147,8 +147,11 @@ Probe::Programs Probe::AttachStandIns() const {
         "share a BPF map");
   }
   bpf_program* program = nullptr;
-  bpf_object__for_each_program(program, copy->obj) {
-    bpf_program__set_autoload(program, !bpf_program__autoload(program));
+  bpf_object__for_each_program(program, copy->obj) bpf_program__set_autoload(program, false);
+  const auto& all = copy->progs;
+  for (bpf_program* stand_in :
+       {all.second_enter, all.second_exit, all.third_enter, all.third_exit}) {
+    bpf_program__set_autoload(stand_in, true);
   }
   if (bpf_object__load(copy->obj) != 0) {
     throw Error("the kernel refused the stand-ins:\n{}", LibraryMessages());
@@ -210,13 +213,32 @@ void Probe::Poll(Harvest& harvest) {
   harvest.progress = progress_;
 }
 
+void Probe::StepExtensions(Harvest& harvest) {
+  for (const auto& extension : extensions_) extension->Step(harvest);
+}
+
+void Probe::TakeRecord(std::span<const std::byte> bytes, Harvest& harvest) {
+  const auto kind = RecordOf<uint64_t>(bytes);
+  bytes = bytes.subspan(sizeof(kind));
+  switch (kind) {
+    case RECORD_THREAD:
+      return Keep(bytes, harvest.threads);
+    case RECORD_CGROUPS:
+      return Keep(bytes, harvest.cgroups);
+    case RECORD_OBJECT:
+      return Keep(bytes, harvest.objects);
+    case RECORD_SITE:
+      return Keep(bytes, harvest.sites);
+    default:
+      for (const auto& extension : extensions_) extension->Take(kind, bytes);
+  }
+}
+
 void Probe::DrainRings(Harvest& harvest) {
   const Nanos before = SteadyClock() - kClockSlack;
   const Nanos events_emptied = events_->Drain(before, clock_shift_, merger_.pending());
-  const bool all_definitions = definitions_->Drain([&](std::span<const std::byte> bytes) {
-    STITCH_CHECK(TakeIf(bytes, harvest.objects) || TakeIf(bytes, harvest.threads) ||
-                 TakeIf(bytes, harvest.sites) || TakeIf(bytes, harvest.cgroups));
-  });
+  const bool all_definitions =
+      definitions_->Drain([&](std::span<const std::byte> bytes) { TakeRecord(bytes, harvest); });
   if (all_definitions) definitions_emptied_ = before;
   progress_ = std::min(events_emptied, definitions_emptied_);
 }

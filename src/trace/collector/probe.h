@@ -8,28 +8,14 @@
 #include <vector>
 
 #include "trace/collector/bpf/records.h"
+#include "trace/collector/extension.h"
 #include "trace/collector/merger.h"
+#include "trace/collector/options.h"
 #include "trace/collector/ring.h"
 #include "trace/collector/scope.h"
 #include "trace/event/batch.h"
 
-struct trace_bpf;
-
 namespace stitch {
-
-// What the kernel reported since the last poll.
-struct Harvest {
-  std::vector<cgroups_record> cgroups;
-  std::vector<thread_record> threads;
-  std::vector<object_record> objects;
-  std::vector<site_record> sites;
-  std::span<const Event> events;  // In time order, and all before `progress`.
-  Nanos progress = 0;             // No CPU can still deliver an earlier event.
-  LossCounts lost{};              // Since the last poll.
-  // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
-  Nanos hole_begin = 0;
-  Nanos hole_end = 0;
-};
 
 // Times are this process's CLOCK_MONOTONIC, which a time namespace shifts against the kernel's.
 class Probe {
@@ -37,7 +23,8 @@ class Probe {
   using Programs = std::unique_ptr<trace_bpf, void (*)(trace_bpf*)>;
 
   // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
-  explicit Probe(size_t ring_bytes, bool wants_cgroups = false);
+  explicit Probe(const CollectorOptions& options, bool wants_cgroups = false,
+                 Extensions extensions = {});
   ~Probe();
 
   // Once only.
@@ -51,6 +38,9 @@ class Probe {
 
   // Replaces the contents of `harvest`, whose events are valid until the next call.
   void Poll(Harvest& harvest);
+
+  // Once the catalog has the definitions of `harvest`.
+  void StepExtensions(Harvest& harvest);
 
   // Those of bpf/stand_ins.h for system calls. Poll attaches them once the kernel has skipped one.
   [[nodiscard]] Programs AttachStandIns() const;
@@ -72,7 +62,8 @@ class Probe {
     uint64_t missed_transfers = 0;
   };
 
-  void Load(size_t ring_bytes, bool wants_cgroups);
+  void Load(const CollectorOptions& options, bool wants_cgroups);
+  void TakeRecord(std::span<const std::byte> bytes, Harvest& harvest);
   void DrainRings(Harvest& harvest);
   uint64_t SkippedRuns() const;
   uint64_t NewlyMissedCalls();
@@ -87,6 +78,7 @@ class Probe {
   std::optional<EventRings> events_;
   std::optional<RecordRing> definitions_;
   Merger merger_;
+  Extensions extensions_;
 
   Counters counted_;
   uint64_t skipped_transfers_ = 0;

@@ -18,7 +18,7 @@ enum Outcome : uint8_t { kOnlyItself, kAnOutsider, kNobody, kNoNamespace };
 
 // Each round sets and clears a scope, as a collector does once at its start.
 Outcome SetScopesOften() {
-  Probe probe(1 << 20);
+  Probe probe({.ring_bytes = 1 << 20});
   Harvest harvest;
   Outcome outcome = kNobody;
   for (const Nanos end = SteadyClock() + kSecond; SteadyClock() < end;) {
@@ -59,7 +59,7 @@ TEST(ProbeDeathTest, TakesInNoOutsiderWhileItsScopeChanges) {
 TEST(Probe, ItsStandInsDoubleNoCall) {
   if (CannotTrace()) GTEST_SKIP() << "NOT TESTED: this needs root and a kernel that can be traced";
   constexpr int kCalls = 1000;
-  Probe probe(1 << 20);
+  Probe probe({.ring_bytes = 1 << 20});
   const Probe::Programs stand_ins = probe.AttachStandIns();
   std::thread([&] {
     probe.TraceOwnThread();

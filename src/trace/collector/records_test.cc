@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <bit>
-#include <set>
 
 #include "trace/event/event.h"
 
@@ -25,7 +24,13 @@ TEST(Records, EnumsMirrorTheEventModel) {
                     {EV_ARRIVE, kArrive},
                     {EV_FORK, kFork},
                     {EV_EXEC, kExec},
-                    {EV_END, kEnd}});
+                    {EV_END, kEnd},
+                    {EV_GAP, kGap},
+                    {EV_FRAME, kFrame},
+                    {EV_NOTE, kNote},
+                    {EV_TASK, kTask},
+                    {EV_SAMPLE, kSample},
+                    {EV_SOCKET, kSocket}});
   ExpectSame<Op>({{OP_OTHER, Op::kOther},
                   {OP_READ, Op::kRead},
                   {OP_WRITE, Op::kWrite},
@@ -66,13 +71,6 @@ TEST(Records, EnumsMirrorTheEventModel) {
 TEST(Records, AnEventRecordIsAnEvent) {
   EXPECT_EQ(std::bit_cast<Event>(event_record{1, 2, 3, 4, -5, EV_EXIT, OP_WRITE, 6, 7, 8}),
             (Event{1, 2, 3, 4, -5, Type::kExit, Op::kWrite, 6, 7}));
-}
-
-TEST(Records, TheOthersDifferInSize) {
-  EXPECT_EQ((std::set{sizeof(thread_record), sizeof(object_record), sizeof(site_record),
-                      sizeof(cgroups_record)})
-                .size(),
-            4);
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ __noinline u32 cgroups_id(u64 set) {
   if (!entry) return 0;
   u32 id = entry->id;
   if (entry->epoch == epoch) return id;
-  struct cgroups_record* record = reserve(sizeof(*record));
+  struct cgroups_record* record = reserve(RECORD_CGROUPS, sizeof(*record));
   if (!record) return 0;
   record->id = id;
   record->bytes = 0;

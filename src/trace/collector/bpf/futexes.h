@@ -56,7 +56,7 @@ static __always_inline void find_backing(u32 process, struct backing* backing) {
 
 static __always_inline void send_site(const struct thread* thread, struct object* object,
                                       u64 address) {
-  struct site_record* record = reserve(sizeof(*record));
+  struct site_record* record = reserve(RECORD_SITE, sizeof(*record));
   if (!record) return;
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
   record->id = object->id;

@@ -121,7 +121,7 @@ static __always_inline struct object* get_object(u64 address, u64 within, u64 to
 }
 
 static __always_inline struct object_record* start_definition(const struct object* object) {
-  struct object_record* record = reserve(sizeof(*record));
+  struct object_record* record = reserve(RECORD_OBJECT, sizeof(*record));
   if (!record) return 0;
   __builtin_memset(record, 0, sizeof(*record));
   record->id = object->id;

@@ -8,6 +8,8 @@ const volatile struct syscall_rule rules[SYSCALL_SLOTS];
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
 const volatile u32 wants_cgroups;
+const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
+const volatile u32 name_routes;
 const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.
@@ -56,12 +58,17 @@ static __noinline void count_loss(bool ring_full) {
   __sync_val_compare_and_swap(&state->lost_since, 0, bpf_ktime_get_ns());
 }
 
-static __always_inline void* reserve(u64 size) {
-  return bpf_ringbuf_reserve(&definitions, size, 0);
+static __always_inline void* reserve(u64 kind, u64 size) {
+  u64* start = bpf_ringbuf_reserve(&definitions, sizeof(kind) + size, 0);
+  if (!start) return 0;
+  *start = kind;
+  return start + 1;
 }
 
 // User space polls, which spares the application an interrupt.
-static __always_inline void submit(void* record) { bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP); }
+static __always_inline void submit(void* record) {
+  bpf_ringbuf_submit((u64*)record - 1, BPF_RB_NO_WAKEUP);
+}
 
 // Other programs can fill the ring between the test for room and the taking of it, if this one is
 // interrupted or preempted there.

@@ -13,7 +13,13 @@ enum {
   EV_ARRIVE,
   EV_FORK,
   EV_EXEC,
-  EV_END
+  EV_END,
+  EV_GAP,
+  EV_FRAME,
+  EV_NOTE,
+  EV_TASK,
+  EV_SAMPLE,
+  EV_SOCKET
 };
 enum {
   OP_OTHER,
@@ -120,8 +126,14 @@ struct event_record {
   __u16 lap;  // Written last: 1 + the number of times that the ring has wrapped.
 };
 
-// The other records share one ring, and differ in size.
-//
+// The other records share one ring. Each follows 8 bytes that hold its kind.
+enum {
+  RECORD_THREAD,
+  RECORD_CGROUPS,
+  RECORD_OBJECT,
+  RECORD_SITE,
+};
+
 // An id is defined before its first use in each epoch, so user space only keeps a cache.
 struct thread_record {
   __u32 id;

@@ -209,7 +209,7 @@ static __noinline bool send_thread(u64 task, struct thread* thread) {
   number_task(task, thread);
   u32 cgroups = wants_cgroups ? cgroups_id(READ_ADDRESS(task_struct, task, cgroups)) : 0;
   if (wants_cgroups && !cgroups) return false;
-  struct thread_record* record = reserve(sizeof(*record));
+  struct thread_record* record = reserve(RECORD_THREAD, sizeof(*record));
   if (!record) return false;
   describe_task(record, task);
   record->id = thread->id;
@@ -239,7 +239,7 @@ __noinline u32 neighbour_id(u64 task) {
   u32 process = process_id(task);
   u32 tid = task_number(task, false);
   u32 pid = process_number(task);
-  struct thread_record* record = reserve(sizeof(*record));
+  struct thread_record* record = reserve(RECORD_THREAD, sizeof(*record));
   if (!record) return 0;
   describe_task(record, task);
   record->id = entry->id;

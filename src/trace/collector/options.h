@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace stitch {
+
+struct CollectorOptions {
+  std::string host;  // Empty: the machine's name.
+  std::string tier;
+  std::vector<std::string> tier_rules;
+  // At most one of these three. With none, the scope is our PID namespace.
+  std::string cgroup;
+  int pid = 0;
+  std::vector<std::string> command;
+  uint64_t ring_bytes = 4 << 20;  // For each CPU.
+  bool kernel_only = false;       // Read no byte of a message, and place no uprobe.
+  bool name_routes = false;       // Send the names of endpoints, and trace ids.
+};
+
+}  // namespace stitch
