@@ -16,6 +16,11 @@ std::string_view TierOf(const Owner& owner) {
   return IsRemote(owner.kind) ? kKindNames[static_cast<size_t>(owner.kind)] : LastTier(owner.route);
 }
 
+std::string EndpointName(const Route& route) {
+  return route.id == 0 || !route.name.empty() ? std::string(route.name)
+                                              : fmt::format("{:016x}", route.id);
+}
+
 uint32_t CalleeOf(const Request& request, const Step& step) {
   const uint32_t call = request.nodes[step.node].hop.segments[step.segment].call;
   if (call == kNone) return kNone;

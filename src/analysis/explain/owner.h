@@ -28,6 +28,14 @@ struct BasicOwner {
   uint16_t syscall = Segment::kNoSyscall;
   Kind kind = Kind::kUnknown;
   Kind doing = Kind::kUnknown;
+  Reason reason = Reason::kNone;
+  // These six are as in Actor.
+  Name unit{};
+  Name holder_unit{};
+  uint32_t inner_pid = 0;
+  uint32_t holder_inner_pid = 0;
+  uint64_t task = 0;
+  uint64_t holder_task = 0;
 
   auto operator<=>(const BasicOwner&) const = default;
 };
@@ -57,12 +65,16 @@ template <typename Name, typename Intern>
   if (kind == Kind::kExternal && segment.call != kNone) {
     owner.label = intern(EndpointText(hop.calls[segment.call].server));
   }
+  owner.reason = segment.reason;
   if (segment.call != kNone) return owner;
   if (segment.actor != kNone) {
     const Actor& actor = hop.actors[segment.actor];
     owner.thread = intern(actor.name);
     owner.tid = actor.tid;
     owner.pid = actor.pid;
+    if (!actor.unit.empty()) owner.unit = intern(actor.unit);
+    owner.inner_pid = actor.inner_pid;
+    owner.task = actor.task;
   }
   if (segment.lock != kNone) {
     owner.lock = hop.locks[segment.lock].address;
@@ -73,11 +85,17 @@ template <typename Name, typename Intern>
     owner.holder = intern(holder.name);
     owner.holder_tid = holder.tid;
     owner.holder_pid = holder.pid;
+    if (!holder.unit.empty()) owner.holder_unit = intern(holder.unit);
+    owner.holder_inner_pid = holder.inner_pid;
+    owner.holder_task = holder.task;
   }
   owner.doing = segment.doing;
   if (kind != Kind::kCpu) owner.syscall = segment.syscall;
   return owner;
 }
+
+// Its name, or else its id in hex. Empty if it is unknown.
+std::string EndpointName(const Route& route);
 
 // The node that serves the call which `step` waits for, or kNone.
 uint32_t CalleeOf(const Request& request, const Step& step);

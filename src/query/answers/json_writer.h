@@ -34,6 +34,11 @@ class JsonWriter {
   JsonWriter& Optional(std::string_view key, const T& value) {
     return value == T{} ? Field(key, nullptr) : Field(key, value);
   }
+  // Writes nothing for those.
+  template <typename T>
+  JsonWriter& IfAny(std::string_view key, const T& value) {
+    return value == T{} ? *this : Field(key, value);
+  }
   JsonWriter& Object(std::string_view key, const std::invocable auto& fields) {
     return Field(key, [&] { Object(fields); });
   }

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "analysis/explain/frames.h"
 #include "trace/event/endpoint.h"
 
 namespace stitch {
@@ -36,20 +37,60 @@ std::string_view HolderEvidence(const Owner& owner, const Node& node) {
   return owner.kind == Kind::kLock && owner.lock != 0 ? "release" : "wake";
 }
 
+Functions FunctionsOf(const Hop& hop, const Segment& segment) {
+  return {OwnFunction(StackAt(hop, segment.stack)),
+          OwnFunction(StackAt(hop, segment.holder_stack))};
+}
+
+// One owner's time in a request. Samples are sparse, so a function needs only most of those.
+class BlameRow {
+ public:
+  void Add(Nanos ns, const Functions& functions) {
+    ns_ += ns;
+    if (!functions.own.empty()) own_[functions.own] += ns;
+    if (!functions.holder.empty()) holder_[functions.holder] += ns;
+  }
+  Nanos ns() const { return ns_; }
+  Functions functions() const { return {Most(own_), Most(holder_)}; }
+
+ private:
+  using Times = std::map<std::string_view, Nanos>;
+
+  static std::string_view Most(const Times& times) {
+    Nanos total = 0;
+    for (const auto& [function, ns] : times) total += ns;
+    for (const auto& [function, ns] : times) {
+      if (2 * ns > total) return function;
+    }
+    return "";
+  }
+
+  Nanos ns_ = 0;
+  Times own_;
+  Times holder_;
+};
+
+// What a hop's framing said of its request.
+void WriteExchange(JsonWriter& json, const Hop& hop) {
+  if (hop.route.id != 0) json.Field("endpoint", EndpointName(hop.route));
+  if (hop.status != Status::kUnknown) json.Field("failed", hop.status == Status::kFailed);
+  if (hop.trace != TraceId{}) json.Field("trace_id", TraceText(hop.trace));
+}
+
 class RequestWriter {
  public:
   RequestWriter(JsonWriter& json, const Request& request) : json_(json), request_(request) {}
 
   void Write(bool final, Detail detail) {
     std::map<std::string_view, Nanos> tiers;
-    std::map<Owner, Nanos> by_owner;
+    std::map<Owner, BlameRow> by_owner;
     for (const Step& step : request_.path) {
       const Owner owner = OwnerOfStep(step);
       tiers[TierOf(owner)] += step.duration;
-      by_owner[owner] += step.duration;
+      by_owner[owner].Add(step.duration, FunctionsOfStep(step));
     }
-    std::multimap<Nanos, const Owner*, std::greater<>> blame;
-    for (const auto& [owner, ns] : by_owner) blame.emplace(ns, &owner);
+    std::multimap<Nanos, const std::pair<const Owner, BlameRow>*, std::greater<>> blame;
+    for (const auto& row : by_owner) blame.emplace(row.second.ns(), &row);
 
     json_.Field("id", IdText(request_.id))
         .Field("start_ns", request_.start)
@@ -60,6 +101,7 @@ class RequestWriter {
         .Object("tiers", [&] {
           for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
         });
+    WriteExchange(json_, request_.nodes.front().hop);
     if (detail == Detail::kBrief) {
       json_.Field("hop_count", request_.nodes.size());
     } else {
@@ -70,7 +112,7 @@ class RequestWriter {
     }
     const size_t rows = detail == Detail::kBrief ? 1 : blame.size();
     json_.Objects("blame", blame | std::views::take(rows), [&](const auto& row) {
-      WriteOwner(json_, *row.second);
+      WriteOwner(json_, row.second->first, row.second->second.functions());
       json_.Field("ns", row.first);
     });
     if (detail == Detail::kWaterfall) WritePath();
@@ -91,6 +133,11 @@ class RequestWriter {
     const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request_, step) : kNone;
     if (callee != kNone) owner.label = std::exchange(owner.host, request_.nodes[callee].hop.host);
     return owner;
+  }
+
+  Functions FunctionsOfStep(const Step& step) const {
+    const Hop& hop = request_.nodes[step.node].hop;
+    return FunctionsOf(hop, hop.segments[step.segment]);
   }
 
   void Index(std::string_view key, uint32_t index) {
@@ -115,6 +162,11 @@ class RequestWriter {
         .Field("end_mono_ns", hop.end)
         .Field("offset_ns", node.offset)
         .Values("flags", FlagNames(node));
+    if (hop.stream != 0) json_.Field("stream", hop.stream);
+    if (!hop.actors.empty()) {
+      json_.IfAny("unit", hop.actors[0].unit).IfAny("inner_pid", hop.actors[0].inner_pid);
+    }
+    WriteExchange(json_, hop);
   }
 
   void WriteLink(const Link& link, uint32_t size) {
@@ -127,10 +179,11 @@ class RequestWriter {
     const Hop& hop = node.hop;
     Index("call", node.call);
     json_.Field("events", hop.events.count).Object("link", [&] {
-      WriteLink(hop.link, hop.request_size);
+      WriteLink({StreamKey(hop.link.connection, hop.stream), hop.link.position}, hop.request_size);
     });
     json_.Objects("threads", hop.actors | std::views::take(hop.workers), [&](const Actor& actor) {
       json_.Field("thread", actor.name).Field("tid", actor.tid).Field("pid", actor.pid);
+      json_.IfAny("task", actor.task);
     });
     json_.Objects("calls", hop.calls, [&](const Call& call) {
       WriteLink(call.link, call.size);
@@ -142,7 +195,11 @@ class RequestWriter {
     });
     Nanos offset = node.offset;
     json_.Objects("segments", hop.segments, [&](const Segment& segment) {
-      WriteOwner(json_, OwnerOfSegment(hop, segment, segment.kind));
+      WriteOwner(json_, OwnerOfSegment(hop, segment, segment.kind), FunctionsOf(hop, segment));
+      if (segment.stack != kNone) json_.Values("stack", FrameNames(hop.stacks[segment.stack]));
+      if (segment.holder_stack != kNone) {
+        json_.Values("holder_stack", FrameNames(hop.stacks[segment.holder_stack]));
+      }
       Index("call", segment.call);
       json_.Field("offset_ns", std::exchange(offset, offset + segment.duration))
           .Field("ns", segment.duration);
@@ -153,7 +210,7 @@ class RequestWriter {
     Nanos offset = 0;
     json_.Objects("path", request_.path, [&](const Step& step) {
       const Owner owner = OwnerOfStep(step);
-      WriteOwner(json_, owner);
+      WriteOwner(json_, owner, FunctionsOfStep(step));
       json_.Optional("holder_evidence", HolderEvidence(owner, request_.nodes[step.node]))
           .Field("hop", step.node)
           .Field("segment", step.segment)
@@ -169,7 +226,7 @@ class RequestWriter {
 
 }  // namespace
 
-void WriteOwner(JsonWriter& json, const Owner& owner) {
+void WriteOwner(JsonWriter& json, const Owner& owner, const Functions& functions) {
   json.Optional("tier", TierOf(owner))
       .Optional("host", owner.host)
       .Optional("thread", owner.thread)
@@ -177,6 +234,11 @@ void WriteOwner(JsonWriter& json, const Owner& owner) {
       .Field("kind", Name(owner.kind))
       .Optional("lock", owner.lock == 0 ? "" : fmt::format("{:#x}", owner.lock));
   if (!owner.label.empty()) json.Field(IsRemote(owner.kind) ? "peer" : "lock_name", owner.label);
+  json.IfAny("function", functions.own)
+      .IfAny("reason", kReasonNames[static_cast<size_t>(owner.reason)])
+      .IfAny("task", owner.task)
+      .IfAny("unit", owner.unit)
+      .IfAny("inner_pid", owner.inner_pid);
   const auto syscall = [&] {
     if (owner.syscall != Segment::kNoSyscall) json.Field("syscall", SyscallName(owner.syscall));
   };
@@ -190,7 +252,11 @@ void WriteOwner(JsonWriter& json, const Owner& owner) {
         .Optional("thread", owner.holder)
         .Optional("tid", owner.holder_tid)
         .Optional("pid", owner.holder_pid)
-        .Field("doing", Name(owner.doing));
+        .Field("doing", Name(owner.doing))
+        .IfAny("function", functions.holder)
+        .IfAny("task", owner.holder_task)
+        .IfAny("unit", owner.holder_unit)
+        .IfAny("inner_pid", owner.holder_inner_pid);
     syscall();
   });
 }

@@ -5,8 +5,14 @@
 
 namespace stitch {
 
+// Where an owner's thread and its holder were, if that is known.
+struct Functions {
+  std::string_view own;
+  std::string_view holder;
+};
+
 // The fields of a blame row, but for its time.
-void WriteOwner(JsonWriter& json, const Owner& owner);
+void WriteOwner(JsonWriter& json, const Owner& owner, const Functions& functions = {});
 
 enum class Detail : uint8_t {
   kBrief,  // Only the number of hops, and the largest row of blame.

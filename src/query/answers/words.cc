@@ -125,6 +125,17 @@ std::string SyscallName(uint16_t number) {
   return at == names.end() ? fmt::format("syscall {}", number) : std::string(at->second);
 }
 
+std::string TraceText(const TraceId& trace) { return fmt::format("{:02x}", fmt::join(trace, "")); }
+
+std::optional<TraceId> ParseTrace(std::string_view text) {
+  TraceId trace;
+  if (text.size() != 2 * trace.size()) return std::nullopt;
+  for (size_t i = 0; i < trace.size(); ++i) {
+    if (!ParseNumber(text.substr(2 * i, 2), trace[i], 16)) return std::nullopt;
+  }
+  return trace;
+}
+
 std::string IdText(RequestId id) { return fmt::format("{:08x}{:016x}", id.window, id.hash); }
 
 std::optional<RequestId> ParseId(std::string_view text) {

@@ -26,6 +26,9 @@ std::string CountText(uint64_t count);     // "1,234,567"
 // Empty for Segment::kNoSyscall.
 std::string SyscallName(uint16_t number);
 
+std::string TraceText(const TraceId& trace);  // 32 hex digits.
+std::optional<TraceId> ParseTrace(std::string_view text);
+
 std::string IdText(RequestId id);
 std::optional<RequestId> ParseId(std::string_view text);
 
