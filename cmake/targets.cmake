@@ -1,12 +1,12 @@
 # stitch_library(NAME [DEPS ...] [TEST_DEPS ...] [SOURCES ...])
 #
-# Makes a library of the folder's *.cc and *.proto files, and the program NAME_test of its
-# *_test.cc files. A *_fuzzer.cc file belongs to neither.
+# Makes a library of the *.cc and *.proto files of the folder and its subfolders, and the program
+# NAME_test of their *_test.cc files. A *_fuzzer.cc file belongs to neither.
 function(stitch_library name)
   cmake_parse_arguments(arg "" "" "DEPS;TEST_DEPS;SOURCES" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "_(test|fuzzer)\\.cc$")
   foreach(proto ${protos})
     file(RELATIVE_PATH path ${CMAKE_SOURCE_DIR}/src ${proto})

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "analysis/slice/jobs.h"
-#include "analysis/slice/lifetime.h"
-#include "analysis/slice/one_way.h"
-#include "analysis/slice/stuck.h"
+#include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/framing/one_way.h"
+#include "analysis/slice/path/stuck.h"
+#include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 namespace {

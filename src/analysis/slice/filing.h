@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "analysis/graph/host_window.h"
-#include "analysis/slice/hop_builder.h"
+#include "analysis/slice/path/hop_builder.h"
 #include "analysis/slice/slicer.h"
 
 namespace stitch::slice {

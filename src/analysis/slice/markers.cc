@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "analysis/slice/activity.h"
-#include "analysis/slice/handoff.h"
-#include "analysis/slice/inbound.h"
-#include "analysis/slice/jobs.h"
-#include "analysis/slice/outbound.h"
-#include "analysis/slice/socket.h"
-#include "analysis/slice/timers.h"
+#include "analysis/slice/framing/inbound.h"
+#include "analysis/slice/framing/outbound.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/handoff.h"
+#include "analysis/slice/link/timers.h"
+#include "analysis/slice/sched/activity.h"
+#include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 namespace {
@@ -23,7 +23,7 @@ Object* Touch(Host& host, Id id) {
 }
 
 void EnterWrite(Host& host, Thread& thread, const Event& event) {
-  thread.retry = 0;
+  thread.sched.retry = 0;
   Object* const known = Touch(host, event.object);
   if (known == nullptr) return;
   Object& object = *known;
@@ -64,10 +64,10 @@ void BeginCall(Thread& thread, const Event& event) {
   thread.syscall = event.syscall;
   thread.object = event.object;
   thread.entered = event.time;
-  thread.before_call = thread.events;
+  thread.work.before_call = thread.work.events;
   thread.slept = false;
-  thread.wants_lock = thread.queued = false;
-  thread.early_waker = 0;
+  thread.sched.wants_lock = thread.sched.queued = false;
+  thread.sched.early_waker = 0;
 }
 
 template <Op op>
@@ -77,7 +77,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else {
     BeginCall(thread, event);
   }
-  thread.events += {1, checksum};
+  thread.work.events += {1, checksum};
   if constexpr (op == Op::kWrite) {
     EnterWrite(host, thread, event);
   } else if constexpr (op == Op::kPoll) {
@@ -87,11 +87,11 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     NoteSync(thread, event.time, event.syscall);
   } else if constexpr (op == Op::kUring) {
     Process& process = host.processes[thread.info.process];
-    process.uses_uring = true;
+    process.link.uses_uring = true;
     process.seen = event.time;
   } else if constexpr (op == Op::kFutexWait) {
     Futex& futex = EnterFutexWait(host, thread, event);
-    if (!thread.wants_lock) NoteSleeper(host, thread, futex);
+    if (!thread.sched.wants_lock) NoteSleeper(host, thread, futex);
   } else if constexpr (op == Op::kFutexWake) {
     EnterFutexWake(host, thread, event);
   }
@@ -99,9 +99,9 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 
 void ExitPoll(Thread& thread, const Event& event) {
   NoteReady(thread, event);
-  thread.timed_out = event.value == 0;
-  if (thread.timed_out) Reclassify(thread, State::kPoll, State::kTimer);
-  MarkResume(thread, std::max(thread.entered, thread.woken));
+  thread.link.timed_out = event.value == 0;
+  if (thread.link.timed_out) Reclassify(thread, State::kPoll, State::kTimer);
+  MarkResume(thread, std::max(thread.entered, thread.sched.woken));
 }
 
 template <Op op>
@@ -111,10 +111,10 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     BeginCall(thread, event);
     if constexpr (op == Op::kWrite) EnterWrite(host, thread, event);
   }
-  thread.events += {1, checksum};
+  thread.work.events += {1, checksum};
   if constexpr (op == Op::kRead) {
     if (event.value == -EAGAIN) {
-      thread.drained = event.object;
+      thread.link.drained = event.object;
     } else if (Object* object = Touch(host, event.object)) {
       event.value > 0 ? ExitRead(host, thread, *object, event) : ReadEnd(host, thread, *object);
     }
@@ -136,12 +136,12 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kAccept) {
     if (thread.slept) {
       MarkPause(host, thread, thread.entered);
-      MarkResume(thread, thread.woken);
+      MarkResume(thread, thread.sched.woken);
     }
   } else if constexpr (op == Op::kPoll) {
     ExitPoll(thread, event);
   } else if constexpr (op == Op::kFutexWait) {
-    if (thread.began == 0) thread.began = event.time;
+    if (thread.link.began == 0) thread.link.began = event.time;
     ExitFutexWait(host, thread, event);
   }
   thread.op = Op::kOther;
@@ -150,9 +150,9 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 
 void ApplyWake(Host& host, Thread& waker, const Event& event, uint64_t checksum) {
   Thread& thread = host.threads[event.object];
-  (event.thread == 0 ? thread : waker).events += {1, checksum};
+  (event.thread == 0 ? thread : waker).work.events += {1, checksum};
   if (Wake(host, event.thread == 0 ? nullptr : &waker, thread) && thread.op == Op::kFutexWait &&
-      !thread.wants_lock) {
+      !thread.sched.wants_lock) {
     HandOffByWake(host, waker, thread);
   }
 }
@@ -163,7 +163,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
   if constexpr (type == Type::kArrive) {
     return Arrive(host, host.objects[event.object], event.position, {1, checksum});
   }
-  thread.events += {1, checksum};
+  thread.work.events += {1, checksum};
   if constexpr (type == Type::kSwitchOut) {
     SwitchOut(host, thread, event);
   } else if constexpr (type == Type::kSwitchIn) {
@@ -174,7 +174,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     Fork(host, thread, host.threads[event.object]);
   } else if constexpr (type == Type::kEnd) {
     CloseSlice(host, thread);
-    thread.job = {};
+    thread.work.job = {};
     thread.ended = true;
   }
 }
@@ -222,13 +222,13 @@ void NoteGap(Host& host, Nanos time) {
 }
 
 void ApplyQuietRun(Thread& thread, QuietRun run, uint64_t checksum) {
-  thread.events += {run.events(), checksum};
+  thread.work.events += {run.events(), checksum};
   // Markers follow runs at random, so these are masks and not branches.
   const uint32_t kept = run.empty() ? UINT32_MAX : 0;
   static_assert(Op::kOther == Op{0} && Segment::kNoSyscall == UINT16_MAX);
   thread.op = static_cast<Op>(static_cast<uint32_t>(thread.op) & kept);
   thread.syscall |= ~kept;
-  thread.retry &= static_cast<uint32_t>(run.wrote()) - 1;
+  thread.sched.retry &= static_cast<uint32_t>(run.wrote()) - 1;
 }
 
 uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs, uint64_t serial) {
@@ -241,7 +241,7 @@ uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs,
     host.now = thread.seen = event.time;
     host.upcoming.next = &event;
     ApplyQuietRun(thread, run, after_run - std::exchange(before, after));
-    if (thread.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
+    if (thread.sched.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
       NoteRunning(thread, event.time);
     }
     kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "analysis/slice/jobs.h"
+#include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 namespace {
@@ -24,11 +24,11 @@ constexpr Nanos kAbandonedAfter = 5 * kSecond;
 constexpr int kMaxUnclaimedCalls = 1024;
 
 void Loosen(Host& host, Thread& thread) {
-  Job* job = thread.attached ? host.jobs.Find(thread.job) : nullptr;
-  if (job != nullptr) job->events += std::exchange(thread.events, {});
-  Unmatch(host, Unmatched::kBackground, thread.events);
-  Unmatch(host, Unmatched::kBackground, thread.idle_events);
-  thread.before_call = {};
+  Job* job = thread.work.attached ? host.jobs.Find(thread.work.job) : nullptr;
+  if (job != nullptr) job->events += std::exchange(thread.work.events, {});
+  Unmatch(host, Unmatched::kBackground, thread.work.events);
+  Unmatch(host, Unmatched::kBackground, thread.work.idle_events);
+  thread.work.before_call = {};
 }
 
 // The earliest time that a hop's path may still have to explain.
@@ -84,7 +84,7 @@ void DropUnclaimedJobs(Host& host, Nanos horizon) {
     const Process* process = host.processes.Find(job.process);
     Nanos oldest = process != nullptr ? process->oldest_read : horizon;
     const Thread* thread = host.threads.Find(job.thread);
-    if (thread == nullptr || thread->job != job.self) {
+    if (thread == nullptr || thread->work.job != job.self) {
       oldest = job.last < host.now - kAbandonedAfter ? host.now : oldest;
     }
     if (std::ssize(job.calls) > kMaxUnclaimedCalls) {
@@ -110,16 +110,16 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeli
   const Nanos cut_off = CutOff(host.threads, kMaxThreads);
   size_t listed = 0;
   host.threads.RemoveIf([&](Thread& thread) {
-    if (thread.seen < seen_since && thread.events.count + thread.idle_events.count == 0)
+    if (thread.seen < seen_since && thread.work.events.count + thread.work.idle_events.count == 0)
       return false;
     const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
-    if (doomed || host.now - thread.marked > kLooseFor) Loosen(host, thread);
+    if (doomed || host.now - thread.work.marked > kLooseFor) Loosen(host, thread);
     if (doomed) return true;
-    listed += thread.inputs.size();
-    if (listed > kMaxListed) thread.inputs = std::vector<Input>();
-    thread.timeline.Forget(horizon);
-    timelines.push_back(&thread.timeline);
+    listed += thread.link.inputs.size();
+    if (listed > kMaxListed) thread.link.inputs = std::vector<Input>();
+    thread.sched.timeline.Forget(horizon);
+    timelines.push_back(&thread.sched.timeline);
     if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {
       awaited->seen = host.now;
     }

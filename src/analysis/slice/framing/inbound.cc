@@ -1,0 +1,188 @@
+#include "analysis/slice/framing/inbound.h"
+
+#include <algorithm>
+
+#include "analysis/slice/framing/handshake.h"
+#include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/framing/multiplex.h"
+#include "analysis/slice/framing/one_way.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/claim.h"
+#include "analysis/slice/link/handoff.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/timers.h"
+
+namespace stitch::slice {
+namespace {
+
+// Input that goes on for this long in small parts, with no reply, is a stream and not a request.
+constexpr Nanos kLongestRequest = kSecond;
+// A part of a request that was lost and sent again comes sooner than this.
+constexpr Nanos kPauseBetweenMessages = 300 * kMillisecond;
+
+// The client's first flight has been answered. If its second looks like the end of a handshake,
+// the first was no request.
+void DetectHandshake(Host& host, Socket& socket, const Event& event) {
+  socket.tls = Tls::kNo;
+  uint32_t size = event.value;
+  for (const Arrival& arrival : socket.arrivals) {
+    if (Ahead(arrival.end, event.position) <= 0) continue;
+    size = arrival.end - event.position;
+    if (size != kChangeCipherSpecSize) break;
+  }
+  if (!MayBeHandshake(event.position, socket.written, size)) return;
+  OpenHop* hello = host.hops.Find(socket.hop);
+  if (hello != nullptr && !host.jobs.Find(hello->job)->children.empty()) return;
+  if (hello != nullptr) hello->flags |= kHopSetUp;
+  socket.tls = Tls::kYes;
+  socket.handshake_end = event.position + size;
+}
+
+// A hop that began with the end of a handshake is a request from the first byte past it.
+void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const Arrived& arrived) {
+  if (socket.handshake_end == 0) return;
+  if (Ahead(socket.read, socket.handshake_end) <= 0) {
+    hop.flags |= kHopSetUp;
+  } else if (Ahead(hop.link.position, socket.handshake_end) < 0) {
+    hop.flags &= ~kHopSetUp;
+    hop.link.position = socket.handshake_end;
+    hop.start = Ahead(event.position, socket.handshake_end) < 0 ? arrived.last : arrived.first;
+  }
+}
+
+// The hop's bytes were no request.
+void Discard(Host& host, OpenHop& hop) {
+  hop.end = hop.start;
+  CloseHop(host, hop);
+}
+
+// Whether the read shows that the connection carries a one-way stream, which then ends `hop`.
+bool EndsAsStream(Host& host, Socket& socket, OpenHop& hop, const Event& event) {
+  if (!hop.serving || host.now - hop.read <= kLongestRequest || event.value >= kSmallMessage ||
+      !host.jobs.Find(hop.job)->children.empty() || ++socket.unanswered < kOneWayTurns) {
+    return false;
+  }
+  Discard(host, hop);
+  return true;
+}
+
+// Whether the hop was a message that needed no reply, and the read is of the next one.
+bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& arrived) {
+  if (arrived.first - hop.last_read < kPauseBetweenMessages ||
+      hop.request_size >= uint32_t{kSmallMessage} || (hop.flags & kHopSetUp)) {
+    return false;
+  }
+  NoteListening(thread, hop);
+  return LetGoAt(host, hop) != 0;
+}
+
+// Whether the hop is only bytes that had come before the last reply, and has led to nothing. If no
+// reply follows, they were the end of a request that was answered before it was read in full.
+bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
+  return hop.serving && hop.start < socket.replied && socket.replied <= hop.read &&
+         !(hop.flags & kHopUnsplit) && host.jobs.Find(hop.job)->children.empty();
+}
+
+void NoteFarewell(const Socket& socket, OpenHop& hop) {
+  if (socket.tls == Tls::kYes && MayBeTlsAlert(hop.request_size)) hop.flags |= kHopSetUp;
+}
+
+}  // namespace
+
+void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  NoteWork(thread);
+  if (!socket.has_read && event.position == 0 && socket.replied == 0) socket.tls = Tls::kPossible;
+  if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, socket, event);
+  if (ReadMultiplexed(host, thread, object, event)) return;
+  const Arrived arrived = Consume(socket, thread, event);
+  if (socket.unanswered >= kOneWayTurns) return;
+
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && arrived.first > socket.replied &&
+      hop->request_size < uint32_t{kSmallMessage} && IsRemainder(host, socket, *hop)) {
+    Discard(host, *hop);
+  }
+  if (hop == nullptr || !hop->serving || arrived.skipped || hop->last_read <= host.last_gap ||
+      WasOneWay(host, thread, *hop, arrived)) {
+    if (hop != nullptr) CloseHop(host, *hop);
+    hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
+    if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
+  } else if (EndsAsStream(host, socket, *hop, event)) {
+    return;
+  }
+  SkipHandshake(socket, *hop, event, arrived);
+  if (!(hop->flags & kHopSetUp)) socket.handshake_end = 0;
+  hop->request_size = socket.read - hop->link.position;
+  TakeRequest(host, thread, socket, *hop);
+}
+
+void ReadEnd(Host& host, const Thread& thread, const Object& object) {
+  if (OpenHop* hop = host.hops.Find(object.socket.hop)) NoteListening(thread, *hop);
+}
+
+void EnterReply(Host& host, Thread& thread, Object& object) {
+  Socket& socket = object.socket;
+  socket.unanswered = 0;
+  if (thread.link.inbox != 0) CheckInbox(host, thread);
+  if (!socket.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || hop->closed) {
+    // A reply that comes too late still ends a worker's job.
+    if (thread.link.replies && !thread.link.reads_requests) {
+      CloseSlice(host, thread);
+      thread.work.job = {};
+    }
+    return;
+  }
+  if (!hop->serving && hop->writer != thread.id) NoteSecondReply(host, thread, socket, *hop);
+  NoteFarewell(socket, *hop);
+  ClaimForReply(host, thread, *hop);
+  socket.replied = host.now;
+}
+
+void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  if (event.value > 0) socket.written = event.position + event.value;
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && !hop->closed) {
+    if (hop->writer == thread.id && thread.slept) {
+      hop->end = std::max(hop->end, thread.sched.dispatched);
+      MarkOutput(host, thread, *host.jobs.Find(hop->job));
+    }
+    return;
+  }
+  if (event.value <= 0) return;
+  if (socket.replied == 0) {
+    // The server speaks first.
+    Unmatch(host, Unmatched::kSetUp, thread.work.events);
+    thread.work.before_call = {};
+  } else if (hop == nullptr && !MayBeTlsAlert(event.value) && !Multiplexed(host, socket)) {
+    NotePause(host, thread, host.now - socket.replied);
+  }
+}
+
+void CloseInbound(Host& host, Thread& thread, Object& object) {
+  Socket& socket = object.socket;
+  const auto hang_up = [&](Ref<OpenHop> ref) {
+    OpenHop* hop = host.hops.Find(ref);
+    if (hop == nullptr || hop->process != thread.info.process) return;
+    NoteFarewell(socket, *hop);
+    if (!hop->serving || (hop->flags & kHopSetUp)) return CloseHop(host, *hop);
+    if (IsRemainder(host, socket, *hop)) return Discard(host, *hop);
+    if (thread.link.replies && !thread.link.reads_requests) {
+      // For a pool's worker, closing names the request just as a reply does.
+      ClaimForReply(host, thread, *hop);
+      hop->flags |= kHopNoReply;
+      return CloseHop(host, *hop);
+    }
+    host.processes[hop->process].link.abandoned = host.now;
+    // Another descriptor may yet carry the reply, so the hop is only left to fall quiet.
+    hop->hung_up = host.now;
+    host.jobs.Find(hop->job)->ticket = 0;
+  };
+  hang_up(socket.hop);
+  std::ranges::for_each(socket.waiting, hang_up);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,95 @@
+#include "analysis/slice/framing/lifetime.h"
+
+#include <algorithm>
+
+#include "analysis/slice/framing/one_way.h"
+#include "analysis/slice/link/claim.h"
+#include "analysis/slice/link/inputs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr Nanos kQuietTime = 100 * kMillisecond;
+constexpr Nanos kLongestPause = 2 * kSecond;
+// Waiting for longer than this for every reply of a process would make all its answers stale.
+constexpr Nanos kLongestQuietTime = 750 * kMillisecond;
+constexpr Nanos kLongestHop = 600 * kSecond;
+
+// Whether the thread that wrote last has stayed with the request, perhaps in a pause of its reply.
+bool StillAtWork(Host& host, const OpenHop& hop, const Thread& writer) {
+  if (writer.ended || hop.writer != hop.reader) return false;
+  Job* job = host.jobs.Find(writer.work.job);
+  if (job == nullptr || HopOf(host, *job) != &hop) return false;
+  if (job->waiting > 0 && !job->confirmed) return true;
+  const bool listening =
+      (writer.op == Op::kRead || writer.op == Op::kPeek) && writer.object == hop.socket;
+  return writer.work.resumed == 0 && !listening && writer.sched.state != State::kWait;
+}
+
+}  // namespace
+
+OpenHop& OpenHopOn(Host& host, Thread& thread, Object& object, uint32_t position, Nanos arrival) {
+  OpenHop& hop = host.hops.Add();
+  Job& job = AddJob(host, thread, nullptr);
+  job.hop = hop.self;
+  hop.job = job.self;
+  hop.socket = object.id;
+  hop.process = thread.info.process;
+  hop.reader = thread.id;
+  hop.link = {object.info.key, position};
+  hop.client = object.info.remote;
+  hop.server = object.info.local;
+  hop.start = arrival;
+  hop.read = host.now;
+  StartServing(host, thread, hop);
+  object.socket.hop = hop.self;
+  return hop;
+}
+
+void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
+  hop.last_read = host.now;
+  hop.overtaken = kNever;
+  hop.let_go = thread.link.drained = 0;
+  Job& job = *host.jobs.Find(hop.job);
+  job.events += std::exchange(socket.events, {});
+  MarkInput(host, thread, job, thread.entered);
+  if (hop.flags & kHopSetUp) {
+    job.ticket = 0;
+  } else if (job.children.empty()) {
+    AddInput(host, thread, job);
+  }
+}
+
+void CloseHop(Host& host, OpenHop& hop) {
+  if (hop.serving) {
+    hop.flags |= kHopNoReply;
+    if (hop.end == 0) hop.end = LetGoAt(host, hop);
+    if (hop.end == 0) hop.end = hop.hung_up != 0 ? hop.hung_up : host.now;
+    StopServing(host, hop);
+  }
+  if (!std::exchange(hop.closed, true)) host.closed.emplace_back() = {host.now, hop.self};
+}
+
+void CloseIfQuiet(Host& host, OpenHop& hop) {
+  if (host.now - hop.start > kLongestHop) {
+    hop.flags |= kHopTruncated;
+    return CloseHop(host, hop);
+  }
+  const Nanos since = hop.serving ? hop.hung_up : hop.end;
+  const Nanos quiet = host.now - since;
+  if (since == 0 || quiet < kQuietTime || quiet < host.processes[hop.process].quiet_time) return;
+  if (const Thread* writer = host.threads.Find(hop.writer)) {
+    // A write may block for as long as the client does not read.
+    if (writer->op == Op::kWrite && writer->object == hop.socket) return;
+    if (quiet < kLongestPause && StillAtWork(host, hop, *writer)) return;
+  }
+  CloseHop(host, hop);
+}
+
+void NotePause(Host& host, const Thread& thread, Nanos pause) {
+  if (pause > kLongestQuietTime) return;
+  Nanos& quiet_time = host.processes[thread.info.process].quiet_time;
+  quiet_time = std::max(quiet_time, std::min(pause * 3 / 2, kLongestQuietTime));
+}
+
+}  // namespace stitch::slice

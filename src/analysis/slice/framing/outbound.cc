@@ -1,0 +1,235 @@
+#include "analysis/slice/framing/outbound.h"
+
+#include <algorithm>
+
+#include "analysis/slice/framing/handshake.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/migrating.h"
+#include "analysis/slice/link/ownership.h"
+#include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/timers.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxCallsPerSocket = 64;
+
+OpenCall* LastCall(const Host& host, const Socket& socket) {
+  return socket.calls.empty() ? nullptr : host.calls.Find(socket.calls.back());
+}
+
+void EndWait(Host& host, OpenCall& call, Nanos end) {
+  if (call.call.end == 0) --host.jobs.Find(call.job)->waiting;
+  call.call.end = std::max({end, call.call.start, Nanos{1}});
+}
+
+OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
+  OpenCall& call = host.calls.Add();
+  call.job = job.self;
+
+  call.thread = thread.id;
+  call.turn = thread.link.turn;
+  job.worker = 0;
+  job.prompted = false;
+  job.sure &= Undivided(host, thread);
+  call.call = {.start = start, .answered = false, .server = object.info.remote};
+  call.shared = Multiplexed(host, object.socket);
+  job.calls.push_back(call.self);
+  ++job.waiting;
+  object.socket.calls.push_back(call.self);
+  MarkOutput(host, thread, job);
+  return call;
+}
+
+// A new connection may have been ready ever since its thread last slept in a poll. If most of the
+// time to the first write came after that, it was the thread's and not the network's.
+void SkipWaitForThread(const Host& host, const Thread& thread, OpenCall& open) {
+  const Nanos connected = std::exchange(open.connected, 0);
+  const Nanos ready = std::max(connected, thread.link.idled);
+  if (connected != 0 && host.now - ready > std::max(ready - open.call.start, kMillisecond)) {
+    open.call.start = host.now;
+  }
+}
+
+// Plain calls may have the sizes of a handshake's flights. If another thread writes next, the
+// connection has rather been back in its pool.
+bool MayShakeHands(Host& host, const Thread& thread, const OpenCall& flight) {
+  return flight.thread == thread.id || Migrates(host.processes[thread.info.process]);
+}
+
+// Whether the thread has only set the connection up, for no request, and has read one since.
+bool WasOpenedAhead(const Host& host, const Thread& thread, const OpenCall& last) {
+  return last.call.size == 0 && last.thread == thread.id && thread.link.serving == 1 &&
+         !thread.link.juggles && HopOf(host, *host.jobs.Find(last.job)) == nullptr;
+}
+
+// Whether a write is more of the connection's last call.
+bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
+  if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
+  if (last.call.size == 0) return !last.call.answered || MayShakeHands(host, thread, last);
+
+  if (last.call.end != 0) return false;
+  // With nothing else taken in since, the writer is still at the same message.
+  return thread.work.job == last.job ||
+         (!thread.work.attached && !Multiplexed(host, socket) && !thread.link.inputs.empty() &&
+          thread.link.inputs.back().ticket <= thread.link.round);
+}
+
+// A connection in the middle of a handshake is of no use to another request.
+Job* JobInHandshake(Host& host, const Thread& thread, const Socket& socket, const OpenCall& hello) {
+  if (socket.tls != Tls::kPossible || !MayBeHellos(hello.call.size, socket.read)) return nullptr;
+  Job* job = LiveJob(host, hello.job);
+  if (job == nullptr || job->ticket == 0 || !MayShakeHands(host, thread, hello)) return nullptr;
+  job->ticket = 0;
+  job->sure = false;
+  return job;
+}
+
+// Forgets the calls that a new one ends. One that still awaits its answer stays.
+void EndEarlierCalls(Host& host, Socket& socket) {
+  const auto over = [&](Ref<OpenCall> ref) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr) return true;
+    const Job* job = LiveJob(host, call->job);
+    if (job == nullptr || call->call.start <= host.last_gap) return true;
+    if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
+    // An answer that has arrived, though nobody has read it yet, shows no overlap.
+    if (socket.has_read && socket.arrivals.empty()) {
+      call->shared = true;
+      socket.overlapped = host.now;
+    }
+    return socket.calls.size() >= kMaxCallsPerSocket;
+  };
+  socket.calls.erase(std::remove_if(socket.calls.begin(), socket.calls.end(), over),
+                     socket.calls.end());
+}
+
+// The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
+// the start of the call that the next write makes.
+void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
+  finished.call.size = 0;
+  OpenCall* hello = host.calls.Find(socket.first_call);
+  if (hello == nullptr || hello == &finished) return;
+  if (hello->job == finished.job) finished.call.start = hello->call.start;
+  EndWait(host, *hello, host.now);
+  auto& calls = host.jobs.Find(hello->job)->calls;
+  calls.erase(std::ranges::find(calls, hello->self));
+  host.calls.Remove(*hello);
+}
+
+}  // namespace
+
+void Connect(Host& host, Thread& thread, Object& object) {
+  if (!object.socket.calls.empty() || object.socket.has_read) return;
+  Job* job = JobForCall(host, thread);
+  if (job != nullptr) BeginCall(host, thread, object, *job, thread.entered).connected = host.now;
+}
+
+void EnterCall(Host& host, Thread& thread, Object& object) {
+  Socket& socket = object.socket;
+  if (socket.unanswered >= kOneWayTurns) return;
+  if (Multiplexed(host, socket) && IsPing(socket, SizeOfWrite(host, thread), socket.pings.written))
+    return;
+  // That call has long left the cache, and need not be looked at again.
+  if (std::exchange(socket.turn_over, false)) socket.calls.clear();
+  OpenCall* last = LastCall(host, socket);
+  if (last != nullptr && WasOpenedAhead(host, thread, *last)) {
+    EndWait(host, *last, last->call.start);
+    host.jobs.Find(std::exchange(last, nullptr)->job)->ticket = 0;
+  }
+  if (last != nullptr && Continues(host, thread, socket, *last)) {
+    Job& job = *host.jobs.Find(last->job);
+    if (std::exchange(last->call.end, 0) != 0) ++job.waiting;
+    last->call.answered = false;
+    SkipWaitForThread(host, thread, *last);
+    // A connection that one request opened may go to another.
+    if (thread.link.serving > 1 || last->thread != thread.id) job.sure = false;
+    job.sure &= Undivided(host, thread);
+    job.ticket = 0;
+    return MarkOutput(host, thread, job);
+  }
+  if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
+  Job* job = last != nullptr ? JobInHandshake(host, thread, socket, *last) : nullptr;
+  EndEarlierCalls(host, socket);
+  if (job == nullptr) job = JobForCall(host, thread);
+  if (job == nullptr) return socket.calls.clear();
+  BeginCall(host, thread, object, *job, host.now);
+}
+
+void ExitCall(Host& host, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || event.value <= 0 || socket.unanswered >= kOneWayTurns) return;
+  Call& call = open->call;
+  if (call.size == 0) {
+    call.link = {object.info.key, event.position};
+    call.server = object.info.remote;
+  }
+  call.size = event.position + event.value - call.link.position;
+  if (event.flags & kPositionUnsure) call.evidence = Evidence::kInferred;
+
+  if (event.position == 0) {
+    if (!socket.has_read) socket.tls = Tls::kPossible;
+    socket.first_call = open->self;
+  } else if (socket.tls == Tls::kPossible && socket.has_read &&
+             call.size != kChangeCipherSpecSize) {
+    socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
+    if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
+  } else if (socket.tls == Tls::kYes && MayBeTlsAlert(call.size)) {
+    call.size = 0;
+    EndWait(host, *open, call.start);
+  }
+}
+
+void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = object.socket;
+  const Arrived arrived = Consume(socket, thread, event);
+  socket.unanswered = 0;
+  if (Multiplexed(host, socket) && arrived.whole && IsPing(socket, event.value, socket.pings.read))
+    return;
+  if (thread.slept) thread.link.round = host.tickets;
+  Job* oldest = nullptr;
+  // Which of several calls an answer is for cannot be seen, so it may be for any made before it.
+  for (const Ref<OpenCall> ref : socket.calls) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr) continue;
+    if (call->shared && !LiveJob(host, call->job)) continue;
+    // With several calls listed, the answer is for none made since it came, and for no plain call
+    // twice.
+    const bool several = call->shared || socket.calls.size() > 1;
+    if (several && (call->call.start > arrived.last ||
+                    (!call->shared && call->call.answered && ref != socket.calls.back())))
+      continue;
+    Job& job = *host.jobs.Find(call->job);
+    EndWait(host, *call, arrived.last);
+    call->call.answered = true;
+    socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
+    if (call->thread != thread.id) job.sure = false;
+
+    if (oldest == nullptr) {
+      oldest = &job;
+      Process& process = host.processes[thread.info.process];
+      NoteAnswered(process.link.relays, ref);
+      NoteAnswer(host, process, thread, *call);
+      job.events += std::exchange(socket.events, {});
+      MarkInput(host, thread, job, thread.entered);
+    }
+    if (job.waiting == 0) AddInput(host, thread, job);
+  }
+}
+
+void CloseOutbound(Host& host, Thread& thread, Object& object) {
+  for (const Ref<OpenCall> ref : object.socket.calls) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr || call->call.end != 0) continue;
+    Job& job = *host.jobs.Find(call->job);
+    if (job.process != 0 && job.process != thread.info.process) continue;
+    // The caller has given up. It goes on with a retry or an error.
+    EndWait(host, *call, thread.work.resumed != 0 ? thread.work.resumed : thread.entered);
+    MarkInput(host, thread, job, thread.entered);
+    if (job.waiting == 0) AddInput(host, thread, job);
+  }
+}
+
+}  // namespace stitch::slice

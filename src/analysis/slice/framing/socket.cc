@@ -1,0 +1,59 @@
+#include "analysis/slice/framing/socket.h"
+
+#include <algorithm>
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxArrivals = 128;
+
+}  // namespace
+
+void Arrive(Host& host, Object& object, uint32_t end, const Tally& event) {
+  Socket& socket = object.socket;
+  object.seen = host.now;
+  socket.events += event;
+  if (!std::exchange(socket.listed, true)) host.unread.push_back(object.id);
+  // The end of the stream is announced like data.
+  if (socket.arrivals.empty() ? socket.has_read && Ahead(end, socket.read) <= 0
+                              : Ahead(end, socket.arrivals.back().end) <= 0) {
+    return;
+  }
+  if (socket.arrivals.size() == kMaxArrivals) socket.arrivals.pop_back();
+  socket.arrivals.emplace_back() = {host.now, end};
+}
+
+Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {
+  const uint32_t end = read.position + read.value;
+  // With no word of its arrival, the data came when the reader was woken, or was there already.
+  const Nanos assumed = std::min(read.time, std::max(thread.entered, thread.sched.woken));
+  Arrived arrived = {-1, assumed, socket.has_read && read.position != socket.read};
+  const bool fresh = read.position == socket.arrived;
+  auto arrival = socket.arrivals.begin();
+  for (; arrival != socket.arrivals.end(); ++arrival) {
+    if (Ahead(arrival->end, read.position) <= 0) continue;
+    if (arrived.first < 0) arrived.first = arrival->time;
+    arrived.last = arrival->time;
+    if (Ahead(arrival->end, end) == 0) ++arrival;
+    if (arrival == socket.arrivals.end() || Ahead(arrival->end, end) > 0) break;
+  }
+  if (arrival != socket.arrivals.begin()) socket.arrived = arrival[-1].end;
+  socket.arrivals.erase(socket.arrivals.begin(), arrival);
+  if (arrived.first < 0) arrived.first = assumed;
+  arrived.whole = fresh && end == socket.arrived;
+  socket.read = end;
+  socket.has_read = true;
+  return arrived;
+}
+
+bool IsPing(Socket& socket, uint32_t size, bool& way) {
+  constexpr uint32_t kFrameHeader = 9;
+  constexpr uint32_t kPing = kFrameHeader + 8;
+  constexpr uint32_t kRecord = 22;  // What TLS 1.3 adds.
+  socket.pings.ruled_out |= size != 0 && size < kFrameHeader;
+  if (size != kPing + (socket.tls == Tls::kYes ? kRecord : 0)) return false;
+  way = true;
+  return socket.pings.read && socket.pings.written && !socket.pings.ruled_out;
+}
+
+}  // namespace stitch::slice

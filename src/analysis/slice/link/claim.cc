@@ -1,0 +1,232 @@
+#include "analysis/slice/link/claim.h"
+
+#include <algorithm>
+
+#include "analysis/slice/link/helpers.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/migrating.h"
+#include "analysis/slice/link/relays.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxServing = 4096;
+
+// Whether the job can be taken for `hop`. One that is thought to be another's must fit it whole.
+bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
+  if (job.hop || job.last < hop.read) return false;
+  if (job.suspect &&
+      host.processes[hop.process].link.habits.growth.RulesOut(Growth(host, job, hop)))
+    return false;
+  return !job.parent || (hop.serving && BeganAfter(host, job, hop));
+}
+
+// How well an input would do as what the reply follows from. 0 is not at all.
+int RankAsAnswer(Host& host, const Thread& thread, const Habits& habits, Job& job,
+                 const OpenHop& hop) {
+  const bool own = HopOf(host, job) == &hop;
+  if (own && job.alone) return 16;
+  if (!own && !MayTake(host, job, hop)) return 0;
+  const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
+  if (!due && job.hop) return thread.link.inbox == 0 ? 1 : 0;
+  if (!due && !own && job.ticket <= thread.link.round) return 0;
+  const bool fits = !job.calls.empty() && habits.growth.Fits(Growth(host, job, hop));
+  return (due ? 8 : 0) + (fits ? 4 : 0) + (own ? 2 : 0);
+}
+
+// The input that the reply follows from: the hop's own, unless another suits it better in pace or
+// in size.
+Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
+  Habits& habits = host.processes[hop.process].link.habits;
+  Job* best = nullptr;
+  int best_rank = 0;
+  size_t candidates = 0;
+  FindInput(host, thread, thread.link.serving > 0 ? 0 : thread.link.round, [&](Job& job) {
+    if (job.worker != 0) return false;
+    ++candidates;
+    const int rank = RankAsAnswer(host, thread, habits, job, hop);
+    if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    return false;
+  });
+  if (best != nullptr && candidates == 1 && HopOf(host, *best) == &hop) {
+    habits.rhythm.Note(Output::kReply, PaceOf(thread, *best));
+  }
+  return best;
+}
+
+Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
+  const auto own = [&](Job& job) { return HopOf(host, job) == &hop; };
+  const auto free = [&](Job& job) { return MayTake(host, job, hop); };
+  if (hop.serving) {
+    Job* answer = FindAnswer(host, thread, hop);
+    if (answer != nullptr && !answer->hop) return answer;
+    // Work that a pool handed back is replied to in order, and may wait over several rounds.
+    Job* handed_back =
+        FindInput(host, thread, thread.link.inbox != 0 ? 0 : thread.link.round,
+                  [&](Job& job) { return job.worker != 0 && (own(job) || free(job)); });
+    if (handed_back != nullptr || answer != nullptr)
+      return handed_back != nullptr ? handed_back : answer;
+  }
+  Job* current = thread.work.marked > host.last_gap ? host.jobs.Find(thread.work.job) : nullptr;
+  if (current != nullptr && own(*current) && thread.work.resumed == 0) return current;
+  if (Job* job = hop.serving ? FindInput(host, thread, thread.link.round, free) : nullptr)
+    return job;
+  current = CurrentJob(host, thread);
+  if (current == nullptr || own(*current)) return current;
+  // A loop's call for another request, which is still out, did not lead to this reply.
+  const bool elsewhere = thread.link.reads_requests &&
+                         (thread.work.resumed != 0 || (current->parent && current->waiting > 0));
+  return !elsewhere && free(*current) ? current : nullptr;
+}
+
+// A request that makes no call may have been given its loop's timer's. The reply shows that, by not
+// coming straight after the answer, where it usually does.
+void DropTimersCall(Host& host, const Thread& thread, const Process& process, const OpenHop& hop) {
+  const Job& first = *host.jobs.Find(hop.job);
+  if (!thread.link.own_timer || first.children.size() != 1) return;
+  Job& job = *host.jobs.Find(first.children[0]);
+  if (job.suspect && job.calls.size() == 1 && job.waiting == 0 && job.turn != thread.link.turn &&
+      process.link.habits.rhythm.RepliesAtOnce(1)) {
+    job.ticket = 0;
+    Reparent(host, job, nullptr);
+  }
+}
+
+// `job` is the hop's after all. What was taken for the hop's in its place goes where `job` was.
+void Swap(Host& host, Job& job, OpenHop& hop) {
+  Job& first = *host.jobs.Find(hop.job);
+  OpenHop* other = HopOf(host, job);
+  if (other == &hop) other = nullptr;
+  Job* other_first = other != nullptr ? host.jobs.Find(other->job) : nullptr;
+  const auto guesses = first.children;
+  for (const Ref<Job> ref : guesses) {
+    Job& guess = *host.jobs.Find(ref);
+    const Thread* worker = host.threads.Find(guess.thread);
+    const bool busy = guess.waiting > 0 || guess.ticket != 0 ||
+                      (worker != nullptr && worker->work.job == ref && worker->work.attached);
+    if (&guess == &job || guess.self == job.parent || guess.confirmed ||
+        (!busy && guess.last <= job.start))
+      continue;
+    const bool fits = other != nullptr && BeganAfter(host, guess, *other);
+    guess.sure = false;
+    Reparent(host, guess, fits ? other_first : nullptr);
+  }
+  if (other != nullptr) job.sure = false;
+  if (&RootOf(host, job) != &first) Reparent(host, job, &first);
+  if (other != nullptr && other_first->children.empty()) {
+    if (Thread* reader = host.threads.Find(other->reader))
+      RestoreInput(host, *reader, *other_first);
+  }
+}
+
+// By how much one worker began before another. If either was not seen to begin since the first of
+// their requests was `read`, its wake was missed, and only their calls can tell.
+Nanos LeadOf(const Host& host, const Job& job, const Job& other, Nanos read) {
+  if (std::min(job.began, other.began) >= read || job.calls.empty() || other.calls.empty())
+    return other.began - job.began;
+  return host.calls.Find(other.calls[0])->call.start - host.calls.Find(job.calls[0])->call.start;
+}
+
+// Two workers that finish at about the same time may post in either order. A pool takes requests
+// in the order that they were read, so unless the calls' sizes decide, the wider margin does.
+void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
+  Job* earlier = host.jobs.Find(std::exchange(thread.link.last_handed_back, job.self));
+  OpenHop* other = earlier != nullptr ? HopOf(host, *earlier) : nullptr;
+  if (other == nullptr || other == &hop || earlier->hop || earlier->worker == job.worker) return;
+  if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
+  // A result is posted between its last step and the write that tells of it.
+  if (job.ready > earlier->finished) return;
+  const Nanos lead = LeadOf(host, *earlier, job, std::min(hop.read, other->read)) *
+                     (hop.read < other->read ? 1 : -1);
+  const Usual& usual = host.processes[hop.process].link.habits.growth;
+  const auto fit = [&](const OpenHop& of_job, const OpenHop& of_earlier) {
+    return usual.Fits(Growth(host, job, of_job)) + usual.Fits(Growth(host, *earlier, of_earlier));
+  };
+  const int gain = fit(*other, hop) - fit(hop, *other);
+  if (BeganAfter(host, job, hop) && BeganAfter(host, *earlier, *other) &&
+      (gain != 0 ? gain < 0 : lead <= job.finished - earlier->finished)) {
+    return;
+  }
+  Reparent(host, job, host.jobs.Find(other->job));
+  Reparent(host, *earlier, host.jobs.Find(hop.job));
+  thread.link.last_handed_back = earlier->self;
+}
+
+}  // namespace
+
+void StartServing(Host& host, Thread& reader, OpenHop& hop) {
+  // Whatever else a thread with no request had taken in, it has put aside.
+  if (reader.link.serving++ == 0) reader.link.inputs.clear();
+  reader.link.reads_requests = true;
+  reader.link.juggles |= reader.link.serving > 1;
+  reader.link.lent = false;
+  Process& process = host.processes[hop.process];
+  process.seen = host.now;
+  if (process.serving.size() < kMaxServing) process.serving.push_back(hop.self);
+}
+
+void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  process.link.last_writer = thread.id;
+  if (Migrates(process)) {
+    if (hop.serving) {
+      TradeCalls(host, thread, process, hop);
+      NoteRelay(host, thread, process, hop);
+    }
+    MarkOutput(host, thread, *host.jobs.Find(hop.job));
+    return NoteReply(host, thread, hop);
+  }
+  if (hop.serving) DropTimersCall(host, thread, process, hop);
+  Job* job = FindReplyJob(host, thread, hop);
+  if (job == nullptr) {
+    // A worker that replies twice in a row may have made the calls for both before either.
+    Job* last = hop.serving && thread.work.resumed == 0 ? host.jobs.Find(thread.work.job) : nullptr;
+    if (last != nullptr && !thread.link.reads_requests && last->last >= hop.read)
+      last->sure = false;
+    job = host.jobs.Find(hop.job);
+  } else if (HopOf(host, *job) != &hop || (hop.serving && hop.reader != thread.id)) {
+    Swap(host, *job, hop);
+  }
+  job->sure &= job->thread == thread.id && thread.link.serving <= 1;
+  job->confirmed = true;
+  job->prompted = false;
+  job->task &= job->thread != thread.id;
+  job->ticket = 0;
+
+  if (hop.serving) {
+    if (!job->calls.empty()) process.link.habits.growth.Note(Growth(host, *job, hop));
+    SettleHelpers(host, hop);
+    AdoptErrand(host, thread, *job);
+    if (job->worker != 0) {
+      CheckOrderOfStarts(host, thread, *job, hop);
+      job = host.jobs.Find(hop.job);
+    }
+    NoteRelay(host, thread, process, hop);
+  }
+  MarkOutput(host, thread, *job);
+  NoteReply(host, thread, hop);
+}
+
+void NoteReply(Host& host, Thread& thread, OpenHop& hop) {
+  thread.link.replies = true;
+  thread.link.forked = false;
+  thread.link.freed = host.now;
+  hop.writer = thread.id;
+  // The peer may have the bytes, and be running on this very CPU, long before the write returns.
+  hop.end = host.now;
+  StopServing(host, hop);
+}
+
+void StopServing(Host& host, OpenHop& hop) {
+  if (!std::exchange(hop.serving, false)) return;
+  if (Thread* reader = host.threads.Find(hop.reader)) {
+    reader->link.serving -= reader->link.serving > 0;
+    if (hop.writer != 0) reader->link.answered = std::max(reader->link.answered, hop.read);
+  }
+  std::vector<Ref<OpenHop>>& serving = host.processes[hop.process].serving;
+  if (const auto found = std::ranges::find(serving, hop.self); found != serving.end()) {
+    serving.erase(found);
+  }
+}
+
+}  // namespace stitch::slice

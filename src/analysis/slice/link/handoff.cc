@@ -1,0 +1,260 @@
+#include "analysis/slice/link/handoff.h"
+
+#include <algorithm>
+
+#include "analysis/slice/link/helpers.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/ownership.h"
+#include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/timers.h"
+#include "analysis/slice/sched/activity.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxMessages = 1024;
+constexpr size_t kMaxLoneEnds = 256;
+
+void Post(Channel& channel, const Thread& writer, const Job& job, bool finished) {
+  if (channel.messages.size() == kMaxMessages) {
+    channel.messages.erase(channel.messages.begin(), channel.messages.begin() + kMaxMessages / 2);
+  }
+  channel.messages.push_back({job.self, writer.id, finished, false, channel.written});
+}
+
+// A helper is done with its job, which may be the first that is known of it.
+Job* Finish(Host& host, Thread& helper) {
+  Job* job = LiveJob(host, helper.work.job);
+  if (job == nullptr) {
+    if (host.processes[helper.info.process].serving.empty()) return nullptr;
+    job = &AddJob(host, helper, nullptr);
+  }
+  job->ready = job->last;
+  MarkOutput(host, helper, *job);
+  job->sure = job->prompted = false;
+  job->ticket = 0;
+  helper.link.freed = host.now;
+  if (!helper.link.forked) helper.work.job = {};
+  return job;
+}
+
+// The order in which jobs come back says more about whose they are than any wake did.
+void HandBack(Host& host, Thread& worker, Job& job) {
+  const Job* parent = host.jobs.Find(job.parent);
+  const OpenHop* hop = parent != nullptr ? host.hops.Find(parent->hop) : nullptr;
+  const Thread* reader = hop != nullptr ? host.threads.Find(hop->reader) : nullptr;
+  const bool dealt = Migrates(host.processes[worker.info.process]);
+  if (reader != nullptr && reader->link.juggles && !dealt) Reparent(host, job, nullptr);
+  job.began = std::exchange(worker.link.began, host.now);
+  job.finished = host.now;
+  job.worker = worker.id;
+}
+
+// The thread has done a task for the one that it now wakes.
+void ReturnTask(Host& host, Thread& helper, Thread& thread) {
+  Job* owner = LiveJob(host, thread.work.job);
+  // An interpreter's lock is handed over with such wakes too, until it is known for what it is.
+  const Ref<Job> in_hand =
+      helper.link.last_handed_back ? helper.link.last_handed_back : helper.work.job;
+  if (Job* task = LiveJob(host, in_hand); task && owner && CannotBeFor(host, *task, *owner)) return;
+  // One that relays other threads' results may have read something else since.
+  if (Job* result = LiveJob(host, std::exchange(helper.link.last_handed_back, {})))
+    MarkOutput(host, helper, *result);
+  Job* done = LiveJob(host, helper.work.job);
+  if (done == nullptr || (done->calls.empty() && !done->parent)) return;
+  // It may only be saying that it has begun.
+  if (owner != nullptr && (done->calls.empty() || done->waiting > 0)) {
+    return ConfirmTask(host, *done, *owner);
+  }
+  helper.link.forked = false;
+  Job& task = *Finish(host, helper);
+  helper.link.tasked = host.now;
+  if (owner != nullptr) {
+    ConfirmTask(host, task, *owner);
+    return ConfirmEarlierTasks(host, helper, *owner, thread.entered);
+  }
+  if (thread.link.reads_requests || !task.parent) AddInput(host, thread, task);
+}
+
+// The thread is taken to have been woken for the job that its waker has in hand.
+void Prompt(Host& host, const Thread& waker, Thread& thread) {
+  if (Job* parent = waker.work.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
+    Job& task = AddJob(host, thread, parent);
+    task.prompted = true;
+    MarkInput(host, thread, task, host.now);
+  }
+}
+
+// Where calls are dealt by order, one wake still tells: a loop's of a worker, right after a read.
+void HintAtRequest(Host& host, const Thread& waker, Thread& thread) {
+  const Job* job = waker.link.juggles && waker.work.attached ? CurrentJob(host, waker) : nullptr;
+  if (job == nullptr || !job->hop || !IsHelper(thread)) return;
+  MarkPause(host, thread, thread.entered);
+  MarkResume(thread, host.now);
+  Prompt(host, waker, thread);
+}
+
+void Deliver(Host& host, Thread& thread, Object& channel, const Message& message) {
+  Job* job = LiveJob(host, message.job);
+  if (job == nullptr) return;
+  if (message.finished) {
+    thread.link.inbox = channel.id;
+    thread.link.tasked = host.now;
+    if (IsHelper(thread) && !job->parent && !job->hop && !job->calls.empty()) {
+      GuessOwner(host, thread, *job);
+      thread.link.last_handed_back = job->self;
+    }
+  } else {
+    job = &AddJob(host, thread, job);
+    job->sure = !thread.link.reads_requests;
+    thread.link.began = thread.link.freed = host.now;
+  }
+  MarkInput(host, thread, *job, thread.entered);
+  job->thread = message.finished ? message.writer : thread.id;
+  AddInput(host, thread, *job);
+}
+
+}  // namespace
+
+void FindPeer(Host& host, Object& end) {
+  if (end.channel.peer != 0) return;
+  std::vector<Id>& ends = host.lone_ends;
+  const auto found = std::ranges::find_if(ends, [&](Id id) {
+    const Object* other = host.objects.Find(id);
+    return other != nullptr && id != end.id && other->info.key == end.info.key;
+  });
+  if (found == ends.end()) {
+    if (ends.size() == kMaxLoneEnds) ends.erase(ends.begin());
+    return ends.push_back(end.id);
+  }
+  end.channel.peer = *found;
+  host.objects[*found].channel.peer = end.id;
+  ends.erase(found);
+}
+
+void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
+  channel.channel.writer = thread.info.process;
+  const Thread* reader = host.threads.Find(channel.channel.reader);
+  if (reader == &thread) return;
+  if (reader != nullptr) NoteNudge(host, thread, *reader);
+  // What reads a log neither replies nor passes anything on.
+  const bool carries_work = reader != nullptr && (reader->link.replies || reader->link.posts);
+  Job* job = nullptr;
+  bool finished = IsHelper(thread);
+  // Calls that were made for another process's request can only be going back toward it.
+  const Job* made = finished && !thread.link.forked ? LiveJob(host, thread.work.job) : nullptr;
+  const bool result = made != nullptr && made->process != thread.info.process &&
+                      !made->calls.empty() && made->waiting == 0;
+  if (finished && (carries_work || result || (reader != nullptr && reader->link.reads_requests))) {
+    job = Finish(host, thread);
+    thread.link.posts = true;
+    if (job != nullptr && !thread.link.forked) HandBack(host, thread, *job);
+  } else if (carries_work && thread.link.reads_requests) {
+    job = ChooseJob(host, thread).job;
+    if (job != nullptr) MarkOutput(host, thread, *job);
+  } else if (reader == nullptr || (thread.link.reads_requests && thread.work.attached)) {
+    job = LiveJob(host, thread.work.job);
+  }
+  if (job != nullptr) Post(channel.channel, thread, *job, finished);
+}
+
+void ExitChannelWrite(Thread& thread, Object& channel, const Event& event) {
+  if (event.value > 0) channel.channel.written = event.position + event.value;
+  std::vector<Message>& messages = channel.channel.messages;
+  const auto last =
+      std::ranges::find(messages.rbegin(), messages.rend(), thread.id, &Message::writer);
+  if (last == messages.rend() || last->placed) return;
+  last->placed = true;
+  last->position = event.position;
+}
+
+void ExitChannelRead(Host& host, Thread& thread, Object& channel, const Event& event) {
+  channel.channel.reader = thread.id;
+  if (!thread.link.reads_requests) NoteWork(thread);
+  thread.link.piped = channel.channel.writer != 0 && channel.channel.writer != thread.info.process;
+  std::vector<Message>& messages = channel.channel.messages;
+  const bool counted =
+      channel.info.kind != ObjectKind::kEventFd && !(event.flags & kPositionUnsure);
+  if (!thread.link.reads_requests) {
+    // A worker that reads its feed has left its last job.
+    if (messages.empty() || !messages[0].finished) {
+      if (!thread.link.forked && LiveJob(host, thread.work.job) == nullptr) {
+        MarkPause(host, thread, thread.entered);
+        MarkResume(thread, std::max(thread.entered, thread.sched.woken));
+      }
+    }
+  }
+  size_t taken = 0;
+  for (; taken < messages.size(); ++taken) {
+    const Message& message = messages[taken];
+    if (counted && Ahead(event.position + event.value, message.position) <= 0) break;
+    if (!(counted && message.placed) && taken > 0 && !message.finished) break;
+    Deliver(host, thread, channel, message);
+  }
+  messages.erase(messages.begin(), messages.begin() + taken);
+}
+
+void CheckInbox(Host& host, Thread& thread) {
+  Object* inbox = host.objects.Find(thread.link.inbox);
+  if (inbox == nullptr) return;
+  std::erase_if(inbox->channel.messages, [&](const Message& message) {
+    Job* job = message.finished ? LiveJob(host, message.job) : nullptr;
+    if (job != nullptr) AddInput(host, thread, *job);
+    return message.finished;
+  });
+}
+
+void NoteSleeper(Host& host, Thread& thread, Futex& futex) {
+  futex.by_owners |= thread.link.serving > 0;
+  if (futex.by_helpers || !IsHelper(thread)) return;
+  const Job* job = host.jobs.Find(thread.work.job);
+  futex.by_helpers =
+      (job != nullptr && job->waiting > 0) || (futex.by_owners && thread.link.tasked != 0);
+}
+
+void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
+  // What threads sleep on in the middle of their own work, such as an interpreter's lock, carries
+  // none.
+  Futex& futex = host.objects[thread.object].futex;
+  futex.feed = false;
+  if (futex.by_helpers && futex.shared) return;
+  if (Migrates(host.processes[thread.info.process])) return HintAtRequest(host, waker, thread);
+  if (IsHelper(waker)) {
+    const bool dispatcher = thread.link.juggles && !thread.link.replies;
+    if (!IsHelper(thread) && !dispatcher && TakesTasks(host, waker))
+      ReturnTask(host, waker, thread);
+    return;
+  }
+  const bool fed = waker.link.reads_requests || (waker.link.replies && !thread.link.replies);
+  if (!fed || futex.by_owners) return;
+  // In a pool whose threads take turns at both roles, the waker is in the middle of a request.
+  if (thread.link.reads_requests && (waker.link.serving != 1 || waker.work.resumed != 0)) return;
+  thread.link.lent = thread.link.reads_requests;
+  const Job* job = LiveJob(host, thread.work.job);
+  if (job != nullptr && (thread.link.replies ? !job->calls.empty() : job->waiting > 0)) return;
+  futex.feed = true;
+  MarkPause(host, thread, thread.entered);
+  MarkResume(thread, host.now);
+  Reclassify(thread, State::kWait, State::kIdle);
+  thread.work.job = {};
+  thread.link.forked = false;
+  thread.link.began = 0;
+  thread.link.freed = host.now;
+  thread.link.loops = false;
+  thread.link.tasks.clear();
+  // A worker's reply will say whom it served. For a helper the wake is the only hint.
+  if (!IsHelper(thread) || thread.link.posts) return;
+  thread.link.tasked = host.now;
+  Prompt(host, waker, thread);
+}
+
+void Fork(Host& host, Thread& parent, Thread& child) {
+  child.work.marked = host.now;
+  Job* job = LiveJob(host, parent.work.job);
+  if (job == nullptr || parent.work.resumed != 0) return;
+  MarkInput(host, child, AddJob(host, child, job), host.now);
+  child.link.forked = true;
+  child.link.tasked = host.now;
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,221 @@
+#include "analysis/slice/link/helpers.h"
+
+#include <span>
+
+#include "analysis/slice/link/inputs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr Nanos kRoleLasts = 10 * kSecond;
+constexpr size_t kMaxMoves = 16;
+
+// As many of the process's open requests as are worth comparing.
+std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
+  return std::span(process.serving).first(std::min<size_t>(process.serving.size(), 64));
+}
+
+// Only those to `server`, if that is given.
+size_t CountHelperCalls(const Host& host, const Job& job, const Endpoint* server = nullptr) {
+  size_t count = !job.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
+    return server == nullptr || host.calls.Find(ref)->call.server == *server;
+  });
+  for (const Ref<Job> child : job.children)
+    count += CountHelperCalls(host, *host.jobs.Find(child), server);
+  return count;
+}
+
+// Whether the request has had fewer calls from helpers than is usual, in all and to that server.
+bool IsOwed(const Host& host, const Habits& habits, const Job& first, const Endpoint& server) {
+  return CountHelperCalls(host, first) < habits.helper_calls.Rounded() &&
+         CountHelperCalls(host, first, &server) <
+             std::max<size_t>(habits.server_calls.Rounded(), 1);
+}
+
+const Call& FirstCall(const Host& host, const Job& job) {
+  return host.calls.Find(job.calls[0])->call;
+}
+
+// The latest of the tasks under `job` that no wake has confirmed and that passes `test`.
+template <typename Test>
+Job* FindTask(const Host& host, const Job& job, const Test& test) {
+  for (auto ref = job.children.rbegin(); ref != job.children.rend(); ++ref) {
+    Job& child = *host.jobs.Find(*ref);
+    if (child.task && !child.confirmed && !child.calls.empty() && test(child)) return &child;
+    if (Job* task = FindTask(host, child, test)) return task;
+  }
+  return nullptr;
+}
+
+// Whether the thread that read the request has stayed with it, which a dispatcher does not.
+bool HasOwnThread(Host& host, const OpenHop& hop) {
+  const Thread* reader = host.threads.Find(hop.reader);
+  return reader != nullptr && !reader->link.juggles && reader->link.serving == 1 &&
+         reader->link.inbox == 0 && (reader->link.replies || reader->work.resumed == 0);
+}
+
+// By when the request's thread had handed out its tasks: when it went on to a call of its own, or
+// to wait for them. Under an interpreter's lock, that is not in the order of the reads.
+Nanos HandedOutBy(Host& host, const OpenHop& hop, const Job& first) {
+  for (const Ref<Job> ref : first.children) {
+    const Job& job = *host.jobs.Find(ref);
+    const OpenCall* call = job.calls.empty() ? nullptr : host.calls.Find(job.calls[0]);
+    if (call != nullptr && call->thread == hop.reader) return call->call.start;
+  }
+  const Thread& reader = *host.threads.Find(hop.reader);
+  const Object* awaited = reader.op == Op::kFutexWait ? host.objects.Find(reader.object) : nullptr;
+  const bool awaits = awaited != nullptr && !reader.sched.wants_lock && !awaited->futex.by_helpers;
+  return awaits ? reader.entered : kNever;
+}
+
+// The first job of the earliest request that is owed the call, or else of the one that has had the
+// fewest.
+Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos read_by) {
+  Job* best = nullptr;
+  std::pair<size_t, Nanos> best_rank = {SIZE_MAX, 0};
+  for (const Ref<OpenHop> ref : OldestServing(process)) {
+    const OpenHop& hop = *host.hops.Find(ref);
+    if (hop.read > read_by || !HasOwnThread(host, hop)) continue;
+    Job& first = *host.jobs.Find(hop.job);
+    const size_t count = CountHelperCalls(host, first);
+    const std::pair rank(IsOwed(host, process.link.habits, first, server) ? 0 : count + 1,
+                         HandedOutBy(host, hop, first));
+    if (rank < best_rank) std::tie(best, best_rank) = std::pair(&first, rank);
+  }
+  return best;
+}
+
+// A request with more calls from helpers than is usual gives up those whose helper is still at
+// work.
+void ShedSurplus(Host& host, const Process& process, Job& first, size_t count) {
+  const size_t usual = process.link.habits.helper_calls.Rounded();
+  const auto unreturned = [&](const Job& job) {
+    const Thread* helper = host.threads.Find(job.thread);
+    return helper != nullptr &&
+           std::ranges::find(helper->link.tasks, job.self) != helper->link.tasks.end();
+  };
+  for (size_t moves = 0; count > usual + moves && moves < kMaxMoves; ++moves) {
+    Job* task = FindTask(host, first, unreturned);
+    if (task == nullptr) return;
+    const Call& call = FirstCall(host, *task);
+    Job* owed = MostOwed(host, process, call.server, call.start);
+    if (owed == nullptr || CountHelperCalls(host, *owed) >= usual) return;
+    Reparent(host, *task, owed);
+  }
+}
+
+}  // namespace
+
+bool TakesTasks(const Host& host, const Thread& thread) {
+  return IsHelper(thread) && !thread.link.posts && thread.link.tasked != 0 &&
+         host.now - thread.link.tasked < kRoleLasts;
+}
+
+Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
+  Process& process = host.processes[thread.info.process];
+  process.link.has_helpers = true;
+  const size_t usual = process.link.habits.helper_calls.Rounded();
+  Job* current = CurrentJob(host, thread);
+  const OpenHop* hop = current != nullptr ? HopOf(host, *current) : nullptr;
+  if (hop != nullptr && !HasOwnThread(host, *hop)) return current;
+  if (current != nullptr) current->task = true;
+  if (usual == 0) return current;
+
+  Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
+  if (current != nullptr && current->waiting > 0) return current;
+  if (parent == nullptr || !IsOwed(host, process.link.habits, *parent, server)) {
+    Job* owed = MostOwed(host, process, server, host.now);
+    if (parent == nullptr || (owed != nullptr && IsOwed(host, process.link.habits, *owed, server)))
+      parent = owed;
+  }
+  if (parent == nullptr || parent == current) return current;
+  // Nothing shows where one task ends and the next begins, so each call can be moved by itself.
+  Job& task =
+      current != nullptr && current->calls.empty() ? *current : AddJob(host, thread, nullptr);
+  if (&RootOf(host, task) != parent) Reparent(host, task, parent);
+  task.task = true;
+  if (thread.link.tasks.size() == kMaxMoves) thread.link.tasks.erase(thread.link.tasks.begin());
+  thread.link.tasks.push_back(task.self);
+  return &task;
+}
+
+void GuessOwner(Host& host, const Thread& relay, Job& result) {
+  Process& process = host.processes[relay.info.process];
+  process.link.has_helpers = result.task = true;
+  const Call& call = FirstCall(host, result);
+  Reparent(host, result, MostOwed(host, process, call.server, call.start));
+}
+
+bool CannotBeFor(Host& host, Job& task, Job& owner) {
+  const OpenHop* hop = HopOf(host, owner);
+  const OpenHop* former = HopOf(host, task);
+  if (hop == nullptr || hop == former || task.calls.empty()) return false;
+  const Usual& growth = host.processes[hop->process].link.habits.helper_growth;
+  return !BeganAfter(host, task, *hop) ||
+         (former != nullptr && growth.RulesOut(Growth(host, task, *hop)) &&
+          growth.Fits(Growth(host, task, *former)));
+}
+
+void ConfirmTask(Host& host, Job& task, Job& owner) {
+  Job& root = RootOf(host, owner);
+  Job& former = RootOf(host, task);
+  task.confirmed = true;
+  task.sure = false;  // The wake may have been for something else, such as an interpreter's lock.
+  if (&former == &root) return;
+  Reparent(host, task, &root);
+  const OpenHop* other = host.hops.Find(former.hop);
+  const size_t usual = host.processes[task.process].link.habits.helper_calls.Rounded();
+  if (other == nullptr || CountHelperCalls(host, root) <= usual) return;
+  const auto fits = [&](const Job& job) { return BeganAfter(host, job, *other); };
+  if (Job* surplus = FindTask(host, root, fits)) Reparent(host, *surplus, &former);
+}
+
+void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since) {
+  Habits& habits = host.processes[helper.info.process].link.habits;
+  const auto tasks = std::exchange(helper.link.tasks, {});
+  if (!tasks.empty()) habits.task_calls.Add(std::min(tasks.size(), habits.helper_calls.Rounded()));
+  const size_t usual = habits.task_calls.Rounded();
+  for (const Ref<Job> ref : std::span(tasks).last(std::min(tasks.size(), usual))) {
+    Job* task = LiveJob(host, ref);
+    if (task != nullptr && !task->calls.empty() && FirstCall(host, *task).start >= asleep_since)
+      ConfirmTask(host, *task, owner);
+  }
+}
+
+void SettleHelpers(Host& host, OpenHop& hop) {
+  Process& process = host.processes[hop.process];
+  if (!process.link.has_helpers) return;
+  Job& first = *host.jobs.Find(hop.job);
+  const size_t count = CountHelperCalls(host, first);
+  ShedSurplus(host, process, first, count);
+  process.link.habits.helper_calls.Add(count);
+  if (count == 0) return;
+  Usual& growth = process.link.habits.helper_growth;
+  for (const Ref<OpenHop> ref : OldestServing(process)) {
+    const OpenHop& other = *host.hops.Find(ref);
+    if (&other == &hop) continue;
+    Job& other_first = *host.jobs.Find(other.job);
+    for (size_t moves = 0; moves < kMaxMoves; ++moves) {
+      Job* doubtful = FindTask(host, first, [&](const Job& job) {
+        const bool misfit =
+            growth.RulesOut(Growth(host, job, hop)) && growth.Fits(Growth(host, job, other));
+        return (job.waiting > 0 || misfit) && BeganAfter(host, job, other);
+      });
+      if (doubtful == nullptr) break;
+      Job* done = FindTask(host, other_first, [&](const Job& job) {
+        return job.waiting == 0 && BeganAfter(host, job, hop) &&
+               !growth.RulesOut(Growth(host, job, hop));
+      });
+      if (done == nullptr) break;
+      Reparent(host, *doubtful, &other_first);
+      Reparent(host, *done, &first);
+    }
+  }
+  if (const Job* task = FindTask(host, first, [](const Job&) { return true; })) {
+    growth.Note(Growth(host, *task, hop));
+    process.link.habits.server_calls.Add(
+        CountHelperCalls(host, first, &FirstCall(host, *task).server));
+  }
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,54 @@
+#include "analysis/slice/link/inputs.h"
+
+#include <algorithm>
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxInputs = 256;
+constexpr uint64_t kOldestTicket = 1;
+
+// A dispatcher's inputs are answered by other threads, so it never takes them off its list.
+void DropVoidInputs(const Host& host, std::vector<Input>& inputs) {
+  const auto is_void = [&](const Input& input) { return JobOf(host, input) == nullptr; };
+  while (!inputs.empty() && is_void(inputs.back())) inputs.pop_back();
+  inputs.erase(inputs.begin(), std::ranges::find_if_not(inputs, is_void));
+  if (inputs.size() < kMaxInputs) return;
+  std::erase_if(inputs, is_void);
+  if (inputs.size() > kMaxInputs * 3 / 4) {
+    inputs.erase(inputs.begin(), inputs.begin() + kMaxInputs / 4);
+  }
+}
+
+}  // namespace
+
+void AddInput(Host& host, Thread& thread, Job& job) {
+  if (job.ticket > thread.link.round && !thread.link.inputs.empty() &&
+      thread.link.inputs.back().ticket == job.ticket) {
+    return;
+  }
+  job.ticket = 0;
+  DropVoidInputs(host, thread.link.inputs);
+  job.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
+  job.turn = thread.link.turn;
+  thread.link.inputs.emplace_back() = {job.self, job.ticket};
+}
+
+void AdoptErrand(Host& host, Thread& thread, Job& job) {
+  if (thread.link.inbox == 0 || IsErrand(job)) return;
+  Job* errand = FindInput(host, thread, thread.link.round, [&](const Job& other) {
+    return IsErrand(other) && !other.parent && other.began >= job.last;
+  });
+  if (errand == nullptr) return;
+  errand->ticket = 0;
+  Reparent(host, *errand, &job);
+}
+
+void RestoreInput(Host& host, Thread& thread, Job& job) {
+  if (job.ticket != 0) return;
+  DropVoidInputs(host, thread.link.inputs);
+  job.ticket = kOldestTicket;
+  thread.link.inputs.insert(thread.link.inputs.begin(), {job.self, job.ticket});
+}
+
+}  // namespace stitch::slice

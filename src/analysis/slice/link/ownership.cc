@@ -1,0 +1,211 @@
+#include "analysis/slice/link/ownership.h"
+
+#include <bit>
+#include <optional>
+#include <ranges>
+
+#include "analysis/slice/link/helpers.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/migrating.h"
+#include "analysis/slice/link/timers.h"
+
+namespace stitch::slice {
+namespace {
+
+bool Any(const Job&) { return true; }
+
+// The loop's own work, as far as is known. It competes for a call only right after its own input.
+bool IsStray(const Job& job) { return !job.hop && !job.parent && job.finished == 0; }
+
+// The server that the thread is now writing or connecting to.
+Endpoint PeerOfCall(Host& host, const Thread& thread) {
+  const Object* object = host.objects.Find(thread.object);
+  return object != nullptr ? object->info.remote : Endpoint{};
+}
+
+// Whether the call may be one that the loop's timer makes for no request.
+bool MayBeTimers(Host& host, const Thread& thread) {
+  return thread.link.own_timer && !Undivided(host, thread) &&
+         PeerOfCall(host, thread) == thread.link.timer_peer;
+}
+
+// What can be seen of the call that the thread is beginning.
+struct Outline {
+  int32_t server = 0;
+  uint32_t size = 0;  // 0 if it is not known.
+};
+
+Outline OutlineOfCall(Host& host, const Thread& thread) {
+  const Endpoint peer = PeerOfCall(host, thread);
+  const auto words = std::bit_cast<std::array<uint32_t, 4>>(peer.address);
+  return {static_cast<int32_t>(words[3] * 65537 + words[2] + peer.port), SizeOfWrite(host, thread)};
+}
+
+// By how much the call is longer than the job's request, if both are known.
+std::optional<int32_t> GrowthOf(const Host& host, Job& job, Outline call) {
+  const OpenHop* hop = call.size != 0 ? HopOf(host, job) : nullptr;
+  if (hop == nullptr) return std::nullopt;
+  return Ahead(call.size, hop->request_size);
+}
+
+// 1 if the call has the size that is usual for the job's next, -1 if not, and 0 if none is usual.
+int VotesOfSize(const Host& host, Habits& habits, Job& job, Outline call) {
+  const std::optional<int32_t> growth = GrowthOf(host, job, call);
+  return growth ? habits.shapes.After(job.calls.size()).growth.Votes(*growth) : 0;
+}
+
+int Likeness(const Host& host, Habits& habits, Job& job, Outline call) {
+  return 2 * habits.shapes.After(job.calls.size()).server.Votes(call.server) +
+         VotesOfSize(host, habits, job, call);
+}
+
+void NoteShape(const Host& host, Habits& habits, Job& job, Outline call) {
+  CallShapes::Shape& usual = habits.shapes.After(job.calls.size());
+  usual.server.Note(call.server);
+  if (const std::optional<int32_t> growth = GrowthOf(host, job, call)) usual.growth.Note(*growth);
+}
+
+// How well an input would do as what a call follows from, the weightiest reason first.
+struct Rank {
+  bool due = false;
+  int likeness = 0;
+  bool unbroken = false;
+  Odds odds = Odds::kRemote;
+  bool calls_again = false;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+// As ChooseJob, for a thread that reads requests and may have several in hand.
+Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
+  Rhythm& rhythm = habits.rhythm;
+  const Outline call = OutlineOfCall(host, thread);
+  Job* const current = CurrentJob(host, thread);
+  const bool fanning = current != nullptr && current->waiting > 0 && thread.work.resumed == 0;
+  const Odds fan_out = fanning ? rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
+
+  size_t candidates = 0;
+  Job* best = nullptr;
+  Rank best_rank;
+  FindInput(host, thread, 0, [&](Job& job) {
+    if (IsErrand(job) || (IsStray(job) && &job != current)) return false;
+    ++candidates;
+    const Pace pace = PaceOf(thread, job);
+    // An answer that was read with no poll since its call belongs to code that never yielded.
+    const bool unbroken = &job == current && !job.calls.empty() &&
+                          host.calls.Find(job.calls.back())->turn == thread.link.turn &&
+                          rhythm.CallsAgain(pace.calls);
+    const Odds odds = rhythm.OddsOf(Output::kCall, pace);
+    const Rank rank = {unbroken || odds != Odds::kRemote, Likeness(host, habits, job, call),
+                       unbroken, odds, rhythm.CallsAgain(pace.calls)};
+    if (best == nullptr || rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    return false;
+  });
+  const bool rivalled = best_rank.due;
+  const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
+                                     (fan_out == Odds::kPossible && !rivalled));
+  const bool like_timer =
+      thread.link.has_timer && PeerOfCall(host, thread) == thread.link.timer_peer;
+  if (continues) {
+    if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
+    // A timer that is due runs in whatever turn comes next, after that turn's inputs.
+    if (like_timer && fan_out != Odds::kLikely) {
+      current->sure = false;  // The call before this one may have been the timer's instead.
+      return {.timer = true};
+    }
+    best = current;
+  } else if (rivalled ? MayBeTimers(host, thread) && VotesOfSize(host, habits, *best, call) < 0
+                      : like_timer || (thread.link.juggles && thread.work.resumed != 0)) {
+    // With no input that it fits, a timer made this call. If it is for a request, the reply will
+    // say.
+    return {.timer = true};
+  } else if (best == nullptr) {
+    return ChooseJob(host, thread);
+  } else if (--candidates == 0 && fan_out != Odds::kPossible) {
+    rhythm.Note(Output::kCall, PaceOf(thread, *best));
+  }
+  NoteShape(host, habits, *best, call);
+  if (candidates == 0) rhythm.NoteCall(best->calls.size() + 1);
+  // A loop also makes calls of its own, such as health checks, so an unusual one proves nothing.
+  const bool usual = continues
+                         ? fan_out == Odds::kLikely
+                         : rhythm.OddsOf(Output::kCall, PaceOf(thread, *best)) == Odds::kLikely;
+  const bool loops = thread.link.juggles || thread.link.has_timer;
+  const bool direct =
+      best == current && (continues || best->ticket > thread.link.round) && (usual || !loops);
+  best->ticket = 0;
+  return {best, direct && thread.link.serving <= 1, candidates == 0};
+}
+
+// Whether a thread that never replies has read a request and left it for a pool. A worker that also
+// reads requests of its own may go from a reply to that one with no mark between.
+bool HasQueuedRequest(Host& host, const Process& process) {
+  constexpr size_t kOldest = 64;
+  return std::ranges::any_of(process.serving | std::views::take(kOldest), [&](Ref<OpenHop> ref) {
+    const Thread* reader = host.threads.Find(host.hops.Find(ref)->reader);
+    return reader != nullptr && !reader->link.replies &&
+           (reader->link.juggles || reader->work.resumed != 0);
+  });
+}
+
+}  // namespace
+
+Choice ChooseJob(Host& host, Thread& thread) {
+  Job* const current = CurrentJob(host, thread);
+  Job* job = FindInput(host, thread, thread.link.round, Any);
+  if (job == nullptr && thread.work.resumed == 0) job = current;
+  const bool direct = job != nullptr;
+  if (job == nullptr) job = FindInput(host, thread, 0, Any);
+  if (job == nullptr) job = current;
+  if (job == nullptr) return {};
+  job->ticket = 0;
+  return {job, direct && job == current && thread.link.serving <= 1};
+}
+
+Job* JobForCall(Host& host, Thread& thread) {
+  if (thread.link.timed_out) {
+    thread.link.has_timer = true;
+    const Endpoint peer = PeerOfCall(host, thread);
+    thread.link.own_timer =
+        thread.link.serving == 0 || (thread.link.own_timer && peer == thread.link.timer_peer);
+    thread.link.timer_peer = peer;
+  }
+  Process& process = host.processes[thread.info.process];
+  if (Migrates(process)) return DealCall(host, thread, process);
+  if (TakesTasks(host, thread)) {
+    if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
+  }
+  const auto [job, sure, alone, timer] = thread.link.serving > 0
+                                             ? ChooseOnLoop(host, thread, process.link.habits)
+                                             : ChooseJob(host, thread);
+  if (job != nullptr) AdoptErrand(host, thread, *job);
+  if (job != nullptr && !job->hop) {
+    job->sure &= sure && job->thread == thread.id;
+    return job;
+  }
+  if (job != nullptr) {
+    Job& child = AddJob(host, thread, job);
+    child.sure = sure && thread.link.serving == 1;
+    child.alone = alone;
+    child.suspect = MayBeTimers(host, thread);
+    return &child;
+  }
+  // The thread that read a request and has only just written to its client is still at it.
+  Job* last = thread.work.resumed == 0 && !timer ? host.jobs.Find(thread.work.job) : nullptr;
+  const OpenHop* hop = last != nullptr ? HopOf(host, *last) : nullptr;
+  if (hop != nullptr && hop->reader == thread.id && !HasQueuedRequest(host, process)) {
+    if (!last->hop && !last->confirmed) return last;
+    return &AddJob(host, thread, host.jobs.Find(hop->job));
+  }
+  if (process.serving.empty() &&
+      (!thread.link.piped || thread.link.reads_requests || host.hops.size() == 0))
+    return nullptr;
+  Job& unknown = AddJob(host, thread, nullptr);
+  if (process.serving.empty()) unknown.process = 0;
+  unknown.suspect = MayBeTimers(host, thread);
+  // With no sleep since its last reply, nothing marks where the worker took the next request.
+  unknown.sure = thread.work.resumed != 0 && !thread.link.reads_requests;
+  return &unknown;
+}
+
+}  // namespace stitch::slice

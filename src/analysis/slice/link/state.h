@@ -1,0 +1,88 @@
+// What is known of the ways of threads and processes, by which calls are linked to requests.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <vector>
+
+#include "analysis/slice/link/habits.h"
+#include "analysis/slice/work/work.h"
+
+namespace stitch::slice {
+
+// Something that a thread has taken in for a job and has not yet acted on.
+struct Input {
+  Ref<Job> job;
+  uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
+};
+
+struct ThreadLink {
+  std::vector<Input> inputs;
+  uint64_t round = 0;              // Inputs with a later ticket came since it last looked for work.
+  uint32_t turn = 0;               // How often it has looked for work.
+  bool timed_out = false;          // Its last poll did, and it has taken in nothing since.
+  Nanos polled = 0;                // When its last poll ended.
+  Nanos idled = 0;                 // And the last poll in which it slept.
+  Nanos undivided_until = kNever;  // See timers.h.
+  Id drained = 0;                  // What it last found empty, if it has read no request since.
+  Nanos answered = 0;              // When the latest of its requests that have a reply was read.
+  Id inbox = 0;                    // The channel on which it was last handed finished work.
+
+  absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
+  Ref<Job> last_handed_back;
+  Nanos began = 0;  // As a worker: when it last came to a new job.
+  Nanos freed = 0;  // And when it was last seen between two jobs.
+
+  // What it has been seen to do.
+  Nanos tasked = 0;      // When it was last given a task, or returned one.
+  uint32_t serving = 0;  // Hops that it read and that have no reply.
+  bool reads_requests = false;
+  bool loops = true;       // It may, for all that is known: see timers.h.
+  bool juggles = false;    // It has had several requests in hand at once.
+  bool has_timer = false;  // It has made a call while `timed_out`.
+  Endpoint timer_peer;     // Whom it last called then.
+  bool own_timer = false;  // It has called there with no request in hand, too.
+  bool replies = false;
+  bool piped = false;   // It reads what another process on the host writes.
+  bool posts = false;   // Hands work on through a pipe.
+  bool lent = false;    // It serves requests too, but was last woken to help with another's.
+  bool forked = false;  // It has had one job since birth.
+};
+
+struct Message {
+  Ref<Job> job;
+  Id writer = 0;
+  bool finished = false;  // The job itself moves on, rather than a part of it.
+  bool placed = false;    // The write has returned. Until then `position` is the least it can be.
+  uint32_t position = 0;
+};
+
+// A pipe, an eventfd or a socket pair.
+struct Channel {
+  std::vector<Message> messages;
+  uint32_t written = 0;  // The end of the last write that has returned.
+  Id reader = 0;
+  Id writer = 0;  // The process that last wrote it.
+  Id peer = 0;    // The other end of a socket pair. Each end lists what was written to it.
+};
+
+// See relays.h.
+struct Relays {
+  std::array<Ref<OpenCall>, 8> answered{};  // The last calls that were, in a ring.
+  uint32_t answers = 0;
+  Nanos shown = 0;  // When it last showed a sign of passing requests on.
+  int score = 0;
+};
+
+struct ProcessLink {
+  Habits habits;
+  Relays relays;
+  bool has_helpers = false;
+  bool uses_uring = false;
+  int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
+  Id last_writer = 0;   // Of a reply.
+  Nanos abandoned = 0;  // When a request was last closed with no reply.
+};
+
+}  // namespace stitch::slice

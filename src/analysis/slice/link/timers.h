@@ -1,0 +1,44 @@
+// Whether a thread that polls may now be acting on something other than the input that it just
+// took in. A loop gives its poll the time to its next timer, so before that time, and with only one
+// descriptor ready, nothing else can have run.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+// `event` is the entry to a poll.
+inline void NoteTimeout(Thread& thread, const Event& event) {
+  // A loop may read a coarse clock, and as early as the end of its last poll.
+  constexpr Nanos kCoarseClock = 10 * kMillisecond;
+  thread.link.undivided_until = event.flags & kTimed
+                                    ? thread.link.polled + event.value * kMillisecond - kCoarseClock
+                                    : kNever;
+}
+
+// `event` is the exit from a poll.
+inline void NoteReady(Thread& thread, const Event& event) {
+  thread.link.polled = event.time;
+  if (thread.slept) thread.link.idled = event.time;
+  if (event.value != 1) thread.link.undivided_until = 0;
+}
+
+// The thread has read something that is neither a connection nor a channel. Straight after a poll,
+// that is a timer's or a signal's descriptor.
+inline void NoteOtherInput(Thread& thread) {
+  if (thread.work.resumed != 0) thread.link.undivided_until = 0;
+}
+
+// The thread has taken in new work. One that waits for work in a poll is a loop. One that waits in
+// any other way polls only for what its own request needs.
+inline void NoteWork(Thread& thread) {
+  if (thread.slept) thread.link.loops = false;
+  if (thread.work.resumed != 0)
+    thread.link.loops = !thread.slept && thread.link.polled >= thread.work.resumed;
+}
+
+inline bool Undivided(const Host& host, const Thread& thread) {
+  return !thread.link.timed_out && (!thread.link.loops || host.now < thread.link.undivided_until);
+}
+
+}  // namespace stitch::slice

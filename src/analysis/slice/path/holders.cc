@@ -1,0 +1,211 @@
+// The part of the path that says whom a sleeping thread was waiting for.
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "analysis/slice/link/helpers.h"
+#include "analysis/slice/path/path.h"
+
+namespace stitch::slice {
+namespace {
+
+// One wait is followed through this many spans at most, however many threads queue for the lock.
+// Further back, only long holds are named.
+constexpr int kMaxSteps = 2048;
+constexpr int kMaxFeeders = 64;
+constexpr Nanos kShortestStop = kMillisecond;
+
+// Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
+bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
+  if (earlier.state != wait.state || earlier.other == 0) return false;
+  if (earlier.object == wait.object) return true;
+  const Object* one = host.objects.Find(wait.object);
+  const Object* other = host.objects.Find(earlier.object);
+  if (wait.state != State::kWait || one == nullptr || other == nullptr) return false;
+  return !one->futex.shared && !other->futex.shared;
+}
+
+// Whether the thread neither serves requests nor makes calls for them.
+bool InBackground(Host& host, const Thread& thread) {
+  const Process* process = host.processes.Find(thread.info.process);
+  return IsHelper(thread) &&
+         (thread.link.tasked == 0 || process == nullptr || !process->link.has_helpers);
+}
+
+// A newcomer may take a lock as it is being handed on, and wake the next waiter in its turn. The
+// chain of wakers then leads to a thread that held nothing. If `doing` shows that, returns the
+// release by a background thread within `time` that began the convoy.
+const Passage* SkippedRelease(Host& host, const Thread& waker, const Activity& doing,
+                              Interval time) {
+  const bool idle = doing.state == State::kUnborn || doing.state == State::kIdle ||
+                    (doing.state == State::kPoll && !waker.link.replies);
+  const Process* process = idle ? host.processes.Find(waker.info.process) : nullptr;
+  if (process == nullptr) return nullptr;
+  for (const Passage& release : process->passages.releases | std::views::reverse) {
+    if (release.time > time.begin && release.time < time.end)
+      return release.waker != waker.id ? &release : nullptr;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+// Nobody has released the lock since this stretch began, so its holder can only be hinted at.
+Id PathFinder::PresentHolder(const Object& lock) {
+  const Thread* waiter = host_.threads.Find(thread_);
+  if (lock.futex.acquirer != 0) return lock.futex.acquirer;
+  if (waiter == nullptr || waiter->sched.state != State::kMutex || waiter->sched.owner_hint == 0 ||
+      waiter->entered < lock.futex.released) {
+    return 0;
+  }
+  Id holder = 0;
+  host_.threads.ForEach([&](const Thread& thread) {
+    if (thread.info.tid == waiter->sched.owner_hint &&
+        thread.info.process == waiter->info.process && (holder == 0 || !thread.ended)) {
+      holder = thread.id;
+    }
+  });
+  return holder;
+}
+
+void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
+  const Object* lock = host_.objects.Find(wait.object);
+  const Kind kind = lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state);
+  const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
+  const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
+    Owner owner = unnamed;
+    owner.holder = holder == thread_ ? 0 : holder;
+    owner.doing = KindOf(doing.state);
+    owner.syscall = doing.syscall;
+    Add(from, to, owner);
+  };
+  if (lock == nullptr) return Add(begin, end, unnamed);
+
+  if (const Nanos released = std::max(begin, lock->futex.released); released < end) {
+    const Thread* holder = end == host_.now ? host_.threads.Find(PresentHolder(*lock)) : nullptr;
+    if (holder == nullptr) {
+      Add(released, end, unnamed);
+    } else {
+      holder->sched.timeline.Survey(released, end,
+                                    [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                      add(from, to, holder->id, doing);
+                                    });
+    }
+    end = released;
+  }
+  int steps = 0;
+  lock->futex.holders.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& hold) {
+    add(from, to, hold.other, hold);
+    end = from;
+    return ++steps < kMaxSteps;
+  });
+  lock->futex.long_holders.Survey(
+      begin, end,
+      [&](Nanos from, Nanos to, const Activity& hold, bool) { add(from, to, hold.other, hold); });
+}
+
+// Follows the CPU back from thread to thread. One that is not traced has no history, and gets the
+// rest.
+void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
+  Owner owner = {.actor = thread_, .kind = Kind::kRunqueue};
+  Id last = wait.other;
+  for (int steps = 0; end - begin >= kShortestEviction && steps < kMaxSteps; ++steps) {
+    const Thread* holder = host_.threads.Find(last);
+    if (holder == nullptr || last == thread_) break;
+    Span run = {begin};
+    if (const ptrdiff_t index = holder->sched.timeline.Before(end); index >= 0) {
+      run = holder->sched.timeline[index];
+      if (run.activity.state != State::kRunning) break;
+    }
+    const Nanos from = std::max(begin, run.start);
+    Add(from, end,
+        {.actor = thread_, .holder = last, .kind = Kind::kRunqueue, .doing = Kind::kCpu});
+    end = from;
+    last = run.activity.object;
+  }
+  if (end - begin >= kShortestEviction && wait.object != 0) {
+    owner.holder = wait.object;
+    owner.doing = Kind::kCpu;
+  }
+  Add(begin, end, owner);
+}
+
+// A worker's sleep may have lasted because the thread that feeds it was itself stopped by a
+// background thread, as in a collector's pause. Adds that part of the sleep, and returns it.
+Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
+  const Nanos middle = std::midpoint(begin, end);
+  const Thread* sleeper = host_.threads.Find(thread_);
+  for (int steps = 0; sleeper != nullptr && steps < kMaxFeeders; ++steps) {
+    const Timeline& timeline = sleeper->sched.timeline;
+    const ptrdiff_t index = timeline.Before(middle);
+    if (index < 0 || index + 1 == std::ssize(timeline)) break;
+    const Activity& sleep = timeline[index].activity;
+    const Interval whole = {timeline[index].start, timeline[index + 1].start};
+    if (sleep.state != State::kWait || whole.end - whole.begin < kShortestStop) break;
+    const Thread* waker = host_.threads.Find(sleep.other);
+    if (sleeper->link.replies) {
+      sleeper = waker;
+      continue;
+    }
+    if (sleeper->link.polled == 0 || waker == nullptr || !InBackground(host_, *waker)) break;
+    const Interval stop = {std::max(begin, whole.begin), std::min(end, whole.end)};
+    Owner owner = {.actor = sleeper->id, .holder = waker->id, .kind = Kind::kWait};
+    const Object* word = host_.objects.Find(sleep.object);
+    if (word != nullptr && word->futex.shared) owner.lock = sleep.object;
+    waker->sched.timeline.Survey(stop.begin, stop.end,
+                                 [&](Nanos from, Nanos to, const Activity& doing, bool) {
+                                   owner.doing = KindOf(AsHolder(doing, to - from));
+                                   owner.syscall = doing.syscall;
+                                   Add(from, to, owner);
+                                 });
+    return stop;
+  }
+  return {end, end};
+}
+
+// Blames the waker for as long as it was not itself waiting for the same thing, then its waker.
+void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
+  Owner owner = {.actor = thread_, .lock = wait.object, .syscall = wait.syscall};
+  owner.kind =
+      wait.state == State::kPoll || wait.state == State::kSocket ? Kind::kWait : KindOf(wait.state);
+  const Object* object = host_.objects.Find(wait.object);
+  if (wait.state == State::kWait && object != nullptr && HasHolders(object->futex) &&
+      !object->futex.holders.empty() && object->futex.holders[0].start <= begin) {
+    return AddHolders(begin, end, wait);
+  }
+  if (wait.state == State::kWait && object != nullptr) {
+    if (!object->futex.shared) owner.lock = 0;
+    if (object->futex.relay) owner.kind = Kind::kLock;
+  }
+  const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
+  const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
+  int steps = 0;
+  for (Id waker = still_locked && wait.other == 0 ? object->futex.acquirer : wait.other;
+       end > begin && steps++ < kMaxSteps;) {
+    const Thread* holder = host_.threads.Find(std::exchange(waker, 0));
+    if (holder == nullptr) break;
+    holder->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
+      if (SameQueue(host_, wait, doing)) {
+        waker = doing.other;
+        return false;
+      }
+      if (const Passage* release =
+              convoy ? SkippedRelease(host_, *holder, doing, {from, to}) : nullptr) {
+        Add(release->time, to, owner);
+        end = release->time;
+        waker = release->waker;
+        return false;
+      }
+      Owner held = owner;
+      held.holder = holder->id == thread_ ? 0 : holder->id;
+      held.doing = KindOf(AsHolder(doing, to - from));
+      held.syscall = doing.syscall;
+      Add(from, to, held);
+      end = from;
+      return ++steps < kMaxSteps;
+    });
+  }
+  Add(begin, end, owner);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,259 @@
+#include "analysis/slice/path/hop_builder.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "analysis/slice/link/relays.h"
+#include "analysis/slice/work/jobs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxWorkers = 64;
+constexpr size_t kMaxHolders = 256;
+constexpr size_t kMaxLocks = 32;
+// Input that was dropped sooner than this, with nothing done for it, was a farewell.
+constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
+// How long a request may still be in a queue after its client has gone.
+constexpr Nanos kAbandonedFor = 5 * kSecond;
+
+// Who would have replied. A dispatcher would not, so one of its workers stands for them all.
+Id LikelyWriter(Host& host, const OpenHop& open) {
+  const Thread* reader = host.threads.Find(open.reader);
+  const Id worker = host.processes[open.process].link.last_writer;
+  return worker != 0 && reader != nullptr && reader->link.juggles && !reader->link.replies
+             ? worker
+             : open.reader;
+}
+
+// Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
+// pool's worker that drops a request leaves no mark between that one and its next.
+bool MayProve(const Process& process, const OpenHop& open) {
+  const bool pooled = open.writer != open.reader;
+  return process.link.moves == 0 && !MayRelay(process, open) &&
+         !(pooled && process.link.abandoned != 0 &&
+           process.link.abandoned > open.read - kAbandonedFor);
+}
+
+bool TouchesGap(const Host& host, const Work& work) {
+  return work.start <= host.last_gap && std::ranges::any_of(host.gaps, [&](const Interval& gap) {
+           return gap.begin <= work.end && gap.end >= work.start;
+         });
+}
+
+template <typename T, typename Key>
+void SortMostlySorted(std::vector<T>& items, Key key) {
+  if (!std::ranges::is_sorted(items, {}, key)) std::ranges::sort(items, {}, key);
+}
+
+}  // namespace
+
+Hop* HopBuilder::Take(OpenHop& open) {
+  Job& root = *host_.jobs.Find(open.job);
+  CollectTree(host_, root, tree_);
+  for (const Job* job : tree_) {
+    // A worker that has replied may be deep in its next request, with no marker yet.
+    Thread* thread = host_.threads.Find(job->thread);
+    if (thread != nullptr && thread->work.job == job->self && thread->work.attached) {
+      CloseSlice(host_, *thread);
+    }
+  }
+  work_.end = open.end;
+  work_.last_thread = open.writer != 0 ? open.writer : LikelyWriter(host_, open);
+  work_.slices.clear();
+  calls_.clear();
+  hop_.flags = open.flags;
+  Gather(open);
+
+  const bool unanswered = open.flags & kHopNoReply;
+  const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
+  Hop* hop = unanswered && trivial ? nullptr : &hop_;
+  if (hop != nullptr) {
+    Describe(open);
+    if (!(open.flags & kHopSetUp))
+      host_.processes[open.process].link.habits.calls.Add(calls_.size());
+  }
+  hop_.events = {};
+  for (Job* job : std::views::reverse(tree_)) hop_.events += RemoveJob(host_, *job);
+  if (hop == nullptr) {
+    Unmatch(host_, open.flags & kHopSetUp ? Unmatched::kSetUp : Unmatched::kNoReply, hop_.events);
+  }
+  host_.hops.Remove(open);
+  return hop;
+}
+
+Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
+  work_.end = host_.now;
+  work_.last_thread = worker != nullptr ? worker->id : open.reader;
+  work_.slices.clear();
+  calls_.clear();
+  hop_.flags = open.flags;
+  if (worker != nullptr && !queued) {
+    Job* job = LiveJob(host_, worker->work.job);
+    const bool same = job != nullptr || worker->work.resumed == 0;
+    work_.slices.emplace_back() = {same ? worker->work.marked : worker->work.resumed, host_.now,
+                                   worker->id};
+    if (job != nullptr && HopOf(host_, *job) == nullptr) {
+      CollectTree(host_, *job, tree_);
+      Gather(open);
+    }
+  }
+  CollectTree(host_, *host_.jobs.Find(open.job), tree_);
+  Gather(open);
+  Describe(open);
+  hop_.events = {};
+  return hop_;
+}
+
+// Adds the slices and calls of `tree_`. Work that a reply claimed may have begun before the
+// request was read, and that part was for something else.
+void HopBuilder::Gather(const OpenHop& open) {
+  const Process& process = host_.processes[open.process];
+  if (process.link.uses_uring || Migrates(process)) hop_.flags |= kHopUnsplit;
+  const Thread* reader = host_.threads.Find(open.reader);
+  const bool on_loop = reader != nullptr && reader->link.juggles;
+  for (const Job* job : tree_) {
+    const Nanos floor = job->hop ? open.start : open.read;
+    for (const Slice& slice : job->slices) {
+      if (slice.end <= floor || slice.start >= work_.end) continue;
+      work_.slices.emplace_back() = {std::max(slice.start, floor), slice.end, slice.thread,
+                                     job->prompted};
+    }
+    for (const Ref<OpenCall> ref : job->calls) {
+      const OpenCall& made = *host_.calls.Find(ref);
+      const Call& call = made.call;
+      // What a loop does after a reply is as likely to be its own business.
+      if (call.start < open.read || (on_loop && call.start > work_.end)) continue;
+      const Nanos end = call.end != 0 ? call.end : std::max(call.start, work_.end);
+      if (call.size == 0 && (end == call.start || call.answered)) continue;
+      if (made.shared) hop_.flags |= kHopUnsplit;
+      const bool forced = job->sure && MayProve(process, open) && job->confirmed && call.answered &&
+                          end <= work_.end;
+      calls_.emplace_back() = {&made, end, forced};
+    }
+  }
+}
+
+void HopBuilder::Describe(const OpenHop& open) {
+  work_.start = open.start;
+
+  work_.end = std::max(work_.end, work_.start);
+  // Ties are broken in full, so that the order does not depend on the library's sort.
+  SortMostlySorted(work_.slices,
+                   [](const Slice& s) { return std::tie(s.start, s.end, s.thread, s.aside); });
+  SortMostlySorted(calls_, [](const Made& made) {
+    const Call& call = made.open->call;
+    return std::tie(call.start, call.link.connection, call.link.position, made.end,
+                    made.open->thread);
+  });
+  if (TouchesGap(host_, work_)) hop_.flags |= kHopTouchesGap;
+  hop_.calls.clear();
+  work_.call_threads.clear();
+  for (const auto& [made, end, forced] : calls_) {
+    Call& call = hop_.calls.emplace_back(made->call);
+    call.end = end;
+    if (!forced || (hop_.flags & (kHopTouchesGap | kHopUnsplit)))
+      call.evidence = Evidence::kInferred;
+    work_.call_threads.push_back(made->thread);
+  }
+  work_.calls = hop_.calls;
+
+  hop_.link = open.link;
+  hop_.request_size = open.request_size;
+  hop_.evidence = open.evidence;
+  hop_.client = open.client;
+  hop_.server = open.server;
+  hop_.start = work_.start;
+  hop_.end = work_.end;
+  hop_.actors.clear();
+  hop_.locks.clear();
+  hop_.segments.clear();
+  actors_.clear();
+  locks_.clear();
+  const Thread* reader = host_.threads.Find(open.reader);
+  hop_.tier = reader != nullptr ? std::string_view(reader->info.tier) : "";
+  ActorIndex(open.reader);
+  ActorIndex(work_.last_thread);
+  for (const Slice& slice : work_.slices) {
+    if (actors_.size() < kMaxWorkers) ActorIndex(slice.thread);
+  }
+  hop_.workers = actors_.size();
+
+  std::vector<Share>& shares = finder_.Find(work_);
+  if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
+  for (const auto& [duration, owner, call] : std::views::reverse(shares)) {
+    hop_.segments.emplace_back() = {duration,
+                                    owner.kind,
+                                    ActorIndex(owner.actor),
+                                    call,
+                                    LockIndex(owner.lock),
+                                    ActorIndex(owner.holder),
+                                    owner.doing,
+                                    owner.syscall};
+  }
+}
+
+void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
+  std::vector<std::pair<Nanos, Id>> holders;
+  for (const Share& share : shares) sums_.Add({.holder = share.owner.holder}, share.duration);
+  sums_.Drain([&](const Owner& owner, Nanos sum) { holders.emplace_back(-sum, owner.holder); });
+  if (holders.size() <= kMaxHolders) return;
+  std::ranges::sort(holders);
+  holders.resize(kMaxHolders);
+  std::ranges::sort(holders, {}, &std::pair<Nanos, Id>::second);
+
+  std::vector<Share> kept;
+  const auto flush = [&] {
+    sums_.Drain([&](const Owner& owner, Nanos sum) { kept.push_back({sum, owner}); });
+  };
+  for (Share& share : shares) {
+    if (!std::ranges::binary_search(holders, share.owner.holder, {},
+                                    &std::pair<Nanos, Id>::second)) {
+      share.owner.holder = 0;
+    }
+    if (share.call == kNone) {
+      sums_.Add(share.owner, share.duration);
+    } else {
+      flush();
+      kept.push_back(share);
+    }
+  }
+  flush();
+  shares = std::move(kept);
+}
+
+uint32_t HopBuilder::ActorIndex(Id thread) {
+  const uint32_t hint = actor_hints_[thread % actor_hints_.size()];
+  if (hint < actors_.size() && actors_[hint] == thread) return hint;
+  return thread == 0 ? kNone : FindActor(thread);
+}
+
+uint32_t HopBuilder::FindActor(Id thread) {
+  const auto found = std::ranges::find(actors_, thread);
+  if (found != actors_.end()) return found - actors_.begin();
+  const Thread* known = host_.threads.Find(thread);
+  if (known == nullptr) return kNone;
+  actor_hints_[thread % actor_hints_.size()] = actors_.size();
+  actors_.push_back(thread);
+  hop_.actors.emplace_back() = {known->info.name, known->info.tid, known->info.pid};
+  return actors_.size() - 1;
+}
+
+uint32_t HopBuilder::LockIndex(Id object) {
+  if (object == 0) return kNone;
+  const auto found = std::ranges::find(locks_, object);
+  if (found != locks_.end()) return found - locks_.begin();
+  const Object* known = host_.objects.Find(object);
+  if (known == nullptr || locks_.size() == kMaxLocks) return kNone;
+  uint64_t address = 0;
+  if (known->info.kind == ObjectKind::kFutex) {
+    // Both words of a condition variable get one name.
+    address = known->futex.counter ? known->info.key & ~uint64_t{7}
+                                   : known->info.key - known->futex.offset;
+  }
+  locks_.push_back(object);
+  hop_.locks.push_back({address, known->info.label});
+  return locks_.size() - 1;
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,50 @@
+// Turns the slicer's record of a hop into the one that the join reads.
+#pragma once
+
+#include <vector>
+
+#include "analysis/slice/host.h"
+#include "analysis/slice/path/path.h"
+
+namespace stitch::slice {
+
+class HopBuilder {
+ public:
+  explicit HopBuilder(Host& host) : host_(host), finder_(host) {}
+
+  // Removes a closed hop and its work from the host. Returns null if it was no request, with its
+  // events unmatched. The result is valid until the next call, and lacks the host and clock offset.
+  Hop* Take(OpenHop& open);
+
+  // A hop that is still open, up to now. `worker` is believed to be at work on it, or with
+  // `queued`, to be what it waits for.
+  Hop& Peek(OpenHop& open, const Thread* worker, bool queued);
+
+ private:
+  struct Made {
+    const OpenCall* open = nullptr;
+    Nanos end = 0;
+    bool forced = false;  // It can have been for no other request.
+  };
+
+  void Gather(const OpenHop& open);
+  void Describe(const OpenHop& open);
+
+  void KeepHeaviestHolders(std::vector<Share>& shares);
+  uint32_t ActorIndex(Id thread);
+  uint32_t FindActor(Id thread);
+  uint32_t LockIndex(Id object);
+
+  Host& host_;
+  PathFinder finder_;
+  Hop hop_;
+  Work work_;
+  std::vector<Job*> tree_;
+  std::vector<Made> calls_;
+  std::vector<Id> actors_;
+  std::array<uint16_t, 256> actor_hints_{};  // Where in `actors_` an id may be.
+  std::vector<Id> locks_;
+  Sums<Owner> sums_;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,307 @@
+#include "analysis/slice/path/path.h"
+
+#include <algorithm>
+
+namespace stitch::slice {
+namespace {
+
+// Looking no further back than this keeps a hop of thousands of calls from costing their square.
+constexpr size_t kLookBack = 128;
+constexpr int kMaxGenerations = 2;
+constexpr int kMaxStalls = 8;
+// From the arrival of data to the wake of its reader.
+constexpr Nanos kLongestWake = 50 * kMicrosecond;
+
+// Whether a thread in this state may have been waiting for the answer to a call.
+bool MayAwaitCall(State state) {
+  return state != State::kRunning && state != State::kMutex && state != State::kDisk &&
+         state != State::kSleep && state != State::kThrottled;
+}
+
+bool AwaitsPeer(State state) {
+  return state == State::kPoll || state == State::kTimer || state == State::kSocket;
+}
+
+}  // namespace
+
+std::vector<Share>& PathFinder::Find(const Work& work) {
+  work_ = &work;
+  cursor_ = work.end;
+  thread_ = work.last_thread;
+  slices_ = work.slices.size();
+  calls_ = work.calls.size();
+  shares_.clear();
+  for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
+    const Nanos before = cursor_;
+    const Thread* thread = host_.threads.Find(thread_);
+    Nanos floor = cursor_;
+    for (const Slice& slice : RecentSlices()) {
+      if (slice.thread == thread_ && slice.end >= cursor_) floor = std::min(floor, slice.start);
+    }
+    if (thread != nullptr && floor < cursor_) {
+      WalkOwn(thread->sched.timeline, std::max(floor, work.start));
+    } else {
+      WalkQueue(thread != nullptr ? &thread->sched.timeline : nullptr);
+    }
+    stalls_ = cursor_ < before ? 0 : stalls_ + 1;
+  }
+  Add(work.start, cursor_, {});
+  Flush();
+  return shares_;
+}
+
+std::span<const Slice> PathFinder::RecentSlices() {
+  while (slices_ > 0 && work_->slices[slices_ - 1].start >= cursor_) --slices_;
+  return std::span(work_->slices).first(slices_).last(std::min(slices_, kLookBack));
+}
+
+size_t PathFinder::FirstRecentCall() {
+  while (calls_ > 0 && work_->calls[calls_ - 1].start >= cursor_) --calls_;
+  return calls_ - std::min(calls_, kLookBack);
+}
+
+void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
+  timeline.WalkBack(floor, cursor_, [&](Nanos begin, Nanos end, const Activity& activity) {
+    if (MayAwaitCall(activity.state)) {
+      if (FollowHelper(begin, activity) || TakeCall(begin, activity)) return false;
+    }
+    AddOwn(begin, end, activity);
+    cursor_ = begin;
+    return true;
+  });
+}
+
+// The thread was off its CPU from `begin` to the cursor. If an answer came meanwhile, the last one
+// to come is what it needed.
+bool PathFinder::TakeCall(Nanos begin, const Activity& activity) {
+  size_t best = kNone;
+  Nanos best_end = begin;
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    const Nanos end = work_->calls[i].end;
+    if (end <= cursor_ && end > best_end) std::tie(best, best_end) = std::pair(i, end);
+  }
+  if (best == kNone && AwaitsPeer(activity.state)) {
+    // It timed out, or woke for a part of the answer.
+    for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+      if (work_->calls[i].end >= cursor_) std::tie(best, best_end) = std::pair(i, cursor_);
+    }
+  }
+  if (best == kNone) return false;
+  AddOwn(best_end, cursor_, activity);
+  cursor_ = best_end;
+  AddCall(best);
+  return true;
+}
+
+// Whether the slice's thread did more at the cursor, or at its end, than wait for a pipe.
+bool PathFinder::AtWork(const Slice& slice) const {
+  const Thread* thread = host_.threads.Find(slice.thread);
+  const ptrdiff_t index =
+      thread != nullptr ? thread->sched.timeline.Before(std::min(slice.end, cursor_)) : -1;
+  return index >= 0 && thread->sched.timeline[index].activity.state != State::kPipe;
+}
+
+// A sleep that another thread of the same hop ended is replaced by what that thread did.
+bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
+  if (activity.state < State::kBlocked || stalls_ >= kMaxStalls) return false;
+  const Slice* best = nullptr;
+  for (const Slice& slice : RecentSlices()) {
+    if (slice.thread == thread_ || slice.end <= begin) continue;
+    // What ends a wait for a pipe or a child may be several processes away from the waker.
+    if (slice.thread != activity.other && (activity.state != State::kPipe || !AtWork(slice)))
+      continue;
+    if (best == nullptr || slice.end > best->end) best = &slice;
+  }
+  if (best == nullptr) return false;
+  const Nanos end = std::min(best->end, cursor_);
+  // A helper that does not block has other work while its call is out.
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    if (work_->calls[i].end > end && work_->calls[i].end <= cursor_) return false;
+  }
+  if (activity.state == State::kWait) {
+    AddWakers(end, cursor_, activity);
+  } else {
+    Add(end, cursor_, {.actor = thread_, .kind = Kind::kIpc});
+  }
+  cursor_ = end;
+  thread_ = best->thread;
+  return true;
+}
+
+// The thread had not yet turned to this hop. It could have, since the last thing done for it.
+void PathFinder::WalkQueue(const Timeline* timeline) {
+  Nanos ready = work_->start;
+  Id from = thread_;
+  size_t call = kNone;
+  for (const Slice& slice : RecentSlices()) {
+    if (slice.thread == thread_ ? timeline == nullptr : slice.aside) continue;
+    const Nanos end = std::min(slice.end, cursor_);
+    if (end > ready) std::tie(ready, from) = std::pair(end, slice.thread);
+  }
+  const Nanos worked = ready;
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    const Nanos end = work_->calls[i].end;
+    if (end <= cursor_ && end >= ready) std::tie(ready, call) = std::pair(end, i);
+  }
+  for (size_t i = FirstRecentCall(); call == kNone && worked < cursor_ && i < calls_; ++i) {
+    if (work_->calls[i].end > cursor_) std::tie(ready, call) = std::pair(cursor_, i);
+  }
+  if (timeline == nullptr) {
+    Add(ready, cursor_, {});
+  } else {
+    // Only a thread that had the hop in hand can have set a timer for it, or sent it to a pool.
+    in_hand_ = call != kNone || (from == thread_ && worked > work_->start);
+    if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
+    AddQueued(*timeline, ready, cursor_);
+  }
+  cursor_ = ready;
+  thread_ = from;
+  if (call != kNone) AddCall(call);
+}
+
+// A loop that went on with the hop after a worker's wake had been waiting for that worker's pool.
+void PathFinder::AddErrand(const Timeline& timeline, Nanos since) {
+  size_t spans = 0;
+  Span woken;  // Its start is the sleep's end.
+  timeline.WalkBack(since, cursor_, [&](Nanos, Nanos end, const Activity& activity) {
+    if (AwaitsPeer(activity.state)) woken = {end, activity};
+    return woken.start == 0 && ++spans < kLookBack;
+  });
+  const Thread* worker = host_.threads.Find(woken.activity.other);
+  if (worker == nullptr || !worker->link.posts || woken.activity.state != State::kPoll) return;
+  AddQueued(timeline, woken.start, cursor_);
+  AddQueuedOn(worker->id, since, woken.start);
+  cursor_ = since;
+}
+
+void PathFinder::AddCall(size_t index) {
+  Flush();
+  const Nanos start = std::max(work_->calls[index].start, work_->start);
+  if (start < cursor_) {
+    shares_.emplace_back() = {
+        cursor_ - start, {.actor = thread_, .kind = Kind::kNetwork}, static_cast<uint32_t>(index)};
+  }
+  cursor_ = std::min(cursor_, start);
+  thread_ = work_->call_threads[index];
+}
+
+void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
+  Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = KindOf(activity.state)};
+  switch (activity.state) {
+    case State::kPreempted:
+    case State::kWoken:
+      if (end - begin >= kShortestEviction) return AddEvictors(begin, end, activity);
+      owner.syscall = Segment::kNoSyscall;
+      break;
+    case State::kMutex:
+      return AddHolders(begin, end, activity);
+    case State::kUnborn:
+    case State::kIdle:
+      return AddQueued(begin, end, activity);
+    case State::kPoll:
+    case State::kSocket:
+      if (activity.other != 0) return AddWakers(begin, end, activity);
+      if (end - begin < kLongestWake) owner = {.actor = thread_, .kind = Kind::kRunqueue};
+      break;
+    case State::kBlocked:
+    case State::kWait:
+    case State::kPipe:
+      return AddWakers(begin, end, activity);
+    default:
+      break;
+  }
+  Add(begin, end, owner);
+}
+
+// A deep queue is many requests that each waited through many others, so it is only sampled.
+void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
+  // Most spans are runs and short waits for a CPU, so those two sums are looked up only once.
+  const std::array<Owner, 2> common = {
+      Owner{.actor = thread_, .kind = Kind::kRunqueue},
+      Owner{.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kCpu}};
+  std::array<Nanos*, 2> sums{};
+  timeline.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool sampled) {
+    const bool ran = activity.state == State::kRunning;
+    const bool ready =
+        (KindOf(activity.state) == Kind::kRunqueue) & !sampled & (end - begin < kShortestEviction);
+    if ((ran | ready) & (activity.syscall == Segment::kNoSyscall) & (begin >= host_.last_gap)) {
+      Nanos*& sum = sums[ran];
+      if (sum == nullptr) sum = &sums_.Of(common[ran]);
+      *sum += end - begin;
+    } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
+      Add(begin, end,
+          {.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kRunqueue});
+    } else {
+      AddQueued(begin, end, activity);
+    }
+  });
+}
+
+void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
+  Owner owner = {.actor = thread_, .kind = Kind::kQueue};
+  switch (activity.state) {
+    case State::kUnknown:
+      owner = {};
+      break;
+    case State::kUnborn:
+      return AddQueuedOn(activity.other, begin, end);
+    case State::kIdle:
+      break;
+    case State::kPreempted:
+    case State::kWoken:
+    case State::kThrottled:
+      // Nothing that the thread was doing is to blame for these.
+      return AddOwn(begin, end, activity);
+    case State::kTimer:
+      if (in_hand_) return AddOwn(begin, end, activity);
+      [[fallthrough]];
+    case State::kPoll:
+    case State::kSocket:
+      if (end - begin < kLongestWake) return AddOwn(begin, end, activity);
+      [[fallthrough]];
+    default:
+      owner.holder = thread_;
+      owner.doing = KindOf(activity.state);
+      owner.syscall = activity.syscall;
+      if (owner.doing == Kind::kLock) owner.lock = activity.object;
+  }
+  if (activity.state == State::kWait) {
+    const Interval stop = AddStoppedFeeder(begin, end);
+    Add(stop.end, end, owner);
+    end = stop.begin;
+  }
+  Add(begin, end, owner);
+}
+
+// The thread that was to serve the hop had yet to be started or woken by `parent`.
+void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
+  const Thread* thread = host_.threads.Find(parent);
+  if (thread == nullptr || generations_ == kMaxGenerations) return Add(begin, end, {});
+  const Id child = std::exchange(thread_, parent);
+  ++generations_;
+  AddQueued(thread->sched.timeline, begin, end);
+  --generations_;
+  thread_ = child;
+}
+
+void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
+  if (begin < host_.last_gap) [[unlikely]]
+    return AddNearGap(begin, end, owner);
+  if (end > begin) sums_.Add(owner, end - begin);
+}
+
+void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
+  Nanos lost = 0;
+  for (const Interval& gap : host_.gaps) {
+    lost += std::max<Nanos>(0, std::min(end, gap.end) - std::max(begin, gap.begin));
+  }
+  if (lost > 0) sums_.Add({}, lost);
+  if (end - begin > lost) sums_.Add(owner, end - begin - lost);
+}
+
+void PathFinder::Flush() {
+  sums_.Drain(
+      [&](const Owner& owner, Nanos duration) { shares_.emplace_back() = {duration, owner}; });
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,84 @@
+#include "analysis/slice/path/stuck.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "analysis/slice/framing/one_way.h"
+#include "analysis/slice/work/jobs.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr Nanos kStuckAfter = 500 * kMillisecond;
+constexpr size_t kMaxStuck = 512;
+
+struct Workers {
+  std::vector<const Thread*> busy;
+  size_t dealt = 0;
+};
+
+// A worker that waits for work sleeps on a futex that is no lock, or on its feed.
+bool LooksIdle(const Thread& thread, const Job* job) {
+  return thread.ended || thread.sched.state == State::kIdle ||
+         (job == nullptr &&
+          (thread.sched.state == State::kWait || thread.sched.state == State::kPipe ||
+           thread.sched.state == State::kPoll));
+}
+
+// On a multiplexed connection, any write since the hop was read may have held its reply.
+bool MayHaveItsReply(Host& host, const OpenHop& hop) {
+  const Object* connection = hop.flags & kHopUnsplit ? host.objects.Find(hop.socket) : nullptr;
+  return connection != nullptr && connection->socket.replied > hop.last_read;
+}
+
+}  // namespace
+
+std::vector<Stuck> FindStuckHops(Host& host) {
+  std::vector<Stuck> stuck;
+  host.hops.ForEach([&](OpenHop& hop) {
+    if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter &&
+        LetGoAt(host, hop) == 0 && !MayHaveItsReply(host, hop))
+      stuck.push_back({&hop});
+  });
+  if (stuck.empty()) return stuck;
+  std::ranges::sort(stuck, {}, [](const Stuck& entry) { return entry.hop->self.serial; });
+  stuck.resize(std::min(stuck.size(), kMaxStuck));
+
+  absl::flat_hash_map<const OpenHop*, const Thread*> known;
+  absl::flat_hash_map<Id, Workers> pools;
+  host.threads.ForEach([&](const Thread& thread) {
+    Job* job = LiveJob(host, thread.work.job);
+    if (const OpenHop* hop = job != nullptr ? HopOf(host, *job) : nullptr) {
+      const Thread*& worker = known[hop];
+      // A dispatcher keeps the last request that it read as its job.
+      const bool dispatched =
+          !thread.link.replies && thread.link.reads_requests && thread.work.resumed != 0;
+      if (!dispatched && !thread.ended &&
+          (worker == nullptr || thread.work.marked > worker->work.marked)) {
+        worker = &thread;
+      }
+    } else if (!thread.link.reads_requests && (thread.link.replies || thread.link.posts) &&
+               !LooksIdle(thread, job)) {
+      pools[thread.info.process].busy.push_back(&thread);
+    }
+  });
+  for (auto& [process, pool] : pools) {
+    std::ranges::sort(pool.busy, {}, [&](const Thread* thread) {
+      const Job* job = LiveJob(host, thread->work.job);
+      return std::pair(
+          job != nullptr ? job->start : std::max(thread->work.marked, thread->work.resumed),
+          thread->id);
+    });
+  }
+  for (Stuck& entry : stuck) {
+    entry.worker = known[entry.hop];
+    Workers& pool = pools[entry.hop->process];
+    if (entry.worker != nullptr || pool.busy.empty()) continue;
+    entry.queued = pool.dealt >= pool.busy.size();
+    entry.worker = pool.busy[pool.dealt++ % pool.busy.size()];
+  }
+  return stuck;
+}
+
+}  // namespace stitch::slice

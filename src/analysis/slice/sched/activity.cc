@@ -1,0 +1,336 @@
+#include "analysis/slice/sched/activity.h"
+
+#include <cerrno>
+
+#include "analysis/slice/sched/convoy.h"
+
+namespace stitch::slice {
+namespace {
+
+// A thread that runs for longer than this between two sleeps did more than try again.
+constexpr Nanos kLongestRetry = 200 * kMicrosecond;
+// A woken waiter that gets no CPU for longer than this is held up by that, not by the lock.
+constexpr Nanos kLongestHandOver = kMillisecond;
+constexpr Nanos kLongHold = 500 * kMicrosecond;
+constexpr size_t kMaxSpansPerRetry = 8;
+constexpr ptrdiff_t kMaxSpansPerHold = 4096;
+
+[[gnu::always_inline]] inline void Become(Thread& thread, Nanos time, Activity activity) {
+  thread.sched.state = activity.state;
+  thread.sched.timeline.Append(time, activity);
+}
+
+uint16_t SyncOf(const Thread& thread) {
+  return thread.op == Op::kSync ? thread.syscall : Segment::kNoSyscall;
+}
+
+bool Asleep(State state) { return state >= State::kDisk; }
+
+State SleepInIo(Host& host, const Thread& thread) {
+  const Object* object = host.objects.Find(thread.object);
+  if (object == nullptr) return State::kWait;
+  if (IsConnection(object->info)) return State::kSocket;
+  if (IsChannel(object->info)) return State::kPipe;
+  return object->info.kind == ObjectKind::kFile ? State::kDisk : State::kWait;
+}
+
+State SleepOf(Host& host, const Thread& thread) {
+  switch (thread.op) {
+    case Op::kRead:
+    case Op::kWrite:
+    case Op::kPeek:
+      return SleepInIo(host, thread);
+    case Op::kAccept:
+      return State::kIdle;
+    case Op::kConnect:
+      return State::kSocket;
+    case Op::kPoll:
+    case Op::kUring:
+      return State::kPoll;
+    case Op::kFutexWait:
+      return thread.sched.wants_lock ? State::kMutex : State::kWait;
+    case Op::kSleep:
+      return State::kSleep;
+    case Op::kSync:
+      return State::kDisk;
+    case Op::kFileLock:
+      return State::kBlocked;
+    case Op::kWaitChild:
+      return State::kPipe;
+    default:
+      return State::kWait;
+  }
+}
+
+// A thread that wakes, finds the lock taken or its timeout passed, and sleeps again has waited all
+// along. Takes back the spans since its last sleep, and says whether it did.
+bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
+  if (thread.sched.retry != sleep.object || time - thread.sched.dispatched > kLongestRetry)
+    return false;
+  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
+  if (index < 0 || thread.sched.timeline.size() - index > kMaxSpansPerRetry) return false;
+  Activity& earlier = thread.sched.timeline[index].activity;
+  if (earlier.object != sleep.object || !Asleep(earlier.state)) return false;
+  earlier = sleep;
+  thread.sched.timeline.Truncate(index + 1);
+  thread.sched.state = sleep.state;
+  return true;
+}
+
+void FallAsleep(Host& host, Thread& thread, Nanos time) {
+  const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
+  const Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
+  thread.slept = true;
+  if (on_object && MergeRetry(thread, time, sleep)) return;
+  thread.sched.retry = 0;
+  thread.sched.retry_since = time;
+  Become(thread, time, sleep);
+}
+
+// Whether `waker` woke the thread on purpose, rather than by delivering a packet in passing.
+bool Caused(Host& host, const Thread& waker, const Thread& thread) {
+  if (waker.op == Op::kFutexWake) {
+    return thread.op == Op::kFutexWait && waker.object == thread.object;
+  }
+  if (thread.op == Op::kFutexWait && thread.sched.wants_lock) return false;
+  if (waker.op != Op::kWrite && waker.op != Op::kRead) return waker.op != Op::kConnect;
+  const Object* object = host.objects.Find(waker.object);
+  return object == nullptr || !IsConnection(object->info);
+}
+
+// A poll that another thread ends with a signal was a wait for that thread. So were the polls just
+// before it, which only a timer ended.
+void BlockedSinceMarker(Thread& thread) {
+  Timeline& timeline = thread.sched.timeline;
+  timeline.back().activity.state = State::kBlocked;
+  const size_t first = timeline.size() - std::min(timeline.size(), 4 * kMaxSpansPerRetry);
+  for (size_t i = timeline.size() - 1; i > first && timeline[i - 1].start >= thread.work.marked;
+       --i) {
+    Activity& earlier = timeline[i - 1].activity;
+    if (!Asleep(earlier.state)) continue;
+    if (earlier.other != 0 || (earlier.state != State::kPoll && earlier.state != State::kTimer))
+      return;
+    earlier = timeline.back().activity;
+  }
+}
+
+// Lock words hold 2 or 3 while contended, or have the top bit set, or hold an owner. Condition
+// variables and semaphores count, so they pass through those values only by chance. musl's do not:
+// its condition variable sleeps on a 2 in the waiter's stack, and its semaphore on the top bit
+// alone.
+bool LooksLikeLock(const Event& event) {
+  if (event.flags & kFutexPi) return true;
+  if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
+  if (event.value == 2) return !(event.flags & kFutexOnStack);
+  return event.value < 0 && event.value != INT32_MIN;
+}
+
+// The futex that the call is about. A condition variable alternates between two adjacent words,
+// which count as one from the time that a thread uses one after the other.
+Object& FutexOf(Host& host, Thread& thread, const Event& event) {
+  Object* object = &host.objects[event.object];
+  object->seen = event.time;
+  if (object->futex.counter && object->futex.twin == 0 && thread.sched.last_counter != object->id) {
+    Object* last = host.objects.Find(thread.sched.last_counter);
+    if (last != nullptr && (last->info.key ^ object->info.key) == 4 && last->futex.twin == 0 &&
+        last->info.process == object->info.process) {
+      object->futex.twin = last->futex.twin = std::min(object->id, last->id);
+    }
+  }
+  if (object->futex.counter) thread.sched.last_counter = object->id;
+  if (Object* twin = object->futex.twin != 0 ? host.objects.Find(object->futex.twin) : nullptr) {
+    object = twin;
+    object->seen = event.time;
+  }
+  thread.object = object->id;
+  return *object;
+}
+
+// The whole of a call that waits for a lock is part of the wait, even if it never slept. Only a
+// long wait for a CPU is left as that.
+void CountCallAsWait(Thread& thread, Nanos time) {
+  Timeline& timeline = thread.sched.timeline;
+  const Activity wait = {0, thread.object, thread.syscall, State::kMutex};
+  size_t kept = timeline.size();
+  for (Nanos end = time; kept > 0; end = timeline[--kept].start) {
+    const Span& span = timeline[kept - 1];
+    if (span.activity.state != State::kMutex && end - span.start > kLongestHandOver &&
+        span.activity.state != State::kRunning) {
+      return;
+    }
+    if (span.start <= thread.entered) break;
+  }
+  if (kept == 0) return;
+  const Activity running = timeline.back().activity;
+  timeline.Truncate(kept);
+  if (timeline.back().activity.state != State::kMutex) timeline.Append(thread.entered, wait);
+  thread.sched.retry_since = timeline.back().start;
+  thread.sched.dispatched = time;
+  thread.slept = true;
+  timeline.Append(time, running);
+}
+
+// Gives the stretch since the last release to `holder`, less the part in which it was itself still
+// waiting: the lock was then free and being handed over.
+void RecordHold(Object& lock, const Thread& holder, Nanos time) {
+  Futex& futex = lock.futex;
+  const Timeline& history = holder.sched.timeline;
+  const ptrdiff_t last = history.Before(time);
+  ptrdiff_t first = last;
+  bool handed_over = false;
+  for (; first >= 0 && last - first < kMaxSpansPerHold; --first) {
+    const Activity& activity = history[first].activity;
+    handed_over = activity.object == lock.id;
+    if (handed_over || history[first].start <= futex.released) break;
+  }
+  Nanos begin = futex.released;
+  if (handed_over) ++first;
+  if (first >= 1 && first <= last && history[first].activity.state == State::kWoken &&
+      history[first - 1].activity.object == lock.id) {
+    handed_over = true;
+    ++first;
+  }
+  if (handed_over) {
+    futex.holders.Append(begin, {.state = State::kWoken});
+    begin = first <= last ? std::max(begin, history[first].start) : time;
+  }
+  const bool forgotten = first < 0 || last - first >= kMaxSpansPerHold;
+  if (forgotten) first = std::max<ptrdiff_t>(0, last + 1 - kMaxSpansPerHold);
+  const auto record = [&](Timeline& holders) {
+    if (forgotten) holders.Append(begin, {.other = holder.id});
+    for (ptrdiff_t index = first; index <= last; ++index) {
+      const Activity& doing = history[index].activity;
+      const Nanos length = (index < last ? history[index + 1].start : time) - history[index].start;
+      holders.Append(std::max(begin, history[index].start),
+                     {holder.id, 0, doing.syscall, AsHolder(doing, length)});
+    }
+    holders.Append(time, {});
+  };
+  record(futex.holders);
+  if (time - begin >= kLongHold) record(futex.long_holders);
+}
+
+}  // namespace
+
+void NoteRunning(Thread& thread, Nanos time) {
+  if (!thread.sched.timeline.empty()) thread.sched.timeline.back().activity = {};
+  Become(thread, time, {.state = State::kRunning});
+}
+
+void NoteSync(Thread& thread, Nanos time, uint16_t syscall) {
+  Become(thread, time, {0, thread.sched.timeline.back().activity.object, syscall, State::kRunning});
+}
+
+void NoteBirth(Thread& child, Thread& parent, Nanos time) {
+  if (parent.syscall != Segment::kNoSyscall) parent.sched.fork_syscall = parent.syscall;
+  if (!child.sched.timeline.empty()) return;
+  Become(child, 0, {.other = parent.id, .state = State::kUnborn});
+  Become(child, time, {.state = State::kWoken});
+}
+
+void SwitchOut(Host& host, Thread& thread, const Event& event) {
+  switch (static_cast<Off>(event.flags)) {
+    case Off::kSleeping:
+      return FallAsleep(host, thread, event.time);
+    case Off::kDisk: {
+      // A parent that lends its memory to a child sleeps, until the exec, as if for a disk.
+      const bool lends =
+          thread.sched.fork_syscall != 0 && thread.syscall == thread.sched.fork_syscall;
+      return Become(thread, event.time,
+                    {0, 0, thread.syscall, lends ? State::kPipe : State::kDisk});
+    }
+    case Off::kThrottled:
+      return Become(thread, event.time, {.state = State::kThrottled});
+    default:
+      return Become(thread, event.time, {.object = event.object, .state = State::kPreempted});
+  }
+}
+
+void SwitchIn(Thread& thread, const Event& event) {
+  if (thread.sched.state == State::kWoken) {
+    thread.sched.timeline.back().activity.other = event.object;
+    thread.sched.dispatched = event.time;
+  } else if (thread.sched.state == State::kPreempted) {
+    thread.sched.timeline.back().activity.other = event.object;
+  } else if (Asleep(thread.sched.state)) {
+    thread.sched.timeline.back().activity.other = thread.sched.early_waker;
+    thread.sched.woken = thread.sched.dispatched = event.time;
+  }
+  thread.sched.early_waker = 0;
+  Become(thread, event.time, {0, event.object, SyncOf(thread), State::kRunning});
+}
+
+bool Wake(Host& host, Thread* waker, Thread& thread) {
+  const bool caused = waker != nullptr && waker != &thread && Caused(host, *waker, thread);
+  if (!Asleep(thread.sched.state) && thread.sched.state != State::kUnknown) {
+    if (caused) thread.sched.early_waker = waker->id;
+    return caused;
+  }
+  if (caused && thread.sched.state != State::kUnknown) {
+    Activity& sleep = thread.sched.timeline.back().activity;
+    sleep.other = waker->id;
+    if (sleep.state == State::kPoll && waker->op == Op::kSignal) BlockedSinceMarker(thread);
+    if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
+  }
+  thread.sched.woken = host.now;
+  Become(thread, host.now, {.syscall = SyncOf(thread), .state = State::kWoken});
+  return caused;
+}
+
+void Reclassify(Thread& thread, State from, State to) {
+  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
+  if (index < 0 || !thread.slept) return;
+  State& state = thread.sched.timeline[index].activity.state;
+  if (state == from) state = to;
+}
+
+Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
+  Object& object = FutexOf(host, thread, event);
+  Futex& futex = object.futex;
+  if (futex.sleeper != thread.id) futex.shared |= std::exchange(futex.sleeper, thread.id) != 0;
+  const bool bitset = event.flags & kFutexBitset;
+  // Memory that held a condition variable may come to hold a mutex.
+  futex.counter =
+      bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
+  futex.may_be_rwlock = bitset && !futex.counter;
+  thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter;
+  thread.sched.owner_hint = event.position;
+  // A read-write lock's readers and first writer sleep on its third word, other writers on the
+  // next.
+  if (thread.sched.wants_lock && event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;
+  if (futex.acquirer == thread.id) futex.acquirer = 0;
+  if (futex.waiters++ == 0 && event.time - futex.left >= kLongestRetry) futex.released = event.time;
+  thread.sched.queued = true;
+  return futex;
+}
+
+void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
+  if (!std::exchange(thread.sched.queued, false)) return;
+  Futex& futex = host.objects[thread.object].futex;
+  futex.waiters -= futex.waiters > 0;
+  futex.left = event.time;
+  if (thread.sched.wants_lock) {
+    if (event.value == 0) futex.acquirer = thread.id;
+    CountCallAsWait(thread, event.time);
+  } else if (event.value == -ETIMEDOUT && !futex.shared) {
+    Reclassify(thread, State::kWait, State::kTimer);
+  }
+  if (thread.slept && (thread.sched.wants_lock || event.value == -ETIMEDOUT))
+    thread.sched.retry = thread.object;
+  thread.sched.wants_lock = false;
+}
+
+void EnterFutexWake(Host& host, Thread& thread, const Event& event) {
+  Object& object = FutexOf(host, thread, event);
+  Futex& futex = object.futex;
+  if (thread.sched.retry == object.id) thread.sched.retry = 0;
+  const bool wanted = futex.waiters > 0 || event.time - futex.left < kLongestRetry;
+  if (wanted && (!futex.counter || HasHolders(futex))) {
+    RecordHold(object, thread, event.time);
+    if (event.value > 1 && futex.may_be_rwlock && futex.offset == 0) futex.offset = 8;
+  }
+  futex.released = event.time;
+  futex.acquirer = 0;
+}
+
+}  // namespace stitch::slice

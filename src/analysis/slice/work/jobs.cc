@@ -1,0 +1,174 @@
+#include "analysis/slice/work/jobs.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace stitch::slice {
+namespace {
+
+constexpr int kMaxDepth = 8;
+constexpr size_t kMaxChildren = 1024;
+
+int DepthOf(const Host& host, const Job* job) {
+  int depth = 0;
+  for (; job != nullptr; job = host.jobs.Find(job->parent)) ++depth;
+  return depth;
+}
+
+void Detach(Host& host, Job& job) {
+  if (Job* parent = host.jobs.Find(std::exchange(job.parent, {}))) {
+    parent->children.erase(std::ranges::find(parent->children, job.self));
+  }
+}
+
+void AddSlice(Host& host, Job& job, Id thread, Nanos start, Nanos end) {
+  job.thread = thread;
+  job.start = std::min(job.start, start);
+  job.last = std::max(job.last, end);
+  if (!job.slices.empty() && job.slices.back().thread == thread && job.slices.back().end >= start) {
+    job.slices.back().end = std::max(job.slices.back().end, end);
+  } else if (end > start) {
+    job.slices.emplace_back() = {start, end, thread};
+    ++host.slices;
+  }
+}
+
+// Gives the open slice, up to `end`, to `job`.
+void Give(Host& host, Thread& thread, Job& job, Nanos end) {
+  Nanos start = thread.work.marked;
+  if (thread.work.resumed != 0) {
+    Job* before = host.jobs.Find(thread.work.job);
+    if (before != nullptr && &RootOf(host, *before) == &RootOf(host, job)) {
+      job.events += std::exchange(thread.work.idle_events, {});
+    } else {
+      Unmatch(host, Unmatched::kBackground, thread.work.idle_events);
+      start = thread.work.resumed;
+    }
+  }
+  AddSlice(host, job, thread.id, std::min(start, end), end);
+  job.events += std::exchange(thread.work.events, {});
+}
+
+void Open(Thread& thread, Nanos start) {
+  thread.work.marked = start;
+  thread.work.resumed = 0;
+  thread.work.before_call = {};
+}
+
+// Ends the open slice at `end`. The events of the system call in progress stay for the next.
+void Cut(Host& host, Thread& thread, Nanos end) {
+  const Tally in_call = thread.work.events.Since(thread.work.before_call);
+  thread.work.events = thread.work.before_call;
+  Job* job = thread.work.resumed == 0 ? host.jobs.Find(thread.work.job) : nullptr;
+  if (job != nullptr) {
+    Give(host, thread, *job, end);
+  } else {
+    Unmatch(host, Unmatched::kBackground, thread.work.events);
+    Unmatch(host, Unmatched::kBackground, thread.work.idle_events);
+  }
+  thread.work.events = in_call;
+  Open(thread, end);
+}
+
+}  // namespace
+
+Job& AddJob(Host& host, const Thread& thread, Job* parent) {
+  Job& job = host.jobs.Add();
+  job.process = thread.info.process;
+  job.thread = thread.id;
+  job.start = job.last = host.now;
+  if (parent != nullptr) Reparent(host, job, parent);
+  return job;
+}
+
+void Reparent(Host& host, Job& job, Job* parent) {
+  if (job.hop) return;
+  if (parent != nullptr) {
+    // Only a leaf may hang deep, which keeps every tree shallow.
+    if (DepthOf(host, parent) > (job.children.empty() ? kMaxDepth : 1)) {
+      parent = &RootOf(host, *parent);
+    }
+    if (parent == &job || parent->children.size() >= kMaxChildren) return;
+    if (!parent->hop && !job.children.empty()) return;
+  }
+  Detach(host, job);
+  if (parent == nullptr) return;
+  job.parent = parent->self;
+  parent->children.push_back(job.self);
+}
+
+Tally RemoveJob(Host& host, Job& job) {
+  Detach(host, job);
+  for (const Ref<Job> child : job.children) host.jobs.Find(child)->parent = {};
+  for (const Ref<OpenCall> call : job.calls) host.calls.Remove(*host.calls.Find(call));
+  host.slices -= job.slices.size();
+  const Tally events = job.events;
+  host.jobs.Remove(job);
+  return events;
+}
+
+void CollectTree(const Host& host, Job& root, std::vector<Job*>& tree) {
+  tree.clear();
+  tree.push_back(&root);
+  for (size_t i = 0; i < tree.size(); ++i) {
+    for (const Ref<Job> child : tree[i]->children) tree.push_back(host.jobs.Find(child));
+  }
+}
+
+void MarkInput(Host& host, Thread& thread, Job& job, Nanos since) {
+  since = std::max(since, thread.work.marked);
+  if (thread.work.resumed != 0) {
+    Give(host, thread, job, since);
+    Open(thread, since);
+  } else if (thread.work.job != job.self) {
+    Cut(host, thread, since);
+  }
+  thread.link.forked &= thread.work.job == job.self;
+  thread.work.job = job.self;
+  thread.work.attached = true;
+  thread.link.timed_out = false;
+  job.thread = thread.id;
+  job.last = host.now;
+}
+
+void MarkOutput(Host& host, Thread& thread, Job& job) {
+  if (thread.work.attached && thread.work.job != job.self) Cut(host, thread, host.now);
+  Give(host, thread, job, host.now);
+  Open(thread, host.now);
+  thread.work.job = job.self;
+  thread.work.attached = false;
+}
+
+void MarkPause(Host& host, Thread& thread, Nanos since) {
+  thread.link.round = host.tickets;
+  ++thread.link.turn;
+  thread.link.timed_out = false;
+  if (thread.work.resumed != 0) return;
+  since = std::max(since, thread.work.marked);
+  Cut(host, thread, since);
+  thread.work.attached = false;
+  thread.work.resumed = std::max<Nanos>(since, 1);
+}
+
+void MarkResume(Thread& thread, Nanos time) {
+  if (thread.work.resumed == 0) return;
+  thread.work.resumed = std::max(time, thread.work.resumed);
+  thread.work.idle_events += std::exchange(thread.work.events, {});
+  thread.work.before_call = {};
+}
+
+void ShareSlice(Host& host, const Thread& thread, Job& job) {
+  Nanos start = thread.work.marked;
+  thread.sched.timeline.WalkBack(start, host.now, [&](Nanos, Nanos end, const Activity& activity) {
+    if (activity.state == State::kSocket) start = end;
+    return activity.state != State::kSocket;
+  });
+  AddSlice(host, job, thread.id, start, host.now);
+}
+
+void CloseSlice(Host& host, Thread& thread) {
+  thread.work.before_call = thread.work.events;
+  Cut(host, thread, host.now);
+}
+
+}  // namespace stitch::slice
