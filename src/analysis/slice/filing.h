@@ -16,6 +16,11 @@ class Filing {
   explicit Filing(Host& host) : host_(host), builder_(host) {}
 
   void Begin(Window first) { next_ = first; }
+  // With windows that are partly written, from `first` on.
+  void Begin(Window first, std::deque<HostWindowWriter> writers) {
+    next_ = first;
+    writers_ = std::move(writers);
+  }
   void Follow(const BatchHeader& header);
 
   // Files the hops that were closed a moment ago, while their work is still in the cache.

@@ -6,13 +6,14 @@
 #include "analysis/slice/filing.h"
 #include "analysis/slice/markers.h"
 #include "analysis/slice/upkeep.h"
+#include "analysis/slice/version4.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
 
 namespace stitch {
 namespace {
 
-constexpr uint8_t kCheckpointVersion = 4;
+constexpr uint8_t kCheckpointVersion = 5;
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
 constexpr Nanos kTickPeriod = kFilingPeriod;
@@ -39,6 +40,7 @@ struct Slicer::State {
   void AdvanceTo(Nanos time, std::vector<SlicedWindow>& out);
   void BookLosses(const BatchHeader& header);
   void Finish(std::vector<SlicedWindow>& out);
+  void LoadVersion4(WireReader& in);
 
   template <typename Archive>
   void Transfer(Archive& archive) {
@@ -156,6 +158,16 @@ void Slicer::State::Finish(std::vector<SlicedWindow>& out) {
   ended = true;
 }
 
+void Slicer::State::LoadVersion4(WireReader& in) {
+  slice::Version4Rest rest = slice::ReadVersion4(in, host);
+  filing.Begin(rest.next_window, std::move(rest.writers));
+  filing.Follow({.clock_offset = rest.clock_offset, .host = rest.host_name});
+  first = rest.first;
+  std::ranges::copy(rest.lost, lost.begin());
+  next_tick = rest.next_tick;
+  ended = rest.ended;
+}
+
 Slicer::Slicer(Window first, const LossCounts& lost_before, uint64_t damaged_events)
     : state_(std::make_unique<State>()) {
   state_->first = first;
@@ -168,12 +180,15 @@ Slicer::~Slicer() = default;
 
 std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
   WireReader in(checkpoint);
-  ExpectVersion(in, kCheckpointVersion, "the checkpoint");
+  const uint8_t version = ReadVersion(in, 4, kCheckpointVersion, "the checkpoint");
   const auto checksum = in.Fixed<uint64_t>();
   if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
   auto slicer = std::make_unique<Slicer>(0);
-  slice::Archive archive(in);
-  archive(*slicer->state_);
+  if (version == 4) {
+    slicer->state_->LoadVersion4(in);
+  } else {
+    slice::Archive{in}(*slicer->state_);
+  }
   return slicer;
 }
 
