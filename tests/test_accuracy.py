@@ -48,8 +48,6 @@ def reports(tracing_works, tmp_path_factory):
 
 def chance_of_misses(misses, requests, exact_target):
     """Of this many misses or more, if each request is exact with just the target's chance."""
-    if exact_target == 0:
-        return 1
     log_hit, log_miss = math.log(exact_target / 100), math.log1p(-exact_target / 100)
     return 1 - sum(
         math.exp(math.log(math.comb(requests, k)) + k * log_miss + (requests - k) * log_hit)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from lab.grade.entries import compare_entries
 from lab.grade.graphs import score_graphs
 from lab.grade.holders import score_holders
 from lab.grade.truth import Truth
@@ -82,6 +83,36 @@ def test_unmatched_request_is_a_miss(truth, graphs):
 def test_one_exchange_given_twice_is_not_exact(truth, graphs):
     graphs[0]["hops"].append(graphs[0]["hops"][1])
     assert faults(truth, graphs) == (1, 0, 0, 0)
+
+
+def share_one_connection(truth, graphs, **marks):
+    for hop, graph in zip(truth.hops[1::2], graphs):
+        graph["hops"][1]["client"] = hop["client"] = "127.0.0.1:6000"
+        hop.update({name: values[hop["request"] - 1] for name, values in marks.items()})
+    return [graph["hops"][1] for graph in graphs]
+
+
+def test_overlapping_hops_are_told_apart_by_stream(truth, graphs):
+    first, second = share_one_connection(truth, graphs, stream=(1, 3))
+    first["stream"], second["stream"] = 1, 3
+    assert faults(truth, graphs) == (2, 0, 0, 0)
+    first["stream"], second["stream"] = 3, 1
+    assert faults(truth, graphs) == (0, 2, 2, 0)
+
+
+def test_pipelined_hops_are_told_apart_by_order(truth, graphs):
+    first, second = share_one_connection(truth, graphs, pipelined=(True, True))
+    assert faults(truth, graphs) == (2, 0, 0, 0)
+    graphs[0]["hops"][1], graphs[1]["hops"][1] = second, first
+    assert faults(truth, graphs) == (0, 2, 2, 0)
+
+
+def test_phantom_entry_fails_count_and_p99(truth, graphs):
+    truth.clients = {request: {"latency_ns": 900} for request in (1, 2)}
+    entries = compare_entries(truth, graphs)
+    assert entries.count_fits() and entries.p99_fits()
+    entries = compare_entries(truth, [*graphs, graphs[0] | {"latency_ns": 10**9}])
+    assert not entries.count_fits() and not entries.p99_fits()
 
 
 def test_tiers_must_add_up(truth, graphs):

@@ -41,7 +41,8 @@ def _show(hop: Optional[Json]) -> str:
     owner = f" request {hop['request']} hop {hop['hop']}" if "request" in hop else ""
     threads = hop.get("tids") or hop.get("tid") or ""
     span = f"{hop['start_mono_ns']}+{(hop['end_mono_ns'] - hop['start_mono_ns']) // 1000}us"
-    return f"[{hop['host']} {hop['client']} {span} {threads}{owner}]"
+    stream = f"#{hop['stream']}" if hop.get("stream") else ""
+    return f"[{hop['host']} {hop['client']}{stream} {span} {threads}{owner}]"
 
 
 def _is_parent(parent: Optional[Json], child: Json) -> bool:
@@ -51,9 +52,10 @@ def _is_parent(parent: Optional[Json], child: Json) -> bool:
 
 
 class _Grader:
-    def __init__(self, truth: Truth) -> None:
+    def __init__(self, truth: Truth, graphs: list[Json]) -> None:
         self.truth = truth
         self.index = HopIndex(truth.hops)
+        self.index.align_pipelines(graphs)
         self.score = GraphScore()
         self.requests: defaultdict[object, list[Json]] = defaultdict(list)
         for hop in truth.hops:
@@ -65,7 +67,11 @@ class _Grader:
 
     def add(self, graph: Json) -> None:
         self.add_sums(graph)
-        twins = [self.index.find(hop) for hop in graph["hops"]]
+        twins: list[Optional[Json]] = []
+        for hop in graph["hops"]:
+            twins.append(
+                self.index.find(hop, None if hop["parent"] is None else twins[hop["parent"]])
+            )
         if not any(twins):
             if not self.truth.sampled:
                 self.score.fault("spurious", f"{graph['id']} {_show(graph['hops'][0])}")
@@ -147,7 +153,8 @@ class _Grader:
 
 
 def score_graphs(truth: Truth, graphs: Iterable[Json]) -> GraphScore:
-    grader = _Grader(truth)
+    graphs = list(graphs)
+    grader = _Grader(truth, graphs)
     for graph in graphs:
         grader.add(graph)
     return grader.finish()

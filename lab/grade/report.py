@@ -4,8 +4,10 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import Optional
 
+from lab.grade.entries import Entries, compare_entries
 from lab.grade.graphs import score_graphs
 from lab.grade.holders import score_holders
+from lab.grade.hops import peak_overlap
 from lab.grade.product import Source
 from lab.grade.truth import Truth
 from lab.grade.verdict import Verdict, judge
@@ -26,6 +28,8 @@ class Report:
     latency_gap_ns: Optional[float]
     balanced: bool
     verdict: Verdict
+    entries: Entries
+    overlap: int  # The most exchanges that one connection had open.
 
     def broken_promises(self) -> list[str]:
         """What is wrong on any workload, however hard."""
@@ -43,6 +47,10 @@ class Report:
         ]
         if self.latency_gap_ns is not None:
             parts.append(f"client sees {self.latency_gap_ns / 1000:+.0f} us")
+        if self.entries and not (self.entries.count_fits() and self.entries.p99_fits()):
+            parts.append(str(self.entries))
+        if self.overlap > 2:
+            parts.append(f"{self.overlap} at once")
         if counts["held_ns"]:
             parts.append(f"true holder {percent(counts['held_right_ns'], counts['held_ns'])}")
         return ", ".join(parts if self.balanced else [*parts, "AUDIT DOES NOT BALANCE"])
@@ -52,9 +60,13 @@ class Report:
 
 
 def grade(truth: Truth, source: Source, *why_flags: str) -> Report:
-    score = score_graphs(truth, source.lines("requests"))
+    graphs = source.lines("requests")
+    score = score_graphs(truth, graphs)
     audit = source.one("audit")
     counts = score.counts + score_holders(truth, score.graph_of)
     counts["lost"] = sum(audit["lost"].values())
     verdict = judge(truth, source.one("why", *why_flags))
-    return Report(counts, score.cases, score.latency_gap_ns, audit["balanced"], verdict)
+    entries, overlap = compare_entries(truth, graphs), peak_overlap(truth.hops)
+    return Report(
+        counts, score.cases, score.latency_gap_ns, audit["balanced"], verdict, entries, overlap
+    )

@@ -42,6 +42,10 @@ class Truth:
         for line in lines:
             by_type[line["type"]].append(line)
         self.hops = by_type["hop"]
+        streams = {(line["request"], line["hop"]): line["stream"] for line in by_type["stream"]}
+        for hop in self.hops:
+            if stream := streams.get((hop["request"], hop["hop"])):
+                hop["stream"] = stream
         self.clients = {line["request"]: line for line in by_type["client"]}
         self.incidents = by_type["incident"]
         self.delays = by_type["delay"]

@@ -8,11 +8,15 @@
 #include <cstdlib>
 #include <vector>
 
+#include "base/core/hash.h"
+
 namespace stitch::payments {
 
 std::string FormatRequest(const Payment& payment) {
-  return fmt::format("GET /{}/{}/{}/{} HTTP/1.1\r\nHost: payments\r\n\r\n", payment.verb,
-                     payment.request, payment.hop, payment.account);
+  // Otherwise a call's size would tell which request made it.
+  const std::string padding(1 + Mix(Mix(payment.request), payment.hop) % 200, 'x');
+  return fmt::format("GET /{}/{}/{}/{} HTTP/1.1\r\nHost: payments\r\nPadding: {}\r\n\r\n",
+                     payment.verb, payment.request, payment.hop, payment.account, padding);
 }
 
 std::optional<Payment> ParseRequest(std::string_view head) {

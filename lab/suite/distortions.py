@@ -87,7 +87,7 @@ def wall_clock_steps(run: Run) -> None:
     run.load_through_incident(*gateways)
 
 
-@scenario(Purpose.PATTERN, Shape.UNSPLIT)
+@scenario(Purpose.PATTERN, Shape.LOSS)
 def lost_events(run: Run) -> None:
     """Each host loses 50 ms, at a time of its own."""
 

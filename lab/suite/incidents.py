@@ -18,7 +18,9 @@ from lab.suite.services.python_backends import connect_database, split_address
 
 blocking = scenario(Purpose.INCIDENT, Shape.BLOCKING)
 proxied = scenario(Purpose.INCIDENT, Shape.PROXY)
-unsplit = scenario(Purpose.INCIDENT, Shape.UNSPLIT)
+in_go = scenario(Purpose.INCIDENT, Shape.GO)
+on_streams = scenario(Purpose.INCIDENT, Shape.STREAMS)
+scheduled = scenario(Purpose.INCIDENT, Shape.SCHEDULER)
 BUSY_LOOP = ["cpu", "queue"]
 
 
@@ -385,31 +387,38 @@ def ledger_with_lock_incident(run: Run) -> Json:
     return http(payments.host(run, "ledger-1", options=hold))
 
 
-@unsplit
+@in_go
 def lock_behind_go(run: Run) -> None:
     stage = [ledger_with_lock_incident(run), http(payments.host(run, "ledger-2"))]
     run.load_through_incident(middle.go(run, stage))
 
 
-@unsplit
+@in_go
 def go_mutex(run: Run) -> None:
-    service = middle.go(run, [http(payments.host(run, "ledger-1"))])
-    inject(run, [service], {"host": "go"})
+    service = middle.go(run, [http(payments.host(run, "ledger-1"))], trouble="mutex")
+    inject(run, [service], {"host": "go", "kind": "lock"})
 
 
-@unsplit
+@in_go
+def go_read_write_mutex(run: Run) -> None:
+    ledger = http(payments.host(run, "ledger-1"))
+    service = middle.go(run, [ledger], trouble="rwmutex", toolchain="current")
+    inject(run, [service], {"host": "go", "kind": "lock"})
+
+
+@on_streams
 def lock_behind_http2(run: Run) -> None:
     back = middle.node(run, [ledger_with_lock_incident(run)], http2=True)
     run.load_through_incident(proxies.haproxy(run, [back], server="proto h2"), front=FRONT)
 
 
-@unsplit
+@on_streams
 def slow_redis_pipelined(run: Run) -> None:
     cache = stores.redis(run)
     slow_redis(run, cache, middle.node(run, [cache], pipelined=True))
 
 
-@unsplit
+@scheduled
 def slow_uring_server(run: Run) -> None:
     service = middle.python(run, [middle.uring_cache(run)])
     inject(run, [service], {"host": "uring"})

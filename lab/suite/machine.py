@@ -21,7 +21,7 @@ UNIFIED = (CGROUPS / "cgroup.controllers").exists()
 SHARES_OF_NICENESS = round(1024 * 1.25**-NICENESS)
 
 
-def _beside(run: Run, body: Callable[[], None]) -> int:
+def beside(run: Run, body: Callable[[], None]) -> int:
     """Runs `body` in an untraced process until the run ends. Returns its pid."""
     process = multiprocessing.Process(target=body, daemon=True)
     process.start()
@@ -38,7 +38,7 @@ def reuse_pids(run: Run) -> None:
             Path("/proc/sys/kernel/ns_last_pid").write_text(str(os.getpid()))
             time.sleep(0.001)
 
-    _beside(run, wind_back)
+    beside(run, wind_back)
 
 
 def enter_new_network() -> None:
@@ -98,7 +98,7 @@ def start_mirror(run: Run, delay: Callable[[], Optional[float]]) -> None:
             while held and held[0][0] <= time.monotonic():
                 os.write(tun, held.popleft()[1])
 
-    _beside(run, reflect)
+    beside(run, reflect)
 
 
 def start_neighbour(run: Run, tids: list[int], active: Callable[[], bool], seconds: float) -> int:
@@ -117,7 +117,7 @@ def start_neighbour(run: Run, tids: list[int], active: Callable[[], bool], secon
             while time.monotonic() < end:
                 pass
 
-    return _beside(run, burn)
+    return beside(run, burn)
 
 
 def _join_cgroup(run: Run, pid: int, controller: str) -> Path:

@@ -6,15 +6,18 @@ time, while `trouble_file` exists). Each service's own file names its further se
 """
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
 
 from lab.grade.truth import Json, append_lines
+from lab.suite import wire
 from lab.suite.proxies import apache_config
 from lab.suite.run import Run, flags, free_address, port_of
 
 SERVICES = Path(__file__).parent / "services"
+ROOT = SERVICES.parents[2]
 NETTY = "netty-buffer netty-common netty-resolver netty-transport jctools-core"
 JAVA_LIBRARIES = {
     "Service": "",
@@ -75,7 +78,7 @@ def _wsgi_script(run: Run, *stages: list[Json], **settings: object) -> tuple[str
     config = _configure(run, "python", list(stages), settings)
     script = run.scratch / "service.wsgi"
     script.write_text(
-        f"import sys\nsys.path.append({str(SERVICES.parents[2])!r})\n"
+        f"import sys\nsys.path.append({str(ROOT)!r})\n"
         "from lab.suite.services import wsgi_service\n"
         f"application = wsgi_service.application({json.dumps(config)!r})\n"
     )
@@ -109,7 +112,13 @@ def python(run: Run, *stages: list[Json], host: str = "python", **settings: obje
 
 def grpc(run: Run, *stages: list[Json], **settings: object) -> Json:
     command = sys.executable, "-m", "lab.suite.services.grpc_service"
-    return {"client": "grpc", "address": _start(run, "grpc", list(stages), settings, *command)}
+    return grpc_backend(run, _start(run, "grpc", list(stages), settings, *command))
+
+
+def grpc_backend(run: Run, address: str) -> Json:
+    """For a server that cannot log its streams' ids."""
+    wire.note_streams(run, address)
+    return {"client": "grpc", "address": address}
 
 
 def asyncio(run: Run, *stages: list[Json]) -> str:
@@ -117,8 +126,8 @@ def asyncio(run: Run, *stages: list[Json]) -> str:
     return _start(run, "asyncio", list(stages), {}, *command)
 
 
-def node(run: Run, *stages: list[Json], **settings: object) -> str:
-    return _start(run, "node", list(stages), settings, "node", SERVICES / "service.js")
+def node(run: Run, *stages: list[Json], host: str = "node", **settings: object) -> str:
+    return _start(run, host, list(stages), settings, "node", SERVICES / "service.js")
 
 
 def _compile_java(run: Run, main: str) -> list[str]:
@@ -180,10 +189,28 @@ def php_fpm(run: Run, *stages: list[Json]) -> str:
     return run.serve("php", "php", config["listen"], *command, pool)
 
 
-def go(run: Run, *stages: list[Json], **settings: object) -> str:
-    program = run.scratch / "service"
-    subprocess.run(["go", "build", "-o", program, SERVICES / "service.go"], check=True)
-    return _start(run, "go", list(stages), settings, "env", "GOMAXPROCS=4", program)
+def _go_compiler(toolchain: str) -> Path:
+    if toolchain == "debian":
+        return Path("/usr/bin/go")
+    subprocess.run([ROOT / "tools/fetch-go"], check=True)
+    return ROOT / "build/test-tools/go/bin/go"
+
+
+def build_go(source: Path, program: Path, toolchain: str = "debian", *options: str) -> Path:
+    """A stripped program, by Debian's Go or a `current` one."""
+    environment = dict(os.environ, GO111MODULE="off", GOPATH="/usr/share/gocode", CGO_ENABLED="0")
+    command = [str(_go_compiler(toolchain)), "build", "-ldflags=-s -w", *options, f"-o={program}"]
+    subprocess.run(command, cwd=source, env=environment, check=True)
+    return program
+
+
+def go(
+    run: Run, *stages: list[Json], host: str = "go", toolchain: str = "debian", **settings: object
+) -> str:
+    program = run.scratch / f"service-{toolchain}"
+    if not program.exists():
+        build_go(SERVICES / "go", program, toolchain)
+    return _start(run, host, list(stages), settings, "env", "GOMAXPROCS=4", program)
 
 
 def uring_cache(run: Run) -> Json:

@@ -12,7 +12,9 @@ from lab.suite.scenario import Purpose, Shape, scenario
 blocking = scenario(Purpose.PATTERN, Shape.BLOCKING)
 proxied = scenario(Purpose.PATTERN, Shape.PROXY)
 on_node = scenario(Purpose.PATTERN, Shape.NODE)
-unsplit = scenario(Purpose.PATTERN, Shape.UNSPLIT)
+in_go = scenario(Purpose.PATTERN, Shape.GO)
+on_streams = scenario(Purpose.PATTERN, Shape.STREAMS)
+scheduled = scenario(Purpose.PATTERN, Shape.SCHEDULER)
 BACK_TIERS = "ledger", "order"
 
 
@@ -461,27 +463,27 @@ def asyncio_fan_out(run: Run) -> None:
     run.load(middle.asyncio(run, [*map(http, _ledgers(run))]), rate=600)
 
 
-@unsplit
+@on_streams
 def node_pipelined(run: Run) -> None:
     run.load(middle.node(run, [stores.redis(run)], pipelined=True), rate=2000, seconds=2)
 
 
-@unsplit
+@in_go
 def go_fan_out(run: Run) -> None:
     run.load(middle.go(run, [*map(http, _ledgers(run))]), rate=1000)
 
 
-@unsplit
+@scheduled
 def netty_calls_on_any_loop(run: Run) -> None:
     run.load(middle.netty(run, [http(_ledgers(run)[0])]), seconds=8)
 
 
-@unsplit
+@scheduled
 def netty_with_a_pool(run: Run) -> None:
     run.load(middle.netty(run, [http(_ledgers(run)[0])], workers=8), seconds=8)
 
 
-@unsplit
+@on_streams
 def http2_streams(run: Run) -> None:
     back = middle.node(run, [http(_ledgers(run)[0])], http2=True)
     run.load(proxies.haproxy(run, [back], server="proto h2"), front=FRONT, rate=800)

@@ -57,14 +57,31 @@ def nginx(
     return _start(run, address, config, "/usr/sbin/nginx", "-e", "stderr", "-c")
 
 
+def nginx_grpc(run: Run, upstream: str) -> str:
+    """Takes many streams on a connection, and sends one at a time on each of its own."""
+    address = free_address()
+    config = f"""
+        daemon off; user root; pid {run.scratch}/nginx.pid;
+        events {{ worker_connections 4096; }}
+        http {{
+          access_log off;
+          client_body_temp_path {run.scratch}/client_body;
+          keepalive_requests 1000000;
+          upstream back {{ server {upstream}; keepalive 256; }}
+          server {{ listen {address} http2; location / {{ grpc_pass grpc://back; }} }}
+        }}"""
+    return _start(run, address, config, "/usr/sbin/nginx", "-e", "stderr", "-c")
+
+
 def haproxy(
     run: Run,
     upstreams: Sequence[str],
     threads: int = 1,
     server: str = "",
     mode: str = "http",
+    bind: str = "",
 ) -> str:
-    """`server` holds settings for each upstream. In `tcp` mode it relays with splice."""
+    """`server` and `bind` hold settings for each side. In `tcp` mode it relays with splice."""
     address = free_address()
     servers = "\n".join(f"server s{i} {peer} {server}" for i, peer in enumerate(upstreams))
     options = ["http-reuse always"]
@@ -79,7 +96,7 @@ def haproxy(
           timeout connect 10s
           timeout client 60s
           timeout server 60s
-          bind {address}
+          bind {address} {bind}
           {chr(10).join(options)}
           {servers}\n"""
     return _start(run, address, config, "/usr/sbin/haproxy", "-db", "-f")

@@ -130,10 +130,14 @@ class Run(ExitStack):
         log = self.folder / f"{host}.log"
         wait_until(lambda: "tracing as host" in log.read_text(), f"collector of {host}")
 
+    @staticmethod
+    def children(pid: int) -> list[int]:
+        lists = Path(f"/proc/{pid}/task").glob("*/children")
+        return [int(child) for path in lists for child in path.read_text().split()]
+
     def pid(self, host: str) -> int:
         """Of a traced host's first process."""
-        tasks = Path(f"/proc/{self._hosts[host].pid}/task")
-        return int("".join(path.read_text() for path in tasks.glob("*/children")).split()[0])
+        return self.children(self._hosts[host].pid)[0]
 
     def threads(self, host: str) -> dict[int, str]:
         """The names of that process's threads, by tid."""

@@ -15,7 +15,10 @@ class Shape(Enum):
     BLOCKING = "blocking threads and pools"
     PROXY = "event-loop proxies"
     NODE = "Node.js, asyncio and gevent"
-    UNSPLIT = "goroutines, pipelining, HTTP/2, io_uring and lost events"
+    GO = "goroutines"
+    STREAMS = "HTTP/2 and pipelining outside Go"
+    SCHEDULER = "other schedulers, clients' own loops and io_uring"
+    LOSS = "hosts that lose events"
 
 
 class Purpose(Enum):
@@ -30,14 +33,17 @@ class Scenario:
     purpose: Purpose
     shape: Shape
     runs: int  # For each seed.
+    overlap: int  # At its peak, one connection must have so many exchanges open.
 
 
 SCENARIOS: dict[str, Scenario] = {}
 
 
-def scenario(purpose: Purpose, shape: Shape, runs: int = 1) -> Callable[[Script], Script]:
+def scenario(
+    purpose: Purpose, shape: Shape, runs: int = 1, overlap: int = 0
+) -> Callable[[Script], Script]:
     def register(script: Script) -> Script:
-        SCENARIOS[script.__name__] = Scenario(script, purpose, shape, runs)
+        SCENARIOS[script.__name__] = Scenario(script, purpose, shape, runs, overlap)
         return script
 
     return register

@@ -9,7 +9,8 @@ from typing import Any, Callable
 from lab.grade.truth import Json
 from lab.suite import machine, middle, payments, proxies, stores
 from lab.suite.incidents import JAVA_PAUSE, blocking, in_service, inject, java_trouble
-from lab.suite.incidents import ledger_with_lock_incident, proxied, slow_redis, unsplit
+from lab.suite.incidents import ledger_with_lock_incident, proxied, slow_redis
+from lab.suite.incidents import in_go, on_streams, scheduled
 from lab.suite.middle import http, trouble_file
 from lab.suite.patterns import certificate
 from lab.suite.proxies import FRONT
@@ -39,12 +40,12 @@ def lock_behind_h2o(run: Run) -> None:
     _lock_behind(run, proxies.h2o)
 
 
-@unsplit
+@in_go
 def lock_behind_caddy(run: Run) -> None:
     _lock_behind(run, proxies.caddy)
 
 
-@unsplit
+@scheduled
 def lock_behind_tokio(run: Run) -> None:
     run.load_through_incident(middle.tokio(run, ledger_with_lock_incident(run), 4))
 
@@ -233,7 +234,7 @@ def pages_come_from_disk(run: Run) -> None:
     inject(run, [service], {"host": "python", "kind": "disk"}, limit)
 
 
-@unsplit
+@scheduled
 def lock_behind_erlang(run: Run) -> None:
     run.load_through_incident(middle.erlang(run, ledger_with_lock_incident(run)))
 
@@ -246,40 +247,40 @@ def _lock_behind_client(run: Run, client: str) -> None:
     run.load_through_incident(service)
 
 
-@unsplit
+@scheduled
 def lock_behind_jdk_client(run: Run) -> None:
     _lock_behind_client(run, "send")
 
 
-@unsplit
+@scheduled
 def lock_behind_jdk_client_futures(run: Run) -> None:
     _lock_behind_client(run, "sendAsync")
 
 
-@unsplit
+@scheduled
 def lock_behind_netty_client(run: Run) -> None:
     _lock_behind_client(run, "netty")
 
 
-@unsplit
+@scheduled
 def lock_behind_a_clients_loop(run: Run) -> None:
     back = ledger_with_lock_incident(run) | {"client": "loop"}
     run.load_through_incident(middle.python(run, [back]))
 
 
-@unsplit
+@on_streams
 def slow_redis_behind_a_reader_thread(run: Run) -> None:
     cache = stores.redis(run)
     slow_redis(run, cache, middle.python(run, [cache | {"client": "pipeline"}]))
 
 
-@unsplit
+@on_streams
 def lock_behind_grpc(run: Run) -> None:
     back = middle.grpc(run, [ledger_with_lock_incident(run) | {"pool": 32}])
     run.load_through_incident(middle.python(run, [back]), rate=300)
 
 
-@unsplit
+@on_streams
 def grpc_lock(run: Run) -> None:
     back = middle.grpc(run, [stores.redis(run)], trouble="lock")
     inject(run, [middle.python(run, [back])], in_service("grpc"), rate=300)
@@ -287,18 +288,18 @@ def grpc_lock(run: Run) -> None:
 
 def _behind_java_grpc(run: Run, database: Json, **settings: object) -> str:
     back = middle.java(run, [database], main="GrpcService", **settings)
-    front = middle.python(run, [{"client": "grpc", "address": back}])
+    front = middle.python(run, [middle.grpc_backend(run, back)])
     run.start_load([front], "warm-up", rate=300, seconds=3).wait()
     return front
 
 
-@unsplit
+@on_streams
 def java_grpc_monitor(run: Run) -> None:
     front = _behind_java_grpc(run, stores.postgres(run), trouble="monitor")
     inject(run, [front], in_service("java"), rate=300)
 
 
-@unsplit
+@on_streams
 def table_lock_behind_java_grpc(run: Run) -> None:
     database = stores.postgres(run)
     cursors, front = _sessions(run, database, 1), _behind_java_grpc(run, database | {"pool": 32})
@@ -312,7 +313,7 @@ def table_lock_behind_java_grpc(run: Run) -> None:
     )
 
 
-@unsplit
+@in_go
 def lock_behind_gos_http2(run: Run) -> None:
     back = middle.go(run, [ledger_with_lock_incident(run)], tls=certificate(run))
     front = proxies.haproxy(run, [back], server="ssl verify none alpn h2")
@@ -397,7 +398,7 @@ def calm_puma(run: Run) -> None:
     run.load_through_incident(proxies.h2o(run, middle.puma(run, [back], workers=128)), front=FRONT)
 
 
-@scenario(Purpose.CALM, Shape.UNSPLIT)
+@scenario(Purpose.CALM, Shape.STREAMS)
 def calm_grpc(run: Run) -> None:
     back = middle.grpc(run, [http(payments.host(run, "ledger-1", options={"decoys": 3}))])
     run.load_through_incident(middle.python(run, [back]), rate=300)

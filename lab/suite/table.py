@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from typing import Callable
 
 from lab.grade.report import Report, percent
 from lab.suite.scenario import Purpose, Scenario, Shape
@@ -10,9 +11,11 @@ EXACT_TARGETS = {
     Shape.BLOCKING: 99.9,
     Shape.PROXY: 99,
     Shape.NODE: 95,
-    Shape.UNSPLIT: 0,
+    Shape.GO: 99,
+    Shape.STREAMS: 95,
+    Shape.SCHEDULER: 90,
+    Shape.LOSS: 93,  # Six hosts each lose 50 ms of 4 s, and a request passes through about four.
 }
-SUPPORTED = Shape.BLOCKING, Shape.PROXY, Shape.NODE
 Results = list[tuple[Scenario, Report]]
 
 
@@ -33,7 +36,7 @@ def _total(results: Results, *shapes: Shape) -> Counter[str]:
 def _at_least(what: str, target: float, part: int, whole: int, measured: str) -> Row:
     return Row(
         what,
-        f"{target}%" if target else "-",
+        f"{target}%",
         measured,
         part * 100 >= target * whole,
         whole,
@@ -58,7 +61,7 @@ def _graph_rows(results: Results) -> list[Row]:
         )
         what = f"Exact graphs: {shape.value}"
         rows.append(_at_least(what, target, n["exact"], n["requests"], measured))
-    supported = _total(results, *SUPPORTED)
+    supported = _total(results, *(shape for shape in Shape if shape is not Shape.LOSS))
     unknown, total = supported["unknown_ns"], supported["total_ns"]
     right, held = everything["held_right_ns"], everything["held_ns"]
     return rows + [
@@ -83,10 +86,23 @@ def _graph_rows(results: Results) -> list[Row]:
     ]
 
 
-def _incident_row(what: str, results: Results, *shapes: Shape) -> Row:
-    verdicts = [
-        r.verdict for s, r in results if s.purpose is Purpose.INCIDENT and s.shape in shapes
+def _client_rows(results: Results) -> list[Row]:
+    whole = [(s, r) for s, r in results if s.shape is not Shape.LOSS and r.entries]
+    overlapping = [(s, r) for s, r in results if s.overlap]
+
+    def row(what: str, among: Results, fails: Callable[[Scenario, Report], bool]) -> Row:
+        names = [s.script.__name__ for s, r in among if fails(s, r)]
+        return _none(what, len(names), len(among), "".join(f", `{n}`" for n in sorted(set(names))))
+
+    return [
+        row("Runs off the clients' count by 0.1%", whole, lambda _, r: not r.entries.count_fits()),
+        row("Runs off their p99 by 5% and 0.3 ms", whole, lambda _, r: not r.entries.p99_fits()),
+        row("Runs with too few streams at once", overlapping, lambda s, r: r.overlap < s.overlap),
     ]
+
+
+def _incident_row(what: str, results: Results) -> Row:
+    verdicts = [r.verdict for s, r in results if s.purpose is Purpose.INCIDENT]
     right, named = sum(v.right for v in verdicts), sum(v.named for v in verdicts)
     measured = f"{right} of {len(verdicts)}; ranked first in {named}"
     return _at_least(what, 95, right, len(verdicts), measured)
@@ -99,15 +115,15 @@ def _verdict_rows(results: Results) -> list[Row]:
     note = f"; in {real} more, the clients' own p99 did rise"
     unbalanced = sum(not report.balanced for _, report in results)
     return [
-        _incident_row("Cause first, share within 10 points", results, *SUPPORTED),
-        _incident_row("The same, where requests cannot be split", results, Shape.UNSPLIT),
+        _incident_row("Cause first, share within 10 points", results),
         _none("Culprits named in calm runs", false, len(calm), note),
         _none("Audits that do not balance", unbalanced, len(results)),
     ]
 
 
 def target_rows(results: Results) -> list[Row]:
-    return [row for row in _graph_rows(results) + _verdict_rows(results) if row.sample]
+    rows = _graph_rows(results) + _client_rows(results) + _verdict_rows(results)
+    return [row for row in rows if row.sample]
 
 
 def totals_by_scenario(results: Results) -> dict[Scenario, Counter[str]]:

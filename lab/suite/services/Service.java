@@ -1,6 +1,7 @@
 // A middle tier in Java: the JDK's HTTP server with a pool of `workers`, over PostgreSQL by JDBC.
 // `trouble`: monitor (a report holds the rates' monitor), lock (a ReentrantLock), connections (it
 // takes every pooled connection) or gc (it asks for full collections of a large heap).
+// `pause_ms`: every other request first sleeps so long.
 
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
@@ -95,6 +96,7 @@ public class Service {
     checks++;
     limits.unlock();
     try {
+      if (config.has("pause_ms") && request % 2 == 0) Thread.sleep(config.get("pause_ms").getAsLong());
       return update(request, hop * HOP_BASE + 1, account);
     } catch (InterruptedException | SQLException error) {
       throw new IOException(error);

@@ -27,7 +27,7 @@ def pay(message: bytes, context: Any) -> bytes:
 def main() -> None:
     methods = {"pay": grpc.unary_unary_rpc_method_handler(pay)}
     handlers = [grpc.method_handlers_generic_handler("lab", methods)]
-    server = grpc.server(ThreadPoolExecutor(32), handlers)
+    server = grpc.server(ThreadPoolExecutor(CONFIG.get("workers", 32)), handlers)
     server.add_insecure_port(CONFIG["listen"])
     server.start()
     server.wait_for_termination()

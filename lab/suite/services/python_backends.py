@@ -9,6 +9,7 @@ of that host).
 import itertools
 import os
 import queue
+import random
 import socket
 import ssl
 import time
@@ -42,7 +43,8 @@ class Request:
 
     def next_call(self) -> str:
         path = f"/commit/{self.id}/{self.next_hop()}/{self.account}"
-        return f"GET {path} HTTP/1.1\r\nHost: lab\r\n\r\n"
+        padding = "x" * random.randint(1, 200)  # Or its size would tell which request made it.
+        return f"GET {path} HTTP/1.1\r\nHost: lab\r\nPadding: {padding}\r\n\r\n"
 
     def log(self, hop: int, host: str, client: Any, start: int, **more: object) -> None:
         """`client` is a socket's address."""

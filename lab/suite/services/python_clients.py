@@ -37,7 +37,7 @@ class Pipeline:
             self.waiting.append(answer)
             self.socket.sendall(f"INCR account:{request.account}\r\n".encode())
         answer.result()
-        request.log(request.next_hop(), self.host, self.socket.getsockname(), start)
+        request.log(request.next_hop(), self.host, self.socket.getsockname(), start, pipelined=True)
 
 
 class Loop:

@@ -1,10 +1,11 @@
-// A middle tier in Node.js, over HTTP and Redis back ends.
+// A middle tier in Node.js, over HTTP, HTTP/2, Redis and PostgreSQL back ends.
 // `hashes`: each request first has libuv's pool of threads hash a password.
 // `timers`: each request first waits for a timer.
 // `polls`: a timer calls the first back end every so many milliseconds, for no request.
 // `skips`: one request in so many waits for a timer in place of its calls.
 // `http2`: it serves HTTP/2, without TLS.
-// `pipelined`: all Redis commands share one connection. `trouble`: anything blocks the loop.
+// `pipelined`: all calls to a back end share one connection. `trouble`: anything blocks the loop.
+// A back end with `http2` is called by it.
 'use strict';
 const crypto = require('crypto');
 const fs = require('fs');
@@ -18,10 +19,13 @@ const now = () => Number(process.hrtime.bigint());
 const agent = new http.Agent({keepAlive: true});
 let truth = '';
 
-function log(request, hop, host, client, start) {
+// Keeps a call's size from telling which request made it.
+const padding = () => 'x'.repeat(1 + Math.random() * 200);
+
+function log(request, hop, host, client, start, more) {
   const parent = Math.floor(hop / HOP_BASE) || null;
-  const times = {start_mono_ns: start, end_mono_ns: now()};
-  truth += JSON.stringify({type: 'hop', request, hop, parent, host, client, ...times}) + '\n';
+  const rest = {start_mono_ns: start, end_mono_ns: now(), ...more};
+  truth += JSON.stringify({type: 'hop', request, hop, parent, host, client, ...rest}) + '\n';
 }
 
 function flush() {
@@ -29,33 +33,66 @@ function flush() {
   truth = '';
 }
 
-function openRedis(backend) {
+function postgresMessage(type, text) {
+  const length = Buffer.alloc(4);
+  length.writeInt32BE(4 + text.length);
+  return Buffer.concat([Buffer.from(type), length, Buffer.from(text)]);
+}
+
+// What to send for a call, and what its reply ends with.
+const PROTOCOLS = {
+  redis: {format: (request, hop, account) => `INCR account:${account}\r\n`, ending: '\n'},
+  http: {
+    format: (...path) =>
+        `GET /commit/${path.join('/')} HTTP/1.1\r\nHost: lab\r\nPadding: ${padding()}\r\n\r\n`,
+    ending: 'ok\n',
+  },
+  postgres: {
+    greeting: postgresMessage('', '\0\x03\0\0user\0lab\0database\0postgres\0\0'),
+    format: (request, hop, account) => postgresMessage(
+        'Q', `select balance from accounts where id = ${account} -- ${padding()}\0`),
+    ending: 'Z\0\0\0\x05',
+  },
+};
+
+function open(backend) {
   const [host, port] = backend.address.split(':');
-  const socket = net.connect({host, port, noDelay: true});
-  socket.waiting = [];
+  const {greeting, ending} = PROTOCOLS[backend.kind];
+  const socket = net.connect({host, port, noDelay: true}).setEncoding('latin1');
+  socket.waiting = greeting ? [() => {}] : [];
+  if (greeting) socket.write(greeting);
+  let rest = '';
   socket.on('data', (data) => {
-    for (const byte of data)
-      if (byte === 10) socket.waiting.shift()();
+    const replies = (rest + data).split(ending);
+    rest = replies.pop();
+    replies.forEach(() => socket.waiting.shift()());
   });
   return socket;
 }
 
-async function callRedis(backend, request, hop, account) {
-  backend.idle ??= [];
-  const socket = (config.pipelined ? backend.idle[0] : backend.idle.pop()) ?? openRedis(backend);
-  if (config.pipelined) backend.idle[0] = socket;
+// Logs the back end's hop too.
+async function callBySocket(backend, request, hop, account) {
+  const {pipelined} = config;
+  const socket = (pipelined ? backend.idle[0] : backend.idle.pop()) ?? open(backend);
   const start = now();
   await new Promise((resolve) => {
     socket.waiting.push(resolve);
-    socket.write(`INCR account:${account}\r\n`);
+    socket.write(PROTOCOLS[backend.kind].format(request, hop, account));
   });
-  log(request, hop, backend.host, `${socket.localAddress}:${socket.localPort}`, start);
-  if (!config.pipelined) backend.idle.push(socket);
+  log(request, hop, backend.host, `${socket.localAddress}:${socket.localPort}`, start, {pipelined});
+  if (!pipelined) backend.idle.push(socket);
 }
 
 function callHttp(backend, request, hop, account) {
-  const url = `http://${backend.address}/commit/${request}/${hop}/${account}`;
-  return new Promise((resolve) => http.get(url, {agent}, (r) => r.resume().on('end', resolve)));
+  const path = `/commit/${request}/${hop}/${account}`;
+  const origin = `http://${backend.address}`;
+  const headers = {padding: padding()};
+  return new Promise((resolve) => {
+    const finish = (reply) => reply.resume().on('end', resolve);
+    if (!backend.http2) return http.get(origin + path, {agent, headers}, finish);
+    backend.session ??= http2.connect(origin);
+    finish(backend.session.request({':path': path, ...headers}));
+  });
 }
 
 async function answer(incoming, reply) {
@@ -68,12 +105,13 @@ async function answer(incoming, reply) {
   if (skips) await new Promise((done) => setTimeout(done, 2));
   for (const stage of skips ? [] : config.stages) {
     await Promise.all(stage.map((backend) => {
-      const call = backend.kind === 'http' ? callHttp : callRedis;
+      const call = backend.host ? callBySocket : callHttp;
       return call(backend, request, ++child, account);
     }));
   }
   const {remoteAddress, remotePort} = incoming.socket;
-  log(request, hop, config.host, `${remoteAddress}:${remotePort}`, start);
+  log(request, hop, config.host, `${remoteAddress}:${remotePort}`, start,
+      {stream: incoming.stream?.id});
   reply.writeHead(200, {'Content-Length': 3}).end('ok\n');
 }
 
@@ -82,12 +120,13 @@ function makeTrouble() {
   for (const end = now() + config.trouble_ms * 1e6; now() < end;);
 }
 
+for (const backend of config.stages.flat()) backend.idle = config.pipelined ? [open(backend)] : [];
 const [host, port] = config.listen.split(':');
 (config.http2 ? http2 : http)
     .createServer({keepAliveTimeout: 60000, noDelay: true}, answer)
     .listen(port, host);
 setInterval(flush, 200);
-if (config.polls) setInterval(() => callRedis(config.stages[0][0], 0, 1, 0), config.polls);
+if (config.polls) setInterval(() => callBySocket(config.stages[0][0], 0, 1, 0), config.polls);
 if (config.trouble) setInterval(makeTrouble, 300);
 process.on('SIGTERM', () => {
   flush();
