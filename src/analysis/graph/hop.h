@@ -78,6 +78,23 @@ struct Call {
   bool answered = true;
   Evidence evidence = Evidence::kProven;  // That the call was made for this hop.
   Endpoint server;
+  Reason reason = Reason::kNone;  // What the socket showed of delays on the way.
+  Nanos transit = 0;              // With a reason: the most time that it accounts for.
+};
+
+// The bytes that one end of a connection wrote are known by this key. Those of the client and of
+// the server are counted apart, so their keys differ.
+constexpr uint64_t WriterKey(uint64_t connection, bool by_server) {
+  return by_server ? ~connection : connection;
+}
+
+// The arrival that ended a long wait. The join follows it to the writer's trail: a Hop that ends
+// with that write, whose `link` and `request_size` are the bytes written, under their WriterKey.
+struct Lead {
+  Link link;       // The last byte that was read, under its WriterKey.
+  Nanos span = 0;  // How long that wait was. A segment that is longer sums up others like it.
+  Evidence evidence = Evidence::kProven;  // That this arrival is what was awaited.
+  Endpoint peer;
 };
 
 inline constexpr uint32_t kNone = UINT32_MAX;
@@ -95,6 +112,10 @@ struct Segment {
   Reason reason = Reason::kNone;  // The holder's, or without one the actor's.
   uint32_t stack = kNone;         // Index in Hop::stacks: where the actor was.
   uint32_t holder_stack = kNone;  // Where the holder was.
+  uint32_t lead = kNone;          // Index in Hop::leads: what the holder, or else actor, awaited.
+  // Index of an earlier segment, of no length: the wait that this one stands in place of. So a
+  // request may be queued behind a worker, and that worker be waiting for a lock.
+  uint32_t behind = kNone;
 
   static constexpr uint16_t kNoSyscall = UINT16_MAX;
 };
@@ -131,6 +152,7 @@ struct Hop {
   Route route;
   TraceId trace{};
   std::vector<std::string_view> stacks;  // Each as the label of an ObjectKind::kStack.
+  std::vector<Lead> leads;
 };
 
 }  // namespace stitch

@@ -14,6 +14,22 @@ constexpr uint8_t kVersion = 3;
 constexpr size_t kMaxServers = 64;
 constexpr size_t kMaxDialled = 16;
 
+void PutBundle(const WireWriter& hops, const LabelWriter& label_writer, WireWriter& out) {
+  WireWriter labels;
+  label_writer.Encode(labels);
+  out.Varint(sizeof(uint32_t) + hops.size() + labels.size());
+  out.Fixed<uint32_t>(hops.size());
+  out.Raw(hops.view());
+  out.Raw(labels.view());
+}
+
+void LoadBundle(std::string_view bytes, WireWriter& hops, LabelWriter& label_writer) {
+  WireReader bundle(bytes);
+  hops.Raw(bundle.Raw(bundle.Fixed<uint32_t>()));
+  const Labels labels(bundle);
+  for (const Label& label : labels.all()) label_writer.IndexOf(label.number, label.text);
+}
+
 }  // namespace
 
 HostWindow HostWindow::Decode(std::string_view bytes) {
@@ -27,6 +43,7 @@ HostWindow HostWindow::Decode(std::string_view bytes) {
   for (Dialled& dialled : window.dialled) dialled = {in.Fixed<uint64_t>(), DecodeEndpoint(in)};
   window.open_calls = in.String();
   window.bundle = in.String();
+  if (!in.done()) window.trails = in.String();
   return window;
 }
 
@@ -41,8 +58,13 @@ void HostWindowWriter::AddOpenCall(Link link, uint32_t size) {
 
 void HostWindowWriter::AddOpenHop(const Hop& hop) { Pack(hop, true); }
 
+void HostWindowWriter::AddTrail(const Hop& trail) {
+  trails_.Varint(0);
+  PackedHop::Encode(trail, trail_labels_, trails_);
+}
+
 bool HostWindowWriter::empty() const {
-  return hops_.size() + open_calls_.size() == 0 && ledger_ == Ledger();
+  return hops_.size() + open_calls_.size() + trails_.size() == 0 && ledger_ == Ledger();
 }
 
 std::string HostWindowWriter::Finish() {
@@ -54,6 +76,8 @@ std::string HostWindowWriter::Finish() {
   open_calls_.Clear();
   hops_.Clear();
   labels_.Clear();
+  if (trails_.size() > 0) trail_labels_.Clear();
+  trails_.Clear();
   return out.Take();
 }
 
@@ -70,10 +94,8 @@ void HostWindowWriter::Load(WireReader& in) {
   servers_ = std::move(window.servers);
   dialled_ = std::move(window.dialled);
   open_calls_.Raw(window.open_calls);
-  WireReader bundle(window.bundle);
-  hops_.Raw(bundle.Raw(bundle.Fixed<uint32_t>()));
-  const Labels labels(bundle);
-  for (const Label& label : labels.all()) labels_.IndexOf(label.number, label.text);
+  LoadBundle(window.bundle, hops_, labels_);
+  if (!window.trails.empty()) LoadBundle(window.trails, trails_, trail_labels_);
 }
 
 void HostWindowWriter::Pack(const Hop& hop, bool open) {
@@ -107,12 +129,8 @@ void HostWindowWriter::Encode(WireWriter& out) const {
     EncodeEndpoint(dialled.server, out);
   }
   out.String(open_calls_.view());
-  WireWriter labels;
-  labels_.Encode(labels);
-  out.Varint(sizeof(uint32_t) + hops_.size() + labels.size());
-  out.Fixed<uint32_t>(hops_.size());
-  out.Raw(hops_.view());
-  out.Raw(labels.view());
+  PutBundle(hops_, labels_, out);
+  if (trails_.size() > 0) PutBundle(trails_, trail_labels_, out);
 }
 
 }  // namespace stitch

@@ -25,6 +25,7 @@ struct HostWindow {
   std::vector<Dialled> dialled;   // One for each of the first few servers that they called.
   std::string_view open_calls;    // For CallRange::Decode.
   std::string_view bundle;        // Its hops. The tag of one that is still open is 1, and else 0.
+  std::string_view trails;        // A bundle too, or empty: see Lead.
 
   // These throw Error.
   static HostWindow Decode(std::string_view bytes);
@@ -47,6 +48,9 @@ class HostWindowWriter {
   // A hop that has been open for long, up to now. Its last segment is its current wait, and its
   // events are not booked. Repeated in each window while it is open.
   void AddOpenHop(const Hop& hop);
+
+  // What led up to a write that may have ended a long wait. It has no calls and no events.
+  void AddTrail(const Hop& trail);
 
   // Events that arrived, those that the slicer settled as unmatched, and losses.
   Ledger& ledger() { return ledger_; }
@@ -72,6 +76,8 @@ class HostWindowWriter {
   WireWriter open_calls_;
   WireWriter hops_;
   LabelWriter labels_;
+  WireWriter trails_;
+  LabelWriter trail_labels_;
 };
 
 }  // namespace stitch

@@ -28,6 +28,7 @@ constexpr uint8_t kRemark = 15;
 constexpr uint8_t kHasReason = 16;
 constexpr uint8_t kHasStack = 32;
 constexpr uint8_t kHasHolderStack = 64;
+constexpr uint8_t kIsChained = 128;
 // A segment's first byte: its kind, then this bit, then its actor's index if that is small.
 constexpr uint8_t kHasDetails = 16;
 constexpr int kActorShift = 5;
@@ -44,8 +45,8 @@ constexpr uint8_t kNoDetails = static_cast<uint8_t>(Kind::kUnknown) << kDoingShi
 constexpr size_t kMostFixedBytes = 176;
 constexpr size_t kMostIndexBytes = 5;
 constexpr size_t kMostActorBytes = 20;
-constexpr size_t kMostCallBytes = 64;
-constexpr size_t kMostSegmentBytes = 52;
+constexpr size_t kMostCallBytes = 76;
+constexpr size_t kMostSegmentBytes = 96;
 
 constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
 
@@ -85,24 +86,41 @@ void PutRemark(uint8_t remark, const Segment& segment, const Hop& hop, WireCurso
   if (remark & kHasReason) out.Fixed(segment.reason);
   if (remark & kHasStack) out.Varint(FromIndex(segment.stack, hop.stacks.size()));
   if (remark & kHasHolderStack) out.Varint(FromIndex(segment.holder_stack, hop.stacks.size()));
+  if (!(remark & kIsChained)) return;
+  out.Varint(FromIndex(segment.behind, &segment - hop.segments.data()));
+  out.Varint(FromIndex(segment.lead, hop.leads.size()));
+  if (segment.lead == kNone) return;
+  const Lead& lead = hop.leads[segment.lead];
+  out.Fixed(lead.evidence);
+  PutDuration(lead.span, 0, out);
+  EncodeEndpoint(lead.peer, out);
 }
 
-[[gnu::always_inline]] void GetRemark(uint8_t remark, WireReader& in, const Hop& hop,
-                                      Segment& segment) {
-  if (remark & kHasReason) {
-    const auto reason = in.Fixed<uint8_t>();
-    if (reason >= kReasonNames.size()) NoSuchPart();
-    segment.reason = static_cast<Reason>(reason);
-  }
+Reason ToReason(uint8_t value) {
+  if (value >= kReasonNames.size()) NoSuchPart();
+  return static_cast<Reason>(value);
+}
+
+[[gnu::always_inline]] void GetRemark(uint8_t remark, WireReader& in, Hop& hop, Segment& segment) {
+  if (remark & kHasReason) segment.reason = ToReason(in.Fixed<uint8_t>());
   if (remark & kHasStack) segment.stack = ToIndex(in.Varint(), hop.stacks.size());
   if (remark & kHasHolderStack) segment.holder_stack = ToIndex(in.Varint(), hop.stacks.size());
+  if (!(remark & kIsChained)) return;
+  segment.behind = ToIndex(in.Varint(), hop.segments.size() - 1);
+  segment.lead = ToIndex(in.Varint(), hop.leads.size());
+  if (segment.lead == kNone) return;
+  Lead& lead = hop.leads[segment.lead];
+  lead.evidence = in.Fixed<uint8_t>() != 0 ? Evidence::kInferred : Evidence::kProven;
+  lead.span = GetDuration(in, 0);
+  lead.peer = DecodeEndpoint(in);
 }
 
 [[gnu::always_inline]] void PutSegment(const Segment& segment, const Hop& hop, int shift,
                                        WireCursor& out) {
   const uint8_t remark = (segment.reason != Reason::kNone ? kHasReason : 0) |
                          (segment.stack != kNone ? kHasStack : 0) |
-                         (segment.holder_stack != kNone ? kHasHolderStack : 0);
+                         (segment.holder_stack != kNone ? kHasHolderStack : 0) |
+                         ((segment.lead & segment.behind) != kNone ? kIsChained : 0);
   if (remark != 0) PutRemark(remark, segment, hop, out);
   const uint8_t details = (segment.call != kNone ? kHasCall : 0) |
                           (segment.lock != kNone ? kHasLock : 0) |
@@ -124,8 +142,7 @@ void PutRemark(uint8_t remark, const Segment& segment, const Hop& hop, WireCurso
 }
 
 // The decoders are inlined so that the reader stays in registers.
-[[gnu::always_inline]] void GetSegment(WireReader& in, const Hop& hop, int shift,
-                                       Segment& segment) {
+[[gnu::always_inline]] void GetSegment(WireReader& in, Hop& hop, int shift, Segment& segment) {
   auto head = in.Fixed<uint8_t>();
   if (head % kHasDetails == kRemark) [[unlikely]] {
     GetRemark(head, in, hop, segment);
@@ -228,6 +245,7 @@ uint8_t ExtrasOf(const Hop& hop) {
   out.Fixed(hop.events.checksum);
   char* const ranges = out.BeginString();
   for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(out);
+  for (const Lead& lead : hop.leads) CallRange{.link = lead.link, .lead = true}.Encode(out);
   out.EndString(ranges);
   out.Fixed<uint8_t>(hop.flags | (hop.evidence == Evidence::kInferred ? kInferred : 0) |
                      (shift > 0 ? kInTicks : 0) | (extras != 0 ? kHasExtras : 0));
@@ -239,7 +257,9 @@ uint8_t ExtrasOf(const Hop& hop) {
   out.Varint(hop.workers);
   out.Varint(hop.actors.size());
   for (const Call& call : hop.calls) {
-    out.Fixed(call.evidence);
+    out.Fixed<uint8_t>(static_cast<uint8_t>(call.evidence) | static_cast<uint8_t>(call.reason)
+                                                                 << 1);
+    if (call.reason != Reason::kNone) PutDuration(call.transit, 0, out);
     out.Signed(WrappingDifference(call.start, hop.start) >> shift);
     PutDuration(WrappingDifference(call.end, call.start), shift, out);
     EncodeEndpoint(call.server, out);
@@ -268,13 +288,24 @@ struct Opening {
 
 [[gnu::always_inline]] void GetCalls(WireReader& in, WireReader ranges, int shift, Hop& hop) {
   hop.calls.clear();
+  hop.leads.clear();
   while (!ranges.done()) {
     const CallRange range = CallRange::Decode(ranges);
+    if (range.lead) [[unlikely]] {
+      hop.leads.push_back({range.link});
+      continue;
+    }
+    if (!hop.leads.empty()) NoSuchPart();
     Call& call = hop.calls.emplace_back();
     call.link = range.link;
     call.size = range.size;
     call.answered = range.answered;
-    call.evidence = in.Fixed<uint8_t>() != 0 ? Evidence::kInferred : Evidence::kProven;
+    const auto bits = in.Fixed<uint8_t>();
+    call.evidence = static_cast<Evidence>(bits & 1);
+    if (bits > 1) {
+      call.reason = ToReason(bits >> 1);
+      call.transit = GetDuration(in, 0);
+    }
     call.start = WrappingSum(hop.start, in.Signed() << shift);
     call.end = WrappingSum(call.start, GetDuration(in, shift));
     call.server = DecodeEndpoint(in);
@@ -284,10 +315,10 @@ struct Opening {
 }  // namespace
 
 void PackedHop::Encode(const Hop& hop, LabelWriter& labels, WireWriter& out) {
-  WireCursor cursor =
-      out.Open(kMostFixedBytes + kMostActorBytes * hop.actors.size() +
-               kMostIndexBytes * (hop.stacks.size() + hop.locks.size()) +
-               kMostCallBytes * hop.calls.size() + kMostSegmentBytes * hop.segments.size());
+  WireCursor cursor = out.Open(kMostFixedBytes + kMostActorBytes * hop.actors.size() +
+                               kMostIndexBytes * (hop.stacks.size() + hop.locks.size()) +
+                               kMostCallBytes * (hop.calls.size() + hop.leads.size()) +
+                               kMostSegmentBytes * hop.segments.size());
   char* const whole = cursor.BeginString();
   const uint8_t extras = ExtrasOf(hop);
   PutReferences(hop, extras, labels, cursor);

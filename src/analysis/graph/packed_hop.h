@@ -17,16 +17,17 @@ struct CallRange {
   Link link;
   uint32_t size = 0;
   bool answered = true;
+  bool lead = false;  // It is no call but a Lead, and has no size. These come after the calls.
 
   void Encode(auto& out) const {
     out.Fixed(link.connection);
     out.Fixed(link.position);
-    out.Varint(std::min<uint32_t>(size, INT32_MAX) << 1 | (answered ? 1 : 0));
+    out.Varint(uint64_t{lead} << 32 | std::min<uint32_t>(size, INT32_MAX) << 1 | answered);
   }
   [[gnu::always_inline]] static CallRange Decode(WireReader& in) {
     const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
-    const auto size = static_cast<uint32_t>(in.Varint());
-    return {link, size >> 1, (size & 1) != 0};
+    const uint64_t bits = in.Varint();
+    return {link, static_cast<uint32_t>(bits) >> 1, (bits & 1) != 0, bits >> 32 != 0};
   }
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,9 @@ struct Node {
   Evidence evidence = Evidence::kProven;  // Of the whole link to the parent.
   Nanos offset = 0;   // From the request's start to the hop's, placed within its call. For display.
   bool open = false;  // It had not ended when the request was settled; its events do not count.
+  // It is no part of the request, but a trail: the work that ended a wait of its parent. `call` is
+  // then kNone, `evidence` is the Lead's, and the hop has no calls and no events.
+  bool followed = false;
 };
 
 // A stretch of the critical path.
@@ -33,6 +37,10 @@ struct Step {
   Kind kind = Kind::kUnknown;  // The segment's, or for a call kNetwork, kExternal or kUnknown.
   uint32_t node = 0;
   uint32_t segment = 0;  // Index in that node's segments.
+  // Index in Request::waits: the wait that this step stands in place of. Without one it is the
+  // request's own, direct time.
+  uint32_t behind = kNone;
+  Reason reason = Reason::kNone;  // The segment's, or for a call's kNetwork the socket's evidence.
 };
 
 struct Request {
@@ -41,8 +49,18 @@ struct Request {
   Nanos latency = 0;
   bool complete = true;
   Tally events;
-  std::vector<Node> nodes;  // The root is first.
+  std::vector<Node> nodes;  // The root is first, and those that were followed are last.
   std::vector<Step> path;   // In time order. The durations add up to `latency`.
+  // The waits that were followed, each with all the time that went to steps behind it. One may be
+  // behind an earlier one: the last in that chain is the request's own.
+  std::vector<Step> waits;
 };
+
+// The hops that worked for the request.
+inline std::span<const Node> OwnNodes(const Request& request) {
+  size_t count = request.nodes.size();
+  while (count > 0 && request.nodes[count - 1].followed) --count;
+  return {request.nodes.data(), count};
+}
 
 }  // namespace stitch
