@@ -25,6 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     }
     const std::string bytes = EncodeBatch(batch);
     steady.Push(bytes, windows);
+    steady.CheckInvariants();
     restored->Push(bytes, again);
     for (uint64_t i = 0; i < batch.header.events; ++i) {
       sent += {1, EventChecksum(batch.header.stream, batch.header.first_event + i)};

@@ -7,6 +7,7 @@
 #include "analysis/slice/markers.h"
 #include "analysis/slice/upkeep.h"
 #include "analysis/slice/version4.h"
+#include "analysis/slice/work/invariants.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
 
@@ -211,6 +212,8 @@ void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
 void Slicer::Truncate(std::vector<SlicedWindow>& out) {
   if (!state_->ended) state_->Finish(out);
 }
+
+void Slicer::CheckInvariants() const { slice::CheckInvariants(state_->host); }
 
 size_t Slicer::MemoryBytes() const {
   return sizeof(State) + slice::EstimateMemory(state_->host) + state_->filing.MemoryBytes();

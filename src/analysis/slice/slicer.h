@@ -41,6 +41,9 @@ class Slicer {
   // Every window before this one is complete. After the end, no later one has anything.
   Window next_window() const;
 
+  // Aborts if its state contradicts itself. This is slow, and for tests.
+  void CheckInvariants() const;
+
   // Roughly what it holds now. It costs nothing to ask.
   size_t MemoryBytes() const;
 

@@ -58,6 +58,7 @@ inline Sliced SliceBatches(const std::vector<std::string>& batches, Window first
   std::string checkpoint = slicer.Checkpoint();
   for (const std::string& batch : batches) {
     slicer.Push(batch, straight);
+    slicer.CheckInvariants();
     const auto again = Slicer::Restore(checkpoint);
     again->Push(batch, restored);
     checkpoint = again->Checkpoint();

@@ -57,25 +57,6 @@ Nanos FindHorizon(Host& host) {
   return horizon;
 }
 
-// Drops the calls and slices of a job with no request that came before `oldest`.
-void TrimJob(Host& host, Job& job, Nanos oldest) {
-  const auto stale = [&](Ref<OpenCall> ref) {
-    OpenCall& call = *host.calls.Find(ref);
-    if (call.call.start >= oldest) return false;
-    job.waiting -= call.call.end == 0;
-    host.calls.Remove(call);
-    return true;
-  };
-  job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
-  const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
-  host.slices -= kept - job.slices.begin();
-  job.slices.erase(job.slices.begin(), kept);
-  if (job.start < oldest - kLooseFor) {
-    Unmatch(host, Unmatched::kBackground, job.events);
-    job.start = oldest;
-  }
-}
-
 // A job with no request can only be claimed by one that was read before the job's last step. A
 // request that hangs must not keep all the background work of its process, though.
 void DropUnclaimedJobs(Host& host, Nanos horizon) {
@@ -90,7 +71,13 @@ void DropUnclaimedJobs(Host& host, Nanos horizon) {
     if (std::ssize(job.calls) > kMaxUnclaimedCalls) {
       oldest = std::max(oldest, host.calls.Find(job.calls.end()[-kMaxUnclaimedCalls])->call.start);
     }
-    if (job.last >= oldest) return TrimJob(host, job, oldest);
+    if (job.last >= oldest) {
+      if (job.start < oldest - kLooseFor) {
+        Unmatch(host, Unmatched::kBackground, job.events);
+        job.start = oldest;
+      }
+      return TrimJob(host, job, oldest);
+    }
     Tally events = RemoveJob(host, job);
     Unmatch(host, Unmatched::kBackground, events);
   });

@@ -179,7 +179,7 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     host.processes[hop->process].link.abandoned = host.now;
     // Another descriptor may yet carry the reply, so the hop is only left to fall quiet.
     hop->hung_up = host.now;
-    host.jobs.Find(hop->job)->ticket = 0;
+    host.jobs.Find(hop->job)->link.ticket = 0;
   };
   hang_up(socket.hop);
   std::ranges::for_each(socket.waiting, hang_up);

@@ -20,7 +20,7 @@ bool StillAtWork(Host& host, const OpenHop& hop, const Thread& writer) {
   if (writer.ended || hop.writer != hop.reader) return false;
   Job* job = host.jobs.Find(writer.work.job);
   if (job == nullptr || HopOf(host, *job) != &hop) return false;
-  if (job->waiting > 0 && !job->confirmed) return true;
+  if (job->waiting > 0 && !job->link.confirmed) return true;
   const bool listening =
       (writer.op == Op::kRead || writer.op == Op::kPeek) && writer.object == hop.socket;
   return writer.work.resumed == 0 && !listening && writer.sched.state != State::kWait;
@@ -30,7 +30,7 @@ bool StillAtWork(Host& host, const OpenHop& hop, const Thread& writer) {
 
 OpenHop& OpenHopOn(Host& host, Thread& thread, Object& object, uint32_t position, Nanos arrival) {
   OpenHop& hop = host.hops.Add();
-  Job& job = AddJob(host, thread, nullptr);
+  Job& job = AddJob(host, thread, nullptr, {});
   job.hop = hop.self;
   hop.job = job.self;
   hop.socket = object.id;
@@ -54,7 +54,7 @@ void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
   job.events += std::exchange(socket.events, {});
   MarkInput(host, thread, job, thread.entered);
   if (hop.flags & kHopSetUp) {
-    job.ticket = 0;
+    job.link.ticket = 0;
   } else if (job.children.empty()) {
     AddInput(host, thread, job);
   }

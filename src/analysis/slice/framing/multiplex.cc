@@ -40,7 +40,7 @@ void Flag(OpenHop& hop) {
 // Whether the hop has nothing more to wait for than its turn to be answered.
 bool IsDue(const Host& host, const Thread& thread, const OpenHop& hop, bool makes_calls) {
   const Job& first = *host.jobs.Find(hop.job);
-  if (first.children.empty()) return !makes_calls || first.ticket <= thread.link.round;
+  if (first.children.empty()) return !makes_calls || first.link.ticket <= thread.link.round;
   const auto unbegun = [&](Ref<Job> job) { return host.jobs.Find(job)->calls.empty(); };
   if (makes_calls && std::ranges::all_of(first.children, unbegun)) return false;
   return std::ranges::none_of(first.children,
@@ -138,7 +138,7 @@ void ReplyMultiplexed(Host& host, Thread& thread, Socket& socket) {
     OpenHop* hop = host.hops.Find(ref);
     if (hop == nullptr || !hop->serving) return true;
     Job& first = *host.jobs.Find(hop->job);
-    if (pooled ? !worker && first.ticket > thread.link.round
+    if (pooled ? !worker && first.link.ticket > thread.link.round
                : IsDue(host, thread, *hop, makes_calls)) {
       NoteRelay(host, thread, process, *hop);
       MarkOutput(host, thread, first);

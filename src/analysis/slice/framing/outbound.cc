@@ -9,6 +9,7 @@
 #include "analysis/slice/link/ownership.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -19,24 +20,15 @@ OpenCall* LastCall(const Host& host, const Socket& socket) {
   return socket.calls.empty() ? nullptr : host.calls.Find(socket.calls.back());
 }
 
-void EndWait(Host& host, OpenCall& call, Nanos end) {
-  if (call.call.end == 0) --host.jobs.Find(call.job)->waiting;
-  call.call.end = std::max({end, call.call.start, Nanos{1}});
-}
-
 OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
-  OpenCall& call = host.calls.Add();
-  call.job = job.self;
-
-  call.thread = thread.id;
+  OpenCall& call = AddCall(host, thread, job, start);
   call.turn = thread.link.turn;
-  job.worker = 0;
-  job.prompted = false;
-  job.sure &= Undivided(host, thread);
-  call.call = {.start = start, .answered = false, .server = object.info.remote};
+  job.link.worker = 0;
+  job.link.prompted = false;
+  if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
+  call.call.server = object.info.remote;
   call.shared = Multiplexed(host, object.socket);
-  job.calls.push_back(call.self);
-  ++job.waiting;
+
   object.socket.calls.push_back(call.self);
   MarkOutput(host, thread, job);
   return call;
@@ -80,9 +72,10 @@ bool Continues(Host& host, const Thread& thread, const Socket& socket, const Ope
 Job* JobInHandshake(Host& host, const Thread& thread, const Socket& socket, const OpenCall& hello) {
   if (socket.tls != Tls::kPossible || !MayBeHellos(hello.call.size, socket.read)) return nullptr;
   Job* job = LiveJob(host, hello.job);
-  if (job == nullptr || job->ticket == 0 || !MayShakeHands(host, thread, hello)) return nullptr;
-  job->ticket = 0;
-  job->sure = false;
+  if (job == nullptr || job->link.ticket == 0 || !MayShakeHands(host, thread, hello))
+    return nullptr;
+  job->link.ticket = 0;
+  Extend(*job, Rule::kConnection);
   return job;
 }
 
@@ -112,10 +105,7 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
   OpenCall* hello = host.calls.Find(socket.first_call);
   if (hello == nullptr || hello == &finished) return;
   if (hello->job == finished.job) finished.call.start = hello->call.start;
-  EndWait(host, *hello, host.now);
-  auto& calls = host.jobs.Find(hello->job)->calls;
-  calls.erase(std::ranges::find(calls, hello->self));
-  host.calls.Remove(*hello);
+  RemoveCall(host, *hello);
 }
 
 }  // namespace
@@ -136,17 +126,16 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
   OpenCall* last = LastCall(host, socket);
   if (last != nullptr && WasOpenedAhead(host, thread, *last)) {
     EndWait(host, *last, last->call.start);
-    host.jobs.Find(std::exchange(last, nullptr)->job)->ticket = 0;
+    host.jobs.Find(std::exchange(last, nullptr)->job)->link.ticket = 0;
   }
   if (last != nullptr && Continues(host, thread, socket, *last)) {
     Job& job = *host.jobs.Find(last->job);
-    if (std::exchange(last->call.end, 0) != 0) ++job.waiting;
-    last->call.answered = false;
+    ResumeWait(host, *last);
     SkipWaitForThread(host, thread, *last);
     // A connection that one request opened may go to another.
-    if (thread.link.serving > 1 || last->thread != thread.id) job.sure = false;
-    job.sure &= Undivided(host, thread);
-    job.ticket = 0;
+    if (thread.link.serving > 1 || last->thread != thread.id) Extend(job, Rule::kConnection);
+    if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
+    job.link.ticket = 0;
     return MarkOutput(host, thread, job);
   }
   if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
@@ -205,7 +194,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
     EndWait(host, *call, arrived.last);
     call->call.answered = true;
     socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
-    if (call->thread != thread.id) job.sure = false;
+    if (call->thread != thread.id) Extend(job, Rule::kOtherThread);
 
     if (oldest == nullptr) {
       oldest = &job;

@@ -15,7 +15,7 @@ constexpr size_t kMaxServing = 4096;
 // Whether the job can be taken for `hop`. One that is thought to be another's must fit it whole.
 bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
   if (job.hop || job.last < hop.read) return false;
-  if (job.suspect &&
+  if (job.link.suspect &&
       host.processes[hop.process].link.habits.growth.RulesOut(Growth(host, job, hop)))
     return false;
   return !job.parent || (hop.serving && BeganAfter(host, job, hop));
@@ -25,11 +25,11 @@ bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
 int RankAsAnswer(Host& host, const Thread& thread, const Habits& habits, Job& job,
                  const OpenHop& hop) {
   const bool own = HopOf(host, job) == &hop;
-  if (own && job.alone) return 16;
+  if (own && job.link.alone) return 16;
   if (!own && !MayTake(host, job, hop)) return 0;
   const bool due = habits.rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
   if (!due && job.hop) return thread.link.inbox == 0 ? 1 : 0;
-  if (!due && !own && job.ticket <= thread.link.round) return 0;
+  if (!due && !own && job.link.ticket <= thread.link.round) return 0;
   const bool fits = !job.calls.empty() && habits.growth.Fits(Growth(host, job, hop));
   return (due ? 8 : 0) + (fits ? 4 : 0) + (own ? 2 : 0);
 }
@@ -42,7 +42,7 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
   int best_rank = 0;
   size_t candidates = 0;
   FindInput(host, thread, thread.link.serving > 0 ? 0 : thread.link.round, [&](Job& job) {
-    if (job.worker != 0) return false;
+    if (job.link.worker != 0) return false;
     ++candidates;
     const int rank = RankAsAnswer(host, thread, habits, job, hop);
     if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
@@ -63,7 +63,7 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
     // Work that a pool handed back is replied to in order, and may wait over several rounds.
     Job* handed_back =
         FindInput(host, thread, thread.link.inbox != 0 ? 0 : thread.link.round,
-                  [&](Job& job) { return job.worker != 0 && (own(job) || free(job)); });
+                  [&](Job& job) { return job.link.worker != 0 && (own(job) || free(job)); });
     if (handed_back != nullptr || answer != nullptr)
       return handed_back != nullptr ? handed_back : answer;
   }
@@ -85,10 +85,10 @@ void DropTimersCall(Host& host, const Thread& thread, const Process& process, co
   const Job& first = *host.jobs.Find(hop.job);
   if (!thread.link.own_timer || first.children.size() != 1) return;
   Job& job = *host.jobs.Find(first.children[0]);
-  if (job.suspect && job.calls.size() == 1 && job.waiting == 0 && job.turn != thread.link.turn &&
-      process.link.habits.rhythm.RepliesAtOnce(1)) {
-    job.ticket = 0;
-    Reparent(host, job, nullptr);
+  if (job.link.suspect && job.calls.size() == 1 && job.waiting == 0 &&
+      job.link.turn != thread.link.turn && process.link.habits.rhythm.RepliesAtOnce(1)) {
+    job.link.ticket = 0;
+    Attach(host, job, nullptr, Rule::kTimer);
   }
 }
 
@@ -102,17 +102,16 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
   for (const Ref<Job> ref : guesses) {
     Job& guess = *host.jobs.Find(ref);
     const Thread* worker = host.threads.Find(guess.thread);
-    const bool busy = guess.waiting > 0 || guess.ticket != 0 ||
+    const bool busy = guess.waiting > 0 || guess.link.ticket != 0 ||
                       (worker != nullptr && worker->work.job == ref && worker->work.attached);
-    if (&guess == &job || guess.self == job.parent || guess.confirmed ||
+    if (&guess == &job || guess.self == job.parent || guess.link.confirmed ||
         (!busy && guess.last <= job.start))
       continue;
     const bool fits = other != nullptr && BeganAfter(host, guess, *other);
-    guess.sure = false;
-    Reparent(host, guess, fits ? other_first : nullptr);
+    Attach(host, guess, fits ? other_first : nullptr, Rule::kSwap);
   }
-  if (other != nullptr) job.sure = false;
-  if (&RootOf(host, job) != &first) Reparent(host, job, &first);
+  if (other != nullptr) Extend(job, Rule::kSwap);
+  if (&RootOf(host, job) != &first) Attach(host, job, &first, Rule::kReply);
   if (other != nullptr && other_first->children.empty()) {
     if (Thread* reader = host.threads.Find(other->reader))
       RestoreInput(host, *reader, *other_first);
@@ -122,8 +121,9 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
 // By how much one worker began before another. If either was not seen to begin since the first of
 // their requests was `read`, its wake was missed, and only their calls can tell.
 Nanos LeadOf(const Host& host, const Job& job, const Job& other, Nanos read) {
-  if (std::min(job.began, other.began) >= read || job.calls.empty() || other.calls.empty())
-    return other.began - job.began;
+  if (std::min(job.link.began, other.link.began) >= read || job.calls.empty() ||
+      other.calls.empty())
+    return other.link.began - job.link.began;
   return host.calls.Find(other.calls[0])->call.start - host.calls.Find(job.calls[0])->call.start;
 }
 
@@ -132,10 +132,11 @@ Nanos LeadOf(const Host& host, const Job& job, const Job& other, Nanos read) {
 void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   Job* earlier = host.jobs.Find(std::exchange(thread.link.last_handed_back, job.self));
   OpenHop* other = earlier != nullptr ? HopOf(host, *earlier) : nullptr;
-  if (other == nullptr || other == &hop || earlier->hop || earlier->worker == job.worker) return;
+  if (other == nullptr || other == &hop || earlier->hop || earlier->link.worker == job.link.worker)
+    return;
   if (!BeganAfter(host, job, *other) || !BeganAfter(host, *earlier, hop)) return;
   // A result is posted between its last step and the write that tells of it.
-  if (job.ready > earlier->finished) return;
+  if (job.link.ready > earlier->link.finished) return;
   const Nanos lead = LeadOf(host, *earlier, job, std::min(hop.read, other->read)) *
                      (hop.read < other->read ? 1 : -1);
   const Usual& usual = host.processes[hop.process].link.habits.growth;
@@ -144,11 +145,11 @@ void CheckOrderOfStarts(Host& host, Thread& thread, Job& job, OpenHop& hop) {
   };
   const int gain = fit(*other, hop) - fit(hop, *other);
   if (BeganAfter(host, job, hop) && BeganAfter(host, *earlier, *other) &&
-      (gain != 0 ? gain < 0 : lead <= job.finished - earlier->finished)) {
+      (gain != 0 ? gain < 0 : lead <= job.link.finished - earlier->link.finished)) {
     return;
   }
-  Reparent(host, job, host.jobs.Find(other->job));
-  Reparent(host, *earlier, host.jobs.Find(hop.job));
+  Attach(host, job, host.jobs.Find(other->job), Rule::kHandBack);
+  Attach(host, *earlier, host.jobs.Find(hop.job), Rule::kHandBack);
   thread.link.last_handed_back = earlier->self;
 }
 
@@ -182,22 +183,23 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
     // A worker that replies twice in a row may have made the calls for both before either.
     Job* last = hop.serving && thread.work.resumed == 0 ? host.jobs.Find(thread.work.job) : nullptr;
     if (last != nullptr && !thread.link.reads_requests && last->last >= hop.read)
-      last->sure = false;
+      Extend(*last, Rule::kNoMark);
     job = host.jobs.Find(hop.job);
   } else if (HopOf(host, *job) != &hop || (hop.serving && hop.reader != thread.id)) {
     Swap(host, *job, hop);
   }
-  job->sure &= job->thread == thread.id && thread.link.serving <= 1;
-  job->confirmed = true;
-  job->prompted = false;
-  job->task &= job->thread != thread.id;
-  job->ticket = 0;
+  Extend(*job, job->thread != thread.id ? Edge(Rule::kOtherThread)
+                                        : Edge(Rule::kReply, std::max(thread.link.serving, 1U)));
+  job->link.confirmed = true;
+  job->link.prompted = false;
+  job->link.task &= job->thread != thread.id;
+  job->link.ticket = 0;
 
   if (hop.serving) {
     if (!job->calls.empty()) process.link.habits.growth.Note(Growth(host, *job, hop));
     SettleHelpers(host, hop);
     AdoptErrand(host, thread, *job);
-    if (job->worker != 0) {
+    if (job->link.worker != 0) {
       CheckOrderOfStarts(host, thread, *job, hop);
       job = host.jobs.Find(hop.job);
     }

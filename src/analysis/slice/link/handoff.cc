@@ -27,12 +27,13 @@ Job* Finish(Host& host, Thread& helper) {
   Job* job = LiveJob(host, helper.work.job);
   if (job == nullptr) {
     if (host.processes[helper.info.process].serving.empty()) return nullptr;
-    job = &AddJob(host, helper, nullptr);
+    job = &AddJob(host, helper, nullptr, Rule::kHandBack);
   }
-  job->ready = job->last;
+  job->link.ready = job->last;
   MarkOutput(host, helper, *job);
-  job->sure = job->prompted = false;
-  job->ticket = 0;
+  Extend(*job, Rule::kHandBack);
+  job->link.prompted = false;
+  job->link.ticket = 0;
   helper.link.freed = host.now;
   if (!helper.link.forked) helper.work.job = {};
   return job;
@@ -44,10 +45,11 @@ void HandBack(Host& host, Thread& worker, Job& job) {
   const OpenHop* hop = parent != nullptr ? host.hops.Find(parent->hop) : nullptr;
   const Thread* reader = hop != nullptr ? host.threads.Find(hop->reader) : nullptr;
   const bool dealt = Migrates(host.processes[worker.info.process]);
-  if (reader != nullptr && reader->link.juggles && !dealt) Reparent(host, job, nullptr);
-  job.began = std::exchange(worker.link.began, host.now);
-  job.finished = host.now;
-  job.worker = worker.id;
+  if (reader != nullptr && reader->link.juggles && !dealt)
+    Attach(host, job, nullptr, Rule::kHandBack);
+  job.link.began = std::exchange(worker.link.began, host.now);
+  job.link.finished = host.now;
+  job.link.worker = worker.id;
 }
 
 // The thread has done a task for the one that it now wakes.
@@ -79,8 +81,8 @@ void ReturnTask(Host& host, Thread& helper, Thread& thread) {
 // The thread is taken to have been woken for the job that its waker has in hand.
 void Prompt(Host& host, const Thread& waker, Thread& thread) {
   if (Job* parent = waker.work.resumed == 0 ? CurrentJob(host, waker) : nullptr) {
-    Job& task = AddJob(host, thread, parent);
-    task.prompted = true;
+    Job& task = AddJob(host, thread, parent, Rule::kWake);
+    task.link.prompted = true;
     MarkInput(host, thread, task, host.now);
   }
 }
@@ -105,8 +107,7 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
       thread.link.last_handed_back = job->self;
     }
   } else {
-    job = &AddJob(host, thread, job);
-    job->sure = !thread.link.reads_requests;
+    job = &AddJob(host, thread, job, thread.link.reads_requests ? Rule::kOtherThread : Rule::kPipe);
     thread.link.began = thread.link.freed = host.now;
   }
   MarkInput(host, thread, *job, thread.entered);
@@ -252,7 +253,7 @@ void Fork(Host& host, Thread& parent, Thread& child) {
   child.work.marked = host.now;
   Job* job = LiveJob(host, parent.work.job);
   if (job == nullptr || parent.work.resumed != 0) return;
-  MarkInput(host, child, AddJob(host, child, job), host.now);
+  MarkInput(host, child, AddJob(host, child, job, Rule::kFork), host.now);
   child.link.forked = true;
   child.link.tasked = host.now;
 }

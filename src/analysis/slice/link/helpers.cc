@@ -17,7 +17,7 @@ std::span<const Ref<OpenHop>> OldestServing(const Process& process) {
 
 // Only those to `server`, if that is given.
 size_t CountHelperCalls(const Host& host, const Job& job, const Endpoint* server = nullptr) {
-  size_t count = !job.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
+  size_t count = !job.link.task ? 0 : std::ranges::count_if(job.calls, [&](Ref<OpenCall> ref) {
     return server == nullptr || host.calls.Find(ref)->call.server == *server;
   });
   for (const Ref<Job> child : job.children)
@@ -41,7 +41,8 @@ template <typename Test>
 Job* FindTask(const Host& host, const Job& job, const Test& test) {
   for (auto ref = job.children.rbegin(); ref != job.children.rend(); ++ref) {
     Job& child = *host.jobs.Find(*ref);
-    if (child.task && !child.confirmed && !child.calls.empty() && test(child)) return &child;
+    if (child.link.task && !child.link.confirmed && !child.calls.empty() && test(child))
+      return &child;
     if (Job* task = FindTask(host, child, test)) return task;
   }
   return nullptr;
@@ -100,7 +101,7 @@ void ShedSurplus(Host& host, const Process& process, Job& first, size_t count) {
     const Call& call = FirstCall(host, *task);
     Job* owed = MostOwed(host, process, call.server, call.start);
     if (owed == nullptr || CountHelperCalls(host, *owed) >= usual) return;
-    Reparent(host, *task, owed);
+    Attach(host, *task, owed, Rule::kOwed);
   }
 }
 
@@ -118,7 +119,7 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   Job* current = CurrentJob(host, thread);
   const OpenHop* hop = current != nullptr ? HopOf(host, *current) : nullptr;
   if (hop != nullptr && !HasOwnThread(host, *hop)) return current;
-  if (current != nullptr) current->task = true;
+  if (current != nullptr) current->link.task = true;
   if (usual == 0) return current;
 
   Job* parent = current != nullptr ? &RootOf(host, *current) : nullptr;
@@ -130,10 +131,11 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   }
   if (parent == nullptr || parent == current) return current;
   // Nothing shows where one task ends and the next begins, so each call can be moved by itself.
-  Job& task =
-      current != nullptr && current->calls.empty() ? *current : AddJob(host, thread, nullptr);
-  if (&RootOf(host, task) != parent) Reparent(host, task, parent);
-  task.task = true;
+  Job& task = current != nullptr && current->calls.empty()
+                  ? *current
+                  : AddJob(host, thread, nullptr, Rule::kOwed);
+  if (&RootOf(host, task) != parent) Attach(host, task, parent, Rule::kOwed);
+  task.link.task = true;
   if (thread.link.tasks.size() == kMaxMoves) thread.link.tasks.erase(thread.link.tasks.begin());
   thread.link.tasks.push_back(task.self);
   return &task;
@@ -141,9 +143,9 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
 
 void GuessOwner(Host& host, const Thread& relay, Job& result) {
   Process& process = host.processes[relay.info.process];
-  process.link.has_helpers = result.task = true;
+  process.link.has_helpers = result.link.task = true;
   const Call& call = FirstCall(host, result);
-  Reparent(host, result, MostOwed(host, process, call.server, call.start));
+  Attach(host, result, MostOwed(host, process, call.server, call.start), Rule::kOwed);
 }
 
 bool CannotBeFor(Host& host, Job& task, Job& owner) {
@@ -159,15 +161,16 @@ bool CannotBeFor(Host& host, Job& task, Job& owner) {
 void ConfirmTask(Host& host, Job& task, Job& owner) {
   Job& root = RootOf(host, owner);
   Job& former = RootOf(host, task);
-  task.confirmed = true;
-  task.sure = false;  // The wake may have been for something else, such as an interpreter's lock.
+  task.link.confirmed = true;
+  // The wake may have been for something else, such as an interpreter's lock.
+  Extend(task, Rule::kWake);
   if (&former == &root) return;
-  Reparent(host, task, &root);
+  Attach(host, task, &root, Rule::kWake);
   const OpenHop* other = host.hops.Find(former.hop);
   const size_t usual = host.processes[task.process].link.habits.helper_calls.Rounded();
   if (other == nullptr || CountHelperCalls(host, root) <= usual) return;
   const auto fits = [&](const Job& job) { return BeganAfter(host, job, *other); };
-  if (Job* surplus = FindTask(host, root, fits)) Reparent(host, *surplus, &former);
+  if (Job* surplus = FindTask(host, root, fits)) Attach(host, *surplus, &former, Rule::kOwed);
 }
 
 void ConfirmEarlierTasks(Host& host, Thread& helper, Job& owner, Nanos asleep_since) {
@@ -207,8 +210,8 @@ void SettleHelpers(Host& host, OpenHop& hop) {
                !growth.RulesOut(Growth(host, job, hop));
       });
       if (done == nullptr) break;
-      Reparent(host, *doubtful, &other_first);
-      Reparent(host, *done, &first);
+      Attach(host, *doubtful, &other_first, Rule::kOwed);
+      Attach(host, *done, &first, Rule::kOwed);
     }
   }
   if (const Job* task = FindTask(host, first, [](const Job&) { return true; })) {

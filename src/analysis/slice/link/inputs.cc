@@ -23,32 +23,32 @@ void DropVoidInputs(const Host& host, std::vector<Input>& inputs) {
 }  // namespace
 
 void AddInput(Host& host, Thread& thread, Job& job) {
-  if (job.ticket > thread.link.round && !thread.link.inputs.empty() &&
-      thread.link.inputs.back().ticket == job.ticket) {
+  if (job.link.ticket > thread.link.round && !thread.link.inputs.empty() &&
+      thread.link.inputs.back().ticket == job.link.ticket) {
     return;
   }
-  job.ticket = 0;
+  job.link.ticket = 0;
   DropVoidInputs(host, thread.link.inputs);
-  job.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
-  job.turn = thread.link.turn;
-  thread.link.inputs.emplace_back() = {job.self, job.ticket};
+  job.link.ticket = host.tickets = std::max(host.tickets, kOldestTicket) + 1;
+  job.link.turn = thread.link.turn;
+  thread.link.inputs.emplace_back() = {job.self, job.link.ticket};
 }
 
 void AdoptErrand(Host& host, Thread& thread, Job& job) {
   if (thread.link.inbox == 0 || IsErrand(job)) return;
   Job* errand = FindInput(host, thread, thread.link.round, [&](const Job& other) {
-    return IsErrand(other) && !other.parent && other.began >= job.last;
+    return IsErrand(other) && !other.parent && other.link.began >= job.last;
   });
   if (errand == nullptr) return;
-  errand->ticket = 0;
-  Reparent(host, *errand, &job);
+  errand->link.ticket = 0;
+  Attach(host, *errand, &job, Rule::kErrand);
 }
 
 void RestoreInput(Host& host, Thread& thread, Job& job) {
-  if (job.ticket != 0) return;
+  if (job.link.ticket != 0) return;
   DropVoidInputs(host, thread.link.inputs);
-  job.ticket = kOldestTicket;
-  thread.link.inputs.insert(thread.link.inputs.begin(), {job.self, job.ticket});
+  job.link.ticket = kOldestTicket;
+  thread.link.inputs.insert(thread.link.inputs.begin(), {job.self, job.link.ticket});
 }
 
 }  // namespace stitch::slice

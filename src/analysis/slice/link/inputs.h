@@ -13,7 +13,7 @@ void RestoreInput(Host& host, Thread& thread, Job& job);
 
 inline Job* JobOf(const Host& host, const Input& input) {
   const Job* job = host.jobs.Find(input.job);
-  return job != nullptr && job->ticket == input.ticket ? LiveJob(host, input.job) : nullptr;
+  return job != nullptr && job->link.ticket == input.ticket ? LiveJob(host, input.job) : nullptr;
 }
 
 // The job of the thread's oldest input after `ticket` that passes `test`.
@@ -29,11 +29,11 @@ Job* FindInput(const Host& host, const Thread& thread, uint64_t ticket, Test tes
 }
 
 inline Pace PaceOf(const Thread& thread, const Job& input) {
-  return {input.calls.size(), thread.link.turn - input.turn};
+  return {input.calls.size(), thread.link.turn - input.link.turn};
 }
 
 // Work with no calls that a pool did for a loop, such as reading a file.
-inline bool IsErrand(const Job& job) { return job.worker != 0 && job.calls.empty(); }
+inline bool IsErrand(const Job& job) { return job.link.worker != 0 && job.calls.empty(); }
 // The loop is acting for `job`. An errand that has come back since the job's last step was its.
 void AdoptErrand(Host& host, Thread& thread, Job& job);
 

@@ -107,7 +107,7 @@ Job* DealCall(Host& host, Thread& thread, Process& process) {
     if (chosen.waiting > 0) habits.rhythm.NoteFanOut(chosen.calls);
     habits.rhythm.NoteCall(chosen.calls + 1);
   }
-  Job& job = AddJob(host, thread, host.jobs.Find(best->job));
+  Job& job = AddJob(host, thread, host.jobs.Find(best->job), Rule::kDealt);
   // Nothing marks where a stage's worker left its last request for this one.
   if (thread.work.attached && !thread.link.reads_requests) ShareSlice(host, thread, job);
   return &job;
@@ -121,8 +121,8 @@ void TradeCalls(Host& host, Thread& thread, Process& process, OpenHop& hop) {
     if (job.calls.empty()) continue;
     if (process.serving.size() == 1) process.link.habits.growth.Note(Growth(host, job, hop));
     if (Job* better = FindBetter(host, process, hop, &job)) {
-      Reparent(host, job, host.jobs.Find(better->parent));
-      Reparent(host, *better, &first);
+      Attach(host, job, host.jobs.Find(better->parent), Rule::kDealt);
+      Attach(host, *better, &first, Rule::kDealt);
     }
   }
   // The answer that the thread has just read is what it is replying to.
@@ -140,9 +140,9 @@ void TradeCalls(Host& host, Thread& thread, Process& process, OpenHop& hop) {
           return other != nullptr && BeganAfter(host, *host.jobs.Find(ref), *other);
         });
     if (surplus == first.children.rend() || host.now - standing.last < kJustRead) return;
-    Reparent(host, *host.jobs.Find(*surplus), from);
+    Attach(host, *host.jobs.Find(*surplus), from, Rule::kDealt);
   }
-  Reparent(host, *current, &first);
+  Attach(host, *current, &first, Rule::kDealt);
 }
 
 }  // namespace stitch::slice

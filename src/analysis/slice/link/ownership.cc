@@ -15,7 +15,7 @@ namespace {
 bool Any(const Job&) { return true; }
 
 // The loop's own work, as far as is known. It competes for a call only right after its own input.
-bool IsStray(const Job& job) { return !job.hop && !job.parent && job.finished == 0; }
+bool IsStray(const Job& job) { return !job.hop && !job.parent && job.link.finished == 0; }
 
 // The server that the thread is now writing or connecting to.
 Endpoint PeerOfCall(Host& host, const Thread& thread) {
@@ -110,7 +110,8 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
     if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
     // A timer that is due runs in whatever turn comes next, after that turn's inputs.
     if (like_timer && fan_out != Odds::kLikely) {
-      current->sure = false;  // The call before this one may have been the timer's instead.
+      Extend(*current,
+             Rule::kTimer);  // The call before this one may have been the timer's instead.
       return {.timer = true};
     }
     best = current;
@@ -132,9 +133,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
                          : rhythm.OddsOf(Output::kCall, PaceOf(thread, *best)) == Odds::kLikely;
   const bool loops = thread.link.juggles || thread.link.has_timer;
   const bool direct =
-      best == current && (continues || best->ticket > thread.link.round) && (usual || !loops);
-  best->ticket = 0;
-  return {best, direct && thread.link.serving <= 1, candidates == 0};
+      best == current && (continues || best->link.ticket > thread.link.round) && (usual || !loops);
+  best->link.ticket = 0;
+  return {best, {direct ? Rule::kSequence : Rule::kPace, thread.link.serving}, candidates == 0};
 }
 
 // Whether a thread that never replies has read a request and left it for a pool. A worker that also
@@ -158,8 +159,10 @@ Choice ChooseJob(Host& host, Thread& thread) {
   if (job == nullptr) job = FindInput(host, thread, 0, Any);
   if (job == nullptr) job = current;
   if (job == nullptr) return {};
-  job->ticket = 0;
-  return {job, direct && job == current && thread.link.serving <= 1};
+  job->link.ticket = 0;
+  return {job,
+          {direct && job == current ? Rule::kSequence : Rule::kPace,
+           std::max(thread.link.serving, 1U)}};
 }
 
 Job* JobForCall(Host& host, Thread& thread) {
@@ -175,36 +178,36 @@ Job* JobForCall(Host& host, Thread& thread) {
   if (TakesTasks(host, thread)) {
     if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
   }
-  const auto [job, sure, alone, timer] = thread.link.serving > 0
+  const auto [job, edge, alone, timer] = thread.link.serving > 0
                                              ? ChooseOnLoop(host, thread, process.link.habits)
                                              : ChooseJob(host, thread);
   if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
-    job->sure &= sure && job->thread == thread.id;
+    Extend(*job, job->thread == thread.id ? edge : Rule::kOtherThread);
     return job;
   }
   if (job != nullptr) {
-    Job& child = AddJob(host, thread, job);
-    child.sure = sure && thread.link.serving == 1;
-    child.alone = alone;
-    child.suspect = MayBeTimers(host, thread);
+    Job& child = AddJob(host, thread, job, thread.link.serving > 0 ? edge : Rule::kOtherThread);
+    child.link.alone = alone;
+    child.link.suspect = MayBeTimers(host, thread);
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.
   Job* last = thread.work.resumed == 0 && !timer ? host.jobs.Find(thread.work.job) : nullptr;
   const OpenHop* hop = last != nullptr ? HopOf(host, *last) : nullptr;
   if (hop != nullptr && hop->reader == thread.id && !HasQueuedRequest(host, process)) {
-    if (!last->hop && !last->confirmed) return last;
-    return &AddJob(host, thread, host.jobs.Find(hop->job));
+    if (!last->hop && !last->link.confirmed) return last;
+    return &AddJob(host, thread, host.jobs.Find(hop->job), Rule::kAfterReply);
   }
   if (process.serving.empty() &&
       (!thread.link.piped || thread.link.reads_requests || host.hops.size() == 0))
     return nullptr;
-  Job& unknown = AddJob(host, thread, nullptr);
-  if (process.serving.empty()) unknown.process = 0;
-  unknown.suspect = MayBeTimers(host, thread);
   // With no sleep since its last reply, nothing marks where the worker took the next request.
-  unknown.sure = thread.work.resumed != 0 && !thread.link.reads_requests;
+  const bool marked = thread.work.resumed != 0 && !thread.link.reads_requests;
+  Job& unknown = AddJob(host, thread, nullptr, marked ? Rule::kPoolTurn : Rule::kNoMark);
+  if (process.serving.empty()) unknown.process = 0;
+  unknown.link.suspect = MayBeTimers(host, thread);
+
   return &unknown;
 }
 

@@ -7,10 +7,10 @@
 namespace stitch::slice {
 
 // The job of the input that the thread's next output answers, or the one that it is in the middle
-// of. Null if there is neither. `sure` says that there was no other candidate.
+// of. Null if there is neither.
 struct Choice {
   Job* job = nullptr;
-  bool sure = false;
+  Edge edge;
   bool alone = false;  // No other input was waiting to be acted on.
   bool timer = false;  // The output looks like a timer's, so the last job is no candidate either.
 };

@@ -50,7 +50,8 @@ bool LeadsTo(Host& host, Id from, Id to, Interval time) {
 // A worker need not wake a loop that is awake, so it may hand a result back with no system call.
 bool LeftSilently(Host& host, const Job& job) {
   const Thread* worker = host.threads.Find(job.thread);
-  return worker != nullptr && worker->link.posts && !job.parent && !job.hop && job.worker == 0 &&
+  return worker != nullptr && worker->link.posts && !job.parent && !job.hop &&
+         job.link.worker == 0 &&
          (worker->work.job != job.self ||
           (worker->op == Op::kFutexWait && !worker->sched.wants_lock));
 }

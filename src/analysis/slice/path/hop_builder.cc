@@ -117,7 +117,7 @@ void HopBuilder::Gather(const OpenHop& open) {
     for (const Slice& slice : job->slices) {
       if (slice.end <= floor || slice.start >= work_.end) continue;
       work_.slices.emplace_back() = {std::max(slice.start, floor), slice.end, slice.thread,
-                                     job->prompted};
+                                     job->link.prompted};
     }
     for (const Ref<OpenCall> ref : job->calls) {
       const OpenCall& made = *host_.calls.Find(ref);
@@ -127,8 +127,8 @@ void HopBuilder::Gather(const OpenHop& open) {
       const Nanos end = call.end != 0 ? call.end : std::max(call.start, work_.end);
       if (call.size == 0 && (end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
-      const bool forced = job->sure && MayProve(process, open) && job->confirmed && call.answered &&
-                          end <= work_.end;
+      const bool forced = job->edge.Proves() && MayProve(process, open) && job->link.confirmed &&
+                          call.answered && end <= work_.end;
       calls_.emplace_back() = {&made, end, forced};
     }
   }

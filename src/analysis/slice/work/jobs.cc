@@ -72,17 +72,19 @@ void Cut(Host& host, Thread& thread, Nanos end) {
 
 }  // namespace
 
-Job& AddJob(Host& host, const Thread& thread, Job* parent) {
+Job& AddJob(Host& host, const Thread& thread, Job* parent, Edge edge) {
   Job& job = host.jobs.Add();
+  job.edge = edge;
   job.process = thread.info.process;
   job.thread = thread.id;
   job.start = job.last = host.now;
-  if (parent != nullptr) Reparent(host, job, parent);
+  if (parent != nullptr) Attach(host, job, parent, edge);
   return job;
 }
 
-void Reparent(Host& host, Job& job, Job* parent) {
+void Attach(Host& host, Job& job, Job* parent, Edge edge) {
   if (job.hop) return;
+  if (!edge.Proves()) job.edge = edge;
   if (parent != nullptr) {
     // Only a leaf may hang deep, which keeps every tree shallow.
     if (DepthOf(host, parent) > (job.children.empty() ? kMaxDepth : 1)) {
@@ -105,6 +107,20 @@ Tally RemoveJob(Host& host, Job& job) {
   const Tally events = job.events;
   host.jobs.Remove(job);
   return events;
+}
+
+void TrimJob(Host& host, Job& job, Nanos oldest) {
+  const auto stale = [&](Ref<OpenCall> ref) {
+    OpenCall& call = *host.calls.Find(ref);
+    if (call.call.start >= oldest) return false;
+    job.waiting -= call.call.end == 0;
+    host.calls.Remove(call);
+    return true;
+  };
+  job.calls.erase(std::remove_if(job.calls.begin(), job.calls.end(), stale), job.calls.end());
+  const auto kept = std::ranges::find_if(job.slices, [&](auto& s) { return s.end >= oldest; });
+  host.slices -= kept - job.slices.begin();
+  job.slices.erase(job.slices.begin(), kept);
 }
 
 void CollectTree(const Host& host, Job& root, std::vector<Job*>& tree) {

@@ -8,9 +8,15 @@
 namespace stitch::slice {
 
 // `parent` may be null: the job is then for no known request yet.
-Job& AddJob(Host& host, const Thread& thread, Job* parent);
+Job& AddJob(Host& host, const Thread& thread, Job* parent, Edge edge);
 // Does nothing if that would make a cycle, or if `job` is a hop's first.
-void Reparent(Host& host, Job& job, Job* parent);
+void Attach(Host& host, Job& job, Job* parent, Edge edge);
+// The job went on by this step. No later step makes up for one that proves nothing.
+inline void Extend(Job& job, Edge edge) {
+  if (job.edge.Proves()) job.edge = edge;
+}
+// Drops the calls and slices that came before `oldest`.
+void TrimJob(Host& host, Job& job, Nanos oldest);
 // Removes the job and its calls. Its children lose their parent. Returns its events.
 Tally RemoveJob(Host& host, Job& job);
 

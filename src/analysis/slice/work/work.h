@@ -4,7 +4,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include "analysis/graph/hop.h"
+#include "analysis/slice/link/job_link.h"
 #include "analysis/slice/pool.h"
+#include "analysis/slice/work/edge.h"
 
 namespace stitch::slice {
 
@@ -37,23 +39,13 @@ struct Job {
   Ref<Job> self;
   Ref<OpenHop> hop;  // Set on a hop's first job, which has no parent.
   Ref<Job> parent;
-  Id process = 0;          // Whose requests it may be for; 0 for any process's.
-  Id thread = 0;           // The last to work on it.
-  uint32_t waiting = 0;    // Calls with no answer yet.
-  bool sure = false;       // Nothing so far was chosen among several.
-  bool alone = false;      // Its first call had one input to follow from.
-  bool confirmed = false;  // A reply followed from it.
-  bool task = false;       // A helper did it.
-  bool prompted = false;   // Only a wake began it, and it has neither called nor been returned.
-  bool suspect = false;    // Its first call may have been a timer's.
-  uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
-  uint32_t turn = 0;       // That thread's, when the entry was made.
+  Id process = 0;        // Whose requests it may be for; 0 for any process's.
+  Id thread = 0;         // The last to work on it.
+  uint32_t waiting = 0;  // Calls with no answer yet.
+  Edge edge;             // The weakest step from its request to its last call.
   Nanos start = 0;
   Nanos last = 0;
-  Nanos began = 0;  // When a worker took it, and when that handed it back, if it did.
-  Nanos finished = 0;
-  Nanos ready = 0;  // Its last step before that.
-  Id worker = 0;    // Who did, until a loop goes on with it.
+  JobLink link;
   Tally events;
   absl::InlinedVector<Ref<Job>, 2> children;
   absl::InlinedVector<Slice, 3> slices;

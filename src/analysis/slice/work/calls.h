@@ -1,0 +1,19 @@
+// The calls of jobs.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+// A call that the thread began at `start`, and that has no bytes and no answer yet.
+OpenCall& AddCall(Host& host, const Thread& thread, Job& job, Nanos start);
+void RemoveCall(Host& host, OpenCall& call);
+// The call is `job`'s after all.
+void MoveCall(Host& host, OpenCall& call, Job& job);
+
+// An answer came at `end`, or the caller gave up then.
+void EndWait(Host& host, OpenCall& call, Nanos end);
+// What ended the wait was only a part of the call's set-up.
+void ResumeWait(Host& host, OpenCall& call);
+
+}  // namespace stitch::slice
