@@ -50,7 +50,8 @@ void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
 }
 
 void Catalog::Define(const cgroups_record& record) {
-  cgroups_[record.id] = {CgroupPaths({record.names, record.bytes}), epoch_};
+  const std::vector<std::string> paths = CgroupPaths({record.names, record.bytes});
+  cgroups_[record.id] = {{paths, unit_names_.UnitOf(paths)}, epoch_};
 }
 
 void Catalog::Define(const thread_record& record) {
@@ -60,9 +61,15 @@ void Catalog::Define(const thread_record& record) {
   if (info.traced) {
     auto& [facts, epoch] = processes_[record.process];
     epoch = epoch_;
-    if (record.program[0] != 0) facts.program = Text(record.program);
+    if (record.program[0] != 0 && facts.program != Text(record.program)) {
+      facts.program = Text(record.program);
+      facts.command = InvokedName(record.pid, Text(record.command), facts.program);
+    }
     if (facts.program.empty()) facts.program = info.name;
-    if (record.cgroups != 0) facts.cgroups = cgroups_[record.cgroups].value;
+    const Cgroups& cgroups = cgroups_[record.cgroups].value;
+    facts.cgroups = cgroups.paths;
+    info.unit = cgroups.unit;
+    if (record.own_pid != record.pid) info.inner_pid = record.own_pid;
     info.tier = tiers_.TierOf(facts);
     tids_[{record.process, record.own_tid}] = {record.tid, epoch_};
   }

@@ -9,6 +9,7 @@
 
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/tiers.h"
+#include "trace/collector/unit_names.h"
 #include "trace/event/batch.h"
 
 namespace stitch {
@@ -72,6 +73,11 @@ class Catalog {
     uint32_t epoch = 0;
   };
 
+  struct Cgroups {
+    std::vector<std::string> paths;
+    std::string unit;
+  };
+
   template <typename Info>
   void Store(Entry<Info>& entry, Info info);
   template <typename Info>
@@ -88,7 +94,8 @@ class Catalog {
   absl::flat_hash_map<Id, Entry<ObjectInfo>> objects_;
   absl::flat_hash_map<Id, Note<ProcessFacts>> processes_;
   absl::flat_hash_map<Id, Note<std::string>> labels_;
-  absl::flat_hash_map<Id, Note<std::vector<std::string>>> cgroups_;
+  absl::flat_hash_map<Id, Note<Cgroups>> cgroups_;
+  UnitNames unit_names_;
   // From a process and a tid in its own PID namespace, to that in ours.
   absl::flat_hash_map<std::pair<Id, uint32_t>, Note<uint32_t>> tids_;
   std::array<Id, 1 << 13> told_{};  // Some that need no look at the tables. The first is 0.

@@ -68,8 +68,7 @@ Collector::Collector(const CollectorOptions& options)
       catalog_(TierRules(options.tier_rules, options.tier), BootSalt()),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
-      probe_(std::make_unique<Probe>(options, catalog_.tiers().uses_cgroups(),
-                                     MakeExtensions(options, catalog_))) {
+      probe_(std::make_unique<Probe>(options, MakeExtensions(options, catalog_))) {
   RunSelfTest(*probe_);
   ReturnFreeMemory();   // Loading took several copies of the kernel's types.
   GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.

@@ -29,6 +29,10 @@ class Extension {
   // A record of any kind that the probe does not know. It comes before the events that follow it.
   virtual void Take(uint64_t /*kind*/, std::span<const std::byte> /*record*/) {}
 
+  // Appends the events that it has made of records, in any order, with `shift` added to the
+  // kernel's times.
+  virtual void AddEvents(Nanos /*shift*/, std::vector<Event>& /*events*/) {}
+
   // After each poll, when the catalog has its definitions and before its events are batched. It may
   // point `harvest.events` at others, in time order, that last until the next step.
   virtual void Step(Harvest& /*harvest*/) {}

@@ -3,6 +3,8 @@
 #include <linux/sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <ctime>
+#include <utility>
 
 namespace stitch {
 namespace {
@@ -28,6 +30,16 @@ void GiveWay(Nanos slice) {
     return;
   own.runtime = slice;
   syscall(SYS_sched_setattr, 0, &own, 0);
+}
+
+Nanos SmallShare::Rest() {
+  constexpr int kRestPerWork = 200;
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Nanos worked = time.tv_sec * kSecond + time.tv_nsec;
+  const Nanos now = SteadyClock();
+  paid_at_ = std::max(paid_at_, now) + (worked - std::exchange(worked_, worked)) * kRestPerWork;
+  return paid_at_ - burst_ * kRestPerWork - now;
 }
 
 }  // namespace stitch

@@ -9,4 +9,18 @@ namespace stitch {
 // encoded. Unlike a lower priority, this keeps our share of a saturated CPU.
 void GiveWay(Nanos slice);
 
+// Keeps the calling thread to a two-hundredth of a core, after a first burst.
+class SmallShare {
+ public:
+  explicit SmallShare(Nanos burst) : burst_(burst) {}
+
+  // How long it should now rest, for the work that it has done.
+  Nanos Rest();
+
+ private:
+  Nanos burst_;
+  Nanos worked_ = 0;
+  Nanos paid_at_ = 0;  // When the work so far is paid for.
+};
+
 }  // namespace stitch

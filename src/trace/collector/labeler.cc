@@ -1,12 +1,10 @@
 #include "trace/collector/labeler.h"
 
 #include <algorithm>
-#include <ctime>
-#include <optional>
 
 #include "trace/collector/give_way.h"
-#include "trace/collector/proc.h"
-#include "trace/collector/symbols.h"
+#include "trace/collector/stacks/frame_names.h"
+#include "trace/collector/stacks/unwinder.h"
 
 namespace stitch {
 namespace {
@@ -15,13 +13,26 @@ constexpr size_t kMaxWaiting = 512;
 
 // Symbols are forgotten after this, which frees memory and finds libraries that were loaded since.
 constexpr Nanos kSymbolLife = 10 * kSecond;
-constexpr Nanos kFreeWork = 200 * kMillisecond;
-constexpr int kRestPerWork = 200;
 
-Nanos ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
+// The lock's symbol; or else "in Ledger::Commit", the caller of the library that waited; or else
+// nothing.
+std::string Describe(const site_record& site, Unwinder& unwinder) {
+  std::string variable = unwinder.VariableAt(site.process, site.pid, site.address);
+  if (!variable.empty()) return variable;
+  const auto frames =
+      unwinder
+          .Unwind(
+              {site.process, site.pid, site.ip, site.sp, site.bp, {site.stack, site.stack_bytes}},
+              Unwinder::Files::kMayRead)
+          .value_or(std::vector<StackFrame>());
+  const auto in_library = [&](const StackFrame& frame) { return frame.code == frames[0].code; };
+  const bool linked_statically = std::ranges::all_of(frames, in_library);
+  for (const StackFrame& frame : frames) {
+    if (!linked_statically && in_library(frame)) continue;
+    if (!frame.named) break;
+    if (!IsStandard(frame.name) && !frame.name.starts_with("runtime.")) return "in " + frame.name;
+  }
+  return "";
 }
 
 }  // namespace
@@ -46,33 +57,24 @@ std::vector<std::pair<Id, std::string>> Labeler::TakeAnswers() {
 
 void Labeler::Work(const std::stop_token& stop) {
   GiveWay(100 * kMillisecond);  // Longer than it takes to read a binary.
-  // Of one process at a time: a large binary's take 10 MB or more.
-  std::optional<ProcessSymbols> symbols;
-  Id process = 0;
+  Unwinder unwinder;
   Nanos forgotten = SteadyClock();
-  Nanos rested = 0;  // When the work so far is paid for.
+  SmallShare share(200 * kMillisecond);
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    const Nanos rest = rested - kFreeWork * kRestPerWork - SteadyClock();
-    asked_.wait_for(lock, stop, std::chrono::nanoseconds(rest), [] { return false; });
+    asked_.wait_for(lock, stop, std::chrono::nanoseconds(share.Rest()), [] { return false; });
     const bool asked = asked_.wait_for(lock, stop, std::chrono::nanoseconds(kSymbolLife),
                                        [&] { return !sites_.empty(); });
     if (SteadyClock() - forgotten >= kSymbolLife) {
-      symbols.reset();
+      unwinder = {};
       forgotten = SteadyClock();
     }
     if (!asked) continue;
-    const auto busiest = std::ranges::max_element(sites_, {}, [&](const site_record& site) {
-      return std::pair(symbols && site.process == process, site.waits);
-    });
+    const auto busiest = std::ranges::max_element(sites_, {}, &site_record::waits);
     const site_record site = std::exchange(*busiest, sites_.back());
     sites_.pop_back();
     lock.unlock();
-    const Nanos began = ThreadCpuTime();
-    if (!symbols || site.process != process) symbols.emplace(ProcFolder(site.pid));
-    process = site.process;
-    std::string label = symbols->Describe(site);
-    rested = std::max(rested, SteadyClock()) + (ThreadCpuTime() - began) * kRestPerWork;
+    std::string label = Describe(site, unwinder);
     lock.lock();
     if (!label.empty()) answers_.emplace_back(site.id, std::move(label));
   }

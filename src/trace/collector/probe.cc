@@ -87,21 +87,21 @@ void Keep(std::span<const std::byte> bytes, std::vector<Record>& records) {
 
 }  // namespace
 
-Probe::Probe(const CollectorOptions& options, bool wants_cgroups, Extensions extensions)
+Probe::Probe(const CollectorOptions& options, Extensions extensions)
     : cpus_(Must(libbpf_num_possible_cpus(), "count the CPUs")),
       clock_shift_(TimeNamespaceShift()),
       programs_(nullptr, trace_bpf__destroy),
       extensions_(std::move(extensions)) {
   libbpf_set_print(KeepLibraryMessage);
   RequireKernelAndRights();
-  Load(options, wants_cgroups);
+  Load(options);
   Attach(*programs_);
   for (const auto& extension : extensions_) extension->Start(*programs_);
 }
 
 Probe::~Probe() = default;
 
-void Probe::Load(const CollectorOptions& options, bool wants_cgroups) {
+void Probe::Load(const CollectorOptions& options) {
   const size_t ring_bytes = std::bit_ceil(options.ring_bytes);
   const KernelFeatures features = ReadKernelFeatures();
   programs_ = Open(features);
@@ -109,7 +109,6 @@ void Probe::Load(const CollectorOptions& options, bool wants_cgroups) {
   Must(stat("/proc/self/ns/pid", &pid_namespace), "read /proc/self/ns/pid");
   programs_->rodata->pid_namespace = pid_namespace.st_ino;
   programs_->rodata->own_pid = getpid();
-  programs_->rodata->wants_cgroups = wants_cgroups;
   programs_->rodata->kernel_only = options.kernel_only;
   programs_->rodata->name_routes = options.name_routes;
   FillSyscallRules(programs_->rodata->rules);
@@ -239,6 +238,7 @@ void Probe::DrainRings(Harvest& harvest) {
   const Nanos events_emptied = events_->Drain(before, clock_shift_, merger_.pending());
   const bool all_definitions =
       definitions_->Drain([&](std::span<const std::byte> bytes) { TakeRecord(bytes, harvest); });
+  for (const auto& extension : extensions_) extension->AddEvents(clock_shift_, merger_.pending());
   if (all_definitions) definitions_emptied_ = before;
   progress_ = std::min(events_emptied, definitions_emptied_);
 }

@@ -23,8 +23,7 @@ class Probe {
   using Programs = std::unique_ptr<trace_bpf, void (*)(trace_bpf*)>;
 
   // Traces nothing yet. Throws an Error that names what the kernel or the process lacks.
-  explicit Probe(const CollectorOptions& options, bool wants_cgroups = false,
-                 Extensions extensions = {});
+  explicit Probe(const CollectorOptions& options, Extensions extensions = {});
   ~Probe();
 
   // Once only.
@@ -62,7 +61,7 @@ class Probe {
     uint64_t missed_transfers = 0;
   };
 
-  void Load(const CollectorOptions& options, bool wants_cgroups);
+  void Load(const CollectorOptions& options);
   void TakeRecord(std::span<const std::byte> bytes, Harvest& harvest);
   void DrainRings(Harvest& harvest);
   uint64_t SkippedRuns() const;

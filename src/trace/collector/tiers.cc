@@ -39,8 +39,11 @@ TierRules::Rule TierRules::Parse(const std::string& text) {
 
 bool TierRules::Matches(const Rule& rule, const ProcessFacts& process) {
   if (rule.by == By::kPort) return std::ranges::count(process.ports, rule.port) != 0;
-  if (rule.by == By::kProgram)
-    return fnmatch(rule.pattern.c_str(), process.program.c_str(), 0) == 0;
+  if (rule.by == By::kProgram) {
+    return fnmatch(rule.pattern.c_str(), process.program.c_str(), 0) == 0 ||
+           (!process.command.empty() &&
+            fnmatch(rule.pattern.c_str(), process.command.c_str(), 0) == 0);
+  }
   return std::ranges::any_of(process.cgroups, [&](const std::string& path) {
     return fnmatch(rule.pattern.c_str(), path.c_str(), FNM_LEADING_DIR) == 0;
   });
@@ -50,11 +53,8 @@ std::string TierRules::TierOf(const ProcessFacts& process) const {
   for (const Rule& rule : rules_) {
     if (Matches(rule, process)) return rule.tier;
   }
-  return fallback_.empty() ? process.program : fallback_;
-}
-
-bool TierRules::uses_cgroups() const {
-  return std::ranges::count(rules_, By::kCgroup, &Rule::by) != 0;
+  if (!fallback_.empty()) return fallback_;
+  return process.command.empty() ? process.program : process.command;
 }
 
 bool TierRules::UsesPort(uint16_t port) const {

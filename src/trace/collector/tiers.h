@@ -13,6 +13,7 @@ struct ProcessFacts {
   std::string program;               // The file name of its executable.
   std::vector<std::string> cgroups;  // Its path in each hierarchy.
   std::vector<uint16_t> ports;       // On which it has served a connection.
+  std::string command;  // The name that it was run by, if that is a link to the program.
 };
 
 class TierRules {
@@ -23,7 +24,6 @@ class TierRules {
   // By the first rule that matches; or else the fallback; or, if that is empty, the program.
   std::string TierOf(const ProcessFacts& process) const;
 
-  bool uses_cgroups() const;
   bool UsesPort(uint16_t port) const;
 
  private:

@@ -7,7 +7,6 @@
 const volatile struct syscall_rule rules[SYSCALL_SLOTS];
 const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
-const volatile u32 wants_cgroups;
 const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
 const volatile u32 name_routes;
 const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
@@ -82,8 +81,9 @@ static __always_inline bool take_slot(struct cpu_state* state, u32 slots, u64* p
   return false;
 }
 
-// An event whose ids could not be `defined` is lost like one that found no room itself.
-static __always_inline void emit(const struct event_record* event, bool defined) {
+// An event whose ids could not be `defined` is lost like one that found no room itself. Returns
+// its time, or 0 if it is lost.
+static __always_inline u64 emit(const struct event_record* event, bool defined) {
   u32 cpu = bpf_get_smp_processor_id();
   u32 bits = ring_bits;
   u32 slots = 1 << bits;
@@ -91,14 +91,14 @@ static __always_inline void emit(const struct event_record* event, bool defined)
   u64 position;
   if (unlikely(!state || !defined || !take_slot(state, slots, &position))) {
     count_loss(true);
-    return;
+    return 0;
   }
   u32 index = cpu << bits | (position & (slots - 1));
   struct event_record* record = bpf_map_lookup_elem(&events, &index);
-  if (!record) return;
+  if (!record) return 0;
   // Stamped after the slot is taken: a reader that finds a ring empty at some time then knows that
   // nothing earlier can come.
-  record->time = bpf_ktime_get_ns();
+  u64 now = record->time = bpf_ktime_get_ns();
   record->thread = event->thread;
   record->object = event->object;
   record->position = event->position;
@@ -109,4 +109,5 @@ static __always_inline void emit(const struct event_record* event, bool defined)
   record->syscall = event->syscall;
   barrier();  // x86-64 keeps stores in order.
   record->lap = (position >> bits) + 1;
+  return now;
 }

@@ -132,6 +132,7 @@ enum {
   RECORD_CGROUPS,
   RECORD_OBJECT,
   RECORD_SITE,
+  RECORD_SAMPLE,
 };
 
 // An id is defined before its first use in each epoch, so user space only keeps a cache.
@@ -141,9 +142,11 @@ struct thread_record {
   __u32 tid;
   __u32 pid;
   __u32 own_tid;  // In the thread's own PID namespace.
+  __u32 own_pid;
   __u32 traced;
-  __u32 cgroups;  // The id of an earlier cgroups_record, if those are wanted.
+  __u32 cgroups;  // The id of an earlier cgroups_record.
   char name[16];
+  char command[16];  // The name of the process's first thread.
   char program[NAME_BYTES];
 };
 

@@ -24,6 +24,11 @@ struct thread {
   u32 epoch;              // In which it was last defined.
   u32 tid, pid, own_tid;  // Kept, since a dying task gives them up before its last event.
   u64 cgroups;
+  // For samples.h. Each time is 0 for none.
+  u64 asleep_since;
+  u64 sampled_sleep;  // The start of a sleep whose user stack is wanted.
+  u32 unsampled_sleep;
+  u8 sleep_kind;
   // The system call in progress.
   bool in_call;
   u8 shape;
@@ -207,8 +212,9 @@ __noinline int number_task(u64 task, struct thread* thread) {
 
 static __noinline bool send_thread(u64 task, struct thread* thread) {
   number_task(task, thread);
-  u32 cgroups = wants_cgroups ? cgroups_id(READ_ADDRESS(task_struct, task, cgroups)) : 0;
-  if (wants_cgroups && !cgroups) return false;
+  u32 cgroups = cgroups_id(READ_ADDRESS(task_struct, task, cgroups));
+  if (!cgroups) return false;
+  struct task_struct* leader = BPF_CORE_READ((struct task_struct*)task, group_leader);
   struct thread_record* record = reserve(RECORD_THREAD, sizeof(*record));
   if (!record) return false;
   describe_task(record, task);
@@ -217,6 +223,8 @@ static __noinline bool send_thread(u64 task, struct thread* thread) {
   record->tid = thread->tid;
   record->pid = thread->pid;
   record->own_tid = thread->own_tid;
+  record->own_pid = task_number((u64)leader, true);
+  BPF_CORE_READ_STR_INTO(&record->command, leader, comm);
   record->traced = true;
   record->cgroups = cgroups;
   bpf_probe_read_kernel_str(

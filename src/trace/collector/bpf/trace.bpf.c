@@ -3,6 +3,7 @@
 #include "neighbours.h"
 #include "stand_ins.h"
 #include "syscalls.h"
+#include "trace/collector/stacks/bpf/samples.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
 char LICENSE[] SEC("license") = "Dual BSD/GPL";
@@ -17,6 +18,7 @@ static __always_inline int at_call(u64* arguments, u32 turn, bool stand_in) {
     enter_call(task, thread, (struct pt_regs*)arguments[0]);
   } else {
     exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
+    if (unlikely(thread->sampled_sleep)) sample_sleeper(thread);
   }
   return 0;
 }
@@ -69,13 +71,14 @@ int on_sched_switch(u64* arguments) {
     struct event_record event = {.thread = leaving->id, .type = EV_SWITCH_OUT};
     event.flags = off_reason(from, leaving, (u8)arguments[0], state);
     if (event.flags == OFF_PREEMPTED && to->pid) event.object = party_id(to, coming);
-    emit(&event, define_thread(from, leaving));
+    u64 now = emit(&event, define_thread(from, leaving));
+    if (event.flags == OFF_SLEEPING || event.flags == OFF_DISK) note_sleep(leaving, state, now);
   }
   if (coming) {
     struct event_record event = {.thread = coming->id, .type = EV_SWITCH_IN};
     if (leaving) event.object = party_id(from, leaving);
     if (neighbour) event.object = busiest_neighbour(cpu, neighbour);
-    emit(&event, define_thread(to, coming));
+    note_end_of_sleep(to, coming, emit(&event, define_thread(to, coming)));
   }
   if (state & TASK_DEAD) leave_seat(from);
   return 0;

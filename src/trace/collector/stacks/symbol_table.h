@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 struct Dwfl_Module;
@@ -10,8 +12,8 @@ struct Elf;
 
 namespace stitch {
 
-// The symbols of one loaded binary. libdw would read all of their names, which can be many
-// megabytes, and decode the whole table again for each address.
+// The symbols of one binary. libdw would read all of their names, which can be many megabytes, and
+// decode the whole table again for each address.
 class SymbolTable {
  public:
   struct Match {
@@ -19,27 +21,29 @@ class SymbolTable {
     uint64_t offset;
   };
 
-  // `module` must outlive this. It may be null, and then has no symbols.
-  explicit SymbolTable(Dwfl_Module* module);
+  // `module` and its file `fd` must outlive this.
+  SymbolTable(Dwfl_Module* module, int fd);
 
   std::optional<Match> FunctionAt(uint64_t address) const { return Find(functions_, address); }
   std::optional<Match> VariableAt(uint64_t address) const { return Find(variables_, address); }
+
+  bool ExportsAny(std::initializer_list<std::string_view> names) const;
+
+  size_t MemoryBytes() const { return (functions_.size() + variables_.size()) * sizeof(Symbol); }
 
  private:
   struct Symbol {
     uint64_t start;
     uint32_t size;
-    uint32_t name;
+    uint32_t name;  // An offset in the names, or in a stripped file libdw's index.
   };
 
   std::optional<Match> Find(const std::vector<Symbol>& symbols, uint64_t address) const;
-  std::optional<Match> FindInStripped(uint64_t address) const;
 
   Dwfl_Module* module_;
+  int fd_;
   Elf* file_ = nullptr;
-  uint64_t names_begin_ = 0;  // In the file. They are empty if it is stripped.
-  uint64_t names_size_ = 0;
-  // Unsorted: a sort would take longer than all the searches that follow it.
+  uint64_t names_begin_ = 0;  // In the file, or 0 if it is stripped.
   std::vector<Symbol> functions_;
   std::vector<Symbol> variables_;
 };

@@ -1,0 +1,131 @@
+#include "trace/collector/stacks/address_space.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "base/core/descriptor.h"
+#include "trace/collector/proc.h"
+
+namespace stitch {
+namespace {
+
+// A runtime only ever adds to its map, so the end has the code that is in use.
+constexpr off_t kMostMapBytes = 4 << 20;
+
+std::string InnermostPid(const std::filesystem::path& folder) {
+  std::ifstream status(folder / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NStgid:")) return line.substr(line.rfind('\t') + 1);
+  }
+  return "";
+}
+
+// The process chooses what stands at this path, so it must be a plain file of the process's user.
+std::string TailOfOwnFile(const std::filesystem::path& path, const std::filesystem::path& folder) {
+  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
+  if (fd < 0) return "";
+  const Descriptor file(fd, "");
+  struct stat status{}, process{};
+  if (fstat(fd, &status) != 0 || stat(folder.c_str(), &process) != 0 || !S_ISREG(status.st_mode) ||
+      status.st_uid != process.st_uid) {
+    return "";
+  }
+  std::string text(std::min(status.st_size, kMostMapBytes), 0);
+  const off_t from = status.st_size - std::ssize(text);
+  text.resize(std::max<ssize_t>(pread(fd, text.data(), text.size(), from), 0));
+  return from == 0 ? text : text.substr(text.find('\n') + 1);
+}
+
+template <typename Range>
+const Range* LastFrom(const std::vector<Range>& ranges, uint64_t address) {
+  const auto after = std::ranges::upper_bound(ranges, address, {}, &Range::start);
+  return after == ranges.begin() ? nullptr : &after[-1];
+}
+
+}  // namespace
+
+AddressSpace::AddressSpace(uint32_t pid) : folder_(ProcFolder(pid)), read_at_(SteadyClock()) {
+  std::error_code gone;
+  program_ = std::filesystem::read_symlink(folder_ / "exe", gone);
+  ReadMaps();
+  if (std::ranges::count(code_, "", &Code::path) != 0) ReadSymbolMap();
+}
+
+void AddressSpace::ReadMaps() {
+  std::ifstream maps(folder_ / "maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("xp ") > 40) continue;
+    std::istringstream fields(line);
+    Code code;
+    std::string rights, device, inode;
+    char dash = 0;
+    fields >> std::hex >> code.start >> dash >> code.end >> rights >> code.file_offset >> device >>
+        inode;
+    std::getline(fields >> std::ws, code.path);
+    code.file = device.append(" ").append(inode);
+    bytes_ += sizeof(Code) + line.size();
+    code_.push_back(std::move(code));
+  }
+}
+
+void AddressSpace::ReadSymbolMap() {
+  std::istringstream lines(
+      TailOfOwnFile(folder_ / "root/tmp" / ("perf-" + InnermostPid(folder_) + ".map"), folder_));
+  std::map<uint64_t, Compiled> latest;
+  for (Compiled one;
+       lines >> std::hex >> one.start >> one.size && std::getline(lines >> std::ws, one.entry);) {
+    // New code takes the place of any that it overlaps.
+    latest.erase(latest.lower_bound(one.start),
+                 latest.lower_bound(std::max(one.start, one.start + one.size)));
+    latest[one.start] = one;
+  }
+  for (auto& [start, one] : latest) {
+    bytes_ += sizeof(Compiled) + one.entry.size();
+    compiled_.push_back(std::move(one));
+  }
+}
+
+const AddressSpace::Code* AddressSpace::CodeAt(uint64_t address) const {
+  const Code* code = LastFrom(code_, address);
+  return code != nullptr && address < code->end ? code : nullptr;
+}
+
+const AddressSpace::Code* AddressSpace::FileBelow(uint64_t address) const {
+  const Code* code = LastFrom(code_, address);
+  return code != nullptr && code->path.starts_with('/') ? code : nullptr;
+}
+
+std::string_view AddressSpace::CompiledAt(uint64_t address) const {
+  const Compiled* one = LastFrom(compiled_, address);
+  return one != nullptr && address - one->start < one->size ? std::string_view(one->entry) : "";
+}
+
+std::filesystem::path AddressSpace::PathOf(const Code& code) const {
+  // This link holds even after a deployment has replaced the file.
+  if (code.path == program_) return folder_ / "exe";
+  return folder_ / "root" / code.path.substr(1);
+}
+
+bool AddressSpace::gone() const {
+  std::error_code error;
+  return !std::filesystem::exists(folder_ / "root", error) && error != std::errc::permission_denied;
+}
+
+bool AddressSpace::MayBeOwn(const Code& code) const {
+  if (code.path == program_) return true;
+  // A program may bring its own copy of the C and C++ libraries.
+  const std::string name = std::filesystem::path(code.path).filename();
+  return std::ranges::none_of(std::array{"/lib/", "/lib64/", "/usr/lib"},
+                              [&](const char* prefix) { return code.path.starts_with(prefix); }) &&
+         std::ranges::none_of(std::array{"libc.so", "libc-", "libm.so", "libpthread", "libstdc++",
+                                         "libc++", "libgcc", "ld-"},
+                              [&](const char* prefix) { return name.starts_with(prefix); });
+}
+
+}  // namespace stitch

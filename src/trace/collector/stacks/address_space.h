@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/core/time.h"
+
+namespace stitch {
+
+// Where one process has its code. It is never stopped or attached to.
+class AddressSpace {
+ public:
+  struct Code {
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t file_offset = 0;
+    std::string path;  // As the process sees it. Empty for code that it compiled itself.
+    std::string file;  // Its device and inode.
+  };
+
+  // Blocks while it reads the process's files.
+  explicit AddressSpace(uint32_t pid);
+
+  const Code* CodeAt(uint64_t address) const;
+  // The last file's code that starts below `address`. A file's variables lie just above that.
+  const Code* FileBelow(uint64_t address) const;
+  // The entry for compiled code in the symbol map that the process publishes, or nothing.
+  std::string_view CompiledAt(uint64_t address) const;
+
+  // By which we can open the code's file, though the process be in a container.
+  std::filesystem::path PathOf(const Code& code) const;
+  // Whether it is the program, or a library that is not the system's.
+  bool MayBeOwn(const Code& code) const;
+
+  bool publishes() const { return !compiled_.empty(); }
+  bool gone() const;
+  Nanos read_at() const { return read_at_; }
+  size_t MemoryBytes() const { return bytes_; }
+
+ private:
+  struct Compiled {
+    uint64_t start;
+    uint64_t size;
+    std::string entry;
+  };
+
+  void ReadMaps();
+  void ReadSymbolMap();
+
+  std::filesystem::path folder_;
+  std::string program_;
+  Nanos read_at_;
+  size_t bytes_ = 512;
+  std::vector<Code> code_;
+  std::vector<Compiled> compiled_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,146 @@
+#include "trace/collector/stacks/binary.h"
+
+#include <dwarf.h>
+#include <elfutils/libdwfl.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "trace/collector/stacks/frame_names.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kMaxSites = 1 << 14;
+constexpr uint64_t kPageMask = 4095;
+
+// DWARF's numbers for rbp, rsp and the return address.
+constexpr int kFramePointer = 6;
+constexpr int kStackPointer = 7;
+constexpr int kReturnAddress = 16;
+
+constexpr Dwfl_Callbacks kFiles = {
+    .find_elf =
+        [](Dwfl_Module*, void** given, const char*, Dwarf_Addr, char**, Elf** elf) {
+          *elf = static_cast<Elf*>(*given);
+          return -1;
+        },
+    .find_debuginfo = [](Dwfl_Module*, void**, const char*, Dwarf_Addr, const char*, const char*,
+                         GElf_Word, char**) { return -1; }};
+
+// The code of an interpreter or a virtual machine is never the application's, though it be the
+// program. Each offers one of these to those who embed or extend it.
+bool IsRuntime(const SymbolTable& symbols) {
+  return symbols.ExportsAny({"Py_Initialize", "napi_create_function", "JNI_CreateJavaVM",
+                             "ruby_init", "zend_execute", "Perl_sv_setsv_flags", "enif_alloc"});
+}
+
+}  // namespace
+
+Binary::Binary(const std::filesystem::path& path, bool own)
+    : own_(own), session_(dwfl_begin(&kFiles), dwfl_end) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return;
+  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (fd < 0) return;
+  file_.emplace(fd, "");
+  // Read, not mapped: a mapped file that is cut short would kill us.
+  elf_ = elf_begin(fd, ELF_C_READ, nullptr);
+  ReadSegments();
+  if (segments_.empty()) {
+    elf_end(std::exchange(elf_, nullptr));
+    return;
+  }
+  Dwfl_Module* module = dwfl_report_module(session_.get(), "", segments_.front().address,
+                                           segments_.back().address + segments_.back().size);
+  dwfl_report_end(session_.get(), nullptr, nullptr);
+  void** given = nullptr;
+  dwfl_module_info(module, &given, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
+  *given = elf_;
+  symbols_.emplace(module, fd);
+  Dwarf_Addr bias = 0;
+  unwind_tables_ = dwfl_module_eh_cfi(module, &bias);
+  own_ = own_ && !IsRuntime(*symbols_);
+}
+
+Binary::~Binary() = default;
+
+void Binary::ReadSegments() {
+  GElf_Phdr header{};
+  for (int index = 0; gelf_getphdr(elf_, index, &header) != nullptr; ++index) {
+    // The tables are about six times their index.
+    if (header.p_type == PT_GNU_EH_FRAME) table_bytes_ = 7 * header.p_filesz;
+    if (header.p_type != PT_LOAD) continue;
+    const uint64_t lead = header.p_offset & kPageMask;
+    segments_.push_back({header.p_offset - lead, header.p_vaddr - lead, header.p_memsz + lead});
+    if (header.p_flags & PF_X) code_ = segments_.back();
+  }
+}
+
+uint64_t Binary::Bias(uint64_t start, uint64_t file_offset) const {
+  return start - (code_.address + file_offset - code_.file_offset);
+}
+
+const Site& Binary::SiteAt(uint64_t address) {
+  if (sites_.size() == kMaxSites) sites_.clear();
+  const auto [at, added] = sites_.try_emplace(address);
+  if (added && symbols_) {
+    Name(address, at->second);
+    ReadUnwindRule(address, at->second);
+    if (Spins(address)) at->second.reason = Reason::kSpinning;
+  }
+  return at->second;
+}
+
+void Binary::Name(uint64_t address, Site& site) const {
+  if (const auto symbol = symbols_->FunctionAt(address)) site.function = Readable(symbol->name);
+  site.own = own_ && !IsStandard(site.function);
+  site.reason = ReasonOfRuntime(site.function);
+}
+
+void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
+  Dwarf_Frame* found = nullptr;
+  if (unwind_tables_ == nullptr || dwarf_cfi_addrframe(unwind_tables_, address, &found) != 0)
+    return;
+  const std::unique_ptr<Dwarf_Frame, void (*)(void*)> frame(found, free);
+  std::array<Dwarf_Op, 3> room{};
+  Dwarf_Op* rule = nullptr;
+  size_t steps = 0;
+  site.base = Site::Base::kOutermost;
+  if (dwarf_frame_register(found, kReturnAddress, room.data(), &rule, &steps) != 0 || steps == 0)
+    return;
+  if (dwarf_frame_cfa(found, &rule, &steps) != 0 || steps != 1 || rule->atom != DW_OP_bregx) return;
+  if (rule->number != kStackPointer && rule->number != kFramePointer) return;
+  site.base = rule->number == kStackPointer ? Site::Base::kStackPointer : Site::Base::kFramePointer;
+  site.frame_size = static_cast<int32_t>(rule->number2);
+  const bool saved = dwarf_frame_register(found, kFramePointer, room.data(), &rule, &steps) == 0 &&
+                     steps == 2 && rule[1].atom == DW_OP_plus_uconst;
+  site.saved_frame_pointer = saved ? static_cast<int32_t>(rule[1].number) : 0;
+}
+
+// A loop that waits for a lock spends nearly all of its time in a `pause`, so it is interrupted
+// just after that.
+bool Binary::Spins(uint64_t address) const {
+  std::array<char, 2> before{};
+  const auto offset =
+      static_cast<off_t>(address - code_.address + code_.file_offset - before.size());
+  return pread(file_->get(), before.data(), before.size(), offset) == before.size() &&
+         before == std::array{'\xf3', '\x90'};
+}
+
+std::string Binary::VariableAt(uint64_t address) const {
+  const auto symbol = symbols_ ? symbols_->VariableAt(address) : std::nullopt;
+  if (!symbol) return "";
+  return Readable(symbol->name) +
+         (symbol->offset == 0 ? "" : fmt::format("+{:#x}", symbol->offset));
+}
+
+size_t Binary::MemoryBytes() const {
+  constexpr size_t kSiteBytes = 160;
+  return table_bytes_ + sites_.size() * kSiteBytes + (symbols_ ? symbols_->MemoryBytes() : 0);
+}
+
+}  // namespace stitch

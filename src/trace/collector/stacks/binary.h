@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/core/descriptor.h"
+#include "trace/collector/stacks/symbol_table.h"
+#include "trace/event/reason.h"
+
+struct Dwfl;
+struct Dwarf_CFI_s;
+
+namespace stitch {
+
+// One instruction: whose it is, and how to get from there to the caller.
+struct Site {
+  // The register that the caller's stack pointer is at a fixed distance from.
+  enum class Base : uint8_t { kFramePointer, kStackPointer, kOutermost };
+
+  std::string function;  // Empty if no symbol covers it.
+  bool own = false;      // It is the application's, and no library's or runtime's.
+  Reason reason = Reason::kNone;
+  // Code that has no unwind tables is taken to keep frame pointers.
+  Base base = Base::kFramePointer;
+  int32_t frame_size = 16;
+  int32_t saved_frame_pointer = -16;  // From the caller's stack pointer, or 0 if it is unchanged.
+};
+
+// One program or library. Addresses are those of its symbols, wherever a process has put it.
+class Binary {
+ public:
+  // Blocks while it reads the file. One that cannot be read has no symbols. `own` says whether it
+  // may hold the application's code.
+  Binary(const std::filesystem::path& path, bool own);
+  Binary(const Binary&) = delete;
+  ~Binary();
+
+  // What a process adds to an address, if it maps this offset of the file at `start`.
+  uint64_t Bias(uint64_t start, uint64_t file_offset) const;
+
+  // Valid until the next call.
+  const Site& SiteAt(uint64_t address);
+
+  // "ledger_mutex", "accounts+0x40" or nothing.
+  std::string VariableAt(uint64_t address) const;
+
+  bool opened() const { return file_.has_value(); }
+  size_t MemoryBytes() const;
+
+ private:
+  struct Segment {
+    uint64_t file_offset;
+    uint64_t address;
+    uint64_t size;
+  };
+
+  void ReadSegments();
+  void Name(uint64_t address, Site& site) const;
+  void ReadUnwindRule(uint64_t address, Site& site) const;
+  bool Spins(uint64_t address) const;
+
+  bool own_;
+  std::optional<Descriptor> file_;
+  Elf* elf_ = nullptr;  // `session_` owns it.
+  std::unique_ptr<Dwfl, void (*)(Dwfl*)> session_;
+  std::vector<Segment> segments_;
+  Segment code_{};
+  Dwarf_CFI_s* unwind_tables_ = nullptr;
+  size_t table_bytes_ = 0;
+  std::optional<SymbolTable> symbols_;
+  absl::node_hash_map<uint64_t, Site> sites_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,29 @@
+// What the kernel side sends of a thread's stacks. None of it leaves the host.
+#pragma once
+
+#include <linux/types.h>
+
+enum { KERNEL_FRAMES = 24, SAMPLED_STACK_BYTES = 8192, KERNEL_NAME_BYTES = 64 };
+
+struct sample_record {
+  __u64 time;
+  __u64 slept;    // When the sleep began, or 0 on a CPU.
+  __u64 started;  // When the process did.
+  __u32 thread;
+  __u32 process;
+  __u32 pid;
+  __u32 kernel_bytes;
+  __u64 kernel[KERNEL_FRAMES];
+};
+
+// Follows a sample_record, unless that was taken where the thread's memory is out of reach.
+struct user_stack {
+  __u64 ip;
+  __u64 sp;
+  __u64 bp;
+  __u64 bytes;
+  __u8 stack[SAMPLED_STACK_BYTES];
+};
+
+// Each kind of sleep has an allowance of its own, so that idle threads cannot crowd out a disk.
+enum { SLEEP_IN_KERNEL, SLEEP_ON_FUTEX, SLEEP_OTHER, SLEEP_KINDS };

@@ -1,0 +1,119 @@
+// Samples of stacks: on a timer for threads that run, and after sleeps for those that do not.
+#pragma once
+
+#include "trace/collector/bpf/threads.h"
+#include "trace/collector/stacks/bpf/records.h"
+
+// A thread's sleeps are sampled once for each such stretch of them.
+enum { SLEEP_PER_SAMPLE_NS = 5 * 1000 * 1000, STACK_CHUNK_BYTES = 1024 };
+
+// User space tops these up at each poll.
+s32 sleep_allowances[SLEEP_KINDS] __attribute__((aligned(64)));
+
+// Samples never take room that definitions may need.
+static __always_inline struct sample_record* begin_sample(struct task_struct* task,
+                                                          const struct thread* thread, u64 size) {
+  if (bpf_ringbuf_query(&definitions, BPF_RB_AVAIL_DATA) >
+      bpf_ringbuf_query(&definitions, BPF_RB_RING_SIZE) / 4)
+    return 0;
+  struct sample_record* record = reserve(RECORD_SAMPLE, size);
+  if (!record) return 0;
+  record->time = bpf_ktime_get_ns();
+  record->slept = 0;
+  record->started = BPF_CORE_READ(task, group_leader, start_time);
+  record->thread = thread->id;
+  record->process = thread->process;
+  record->pid = thread->pid;
+  record->kernel_bytes = 0;
+  return record;
+}
+
+static __always_inline void copy_user_stack(struct task_struct* task, struct user_stack* copy) {
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  copy->ip = regs->ip;
+  copy->sp = regs->sp;
+  copy->bp = regs->bp;
+  copy->bytes = 0;
+#pragma unroll
+  for (u32 at = 0; at < SAMPLED_STACK_BYTES; at += STACK_CHUNK_BYTES) {
+    if (bpf_probe_read_user(copy->stack + at, STACK_CHUNK_BYTES, (void*)(copy->sp + at)) != 0)
+      break;
+    copy->bytes = at + STACK_CHUNK_BYTES;
+  }
+}
+
+enum { WHOLE_SAMPLE_BYTES = sizeof(struct sample_record) + sizeof(struct user_stack) };
+
+SEC("perf_event")
+int on_sample_timer(void* context) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  const struct thread* thread = find_thread(task);
+  struct sample_record* record = thread ? begin_sample(task, thread, WHOLE_SAMPLE_BYTES) : 0;
+  if (!record) return 0;
+  long bytes = bpf_get_stack(context, record->kernel, sizeof(record->kernel), 0);
+  if (bytes > 0) record->kernel_bytes = bytes;
+  copy_user_stack(task, (struct user_stack*)(record + 1));
+  submit(record);
+  return 0;
+}
+
+static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now) {
+  bool in_kernel = state & TASK_UNINTERRUPTIBLE;
+  // In these a thread waits for work or for a peer, and where it stands tells nothing.
+  bool listens = thread->op == OP_POLL || thread->op == OP_ACCEPT || thread->op == OP_URING ||
+                 (thread->op == OP_READ && thread->target.kind <= KIND_UNIX);
+  if (!in_kernel && listens) return;
+  thread->sleep_kind = in_kernel                     ? SLEEP_IN_KERNEL
+                       : thread->op == OP_FUTEX_WAIT ? SLEEP_ON_FUTEX
+                                                     : SLEEP_OTHER;
+  thread->asleep_since = now;
+}
+
+// The task is about to run again, so its kernel stack is still as it slept. Its own memory can be
+// read only once it runs.
+static __always_inline void note_end_of_sleep(struct task_struct* task, struct thread* thread,
+                                              u64 now) {
+  u64 since = thread->asleep_since;
+  if (likely(!since)) return;
+  thread->asleep_since = 0;
+  u32 kind = thread->sleep_kind;
+  // A pool's idle workers sleep on futexes all day, so of those only long sleeps count.
+  u64 slept = now - since + (kind == SLEEP_ON_FUTEX ? 0 : thread->unsampled_sleep);
+  if (kind != SLEEP_ON_FUTEX) thread->unsampled_sleep = slept < SLEEP_PER_SAMPLE_NS ? slept : 0;
+  if (slept < SLEEP_PER_SAMPLE_NS || kind >= SLEEP_KINDS || sleep_allowances[kind] <= 0) return;
+  __sync_fetch_and_add(&sleep_allowances[kind], -1);
+  // A page fault ends in no system call's exit.
+  if ((long)((struct pt_regs*)bpf_task_pt_regs(task))->orig_ax >= 0) thread->sampled_sleep = since;
+  if (kind != SLEEP_IN_KERNEL) return;
+  struct sample_record* record = begin_sample(task, thread, sizeof(*record));
+  if (!record) return;
+  record->slept = since;
+  long bytes = bpf_get_task_stack(task, record->kernel, sizeof(record->kernel), 0);
+  if (bytes > 0) record->kernel_bytes = bytes;
+  submit(record);
+}
+
+// At the exit of a call that had a sampled sleep.
+__noinline int sample_sleeper(struct thread* thread) {
+  if (!thread) return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
+  u64 since = thread->sampled_sleep;
+  thread->sampled_sleep = 0;
+  struct sample_record* record = begin_sample(task, thread, WHOLE_SAMPLE_BYTES);
+  if (!record) return 0;
+  record->slept = since;
+  copy_user_stack(task, (struct user_stack*)(record + 1));
+  submit(record);
+  return 0;
+}
+
+// User space runs this to name a function of the kernel, which spares it a table of them all.
+char kernel_name[KERNEL_NAME_BYTES];
+
+SEC("raw_tp")
+int name_kernel_function(u64* arguments) {
+  static const char format[] = "%ps";
+  u64 address = arguments[0];
+  bpf_snprintf(kernel_name, sizeof(kernel_name), format, &address, sizeof(address));
+  return 0;
+}

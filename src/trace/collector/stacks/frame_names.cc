@@ -1,0 +1,158 @@
+#include "trace/collector/stacks/frame_names.h"
+
+#include <cxxabi.h>
+
+#include <algorithm>
+#include <array>
+#include <initializer_list>
+#include <memory>
+
+namespace stitch {
+namespace {
+
+using Words = std::initializer_list<std::string_view>;
+
+bool StartsWithAny(std::string_view text, Words prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return text.starts_with(prefix); });
+}
+
+bool ContainsAny(std::string_view text, Words parts) {
+  return std::ranges::any_of(parts, [&](auto part) { return text.find(part) != text.npos; });
+}
+
+void ReplaceAll(std::string& text, std::string_view old, std::string_view with) {
+  for (size_t at = 0; (at = text.find(old, at)) != std::string::npos; at += with.size()) {
+    text.replace(at, old.size(), with);
+  }
+}
+
+// Rust ends each symbol with a hash, and spells punctuation out.
+bool TidyRust(std::string& name) {
+  constexpr size_t kHashBytes = 19;
+  if (name.size() <= kHashBytes || name.compare(name.size() - kHashBytes, 3, "::h") != 0 ||
+      name.find_first_not_of("0123456789abcdef", name.size() - kHashBytes + 3) != name.npos) {
+    return false;
+  }
+  name.resize(name.size() - kHashBytes);
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kSpellings = {
+      {{"_$", "$"},
+       {"$LT$", "<"},
+       {"$GT$", ">"},
+       {"$u20$", " "},
+       {"$u7b$", "{"},
+       {"$u7d$", "}"},
+       {"$RF$", "&"},
+       {"..", "::"}}};
+  for (const auto& [spelt, meant] : kSpellings) ReplaceAll(name, spelt, meant);
+  return true;
+}
+
+// What is left of a C++ signature without its return type and whatever stands in brackets.
+std::string BareName(std::string_view signature) {
+  std::string name;
+  int depth = 0;
+  for (const char letter : signature) {
+    if (depth == 0 && name.ends_with("operator")) break;
+    depth += letter == '<' || letter == '(' || letter == '[';
+    if (depth == 0) name += letter;
+    depth -= depth > 0 && (letter == '>' || letter == ')' || letter == ']');
+  }
+  for (const std::string_view qualifier : {" const", " volatile", " &&", " &"}) {
+    ReplaceAll(name, qualifier, "");
+  }
+  name.erase(name.find_last_not_of(' ') + 1);
+  return name.substr(name.rfind(' ') + 1);
+}
+
+}  // namespace
+
+std::string Readable(const std::string& symbol) {
+  if (!symbol.starts_with("_Z")) return symbol.substr(0, symbol.find_first_of(".@"));
+  std::string mangled = symbol.substr(0, std::min(symbol.find('@'), symbol.find(".llvm.")));
+  const std::unique_ptr<char, void (*)(void*)> plain(
+      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), free);
+  if (!plain) return mangled;
+  std::string name = plain.get();
+  if (TidyRust(name)) return name;
+  ReplaceAll(name, "(anonymous namespace)::", "");
+  return BareName(name);
+}
+
+bool IsStandard(std::string_view function) {
+  function.remove_prefix(function.starts_with('<') ? 1 : 0);
+  return StartsWithAny(function, {"std::", "core::", "alloc::", "_", "pthread_", "sem_", "syscall",
+                                  "operator", "start_thread", "clone"});
+}
+
+bool IsOwnGo(std::string_view function, std::string_view module) {
+  if (function.starts_with("main.")) return true;
+  if (module.empty() || !function.starts_with(module)) return false;
+  return StartsWithAny(function.substr(module.size()), {".", "/"});
+}
+
+CompiledName NameOfCompiled(std::string_view entry) {
+  // Python: "py::function:/path/file.py".
+  if (entry.starts_with("py::")) {
+    entry.remove_prefix(4);
+    return {std::string(entry.substr(0, entry.find(':'))),
+            !ContainsAny(entry, {"/lib/python", ":<frozen"})};
+  }
+  // The JVM: "void com.shop.Cart.add(int)".
+  if (const size_t open = entry.find('('); entry.ends_with(')') && entry.find(':') == entry.npos) {
+    entry = entry.substr(0, open);
+    entry.remove_prefix(entry.rfind(' ') + 1);
+    return {std::string(entry),
+            entry.find('.') != entry.npos &&
+                !StartsWithAny(entry, {"java.", "javax.", "jakarta.", "jdk.", "sun.", "com.sun.",
+                                       "kotlin.", "scala."})};
+  }
+  // V8: "JS:*function /path/file.js:3:1". Other entries, such as a regular expression's, may hold
+  // data, so they keep only their kind.
+  const std::string_view kind = entry.substr(0, entry.find(':'));
+  if (kind != "JS" && kind != "LazyCompile" && kind != "Function") {
+    return {std::string(kind.substr(0, kind.find(' ')))};
+  }
+  entry.remove_prefix(std::min(entry.find_first_not_of(":*~^+", kind.size()), entry.size()));
+  const std::string_view name = entry.substr(0, entry.find(' '));
+  return {std::string(name.empty() ? entry.substr(entry.rfind('/') + 1) : name),
+          !ContainsAny(entry, {" node:", "/node_modules/"})};
+}
+
+Reason ReasonOfRuntime(std::string_view function) {
+  const bool collects = StartsWithAny(
+      function,
+      {"runtime.gcBgMarkWorker", "runtime.gcAssistAlloc", "runtime.gcDrain", "runtime.gcStart",
+       "v8::internal::Heap::CollectGarbage", "v8::internal::Heap::PerformGarbageCollection",
+       "gc_collect_main", "VM_ParallelGC", "VM_GenCollect", "VM_G1Collect", "VM_G1Pause",
+       "VM_GC_Operation", "ParallelScavengeHeap::failed", "PSPromotionManager::",
+       "PSParallelCompact::", "ParCompactionManager::", "G1ParScanThreadState::", "G1FullGC"});
+  return collects ? Reason::kGarbageCollection : Reason::kNone;
+}
+
+bool IsKernelPlumbing(std::string_view function) {
+  return StartsWithAny(function, {"__schedule", "schedule", "entry_SYSCALL", "do_syscall_64",
+                                  "x64_sys_call", "asm_", "bpf_", "__bpf_", "srso_"});
+}
+
+Reason ReasonOfKernel(std::string_view function) {
+  if (StartsWithAny(function, {"try_to_free_", "do_try_to_free_pages", "shrink_node",
+                               "shrink_lruvec", "reclaim_throttle", "mem_cgroup_handle_over_high",
+                               "__mem_cgroup_handle_over_high", "try_to_compact_pages"})) {
+    return Reason::kMemoryReclaim;
+  }
+  if (StartsWithAny(function, {"expand_fdtable", "expand_files"})) return Reason::kDescriptorTable;
+  if (StartsWithAny(function,
+                    {"__mutex_lock", "rwsem_down_", "percpu_rwsem_wait", "osq_lock",
+                     "native_queued_spin_lock_slowpath", "__pv_queued_spin_lock_slowpath"})) {
+    return Reason::kKernelLock;
+  }
+  // These wait for pages that are not in memory. Whether they once were is for the caller to say.
+  if (StartsWithAny(function, {"filemap_get_pages", "filemap_update_page", "filemap_read_folio",
+                               "filemap_fault", "page_cache_sync_ra", "do_swap_page"})) {
+    return Reason::kRefault;
+  }
+  if (StartsWithAny(function, {"handle_mm_fault", "do_user_addr_fault"})) return Reason::kPageFault;
+  return Reason::kNone;
+}
+
+}  // namespace stitch

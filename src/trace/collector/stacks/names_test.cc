@@ -1,0 +1,61 @@
+#include <gtest/gtest.h>
+
+#include "trace/collector/stacks/frame_names.h"
+#include "trace/collector/stacks/stack_label.h"
+
+namespace stitch {
+namespace {
+
+TEST(FrameNames, SymbolsReadAsTheirAuthorsWroteThem) {
+  EXPECT_EQ(Readable("validate_iban.constprop.0"), "validate_iban");
+  EXPECT_EQ(Readable("_ZNK4shop6Ledger6CommitEi"), "shop::Ledger::Commit");
+  EXPECT_EQ(Readable("_ZN4shop12_GLOBAL__N_13SumIiEET_RKSt6vectorIS2_SaIS2_EE.cold"), "shop::Sum");
+  EXPECT_EQ(Readable("_ZN4shop4cart5total17h0123456789abcdefE"), "shop::cart::total");
+  EXPECT_TRUE(IsStandard(Readable("_ZNSt6vectorIiSaIiEE9push_backERKi")));
+  EXPECT_TRUE(
+      IsStandard(Readable("_ZN60_$LT$alloc..string..String$u20$as$u20$core..clone..Clone$GT$"
+                          "5clone17h0123456789abcdefE")));
+  EXPECT_FALSE(IsStandard("shop::Sum"));
+}
+
+TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
+  const auto read = [](std::string_view entry) {
+    const auto [name, own] = NameOfCompiled(entry);
+    return (own ? "" : "~") + name;
+  };
+  EXPECT_EQ(read("py::score:/srv/risk.py"), "score");
+  EXPECT_EQ(read("py::loads:/usr/lib/python3.12/json/__init__.py"), "~loads");
+  EXPECT_EQ(read("int com.shop.Cart.total(java.util.List)"), "com.shop.Cart.total");
+  EXPECT_EQ(read("int java.lang.String.hashCode()"), "~java.lang.String.hashCode");
+  EXPECT_EQ(read("JS:*render /srv/app.js:3:1"), "render");
+  EXPECT_EQ(read("JS:~emit node:events:467:44"), "~emit");
+  EXPECT_EQ(read("RegExp:4111111111111111"), "~RegExp");
+  EXPECT_EQ(read("RegExp.> src: '4111111111111111' flags: ''"), "~RegExp.>");
+}
+
+StackFrame Library(std::string name) { return {std::move(name), false, true, Reason::kNone, 1}; }
+StackFrame Own(std::string name) { return {std::move(name), true, true, Reason::kNone, 2}; }
+
+TEST(StackLabel, KeepsTheEndsOfALibrarysFramesAndAllOfTheApplications) {
+  const std::vector frames = {Library("memcpy"),  Library("deflate_fast"),
+                              Library("deflate"), Own("pack"),
+                              Own("pack"),        Own("hand\nle")};
+  EXPECT_EQ(StackLabel(frames), "~memcpy\n~deflate\npack\nhand le\n");
+}
+
+TEST(StackLabel, ACallerNeverStandsInForAFunctionWithNoName) {
+  const std::vector<StackFrame> frames = {{"[server]", true, false}, Own("main")};
+  EXPECT_EQ(StackLabel(frames), "~[server]\n~main\n");
+}
+
+TEST(StackLabel, ReclaimOutranksTheLockThatItTakes) {
+  std::vector<StackFrame> frames;
+  for (const char* name : {"__mutex_lock", "try_to_free_mem_cgroup_pages", "handle_mm_fault"}) {
+    frames.push_back({.name = name, .reason = ReasonOfKernel(name)});
+  }
+  EXPECT_EQ(ReasonOf(frames), Reason::kMemoryReclaim);
+  EXPECT_EQ(ReasonOf(std::span(frames).last(1)), Reason::kPageFault);
+}
+
+}  // namespace
+}  // namespace stitch

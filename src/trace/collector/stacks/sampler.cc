@@ -1,0 +1,174 @@
+#include "trace/collector/stacks/sampler.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <linux/perf_event.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "base/core/log.h"
+#include "trace/collector/programs.h"
+#include "trace/collector/stacks/background_unwinder.h"
+#include "trace/collector/stacks/bpf/records.h"
+#include "trace/collector/stacks/frame_names.h"
+#include "trace/collector/stacks/refaults.h"
+#include "trace/collector/stacks/stack_label.h"
+
+namespace stitch {
+namespace {
+
+// Not a round number, so that it keeps step with no program's timer.
+constexpr Nanos kSamplePeriod = 10'310 * kMicrosecond;
+constexpr std::array<int, SLEEP_KINDS> kSleepsPerSecond = {100, 30, 50};
+constexpr Nanos kJustStarted = 2 * kSecond;
+constexpr size_t kMostStacks = 4096;
+constexpr size_t kMostKernelSites = 1 << 14;
+
+class Sampler : public Extension {
+ public:
+  explicit Sampler(Catalog& catalog) : catalog_(catalog) {}
+
+  void Start(trace_bpf& programs) override {
+    programs_ = &programs;
+    perf_event_attr timer{};
+    timer.size = sizeof(timer);
+    timer.type = PERF_TYPE_SOFTWARE;
+    timer.config = PERF_COUNT_SW_CPU_CLOCK;
+    timer.sample_period = kSamplePeriod;
+    timer.exclude_idle = 1;
+    for (int cpu = 0; cpu < libbpf_num_possible_cpus(); ++cpu) {
+      const auto fd =
+          static_cast<int>(syscall(SYS_perf_event_open, &timer, -1, cpu, -1, PERF_FLAG_FD_CLOEXEC));
+      if (fd < 0 && errno == ENODEV) continue;  // It is offline.
+      bpf_link* link =
+          fd < 0 ? nullptr : bpf_program__attach_perf_event(programs.progs.on_sample_timer, fd);
+      if (link == nullptr) {
+        return Log("time on a CPU will have no functions, since perf_event_open failed: {}",
+                   std::strerror(errno));
+      }
+      timers_.emplace_back(link, bpf_link__destroy);
+    }
+  }
+
+  void Take(uint64_t kind, std::span<const std::byte> bytes) override {
+    if (kind != RECORD_SAMPLE) return;
+    const auto record = RecordOf<sample_record>(bytes);
+    std::vector<StackFrame> frames = KernelFrames(record);
+    // The first half of a sleep's sample. The second comes with the exit of its call.
+    if (bytes.size() == sizeof(record)) {
+      if (sleeps_.size() == kMostStacks) sleeps_.clear();
+      sleeps_[record.thread] = {record.slept, frames};
+      return Report(record, frames, false);
+    }
+    if (const auto sleep = sleeps_.extract(record.thread);
+        sleep && sleep.mapped().first == record.slept) {
+      frames = sleep.mapped().second;
+    }
+    const auto& user = *reinterpret_cast<const user_stack*>(bytes.data() + sizeof(record));
+    const auto own = unwinder_.Unwind(
+        {record.process, record.pid, user.ip, user.sp, user.bp, {user.stack, user.bytes}});
+    if (own) frames.insert(frames.end(), own->begin(), own->end());
+    Report(record, frames, own && !own->empty());
+  }
+
+  void AddEvents(Nanos shift, std::vector<Event>& events) override {
+    for (Event& event : made_) event.time += shift;
+    events.insert(events.end(), made_.begin(), made_.end());
+    made_.clear();
+  }
+
+  void Step(Harvest& harvest) override {
+    constexpr int kTopUpsPerSecond = 10;
+    if (harvest.progress - topped_up_ < kSecond / kTopUpsPerSecond) return;
+    topped_up_ = harvest.progress;
+    for (size_t kind = 0; kind < SLEEP_KINDS; ++kind) {
+      const std::atomic_ref left(programs_->bss->sleep_allowances[kind]);
+      left = std::min(left + kSleepsPerSecond[kind] / kTopUpsPerSecond, kSleepsPerSecond[kind]);
+    }
+  }
+
+ private:
+  struct Known {
+    Id id = 0;
+    uint32_t epoch = 0;
+  };
+
+  const StackFrame& KernelFrame(uint64_t address) {
+    if (kernel_sites_.size() == kMostKernelSites) kernel_sites_.clear();
+    const auto [at, added] = kernel_sites_.try_emplace(address);
+    if (added) {
+      bpf_test_run_opts run{.sz = sizeof(run), .ctx_in = &address, .ctx_size_in = sizeof(address)};
+      Must(bpf_prog_test_run_opts(bpf_program__fd(programs_->progs.name_kernel_function), &run),
+           "name a function of the kernel");
+      std::string name = Readable(programs_->bss->kernel_name);
+      // Code with no symbol is given as its address, which must stay here.
+      if (name.starts_with("0x")) name = "[kernel]";
+      at->second = {.name = name, .reason = ReasonOfKernel(name)};
+    }
+    return at->second;
+  }
+
+  std::vector<StackFrame> KernelFrames(const sample_record& record) {
+    std::vector<StackFrame> frames;
+    for (const uint64_t address :
+         std::span(record.kernel, record.kernel_bytes / sizeof(uint64_t))) {
+      StackFrame frame = KernelFrame(address - 1);
+      if (frame.reason == Reason::kRefault && !refaults_.Prevail(static_cast<Nanos>(record.time))) {
+        frame.reason = Reason::kNone;
+      }
+      if (!IsKernelPlumbing(frame.name)) frames.push_back(std::move(frame));
+    }
+    return frames;
+  }
+
+  Id StackId(std::string label) {
+    if (stacks_.size() == kMostStacks) stacks_.clear();
+    const uint64_t hash = HashBytes(label);
+    Known& known = stacks_[hash];
+    if (known.id != 0 && known.epoch == catalog_.epoch()) return known.id;
+    known = {known.id != 0 ? known.id : NewId(*programs_), catalog_.epoch()};
+    catalog_.Define(
+        ObjectInfo{.id = known.id, .kind = ObjectKind::kStack, .label = std::move(label)});
+    return known.id;
+  }
+
+  // Frames that stop short of user space would look like a place where the application has no
+  // function, so they give only their reason.
+  void Report(const sample_record& record, std::span<const StackFrame> frames, bool whole) {
+    Reason reason = ReasonOf(frames);
+    if (reason == Reason::kNone && record.slept == 0 &&
+        record.time - record.started < kJustStarted) {
+      reason = Reason::kJustStarted;
+    }
+    if (!whole && reason == Reason::kNone) return;
+    const uint64_t asleep = record.slept == 0 ? 0 : (record.time - record.slept) / kMicrosecond + 1;
+    made_.push_back({.time = static_cast<Nanos>(record.time),
+                     .object = whole ? StackId(StackLabel(frames)) : 0,
+                     .position = static_cast<uint32_t>(std::min<uint64_t>(asleep, UINT32_MAX)),
+                     .value = static_cast<int32_t>(record.thread),
+                     .type = Type::kSample,
+                     .op = record.slept == 0 ? Op::kOther : Op::kSleep,
+                     .flags = static_cast<uint8_t>(reason)});
+  }
+
+  Catalog& catalog_;
+  trace_bpf* programs_ = nullptr;
+  std::vector<std::unique_ptr<bpf_link, int (*)(bpf_link*)>> timers_;
+  BackgroundUnwinder unwinder_;
+  Refaults refaults_;
+  absl::flat_hash_map<uint64_t, StackFrame> kernel_sites_;
+  // By thread: when its last sampled sleep in the kernel began, and where.
+  absl::flat_hash_map<Id, std::pair<uint64_t, std::vector<StackFrame>>> sleeps_;
+  absl::flat_hash_map<uint64_t, Known> stacks_;  // By the hash of the label.
+  std::vector<Event> made_;
+  Nanos topped_up_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Extension> MakeSampler(Catalog& catalog) {
+  return std::make_unique<Sampler>(catalog);
+}
+
+}  // namespace stitch

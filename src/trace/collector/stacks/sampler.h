@@ -1,0 +1,12 @@
+#pragma once
+
+#include <memory>
+
+#include "trace/collector/extension.h"
+
+namespace stitch {
+
+// Turns the kernel side's copies of stacks into Type::kSample events. Only names leave the host.
+std::unique_ptr<Extension> MakeSampler(Catalog& catalog);
+
+}  // namespace stitch

@@ -1,0 +1,86 @@
+#include "trace/collector/stacks/symbol_table.h"
+
+#include <elfutils/libdwfl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+namespace stitch {
+namespace {
+
+constexpr size_t kLongestName = 2048;
+
+// Calls visit(symbol) for those in the table of this type. Returns the section of their names, or
+// 0.
+template <typename Visit>
+size_t ForEachSymbol(Elf* file, uint32_t type, Visit visit) {
+  GElf_Shdr table{};
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(file, section)) != nullptr;) {
+    if (gelf_getshdr(section, &table) == nullptr || table.sh_type != type) continue;
+    Elf_Data* data = elf_getdata(section, nullptr);
+    GElf_Sym symbol{};
+    for (int index = 1; gelf_getsym(data, index, &symbol) != nullptr; ++index)
+      visit(symbol, table.sh_link);
+    return table.sh_link;
+  }
+  return 0;
+}
+
+}  // namespace
+
+SymbolTable::SymbolTable(Dwfl_Module* module, int fd) : module_(module), fd_(fd) {
+  GElf_Addr bias = 0;
+  file_ = dwfl_module_getelf(module, &bias);
+  const auto add = [&](const GElf_Sym& symbol, uint32_t name) {
+    const int type = GELF_ST_TYPE(symbol.st_info);
+    if (symbol.st_size == 0 || type == STT_TLS || symbol.st_shndx == SHN_UNDEF) return;
+    (type == STT_OBJECT ? variables_ : functions_)
+        .push_back({symbol.st_value, static_cast<uint32_t>(symbol.st_size), name});
+  };
+  const size_t names = ForEachSymbol(
+      file_, SHT_SYMTAB, [&](const GElf_Sym& symbol, size_t) { add(symbol, symbol.st_name); });
+  if (GElf_Shdr header{};
+      names != 0 && gelf_getshdr(elf_getscn(file_, names), &header) != nullptr) {
+    names_begin_ = header.sh_offset;
+  } else {
+    // It still has the symbols that it exports, and perhaps a compressed table. libdw knows both.
+    GElf_Sym symbol{};
+    for (int index = 1, count = dwfl_module_getsymtab(module); index < count; ++index) {
+      if (dwfl_module_getsym(module, index, &symbol, nullptr) != nullptr) add(symbol, index);
+    }
+  }
+  for (std::vector<Symbol>* symbols : {&functions_, &variables_}) {
+    std::ranges::sort(*symbols, {},
+                      [](const Symbol& one) { return std::pair(one.start, one.name); });
+    symbols->shrink_to_fit();
+  }
+}
+
+bool SymbolTable::ExportsAny(std::initializer_list<std::string_view> names) const {
+  bool found = false;
+  ForEachSymbol(file_, SHT_DYNSYM, [&](const GElf_Sym& symbol, size_t section) {
+    const char* name =
+        symbol.st_shndx == SHN_UNDEF ? nullptr : elf_strptr(file_, section, symbol.st_name);
+    found |= name != nullptr && std::ranges::count(names, name) != 0;
+  });
+  return found;
+}
+
+std::optional<SymbolTable::Match> SymbolTable::Find(const std::vector<Symbol>& symbols,
+                                                    uint64_t address) const {
+  const auto after = std::ranges::upper_bound(symbols, address, {}, &Symbol::start);
+  if (after == symbols.begin() || address - after[-1].start >= after[-1].size) return std::nullopt;
+  const Symbol& found = after[-1];
+  std::array<char, kLongestName + 1> text{};
+  const char* name = text.data();
+  if (GElf_Sym symbol{}; names_begin_ == 0) {
+    name = dwfl_module_getsym(module_, static_cast<int>(found.name), &symbol, nullptr);
+  } else if (pread(fd_, text.data(), kLongestName, static_cast<off_t>(names_begin_ + found.name)) <=
+             0) {
+    return std::nullopt;
+  }
+  return Match{name, address - found.start};
+}
+
+}  // namespace stitch

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "trace/collector/stacks/address_space.h"
+#include "trace/collector/stacks/binary.h"
+#include "trace/event/event.h"
+
+namespace stitch {
+
+// A thread's registers and the top of its stack, as the kernel side copied them.
+struct StackCopy {
+  Id process = 0;
+  uint32_t pid = 0;
+  uint64_t ip = 0;
+  uint64_t sp = 0;
+  uint64_t bp = 0;
+  std::span<const uint8_t> bytes;  // From `sp` up.
+};
+
+struct StackFrame {
+  std::string name;  // Its function's, or else its file's in brackets.
+  bool own = false;
+  bool named = false;
+  Reason reason = Reason::kNone;
+  uint64_t code = 0;  // Where its file's code starts in the process. 0 in the kernel.
+};
+
+// Finds the functions on stacks, from the processes' own files. It keeps those that were used
+// lately, up to a bound. libdw decodes each instruction's unwind rule once.
+class Unwinder {
+ public:
+  enum class Files : uint8_t { kKnownOnly, kMayRead };
+
+  // The frames, innermost first. With kKnownOnly it never waits long, and gives nothing if it would
+  // have had to read a file.
+  std::optional<std::vector<StackFrame>> Unwind(const StackCopy& stack, Files files);
+
+  // Blocks. The symbol of the variable at `address`, or nothing.
+  std::string VariableAt(Id process, uint32_t pid, uint64_t address);
+
+ private:
+  template <typename Value>
+  struct Kept {
+    std::optional<Value> value;
+    uint64_t used = 0;
+  };
+
+  const AddressSpace* SpaceOf(Id process, uint32_t pid, Files files, Nanos oldest);
+  Binary* BinaryOf(const AddressSpace& space, const AddressSpace::Code& code, Files files);
+  void Trim();
+
+  absl::node_hash_map<Id, Kept<AddressSpace>> spaces_;
+  absl::node_hash_map<std::string, Kept<Binary>> binaries_;
+  uint64_t uses_ = 0;
+};
+
+}  // namespace stitch
