@@ -3,6 +3,7 @@
 
 #include "futexes.h"
 #include "positions.h"
+#include "trace/collector/delays/bpf/delays.h"
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
@@ -244,6 +245,8 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   if (thread->target.id && thread->op != OP_CLOSE)
     defined &= close_target(&thread->target, bytes, &event);
   emit_call(thread, &event, defined);
+  if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
+    note_delays(thread->target.address, thread->target.id, thread->op, regs->di);
 }
 
 // io_uring moves a socket's bytes with no call of their own, so a call is made up for them.

@@ -1,0 +1,176 @@
+// What TCP's own counters say of delays: trace/event/socket_delay.h.
+#pragma once
+
+#include "trace/collector/bpf/arrivals.h"
+
+// These mirror SocketDelay.
+enum {
+  DELAY_HELD_BACK,
+  DELAY_CLOSED_WINDOW,
+  DELAY_CONGESTED,
+  DELAY_SENT,
+  DELAY_ROUND_TRIP,
+  DELAY_RETRANSMITTED,
+  DELAY_LISTEN_QUEUE_FULL
+};
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+struct tcp_rack___delays {
+  u32 rtt_us;
+};
+struct tcp_sock___delays {
+  u32 snd_nxt, snd_una, write_seq, snd_wnd, snd_cwnd, mss_cache, packets_out, srtt_us;
+  u64 tcp_mstamp, tcp_wstamp_ns;
+  struct tcp_rack___delays rack;
+};
+struct inet_connection_sock___delays {
+  u8 icsk_ca_state : 5;
+};
+struct sock___delays {
+  u32 sk_ack_backlog;
+};
+#pragma clang attribute pop
+
+#define TCP(sk, field) READ(tcp_sock___delays, sk, field)
+
+enum {
+  DELAY_SLOT_BITS = 12,
+  SHORTEST_ROUND_TRIP_US = 500,
+  ROUND_TRIP_PERIOD_BITS = 16,  // Of microseconds.
+  ROUND_TRIP_PERIODS_KEPT = 16,
+  UNSENT_CLAIM_BITS = 33,  // Of nanoseconds. A socket that has closed never frees its slot.
+};
+
+// A socket with unsent bytes. While one has a slot, another that would share it is not reported.
+struct unsent {
+  u64 sk;
+  u32 end;  // The sequence number after the last byte that was written.
+  u32 claimed;
+};
+static struct unsent unsent_slots[1 << DELAY_SLOT_BITS];
+static volatile u32 ever_unsent;
+
+// An acknowledgement may wait to ride on the reply, so one sample may be the server's time and not
+// the network's. The least of many, on all connections to a server, seldom is.
+struct round_trips {
+  u32 period;
+  u32 least;
+};
+static struct round_trips round_trip_slots[1 << DELAY_SLOT_BITS];
+
+static __always_inline volatile struct unsent* unsent_of(u64 sk) {
+  return &unsent_slots[hash_index(sk, DELAY_SLOT_BITS)];
+}
+
+static __noinline void emit_delay(u32 id, u32 delay, u32 value, bool defined) {
+  struct event_record event = {.object = id, .value = value, .type = EV_SOCKET, .flags = delay};
+  emit(&event, defined);
+}
+
+// For programs that hold the socket's lock, in whichever task an interrupt landed on.
+__noinline int emit_delay_of(u64 sk, u32 delay, u32 value) {
+  struct object* object = find_object(sk, 0);
+  if (!object || !is_entry_of(object, sk, socket_inode(sk))) return 0;
+  emit_delay(object->id, delay, value, define_object(sk, object, 0, true));
+  return 0;
+}
+
+static __always_inline u32 micros_since_send(u64 sk) {
+  __s64 nanos = bpf_ktime_get_ns() - TCP(sk, tcp_wstamp_ns);
+  return nanos <= 0 ? 0 : nanos >> 40 ? 1 << 30 : (u64)nanos / 1000;
+}
+
+static __always_inline u32 why_unsent(u64 sk, u32 next, u32 end) {
+  if ((s32)(end - TCP(sk, snd_una) - TCP(sk, snd_wnd)) > 0) {
+    bool room = (s32)(TCP(sk, snd_una) + TCP(sk, snd_wnd) - next) >= (s32)TCP(sk, mss_cache);
+    if (!room) return DELAY_CLOSED_WINDOW;
+  }
+  bool partial = end - next < TCP(sk, mss_cache) && TCP(sk, packets_out) < TCP(sk, snd_cwnd);
+  return partial ? DELAY_HELD_BACK : DELAY_CONGESTED;
+}
+
+__noinline int note_unsent(u64 sk, u32 id) {
+  volatile struct unsent* slot = unsent_of(sk);
+  u32 end = TCP(sk, write_seq);
+  u32 next = TCP(sk, snd_nxt);
+  if ((s32)(end - next) <= 0) {
+    if (__sync_val_compare_and_swap(&slot->sk, sk, 0) == sk)
+      emit_delay(id, DELAY_SENT, micros_since_send(sk), true);
+    return 0;
+  }
+  u32 now = bpf_ktime_get_ns() >> UNSENT_CLAIM_BITS;
+  u64 owner = slot->sk;
+  if (owner != 0 && owner != sk && now - slot->claimed < 2) return 0;
+  slot->end = end;
+  slot->claimed = now;
+  // The event comes first, so that the one for the sending cannot overtake it.
+  emit_delay(id, why_unsent(sk, next, end), 0, true);
+  slot->sk = sk;
+  if (!ever_unsent) ever_unsent = true;
+  return 0;
+}
+
+static __always_inline void note_round_trip(u64 sk, u32 id) {
+  if (READ(sock, sk, sk_max_ack_backlog) != 0) return;
+  // Without selective acknowledgements there is only the smoothed time.
+  u32 sample = TCP(sk, rack.rtt_us) ?: TCP(sk, srtt_us) >> 3;
+  u64 server =
+      (u64)READ(sock, sk, __sk_common.skc_daddr) << 16 | READ(sock, sk, __sk_common.skc_dport);
+  struct round_trips* slot = &round_trip_slots[hash_index(server, DELAY_SLOT_BITS)];
+  u32 period = TCP(sk, tcp_mstamp) >> ROUND_TRIP_PERIOD_BITS;
+  s32 age = period - slot->period;
+  u32 least = age < ROUND_TRIP_PERIODS_KEPT && slot->least < sample ? slot->least : sample;
+  if (age <= 0 && slot->period != 0) {
+    if (least != slot->least) slot->least = least;
+    return;
+  }
+  *slot = (struct round_trips){period, sample};
+  if (least >= SHORTEST_ROUND_TRIP_US) emit_delay(id, DELAY_ROUND_TRIP, least, true);
+}
+
+// The kernel drops new connections while its queue is over the limit, and one has just been taken.
+static __always_inline void note_listen_queue(u64 listener, u32 id) {
+  if (!listener) return;
+  u32 limit = READ(sock, listener, sk_max_ack_backlog);
+  if (limit != 0 && READ(sock___delays, listener, sk_ack_backlog) >= limit)
+    emit_delay(id, DELAY_LISTEN_QUEUE_FULL, 0, true);
+}
+
+// After the event for a call that succeeded on the TCP socket `sk`. `fd` is its first argument.
+__noinline int note_delays(u64 sk, u32 id, u32 op, u32 fd) {
+  if (op == OP_READ) {
+    note_round_trip(sk, id);
+  } else if (op == OP_WRITE) {
+    if (TCP(sk, write_seq) != TCP(sk, snd_nxt) || (ever_unsent && unsent_of(sk)->sk == sk))
+      note_unsent(sk, id);
+  } else if (op == OP_ACCEPT) {
+    note_listen_queue(socket_of(file_of(fd)), id);
+  }
+  return 0;
+}
+
+// No tracepoint marks a send short of the packet path. But the peer acknowledges what was sent, and
+// the socket still knows when that was.
+SEC("tp_btf/tcp_probe")
+int on_acknowledgement(u64* arguments) {
+  if (!ever_unsent) return 0;
+  u64 sk = address_of((void*)arguments[0]);
+  volatile struct unsent* slot = unsent_of(sk);
+  if (likely(slot->sk != sk) || (s32)(TCP(sk, snd_nxt) - slot->end) < 0) return 0;
+  if (__sync_val_compare_and_swap(&slot->sk, sk, 0) == sk)
+    emit_delay_of(sk, DELAY_SENT, micros_since_send(sk));
+  return 0;
+}
+
+SEC("tp_btf/tcp_retransmit_skb")
+int on_retransmit(u64* arguments) {
+  u64 sk = address_of((void*)arguments[0]);
+  if (is_foreign(sk)) return 0;
+  // With several segments out, the last is sent again within milliseconds, in case it was lost.
+  // Most often its acknowledgement is only being delayed.
+  bool probing = BPF_CORE_READ_BITFIELD_PROBED((struct inet_connection_sock___delays*)sk,
+                                               icsk_ca_state) == 0 &&
+                 TCP(sk, packets_out) > 1;
+  if (!probing) emit_delay_of(sk, DELAY_RETRANSMITTED, 0);
+  return 0;
+}

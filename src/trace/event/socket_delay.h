@@ -1,0 +1,24 @@
+// What an event of Type::kSocket says about the TCP socket `object`. Its `thread` is 0, and its
+// `flags` is a SocketDelay. A connection with no delay to speak of has none of these events.
+#pragma once
+
+#include <cstdint>
+
+namespace stitch {
+
+enum class SocketDelay : uint8_t {
+  // The last write left bytes unsent. They are a part of a segment, which Nagle's algorithm or a
+  // cork keeps back; or the peer's window is closed; or they wait for earlier ones to be
+  // acknowledged.
+  kHeldBack,
+  kClosedWindow,
+  kCongested,
+  kSent,  // The last of those bytes left `value` microseconds ago.
+  // Lately, nothing that was sent to this socket's server was acknowledged in less than `value`
+  // microseconds.
+  kRoundTrip,
+  kRetransmitted,
+  kListenQueueFull,  // When this socket was accepted.
+};
+
+}  // namespace stitch
