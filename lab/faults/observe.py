@@ -40,7 +40,7 @@ def is_whole(cluster: Cluster) -> bool:
         and seen["meta_store_reachable"]
         and not seen["repairing"]
         and sum(node["live"] for node in seen["nodes"]) == len(cluster.nodes)
-        and all(host["copies"] >= 2 for host in seen["hosts"] if host["state"] != "closed")
+        and all(h["copies"] >= 2 for h in seen["hosts"] if h["owner"] and h["state"] != "closed")
         for seen in map(status, cluster.nodes)
     )
 

@@ -24,6 +24,7 @@ Process::~Process() {
   // Callbacks may hold parts of the program, so they go first.
   std::exchange(tasks_, {}).clear();
   std::exchange(calls_, {}).clear();
+  jobs_ = {};
   handlers_.clear();
   program_.reset();
 }
@@ -67,6 +68,10 @@ void Process::RunKept() {
 
 void Process::Offload(Pool pool, Task work, Task done) {
   if (!alive_) return;
+  if (pool != Pool::kDisk && machine_.cores > 0) {
+    jobs_[pool == Pool::kBacklog].push_back({std::move(work), std::move(done)});
+    return StartJobs();
+  }
   const Nanos half = (pool == Pool::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
   After(world_.Between(0, half),
         [this, half, work = std::move(work), done = std::move(done)]() mutable {
@@ -74,6 +79,25 @@ void Process::Offload(Pool pool, Task work, Task done) {
           After(world_.Between(0, half), std::move(done));
         });
 }
+
+void Process::StartJobs() {
+  for (std::deque<Job>& jobs : jobs_) {
+    for (; !jobs.empty() && (machine_.cores == 0 || busy_cores_ < machine_.cores);
+         jobs.pop_front()) {
+      const Nanos time = world_.Between(0, machine_.compute_time);
+      ++busy_cores_;
+      cpu_time_ += time;
+      After(time, [this, job = std::move(jobs.front())] {
+        job.work();
+        --busy_cores_;
+        StartJobs();
+        if (alive_) job.done();
+      });
+    }
+  }
+}
+
+Nanos Process::CpuPerCore() { return cpu_time_ / std::max(machine_.cores, 1); }
 
 void Process::Call(const std::string& address, Lane lane, std::string_view method, Message request,
                    Nanos timeout, Done done) {
@@ -140,6 +164,9 @@ void Process::Run(Transaction transaction, std::function<void(std::optional<Outc
   if (!alive_) return;
   STITCH_CHECK(transaction.writes.size() <= 100);  // etcd takes 128 operations.
   const World::Faults& faults = world_.faults;
+  if (faults.etcd_full && !transaction.writes.empty()) {
+    return After(Delay(), [done = std::move(done)] { done(std::nullopt); });
+  }
   const bool arrives = !faults.etcd_away && !Lost(address_, kEtcd, faults.lose_request);
   const bool straggles = world_.Chance(faults.straggle);
   const bool answered = arrives && !straggles && !Lost(kEtcd, address_, faults.lose_reply);

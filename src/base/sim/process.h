@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <memory>
@@ -24,7 +25,7 @@ class Process : public Loop,
   ~Process() override;
 
   Nanos Wall() override;
-  Nanos CpuPerCore() override { return 0; }
+  Nanos CpuPerCore() override;
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
@@ -45,6 +46,11 @@ class Process : public Loop,
 
   // Tasks are kept here, not in the scheduler, so that they end with the process.
   uint64_t Keep(Task task);
+  struct Job {
+    Task work;
+    Task done;
+  };
+  void StartJobs();
   void WakeAfter(Nanos delay);
   void RunKept();
   void Receive(const std::string& method, Message request, Respond respond);
@@ -62,6 +68,10 @@ class Process : public Loop,
   uint64_t next_id_ = 0;
   std::map<uint64_t, Task> tasks_;
   std::deque<uint64_t> due_;
+  // Where cores are limited: the jobs that wait for one, those that yield second.
+  std::array<std::deque<Job>, 2> jobs_;
+  int busy_cores_ = 0;
+  Nanos cpu_time_ = 0;
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;
   std::map<std::pair<std::string, Lane>, Nanos> last_arrival_;

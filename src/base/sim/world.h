@@ -63,6 +63,7 @@ class Machine {
   Nanos clock_error = 0;                  // Added to the wall clock.
   Nanos disk_time = 4 * kMillisecond;     // The longest that an offloaded disk job takes,
   Nanos compute_time = 1 * kMillisecond;  // and any other.
+  int cores = 0;  // With a number, jobs other than the disk's queue for that many. 0: no limit.
   int64_t link_rate = 0;    // Bytes a second each way, for messages' parts. 0: no limit.
   bool firewalled = false;  // Calls to it are lost, while its own get their replies.
 
@@ -91,6 +92,7 @@ class World : public Scheduler {
     double lose_reply = 0;
     double straggle = 0;  // The call fails, yet arrives up to seconds later, behind newer ones.
     bool etcd_away = false;
+    bool etcd_full = false;  // It answers reads, and fails whatever could write.
   };
 
   using Scheduler::Scheduler;

@@ -23,6 +23,8 @@ constexpr size_t kMaxStateBytes = 16 << 20;
 constexpr Nanos kPollInterval = 500 * kMillisecond;
 constexpr Nanos kRememberInterval = kSecond;
 constexpr int kMaxAttempts = 20;
+// Longer than the pause of any part between two tries of a write.
+constexpr Nanos kWriteRetried = 5 * kSecond;
 
 std::string DepartureKey(StreamId stream) { return fmt::format("stitch/departed/{:016x}", stream); }
 
@@ -204,6 +206,10 @@ void Control::Send(MetaStore::Transaction transaction, bool read_state,
   meta_.Run(std::move(transaction), [this, done = std::move(done), logged, read_state,
                                      floor = seen_](std::optional<MetaStore::Outcome> outcome) {
     if (stopped_) return;
+    if (!outcome && logged) {
+      write_failed_at_ = loop_.Steady();
+      if (!writes_fail_since_) writes_fail_since_ = write_failed_at_;
+    }
     if (!outcome) return done(Result::kUnknown);
     if (!logged && outcome->revision < floor.meta_revision()) {
       return Send(LoggedRead(), read_state, done);
@@ -229,13 +235,15 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor
   RequireAtLeast("seal number", seal.number(), floor.seal_number());
   RequireAtLeast("state version", std::strtoull(stamp.value.c_str(), nullptr, 10),
                  floor.state_version());
-  if (silence() >= kPatience) present_since_ = loop_.Steady();
+  const bool reachable_before = silence() < kPatience;
+  if (!reachable_before) present_since_ = loop_.Steady();
   answered_at_ = loop_.Steady();
   answered_revision_ = std::max(answered_revision_, outcome.revision);
   NoteRevision(outcome.revision);
 
   const bool new_state = stamp.revision > stamp_revision_;
   const bool new_seal = seal_entry.revision > seal_revision_;
+  if (new_state || new_seal || !reachable_before) writes_fail_since_.reset();
   if (new_state) {
     const MetaStore::Entry entry = EntryOf(outcome, kStateKey);
     if (entry.revision == 0) return false;
@@ -259,6 +267,11 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor
   if (new_state) std::ranges::for_each(on_state_, &Task::operator());
   if (new_seal) std::ranges::for_each(on_seal_, &Task::operator());
   return true;
+}
+
+bool Control::refuses_writes() const {
+  return reachable() && writes_fail_since_ && write_failed_at_ - *writes_fail_since_ >= kPatience &&
+         loop_.Steady() - write_failed_at_ < kWriteRetried;
 }
 
 void Control::IndexRoster() {

@@ -66,6 +66,8 @@ class Control {
   Nanos silence() const { return loop_.Steady() - answered_at_; }
   Nanos presence() const { return answered_at_ - present_since_; }
   bool reachable() const { return state_.version() > 0 && silence() < kPatience; }
+  // Whether this node's writes keep failing while its reads work, as when the store is full.
+  bool refuses_writes() const;
 
  private:
   static constexpr Nanos kPatience = 1500 * kMillisecond;
@@ -110,6 +112,9 @@ class Control {
   bool remembering_ = false;
   Nanos answered_at_ = 0;
   Nanos present_since_ = 0;
+  // The first and the last of the writes that have failed since the store was last seen to change.
+  std::optional<Nanos> writes_fail_since_;
+  Nanos write_failed_at_ = 0;
   bool stopped_ = false;
 
   std::vector<Done> syncs_;  // For the next read.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/control/planner.h"
+#include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -49,16 +50,18 @@ class Admission {
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
             const Control::Departures& past)
-      : state_(state), seal_(seal), past_(past), placement_(PlacementOf(state, peers)) {
-    for (const pb::Tenure& tenure : state.roster()) {
-      if (tenure.ending() == pb::NOT_ENDED) open_[tenure.stream()] = &tenure;
-    }
+      : state_(state),
+        seal_(seal),
+        peers_(peers),
+        past_(past),
+        placement_(PlacementOf(state, peers)) {
+    for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
   }
 
   pb::OpenReply Admit(const pb::OpenRequest& request) {
     if (std::optional<pb::OpenReply> refusal = Check(request)) return *refusal;
     for (const pb::OpenRequest::Stream& stream : request.streams()) {
-      if (NeedsTenure(stream)) Add(stream);
+      if (NeedsTenure(stream)) Add(request, stream);
     }
     return Locate(request, state_, past_, [&](StreamId stream) {
       return open_.contains(stream) ? open_.at(stream) : nullptr;
@@ -66,11 +69,51 @@ class Admission {
   }
 
  private:
+  void Index(pb::Tenure& tenure) {
+    if (tenure.ending() == pb::NOT_ENDED) open_[tenure.stream()] = &tenure;
+    if (!tenure.has_origin()) return;
+    by_boot_[tenure.origin().boot()].push_back(&tenure);
+    by_host_[tenure.host()].push_back(&tenure);
+  }
+
+  static bool IsOwn(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
+    return request.has_origin() && std::ranges::count(request.inherited(), stream.stream()) == 0;
+  }
+
+  // A running collector's tenure that has the events of some process of the caller's, or null.
+  const pb::Tenure* Rival(const pb::OpenRequest& request) {
+    for (const pb::Tenure* other : by_boot_[request.origin().boot()]) {
+      if (other->ending() == pb::NOT_ENDED && Overlaps(request, *other) &&
+          RunsBeside(request, *other)) {
+        return other;
+      }
+    }
+    return nullptr;
+  }
+
+  // Gives a live collector's new tenure its place behind those of the collectors before it.
+  void Succeed(const pb::OpenRequest& request, Nanos begin, pb::Tenure& tenure) {
+    *tenure.mutable_origin() = request.origin();
+    for (const pb::Tenure* other : by_boot_[request.origin().boot()]) {
+      const Nanos reached = peers_.AcknowledgedOf(*other).progress();
+      // Both ran while this one could not reach the cluster. What it has of that time is late.
+      if (reached > begin && Overlaps(request, *other)) {
+        tenure.set_first_window(std::max(tenure.first_window(), WindowOf(reached) + 1));
+      }
+    }
+    for (pb::Tenure* other : by_host_[tenure.host()]) {
+      const Nanos gone_by = GoneBy(request, tenure.host(), *other, peers_.Now());
+      if (other->ending() == pb::NOT_ENDED && gone_by > peers_.AcknowledgedOf(*other).progress()) {
+        other->set_gone_by(gone_by);
+      }
+    }
+  }
+
   bool NeedsTenure(const pb::OpenRequest::Stream& stream) const {
     return !open_.contains(stream.stream()) && !EndsForGood(past_.at(stream.stream()).ending());
   }
 
-  std::optional<pb::OpenReply> Check(const pb::OpenRequest& request) const {
+  std::optional<pb::OpenReply> Check(const pb::OpenRequest& request) {
     size_t added = 0;
     // A replay that was killed and run again may have closed some of its streams already.
     const bool resumed = std::ranges::any_of(
@@ -85,10 +128,17 @@ class Admission {
                                  "final for the events before {:.1f} (Unix seconds)",
                                  1e-9 * stream.begin(), 1e-9 * StartOf(seal_.read_before())));
       }
-      added += NeedsTenure(stream);
-    }
-    if (added > 0 && state_.roster_size() + added > kMaxStreams) {
-      return Reply(pb::OpenReply::RETRY, fmt::format("the roster is full, at {}", kMaxStreams));
+      if (!NeedsTenure(stream)) continue;
+      ++added;
+      if (const pb::Tenure* rival = IsOwn(request, stream) ? Rival(request) : nullptr) {
+        pb::OpenReply refusal = Reply(
+            pb::OpenReply::REFUSED,
+            fmt::format("another collector on this machine, of host {:?}, already sends the events "
+                        "of some of these processes, and their requests would count twice",
+                        rival->host()));
+        refusal.set_duplicate(true);
+        return refusal;
+      }
     }
     if (added > 0 && !placement_.possible()) {
       return Reply(pb::OpenReply::RETRY, "too few stitchers are live to keep two copies");
@@ -96,7 +146,7 @@ class Admission {
     return std::nullopt;
   }
 
-  void Add(const pb::OpenRequest::Stream& stream) {
+  void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     state_.set_roster_revision(state_.roster_revision() + 1);
     pb::Tenure& tenure = *state_.add_roster();
     tenure.set_id(state_.roster_revision());
@@ -112,15 +162,21 @@ class Admission {
     start.set_next_sequence(std::max(start.next_sequence(), stream.first_sequence()));
     start.set_events(0);
     tenure.set_first_window(std::max(WindowOf(stream.begin()), seal_.read_before()));
+    tenure.set_replayed(request.refuse_sealed() && stream.begin() < peers_.Now() - kLiveLag);
+    if (IsOwn(request, stream)) Succeed(request, stream.begin(), tenure);
     placement_.PlaceNew(tenure);
-    open_[stream.stream()] = &tenure;
+    Index(tenure);
   }
 
   pb::ControlState& state_;
   const pb::Seal& seal_;
+  const Peers& peers_;
   const Control::Departures& past_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
+  // The tenures that have an origin.
+  std::map<uint64_t, std::vector<pb::Tenure*>> by_boot_;
+  std::map<std::string, std::vector<pb::Tenure*>> by_host_;
 };
 
 }  // namespace
@@ -143,8 +199,11 @@ std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
     return fmt::format("the collector speaks version {}, and this stitcher version {}",
                        request.version(), kIngestVersion);
   }
-  if (std::cmp_greater(request.streams_size(), kMaxStreams)) {
-    return fmt::format("a cluster takes at most {} streams", kMaxStreams);
+  if (std::cmp_greater(request.streams_size(), kMaxStreamsInACall)) {
+    return fmt::format("one call opens at most {} streams", kMaxStreamsInACall);
+  }
+  if (request.origin().covers_size() + request.origin().within_size() > kMaxScopeHashes) {
+    return "the description of its scope is too long";
   }
   for (const pb::OpenRequest::Stream& stream : request.streams()) {
     if (stream.host().size() > kMaxNameBytes) return "a host's name is too long";
@@ -165,7 +224,7 @@ void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
   if (const std::string fault = FaultOf(request); !fault.empty()) {
     return respond(Pack(Reply(pb::OpenReply::REFUSED, fault)));
   }
-  if (!started_ || waiting_streams_ > 2 * kMaxStreams) {
+  if (!started_ || waiting_streams_ > kMaxStreamsInACall) {
     return respond(Pack(Reply(pb::OpenReply::RETRY, "the stitcher is starting or busy")));
   }
   // Finding an owner needs neither the planner nor the meta store, either of which may be down.

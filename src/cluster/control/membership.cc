@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/core/log.h"
+#include "cluster/control/beat.pb.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -10,6 +11,9 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kJoinRetry = 200 * kMillisecond;
+constexpr std::string_view kIdentifyMethod = "peer.identify";
+constexpr Nanos kIdentifyTimeout = kSecond;
+constexpr int kIdentifyTries = 3;
 
 pb::AdminReply Reply(pb::AdminReply::Status status, const std::string& error = "") {
   pb::AdminReply reply;
@@ -26,6 +30,13 @@ pb::AdminReply Retire(const pb::RetireRequest& request, pb::ControlState& state,
     found = true;
     changed |= !tenure.retiring();
     tenure.set_retiring(true);
+  }
+  // Retiring a host that is gone takes it out of `status`.
+  if (!found && request.up_to_tenure() == 0) {
+    const int before = state.former_size();
+    EraseIf(*state.mutable_former(),
+            [&](const pb::Tenure& tenure) { return tenure.host() == request.host(); });
+    found = changed = state.former_size() != before;
   }
   pb::AdminReply reply = Reply(found ? pb::AdminReply::STARTED : pb::AdminReply::ABSENT);
   reply.set_roster_revision(state.roster_revision());
@@ -56,7 +67,17 @@ pb::AdminReply Drain(const pb::DrainRequest& request, pb::ControlState& state, b
 }  // namespace
 
 Membership::Membership(Loop& loop, Network& network, Control& control, const NodeOptions& options)
-    : loop_(loop), control_(control), options_(options), incarnation_(loop.Random() | 1) {
+    : loop_(loop),
+      network_(network),
+      control_(control),
+      options_(options),
+      incarnation_(loop.Random() | 1) {
+  Serve<pb::IdentifyRequest>(network, kIdentifyMethod, [this](auto, auto, auto respond) {
+    pb::IdentifyReply reply;
+    reply.set_node(control_.self());
+    if (joined_ && !control_.stopped()) reply.set_incarnation(incarnation_);
+    respond(Pack(reply));
+  });
   control.OnState([this] { FollowState(); });
   Serve<pb::RetireRequest>(network, kRetireMethod, [this](auto request, auto, auto respond) {
     Run(std::bind_front(Retire, request), respond);
@@ -79,8 +100,26 @@ void Membership::Join(Task joined) {
   // Reading comes first, so that nothing is written to a store that has gone back.
   control_.Sync([this, finish](bool synced) {
     if (!synced) return finish(false);
-    control_.Update([this](Control::Edit& edit) { return Register(edit.state); }, finish);
+    RuleOutOriginal(kIdentifyTries, [this, finish] {
+      control_.Update([this](Control::Edit& edit) { return Register(edit.state); }, finish);
+    });
   });
+}
+
+// If two copies start at once, the later stops the earlier, whose next start then ends here.
+void Membership::RuleOutOriginal(int tries, Task done) {
+  const std::string address = AddressOf(control_.state(), control_.self());
+  if (address.empty() || tries == 0) return done();
+  const auto answered = [=, this](const std::optional<Message>& message) {
+    const auto reply = Unpack<pb::IdentifyReply>(message);
+    if (!reply) return RuleOutOriginal(address == options_.address ? 0 : tries - 1, done);
+    if (reply->node() != control_.self() || reply->incarnation() == 0) return done();
+    options_.on_misconfigured();
+    control_.Stop(true, fmt::format("this data folder is a copy of the one that the stitcher at {} "
+                                    "runs on. Start a new stitcher with an empty folder",
+                                    address));
+  };
+  network_.Call(address, Network::Lane::kControl, kIdentifyMethod, {}, kIdentifyTimeout, answered);
 }
 
 bool Membership::Register(pb::ControlState& state) {

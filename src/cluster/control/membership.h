@@ -11,7 +11,7 @@ class Membership {
   Membership(Loop& loop, Network& network, Control& control, const NodeOptions& options);
 
   // Registers a new incarnation of this node, trying until it works. From then on the node is
-  // stopped if it is no longer a member.
+  // stopped if it is no longer a member. It is stopped at once if another runs on its data folder.
   void Join(Task joined);
 
   uint64_t incarnation() const { return incarnation_; }
@@ -19,11 +19,14 @@ class Membership {
  private:
   using Command = std::function<pb::AdminReply(pb::ControlState& state, bool& changed)>;
 
+  // Calls `done` unless the process that last registered this node's disk still runs.
+  void RuleOutOriginal(int tries, Task done);
   bool Register(pb::ControlState& state);
   void FollowState();
   void Run(Command command, Network::Respond respond);
 
   Loop& loop_;
+  Network& network_;
   Control& control_;
   const NodeOptions& options_;
   const uint64_t incarnation_;

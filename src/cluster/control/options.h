@@ -12,8 +12,9 @@ struct NodeOptions {
   std::string address;  // At which peers and collectors reach this node.
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
-  // A host that holds up the oldest window and does not move for this long is retired.
-  Nanos silence_limit = 900 * kSecond;
+  int threads = 2;  // That run offloaded work other than the disk's.
+  // A host that could send and does not for this long is given up: see journal/dead-hosts.md.
+  Nanos silence_limit = 90 * kSecond;
   // How long batches are kept for the deep audit, if there is room, once nothing else needs them.
   Nanos raw_retention = 60 * kSecond;
   // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
@@ -24,6 +25,8 @@ struct NodeOptions {
   std::function<void()> on_ready = [] {};
   // The process must end, with this message: the node was drained, or must not go on (`failed`).
   std::function<void(bool failed, const std::string& message)> on_stop;
+  // Called just before that if starting the node again would end the same way.
+  std::function<void()> on_misconfigured = [] {};
 };
 
 }  // namespace stitch

@@ -175,6 +175,7 @@ Message Peers::OwnBeat() {
   beat.set_state_version(control_.state().version());
   beat.set_seal_number(control_.seal().number());
   beat.set_meta_silence(control_.silence());
+  beat.set_meta_refuses_writes(control_.refuses_writes());
   beat.set_planner(Planner());
   beat.set_wall_clock(loop_.Wall());
   *beat.mutable_effort() = meter_.effort();
@@ -214,6 +215,8 @@ void Peers::Note(const pb::Report& report) {
     known.set_whole(report.whole());
     known.set_active(report.active());
     known.set_ending(report.ending());
+    known.set_silence(report.silence());
+    known.set_slowed(report.slowed());
     if (report.load() != 0) known.set_load(report.load());
     proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
                   (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
@@ -270,6 +273,14 @@ const pb::Mark& Peers::AcknowledgedOf(const pb::Tenure& tenure) const {
   if (tenure.ending() != pb::NOT_ENDED) return tenure.end();
   const pb::Mark& reported = ReportOf(tenure.id()).acknowledged();
   return reported.next_sequence() > tenure.start().next_sequence() ? reported : tenure.start();
+}
+
+bool Peers::KnowsEveryMark() const {
+  return std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
+    const pb::Report& report = ReportOf(tenure.id());
+    return tenure.ending() != pb::NOT_ENDED ||
+           (report.active() && report.epoch() == tenure.epoch());
+  });
 }
 
 IngestTotals Peers::Totals() const {

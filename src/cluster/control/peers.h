@@ -47,6 +47,8 @@ class Peers {
   Progress ProgressOf(const pb::Tenure& tenure) const;
   const pb::Mark& AcknowledgedOf(const pb::Tenure& tenure) const;
   IngestTotals Totals() const;
+  // Whether each open tenure's present owner has reported how much is acknowledged.
+  bool KnowsEveryMark() const;
   // Counts the reports that asked for a change of the state.
   uint64_t proposals() const { return proposals_; }
 

@@ -9,6 +9,33 @@ constexpr Nanos kTickInterval = 50 * kMillisecond;
 constexpr Nanos kRoundInterval = kSecond;
 // A node that cannot read the state cannot follow a new placement.
 constexpr Nanos kMetaSilenceLimit = 3 * kSecond;
+constexpr int kMostFormer = 1000;
+constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
+
+// Keeps a tenure that leaves the roster in sight, if it was given up or lost events.
+void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
+  IngestTotals totals;
+  AddToTotals(tenure, tenure.end(), totals);
+  const bool meant = tenure.ending() == pb::CLOSED || tenure.ending() == pb::RETIRED;
+  if (meant && totals.lost == LossCounts{}) return;
+  tenure.clear_origin();
+  tenure.clear_holders();
+  tenure.clear_owner();
+  tenure.clear_follower();
+  tenure.set_left_at(now);
+  auto& former = *state.mutable_former();
+  if (former.size() >= kMostFormer) {
+    former.erase(std::ranges::min_element(former, {}, &pb::Tenure::left_at));
+  }
+  InsertById(former, std::move(tenure));
+}
+
+bool ForgetFormer(pb::ControlState& state, Nanos now) {
+  const int before = state.former_size();
+  EraseIf(*state.mutable_former(),
+          [&](const pb::Tenure& tenure) { return now - tenure.left_at() > kFormerFor; });
+  return state.former_size() != before;
+}
 
 }  // namespace
 
@@ -89,6 +116,7 @@ bool Planner::Plan(Control::Edit& edit, bool balance) const {
   bool changed = MarkLiving(state);
   changed |= AcceptProposals(state);
   changed |= RemoveSealed(edit);
+  changed |= ForgetFormer(state, peers_.Now());
   changed |= RemoveDrained(state);
   Placement placement = PlacementOf(state, peers_);
   if (!placement.possible()) return changed;
@@ -143,6 +171,7 @@ bool Planner::RemoveSealed(Control::Edit& edit) const {
     }
     leaving.insert(tenure.id());
     AddToTotals(tenure, tenure.end(), totals);
+    KeepInSight(tenure, peers_.Now(), edit.state);
     pb::Departure& departure = edit.departures[tenure.stream()];
     departure.set_ending(tenure.ending());
     *departure.mutable_end() = tenure.end();

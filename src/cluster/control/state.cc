@@ -39,7 +39,8 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
   const LossCounts after = LostAt(mark);
   for (size_t i = 0; i < after.size(); ++i)
     totals.lost[i] += after[i] - std::min(before[i], after[i]);
-  totals.lost[static_cast<size_t>(Loss::kUncleanEnd)] += tenure.ending() == pb::UNCLEAN_END;
+  totals.lost[static_cast<size_t>(Loss::kUncleanEnd)] +=
+      tenure.ending() == pb::UNCLEAN_END || tenure.ending() == pb::REPLACED;
   totals.lost[static_cast<size_t>(Loss::kSpoolDamaged)] += tenure.damaged_events();
 }
 

@@ -17,6 +17,19 @@ auto* FindById(Sorted& sorted, uint64_t id) {
   return at != sorted.end() && at->id() == id ? &*at : nullptr;
 }
 
+// Adds an entry to such a list, or replaces the one with its id.
+template <typename Sorted, typename Entry>
+void InsertById(Sorted& sorted, Entry entry) {
+  if (Entry* known = FindById(sorted, entry.id())) {
+    *known = std::move(entry);
+    return;
+  }
+  *sorted.Add() = std::move(entry);
+  for (int at = sorted.size() - 1; at > 0 && sorted[at - 1].id() > sorted[at].id(); --at) {
+    sorted.SwapElements(at - 1, at);
+  }
+}
+
 template <typename Entries, typename Predicate>
 void EraseIf(Entries& entries, Predicate erase) {
   entries.erase(std::remove_if(entries.begin(), entries.end(), erase), entries.end());

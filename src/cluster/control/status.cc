@@ -5,6 +5,9 @@
 namespace stitch {
 namespace {
 
+// A healthy host is sliced to within a second of the clock, and sends several times a second.
+constexpr Nanos kLate = 2 * kSecond;
+
 std::string StateName(const pb::Tenure& tenure) {
   if (tenure.ending() != pb::NOT_ENDED) return EndingName(tenure.ending());
   if (tenure.whole_epoch() != tenure.epoch()) return "recovering";
@@ -21,15 +24,36 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   host.set_follower(AddressOf(state, tenure.follower()));
   host.set_copies(std::ranges::count_if(
       tenure.holders(), [&](const auto& holder) { return TrustedMember(state, holder); }));
-  const Progress progress = peers.ProgressOf(tenure);
-  const bool finished = progress.complete_before == kEndOfTime;
-  host.set_progress(StartOf(finished ? progress.data_before : progress.complete_before));
-  host.set_holds_up(control.Lead(progress.complete_before) <= kSkewWindows);
   IngestTotals totals;
   AddToTotals(tenure, peers.AcknowledgedOf(tenure), totals);
   host.set_acknowledged(totals.acknowledged);
   host.mutable_lost()->Assign(totals.lost.begin(), totals.lost.end());
-  host.set_bytes_per_second(peers.ReportOf(tenure.id()).load());
+  if (tenure.left_at() != 0) return host.set_progress(tenure.end().progress());
+
+  const pb::Report& report = peers.ReportOf(tenure.id());
+  const Progress progress = peers.ProgressOf(tenure);
+  const bool finished = progress.complete_before == kEndOfTime;
+  host.set_progress(StartOf(finished ? progress.data_before : progress.complete_before));
+  const bool late = tenure.replayed() ? report.silence() > kLate || !report.active()
+                                      : peers.Now() - host.progress() > kLate;
+  host.set_holds_up(late && control.Lead(progress.complete_before) <= kSkewWindows);
+  host.set_bytes_per_second(report.load());
+  if (tenure.ending() != pb::NOT_ENDED) return;
+  host.set_silent_for(report.silence() > kLate ? report.silence() : 0);
+  host.set_slowed(report.slowed());
+}
+
+// How far the seal could move without more from any host.
+Nanos FinalBacklog(const Control& control, const Peers& peers) {
+  Window passed = kEndOfTime;
+  Window data_before = 0;
+  for (const pb::Tenure& tenure : control.state().roster()) {
+    const Progress progress = peers.ProgressOf(tenure);
+    passed = std::min(passed, progress.complete_before);
+    data_before = std::max(data_before, progress.data_before);
+  }
+  if (data_before == 0) return 0;
+  return StartOf(std::max<Window>(control.Lead(std::min(passed - kSkewWindows, data_before)), 0));
 }
 
 }  // namespace
@@ -42,6 +66,8 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
   status.set_epoch(state.epoch());
   status.set_copies(CopiesOf(state));
   status.set_meta_store_reachable(control.reachable());
+  status.set_meta_store_writable(control.reachable());
+  status.set_final_backlog(FinalBacklog(control, peers));
   status.set_final_before(StartOf(control.seal().sealed_before()));
   const IngestTotals totals = peers.Totals();
   status.set_acknowledged(totals.acknowledged);
@@ -54,12 +80,16 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     ++owned[tenure.owner()];
     ++followed[tenure.follower()];
   }
+  for (const pb::Tenure& tenure : state.former()) {
+    DescribeHost(control, peers, tenure, *status.add_hosts());
+  }
   for (const pb::Member& member : state.members()) {
     const pb::Beat& beat = peers.BeatOf(member.id());
     pb::ClusterStatus::Node& node = *status.add_nodes();
     node.set_id(member.id());
     node.set_address(member.address());
     node.set_live(member.live() && peers.Hears(member.id()));
+    if (node.live() && beat.meta_refuses_writes()) status.set_meta_store_writable(false);
     node.set_draining(member.draining());
     node.set_owned(owned[member.id()]);
     node.set_followed(followed[member.id()]);

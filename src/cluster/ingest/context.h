@@ -3,8 +3,8 @@
 #include "cluster/control/control.h"
 #include "cluster/control/peers.h"
 #include "cluster/ingest/flow.h"
+#include "cluster/ingest/slicing_queue.h"
 #include "cluster/ingest/storage.h"
-#include "cluster/ingest/workbench.h"
 
 namespace stitch {
 
@@ -16,7 +16,7 @@ struct IngestContext {
   Peers& peers;
   Storage& storage;
   Flow& flow;
-  Workbench& workbench;
+  SlicingQueue& queue;
   Budget& budget;
   const NodeOptions& options;
   pb::NodeCounters& counters;

@@ -17,9 +17,8 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
     : on_progress_(std::move(on_progress)),
       storage_(loop, disk, control, budget, options.raw_retention),
       flow_(control, peers, storage_, budget),
-      workbench_(loop, budget.limit(Budget::kSlicerMemory) / 2),
-      context_{loop,  network,    control, peers,   storage_,
-               flow_, workbench_, budget,  options, counters_},
+      queue_(loop, budget.limit(Budget::kSlicerMemory) / 2, options.threads),
+      context_{loop, network, control, peers, storage_, flow_, queue_, budget, options, counters_},
       replicas_(context_),
       raw_(loop, disk, control, storage_) {
   control.OnState([this] { FollowState(); });
@@ -52,9 +51,10 @@ void IngestPlane::FollowState() {
   auto before = std::exchange(owners_, {});
   for (const pb::Tenure& tenure : context_.control.state().roster()) {
     if (tenure.owner() != context_.control.self()) continue;
-    std::unique_ptr<Owner>& owner = owners_[tenure.id()] = std::move(before[tenure.id()]);
+    std::unique_ptr<OwnedTenure>& owner = owners_[tenure.id()] = std::move(before[tenure.id()]);
     if (!owner) {
-      owner = std::make_unique<Owner>(context_, replicas_.Of(tenure.id()), tenure, on_progress_);
+      owner =
+          std::make_unique<OwnedTenure>(context_, replicas_.Of(tenure.id()), tenure, on_progress_);
     }
     owner->Follow(tenure);
   }

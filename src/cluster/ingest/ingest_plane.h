@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "cluster/ingest/owner.h"
+#include "cluster/ingest/owned_tenure.h"
 #include "cluster/ingest/raw.h"
 #include "cluster/ingest/replicas.h"
 
@@ -42,12 +42,12 @@ class IngestPlane {
   pb::NodeCounters counters_;
   Storage storage_;
   Flow flow_;
-  Workbench workbench_;
+  SlicingQueue queue_;
   IngestContext context_;
   std::map<uint64_t, Remains> remains_;
   Replicas replicas_;
   RawService raw_;
-  std::map<TenureId, std::unique_ptr<Owner>> owners_;
+  std::map<TenureId, std::unique_ptr<OwnedTenure>> owners_;
 };
 
 }  // namespace stitch

@@ -16,7 +16,11 @@ using Reply = pb::AppendReply;
 // replay at full speed waits for the others, while a live host never waits for a late one.
 constexpr double kPace = 1.25;
 constexpr Nanos kPaceBurst = kSecond;
-constexpr Nanos kLiveLag = 15 * kSecond;
+// A collector that is known to be gone gets this long for what may still be on its way.
+constexpr Nanos kLastWords = kSecond;
+// More than this between two looks means that this process stood still, and heard nothing.
+constexpr Nanos kLongestLook = kSecond;
+constexpr Nanos kSlowedFor = 3 * kSecond;
 constexpr double kLoadMemorySeconds = 30;
 constexpr double kLeastLoadSeconds = 3;
 
@@ -45,7 +49,8 @@ Intake::Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy,
       copy_(copy),
       replicator_(replicator),
       slicing_(slicing),
-      quiet_since_(context.loop.Steady()) {}
+      silence_(context.peers.ReportOf(tenure.id()).silence()),
+      watched_at_(context.loop.Steady()) {}
 
 void Intake::BeginEpoch() { closing_ = pb::NOT_ENDED; }
 
@@ -141,6 +146,8 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
   const Nanos lead = ClusterTimeOf(header) - context_.peers.Now();
   if (lead > kMaxClockLead) return Reply::TOO_EARLY;
 
+  // Batches that reach no new window do not end a silence.
+  if (WindowOf(ClusterTimeOf(header)) > WindowOf(tail.progress())) silence_ = 0;
   copy_.AddBatch(batch, header);
   context_.budget.Add(Budget::kBatchMemory, batch.size());
   pb::NodeCounters& counters = context_.counters;
@@ -165,11 +172,13 @@ void Intake::Advance() {
   const bool flowing = replicator_.active() && Closing() == pb::NOT_ENDED &&
                        replicator_.committed() == copy_.received().next_sequence();
   const uint64_t credit = replicator_.active() ? Credit() : 0;
-  WatchSilence(credit);
+  const bool expired = call_ && context_.loop.Steady() >= call_->deadline;
+  if (expired) silence_ = 0;  // It is there, and it is the cluster that keeps it waiting.
+  if (expired && flowing && credit == 0) denied_at_ = context_.loop.Steady();
+  WatchSilence();
 
   if (!call_) return;
   if (Proposal() == pb::CLOSED) return Answer(Reply::ENDED, 0);
-  const bool expired = context_.loop.Steady() >= call_->deadline;
   if (!flowing) {
     if (expired) Dismiss();
   } else if (!call_->wants_credit) {
@@ -181,15 +190,26 @@ void Intake::Advance() {
   }
 }
 
-void Intake::WatchSilence(uint64_t credit) {
+// Each stream has its own timer, which runs whether or not the seal has come to wait for it: hosts
+// that die one after another are then given up as far apart as they died.
+void Intake::WatchSilence() {
   const Nanos now = context_.loop.Steady();
-  // Batches that complete no window do not end a silence. Time in which the host could not have
-  // sent, or kept nobody waiting, is none.
-  const Window window = slicing_.progress().complete_before;
-  const bool moved = std::exchange(quiet_window_, window) != window;
-  const bool refused = credit == 0 || (call_ && now >= call_->deadline);
-  if (moved || refused || !context_.flow.Urgent(tenure_)) quiet_since_ = now;
-  if (now - quiet_since_ >= context_.options.silence_limit) Close(pb::SILENT);
+  const Nanos elapsed = std::min(now - std::exchange(watched_at_, now), kLongestLook);
+  // A replay sends its streams in step, so one that is ahead may be waiting for the others.
+  if (tenure_.replayed() && !context_.flow.Urgent(tenure_)) silence_ = 0;
+  if (!replicator_.active()) return;
+  silence_ += elapsed;
+  // An end that cannot be recorded would only shut out a host that returns.
+  if (!context_.control.reachable()) return;
+  if (tenure_.gone_by() > copy_.received().progress() && silence_ >= kLastWords) {
+    Close(pb::REPLACED);
+  } else if (silence_ >= context_.options.silence_limit) {
+    Close(pb::SILENT);
+  }
+}
+
+bool Intake::slowed() const {
+  return denied_at_ && context_.loop.Steady() - *denied_at_ < kSlowedFor;
 }
 
 void Intake::Dismiss() {

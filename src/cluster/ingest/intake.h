@@ -32,6 +32,10 @@ class Intake {
 
   // The ending to propose, once nothing more can be committed in this epoch.
   pb::Ending Proposal() const;
+  // For how long the collector could have sent more, and has not.
+  Nanos silence() const { return silence_; }
+  // Whether the collector has lately been kept waiting for credit.
+  bool slowed() const;
   // Bytes for each second of the stream's own time, so that a replay's speed does not matter.
   uint64_t load() const;
 
@@ -49,7 +53,7 @@ class Intake {
   uint64_t Credit() const;
   void Take(const std::vector<Bytes>& batches, pb::AppendReply& reply);
   pb::AppendReply::Status TakeOne(const Bytes& batch);
-  void WatchSilence(uint64_t credit);
+  void WatchSilence();
   void Answer(pb::AppendReply::Status status, uint64_t credit);
 
   IngestContext& context_;
@@ -61,8 +65,9 @@ class Intake {
   std::optional<Call> call_;
   uint64_t granted_ = 0;
   pb::Ending closing_ = pb::NOT_ENDED;
-  Nanos quiet_since_;
-  Window quiet_window_ = 0;
+  Nanos silence_;
+  Nanos watched_at_;
+  std::optional<Nanos> denied_at_;  // When a call last waited in vain for credit.
   Nanos paced_until_ = 0;
   bool live_ = true;  // Its batches are about now.
   double recent_bytes_ = 0;

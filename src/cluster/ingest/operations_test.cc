@@ -158,7 +158,7 @@ TEST(Ingest, TheCountIncludesAllThatWasAcknowledgedBeforeTheQuestion) {
     uint64_t acknowledged = 0;
     for (const Rig::Host& host : rig.hosts) acknowledged += host.acknowledged();
     std::optional<IngestTotals> totals;
-    rig.BackboneOf(rig.node(i % 3))->CountAcknowledged([&](auto counted) { totals = counted; });
+    rig.IngestOf(rig.node(i % 3))->CountAcknowledged([&](auto counted) { totals = counted; });
     ASSERT_TRUE(rig.world.RunUntil([&] { return totals.has_value(); }, kSecond));
     EXPECT_GE(totals->acknowledged, acknowledged);
   }
@@ -211,7 +211,7 @@ TEST(Members, ANewNodeGetsItsShareAndADrainedOneLeaves) {
   Rig rig({.hosts = 24, .seconds = 30});
   rig.AddNode();
   rig.world.RunFor(10 * kSecond);
-  for (const pb::ClusterStatus status = rig.BackboneOf(rig.node(0))->Status();
+  for (const pb::ClusterStatus status = rig.IngestOf(rig.node(0))->Status();
        const auto& node : status.nodes()) {
     EXPECT_NEAR(node.owned(), 6, 1);
     EXPECT_NEAR(node.followed(), 6, 1);
@@ -238,10 +238,10 @@ TEST(Members, OneOfTwoNodesNeverAcknowledgesAlone) {
 TEST(Members, ALoneNodeKeepsOneCopyUntilAnotherJoins) {
   Rig rig({.nodes = 1});
   rig.world.RunFor(8 * kSecond);
-  EXPECT_EQ(rig.BackboneOf(rig.node(0))->Status().copies(), 1);
+  EXPECT_EQ(rig.IngestOf(rig.node(0))->Status().copies(), 1);
   rig.AddNode();
   rig.world.RunFor(2 * kSecond);
-  EXPECT_EQ(rig.BackboneOf(rig.node(0))->Status().copies(), 2);
+  EXPECT_EQ(rig.IngestOf(rig.node(0))->Status().copies(), 2);
   rig.node(0).ReplaceDisk(sim::FakeDisk(rig.world));
   rig.node(0).Restart();
   EXPECT_TRUE(rig.Finish());

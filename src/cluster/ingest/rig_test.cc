@@ -36,11 +36,11 @@ struct Rig::Program {
   Program(sim::Process& process, NodeOptions node_options)
       : options(std::move(node_options)),
         budget(options.memory, options.disk),
-        backbone(process, process.disk(), process, process, budget, options, [] {}) {}
+        ingest(process, process.disk(), process, process, budget, options, [] {}) {}
 
   NodeOptions options;
   Budget budget;
-  Backbone backbone;
+  IngestNode ingest;
 };
 
 Rig::Rig(Options options)
@@ -97,10 +97,10 @@ void Rig::AddHost() {
   });
 }
 
-Backbone* Rig::BackboneOf(const sim::Machine& machine) const {
+IngestNode* Rig::IngestOf(const sim::Machine& machine) const {
   if (!machine.up()) return nullptr;
-  Backbone& backbone = const_cast<sim::Machine&>(machine).program<Program>().backbone;
-  return backbone.ready() ? &backbone : nullptr;
+  IngestNode& ingest = const_cast<sim::Machine&>(machine).program<Program>().ingest;
+  return ingest.ready() ? &ingest : nullptr;
 }
 
 sim::Machine& Rig::MachineOf(NodeId id) { return *world.Find(AddressOf(state_, id)); }
@@ -148,7 +148,7 @@ const pb::Tenure& Rig::TenureOf(int host) const {
 
 pb::NodeCounters Rig::Counters(const sim::Machine& machine) {
   world.RunFor(250 * kMillisecond);  // For the next beat.
-  const pb::ClusterStatus status = BackboneOf(machine)->Status();
+  const pb::ClusterStatus status = IngestOf(machine)->Status();
   return std::ranges::find(status.nodes(), status.answered_by(), &pb::ClusterStatus::Node::id)
       ->counters();
 }
@@ -156,8 +156,8 @@ pb::NodeCounters Rig::Counters(const sim::Machine& machine) {
 bool Rig::Whole() const {
   for (const sim::Machine* node : nodes_) {
     if (stops.contains(node->address()) && !node->up()) continue;
-    const Backbone* backbone = BackboneOf(*node);
-    if (!backbone || backbone->state().version() != state_.version()) return false;
+    const IngestNode* ingest = IngestOf(*node);
+    if (!ingest || ingest->state().version() != state_.version()) return false;
   }
   return std::ranges::all_of(state_.members(), &pb::Member::live) &&
          std::ranges::all_of(state_.roster(), [&](const pb::Tenure& tenure) {
@@ -167,9 +167,9 @@ bool Rig::Whole() const {
          });
 }
 
-void Rig::Observe(const Backbone& backbone) {
-  if (backbone.state().version() <= state_.version()) return;
-  state_ = backbone.state();
+void Rig::Observe(const IngestNode& ingest) {
+  if (ingest.state().version() <= state_.version()) return;
+  state_ = ingest.state();
   for (const pb::Tenure& tenure : state_.roster()) tenures[tenure.id()] = tenure;
 }
 
@@ -187,8 +187,8 @@ void Rig::Tick() {
   ObserveSeal();
   for (sim::Machine* node : nodes_) {
     peak_disk = std::max(peak_disk, node->disk().UsedBytes());
-    if (const Backbone* backbone = BackboneOf(*node)) {
-      Observe(*backbone);
+    if (const IngestNode* ingest = IngestOf(*node)) {
+      Observe(*ingest);
       const Budget& budget = node->program<Program>().budget;
       peak_memory = std::max(
           peak_memory, budget.used(Budget::kBatchMemory) + budget.used(Budget::kRecordMemory));
@@ -213,7 +213,7 @@ void Rig::Tick() {
 // Any node may try, with however old a view: the compare-and-swap must sort that out.
 void Rig::TrySeal() {
   sim::Machine& machine = *nodes_[world.Random() % nodes_.size()];
-  Backbone* sealer = BackboneOf(machine);
+  IngestNode* sealer = IngestOf(machine);
   if (!sealer || sealer->state().roster().empty()) return;
   const pb::ControlState& state = sealer->state();
   const uint64_t epoch = state.epoch();
@@ -239,12 +239,12 @@ void Rig::TrySeal() {
   const auto missing = std::make_shared<int>(state.roster_size());
   for (const pb::Tenure& tenure : state.roster()) {
     const sim::Machine* node = world.Find(AddressOf(state, tenure.owner()));
-    Backbone* owner = node ? BackboneOf(*node) : nullptr;
+    IngestNode* owner = node ? IngestOf(*node) : nullptr;
     if (!owner) return;
     owner->ReadRecords({tenure.id()}, {begin, end}, [=, this, &machine](auto found) {
       if (!found) return;
       std::ranges::copy(*found, std::back_inserter(proposals_[next.payload()]));
-      if (Backbone* still = BackboneOf(machine); still && --*missing == 0) {
+      if (IngestNode* still = IngestOf(machine); still && --*missing == 0) {
         still->MoveSeal(next, epoch, roster_revision, [](bool) {});
       }
     });
@@ -271,8 +271,8 @@ AssertionResult Rig::Finish(Nanos limit) {
   if (!RunUntil(done, limit)) {
     AssertionResult failure = AssertionFailure() << "stuck at " << state_.DebugString();
     for (const sim::Machine* node : nodes_) {
-      if (const Backbone* backbone = BackboneOf(*node))
-        return failure << backbone->Status().DebugString();
+      if (const IngestNode* ingest = IngestOf(*node))
+        return failure << ingest->Status().DebugString();
     }
     return failure;
   }

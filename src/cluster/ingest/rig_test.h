@@ -1,5 +1,5 @@
-// A simulated cluster of backbones with real shippers. A model stands in for the results plane: it
-// seals what the owners can serve, and keeps those records to compare with a plain run of the
+// A simulated cluster of ingest nodes with real shippers. A model stands in for the results plane:
+// it seals what the owners can serve, and keeps those records to compare with a plain run of the
 // slicer.
 #pragma once
 
@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/sim/world.h"
-#include "cluster/ingest/backbone.h"
+#include "cluster/ingest/ingest_node.h"
 #include "trace/protocol/rpc.h"
 #include "trace/ship/shipper.h"
 
@@ -48,7 +48,7 @@ class Rig {
   sim::Machine& node(int index) { return *nodes_[index]; }
   int nodes() const { return nodes_.size(); }
   // Null unless the node is up and serves.
-  Backbone* BackboneOf(const sim::Machine& machine) const;
+  IngestNode* IngestOf(const sim::Machine& machine) const;
   // The newest state that a running node has seen.
   const pb::ControlState& state() const { return state_; }
   const pb::Tenure& TenureOf(int host) const;
@@ -101,7 +101,7 @@ class Rig {
   bool RunUntil(const std::function<bool()>& condition, Nanos limit);
   void AddHost();
   void Tick();
-  void Observe(const Backbone& backbone);
+  void Observe(const IngestNode& ingest);
   void ObserveSeal();
   void TrySeal();
   ::testing::AssertionResult Check(const Host& host) const;

@@ -12,8 +12,10 @@ constexpr Nanos kSnapshotInterval = 10 * kSecond;
 constexpr Nanos kSealPatience = 4 * kSecond;
 // A join that lags is short of CPU or network, and a spill would take more of both.
 constexpr Nanos kSlowJoinPatience = 20 * kSecond;
-// Records leave memory with a checkpoint, so those that wait for a late host need one more often.
+// Records that wait for a late host go to disk this often, once the join has had time to read them.
 constexpr Nanos kSpillInterval = 2 * kSecond;
+constexpr Window kJustSliced = 2;
+constexpr Nanos kFresh = 3 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
@@ -133,6 +135,7 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   // New batches would wait too long behind a replay to be worth their memory.
   copy_.CacheFrom(position() < replay_before_ ? UINT64_MAX : position());
   StoreSnapshot();
+  SpillRecords();
   if (running_ || at_.finished()) return;
   const bool yields = context_.flow.RecordsMustSpill() && !context_.flow.Urgent(tenure_) &&
                       position() >= replay_before_;
@@ -150,10 +153,10 @@ bool Slicing::WaitsForLateHost() const {
 }
 
 bool Slicing::SnapshotDue() const {
-  const Nanos due = next_snapshot_ - (WaitsForLateHost() ? kSnapshotInterval - kSpillInterval : 0);
   const uint64_t uncovered = copy_.BytesFrom(0) - copy_.BytesFrom(position());
   return !snapshot_ && uncovered > 0 &&
-         (context_.loop.Steady() >= due || Pressed() ||
+         (context_.loop.Steady() >= next_snapshot_ ||
+          context_.flow.DiskFor(tenure_) != pb::DISK_OK ||
           uncovered >= context_.flow.DiskAllowance() / 2);
 }
 
@@ -187,12 +190,13 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   }
   context_.storage.Load(std::move(inputs), lifetime_.Guard([this, job](std::vector<Bytes> loaded) {
     job->inputs = std::move(loaded);
-    const Task work = [job] { job->Run(); };
-    const Task done = lifetime_.Guard([this, job] { Sliced(*job); });
     // One that is still unpacked has its memory already, and this job frees it.
     const bool unpacks = job->pack && !job->engine.slicer;
-    unpacks ? context_.workbench.Run(job->engine.unpacked_bytes, work, done)
-            : context_.loop.Offload(Loop::Pool::kBacklog, work, done);
+    const bool behind = context_.peers.Now() - job->at.mark().progress() > kFresh;
+    context_.queue.Run({.bytes = unpacks ? job->engine.unpacked_bytes : 0,
+                        .backlog = behind && !tenure_.replayed(),
+                        .work = [job] { job->Run(); },
+                        .done = lifetime_.Guard([this, job] { Sliced(*job); })});
   }));
 }
 
@@ -215,27 +219,50 @@ void Slicing::Sliced(Job& job) {
   changed_();
 }
 
+pb::Chunk Slicing::RecordsBefore(Window end, std::vector<Bytes>& parts) {
+  pb::Chunk chunk;
+  chunk.set_sealed_before(context_.control.seal().sealed_before());
+  for (auto at = records_.begin(); at != records_.end() && at->first < end; ++at) {
+    chunk.add_windows(at->first);
+    parts.push_back(at->second);
+    context_.counters.set_spilled_bytes(context_.counters.spilled_bytes() + at->second.size());
+  }
+  return chunk;
+}
+
+// The next checkpoint lists them, and takes them to the follower. Until then the batches stand in.
+void Slicing::SpillRecords() {
+  const Nanos now = context_.loop.Steady();
+  const bool must = context_.flow.RecordsMustSpill();
+  if (storing_ || now < next_store_ || !(must || (now >= next_spill_ && WaitsForLateHost())))
+    return;
+  std::vector<Bytes> parts;
+  const pb::Chunk chunk = RecordsBefore(must ? kEndOfTime : at_.next_window() - kJustSliced, parts);
+  if (parts.empty()) return;
+  storing_ = true;
+  next_spill_ = now + kSpillInterval;
+  const Window last = *chunk.windows().rbegin();
+  copy_.Accept(chunk, std::move(parts), lifetime_.Guard([this, last] {
+    storing_ = false;
+    if (copy_.holdings().windows_before() > last) return;
+    next_store_ = context_.loop.Steady() + kStoreRetry;
+  }));
+}
+
 void Slicing::StoreSnapshot() {
   const Nanos now = context_.loop.Steady();
   if (!snapshot_ || storing_ || now < next_store_) return;
   pb::CheckpointHead& head = snapshot_->head;
-  const auto open_end = records_.lower_bound(head.next_window());
-  const bool sealed = open_end == records_.begin();
+  const bool sealed = records_.lower_bound(head.next_window()) == records_.begin();
   const Nanos patience = context_.flow.JoinLags() ? kSlowJoinPatience : kSealPatience;
   const bool overdue = now - snapshot_->taken_at >= patience || WaitsForLateHost();
   const bool can_wait = (!overdue || context_.flow.SealGains()) && !Pressed() &&
                         copy_.BytesFrom(0) < 2 * context_.flow.DiskAllowance();
   if (!sealed && can_wait) return;
 
-  pb::Chunk chunk;
-  chunk.set_sealed_before(context_.control.seal().sealed_before());
-  chunk.set_checkpoint(true);
   std::vector<Bytes> parts;
-  for (auto at = records_.begin(); at != open_end; ++at) {
-    chunk.add_windows(at->first);
-    parts.push_back(at->second);
-    context_.counters.set_spilled_bytes(context_.counters.spilled_bytes() + at->second.size());
-  }
+  pb::Chunk chunk = RecordsBefore(head.next_window(), parts);
+  chunk.set_checkpoint(true);
   head.clear_spilled();
   pb::CheckpointHead::Run* run = nullptr;
   const auto list = [&](Window window) {

@@ -2,7 +2,7 @@
 //
 // Records are a function of the log, so they need no copy of their own. A checkpoint waits in
 // memory until the windows before it are sealed and is then stored alone. Only if they stay open,
-// or memory or disk is short, do their records go to disk with it.
+// or memory or disk is short, do their records go to disk.
 #pragma once
 
 #include <map>
@@ -55,6 +55,8 @@ class Slicing {
   bool SnapshotDue() const;
   void Slice(uint64_t limit, bool truncate);
   void Sliced(Job& job);
+  pb::Chunk RecordsBefore(Window end, std::vector<Bytes>& parts);
+  void SpillRecords();
   void StoreSnapshot();
 
   IngestContext& context_;
@@ -76,6 +78,7 @@ class Slicing {
   std::optional<Snapshot> snapshot_;
   Nanos next_snapshot_;
   Nanos next_store_ = 0;
+  Nanos next_spill_ = 0;
   bool storing_ = false;
 };
 

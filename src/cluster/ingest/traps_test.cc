@@ -251,14 +251,14 @@ TEST(Trap10, APowerCutAtAnyWriteChangesNoRecord) {
 }
 
 TEST(Trap11, SilenceIsNotProgress) {
-  Rig rig({});
+  Rig rig({.node = {.silence_limit = 900 * kSecond}});
   rig.world.RunFor(5 * kSecond);
   rig.hosts[0].lag = 600 * kSecond;
   rig.world.RunFor(2 * kSecond);
   const Window frontier = rig.sealed_before();
   rig.world.RunFor(590 * kSecond);
   EXPECT_EQ(rig.sealed_before(), frontier);
-  const pb::ClusterStatus status = rig.BackboneOf(rig.node(0))->Status();
+  const pb::ClusterStatus status = rig.IngestOf(rig.node(0))->Status();
   for (const auto& host : status.hosts()) EXPECT_EQ(host.holds_up(), host.host() == "host0");
   EXPECT_TRUE(rig.Finish());
   EXPECT_EQ(rig.tenures.size(), rig.hosts.size());
@@ -341,7 +341,7 @@ TEST(Trap13, AFastClockThatIsLeftAloneTellsTheClustersTime) {
 
 TEST(Trap14, ALateHostCostsDiskAndNotMemory) {
   const auto peak_memory = [](Nanos lag) {
-    Rig rig({.seconds = 130, .requests_per_second = 40});
+    Rig rig({.seconds = 130, .requests_per_second = 40, .node = {.silence_limit = 900 * kSecond}});
     rig.hosts[0].lag = lag;
     rig.world.RunFor(120 * kSecond);
     EXPECT_LT(rig.TimeToResume(1), kSecond) << "the other hosts are not slowed";

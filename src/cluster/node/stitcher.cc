@@ -1,6 +1,6 @@
 #include "cluster/node/stitcher.h"
 
-#include "cluster/ingest/backbone.h"
+#include "cluster/ingest/ingest_node.h"
 #include "cluster/results/plane.h"
 
 namespace stitch {
@@ -10,8 +10,8 @@ struct Stitcher::Planes {
       : loop(loop),
         options(std::move(node_options)),
         budget(options.memory, options.disk),
-        backbone(loop, disk, network, meta, budget, options, [this] { Start(); }),
-        results(loop, disk, network, backbone, budget, options) {}
+        ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
+        results(loop, disk, network, ingest, budget, options) {}
 
   void Start() {
     results.Start();
@@ -19,14 +19,14 @@ struct Stitcher::Planes {
   }
 
   void AnnounceWhenReady() {
-    if (results.ready()) return options.on_ready();
+    if (results.ready() && ingest.informed()) return options.on_ready();
     loop.After(10 * kMillisecond, [this] { AnnounceWhenReady(); });
   }
 
   Loop& loop;
   const NodeOptions options;
   Budget budget;
-  Backbone backbone;
+  IngestNode ingest;
   ResultsPlane results;
 };
 
@@ -35,8 +35,8 @@ Stitcher::Stitcher(Loop& loop, Disk& disk, Network& network, MetaStore& meta, No
 
 Stitcher::~Stitcher() = default;
 
-bool Stitcher::ready() const { return planes_->backbone.ready() && planes_->results.ready(); }
+bool Stitcher::ready() const { return planes_->ingest.informed() && planes_->results.ready(); }
 
-pb::ClusterStatus Stitcher::Status() const { return planes_->backbone.Status(); }
+pb::ClusterStatus Stitcher::Status() const { return planes_->ingest.Status(); }
 
 }  // namespace stitch

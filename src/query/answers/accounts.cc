@@ -9,6 +9,9 @@
 namespace stitch {
 namespace {
 
+// A cluster that keeps up seals a window within a second or two of the slowest host.
+constexpr Nanos kMostBacklog = 10 * kSecond;
+
 void WriteLost(JsonWriter& json, const auto& counts) {
   json.Object("lost", [&] {
     for (int i = 0; i < std::ssize(kLossNames); ++i) {
@@ -48,6 +51,8 @@ void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now)
   ended || host.progress() == 0 ? json.Field("lag_ns", nullptr)
                                 : json.Field("lag_ns", std::max<Nanos>(now - host.progress(), 0));
   json.Field("holds_up", host.holds_up())
+      .Optional("silent_ns", host.silent_for())
+      .Field("slowed", host.slowed())
       .Field("acknowledged", host.acknowledged())
       .Field("bytes_per_second", host.bytes_per_second());
   WriteLost(json, host.lost());
@@ -95,6 +100,12 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("epoch", status.epoch())
         .Field("copies", status.copies())
         .Field("meta_store_reachable", status.meta_store_reachable())
+        .Field("meta_store_writable", status.meta_store_writable())
+        .Field("overloaded",
+               (status.meta_store_writable() && status.final_backlog() > kMostBacklog) ||
+                   std::ranges::any_of(status.hosts(), &pb::ClusterStatus::Host::slowed))
+        .Field("final_backlog_ns", status.final_backlog())
+        .Field("silence_limit_ns", status.silence_limit())
         .Field("repairing", status.repairing())
         .Field("results_lost", status.results_lost())
         .Optional("final_before_ns", status.final_before())

@@ -52,12 +52,27 @@ std::string Nodes(const Json& nodes) {
   return table.Text();
 }
 
+std::string OverloadText(const Json& status) {
+  const auto slowed = std::ranges::count_if(
+      status["hosts"], [](const Json& host) { return host["slowed"] == true; });
+  return fmt::format(
+      "more than the stitchers keep up with: {} hosts are slowed, and {} is yet to join", slowed,
+      DurationCell(status["final_backlog_ns"]));
+}
+
+std::string StateText(const Json& host) {
+  if (host["slowed"] == true) return "slowed";
+  return host["state"] == "silent" ? "given up as silent" : Cell(host["state"]);
+}
+
 // Those that need attention come first.
 std::string Hosts(const Json& all) {
   std::multimap<std::tuple<bool, bool, Nanos>, const Json*, std::greater<>> hosts;
   for (const Json& host : all) {
     const Nanos lag = host["lag_ns"].is_null() ? -kSecond : host["lag_ns"].get<Nanos>();
-    hosts.emplace(std::tuple(host["holds_up"], Total(host["lost"]) > 0, lag / kSecond), &host);
+    hosts.emplace(std::tuple(host["holds_up"], Total(host["lost"]) > 0 || host["state"] == "silent",
+                             lag / kSecond),
+                  &host);
   }
   Table table("<<><>>><");
   table.Add({"HOST", "STATE", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
@@ -65,7 +80,7 @@ std::string Hosts(const Json& all) {
   for (const auto& [rank, entry] : hosts) {
     if (++rows > kHostRows) break;
     const Json& host = *entry;
-    table.Add({Cell(host["host"]), Cell(host["state"]), DurationCell(host["lag_ns"]),
+    table.Add({Cell(host["host"]), StateText(host), DurationCell(host["lag_ns"]),
                Cell(host["owner"]), CountText(host["copies"]), CountText(host["acknowledged"]),
                SizeText(host["bytes_per_second"]) + "/s", Reasons(host["lost"])});
   }
@@ -110,6 +125,9 @@ std::string StatusText(std::string_view line) {
                          status["copies"] == 1 ? "one copy" : "two copies")});
   if (status["meta_store_reachable"] == false)
     facts.Add({"etcd", "unreachable: no window can become final"});
+  else if (status["meta_store_writable"] == false)
+    facts.Add({"etcd", "takes no writes, as when it is full: no window can become final"});
+  if (status["overloaded"] == true) facts.Add({"load", OverloadText(status)});
   if (status["repairing"] == true) facts.Add({"copies", "being checked or rebuilt: lose no disk"});
   if (status["results_lost"] == true)
     facts.Add({"results", "some have lost every copy: questions about them fail"});

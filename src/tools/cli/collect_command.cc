@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <memory>
 
 #include "base/core/log.h"
@@ -22,6 +24,10 @@ struct Options {
 int Collect(Options options) {
   Collector collector(options.collector);
   if (options.sender.spool.empty()) options.sender.spool = DefaultSpool(collector.host());
+  // A command is a child of this process.
+  const Presence presence({options.collector.cgroup,
+                           options.collector.command.empty() ? options.collector.pid : getpid()});
+  options.sender.presence = &presence;
   Sender sender(options.sender);
   const int exit_code =
       collector.Run([&](std::string batch) { return sender.Offer(std::move(batch)); });

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <optional>
+#include <thread>
 
 #include "base/core/error.h"
 #include "base/core/log.h"
@@ -26,6 +27,7 @@ constexpr uint64_t kMemoryPerThread = 128 << 20;
 // A list of requests holds a window's graphs and up to some tens of megabytes of text.
 constexpr uint64_t kMemoryPerList = 512 << 20;
 constexpr size_t kThreadCacheBytes = 8 << 20;
+constexpr Nanos kStartPatience = 5 * kSecond;
 constexpr Nanos kTrimPeriod = 20 * kSecond;
 constexpr Nanos kMemoryCheckPeriod = 100 * kMillisecond;
 
@@ -68,6 +70,18 @@ std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   return OpenEtcd(loop, {flags.etcd, security});
 }
 
+// A stitcher that has just started knows less than it did before, so its answer waits.
+pb::ClusterStatus StatusOnceReady(SystemLoop& loop, const Stitcher& node) {
+  const Nanos deadline = SteadyClock() + kStartPatience;
+  while (!loop.Get([&] { return node.ready(); })) {
+    if (SteadyClock() > deadline) {
+      throw Error("this stitcher is still starting: it reads its disk, or waits for etcd");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return loop.Get([&] { return node.Status(); });
+}
+
 int RunStitcher(Flags flags) {
   if (flags.node.memory < kLeastMemory || flags.node.disk < kLeastDisk) {
     throw UsageError("a stitcher needs at least --memory {}M and --disk {}M", kLeastMemory >> 20,
@@ -80,20 +94,21 @@ int RunStitcher(Flags flags) {
   if (flags.http.certs.empty() && !flags.http.insecure && !IsLoopback(flags.http.address)) {
     flags.http.certs = flags.security.certs;
   }
-  std::atomic<bool> failed = false;
+  std::atomic<int> exit_code = 0;
+  flags.node.on_misconfigured = [&] { exit_code = 2; };
   flags.node.on_ready = [&] { Log("ready at {}", flags.node.address); };
   flags.node.on_stop = [&](bool failure, const std::string& message) {
     Log("stopping: {}", message);
-    failed = failure;
+    if (exit_code == 0) exit_code = failure ? 1 : 0;
     RequestStop();
   };
-  const int threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
+  flags.node.threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
   LimitThreadCaches(kThreadCacheBytes);
   RaiseOpenFileLimit();
   CatchStopSignals();
 
   const auto disk = OpenDisk(flags.data);
-  const auto loop = StartLoop(threads);
+  const auto loop = StartLoop(flags.node.threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);
   std::optional<Stitcher> node;
@@ -105,7 +120,7 @@ int RunStitcher(Flags flags) {
 
   ClusterResults results(*loop, *network, flags.node.address);
   LocalAnswerer answerer(
-      results, [&] { return loop->Get([&] { return node->Status(); }); },
+      results, [&] { return StatusOnceReady(*loop, *node); },
       std::max<int>(flags.node.memory / kMemoryPerList, 1));
   std::optional<QueryService> queries;
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });
@@ -115,7 +130,7 @@ int RunStitcher(Flags flags) {
   GiveMemoryBackUntilStopped(flags.node.memory);
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.
-  std::_Exit(failed ? 1 : 0);
+  std::_Exit(exit_code);
 }
 
 Command::Run Declare(CLI::App& command) {
@@ -131,7 +146,7 @@ Command::Run Declare(CLI::App& command) {
   AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
   AddSizeFlag(command, "--disk", flags->node.disk, "The most disk to use");
   AddDurationFlag(command, "--silence-limit", flags->node.silence_limit,
-                  "Retire a silent host that has held up the windows for this long");
+                  "Stop waiting for a host that has sent nothing for this long");
   AddDurationFlag(command, "--keep-events", flags->node.raw_retention,
                   "Keep raw events this long, for the deep audit");
   AddDurationFlag(command, "--keep-graphs", flags->node.keep_graphs,

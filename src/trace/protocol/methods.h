@@ -18,10 +18,13 @@ inline constexpr std::string_view kStatusMethod = "query.status";
 inline constexpr std::string_view kRetireMethod = "peer.retire";
 inline constexpr std::string_view kDrainMethod = "peer.drain";
 
-inline constexpr size_t kMaxStreams = 4096;    // On the roster at once.
+inline constexpr size_t kMaxStreamsInACall = 10000;
+inline constexpr int kMaxScopeHashes = 128;    // In an Origin.
 inline constexpr size_t kMaxCredit = 3 << 20;  // No append is larger.
 inline constexpr uint64_t kMaxSequence = uint64_t{1} << 60;
 inline constexpr Nanos kMaxClockLead = 10 * kSecond;
+// Batches that are no further behind the clock than this are about the present.
+inline constexpr Nanos kLiveLag = 15 * kSecond;
 // A running owner answers an append within about this long, with RETRY if need be. So a collector
 // that has waited for twice as long, plus the time to send, should ask another node.
 inline constexpr Nanos kCreditWait = 500 * kMillisecond;

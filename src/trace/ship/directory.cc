@@ -85,6 +85,7 @@ void Directory::Call() {
     streams.SwapElements(0, static_cast<int>(turn_++ % streams.size()));
     streams.DeleteSubrange(1, streams.size() - 1);
   }
+  listener_.introduce(request);
   const std::string address = Pick(1)[0];
   network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
                 [this, address, request](std::optional<Message> message) {
@@ -128,7 +129,7 @@ bool Directory::Take(const pb::OpenRequest& request, const pb::OpenReply& reply)
   Learn(reply);
   if (reply.status() == pb::OpenReply::REFUSED) {
     singly_ = !request.refuse_sealed();  // Those that insist are enrolled all or none.
-    listener_.refused(reply.error());
+    listener_.refused(reply);
   }
   if (reply.status() != pb::OpenReply::OK || reply.streams_size() != request.streams_size()) {
     return false;

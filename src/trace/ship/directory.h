@@ -24,7 +24,8 @@ class Directory {
   };
   struct Listener {
     std::function<void(const std::string& address)> silent;
-    std::function<void(const std::string& error)> refused;
+    std::function<void(const pb::OpenReply&)> refused;
+    std::function<void(pb::OpenRequest&)> introduce;  // Adds what it knows of the collector.
   };
 
   Directory(Loop& loop, Network& network, std::vector<std::string> seeds, Listener listener);

@@ -28,12 +28,15 @@ class Sender::Impl {
       : live_(options.live),
         network_(OpenClientNetwork(*loop_, options.cluster)),
         disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)) {
-    loop_->Await([&] {
-      shipper_.emplace(*loop_, *network_, disk_.get(),
-                       Shipper::Options{options.cluster.addresses, options.spool_bytes,
-                                        options.memory_bytes, options.live, [this] { Changed(); },
-                                        [this](const std::string& address) { Complain(address); }});
-    });
+    Shipper::Options shipping{.cluster = options.cluster.addresses,
+                              .spool_bytes = options.spool_bytes,
+                              .memory_bytes = options.memory_bytes,
+                              .live = options.live,
+                              .changed = [this] { Changed(); },
+                              .silent = [this](const std::string& address) { Complain(address); }};
+    if (options.presence)
+      shipping.introduce = std::bind_front(&Presence::Introduce, options.presence);
+    loop_->Await([&] { shipper_.emplace(*loop_, *network_, disk_.get(), std::move(shipping)); });
   }
   ~Impl() { loop_->Stop(); }
 
@@ -62,6 +65,8 @@ class Sender::Impl {
   bool Settle(Waiter& waiter) {
     std::exception_ptr failure;
     try {
+      // A duplicate's batches must be out of the spool first, or the next collector sends them.
+      if (shipper_->failure() && live_ && !shipper_->spool_idle()) return false;
       if (shipper_->failure()) throw Error("{}", *shipper_->failure());
       if (!live_ && !shipper_->ever_answered() && !last_trouble_.empty() &&
           SteadyClock() - started_ > kFirstContactLimit) {
@@ -121,7 +126,12 @@ void Sender::Send(std::string batch) {
 
 bool Sender::Offer(std::string batch) {
   const QueuedBatch queued = Checked(std::move(batch));
-  return impl_->loop().Get([&] { return impl_->shipper().Offer(queued); });
+  bool taken = false;
+  impl_->Until([&] {
+    taken = impl_->shipper().Offer(queued);
+    return true;
+  });
+  return taken;
 }
 
 bool Sender::Drain(Nanos patience) {

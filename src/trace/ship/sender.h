@@ -9,13 +9,15 @@
 
 #include "base/system/security.h"
 #include "trace/event/batch.h"
+#include "trace/ship/presence.h"
 #include "trace/ship/shipper.h"
 
 namespace stitch {
 
 // Any thread may call any method, but one stream's batches must be handed over in order. Methods
 // that wait throw Error once the cluster has refused a stream for good, or if no stitcher
-// has ever answered after half a minute. Neither happens to live streams.
+// has ever answered after half a minute. Neither happens to live streams, but any method
+// throws once another collector is found to send the same events.
 class Sender {
  public:
   struct Options {
@@ -27,6 +29,7 @@ class Sender {
     uint64_t memory_bytes = uint64_t{16} << 20;  // For all streams together.
     // The batches' times are this machine's CLOCK_MONOTONIC, and the Sender sets `clock_offset`.
     bool live = false;
+    const Presence* presence = nullptr;  // Of a live collector. It must outlive the Sender.
   };
 
   // Does not wait for the cluster. Throws Error if the spool cannot be used.

@@ -15,7 +15,8 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     : loop_(loop),
       options_(std::move(options)),
       directory_(loop, network, options_.cluster,
-                 {options_.silent, [this](const std::string& error) { Refused(error); }}),
+                 {options_.silent, std::bind_front(&Shipper::OpenRefused, this),
+                  std::bind_front(&Shipper::Introduce, this)}),
       context_{loop, network, directory_} {
   context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
   context_.changed = options_.changed;
@@ -51,6 +52,7 @@ bool Shipper::HasRoom(const QueuedBatch& batch) {
 }
 
 bool Shipper::Offer(QueuedBatch batch) {
+  if (options_.live && failure_) return false;
   Source& source = SourceOf(batch.header);
   const bool broken = source.uplink->broken();
   if (broken && !options_.live) return false;
@@ -129,6 +131,17 @@ void Shipper::Flush() {
 void Shipper::Tick() {
   for (Uplink& uplink : uplinks_) uplink.backlog().Spill(loop_.Steady() - kSpillAfter);
   loop_.After(kTickPeriod, [this] { Tick(); });
+}
+
+void Shipper::Introduce(pb::OpenRequest& request) const {
+  options_.introduce(request);
+  for (const Uplink& uplink : inherited_) request.add_inherited(uplink.stream());
+}
+
+void Shipper::OpenRefused(const pb::OpenReply& reply) {
+  if (!reply.duplicate()) return Refused(reply.error());
+  failure_ = reply.error();
+  for (Uplink& uplink : uplinks_) uplink.Finish();
 }
 
 void Shipper::Refused(const std::string& error) {

@@ -29,6 +29,8 @@ class Shipper {
     // The batches' times are on the loop's steady clock, and their `clock_offset` is set here. A
     // live stream that the cluster will not continue goes on under a new id instead of failing.
     bool live = false;
+    // Sets the origin and the census of a live collector's opening call.
+    std::function<void(pb::OpenRequest&)> introduce = [](pb::OpenRequest&) {};
     // There may be room, or what the accessors below return may have changed.
     Task changed = [] {};
     std::function<void(const std::string& address)> silent = [](const std::string&) {};
@@ -57,7 +59,7 @@ class Shipper {
   // Grows with every batch that is acknowledged.
   uint64_t progress() const;
   ShipCounts counts() const;
-  // Why a stream that is not live cannot be delivered.
+  // Why a stream cannot be delivered. A live one fails only if it would duplicate another.
   const std::optional<std::string>& failure() const { return failure_; }
 
  private:
@@ -73,6 +75,8 @@ class Shipper {
   void Forward(Source& source, BatchHeader header, const QueuedBatch& original);
   void SettleEarlyOffsets();
   void Tick();
+  void Introduce(pb::OpenRequest& request) const;
+  void OpenRefused(const pb::OpenReply& reply);
   void Refused(const std::string& error);
 
   Loop& loop_;

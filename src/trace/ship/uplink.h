@@ -31,6 +31,10 @@ class Uplink {
   // Nothing is sent until the early offset is a measured one. It goes to each batch whose own is 0.
   void SettleEarlyOffset(Nanos offset);
 
+  // Drops what it holds, also from the spool, and tells the cluster nothing more.
+  void Finish();
+
+  StreamId stream() const { return stream_; }
   Backlog& backlog() { return backlog_; }
   const Backlog& backlog() const { return backlog_; }
   const EarlyOffset& early() const { return early_; }
@@ -59,7 +63,6 @@ class Uplink {
   void TakeAsOrphan(const pb::AppendReply& reply);
   void Pause(Nanos delay);
   void Break(const std::string& why);
-  void Finish();
   Nanos OffsetOf(const BatchHeader& header) const;
 
   Context& context_;

@@ -12,13 +12,15 @@ namespace stitch {
 
 // A stitcher less its results plane: the control and ingest planes, started in order and shown as
 // one ClusterView. Its lifetime is that of a Stitcher.
-class Backbone : public ClusterView {
+class IngestNode : public ClusterView {
  public:
   // `ready` is called once the view is valid.
-  Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
-           const NodeOptions& options, Task ready);
+  IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
+             const NodeOptions& options, Task ready);
 
   bool ready() const { return ready_ && !control_.stopped(); }
+  // Whether it has heard enough since its start for Status not to go back behind earlier answers.
+  bool informed() const { return informed_ && !control_.stopped(); }
   pb::ClusterStatus Status() const;
 
   NodeId self() const override { return control_.self(); }
@@ -53,9 +55,11 @@ class Backbone : public ClusterView {
   void Boot(Disk& disk, Task ready);
   void Describe(pb::Beat& beat) const;
   void Notify();
+  void AwaitReports(Nanos deadline);
 
   Loop& loop_;
   Budget& budget_;
+  const NodeOptions& options_;
   Control control_;
   Membership membership_;
   Peers peers_;
@@ -64,6 +68,7 @@ class Backbone : public ClusterView {
   IngestPlane ingest_;
   std::vector<Task> watchers_;
   bool ready_ = false;
+  bool informed_ = false;
   bool notifying_ = false;
   bool holds_results_ = false;
   ResultsHealth results_health_;

@@ -1,4 +1,4 @@
-#include "cluster/ingest/owner.h"
+#include "cluster/ingest/owned_tenure.h"
 
 #include "base/core/log.h"
 
@@ -6,11 +6,13 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kReopenPatience = 10 * kSecond;
+// A slicer that is further behind the batches that have come cannot keep up, or is catching up.
+constexpr Nanos kMostUnsliced = 3 * kSecond;
 
 }  // namespace
 
-Owner::Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
-             Task on_progress)
+OwnedTenure::OwnedTenure(IngestContext& context, std::shared_ptr<Copy> copy,
+                         const pb::Tenure& tenure, Task on_progress)
     : context_(context),
       copy_(std::move(copy)),
       tenure_(tenure),
@@ -22,12 +24,12 @@ Owner::Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenur
   replicator_.BeginEpoch();
 }
 
-Owner::~Owner() {
+OwnedTenure::~OwnedTenure() {
   copy_->on_change = [] {};
   copy_->CacheFrom(UINT64_MAX);
 }
 
-void Owner::Follow(const pb::Tenure& tenure) {
+void OwnedTenure::Follow(const pb::Tenure& tenure) {
   if (tenure.ending() != tenure_.ending() && tenure.ending() != pb::CLOSED) {
     Log("stream {:016x} of host {:?} has ended before batch {}: {}", tenure.stream(), tenure.host(),
         tenure.end().next_sequence(), EndingName(tenure.ending()));
@@ -39,13 +41,13 @@ void Owner::Follow(const pb::Tenure& tenure) {
   Advance();
 }
 
-void Owner::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
-                   Network::Respond respond) {
+void OwnedTenure::Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,
+                         Network::Respond respond) {
   intake_.Append(request, batches, std::move(respond));
   Advance();
 }
 
-void Owner::Advance() {
+void OwnedTenure::Advance() {
   if (context_.control.stopped()) return;
   replicator_.Advance();
 
@@ -70,7 +72,7 @@ void Owner::Advance() {
 }
 
 // An unfinished slicer holds the windows open for the batches behind the damage.
-bool Owner::AwaitsSuccessor() {
+bool OwnedTenure::AwaitsSuccessor() {
   const pb::Tenure* latest = context_.control.TenureOf(tenure_.stream());
   if (tenure_.ending() != pb::SPOOL_DAMAGED || !latest || latest->id() != tenure_.id())
     return false;
@@ -78,7 +80,7 @@ bool Owner::AwaitsSuccessor() {
   return context_.loop.Steady() < *awaits_until_;
 }
 
-pb::Report Owner::Report() const {
+pb::Report OwnedTenure::Report() const {
   pb::Report report;
   report.set_tenure(tenure_.id());
   report.set_epoch(tenure_.epoch());
@@ -89,6 +91,11 @@ pb::Report Owner::Report() const {
   report.set_complete_before(slicing_.progress().complete_before);
   report.set_data_before(slicing_.progress().data_before);
   report.set_load(intake_.load());
+  report.set_silence(intake_.silence());
+  const Nanos unsliced =
+      copy_->received().progress() - copy_->MarkAt(slicing_.position()).progress();
+  report.set_slowed(intake_.slowed() || (slicing_.position() > tenure_.start().next_sequence() &&
+                                         unsliced > kMostUnsliced));
   return report;
 }
 

@@ -11,12 +11,12 @@ namespace stitch {
 
 // All that a node does for a tenure that it owns. Each part looks at the others and does what is
 // due, so Advance may be called at any time, and must be called now and then.
-class Owner {
+class OwnedTenure {
  public:
   // `on_progress` is called when the slicer has completed a window.
-  Owner(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
-        Task on_progress);
-  ~Owner();
+  OwnedTenure(IngestContext& context, std::shared_ptr<Copy> copy, const pb::Tenure& tenure,
+              Task on_progress);
+  ~OwnedTenure();
 
   void Follow(const pb::Tenure& tenure);
   void Append(const pb::AppendRequest& request, const std::vector<Bytes>& batches,

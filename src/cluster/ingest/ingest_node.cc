@@ -1,4 +1,6 @@
-#include "cluster/ingest/backbone.h"
+#include "cluster/ingest/ingest_node.h"
+
+#include <ranges>
 
 #include "base/core/error.h"
 #include "cluster/control/identity.h"
@@ -11,13 +13,17 @@ namespace {
 
 // Watchers look at the whole roster, so they are not called for each stream's progress.
 constexpr Nanos kGatherChanges = 5 * kMillisecond;
+// Longer than a failover. Streams that have no working owner by then are shown as recovering.
+constexpr Nanos kReportPatience = 4 * kSecond;
+constexpr Nanos kReportPoll = 20 * kMillisecond;
 
 }  // namespace
 
-Backbone::Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
-                   const NodeOptions& options, Task ready)
+IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
+                       const NodeOptions& options, Task ready)
     : loop_(loop),
       budget_(budget),
+      options_(options),
       control_(loop, disk, meta, options),
       membership_(loop, network, control_, options),
       peers_(loop, network, control_,
@@ -28,13 +34,13 @@ Backbone::Backbone(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Bu
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
   Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto, auto, auto respond) {
-    respond(ready_ ? Pack(Status()) : Message{});
+    respond(informed_ ? Pack(Status()) : Message{});
   });
   // Offloading from a task keeps the job from running before the node's other parts are built.
   loop.Post([this, &disk, ready = std::move(ready)] { Boot(disk, ready); });
 }
 
-void Backbone::Boot(Disk& disk, Task ready) {
+void IngestNode::Boot(Disk& disk, Task ready) {
   struct Start {
     pb::Identity identity;
     std::string error;
@@ -61,6 +67,7 @@ void Backbone::Boot(Disk& disk, Task ready) {
     peers_.Start(membership_.incarnation());
     planner_.Start();
     enroller_.Start();
+    AwaitReports(loop_.Steady() + kReportPatience);
     ready();
   };
   loop_.Offload(Loop::Pool::kDisk, read_disk, [=, this] {
@@ -70,16 +77,24 @@ void Backbone::Boot(Disk& disk, Task ready) {
   });
 }
 
-pb::ClusterStatus Backbone::Status() const {
+void IngestNode::AwaitReports(Nanos deadline) {
+  informed_ = loop_.Steady() >= deadline || peers_.KnowsEveryMark();
+  if (!informed_) loop_.After(kReportPoll, [=, this] { AwaitReports(deadline); });
+}
+
+pb::ClusterStatus IngestNode::Status() const {
   pb::ClusterStatus status = DescribeCluster(control_, peers_, Now());
+  // The roster comes first, and then the hosts that have left it.
+  const auto roster = status.hosts() | std::views::take(state().roster_size());
   const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
+  status.set_silence_limit(options_.silence_limit);
   status.set_results_lost(results_health_.lost);
   status.set_repairing(results_health_.whole_in != status.epoch() ||
-                       std::ranges::any_of(status.hosts(), lacks_a_copy));
+                       std::ranges::any_of(roster, lacks_a_copy));
   return status;
 }
 
-void Backbone::Describe(pb::Beat& beat) const {
+void IngestNode::Describe(pb::Beat& beat) const {
   ingest_.Describe(beat);
   beat.set_holds_results(holds_results_);
   pb::NodeUsage& usage = *beat.mutable_usage();
@@ -89,7 +104,7 @@ void Backbone::Describe(pb::Beat& beat) const {
   usage.set_disk_limit(budget_.disk_limit());
 }
 
-void Backbone::Notify() {
+void IngestNode::Notify() {
   if (!ready_ || std::exchange(notifying_, true)) return;
   loop_.After(kGatherChanges, [this] {
     notifying_ = false;
@@ -97,18 +112,15 @@ void Backbone::Notify() {
   });
 }
 
-void Backbone::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
-                        std::function<void(bool)> done) {
+void IngestNode::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
+                          std::function<void(bool)> done) {
   control_.MoveSeal(std::move(next), epoch, roster_revision, std::move(done));
 }
 
-void Backbone::CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) {
+void IngestNode::CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) {
   const auto count = [this, done](bool all_answered) {
-    const bool known = std::ranges::all_of(state().roster(), [&](const pb::Tenure& tenure) {
-      const pb::Report& report = peers_.ReportOf(tenure.id());
-      return tenure.ending() != pb::NOT_ENDED ||
-             (all_answered && report.active() && report.epoch() == tenure.epoch());
-    });
+    const bool known = peers_.KnowsEveryMark() &&
+                       (all_answered || std::ranges::all_of(state().roster(), &pb::Tenure::ending));
     done(known ? std::optional(peers_.Totals()) : std::nullopt);
   };
   // With the meta store away the roster cannot grow, so the copy here will do.

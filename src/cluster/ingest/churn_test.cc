@@ -1,0 +1,194 @@
+// Hosts that die, are replaced or are traced twice, and stitchers that are copied or restarted.
+#include <gmock/gmock.h>
+
+#include "cluster/ingest/rig_test.h"
+#include "trace/protocol/methods.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Pair;
+
+constexpr Nanos kLimit = 10 * kSecond;
+
+Nanos SealLag(const Rig& rig) {
+  return sim::kEpoch + rig.world.now() - StartOf(rig.sealed_before());
+}
+
+pb::ClusterStatus StatusOf(Rig& rig, int node = 0) {
+  return rig.Ask<pb::ClusterStatus>(rig.node(node), kStatusMethod, pb::StatusRequest());
+}
+
+TEST(DeadHosts, EachHasItsOwnTimerWhichOutlivesItsOwner) {
+  Rig rig({.nodes = 5, .hosts = 8, .seconds = 50, .node = {.silence_limit = kLimit}});
+  rig.world.RunFor(3 * kSecond);
+  Nanos worst = 0;
+  for (int second = 0; second < 40; ++second) {
+    if (second % 5 == 0 && second < 30) rig.hosts[second / 5].lag = sim::kForever;
+    if (second == 13) rig.OwnerOf(1).CutPower();
+    rig.world.RunFor(kSecond);
+    worst = std::max(worst, SealLag(rig));
+  }
+  EXPECT_GT(worst, kLimit);
+  EXPECT_LT(worst, kLimit + 5 * kSecond);
+  EXPECT_EQ(rig.TenureOf(5).ending(), pb::SILENT);
+  EXPECT_EQ(rig.TenureOf(6).ending(), pb::NOT_ENDED);
+}
+
+TEST(DeadHosts, NoneIsGivenUpForTheClustersOwnOutage) {
+  Rig rig({.seconds = 50, .node = {.silence_limit = kLimit}});
+  rig.world.RunFor(3 * kSecond);
+  for (int i = 0; i < 2; ++i) rig.node(i).Kill();
+  rig.world.RunFor(2 * kLimit);
+  rig.node(2).Pause(2 * kLimit);
+  rig.world.RunFor(2 * kLimit);
+  for (int i = 0; i < 2; ++i) rig.node(i).Restart();
+  EXPECT_TRUE(rig.Finish());
+  EXPECT_EQ(rig.tenures.size(), rig.hosts.size());
+}
+
+TEST(DeadHosts, StayInTheStatusUntilTheyAreRetired) {
+  Rig rig({.hosts = 2, .seconds = 30, .node = {.silence_limit = 3 * kSecond}});
+  rig.world.RunFor(3 * kSecond);
+  for (const auto status = StatusOf(rig); const auto& host : status.hosts()) {
+    EXPECT_FALSE(host.holds_up()) << "a healthy cluster waits for nobody";
+  }
+  rig.hosts[0].lag = sim::kForever;
+  rig.world.RunFor(40 * kSecond);
+  ASSERT_TRUE(rig.state().roster().empty());
+  const auto states = [&] {
+    std::map<std::string, std::string> found;
+    for (const auto status = StatusOf(rig); const auto& host : status.hosts()) {
+      found[host.host()] = host.state();
+    }
+    return found;
+  };
+  rig.IngestOf(rig.node(0))->SetResultsHealth({.whole_in = rig.state().epoch()});
+  EXPECT_FALSE(StatusOf(rig).repairing());
+  // The second lost events.
+  EXPECT_THAT(states(), ElementsAre(Pair("host0", "silent"), Pair("host1", "closed")));
+  pb::RetireRequest request;
+  request.set_host("host0");
+  EXPECT_EQ(rig.Ask<pb::AdminReply>(rig.node(0), kRetireMethod, request).status(),
+            pb::AdminReply::STARTED);
+  EXPECT_THAT(states(), ElementsAre(Pair("host1", "closed")));
+}
+
+// Collectors that only open their streams. Run N makes stream N, and started at N seconds.
+class Collectors : public ::testing::Test {
+ protected:
+  pb::OpenRequest Opening(uint64_t run, uint64_t scope, const std::vector<uint64_t>& running) {
+    pb::OpenRequest request;
+    request.set_version(kIngestVersion);
+    pb::OpenRequest::Stream& stream = *request.add_streams();
+    stream.set_stream(run);
+    stream.set_host("db");
+    stream.set_begin(sim::kEpoch + rig_.world.now());
+    pb::Origin& origin = *request.mutable_origin();
+    origin.set_boot(1);
+    origin.set_run(run);
+    origin.set_started(run * kSecond);
+    origin.add_covers(scope);
+    origin.add_within(scope);
+    request.mutable_census()->set_taken_at(run * kSecond + 1);
+    request.mutable_census()->mutable_runs()->Add(running.begin(), running.end());
+    return request;
+  }
+  pb::OpenReply Open(const pb::OpenRequest& request) {
+    return rig_.Ask<pb::OpenReply>(rig_.node(1), kOpenMethod, request);
+  }
+  pb::Ending FirstEnding() {
+    rig_.world.RunFor(2 * kSecond);
+    return rig_.tenures.begin()->second.ending();
+  }
+
+  Rig rig_{{.hosts = 0}};
+};
+
+TEST_F(Collectors, OneThatFindsItsPredecessorGoneEndsThatStream) {
+  Open(Opening(1, 7, {1}));
+  EXPECT_EQ(Open(Opening(2, 7, {2})).status(), pb::OpenReply::OK);
+  EXPECT_EQ(FirstEnding(), pb::REPLACED);
+  EXPECT_EQ(StatusOf(rig_).lost(size_t(Loss::kUncleanEnd)), 1);
+}
+
+TEST_F(Collectors, NoStreamIsEndedWithoutProof) {
+  Open(Opening(10, 7, {10}));
+  EXPECT_EQ(Open(Opening(11, 8, {10, 11})).status(), pb::OpenReply::OK) << "it runs";
+  EXPECT_EQ(Open(Opening(9, 9, {9})).status(), pb::OpenReply::OK) << "it started after the census";
+  pb::OpenRequest heir = Opening(12, 7, {12});
+  heir.add_inherited(10);
+  EXPECT_EQ(Open(heir).status(), pb::OpenReply::OK) << "the spool has the rest of it";
+  pb::OpenRequest stranger = Opening(13, 10, {13});
+  stranger.mutable_streams(0)->set_host("web");
+  EXPECT_EQ(Open(stranger).status(), pb::OpenReply::OK) << "its own successor may have its spool";
+  EXPECT_EQ(FirstEnding(), pb::NOT_ENDED);
+}
+
+TEST_F(Collectors, ASecondOnTheSameProcessesIsRefusedUnderAnyName) {
+  Open(Opening(1, 7, {1}));
+  pb::OpenRequest inner = Opening(2, 8, {1, 2});
+  inner.mutable_streams(0)->set_host("other");
+  inner.mutable_origin()->add_within(7);
+  const pb::OpenReply reply = Open(inner);
+  EXPECT_TRUE(reply.duplicate());
+  EXPECT_THAT(reply.error(), HasSubstr("\"db\""));
+  inner.mutable_origin()->set_boot(2);
+  EXPECT_EQ(Open(inner).status(), pb::OpenReply::OK) << "on another machine";
+}
+
+TEST(Clones, ACopyOfADataFolderCannotStopItsOriginal) {
+  Rig rig({});
+  rig.world.RunFor(3 * kSecond);
+  const uint64_t epoch = rig.state().epoch();
+  sim::Machine& clone = rig.AddNode();
+  for (int start = 0; start < 3; ++start) {
+    clone.ReplaceDisk(rig.node(2).disk());
+    clone.Restart();
+    rig.world.RunFor(kSecond);
+  }
+  EXPECT_THAT(rig.stops, ElementsAre(Pair(clone.address(), HasSubstr("a copy of"))));
+  EXPECT_EQ(rig.state().epoch(), epoch);
+
+  rig.node(2).CutPower();
+  clone.Restart();
+  EXPECT_TRUE(rig.Finish());
+  EXPECT_THAT(rig.state().members(), Contains(::testing::Property(&pb::Member::address, "node3")))
+      << "with the original gone, it is a folder that has moved";
+}
+
+TEST(Status, DoesNotGoBackAfterARestart) {
+  Rig rig({.hosts = 6, .seconds = 40});
+  for (int round = 0; round < 6; ++round) {
+    rig.world.RunFor(3 * kSecond);
+    const int node = round % rig.nodes();
+    const pb::ClusterStatus before = StatusOf(rig, node);
+    rig.node(node).Restart();
+    pb::ClusterStatus after;
+    while (after.nodes().empty()) after = StatusOf(rig, node);
+    EXPECT_GE(after.acknowledged(), before.acknowledged());
+    EXPECT_GE(after.final_before(), before.final_before());
+  }
+}
+
+TEST(Status, ShowsOnEveryNodeThatEtcdIsFull) {
+  Rig rig({.seconds = 30});
+  rig.world.RunFor(3 * kSecond);
+  for (const bool full : {true, false}) {
+    rig.world.faults.etcd_full = full;
+    rig.world.RunFor(8 * kSecond);
+    for (int node = 0; node < rig.nodes(); ++node) {
+      const pb::ClusterStatus status = StatusOf(rig, node);
+      EXPECT_TRUE(status.meta_store_reachable());
+      EXPECT_EQ(status.meta_store_writable(), !full);
+      EXPECT_EQ(status.final_backlog() > 5 * kSecond, full);
+    }
+  }
+  EXPECT_TRUE(rig.Finish());
+}
+
+}  // namespace
+}  // namespace stitch
