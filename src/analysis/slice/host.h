@@ -8,6 +8,7 @@
 #include "analysis/slice/framing/state.h"
 #include "analysis/slice/link/state.h"
 #include "analysis/slice/pool.h"
+#include "analysis/slice/sched/samples.h"
 #include "analysis/slice/sched/state.h"
 #include "analysis/slice/work/state.h"
 
@@ -88,6 +89,7 @@ struct Host {
   IdTable<Thread> threads;
   IdTable<Object> objects;
   IdTable<Process> processes;
+  Samples samples;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;

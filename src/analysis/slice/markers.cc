@@ -168,6 +168,9 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     SwitchOut(host, thread, event);
   } else if constexpr (type == Type::kSwitchIn) {
     SwitchIn(thread, event);
+  } else if constexpr (type == Type::kSample) {
+    if (Object* stack = host.objects.Find(event.object)) stack->seen = event.time;
+    host.samples.Add(event, static_cast<Id>(event.value));
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteBirth(host.threads[event.object], thread, event.time);

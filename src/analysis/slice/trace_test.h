@@ -115,6 +115,11 @@ class Trace {
     objects_.push_back({id, kind, accepted, false, kind == ObjectKind::kFutex ? id * 64 : id});
     return id;
   }
+  Id Stack(std::string frames) {
+    Object(ObjectKind::kStack);
+    objects_.back().label = std::move(frames);
+    return ids_;
+  }
   Id Inbound() { return Object(ObjectKind::kTcp, true); }
   Id Outbound(uint16_t port = 0) {
     Object(ObjectKind::kTcp);

@@ -171,6 +171,7 @@ size_t LimitHistory(const std::vector<Timeline*>& timelines) {
 void Tidy(Host& host) {
   const Nanos horizon = FindHorizon(host);
   DropUnclaimedJobs(host, horizon);
+  host.samples.Forget(horizon);
   std::vector<Timeline*> timelines;
   // A host may have tens of thousands of idle connections and threads, too many to visit after
   // every batch.
@@ -191,7 +192,8 @@ size_t EstimateMemory(const Host& host) {
   return sizeof host + host.threads.size() * sizeof(Thread) + host.objects.size() * sizeof(Object) +
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
          host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
-         host.slices * sizeof(Slice) + 3 * host.spans * sizeof(Span);
+         host.slices * sizeof(Slice) + host.samples.size() * sizeof(Sample) +
+         3 * host.spans * sizeof(Span);
 }
 
 void SettleLooseEvents(Host& host) {

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxWorkers = 64;
 constexpr size_t kMaxHolders = 256;
 constexpr size_t kMaxLocks = 32;
+constexpr size_t kMaxStacks = 32;
 // Input that was dropped sooner than this, with nothing done for it, was a farewell.
 constexpr Nanos kShortestUnanswered = 10 * kMillisecond;
 // How long a request may still be in a queue after its client has gone.
@@ -170,6 +171,8 @@ void HopBuilder::Describe(const OpenHop& open) {
   hop_.segments.clear();
   actors_.clear();
   locks_.clear();
+  stacks_.clear();
+  hop_.stacks.clear();
   const Thread* reader = host_.threads.Find(open.reader);
   hop_.tier = reader != nullptr ? std::string_view(reader->info.tier) : "";
   ActorIndex(open.reader);
@@ -181,7 +184,8 @@ void HopBuilder::Describe(const OpenHop& open) {
 
   std::vector<Share>& shares = finder_.Find(work_);
   if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
-  for (const auto& [duration, owner, call] : std::views::reverse(shares)) {
+  for (const auto& [duration, owner, call, reason, stack, holder_stack] :
+       std::views::reverse(shares)) {
     hop_.segments.emplace_back() = {duration,
                                     owner.kind,
                                     ActorIndex(owner.actor),
@@ -189,7 +193,10 @@ void HopBuilder::Describe(const OpenHop& open) {
                                     LockIndex(owner.lock),
                                     ActorIndex(owner.holder),
                                     owner.doing,
-                                    owner.syscall};
+                                    owner.syscall,
+                                    reason,
+                                    StackIndex(stack),
+                                    StackIndex(holder_stack)};
   }
 }
 
@@ -211,10 +218,11 @@ void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
                                     &std::pair<Nanos, Id>::second)) {
       share.owner.holder = 0;
     }
-    if (share.call == kNone) {
+    if (share.call == kNone && share.reason == Reason::kNone &&
+        share.stack + share.holder_stack == 0) {
       sums_.Add(share.owner, share.duration);
     } else {
-      flush();
+      if (share.call != kNone) flush();
       kept.push_back(share);
     }
   }
@@ -235,8 +243,21 @@ uint32_t HopBuilder::FindActor(Id thread) {
   if (known == nullptr) return kNone;
   actor_hints_[thread % actor_hints_.size()] = actors_.size();
   actors_.push_back(thread);
-  hop_.actors.emplace_back() = {known->info.name, known->info.tid, known->info.pid};
+  hop_.actors.emplace_back() = {known->info.name,      known->info.tid,  known->info.pid,
+                                known->info.inner_pid, known->info.unit, known->info.task};
   return actors_.size() - 1;
+}
+
+uint32_t HopBuilder::StackIndex(Id object) {
+  if (object == 0) return kNone;
+  const auto found = std::ranges::find(stacks_, object);
+  if (found != stacks_.end()) return found - stacks_.begin();
+  const Object* known = host_.objects.Find(object);
+  if (known == nullptr || known->info.kind != ObjectKind::kStack || stacks_.size() == kMaxStacks)
+    return kNone;
+  stacks_.push_back(object);
+  hop_.stacks.emplace_back(known->info.label);
+  return stacks_.size() - 1;
 }
 
 uint32_t HopBuilder::LockIndex(Id object) {

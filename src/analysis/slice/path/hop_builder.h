@@ -34,6 +34,7 @@ class HopBuilder {
   uint32_t ActorIndex(Id thread);
   uint32_t FindActor(Id thread);
   uint32_t LockIndex(Id object);
+  uint32_t StackIndex(Id object);
 
   Host& host_;
   PathFinder finder_;
@@ -44,6 +45,7 @@ class HopBuilder {
   std::vector<Id> actors_;
   std::array<uint16_t, 256> actor_hints_{};  // Where in `actors_` an id may be.
   std::vector<Id> locks_;
+  std::vector<Id> stacks_;
   Sums<Owner> sums_;
 };
 

@@ -31,6 +31,7 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
   slices_ = work.slices.size();
   calls_ = work.calls.size();
   shares_.clear();
+  sampled_.Begin(host_.samples.Between(work.start, work.end));
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);
@@ -228,6 +229,7 @@ void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
       Nanos*& sum = sums[ran];
       if (sum == nullptr) sum = &sums_.Of(common[ran]);
       *sum += end - begin;
+      sampled_.Note(begin, end, common[ran]);
     } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
       Add(begin, end,
           {.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kRunqueue});
@@ -287,7 +289,9 @@ void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
 void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
   if (begin < host_.last_gap) [[unlikely]]
     return AddNearGap(begin, end, owner);
-  if (end > begin) sums_.Add(owner, end - begin);
+  if (end <= begin) return;
+  sums_.Add(owner, end - begin);
+  sampled_.Note(begin, end, owner);
 }
 
 void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
@@ -300,8 +304,10 @@ void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
 }
 
 void PathFinder::Flush() {
+  const size_t first = shares_.size();
   sums_.Drain(
       [&](const Owner& owner, Nanos duration) { shares_.emplace_back() = {duration, owner}; });
+  sampled_.Split(shares_, first);
 }
 
 }  // namespace stitch::slice

@@ -1,43 +1,15 @@
 // Walks back from a hop's reply and gives each instant one owner.
 #pragma once
 
-#include <array>
-#include <bit>
 #include <span>
 #include <vector>
 
 #include "analysis/slice/host.h"
+#include "analysis/slice/path/sampled.h"
+#include "analysis/slice/path/share.h"
 #include "analysis/slice/path/sums.h"
 
 namespace stitch::slice {
-
-// A Segment's owner, by the stream's ids.
-struct Owner {
-  Id actor = 0;
-  Id lock = 0;
-  Id holder = 0;
-  uint16_t syscall = Segment::kNoSyscall;
-  Kind kind = Kind::kUnknown;
-  Kind doing = Kind::kUnknown;
-
-  // It is passed by value, in two registers, and compared as those.
-  using Words = std::array<uint64_t, 2>;
-  bool operator==(const Owner& other) const {
-    const auto [a, b] = std::bit_cast<Words>(*this);
-    const auto [c, d] = std::bit_cast<Words>(other);
-    return ((a ^ c) | (b ^ d)) == 0;
-  }
-  uint64_t Hash() const {
-    const auto [a, b] = std::bit_cast<Words>(*this);
-    return a * 977 + std::rotl(b, 24);
-  }
-};
-
-struct Share {
-  Nanos duration = 0;
-  Owner owner;
-  uint32_t call = kNone;
-};
 
 // What is known of one hop's work.
 struct Work {
@@ -97,6 +69,7 @@ class PathFinder {
   size_t slices_ = 0;     // How many start before the cursor.
   size_t calls_ = 0;
   Sums<Owner> sums_;
+  SampledTime sampled_;
   std::vector<Share> shares_;
 };
 

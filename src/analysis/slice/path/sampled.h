@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "analysis/slice/path/share.h"
+#include "analysis/slice/sched/samples.h"
+
+namespace stitch::slice {
+
+// Gives the shares of one path their stacks and reasons. A sample counts only for the stretch in
+// which it was taken, so a holder's is from within its hold. An owner's whole time is then split as
+// its samples are.
+class SampledTime {
+ public:
+  // With the samples that end during the path.
+  void Begin(std::span<const Sample> samples) {
+    threads_ = 0;
+    seen_.clear();
+    if (!samples.empty()) Index(samples);
+  }
+
+  // The path has this stretch.
+  void Note(Nanos begin, Nanos end, const Owner& owner) {
+    if ((threads_ & (Bit(owner.actor) | Bit(owner.holder))) != 0) NoteSamples(begin, end, owner);
+  }
+
+  // Splits the shares from `first` on, which are the sums of the stretches since the last call.
+  void Split(std::vector<Share>& shares, size_t first) {
+    if (!seen_.empty()) SplitShares(shares, first);
+  }
+
+ private:
+  struct Seen {
+    Owner owner;
+    bool of_holder = false;
+    Reason reason = Reason::kNone;
+    Id stack = 0;
+    Nanos weight = 0;
+  };
+
+  static uint64_t Bit(Id thread) { return uint64_t{1} << thread % 64; }
+
+  void Index(std::span<const Sample> samples);
+  void NoteSamples(Nanos begin, Nanos end, Owner owner);
+  void NoteThread(Nanos begin, Nanos end, const Owner& owner, bool of_holder);
+  void SplitShares(std::vector<Share>& shares, size_t first);
+
+  uint64_t threads_ = 0;         // A bit for each that may have a sample.
+  std::vector<Sample> samples_;  // By thread, then time.
+  std::vector<Seen> seen_;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,76 @@
+#include <fmt/core.h>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+struct Sampled : testing::Test {
+  Sampled() { trace.At(0).Receive(waiter, client); }
+
+  void Sample(Id thread, Id stack, Reason reason = Reason::kNone, uint32_t slept = 0) {
+    trace.Add({0, 0, stack, slept, static_cast<int32_t>(thread), Type::kSample,
+               slept != 0 ? Op::kSleep : Op::kOther, static_cast<uint8_t>(reason)});
+  }
+  // Units of the request's path by kind, stack, holder's stack and reason.
+  std::map<std::string, Nanos> Reply() {
+    const Sliced sliced = trace.Write(waiter, client).Slice();
+    const Hop& hop = sliced.hops.at(0);
+    const auto name = [&](uint32_t stack) { return stack == kNone ? "-" : hop.stacks[stack]; };
+    std::map<std::string, Nanos> spent;
+    for (const Segment& one : hop.segments) {
+      spent[fmt::format("{} {} {} {}", kKindNames[static_cast<int>(one.kind)], name(one.stack),
+                        name(one.holder_stack), kReasonNames[static_cast<int>(one.reason)])] +=
+          one.duration / kUnit;
+    }
+    return spent;
+  }
+  using Spent = std::map<std::string, Nanos>;
+
+  Trace trace;
+  const Id waiter = trace.Thread("waiter");
+  const Id other = trace.Thread("other");
+  const Id client = trace.Inbound();
+  const Id parse = trace.Stack("parse");
+  const Id check = trace.Stack("check");
+};
+
+TEST_F(Sampled, TimeOnACpuIsSplitAsItsOwnThreadsSamplesAre) {
+  for (int i = 1; i <= 3; ++i) {
+    trace.At(i * 1000);
+    Sample(waiter, i == 2 ? parse : check);
+    Sample(other, parse);
+  }
+  trace.At(3600);
+  EXPECT_EQ(Reply(), (Spent{{"cpu check - ", 2400}, {"cpu parse - ", 1200}}));
+}
+
+TEST_F(Sampled, AHoldersStackIsFromWithinItsHold) {
+  const Id lock = trace.Object(ObjectKind::kFutex);
+  trace.Lock(waiter, lock).At(1000);
+  Sample(other, check);
+  trace.At(8000).Signal(other, lock, waiter);
+  Sample(waiter, parse, Reason::kNone, 8192);
+  trace.At(8500);
+  Sample(other, parse);
+  trace.At(9000);
+  EXPECT_EQ(Reply(), (Spent{{"cpu - - ", 1000}, {"lock parse check ", 8000}}));
+}
+
+TEST_F(Sampled, TheTwoHalvesOfASleepAreOne) {
+  trace.Enter(waiter, Op::kOther).Off(waiter, Off::kDisk).At(7000).Wake(waiter).On(waiter);
+  Sample(waiter, 0, Reason::kMemoryReclaim, 7168);
+  trace.Exit(waiter);
+  Sample(waiter, parse, Reason::kMemoryReclaim, 7168);
+  EXPECT_EQ(Reply(), (Spent{{"disk parse - memory reclaim", 7000}}));
+}
+
+TEST_F(Sampled, SpinningIsAWaitForALock) {
+  trace.At(1000);
+  Sample(waiter, check, Reason::kSpinning);
+  trace.At(2000);
+  EXPECT_EQ(Reply(), (Spent{{"lock check - spinning on a lock", 2000}}));
+}
+
+}  // namespace
+}  // namespace stitch

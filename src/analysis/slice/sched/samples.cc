@@ -1,0 +1,44 @@
+#include "analysis/slice/sched/samples.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxSamples = 8192;
+constexpr size_t kLookBack = 16;
+
+}  // namespace
+
+void Samples::Add(const Event& event, Id thread) {
+  const Nanos asleep =
+      event.op == Op::kSleep ? std::max<Nanos>(event.position, 1) * kMicrosecond : 0;
+  const Sample sample{
+      event.time - asleep, event.time, thread, event.object,
+      event.flags < kReasonNames.size() ? static_cast<Reason>(event.flags) : Reason::kNone};
+  // The kernel's half of a sleep's stack comes first, with only a reason.
+  for (Sample& earlier :
+       samples_ | std::views::reverse | std::views::take(asleep != 0 ? kLookBack : 0)) {
+    if (earlier.thread == thread && earlier.stack == 0 && earlier.begin < earlier.end &&
+        std::abs(earlier.begin - sample.begin) < 2 * kMicrosecond) {
+      earlier.stack = sample.stack;
+      return;
+    }
+  }
+  if (samples_.size() == kMaxSamples)
+    samples_.erase(samples_.begin(), samples_.begin() + kMaxSamples / 4);
+  samples_.push_back(sample);
+}
+
+std::span<const Sample> Samples::Between(Nanos begin, Nanos end) const {
+  const auto first = std::ranges::lower_bound(samples_, begin, {}, &Sample::end);
+  if (first == samples_.end() || first->end > end) return {};
+  return {first, std::ranges::upper_bound(first, samples_.end(), end, {}, &Sample::end)};
+}
+
+void Samples::Forget(Nanos time) {
+  samples_.erase(samples_.begin(), std::ranges::lower_bound(samples_, time, {}, &Sample::end));
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,42 @@
+// The stacks that the collector has sampled lately: see trace/event/sample.h.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "trace/event/event.h"
+#include "trace/event/reason.h"
+
+namespace stitch::slice {
+
+struct Sample {
+  Nanos begin = 0;  // Of a sleep. On a CPU it is the same as `end`.
+  Nanos end = 0;
+  Id thread = 0;
+  Id stack = 0;
+  Reason reason = Reason::kNone;
+};
+
+class Samples {
+ public:
+  // `thread` is the thread or task that the event is about.
+  void Add(const Event& event, Id thread);
+
+  // Those that end in this time, in order.
+  std::span<const Sample> Between(Nanos begin, Nanos end) const;
+
+  // May drop those that end before `time`.
+  void Forget(Nanos time);
+
+  size_t size() const { return samples_.size(); }
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(samples_);
+  }
+
+ private:
+  std::vector<Sample> samples_;
+};
+
+}  // namespace stitch::slice
