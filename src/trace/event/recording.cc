@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <mutex>
+#include <set>
 #include <system_error>
 
 #include "base/core/error.h"
+#include "base/core/log.h"
 #include "base/core/version.h"
 #include "base/core/wire.h"
 
@@ -17,6 +20,31 @@ constexpr std::string_view kMagic = "\x89stitch\r\n\x1a\n";
 constexpr char kVersion = 1;
 
 std::string LastError() { return std::generic_category().message(errno); }
+
+// A damaged length that points past the end of the file looks like a cut. It differs in that a
+// whole batch follows it, which ends where the file does or where the next batch's length starts.
+bool StartsWithBatch(std::string_view rest) {
+  constexpr int kMostTries = 32;  // Compressed bytes spell the magic about once in 16 MiB.
+  size_t next = sizeof(uint32_t);
+  for (int tries = 0; tries < kMostTries && next != std::string_view::npos; ++tries) {
+    next = rest.find(kBatchMagic, next + 1);
+    try {
+      ReadBatchHeader(rest.substr(0, next - sizeof(uint32_t)));
+      return true;
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  return false;
+}
+
+// One command may read a file several times.
+bool IsFirstMention(const std::filesystem::path& path) {
+  static std::mutex mutex;
+  static std::set<std::filesystem::path> mentioned;
+  const std::lock_guard lock(mutex);
+  return mentioned.insert(path).second;
+}
 
 }  // namespace
 
@@ -39,9 +67,9 @@ RecordingReader::RecordingReader(const std::filesystem::path& path)
     : path_(path), file_(path, std::ios::binary) {
   if (!file_) throw Error("cannot read {}: {}", path_.string(), LastError());
   const std::string start = Read(kMagic.size() + 1);
-  if (start.empty()) throw Error("{}: the file is empty", Place());
+  if (start.empty()) throw EmptyRecording("{}: the file is empty", Place());
   if (start.size() <= kMagic.size() && kMagic.starts_with(start)) {
-    throw Error("{}: the recording is cut off", Place());
+    throw EmptyRecording("{}: the recording is cut off before its first batch", Place());
   }
   if (!start.starts_with(kMagic)) {
     throw Error("{}: {}", Place(),
@@ -62,11 +90,14 @@ std::optional<Bytes> RecordingReader::Next() {
       if (!length.empty()) throw Error("there is data after the recording's end");
       return std::nullopt;
     }
-    if (length.size() < sizeof(uint32_t)) throw Error("the recording is cut off");
+    if (length.size() < sizeof(uint32_t)) return EndAtCut();
     const auto size = WireReader(length).Fixed<uint32_t>();
     if (size > kMaxBatchBytes) throw Error("the batch is damaged: its length is impossible");
     std::string batch = Read(size);
-    if (batch.size() < size) throw Error("the recording is cut off");
+    if (batch.size() < size) {
+      if (StartsWithBatch(batch)) throw Error("the batch is damaged: its length is wrong");
+      return EndAtCut();
+    }
     BatchHeader next = ReadBatchHeader(batch);
     if (batches_ == 0 ? next.sequence != 0 || next.first_event != 0 : !Follows(next, header_)) {
       throw Error("batch {} does not follow the one before it", next.sequence);
@@ -75,9 +106,28 @@ std::optional<Bytes> RecordingReader::Next() {
     ++batches_;
     end_ += length.size() + size;
     return Bytes(std::move(batch));
+  } catch (const EmptyRecording&) {
+    throw;
   } catch (const Error& error) {
     throw Error("{}: {}", Place(), error.what());
   }
+}
+
+Bytes RecordingReader::EndAtCut() {
+  if (batches_ == 0) {
+    throw EmptyRecording("{}: the recording is cut off before its first batch", Place());
+  }
+  if (IsFirstMention(path_)) {
+    Log("{}: the recording is cut off. Using its {} whole batches; the rest counts as an unclean "
+        "end",
+        Place(), batches_);
+  }
+  ++header_.sequence;
+  header_.first_event += std::exchange(header_.events, 0);
+  header_.begin = header_.progress;
+  header_.last = true;
+  ++header_.lost[static_cast<size_t>(Loss::kUncleanEnd)];
+  return Bytes(EncodeBatch({header_}));
 }
 
 std::string RecordingReader::Place() const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/core/bytes.h"
+#include "base/core/error.h"
 #include "trace/event/batch.h"
 
 namespace stitch {
@@ -25,7 +26,15 @@ class RecordingWriter {
   std::ofstream file_;
 };
 
-// Throws an Error that names the file and the byte for a foreign, damaged or cut-off recording.
+// The file ends before its first batch does.
+class EmptyRecording : public Error {
+ public:
+  using Error::Error;
+};
+
+// Throws an Error that names the file and the byte for a foreign or damaged recording. One that was
+// cut off, by a full disk or a kill, gives its whole batches, and then an empty last batch that
+// counts an unclean end.
 class RecordingReader {
  public:
   explicit RecordingReader(const std::filesystem::path& path);
@@ -39,6 +48,7 @@ class RecordingReader {
 
  private:
   std::string Read(size_t size);
+  Bytes EndAtCut();
 
   std::filesystem::path path_;
   std::ifstream file_;

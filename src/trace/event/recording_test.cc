@@ -43,11 +43,24 @@ class Recording : public ::testing::Test {
 
 TEST_F(Recording, IsReadWhole) { EXPECT_EQ(Read(Write({0, 1, 2})), "3"); }
 
-TEST_F(Recording, CutOffAnywhereNamesThePlace) {
+TEST_F(Recording, CutOffAnywhereGivesItsWholeBatchesAndAnUncleanEnd) {
+  const size_t one = Write({0}).size();
+  const size_t two = Write({0, 1}).size();
   const std::string bytes = Write({0, 1, 2});
-  for (size_t size = 1; size < bytes.size(); ++size) {
+  for (size_t size = 1; size < one; ++size) {
     EXPECT_THAT(Read(bytes.substr(0, size)),
                 AllOf(HasSubstr(path_ + ", byte"), HasSubstr("cut off")));
+  }
+  for (size_t size = one; size < bytes.size(); ++size) {
+    ASSERT_EQ(Read(bytes.substr(0, size)), size < two ? "2" : "3");
+    RecordingReader reader(path_);
+    BatchHeader previous = ReadBatchHeader(reader.Next().value().view());
+    while (const auto batch = reader.Next()) {
+      EXPECT_TRUE(Follows(ReadBatchHeader(batch->view()), previous));
+      previous = ReadBatchHeader(batch->view());
+    }
+    EXPECT_TRUE(previous.last);
+    EXPECT_EQ(previous.lost[static_cast<size_t>(Loss::kUncleanEnd)], 1);
   }
 }
 
