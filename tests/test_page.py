@@ -209,7 +209,7 @@ def test_every_name_stays_text(page, url):
 
 @pytest.mark.parametrize(
     "address, error",
-    [("range=<b>soon", '"<b>soon" is not a range'), (f"request={'0' * 24}", "request")],
+    [("range=<b>soon", '"<b>soon" is not a time'), (f"request={'0' * 24}", "request")],
 )
 def test_a_bad_link_is_explained_and_has_a_way_out(page, url, address, error):
     page.open(f"{url}#{address}")

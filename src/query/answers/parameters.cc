@@ -1,49 +1,15 @@
 #include "query/answers/parameters.h"
 
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/core/duration.h"
 #include "base/core/number.h"
+#include "query/answers/typed_range.h"
 #include "query/answers/words.h"
 
 namespace stitch {
-namespace {
-
-constexpr Nanos kLatest = 9'000'000'000 * kSecond;
-
-// Through durations, since a double cannot hold Unix seconds to the nanosecond.
-std::optional<absl::Time> ParseInstant(const std::string& text, Nanos now) {
-  if (text == "now") return absl::FromUnixNanos(now);
-  if (text.starts_with('-')) {
-    const std::optional<Nanos> ago = ParseDuration(text.substr(1));
-    if (!ago) return std::nullopt;
-    return absl::FromUnixNanos(now) - absl::Nanoseconds(*ago);
-  }
-  if (text.find_first_not_of("0123456789.") == std::string::npos) {
-    absl::Duration duration;
-    if (!absl::ParseDuration(text + "s", &duration)) return std::nullopt;
-    return absl::UnixEpoch() + duration;
-  }
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return std::nullopt;
-  return time;
-}
-
-Nanos ParseTime(const std::string& name, const std::string& text, Nanos now) {
-  const std::optional<absl::Time> time = ParseInstant(text, now);
-  if (!time || *time > absl::FromUnixNanos(kLatest)) {
-    throw UsageError(
-        "{}: \"{}\" is not a time; use RFC 3339 (2027-01-05T14:00:00Z), Unix seconds, now, or a "
-        "relative time such as -5m",
-        name, Printable(text));
-  }
-  return absl::ToUnixNanos(std::max(*time, absl::UnixEpoch()));
-}
-
-}  // namespace
 
 Parameters::Parameters(const Question& question, std::initializer_list<std::string_view> known,
                        Nanos now)
@@ -108,18 +74,7 @@ RequestId Parameters::Id() const {
 std::optional<WindowRange> Parameters::Range(const std::string& name, WindowRange all) const {
   const auto text = Text(name);
   if (!text) return std::nullopt;
-  const size_t dots = text->find("..");
-  if (dots == std::string::npos) {
-    throw UsageError("{}: \"{}\" is not a range A..B, such as -5m..now", name, Printable(*text));
-  }
-  const std::string from = text->substr(0, dots);
-  const std::string to = text->substr(dots + 2);
-  const Nanos begin = from.empty() ? StartOf(all.begin) : ParseTime(name, from, now_);
-  const Nanos end = to.empty() ? StartOf(all.end) : ParseTime(name, to, now_);
-  if (!from.empty() && !to.empty() && end <= begin) {
-    throw UsageError("{}: \"{}\" does not end after it begins", name, Printable(*text));
-  }
-  return WindowRange{WindowOf(begin), WindowOf(std::max(begin, end) + kWindowLength - 1)};
+  return ParseRange(name, *text, now_, all);
 }
 
 }  // namespace stitch

@@ -4,6 +4,7 @@
 #include "base/program/program.h"
 #include "cluster/results/cluster_results.h"
 #include "query/answers/parameters.h"
+#include "query/answers/typed_range.h"
 #include "query/offline/offline.h"
 #include "tools/audit/report.h"
 
@@ -67,6 +68,7 @@ stitcher's certificate. Exits with 1 if an event has no owner or several, or the
 Example:
   stitch deep-audit --cluster 127.0.0.1:7400 --range -20s..-15s --host ledger-2 --list)");
   return [flags] {
+    if (flags->range) flags->range = InZone(*flags->range, absl::LocalTimeZone(), WallClock());
     if (!flags->inputs.empty()) {
       return Run(*flags, *StitchRecordings(flags->inputs), RecordingsSource(flags->inputs));
     }

@@ -3,6 +3,7 @@
 #include "base/program/flags.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/remote.h"
+#include "query/answers/typed_range.h"
 #include "query/offline/offline.h"
 
 namespace stitch {
@@ -20,7 +21,10 @@ CLI::Option* Source::AddParameter(const std::string& name, const std::string& ty
                                   const std::string& help, bool positional) {
   std::string key = name;
   std::ranges::replace(key, '-', '_');
-  const auto set = [this, key](const std::string& value) { question_.parameters[key] = value; };
+  const auto set = [this, key, is_range = type == "A..B"](const std::string& value) {
+    question_.parameters[key] =
+        is_range ? InZone(value, absl::LocalTimeZone(), WallClock()) : value;
+  };
   return command_.add_option_function<std::string>(positional ? name : "--" + name, set, help)
       ->type_name(type);
 }
@@ -34,7 +38,8 @@ void Source::AddEntry() {
 }
 
 void Source::AddRange() {
-  AddParameter("range", "A..B", "Each end is RFC 3339, Unix seconds, now, or relative like -5m");
+  AddParameter("range", "A..B",
+               "Such as 5m, 08:00..08:05, now-1h..now or '2027-01-06 08:00..08:05'");
 }
 
 void Source::AddSlowerThan() {

@@ -1,0 +1,159 @@
+#include "query/answers/typed_range.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <optional>
+#include <regex>
+
+#include "base/core/duration.h"
+#include "base/core/error.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kLatest = 9'000'000'000 * kSecond;
+// 0800 and 20270106 are smaller, and nobody means them as seconds since 1970, unless the
+// clock is a simulated one that starts there.
+constexpr absl::Duration kLeastUnixTime = absl::Seconds(100'000'000);
+constexpr size_t kDigitsOfUnixMilliseconds = 13;
+constexpr size_t kLongestTime = 64;
+constexpr absl::Duration kDay = absl::Hours(24);
+
+// A date, a time of day or both, in the pieces of RFC 3339. What was not typed is empty.
+struct Civil {
+  std::string date;
+  std::string clock;
+  std::string offset;
+
+  std::optional<absl::Time> On(const std::string& day) const {
+    absl::Time time;
+    const std::string text = fmt::format("{}T{}{}", day, clock.empty() ? "00:00:00" : clock,
+                                         offset.empty() ? "Z" : offset);
+    if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) return std::nullopt;
+    return time;
+  }
+};
+
+std::optional<Civil> SplitCivil(const std::string& text) {
+  static const std::regex pattern(
+      R"((\d{4}-\d\d-\d\d)?(?:(?:^|[T ]+)(\d?\d:\d\d)(:\d\d(?:\.\d+)?)?)? *(Z|UTC|[+-]\d\d(?::?\d\d)?)?)",
+      std::regex::icase);
+  std::smatch parts;
+  if (text.size() > kLongestTime || !std::regex_match(text, parts, pattern) ||
+      (!parts[1].matched && !parts[2].matched)) {
+    return std::nullopt;
+  }
+  Civil civil{parts[1], "", absl::AsciiStrToUpper(parts[4].str())};
+  if (civil.offset == "UTC") civil.offset = "Z";
+  if (parts[2].matched) {
+    civil.clock =
+        fmt::format("{:0>5}{}", parts[2].str(), parts[3].matched ? parts[3].str() : ":00");
+  }
+  return civil;
+}
+
+// Through durations, since a double cannot hold Unix seconds to the nanosecond.
+std::optional<absl::Time> UnixTime(const std::string& digits, absl::Time latest) {
+  const bool milliseconds =
+      digits.size() == kDigitsOfUnixMilliseconds && digits.find('.') == std::string::npos;
+  absl::Duration since;
+  if (!absl::ParseDuration(digits + (milliseconds ? "ms" : "s"), &since) ||
+      (since != absl::ZeroDuration() && since < kLeastUnixTime &&
+       latest > absl::UnixEpoch() + kLeastUnixTime)) {
+    return std::nullopt;
+  }
+  return absl::UnixEpoch() + since;
+}
+
+// A time of day alone is the last such time up to `latest`.
+std::optional<absl::Time> ParseInstant(std::string text, Nanos now, absl::Time latest) {
+  if (const std::optional<Civil> civil = SplitCivil(text)) {
+    if (!civil->date.empty()) return civil->On(civil->date);
+    const std::optional<absl::Time> first = civil->On("1970-01-01");
+    if (!first) return std::nullopt;
+    return *first + absl::Floor(latest - *first, kDay);
+  }
+  if (text.find_first_not_of("0123456789.") == std::string::npos) return UnixTime(text, latest);
+  std::erase(text, ' ');
+  if (text == "now") return absl::FromUnixNanos(now);
+  const size_t sign = text.starts_with("now-") ? 4 : text.starts_with('-') ? 1 : 0;
+  const std::optional<Nanos> ago = ParseDuration(text.substr(sign));
+  if (!ago || text.starts_with('+')) return std::nullopt;
+  return absl::FromUnixNanos(now) - absl::Nanoseconds(*ago);
+}
+
+Nanos ParseTime(const std::string& name, const std::string& text, Nanos now, absl::Time latest) {
+  const std::optional<absl::Time> time = ParseInstant(text, now, latest);
+  if (!time || *time > absl::FromUnixNanos(kLatest)) {
+    throw UsageError(
+        "{}: \"{}\" is not a time; use one like 08:00, 2027-01-05 08:00, now, -5m, RFC 3339 or "
+        "Unix "
+        "seconds",
+        name, Printable(text));
+  }
+  return absl::ToUnixNanos(std::max(*time, absl::UnixEpoch()));
+}
+
+std::string Trimmed(const std::string& text) {
+  return std::string(absl::StripAsciiWhitespace(text));
+}
+
+// A lone time stands for the range from then until now.
+std::pair<std::string, std::string> SplitEnds(const std::string& text) {
+  const size_t dots = text.find("..");
+  if (dots == std::string::npos) return {Trimmed(text), "now"};
+  return {Trimmed(text.substr(0, dots)), Trimmed(text.substr(dots + 2))};
+}
+
+// 08:05..08:00 is a slip, and not a range of nearly a day.
+bool IsBackward(const std::string& from, const std::string& to, Nanos length) {
+  const std::optional<Civil> begin = SplitCivil(from);
+  const std::optional<Civil> end = SplitCivil(to);
+  return begin && end && end->date.empty() && end->clock < begin->clock &&
+         absl::Nanoseconds(length) > kDay / 2;
+}
+
+std::string EndInZone(const std::string& text, absl::TimeZone zone, Nanos now, std::string& day) {
+  const std::optional<Civil> civil = SplitCivil(text);
+  if (!civil || !civil->offset.empty()) return text;
+  if (!civil->date.empty()) day = civil->date;
+  // The offset of that day, which may be on the other side of a change of the clocks.
+  absl::Time time = absl::FromUnixNanos(now);
+  if (const std::optional<absl::Time> as_utc = civil->On(day)) {
+    time = absl::FromCivil(absl::ToCivilSecond(*as_utc, absl::UTCTimeZone()), zone);
+  }
+  if (zone.At(time).offset == 0) return text;
+  return text + absl::FormatTime(" %Ez", time, zone);
+}
+
+}  // namespace
+
+WindowRange ParseRange(const std::string& name, const std::string& text, Nanos now,
+                       WindowRange all) {
+  if (Trimmed(text).empty()) throw UsageError("{}: give a range such as 5m or 08:00..08:05", name);
+  const auto [from, to] = SplitEnds(text);
+  // Recordings may be days old, and a time of day then means one of theirs.
+  const absl::Time newest =
+      absl::FromUnixNanos(all.begin < all.end ? std::min(now, StartOf(all.end)) : now);
+  const Nanos begin = from.empty() ? StartOf(all.begin) : ParseTime(name, from, now, newest);
+  // 23:50..00:10 crosses midnight.
+  const absl::Time latest_end =
+      from.empty() ? newest : absl::FromUnixNanos(begin) + kDay - absl::Nanoseconds(1);
+  const Nanos end = to.empty() ? StartOf(all.end) : ParseTime(name, to, now, latest_end);
+  if (!from.empty() && !to.empty() && (end <= begin || IsBackward(from, to, end - begin))) {
+    throw UsageError("{}: \"{}\" does not end after it begins", name, Printable(text));
+  }
+  return {WindowOf(begin), WindowOf(std::max(begin, end) + kWindowLength - 1)};
+}
+
+std::string InZone(const std::string& text, absl::TimeZone zone, Nanos now) {
+  const auto [from, to] = SplitEnds(text);
+  std::string day;
+  const std::string begin = EndInZone(from, zone, now, day);
+  const std::string end = EndInZone(to, zone, now, day);
+  return begin == from && end == to ? text : begin + ".." + end;
+}
+
+}  // namespace stitch
