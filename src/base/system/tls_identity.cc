@@ -1,5 +1,8 @@
 #include "base/system/tls_identity.h"
 
+#include <cstdlib>
+#include <filesystem>
+
 namespace stitch {
 
 void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
@@ -18,6 +21,18 @@ void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
   if (error) {
     throw boost::system::system_error(
         error, key + " must hold the certificate's key in PEM, with no password");
+  }
+}
+
+// OpenSSL is linked in, and its own defaults are those of the distribution that built it.
+void TrustHostAuthorities(boost::asio::ssl::context& context) {
+  context.set_default_verify_paths();
+  if (std::getenv("SSL_CERT_FILE") != nullptr || std::getenv("SSL_CERT_DIR") != nullptr) return;
+  for (const char* bundle : {"/etc/ssl/certs/ca-certificates.crt",  // Debian, Ubuntu, Alpine, Arch
+                             "/etc/pki/tls/certs/ca-bundle.crt",    // Red Hat, Amazon Linux
+                             "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",  // Fedora
+                             "/etc/ssl/ca-bundle.pem"}) {                          // SUSE
+    if (std::filesystem::exists(bundle)) return context.load_verify_file(bundle);
   }
 }
 

@@ -10,4 +10,8 @@ namespace stitch {
 void UseIdentity(boost::asio::ssl::context& context, const std::string& chain,
                  const std::string& key);
 
+// Has `context` trust what this host's own programs trust, or what SSL_CERT_FILE and SSL_CERT_DIR
+// name. Throws boost::system::system_error.
+void TrustHostAuthorities(boost::asio::ssl::context& context);
+
 }  // namespace stitch

@@ -1,5 +1,7 @@
 #include "query/export/otlp_exporter.h"
 
+#include <google/protobuf/util/json_util.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -27,6 +29,46 @@ struct Stopped {};
 // As the OTLP specification lists them. Any other failure would only repeat.
 bool MayRetry(unsigned status) {
   return status == 0 || status == 429 || status == 502 || status == 503 || status == 504;
+}
+
+struct Refusal {
+  uint64_t spans = 0;
+  std::string why;
+};
+
+// Nothing unless the body is OTLP's reply: empty, in protobuf or, from some receivers, in JSON.
+std::optional<Refusal> ReadSuccess(const PostReply& reply) {
+  if (reply.type.find("html") != std::string::npos) return std::nullopt;
+  if (reply.body.starts_with('{')) {
+    otlp::ExportResponse response;
+    if (!google::protobuf::util::JsonStringToMessage(reply.body, &response).ok())
+      return std::nullopt;
+    return ReadSuccess({.body = response.SerializeAsString()});
+  }
+  otlp::ExportResponse response;
+  if (!response.ParseFromString(reply.body)) return std::nullopt;
+  // Short text can parse as unknown fields.
+  if (!reply.body.empty() && !response.has_partial_success() &&
+      reply.type.find("protobuf") == std::string::npos) {
+    return std::nullopt;
+  }
+  return Refusal{static_cast<uint64_t>(response.partial_success().rejected_spans()),
+                 response.partial_success().error_message()};
+}
+
+// How many of `spans` the receiver did not take. A sign-in page answers 200 too, and takes none.
+Refusal RefusalOf(const PostReply& reply, uint64_t spans) {
+  if (reply.status / 100 == 2) {
+    if (const auto refusal = ReadSuccess(reply))
+      return {std::min(refusal->spans, spans), refusal->why};
+    return {spans,
+            fmt::format("and a reply of type '{}' that is not OTLP's: is the endpoint right?",
+                        reply.type)};
+  }
+  if (reply.status / 100 == 3)
+    return {spans, "and a redirect that is not followed, to " + reply.location};
+  otlp::Failure failure;
+  return {spans, failure.ParseFromString(reply.body) ? failure.message() : ""};
 }
 
 struct Body {
@@ -96,14 +138,7 @@ class Exporter {
   }
 
   void Count(const PostReply& reply, uint64_t spans) {
-    uint64_t rejected = reply.status / 100 == 2 ? 0 : spans;
-    std::string why;
-    if (otlp::ExportResponse response; rejected == 0 && response.ParseFromString(reply.body)) {
-      rejected = std::min<uint64_t>(response.partial_success().rejected_spans(), spans);
-      why = response.partial_success().error_message();
-    } else if (otlp::Failure failure; rejected > 0 && failure.ParseFromString(reply.body)) {
-      why = failure.message();
-    }
+    const auto [rejected, why] = RefusalOf(reply, spans);
     if (rejected > 0 || !why.empty()) {
       Log("{} rejected {} spans with status {} {}", receiver_.url, rejected, reply.status,
           Printable(why.substr(0, kLongestReason)));

@@ -14,6 +14,7 @@
 #include <regex>
 
 #include "base/core/error.h"
+#include "base/system/security.h"
 #include "base/system/tls_identity.h"
 
 namespace stitch {
@@ -27,6 +28,7 @@ using asio::use_awaitable;
 using Request = http::request<http::string_body>;
 
 constexpr size_t kMaxUrl = 2000;
+constexpr int kMostRedirects = 5;
 
 struct Url {
   bool tls = false;
@@ -34,6 +36,10 @@ struct Url {
   std::string host;
   std::string port;
   std::string path;
+
+  bool SharesOrigin(const Url& other) const {
+    return tls == other.tls && host == other.host && port == other.port;
+  }
 };
 
 Url ParseUrl(const std::string& text) {
@@ -74,7 +80,7 @@ std::string Gzipped(const std::string& plain) {
 
 asio::ssl::context TlsContext(const Receiver& receiver) {
   asio::ssl::context context(asio::ssl::context::tls_client);
-  receiver.ca_file.empty() ? context.set_default_verify_paths()
+  receiver.ca_file.empty() ? TrustHostAuthorities(context)
                            : context.load_verify_file(receiver.ca_file);
   if (!receiver.key_file.empty()) {
     UseIdentity(context, receiver.certificate_file, receiver.key_file);
@@ -86,9 +92,13 @@ awaitable<PostReply> Exchange(auto& stream, const Request& request) {
   co_await http::async_write(stream, request, use_awaitable);
   beast::flat_buffer buffer;
   http::response<http::string_body> response;
-  co_await http::async_read(stream, buffer, response, use_awaitable);
+  do {  // Any number of interim replies, such as 100 Continue, may come before the real one.
+    response = {};
+    co_await http::async_read(stream, buffer, response, use_awaitable);
+  } while (response.result_int() / 100 == 1);
   co_return PostReply{response.result_int(), RetryAfter(response[http::field::retry_after]),
-                      response.body()};
+                      response.body(), response[http::field::content_type],
+                      response[http::field::location]};
 }
 
 awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Request& request) {
@@ -111,24 +121,7 @@ awaitable<PostReply> Send(const Url& url, const Receiver& receiver, const Reques
   co_return co_await Exchange(secure, request);
 }
 
-}  // namespace
-
-void CheckReceiver(const Receiver& receiver) {
-  try {
-    if (ParseUrl(receiver.url).tls) TlsContext(receiver);
-  } catch (const boost::system::system_error& error) {
-    throw UsageError("cannot use the certificates: {}", error.what());
-  }
-  for (const std::string& header : receiver.headers) {
-    if (header.find('=') == std::string::npos || header.starts_with('=') ||
-        header.find_first_of("\r\n") != std::string::npos) {
-      throw UsageError("a header must be NAME=VALUE, on one line");
-    }
-  }
-}
-
-PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
-  const Url url = ParseUrl(receiver.url);
+PostReply PostOnce(const Url& url, const Receiver& receiver, const std::string& body) {
   Request request(http::verb::post, url.path, 11, receiver.gzip ? Gzipped(body) : body);
   if (receiver.gzip) request.set(http::field::content_encoding, "gzip");
   request.set(http::field::host, url.authority);
@@ -146,6 +139,61 @@ PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
     return reply.get();
   } catch (const boost::system::system_error& error) {
     return {.body = error.code().message()};
+  }
+}
+
+// Nothing if the reply is no redirect, or one that leads nowhere or from TLS to none.
+std::optional<Url> RedirectOf(const PostReply& reply, const Url& from) try {
+  if (reply.status != 307 && reply.status != 308) return std::nullopt;
+  std::string base;
+  if (reply.location.starts_with("//")) {
+    base = from.tls ? "https:" : "http:";
+  } else if (reply.location.find("://") == std::string::npos) {
+    base = (from.tls ? "https://" : "http://") + from.authority;
+    if (!reply.location.starts_with('/')) base += from.path.substr(0, from.path.rfind('/') + 1);
+  }
+  const Url to = ParseUrl(base + reply.location);
+  if (reply.location.empty() || (from.tls && !to.tls)) return std::nullopt;
+  return to;
+} catch (const UsageError&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+void CheckReceiver(const Receiver& receiver) {
+  const Url url = ParseUrl(receiver.url);
+  const std::string address =
+      (url.authority.starts_with('[') ? "[" + url.host + "]" : url.host) + ":1";
+  if (!url.tls && !receiver.headers.empty() && !receiver.insecure && !IsLoopback(address)) {
+    throw UsageError(
+        "{} is not a loopback address, and the headers would travel in clear: use https:// or give "
+        "--insecure",
+        url.host);
+  }
+  try {
+    if (url.tls) TlsContext(receiver);
+  } catch (const boost::system::system_error& error) {
+    throw UsageError("cannot use the certificates: {}", error.what());
+  }
+  for (const std::string& header : receiver.headers) {
+    if (header.find('=') == std::string::npos || header.starts_with('=') ||
+        header.find_first_of("\r\n") != std::string::npos) {
+      throw UsageError("a header must be NAME=VALUE, on one line");
+    }
+  }
+}
+
+PostReply PostProtobuf(const Receiver& receiver, const std::string& body) {
+  const Url origin = ParseUrl(receiver.url);
+  const Receiver stranger{
+      .ca_file = receiver.ca_file, .timeout = receiver.timeout, .gzip = receiver.gzip};
+  Url url = origin;
+  for (int redirects = 0;; ++redirects) {
+    PostReply reply = PostOnce(url, url.SharesOrigin(origin) ? receiver : stranger, body);
+    const std::optional<Url> next = RedirectOf(reply, url);
+    if (!next || redirects == kMostRedirects) return reply;
+    url = *next;
   }
 }
 

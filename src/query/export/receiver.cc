@@ -103,7 +103,8 @@ Receiver WithStandardVariables(Receiver flags) {
                     .certificate_file = File("CLIENT_CERTIFICATE"),
                     .key_file = File("CLIENT_KEY"),
                     .timeout = Timeout(flags.timeout),
-                    .gzip = Gzip()};
+                    .gzip = Gzip(),
+                    .insecure = flags.insecure};
   if (receiver.certificate_file.empty() != receiver.key_file.empty()) {
     throw UsageError("OTEL_EXPORTER_OTLP_CLIENT_CERTIFICATE and _CLIENT_KEY go together");
   }

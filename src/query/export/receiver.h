@@ -17,6 +17,7 @@ struct Receiver {
   std::filesystem::path key_file;
   Nanos timeout = 10 * kSecond;  // For one request; 0 for none.
   bool gzip = false;
+  bool insecure = false;  // Allows headers beyond loopback without TLS.
 };
 
 // Completes what the flags gave from OpenTelemetry's OTEL_EXPORTER_OTLP_* variables. Throws

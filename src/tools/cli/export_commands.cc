@@ -70,6 +70,7 @@ Command::Run DeclareOtlp(CLI::App& command) {
       "Example:\n  stitch otlp --cluster 127.0.0.1:7400 --follow --slower-than 50ms --endpoint "
       "http://127.0.0.1:4318");
   return [=] {
+    flags->receiver.insecure = source->insecure();
     const Receiver receiver = WithStandardVariables(flags->receiver);
     CheckReceiver(receiver);
     Answerer& answerer = source->Open();

@@ -29,6 +29,7 @@ class Source {
 
   // Connects, or stitches the recordings, at the first call.
   Answerer& Open();
+  bool insecure() const { return cluster_.security.insecure; }
   Question& question() { return question_; }
 
  private:

@@ -1,0 +1,91 @@
+"""What `stitch otlp` counts as delivered, and to whom it shows its secrets."""
+
+import http.server
+import json
+import subprocess
+import threading
+from contextlib import contextmanager
+
+import pytest
+
+from lab.cluster import STITCH, STITCH_LAB
+from tests.processes import output
+
+
+@pytest.fixture(scope="module")
+def export(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("recordings")
+    output(STITCH_LAB, "fleet", "--hosts=3", "--seconds=1", "--rate=2000", f"--output={folder}")
+
+    def run(url, *flags):
+        command = [STITCH, "otlp", f"--input={folder}", f"--endpoint={url}", *flags]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    return run
+
+
+def reply(status, body="", **headers):
+    lines = "".join(f"{name.replace('_', '-')}: {value}\r\n" for name, value in headers.items())
+    return f"HTTP/1.1 {status} x\r\nContent-Length: {len(body)}\r\n{lines}\r\n{body}"
+
+
+@contextmanager
+def receiver(answer):
+    """`answer` turns a path into the raw reply. Yields the port, and each path with its X-Key."""
+    seen = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            assert self.rfile.read(int(self.headers["Content-Length"]))
+            seen.append((self.path, self.headers["X-Key"]))
+            self.wfile.write(answer(self.path).encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+        try:
+            yield server.server_port, seen
+        finally:
+            server.shutdown()
+
+
+CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n"
+REPLIES = {
+    "empty": (reply(202), True),
+    "JSON": (reply(200, '{"partialSuccess":{}}', Content_Type="application/json"), True),
+    "continue, then taken": (CONTINUE + reply(200), True),
+    "continue, then refused": (CONTINUE + reply(400), False),
+    "a page": (reply(200, "<html>Sign in</html>", Content_Type="text/html"), False),
+    "an empty page": (reply(200, Content_Type="text/html"), False),
+    "text that parses as protobuf": (reply(200, "hi"), False),
+    "other JSON": (reply(200, '{"error":"who?"}', Content_Type="application/json"), False),
+    "a redirect to a GET": (reply(302, Location="/login"), False),
+    "an endless redirect": (reply(307, Location="/v1/traces"), False),
+}
+
+
+@pytest.mark.parametrize("name", REPLIES)
+def test_only_a_receivers_own_reply_counts_as_delivery(export, name):
+    text, delivered = REPLIES[name]
+    with receiver(lambda _: text) as (port, _):
+        result = export(f"http://127.0.0.1:{port}")
+    counts = json.loads(result.stdout)
+    assert (counts["sent"] > 0, counts["rejected"] == 0) == (delivered, delivered)
+    assert result.returncode == (0 if delivered else 1)
+
+
+def test_a_redirect_is_followed_and_only_the_first_origin_sees_the_headers(export):
+    with receiver(lambda _: reply(200)) as (other, at_other):
+        moves = {"/v1/traces": "moved", "/v1/moved": f"http://127.0.0.1:{other}/last"}
+        with receiver(lambda path: reply(307, Location=moves[path])) as (port, seen):
+            assert export(f"http://127.0.0.1:{port}", "--header=X-Key=secret").returncode == 0
+    assert set(seen) == {("/v1/traces", "secret"), ("/v1/moved", "secret")}
+    assert set(at_other) == {("/last", None)}
+
+
+def test_headers_leave_loopback_in_clear_only_with_consent(export):
+    with receiver(lambda _: reply(200)) as (port, seen):
+        url = f"http://0.0.0.0:{port}"  # No loopback address, though it leads to this receiver.
+        refused = export(url, "--header=X-Key=secret")
+        assert refused.returncode == 2 and "in clear" in refused.stderr and seen == []
+        assert export(url).returncode == 0
+        assert export(url, "--header=X-Key=secret", "--insecure").returncode == 0
