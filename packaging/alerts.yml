@@ -39,3 +39,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some final results have no copy on a live stitcher; run `stitch status`"
+      - alert: StitchCertificateExpires
+        expr: min by (job, use) (stitch_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate ({{ $labels.use }}) runs out in {{ $value | humanizeDuration }}, and its connections then end; run `stitch certs --replaces`"

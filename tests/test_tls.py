@@ -1,15 +1,20 @@
 """A cluster under mutual TLS, and what each role's certificate is good for."""
 
 import http.client
+import os
 import re
+import shutil
 import ssl
 import subprocess
+import time
+import urllib.request
 
 import pytest
 
-from lab.cluster import STITCH, Cluster, wait_until
+from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
 from lab.faults.harm import empty
 from lab.faults.load import Fleet, differences
+from tests.processes import running
 
 TOKEN = "0123456789abcdef"
 
@@ -27,8 +32,8 @@ def cluster(tmp_path_factory, certs):
         yield cluster
 
 
-def etcd_serves(member, certs, role):
-    context = ssl.create_default_context(cafile=certs / "etcd/ca.pem")
+def etcd_serves(member, certs, role, trusted=None):
+    context = ssl.create_default_context(cafile=(trusted or certs) / "etcd/ca.pem")
     if role:
         context.load_cert_chain(certs / role / "cert.pem", certs / role / "key.pem")
     connection = http.client.HTTPSConnection(member.listen, context=context, timeout=30)
@@ -82,13 +87,16 @@ def test_beyond_loopback_the_token_travels_only_under_tls(serve, certs):
             secure = http.client.HTTPSConnection(address, context=context, timeout=60)
             plain = http.client.HTTPConnection(address, timeout=60)
 
-            def ask(connection, token):
-                connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {token}"})
+            def ask(connection, token, scheme="Bearer"):
+                connection.request(
+                    "GET", "/metrics", headers={"Authorization": f"{scheme} {token}"}
+                )
                 reply = connection.getresponse()
                 return reply.status, reply.read().decode()
 
             assert ask(secure, TOKEN[::-1])[0] == 401
-            assert "stitch_build_info" in ask(secure, TOKEN)[1]
+            assert 'expiry_timestamp_seconds{use="http"}' in ask(secure, TOKEN)[1]
+            assert ask(secure, TOKEN, "bearer")[0] == 200
             assert ask(plain, TOKEN) == (400, '{"error":"this port serves https, not http"}\n')
         finally:
             stitcher.kill()
@@ -123,3 +131,74 @@ def test_a_stitcher_does_not_start_with_a_key_that_it_cannot_use(certs, tmp_path
     command = [STITCH, "serve", f"--data={tmp_path}/data", f"--certs={tmp_path}", *ports]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode == 1 and "key.pem must hold the certificate's key" in result.stderr
+
+
+def test_certificates_are_replaced_under_load_and_the_old_keys_are_shut_out(tmp_path):
+    live, old, steps = tmp_path / "live", tmp_path / "old", tmp_path / "next"
+    subprocess.run([STITCH, "certs", f"--output={old}", "--days=9", "--http-hosts=a.b"], check=True)
+    subprocess.run([STITCH, "certs", f"--output={steps}", f"--replaces={old}"], check=True)
+    shutil.copytree(old, live)
+    made = ssl._ssl._test_decode_cert(str(steps / "step-3/stitcher/cert.pem"))
+    assert ("DNS", "a.b") in made["subjectAltName"]
+    first, last = (ssl.cert_time_to_seconds(made[end]) for end in ("notBefore", "notAfter"))
+    assert last - first < 825 * 86400, "Safari takes no more"
+
+    with Cluster(tmp_path / "cluster", 2, [f"--tls={live}"]) as cluster:
+        cluster.client_flags = [f"--certs={live}/reader"]
+
+        def days_left():
+            metrics = urllib.request.urlopen(f"http://{cluster.nodes[0].http}/metrics").read()
+            found = re.findall(r'expiry_timestamp_seconds{use="(\w+)"} (\S+)', metrics.decode())
+            return {use: round((float(at) - time.time()) / 86400) for use, at in found}
+
+        def reloads(node):
+            return node.log.read_text().count("using the new certificates")
+
+        assert days_left() == {"cluster": 9, "callers": 9, "etcd": 9}
+        # This reader keeps its old key, and one connection, but learns to trust the new stitchers.
+        leaked = [f"--cluster={cluster.nodes[0].listen}", f"--certs={steps}/step-1/reader"]
+        sends = [f"--cluster={cluster.address}", f"--certs={live}/collector"]
+        load = "--hosts=3", "--seconds=600", "--rate=5000"
+        with (
+            (tmp_path / "watch").open("w") as watched,
+            running([STITCH, "why", "--watch", *leaked], stdout=watched, stderr=watched),
+            running([STITCH_LAB, "fleet", *load, *sends]),
+        ):
+            for step in "step-1", "step-2", "step-3":
+                before = {node: reloads(node) for node in cluster.nodes}
+                shutil.copytree(steps / step, live, dirs_exist_ok=True)
+                wait_until(lambda: all(reloads(n) >= before[n] + 2 for n in before), "a reload")
+                for member in cluster.etcd if step != "step-2" else []:
+                    member.kill()
+                    member.start()
+                    wait_until(lambda: etcd_serves(member, live, "stitcher/etcd"), "etcd")
+                copied = time.time_ns()
+                wait_until(
+                    lambda: (cluster.json("status")["final_before_ns"] or 0) > copied,
+                    "later windows to become final",
+                )
+            wait_until(lambda: "alert" in (tmp_path / "watch").read_text(), "a refusal", 40)
+            renewed = {"cluster": 820, "callers": 820, "etcd": 820}
+            wait_until(lambda: days_left() == renewed, "the metrics to follow", 10)
+            assert not etcd_serves(cluster.etcd[0], steps / "step-1", "stitcher/etcd", live)
+            audit = cluster.json("audit")
+            assert audit["balanced"] and not any(audit["lost"].values())
+            assert all(node.alive() for node in cluster.nodes)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_without_certificates_another_user_may_read_but_not_change(tmp_path):
+    with Cluster(tmp_path, nodes=1) as cluster, open(STITCH, "rb") as program:
+
+        def as_nobody(*command):
+            # By its descriptor, since that user may be unable to reach the build's folder.
+            line = [f"/proc/self/fd/{program.fileno()}", *command, f"--cluster={cluster.address}"]
+            options = {"user": 65534, "pass_fds": [program.fileno()], "cwd": "/"}
+            return subprocess.run(line, capture_output=True, text=True, timeout=60, **options)
+
+        assert as_nobody("status").returncode == 0
+        for change in ("drain", cluster.nodes[0].listen), ("retire", "any"):
+            result = as_nobody(*change)
+            assert result.returncode == 1 and "only root and the stitcher's own" in result.stderr
+        with pytest.raises(RuntimeError, match="has an open stream"):
+            cluster.run("retire", "any")

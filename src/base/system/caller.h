@@ -11,7 +11,7 @@ namespace stitch {
 class Caller final : public Pipe {
  public:
   // `trouble` is kept up to date with why the last call failed.
-  Caller(EventLoop& loop, TlsContext tls, const Surroundings& surroundings, Traffic& traffic,
+  Caller(EventLoop& loop, Credentials tls, const Surroundings& surroundings, Traffic& traffic,
          std::string& trouble)
       : Pipe(loop, std::move(tls), surroundings), traffic_(traffic), trouble_(trouble) {}
 

@@ -6,6 +6,8 @@
 #include <boost/asio/write.hpp>
 
 #include "base/core/error.h"
+#include "base/system/expiry.h"
+#include "base/system/local_user.h"
 #include "base/system/tls_identity.h"
 
 namespace stitch {
@@ -32,18 +34,7 @@ constexpr SocketOption kSocketOptions[] = {
 constexpr size_t kTlsChunkBytes = 64 << 10;
 constexpr size_t kFirstReadBytes = 4 << 10;
 
-Nanos ExpiryOf(const X509* certificate) {
-  std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
-  // The year 9999 is the usual way to say never.
-  return std::clamp<int64_t>(timegm(&time), 0, INT64_MAX / kSecond) * kSecond;
-}
-
 }  // namespace
-
-Nanos ExpiryOf(const TlsContext& context) {
-  return ExpiryOf(SSL_CTX_get0_certificate(context->native_handle()));
-}
 
 TlsContext MakeTlsContext(const Security& security) {
   if (security.certs.empty()) return nullptr;
@@ -64,6 +55,7 @@ void Connection::Shake(Side side, Done done) {
   for (const auto& [level, name, value] : kSocketOptions) {
     setsockopt(socket_.native_handle(), level, name, &value, sizeof value);
   }
+  context_ = credentials_->Current();
   if (!context_) return done({}, 0);
   tls_.reset(SSL_new(context_->native_handle()));
   SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -116,13 +108,29 @@ void Connection::Flush(Done done) {
 }
 
 std::string Connection::PeerRole() {
-  if (!tls_) return kStitcherRole;
+  if (!tls_) {
+    const std::optional<uid_t> user = UserAtOtherEnd(socket_);
+    return user == 0 || user == geteuid() ? kStitcherRole : kLocalUserRole;
+  }
   const X509_NAME* subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
   const int at = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
   if (at < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, at) >= 0) return "";
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
           static_cast<size_t>(ASN1_STRING_length(name))};
+}
+
+bool Connection::Distrusted() {
+  if (!tls_ || SSL_is_init_finished(tls_.get()) == 0) return false;
+  const TlsContext& current = credentials_->Current();
+  if (current == context_) return false;
+  context_ = current;
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  return X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_->native_handle()),
+                             SSL_get0_peer_certificate(tls_.get()),
+                             SSL_get_peer_cert_chain(tls_.get())) != 1 ||
+         X509_verify_cert(check.get()) != 1;
 }
 
 std::string Connection::CertificateFault() const {

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/core/time.h"
+#include "base/system/reloading.h"
 #include "base/system/security.h"
 
 namespace stitch {
@@ -20,8 +21,8 @@ using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
 // Null without certificates. Throws Error if they cannot be used.
 TlsContext MakeTlsContext(const Security& security);
 
-// When the certificate that `context` shows expires, in Unix time.
-Nanos ExpiryOf(const TlsContext& context);
+// The context for new connections, and the judge of open ones.
+using Credentials = std::shared_ptr<Reloading<TlsContext>>;
 
 // The caller keeps the connection, and what it reads into or writes from, alive until `done` has
 // run.
@@ -30,18 +31,20 @@ class Connection {
   enum class Side : uint8_t { kCaller, kCallee };
   using Done = std::function<void(ErrorCode, size_t bytes)>;
 
-  Connection(boost::asio::io_context& io, TlsContext context)
-      : context_(std::move(context)), socket_(io) {}
+  Connection(boost::asio::io_context& io, Credentials credentials)
+      : credentials_(std::move(credentials)), socket_(io) {}
 
   Tcp::socket& socket() { return socket_; }
   // Comes first, once the socket is connected.
   void Shake(Side side, Done done);
-  // Without TLS every caller is a stitcher.
+  // That of its certificate. Without TLS, root and our own user have a stitcher's rights.
   std::string PeerRole();
   // Why the handshake refused the other end's certificate, if it did.
   std::string CertificateFault() const;
-  // Whether that certificate, or an authority's above it, has run out since the handshake.
-  bool ExpiredAt(Nanos wall) const { return wall > expiry_; }
+  // When that certificate, or an authority's above it, runs out.
+  Nanos expiry() const { return expiry_; }
+  // Whether its authority has been dropped from ca.pem since the handshake.
+  bool Distrusted();
 
   void ReadSome(std::span<char> into, Done done);
   void WriteSome(const std::vector<boost::asio::const_buffer>& pieces, Done done);
@@ -56,7 +59,8 @@ class Connection {
   // Nothing if OpenSSL only needs more input.
   ErrorCode TlsError(int result);
 
-  TlsContext context_;
+  Credentials credentials_;
+  TlsContext context_;  // The last one that has judged the other end.
   Tcp::socket socket_;
   // Not Asio's TLS stream, which makes a system call and a packet of every 16 KiB.
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};

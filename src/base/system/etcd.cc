@@ -6,8 +6,10 @@
 
 #include "base/core/log.h"
 #include "base/core/throttle.h"
+#include "base/system/connection.h"
 #include "base/system/etcd.pb.h"
 #include "base/system/etcd_dialer.h"
+#include "base/system/expiry.h"
 #include "base/system/system.h"
 
 namespace stitch {
@@ -64,11 +66,10 @@ MetaStore::Outcome Decode(const etcd::TxnResponse& response) {
 
 class Etcd final : public MetaStore {
  public:
-  Etcd(Loop& loop, const ClusterAccess& access) : loop_(loop), addresses_(access.addresses) {
-    const EtcdDialer dialer(access.security);
-    for (const std::string& address : addresses_) {
-      members_.emplace_back(dialer.Dial(address, kMaxResponseBytes));
-    }
+  Etcd(Loop& loop, const ClusterAccess& access)
+      : loop_(loop),
+        addresses_(access.addresses),
+        members_(access.security.certs, [access] { return Dial(access); }) {
     thread_ = std::thread([this] { Complete(); });
   }
 
@@ -80,7 +81,7 @@ class Etcd final : public MetaStore {
 
   void Run(Transaction transaction, Finished done) override {
     Try({Encode(transaction), transaction.writes.empty(), loop_.Steady() + kDeadline,
-         members_.size(), std::move(done)});
+         addresses_.size(), std::move(done)});
   }
 
  private:
@@ -102,6 +103,18 @@ class Etcd final : public MetaStore {
     grpc::Status status;
   };
 
+  static std::vector<Stub> Dial(const ClusterAccess& access) {
+    // gRPC would take a key that does not fit its certificate, and fail at every call.
+    if (const TlsContext checked = MakeTlsContext(access.security))
+      NoteExpiry("etcd", ExpiryOf(checked->native_handle()));
+    const EtcdDialer dialer(access.security);
+    std::vector<Stub> members;
+    members.reserve(access.addresses.size());
+    for (const std::string& address : access.addresses)
+      members.emplace_back(dialer.Dial(address, kMaxResponseBytes));
+    return members;
+  }
+
   void Try(Job job) {
     const Nanos left = job.deadline - loop_.Steady();
     const Nanos timeout =
@@ -111,8 +124,8 @@ class Etcd final : public MetaStore {
     attempt->member = current_;
     attempt->context.set_deadline(gpr_time_from_nanos(timeout, GPR_TIMESPAN));
     attempt->context.AddMetadata("hasleader", "true");  // A member that is cut off fails at once.
-    attempt->call = members_[current_].PrepareUnaryCall(&attempt->context, "/etcdserverpb.KV/Txn",
-                                                        attempt->job.request, &queue_);
+    attempt->call = members_.Current()[current_].PrepareUnaryCall(
+        &attempt->context, "/etcdserverpb.KV/Txn", attempt->job.request, &queue_);
     attempts_.insert(attempt.get());
     attempt->call->StartCall();
     attempt->call->Finish(&attempt->response, &attempt->status,
@@ -136,7 +149,7 @@ class Etcd final : public MetaStore {
     if (complaints_.Due(now)) {
       Log("etcd at {} failed: {}", addresses_[attempt.member], Describe(attempt.status));
     }
-    if (attempt.member == current_) current_ = (current_ + 1) % members_.size();
+    if (attempt.member == current_) current_ = (current_ + 1) % addresses_.size();
     if (job.repeatable && --job.tries_left > 0 && now < job.deadline) return Try(std::move(job));
     job.done(std::nullopt);
   }
@@ -144,7 +157,7 @@ class Etcd final : public MetaStore {
   Loop& loop_;
   grpc::CompletionQueue queue_;
   const std::vector<std::string> addresses_;
-  std::vector<Stub> members_;
+  Reloading<std::vector<Stub>> members_;
   size_t current_ = 0;
   std::set<Attempt*> attempts_;
   Throttle complaints_{10 * kSecond};

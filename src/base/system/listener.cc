@@ -20,9 +20,12 @@ constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
 class Callee final : public Pipe {
  public:
-  Callee(EventLoop& loop, TlsContext tls, const Surroundings& surroundings,
+  Callee(EventLoop& loop, Credentials tls, bool trusts_all, const Surroundings& surroundings,
          const Handlers& handlers, Traffic& traffic)
-      : Pipe(loop, std::move(tls), surroundings), handlers_(handlers), traffic_(traffic) {}
+      : Pipe(loop, std::move(tls), surroundings),
+        trusts_all_(trusts_all),
+        handlers_(handlers),
+        traffic_(traffic) {}
 
   void Serve(Tcp::socket socket) {
     connection_.socket() = std::move(socket);
@@ -32,7 +35,7 @@ class Callee final : public Pipe {
 
  private:
   size_t Greeted() override {
-    role_ = connection_.PeerRole();
+    role_ = trusts_all_ ? kStitcherRole : connection_.PeerRole();
     return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
   }
   void Closed(const std::string& /*why*/) override {}
@@ -46,7 +49,9 @@ class Callee final : public Pipe {
     const uint64_t call = frame.call;
     const auto handler = handlers_.find(frame.text);
     if (!MayCall(role_, frame.text)) {
-      Fail(call, fmt::format("a {}'s certificate may not call {}", role_, frame.text));
+      Fail(call, role_ == kLocalUserRole
+                     ? fmt::format("only root and the stitcher's own user may call {}", frame.text)
+                     : fmt::format("a {}'s certificate may not call {}", role_, frame.text));
     } else if (handler == handlers_.end()) {
       Fail(call, fmt::format("it does not serve {}", frame.text));
     } else {
@@ -84,6 +89,7 @@ class Callee final : public Pipe {
   }
   void Answer(Frame frame) { Send(std::move(frame), std::numeric_limits<Nanos>::max()); }
 
+  const bool trusts_all_;
   const Handlers& handlers_;
   Traffic& traffic_;
   std::string role_;
@@ -112,10 +118,11 @@ Tcp::acceptor Bind(boost::asio::io_context& io, const std::string& address) try 
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+Listener::Listener(EventLoop& loop, const std::string& address, Credentials tls, bool trusts_all,
                    const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic)
     : loop_(loop),
       tls_(std::move(tls)),
+      trusts_all_(trusts_all),
       surroundings_(surroundings),
       handlers_(handlers),
       traffic_(traffic),
@@ -130,12 +137,21 @@ Listener::~Listener() {
   }
 }
 
+Nanos Listener::CheckCallers() {
+  Nanos soonest = INT64_MAX;
+  for (const auto& weak : callees_) {
+    if (const auto callee = weak.lock()) soonest = std::min(soonest, callee->CheckTrust());
+  }
+  return soonest;
+}
+
 void Listener::AcceptNext() {
   acceptor_.async_accept([this](ErrorCode error, Tcp::socket socket) {
     if (error) return loop_.After(kAcceptPause, [this] { AcceptNext(); });
     std::erase_if(callees_, [](const auto& weak) { return weak.expired(); });
     if (callees_.size() < most_connections_) {
-      const auto callee = std::make_shared<Callee>(loop_, tls_, surroundings_, handlers_, traffic_);
+      const auto callee =
+          std::make_shared<Callee>(loop_, tls_, trusts_all_, surroundings_, handlers_, traffic_);
       callees_.push_back(callee);
       callee->Serve(std::move(socket));
     } else if (complaints_.Due(loop_.Steady())) {

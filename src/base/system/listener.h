@@ -15,18 +15,22 @@ using Handlers = std::map<std::string, Network::Handler, std::less<>>;
 
 class Listener {
  public:
-  // The last three must outlive this. Throws Error.
-  Listener(EventLoop& loop, const std::string& address, TlsContext tls,
+  // With `trusts_all` every caller has all rights. The last three must outlive this. Throws Error.
+  Listener(EventLoop& loop, const std::string& address, Credentials tls, bool trusts_all,
            const Surroundings& surroundings, const Handlers& handlers, Traffic& traffic);
   ~Listener();
 
   int port() const { return acceptor_.local_endpoint().port(); }
+  // Drops callers whose certificates are no longer good. Returns when the first of the rest runs
+  // out.
+  Nanos CheckCallers();
 
  private:
   void AcceptNext();
 
   EventLoop& loop_;
-  const TlsContext tls_;
+  const Credentials tls_;
+  const bool trusts_all_;
   const Surroundings& surroundings_;
   const Handlers& handlers_;
   Traffic& traffic_;

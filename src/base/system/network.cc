@@ -6,6 +6,7 @@
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "base/system/caller.h"
+#include "base/system/expiry.h"
 #include "base/system/listener.h"
 
 namespace stitch {
@@ -30,7 +31,8 @@ class TcpNetwork final : public SystemNetwork {
   TcpNetwork(EventLoop& loop, const Security& security, Surroundings surroundings)
       : loop_(loop),
         security_(security),
-        tls_(MakeTlsContext(security)),
+        tls_(std::make_shared<Reloading<TlsContext>>(
+            security.certs, [security] { return MakeTlsContext(security); })),
         surroundings_(std::move(surroundings)) {
     handlers_[std::string(kTrafficMethod)] = [this](const Message&, const Respond& respond) {
       respond({traffic_.Text()});
@@ -47,8 +49,9 @@ class TcpNetwork final : public SystemNetwork {
 
   std::string Listen(const std::string& address, const std::string& advertised) override {
     CheckAddress(address, security_);
-    listener_.emplace(loop_, address, tls_, surroundings_, handlers_, traffic_);
-    if (tls_) WarnOfExpiry();
+    listener_.emplace(loop_, address, tls_, security_.insecure && security_.certs.empty(),
+                      surroundings_, handlers_, traffic_);
+    if (!security_.certs.empty()) WatchExpiry();
     self_ = advertised.empty() ? ReachableAddress(address, listener_->port()) : advertised;
     return self_;
   }
@@ -80,10 +83,14 @@ class TcpNetwork final : public SystemNetwork {
     std::string trouble;
   };
 
-  void WarnOfExpiry() {
-    loop_.After(kDay, [this] { WarnOfExpiry(); });
-    const Nanos left = ExpiryOf(tls_) - surroundings_.wall_clock();
-    if (left >= kExpiryNotice) return;
+  void WatchExpiry() {
+    loop_.After(kSecond, [this] { WatchExpiry(); });
+    const Nanos expiry = ExpiryOf(tls_->Current()->native_handle());
+    NoteExpiry("cluster", expiry);
+    NoteExpiry("callers",
+               std::min(expiry, listener_->CheckCallers()));  // NOLINT(*-optional-access)
+    const Nanos left = expiry - surroundings_.wall_clock();
+    if (left >= kExpiryNotice || !expiry_warnings_.Due(loop_.Steady())) return;
     Log("the certificate in {} has {} hours left, and then every connection ends",
         security_.certs.string(), std::max<Nanos>(left, 0) / (3600 * kSecond));
   }
@@ -145,7 +152,7 @@ class TcpNetwork final : public SystemNetwork {
 
   EventLoop& loop_;
   const Security security_;
-  const TlsContext tls_;
+  const Credentials tls_;
   const Surroundings surroundings_;
   Resolver resolver_{loop_, surroundings_.look_up};
   Traffic traffic_;
@@ -153,6 +160,7 @@ class TcpNetwork final : public SystemNetwork {
   std::map<std::string, Peer> peers_;
   std::optional<Listener> listener_;
   std::string self_;
+  Throttle expiry_warnings_{kDay};
 };
 
 }  // namespace

@@ -17,12 +17,16 @@ template <typename Then>
 Connection::Done Pipe::Step(Then then) {
   return [self = shared_from_this(), then](ErrorCode error, size_t bytes) {
     if (error) self->Fail(error);
-    if (self->connection_.ExpiredAt(self->surroundings_.wall_clock())) {
-      self->Close("its certificate has expired");
-    }
+    self->CheckTrust();
     self->active_at_ = self->loop_.Steady();
     if (!self->closed_) then(bytes);
   };
+}
+
+Nanos Pipe::CheckTrust() {
+  if (surroundings_.wall_clock() > connection_.expiry()) Close("its certificate has expired");
+  if (connection_.Distrusted()) Close("its authority is no longer in ca.pem");
+  return closed_ ? INT64_MAX : connection_.expiry();
 }
 
 void Pipe::Fail(ErrorCode error) {

@@ -18,9 +18,11 @@ class Pipe : public std::enable_shared_from_this<Pipe> {
 
   // Closes it with no call to Closed, which suits a loop that has stopped.
   void Abandon();
+  // Closes it if the other end's certificate is no longer good. Else returns when that runs out.
+  Nanos CheckTrust();
 
  protected:
-  Pipe(EventLoop& loop, TlsContext tls, const Surroundings& surroundings)
+  Pipe(EventLoop& loop, Credentials tls, const Surroundings& surroundings)
       : loop_(loop), surroundings_(surroundings), connection_(loop.io(), std::move(tls)) {}
 
   // Closes the pipe unless the other end has greeted it by then.

@@ -29,8 +29,10 @@ std::string SuspectTls(std::string_view cause) {
 }
 
 bool MayCall(std::string_view role, std::string_view method) {
-  return role == kStitcherRole || (role == kCollectorRole && method.starts_with("ingest.")) ||
-         (role == kReaderRole && method.starts_with("query."));
+  const bool local = role == kLocalUserRole;
+  return role == kStitcherRole ||
+         ((local || role == kCollectorRole) && method.starts_with("ingest.")) ||
+         ((local || role == kReaderRole) && method.starts_with("query."));
 }
 
 HostPort SplitAddress(const std::string& address) {

@@ -12,7 +12,7 @@ namespace stitch {
 struct Security {
   // A folder from `stitch certs`, with ca.pem, cert.pem and key.pem. Empty: no TLS.
   std::filesystem::path certs;
-  bool insecure = false;  // Allows addresses other than loopback without TLS.
+  bool insecure = false;  // Without TLS: allows any address, and gives every caller all rights.
 };
 
 // What a client needs to reach a cluster.
@@ -26,6 +26,9 @@ inline constexpr const char* kStitcherRole = "stitcher";
 inline constexpr const char* kCollectorRole = "collector";
 inline constexpr const char* kReaderRole = "reader";
 inline constexpr const char* kEtcdRole = "etcd";
+// Without TLS, a user of this machine who is neither root nor the stitcher's own. The spaces keep
+// it apart from the roles of certificates.
+inline constexpr const char* kLocalUserRole = "another local user";
 
 // Servers are known by their role and not by their address, so one certificate serves any host.
 std::string ServerName(std::string_view role);

@@ -5,6 +5,7 @@
 
 #include "base/core/time.h"
 #include "base/heap/heap.h"
+#include "base/system/expiry.h"
 
 namespace stitch {
 namespace {
@@ -130,6 +131,8 @@ std::string Metrics(Answerer& answerer, bool ready) {
   out.Family("ready", "1 if this stitcher serves.").Sample(ready);
   out.Family("heap_bytes", "Memory that is allocated, whether a budget counts it or not.")
       .Sample(AllocatedBytes());
+  out.Family("certificate_expiry_timestamp_seconds", "When each certificate in use runs out.");
+  for (const auto& [use, expiry] : NotedExpiries()) out.Sample("use", use, Seconds(expiry));
   bool answered = true;
   const auto add = [&](const Question& question, void (*write)(const Json&, Exposition&)) {
     try {

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <openssl/crypto.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <fstream>
@@ -43,6 +44,16 @@ std::string ReadToken(const std::filesystem::path& file) {
         file.string(), kLeastToken);
   }
   return token;
+}
+
+bool Bears(std::string_view authorization, std::string_view token) {
+  constexpr std::string_view kScheme = "bearer ";
+  if (strncasecmp(std::string(authorization).c_str(), kScheme.data(), kScheme.size()) != 0)
+    return false;
+  const std::string_view given = authorization.substr(
+      std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
+  return given.size() == token.size() &&
+         CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
 }
 
 // A rebinding attack needs a name of the attacker's; it cannot make a browser send these.
@@ -110,10 +121,7 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) const 
     if (!asset) return ErrorReply(404, "there is no such page");
     return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
   }
-  const std::string expected = "Bearer " + token_;
-  if (!token_.empty() &&
-      (request.authorization.size() != expected.size() ||
-       CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) != 0)) {
+  if (!token_.empty() && !Bears(request.authorization, token_)) {
     return ErrorReply(401, "this needs the header Authorization: Bearer TOKEN");
   }
   return std::nullopt;

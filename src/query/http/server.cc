@@ -1,12 +1,17 @@
 #include "query/http/server.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast.hpp>
+#include <list>
 #include <thread>
 
 #include "base/core/log.h"
 #include "base/core/throttle.h"
+#include "base/system/expiry.h"
+#include "base/system/reloading.h"
 #include "base/system/security.h"
 #include "base/system/tls_identity.h"
 #include "query/http/routes.h"
@@ -21,7 +26,9 @@ using asio::awaitable;
 using asio::use_awaitable;
 using asio::ip::tcp;
 
-constexpr size_t kMaxConnections = 256;
+// One more of either is made room for or refused, so that probes and scrapes always get in.
+constexpr size_t kMostSpareConnections = 256;
+constexpr size_t kMostQuestions = 256;
 constexpr size_t kAnswerThreads = 4;
 constexpr auto kIdle = std::chrono::seconds(30);
 constexpr size_t kSmallAnswerBytes = 64 << 10;
@@ -45,6 +52,34 @@ class Unsent {
   size_t own_ = 0;
 };
 
+// A connection's place among those that are not in the middle of a question to the API. The first
+// has been there longest, and is closed when a newcomer needs room.
+class SpareEntry {
+ public:
+  using List = std::list<SpareEntry*>;
+
+  SpareEntry(List& list, beast::tcp_stream& stream) : list_(list), stream_(stream) { Renew(); }
+  SpareEntry(const SpareEntry&) = delete;
+  ~SpareEntry() { Leave(); }
+
+  void Renew() {
+    Leave();
+    place_ = list_.insert(list_.end(), this);
+    if (list_.size() <= kMostSpareConnections) return;
+    list_.front()->stream_.close();
+    list_.front()->Leave();
+  }
+  void Leave() {
+    if (place_) list_.erase(*place_);
+    place_.reset();
+  }
+
+ private:
+  List& list_;
+  beast::tcp_stream& stream_;
+  std::optional<List::iterator> place_;
+};
+
 tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
   auto [host, port] = SplitAddress(address);
   host = Unbracketed(host);
@@ -52,12 +87,13 @@ tcp::endpoint Resolve(asio::io_context& io, const std::string& address) {
   return *tcp::resolver(io).resolve(host, std::to_string(port)).begin();
 }
 
-std::optional<asio::ssl::context> TlsOf(const std::filesystem::path& certs) try {
-  if (certs.empty()) return std::nullopt;
+std::shared_ptr<asio::ssl::context> TlsOf(const std::filesystem::path& certs) try {
+  if (certs.empty()) return nullptr;
   asio::ssl::context tls(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
   UseIdentity(tls, certs / "cert.pem", certs / "key.pem");
-  return tls;
+  NoteExpiry("http", ExpiryOf(tls.native_handle()));
+  return std::make_shared<asio::ssl::context>(std::move(tls));
 } catch (const boost::system::system_error& error) {
   throw UsageError("cannot serve HTTPS: {}", error.what());
 }
@@ -86,15 +122,15 @@ class HttpServer::Listener {
  public:
   Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
       : routes_(options, answerer, std::move(ready)),
-        tls_(TlsOf(options.certs)),
+        tls_(options.certs, [certs = options.certs] { return TlsOf(certs); }),
         unsent_limit_(options.unsent_bytes) {
     try {
       acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
     } catch (const boost::system::system_error& error) {
       throw Error("cannot serve HTTP on {}: {}", options.address, error.code().message());
     }
-    url_ = fmt::format("{}://{}:{}", tls_ ? "https" : "http", SplitAddress(options.address).host,
-                       acceptor_.local_endpoint().port());
+    url_ = fmt::format("{}://{}:{}", tls_.Current() ? "https" : "http",
+                       SplitAddress(options.address).host, acceptor_.local_endpoint().port());
     asio::co_spawn(io_, Accept(), asio::detached);
     thread_ = std::thread([this] { io_.run(); });
   }
@@ -116,12 +152,9 @@ class HttpServer::Listener {
       auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple(use_awaitable));
       if (error) {  // Out of descriptors, most likely.
         co_await asio::steady_timer(io_, std::chrono::milliseconds(100)).async_wait(use_awaitable);
-      } else if (connections_ < kMaxConnections) {
-        ++connections_;
-
+      } else {
         // Whatever ends a connection is the client's doing, or has been told to it by the cut.
-        asio::co_spawn(io_, Greet(beast::tcp_stream(std::move(socket))),
-                       [this](const std::exception_ptr&) { --connections_; });
+        asio::co_spawn(io_, Greet(beast::tcp_stream(std::move(socket))), asio::detached);
       }
     }
   }
@@ -130,20 +163,24 @@ class HttpServer::Listener {
     stream.socket().set_option(tcp::no_delay(true));
     stream.expires_after(kIdle);
     beast::flat_buffer buffer;
-    if (!tls_ || !co_await beast::async_detect_ssl(stream, buffer, use_awaitable)) {
-      co_return co_await Serve(stream, buffer, tls_.has_value());
+    SpareEntry spare(spares_, stream);
+    const bool wants_tls = tls_.Current() != nullptr;
+    if (!wants_tls || !co_await beast::async_detect_ssl(stream, buffer, use_awaitable)) {
+      co_return co_await Serve(stream, buffer, spare, wants_tls);
     }
-    asio::ssl::stream<beast::tcp_stream> secure(std::move(stream), *tls_);
+    const auto tls = tls_.Current();
+    asio::ssl::stream<beast::tcp_stream&> secure(stream, *tls);
     buffer.consume(co_await secure.async_handshake(asio::ssl::stream_base::server, buffer.data(),
                                                    use_awaitable));
-    co_await Serve(secure, buffer, false);
+    co_await Serve(secure, buffer, spare, false);
     co_await secure.async_shutdown(use_awaitable);
   }
 
   static void ResetTimeout(auto& stream) { beast::get_lowest_layer(stream).expires_after(kIdle); }
 
   template <typename Stream>
-  awaitable<void> Serve(Stream& stream, beast::flat_buffer& buffer, bool lacks_tls) {
+  awaitable<void> Serve(Stream& stream, beast::flat_buffer& buffer, SpareEntry& spare,
+                        bool lacks_tls) {
     for (bool open = true; open;) {
       http::request_parser<http::string_body> parser;
       parser.body_limit(1024);
@@ -155,9 +192,15 @@ class HttpServer::Listener {
       std::optional<HttpReply> reply = lacks_tls
                                            ? ErrorReply(400, "this port serves https, not http")
                                            : routes_.AnswerAtOnce(request);
+      const bool question = !reply && request.target.starts_with("/api/");
+      questions_ += question;
+      const absl::Cleanup count = [this, question] { questions_ -= question; };
+      if (question && questions_ > kMostQuestions)
+        reply = ErrorReply(503, "too many questions are under way: try again");
+      question && !reply ? spare.Leave() : spare.Renew();
       if (!reply) {
         // Slow questions must not make the node look unready or unscraped.
-        asio::thread_pool& pool = request.target.starts_with("/api/")      ? answers_
+        asio::thread_pool& pool = question                                 ? answers_
                                   : request.target.starts_with("/metrics") ? scrapes_
                                                                            : probes_;
         reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
@@ -172,6 +215,7 @@ class HttpServer::Listener {
       if (request.method != "HEAD")
         co_await WriteBody(stream, std::move(*reply), head.chunked(), unsent);
       open = head.keep_alive();
+      spare.Renew();
     }
   }
 
@@ -227,12 +271,13 @@ class HttpServer::Listener {
   }
 
   Routes routes_;
-  std::optional<asio::ssl::context> tls_;
+  Reloading<std::shared_ptr<asio::ssl::context>> tls_;
   const size_t unsent_limit_;
   size_t unsent_ = 0;
   uint64_t refused_ = 0;
   Throttle complaints_{10 * kSecond};
-  size_t connections_ = 0;
+  SpareEntry::List spares_;
+  size_t questions_ = 0;
   asio::io_context io_;
   // After `io_`: their waiting jobs hold connections, which must end first.
   asio::thread_pool answers_{kAnswerThreads};

@@ -7,6 +7,7 @@
 #include <semaphore>
 
 #include "base/core/number.h"
+#include "base/program/process.h"
 
 namespace stitch {
 namespace {
@@ -24,6 +25,8 @@ struct HttpServerTest : ::testing::Test, Answerer {
       begun.release();
       (question.name == "first" ? first_may_end : slow_may_end).acquire();
     }
+    if (question.name != "first" && question.name != "slow" && question.name != "small")
+      throw NotFound("no such question");
     return {"{}\n"};
   }
 
@@ -78,6 +81,26 @@ TEST_F(HttpServerTest, AnAnswerDoesNotWaitBehindLaterQuestions) {
   EXPECT_EQ(StatusOf(first), "200");
   slow_may_end.release(kSlow);
   for (tcp::socket& socket : later) EXPECT_EQ(StatusOf(socket), "200");
+}
+
+TEST_F(HttpServerTest, NeitherIdleConnectionsNorSlowQuestionsShutOutProbes) {
+  constexpr int kMany = 300;
+  RaiseOpenFileLimit();
+  tcp::socket first = Get("first");
+  begun.acquire();
+  std::deque<tcp::socket> others;
+  for (int i = 0; i < kMany; ++i) others.push_back(Get("slow"));
+  EXPECT_EQ(StatusOf(others.back()), "503");
+  for (int i = 0; i < kMany; ++i) others.emplace_back(io).connect(first.remote_endpoint());
+  for (const char* path : {"/healthz", "/readyz", "/metrics"}) {
+    tcp::socket probe(io);
+    probe.connect(first.remote_endpoint());
+    asio::write(probe, asio::buffer(fmt::format("GET {} HTTP/1.1\r\n\r\n", path)));
+    EXPECT_EQ(StatusOf(probe), "200") << path;
+  }
+  first_may_end.release();
+  EXPECT_EQ(StatusOf(first), "200") << "a question under way is not closed to make room";
+  slow_may_end.release(kMany);
 }
 
 }  // namespace

@@ -11,7 +11,8 @@ Command::Run Declare(CLI::App& command) {
     std::filesystem::path output;
     std::vector<std::string> etcd_hosts;
     std::vector<std::string> http_hosts;
-    int days = 825;
+    std::filesystem::path replaces;
+    int days = 820;  // They start a day early, and Safari refuses more than 825 days in all.
   };
   const auto flags = std::make_shared<Flags>();
   command.add_option("--output", flags->output, "Gets a folder for each role")
@@ -22,11 +23,27 @@ Command::Run Declare(CLI::App& command) {
   AddAddressesFlag(command, "--http-hosts", flags->http_hosts,
                    "Names by which browsers reach stitchers")
       ->type_name("HOST,..");
+  command
+      .add_option("--replaces", flags->replaces,
+                  "The set in use: write three steps that lead away from it")
+      ->type_name("DIR")
+      ->check(CLI::ExistingDirectory.description(""));
   command.add_option("--days", flags->days, "How long the certificates last")
       ->check(CLI::Range(1, 36500).description(""))
       ->capture_default_str();
-  command.footer("Example:\n  stitch certs --output certs --etcd-hosts a,b,c");
+  command.footer(
+      "Examples:\n  stitch certs --output certs --etcd-hosts a,b,c\n  stitch certs --output next "
+      "--replaces certs");
   return [flags] {
+    if (!flags->replaces.empty()) {
+      MakeReplacement(flags->output, flags->replaces, flags->etcd_hosts, flags->days,
+                      flags->http_hosts);
+      Log("wrote {}/step-{{1,2,3}}: copy each over the folders in use on every machine, and "
+          "restart "
+          "etcd's members one by one, before the next. The old keys stay valid until step 3",
+          flags->output.string());
+      return 0;
+    }
     MakeCertificates(flags->output, flags->etcd_hosts, flags->days, flags->http_hosts);
     Log("wrote {}/{{stitcher,collector,reader,etcd}}: give each machine only its role's folder, "
         "and pass that as --certs",

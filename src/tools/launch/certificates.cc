@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <memory>
 
 #include "base/core/error.h"
@@ -110,6 +111,30 @@ std::string AlternativeName(const std::string& host) {
   return "DNS:" + host;
 }
 
+// Adds the hosts that the certificate in `folder` is good for, but for those that every set names.
+void AddHostsOf(const fs::path& folder, std::vector<std::string>& hosts) {
+  const std::string pem = ReadPem({folder}, "cert.pem");
+  const auto text = Own(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
+  const auto certificate = Own(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  const auto names = Own(static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(
+                             certificate.get(), NID_subject_alt_name, nullptr, nullptr)),
+                         GENERAL_NAMES_free);
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    int type = 0;
+    const auto* value = static_cast<ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), i), &type));
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    std::string host(value->data, value->data + value->length);
+    if (type == GEN_IPADD) {
+      std::array<char, INET6_ADDRSTRLEN> address{};
+      host = inet_ntop(host.size() == sizeof(in_addr) ? AF_INET : AF_INET6, host.data(),
+                       address.data(), address.size());
+    }
+    if (!host.ends_with(ServerName("")) && std::ranges::count(hosts, host) == 0)
+      hosts.push_back(host);
+  }
+}
+
 }  // namespace
 
 void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts, int days,
@@ -130,6 +155,29 @@ void MakeCertificates(const fs::path& folder, const std::vector<std::string>& et
   const Identity etcd = IssueAuthority("stitch etcd authority", days);
   WriteRole(folder / kEtcdRole, kEtcdRole, etcd, etcd_names, days);
   WriteRole(folder / kStitcherRole / kEtcdRole, kStitcherRole, etcd, "", days);
+}
+
+void MakeReplacement(const fs::path& folder, const fs::path& old,
+                     std::vector<std::string> etcd_hosts, int days,
+                     std::vector<std::string> http_hosts) {
+  for (const char* step : {"step-1", "step-2", "step-3"}) {
+    if (fs::exists(folder / step)) throw Error("{} exists already", (folder / step).string());
+  }
+  AddHostsOf(old / kEtcdRole, etcd_hosts);
+  AddHostsOf(old / kStitcherRole, http_hosts);
+  const fs::path fresh = folder / "step-3";
+  MakeCertificates(fresh, etcd_hosts, days, http_hosts);
+  for (const fs::path& role :
+       std::initializer_list<fs::path>{kStitcherRole, kCollectorRole, kReaderRole, kEtcdRole,
+                                       fs::path(kStitcherRole) / kEtcdRole}) {
+    const Bytes both(ReadPem({old / role}, "ca.pem") + ReadPem({fresh / role}, "ca.pem"));
+    for (const auto& [step, shown] : {std::pair("step-1", old), {"step-2", fresh}}) {
+      const auto disk = OpenDisk(folder / step / role);
+      disk->Append("ca.pem", {both});
+      for (const char* name : {"cert.pem", "key.pem"})
+        disk->Append(name, {Bytes(ReadPem({shown / role}, name))});
+    }
+  }
 }
 
 }  // namespace stitch

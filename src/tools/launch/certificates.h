@@ -14,4 +14,11 @@ void MakeCertificates(const std::filesystem::path& folder,
                       const std::vector<std::string>& etcd_hosts, int days,
                       const std::vector<std::string>& http_hosts = {});
 
+// Writes three whole sets, `folder`/step-1 to step-3, that lead from the set in `old` to a new one.
+// Holders of neighbouring steps accept each other, and step 3 trusts nothing of the old set. The
+// old set's hosts are kept, and those given are added.
+void MakeReplacement(const std::filesystem::path& folder, const std::filesystem::path& old,
+                     std::vector<std::string> etcd_hosts, int days,
+                     std::vector<std::string> http_hosts);
+
 }  // namespace stitch

@@ -1,0 +1,70 @@
+#include "base/system/local_user.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "base/core/descriptor.h"
+#include "base/core/log.h"
+
+namespace stitch {
+namespace {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+
+void Fill(const Endpoint& end, __be16& port, __be32* address) {
+  port = htons(end.port());
+  if (end.address().is_v4()) {
+    *address = htonl(end.address().to_v4().to_uint());
+  } else {
+    std::memcpy(address, end.address().to_v6().to_bytes().data(), sizeof(in6_addr));
+  }
+}
+
+}  // namespace
+
+// TCP has no SO_PEERCRED, so this asks for the socket as `ss` does.
+std::optional<uid_t> UserAtOtherEnd(const boost::asio::ip::tcp::socket& socket) try {
+  boost::system::error_code gone;
+  const Endpoint ours = socket.local_endpoint(gone);
+  const Endpoint theirs = socket.remote_endpoint(gone);
+  if (gone) return std::nullopt;
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{};
+  request.header = {
+      .nlmsg_len = sizeof request, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST};
+  request.body.sdiag_family = theirs.protocol().family();
+  request.body.sdiag_protocol = IPPROTO_TCP;
+  inet_diag_sockid& id = request.body.id;
+  Fill(theirs, id.idiag_sport, id.idiag_src);
+  Fill(ours, id.idiag_dport, id.idiag_dst);
+  id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
+
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } reply{};
+  // Kept open, so that a lack of descriptors later cannot cost a stitcher its rights.
+  thread_local const Descriptor kernel(
+      ::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG), "ask who is calling");
+  if (send(kernel.get(), &request, sizeof request, 0) < 0 ||
+      recv(kernel.get(), &reply, sizeof reply, MSG_DONTWAIT) != sizeof reply) {
+    return std::nullopt;
+  }
+  // A socket that its process has closed is reported as root's.
+  if (reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.idiag_state != TCP_ESTABLISHED ||
+      reply.body.idiag_inode == 0) {
+    return std::nullopt;
+  }
+  return reply.body.idiag_uid;
+} catch (const Error& error) {
+  LogLine(error.what());
+  return std::nullopt;
+}
+
+}  // namespace stitch
