@@ -152,7 +152,7 @@ std::optional<Url> RedirectOf(const PostReply& reply, const Url& from) try {
     base = (from.tls ? "https://" : "http://") + from.authority;
     if (!reply.location.starts_with('/')) base += from.path.substr(0, from.path.rfind('/') + 1);
   }
-  const Url to = ParseUrl(base + reply.location);
+  Url to = ParseUrl(base + reply.location);
   if (reply.location.empty() || (from.tls && !to.tls)) return std::nullopt;
   return to;
 } catch (const UsageError&) {
