@@ -15,6 +15,9 @@ constexpr size_t kTypical = 2;
 // A smaller piece has few hops for its labels, and many of its requests are among the slowest.
 // Packing it anew takes a millisecond at most.
 constexpr size_t kStoredAsItCameBytes = 256 << 10;
+// Who calls whom shows in a sample.
+constexpr uint32_t kLearnFromFirst = 128;
+constexpr uint32_t kLearnOneIn = 32;
 
 struct Rank {
   Nanos latency = 0;
@@ -35,48 +38,165 @@ std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks) {
   return kept;
 }
 
-Bytes StoreTheRest(std::span<const uint32_t> kept, Window window, const Forest& forest,
-                   std::span<const std::string_view> bundles, std::span<const Unserved> unserved) {
-  if (kept.size() == forest.size()) return {};
-  if (forest.bytes() >= kStoredAsItCameBytes) return StoreAllBut(kept, window, bundles, unserved);
-  std::vector<uint32_t> rest;
-  for (uint32_t request = 0; request < forest.size(); ++request) {
-    if (!std::ranges::binary_search(kept, request)) rest.push_back(request);
+// Some of a forest's requests, on their way into one piece.
+class Group {
+ public:
+  void Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece) {
+    piece.Add(request, tree.Fingerprint());
+    ranks_.emplace_back() = {request.latency, tree.hash, index};
+    piece_ = &piece;
   }
-  return StoreOnly(rest, window, forest, unserved);
-}
 
-}  // namespace
+  void Store(Window window, const Forest& forest, std::span<const std::string_view> bundles,
+             std::span<const Unserved> unserved) {
+    if (ranks_.empty()) return;
+    std::vector<uint32_t> all;
+    std::ranges::transform(ranks_, std::back_inserter(all), &Rank::request);
+    const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_));
+    std::vector<uint32_t> rest;
+    std::ranges::set_difference(all, kept, std::back_inserter(rest));
+    Bytes other;
+    if (all.size() == forest.size() && forest.bytes() >= kStoredAsItCameBytes) {
+      other = StoreAllBut(kept, window, bundles, unserved);
+    } else if (!rest.empty()) {
+      other = StoreOnly(rest, window, forest, unserved);
+    }
+    piece_->SetGraphs(StoreOnly(kept, window, forest, unserved), other);
+  }
 
-void AssembleRequests(std::span<const Bytes> parcels, Window window, const Run& run,
-                      const TracedServers& servers, PieceBuilder& piece) {
-  std::vector<std::string_view> bundles;
-  std::ranges::transform(parcels, std::back_inserter(bundles), &Bytes::view);
-  Forest forest(bundles);
-  Blamer blamer;
-  std::vector<Unserved> unserved;
-  std::vector<Rank> ranks;
-  ranks.reserve(forest.size());
-  for (uint32_t index = 0; index < forest.size(); ++index) {
-    Tree& tree = forest.Link(index);
-    for (const PackedHop hop : tree.left_out) piece.Book(hop, Unmatched::kOverLimit);
-    for (uint32_t node = 0; const Node& caller : blamer.DecodeHops(tree).nodes) {
+ private:
+  std::vector<Rank> ranks_;
+  PieceBuilder* piece_ = nullptr;
+};
+
+class Assembler {
+ public:
+  Assembler(Window window, std::span<const std::string_view> bundles, size_t older, const Run& run,
+            const TracedServers& servers, TopologyLearner* learner, PieceBuilders& pieces)
+      : window_(window),
+        bundles_(bundles),
+        run_(run),
+        servers_(servers),
+        learner_(learner),
+        known_(learner != nullptr && run.provisional() ? &learner->known() : nullptr),
+        pieces_(pieces),
+        piece_(pieces[window]),
+        forest_(bundles, older) {}
+
+  void AssembleAll() {
+    for (uint32_t index = 0; index < forest_.size(); ++index) Assemble(index);
+    for (Group* group : {&ordinary_, &whole_}) group->Store(window_, forest_, bundles_, unserved_);
+    if (!run_.provisional()) return;
+    forest_.CopyLatestHops(left_, piece_.remainder().bundles);
+    std::ranges::sort(untraced_);
+    untraced_.erase(std::ranges::unique(untraced_).begin(), untraced_.end());
+    for (const uint64_t server : untraced_) WholePiece().remainder().untraced.Fixed(server);
+  }
+
+ private:
+  PieceBuilder& WholePiece() {
+    if (whole_piece_ == nullptr) whole_piece_ = &pieces_.Whole(window_);
+    return *whole_piece_;
+  }
+
+  void Assemble(uint32_t index) {
+    Tree& tree = forest_.Link(index);
+    const Request& request = blamer_.DecodeHops(tree);
+    if (learner_ != nullptr && (index < kLearnFromFirst || index % kLearnOneIn == 0)) {
+      learner_->Add(request, !run_.provisional());
+    }
+    if (known_ != nullptr && known_->ExpectsCaller(request.nodes.front().hop)) {
+      return left_.push_back(index);
+    }
+    for (const PackedHop hop : tree.left_out) piece_.Book(hop, Unmatched::kOverLimit);
+    FindUnserved(index, request, tree);
+    blamer_.Blame(tree, window_);
+    if (run_.provisional() && tree.in_one_window && tree.lost.empty() && tree.left_out.empty()) {
+      Guard(request);
+      return whole_.Add(index, request, tree, WholePiece());
+    }
+    ordinary_.Add(index, request, tree, piece_);
+    if (run_.provisional()) left_.push_back(index);
+  }
+
+  void FindUnserved(uint32_t index, const Request& request, Tree& tree) {
+    for (uint32_t node = 0; const Node& caller : request.nodes) {
       for (Tree::CallRef ref{node++}; const Call& call : caller.hop.calls) {
-        if (!blamer.HasCallee(ref) && WroteBytes({call.link, call.size}) &&
-            servers.Contains(call.server, window, run.Visible(window))) {
+        if (!blamer_.HasCallee(ref) && WroteBytes({call.link, call.size}) && Traced(call.server)) {
           tree.lost.push_back(ref);
-          unserved.push_back({index, ref});
+          unserved_.push_back({index, ref});
         }
         ++ref.call;
       }
     }
-    const Request& request = blamer.Blame(tree, window);
-    piece.Add(request, tree.Fingerprint());
-    ranks.emplace_back() = {request.latency, tree.hash, index};
   }
-  const std::vector<uint32_t> kept = KeptForLong(std::move(ranks));
-  piece.SetGraphs(StoreOnly(kept, window, forest, unserved),
-                  StoreTheRest(kept, window, forest, bundles, unserved));
+
+  bool Traced(const Endpoint& server) const {
+    return servers_.Contains(ServerKey(server), window_, run_.Visible(window_)) ||
+           (known_ != nullptr && known_->IsTraced(server));
+  }
+
+  // No other hop can begin within a call whose bytes one callee has read from first to last. Every
+  // other call is guarded.
+  void Guard(const Request& request) {
+    WireWriter& out = WholePiece().remainder().guards;
+    loose_.Clear();
+    // The callees stand in the order of their calls.
+    auto callee = request.nodes.begin() + 1;
+    for (uint32_t node = 0; node < request.nodes.size(); ++node) {
+      for (uint32_t index = 0; const Call& call : request.nodes[node].hop.calls) {
+        const auto first = callee;
+        while (callee != request.nodes.end() && callee->parent == node && callee->call == index) {
+          ++callee;
+        }
+        ++index;
+        const CallRange range{call.link, call.size, call.answered};
+        if (!WroteBytes(range)) continue;
+        if (first == callee) {
+          untraced_.push_back(ServerKey(call.server));
+        } else if (first->hop.link.position == call.link.position &&
+                   first->hop.request_size >= call.size && call.answered) {
+          continue;
+        }
+        range.Encode(loose_);
+      }
+    }
+    const Link root = request.nodes.front().hop.link;
+    out.Fixed(root.connection);
+    out.Fixed(root.position);
+    out.String(loose_.view());
+  }
+
+  const Window window_;
+  const std::span<const std::string_view> bundles_;
+  const Run& run_;
+  const TracedServers& servers_;
+  TopologyLearner* const learner_;
+  const Topology* const known_;  // Null in a final run.
+  PieceBuilders& pieces_;
+  PieceBuilder& piece_;
+  PieceBuilder* whole_piece_ = nullptr;
+  Forest forest_;
+  Blamer blamer_;
+  std::vector<Unserved> unserved_;
+  Group ordinary_;
+  Group whole_;
+  std::vector<uint32_t> left_;  // The requests whose hops go into the remainder.
+  std::vector<uint64_t> untraced_;
+  WireWriter loose_;
+};
+
+}  // namespace
+
+void AssembleRequests(std::vector<Parcel> parcels, const Run& run, const TracedServers& servers,
+                      TopologyLearner* learner, PieceBuilders& pieces) {
+  const auto rest = std::ranges::partition(parcels, &Parcel::older);
+  std::vector<std::string_view> bundles;
+  bundles.reserve(parcels.size());
+  for (const Parcel& parcel : parcels) bundles.push_back(parcel.bundles.view());
+  Assembler(parcels.front().window, bundles, parcels.size() - rest.size(), run, servers, learner,
+            pieces)
+      .AssembleAll();
 }
 
 }  // namespace stitch::join

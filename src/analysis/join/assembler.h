@@ -1,16 +1,19 @@
 #pragma once
 
-#include <span>
+#include <vector>
 
+#include "analysis/join/message.h"
 #include "analysis/join/piece_builder.h"
 #include "analysis/join/run.h"
+#include "analysis/join/topology.h"
 #include "analysis/join/traced_servers.h"
 
 namespace stitch::join {
 
-// Puts together the requests whose hops are in `parcels`, blames them and adds them to the piece of
-// `window`. Its head does not depend on the order in which roots were found or callees arrived.
-void AssembleRequests(std::span<const Bytes> parcels, Window window, const Run& run,
-                      const TracedServers& servers, PieceBuilder& piece);
+// Puts together the requests whose hops are in `parcels`, which are all for one window, blames them
+// and adds them to its pieces. Their heads do not depend on the order in which roots were found or
+// callees arrived. `learner` may be null.
+void AssembleRequests(std::vector<Parcel> parcels, const Run& run, const TracedServers& servers,
+                      TopologyLearner* learner, PieceBuilders& pieces);
 
 }  // namespace stitch::join

@@ -98,9 +98,20 @@ void Depot::Ship(size_t to, ParcelWriter& out) {
       ahead(i + kHopsAhead)->hop.Prefetch();
       Slot& slot = *ahead(i);
       slot.taken = true;
-      out.Add(orders[i].window, slot.hop, orders[i].tag);
+      slot.at_root = orders[i].window == name.first;
+      out.Add(orders[i].window, name.first < orders[i].window, slot.hop, orders[i].tag);
     }
   }
+}
+
+// The root's partition sees to the hops that it has.
+void Depot::Leave(const Stock& stock, RemainderWriter& remainder) {
+  remainder.ledger += stock.ledger;
+  BundleWriter writer(remainder.bundles);
+  for (const Slot& slot : stock.slots) {
+    if (slot.open || !slot.at_root) writer.Add(slot.hop, slot.open ? 1 : 0);
+  }
+  writer.End();
 }
 
 void Depot::Close(const Run& run, PieceBuilders& pieces) {
@@ -108,6 +119,8 @@ void Depot::Close(const Run& run, PieceBuilders& pieces) {
   for (auto at = stocks_.begin(); at != stocks_.end() && run.Reaches(at->first.first);) {
     const Window window = at->first.first;
     Stock& stock = at->second;
+    if (run.provisional() && window == run.Booking(window))
+      Leave(stock, pieces[window].remainder());
     if (stock.ledger != Ledger()) {
       pieces[run.Booking(window)].ledger() += std::exchange(stock.ledger, {});
     }

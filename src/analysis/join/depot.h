@@ -41,6 +41,7 @@ class Depot {
     uint32_t id = 0;
     bool open = false;
     bool taken = false;
+    bool at_root = false;  // A request of its own window took it.
   };
   struct Order {
     uint32_t slot = 0;
@@ -62,6 +63,7 @@ class Depot {
   };
   using Stocks = std::map<std::pair<Window, uint64_t>, Stock>;
 
+  static void Leave(const Stock& stock, RemainderWriter& remainder);
   Stock& StockOf(const Fetch& fetch);
 
   Stocks stocks_;

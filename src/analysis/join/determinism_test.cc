@@ -144,7 +144,7 @@ TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
       }
     }
   }
-  EXPECT_GT(callees, 2000);
+  EXPECT_GT(callees, 5000);
 }
 
 // Changes a byte, or cuts the end off.
@@ -184,7 +184,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
       });
     }
   }
-  EXPECT_GT(refused, 300);
+  EXPECT_GT(refused, 1000);
 }
 
 // Two partitions, of which the first gets one damaged share or message. False if it refuses that.

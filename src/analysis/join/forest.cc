@@ -13,13 +13,14 @@ namespace {
 
 }  // namespace
 
-Forest::Forest(std::span<const std::string_view> bundles) {
+Forest::Forest(std::span<const std::string_view> bundles, size_t older) {
   for (const std::string_view some : bundles) bundle_bytes_ += some.size();
   members_.reserve(bundle_bytes_ / kTypicalHopBytes);
   size_t roots = 0;
-  for (const std::string_view some : bundles) {
-    reader_.Read(some, [&](PackedHop hop, uint64_t tag) {
-      members_.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), static_cast<Role>(tag % 3)};
+  for (size_t i = 0; i < bundles.size(); ++i) {
+    reader_.Read(bundles[i], [&](PackedHop hop, uint64_t tag) {
+      members_.emplace_back() = {hop, static_cast<uint32_t>(tag / 3), static_cast<Role>(tag % 3),
+                                 i < older};
       roots += members_.back().role == Role::kRoot ? 1 : 0;
     });
   }
@@ -30,7 +31,7 @@ Forest::Forest(std::span<const std::string_view> bundles) {
     if (member.request >= roots) Damaged();
     if (member.role != Role::kRoot) {
       callees.push_back(&member);
-    } else if (std::exchange(roots_[member.request], member.hop).bytes().data() != nullptr) {
+    } else if (std::exchange(roots_[member.request], &member) != nullptr) {
       Damaged();
     }
   }
@@ -45,10 +46,11 @@ uint64_t Forest::HashOf(const PackedHop::Prefix& root) {
 Tree& Forest::Link(uint32_t request) {
   Prefetch(request);
   SortCallees(request);
-  const PackedHop::Prefix root = roots_[request].prefix();
+  const PackedHop::Prefix root = roots_[request]->hop.prefix();
   tree_.hash = HashOf(root);
   tree_.branches.resize(1);
-  tree_.branches[0] = {roots_[request]};
+  tree_.branches[0] = {roots_[request]->hop};
+  tree_.in_one_window = !roots_[request]->older;
   tree_.lost.clear();
   callers_.resize(1);
   callers_[0] = {root.calls};
@@ -78,9 +80,10 @@ Tree& Forest::Link(uint32_t request) {
 void Forest::Prefetch(uint32_t request) const {
   if (request + 3 >= size()) return;
   const auto for_hops = [&](uint32_t ahead, auto visit) {
-    visit(roots_[request + ahead]);
+    visit(roots_[request + ahead]->hop);
     for (const Member* member : by_request_[request + ahead]) visit(member->hop);
   };
+  __builtin_prefetch(roots_[request + 3]);
   for (const Member* member : by_request_[request + 3]) __builtin_prefetch(member);
   for_hops(2, [](PackedHop hop) {
     hop.Prefetch();
@@ -127,6 +130,7 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
     bytes_ += member.hop.body().size();
     if (tree_.branches.size() == kMaxTreeHops || bytes_ > kMaxTreeBytes) return false;
     callee.next_free = ++index;
+    if (member.older || member.role == Role::kOpen) tree_.in_one_window = false;
     tree_.branches.emplace_back() = {member.hop, call.node, call.call, member.role == Role::kOpen};
     callers_.emplace_back() = {callee.calls, depth};
   }
@@ -140,6 +144,19 @@ void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
   for (const Member& member : members_) {
     const uint32_t number = numbers[member.request];
     if (number != kNone) writer.Add(member.hop, TagOf(number, member.role));
+  }
+  writer.End();
+}
+
+void Forest::CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const {
+  if (requests.empty()) return;
+  BundleWriter writer(out);
+  std::vector<bool> wanted(size());
+  for (const uint32_t request : requests) wanted[request] = true;
+  for (const Member& member : members_) {
+    if (wanted[member.request] && !member.older && member.role != Role::kOpen) {
+      writer.Add(member.hop, 0);
+    }
   }
   writer.End();
 }

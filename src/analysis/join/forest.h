@@ -26,12 +26,12 @@ constexpr uint64_t TagOf(uint32_t request, Role role) {
 // A tree does not depend on the order or the bundles in which its hops came. All throws Error.
 class Forest {
  public:
-  // The bytes must outlive it.
-  explicit Forest(std::span<const std::string_view> bundles);
+  // The bytes must outlive it. The first `older` have hops of earlier windows than the requests'.
+  explicit Forest(std::span<const std::string_view> bundles, size_t older = 0);
 
   uint32_t size() const { return roots_.size(); }
   size_t bytes() const { return bundle_bytes_; }
-  PackedHop root(uint32_t request) const { return roots_[request]; }
+  PackedHop root(uint32_t request) const { return roots_[request]->hop; }
   // With its window, the request's id. It ends in the root's shard, which says where it is stored.
   static uint64_t HashOf(const PackedHop::Prefix& root);
 
@@ -40,12 +40,15 @@ class Forest {
 
   // Bundles of these requests alone, numbered by their place in the list.
   void Copy(std::span<const uint32_t> requests, WireWriter& out) const;
+  // Their closed hops that are not from earlier windows, tagged as in a host window.
+  void CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const;
 
  private:
   struct Member {
     PackedHop hop;
     uint32_t request = 0;
     Role role = Role::kRoot;
+    bool older = false;
   };
   struct Callee {
     stitch::Link link;
@@ -66,7 +69,7 @@ class Forest {
   size_t bundle_bytes_ = 0;
   BundleReader reader_;
   std::vector<Member> members_;
-  std::vector<PackedHop> roots_;
+  std::vector<const Member*> roots_;
   Buckets<const Member*> by_request_;
 
   Tree tree_;

@@ -11,15 +11,18 @@ LocalJoin::LocalJoin(size_t partitions, Window lookahead, ForEach for_each, Wait
   }
 }
 
-void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows) {
+void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows,
+                           std::span<const Bytes> remainders) {
   const size_t count = partitions_.size();
   ++lots_;
-  std::vector<std::vector<Bytes>> shares(std::min(count, host_windows.size()));
+  std::vector<std::vector<Bytes>> shares(std::min(count, host_windows.size() + remainders.size()));
   for_each_(shares.size(), [&](size_t group) {
-    const size_t begin = group * host_windows.size() / shares.size();
-    const size_t end = (group + 1) * host_windows.size() / shares.size();
-    shares[group] = SplitRecords(window, host_windows.subspan(begin, end - begin),
-                                 {static_cast<uint32_t>(group), lots_}, count);
+    const auto part = [&](std::span<const Bytes> all) {
+      const size_t begin = group * all.size() / shares.size();
+      return all.subspan(begin, (group + 1) * all.size() / shares.size() - begin);
+    };
+    shares[group] = SplitRecords(window, part(host_windows), {static_cast<uint32_t>(group), lots_},
+                                 count, part(remainders));
   });
   for (size_t home = 0; home < shares.size(); ++home) {
     for (size_t i = 0; i < count; ++i) {
@@ -39,7 +42,7 @@ void LocalJoin::AddResidues(std::span<const Bytes> residues) {
   }
 }
 
-std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
+std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything, Topology* topology) {
   const size_t count = partitions_.size();
   std::vector<Partition::Outbox> outboxes(count);
   for_each_(count, [&](size_t i) { outboxes[i] = partitions_[i].Begin(windows, everything); });
@@ -56,7 +59,16 @@ std::vector<Piece> LocalJoin::Settle(WindowRange windows, bool everything) {
     for_each_(count, [&](size_t i) { outboxes[i] = partitions_[i].Step(inboxes[i]); });
   }
   std::vector<std::vector<Piece>> finished(count);
-  for_each_(count, [&](size_t i) { finished[i] = partitions_[i].Finish(inboxes[i]); });
+  std::vector<std::vector<Topology::Fact>> learned(count);
+  for_each_(count, [&](size_t i) {
+    if (topology == nullptr) return void(finished[i] = partitions_[i].Finish(inboxes[i]));
+    TopologyLearner learner(*topology);
+    finished[i] = partitions_[i].Finish(inboxes[i], &learner);
+    learned[i] = learner.Finish();
+  });
+  for (const auto& facts : learned) {
+    if (!facts.empty()) topology->Add(facts);
+  }
   std::vector<Piece> pieces;
   for (std::vector<Piece>& some : finished) std::ranges::move(some, std::back_inserter(pieces));
   return pieces;

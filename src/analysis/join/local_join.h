@@ -19,11 +19,12 @@ class LocalJoin {
   LocalJoin(size_t partitions, Window lookahead, ForEach for_each = InOrder,
             WaitingLimits waiting = {});
 
-  void AddRecords(Window window, std::span<const Bytes> host_windows);
+  void AddRecords(Window window, std::span<const Bytes> host_windows,
+                  std::span<const Bytes> remainders = {});
   void AddResidues(std::span<const Bytes> residues);
 
-  // The pieces of all partitions.
-  std::vector<Piece> Settle(WindowRange windows, bool everything);
+  // The pieces of all partitions. It goes by `topology`, if there is one, and adds to it.
+  std::vector<Piece> Settle(WindowRange windows, bool everything, Topology* topology = nullptr);
   std::vector<Bytes> Residues() const;
   bool idle() const;
 

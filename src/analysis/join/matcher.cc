@@ -7,7 +7,7 @@ namespace stitch::join {
 namespace {
 
 // A key takes at least this many bytes of a share.
-constexpr size_t kLeastKeyBytes = 14;
+constexpr size_t kLeastKeyBytes = 13;
 
 auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
 
@@ -80,8 +80,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
 void Matcher::LoadResidues() {
   callers_.Load(std::exchange(residue_, {}));
   for (auto& [window, buffers] : std::exchange(waiting_, {})) {
-    std::vector<Share> shares;
-    for (HeldHop& held : Shelve(window, std::move(buffers), shares).hops) {
+    for (HeldHop& held : Shelve(window, std::move(buffers)).hops) {
       // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
       const Fate* marked = MarkOf(held);
       held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
@@ -95,13 +94,13 @@ const Fate* Matcher::MarkOf(const HeldHop& held) const {
   return mark == marks_.end() ? nullptr : &mark->second;
 }
 
-// Decodes `buffers` into `shares`, and their keys onto a new shelf.
-Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers,
-                                std::vector<Share>& shares) {
+Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers) {
   Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(buffers)});
+  std::vector<Share>& shares = shelf.shares;
   size_t bytes = 0;
   for (const Bytes& buffer : shelf.buffers) {
     bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
+    bytes += shares.back().guards.size();
     shelf.lots.push_back({shares.back().origin, window});
   }
   shelf.hops.reserve(bytes / kLeastKeyBytes);
@@ -111,20 +110,22 @@ Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers,
       key.ReadNext(in);
       (key.open() ? shelf.open_hops : shelf.hops).emplace_back() = {key, &shelf.lots[i]};
     }
+    for (WireReader in(shares[i].guards); !in.done();) {
+      key.ReadGuard(in);
+      shelf.hops.emplace_back() = {key, &shelf.lots[i]};
+    }
   }
   std::ranges::sort(shelf.open_hops, {}, LinkOrder);
   return shelf;
 }
 
 void Matcher::Read(Window window, std::vector<Bytes> buffers) {
-  std::vector<Share> shares;
-  Shelf& shelf = Shelve(window, std::move(buffers), shares);
+  Shelf& shelf = Shelve(window, std::move(buffers));
   shelves_by_window_.emplace(window, &shelf);
   std::vector<Cover> covers;
   covers.reserve(shelf.hops.size());
   std::vector<Probe> probes;
-  for (const Share& share : shares) {
-    shelf.open_calls.push_back(share.open_calls);
+  for (const Share& share : shelf.shares) {
     for (const uint64_t server : share.servers) servers_.Add({server, window});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     for (WireReader in(share.calls); !in.done();) {
@@ -139,6 +140,7 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->fate.state != Fate::kPending) return false;
     if (const Cover* cover = calls.Find(held->key.link)) held->fate = callers_.FateUnder(*cover);
+    if (held->key.guard() && held->fate.state != Fate::kPending) throw Contradiction();
     return held->fate.state == Fate::kChild;
   });
   MatchNewHops(shelf);
@@ -166,6 +168,7 @@ void Matcher::MatchNewHops(Shelf& shelf) {
   for (HeldHop& held : shelf.hops) {
     const Fate* marked = MarkOf(held);
     held.fate = marked != nullptr ? *marked : callers_.Match(held.key.link);
+    if (held.key.guard() && held.fate.state != Fate::kPending) throw Contradiction();
     if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
     if (held.fate.undecided()) undecided_.push_back(&held);
   }
@@ -177,7 +180,10 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
-    if (held->fate.state == Fate::kPending) {
+    if (held->key.guard()) {
+      if (held->window() != window || open_calls.Find(held->key.link)) throw Contradiction();
+      purpose = kGuard;
+    } else if (held->fate.state == Fate::kPending) {
       // One that waits until the horizon is booked by its home.
       if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
       const bool edge = held->window() == window && held->key.near_edge();
@@ -226,8 +232,8 @@ CoverIndex Matcher::OpenCalls(Window window) const {
   const Shelf* shelf = ShelfOf(window);
   if (shelf == nullptr) return {};
   std::vector<Cover> covers;
-  for (const std::string_view calls : shelf->open_calls) {
-    for (WireReader in(calls); !in.done();) {
+  for (const Share& share : shelf->shares) {
+    for (WireReader in(share.open_calls); !in.done();) {
       AddCovers(CallRange::Decode(in), kAmbiguousCall, window, covers);
     }
   }
@@ -269,6 +275,34 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   return nullptr;
 }
 
+void Matcher::CheckUntraced(const Run& run) const {
+  for (const Shelf& shelf : shelves_) {
+    if (!run.Reaches(shelf.window)) continue;
+    for (const Share& share : shelf.shares) {
+      for (WireReader in(share.untraced); !in.done();) {
+        if (servers_.Contains(in.Fixed<uint64_t>(), shelf.window, run.Visible(shelf.window))) {
+          throw Contradiction();
+        }
+      }
+    }
+  }
+}
+
+void Matcher::Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const {
+  for (const Shelf& shelf : shelves_) {
+    if (shelf.window != run.Booking(shelf.window)) continue;
+    RemainderWriter& remainder = pieces[shelf.window].remainder();
+    for (const Share& share : shelf.shares) {
+      remainder.probes.Raw(share.probes);
+      remainder.open_calls.Raw(share.open_calls);
+    }
+  }
+  if (!with_servers) return;
+  servers_.ForEachIn(run.windows, [&](const SeenServer& server) {
+    pieces[server.window].remainder().servers.Fixed(server.key);
+  });
+}
+
 void Matcher::Close(const Run& run) {
   for (Shelf& shelf : shelves_) {
     if (!run.Reaches(shelf.window)) continue;
@@ -288,7 +322,7 @@ void Matcher::Close(const Run& run) {
 // A few waiting hops must not keep all the bytes of their window alive.
 void Matcher::Compact(Shelf& shelf) {
   shelf.open_hops = std::vector<HeldHop>();
-  shelf.open_calls.clear();
+  shelf.shares = std::vector<Share>();
   std::string calls;
   for (const HeldHop& held : shelf.hops) calls += held.key.calls;
   shelf.buffers = {Bytes(std::move(calls))};

@@ -9,6 +9,7 @@
 
 #include "analysis/join/callers.h"
 #include "analysis/join/message.h"
+#include "analysis/join/piece_builder.h"
 #include "analysis/join/run.h"
 #include "analysis/join/share.h"
 #include "analysis/join/traced_servers.h"
@@ -54,6 +55,10 @@ class Matcher {
   // Other addresses of traced servers, which only this partition has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
+  // Once all aliases are known. Throws Contradiction if a whole request called a traced server.
+  void CheckUntraced(const Run& run) const;
+  // Adds all that it has of the run's windows to their remainders, except for the hops' keys.
+  void Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const;
   // Frees the hops that are settled or have expired.
   void Close(const Run& run);
 
@@ -69,11 +74,11 @@ class Matcher {
     std::vector<Lot> lots;  // One for each share.
     std::vector<HeldHop> hops;
     std::vector<HeldHop> open_hops;  // By link.
-    std::vector<std::string_view> open_calls;
+    std::vector<Share> shares;       // Until the window is settled.
   };
 
   void LoadResidues();
-  Shelf& Shelve(Window window, std::vector<Bytes> buffers, std::vector<Share>& shares);
+  Shelf& Shelve(Window window, std::vector<Bytes> buffers);
   void Read(Window window, std::vector<Bytes> buffers);
   const Fate* MarkOf(const HeldHop& held) const;
   void FindAliases(const Shelf& shelf, const std::vector<Probe>& probes);

@@ -9,7 +9,7 @@
 namespace stitch::join {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 
 [[noreturn]] void Damaged() { throw Error("a message between join partitions is damaged"); }
 
@@ -96,14 +96,17 @@ void Mail::Read(const Bytes& message, const Run& run, size_t partitions) {
   ReadPulls({in.String(), run, partitions}, pulls);
   ReadFetches({in.String(), run, partitions}, fetches);
   while (!in.done()) {
-    parcels.push_back({reader.GetWindowOfRun(), message.Share(in.Raw(in.Fixed<uint32_t>()))});
+    parcels.push_back({reader.GetWindowOfRun(), in.Fixed<uint8_t>() != 0,
+                       message.Share(in.Raw(in.Fixed<uint32_t>()))});
   }
 }
 
-void ParcelWriter::Begin(Window window) {
+void ParcelWriter::Begin(Window window, bool older) {
   End();
   window_ = window;
+  older_ = older;
   out_.Signed(window - first_);
+  out_.Fixed<uint8_t>(older);
   out_.Fixed<uint32_t>(0);
   begin_ = out_.size();
 }

@@ -18,8 +18,9 @@ namespace stitch::join {
 enum Purpose : uint8_t {
   kRoot,
   kCallee,
-  kOpen,  // A pull for this claims nothing, since it is made under an open hop.
-  kDrop,  // The hop was settled before a restart.
+  kOpen,   // A pull for this claims nothing, since it is made under an open hop.
+  kDrop,   // The hop was settled before a restart.
+  kGuard,  // A pull for a call of a whole request, which must find nothing.
   kBook,
 };
 constexpr bool IsBooking(Purpose purpose) { return purpose >= kBook; }
@@ -66,6 +67,7 @@ struct Fetch {
 // Bundles of hops for one partition's requests of one window.
 struct Parcel {
   Window window = 0;
+  bool older = false;  // The hops are from earlier windows.
   Bytes bundles;
 };
 
@@ -87,19 +89,20 @@ class ParcelWriter {
       : first_(run.windows.begin), out_(out), bundles_(out) {}
 
   // Hops for one window had best follow each other.
-  void Add(Window window, PackedHop hop, uint64_t tag) {
-    if (window != window_) Begin(window);
+  void Add(Window window, bool older, PackedHop hop, uint64_t tag) {
+    if (window != window_ || older != older_) Begin(window, older);
     bundles_.Add(hop, tag);
   }
   void End();
 
  private:
-  void Begin(Window window);
+  void Begin(Window window, bool older);
 
   Window first_;
   WireWriter& out_;
   BundleWriter bundles_;
   std::optional<Window> window_;  // Of the parcel that is being written.
+  bool older_ = false;
   size_t begin_ = 0;
 };
 

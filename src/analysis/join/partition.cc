@@ -62,18 +62,21 @@ Partition::Outbox Partition::Step(std::span<const Bytes> inbox) {
   return state_->puller->Step(inbox);
 }
 
-std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox) {
+std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearner* learner) {
   State& state = *state_;
   STITCH_CHECK(state.puller);
   const join::Run run = state.puller->run();
   auto parcels = state.puller->Finish(inbox);
   state.puller.reset();
+  state.matcher.CheckUntraced(run);
+  // Every partition knows the same servers.
+  if (run.provisional()) state.matcher.Leave(run, state.index == 0, state.pieces);
   // These come first, so that the requests are put together in the memory that they free.
   state.matcher.Close(run);
   state.depot.Close(run, state.pieces);
   join::TracedServers& servers = state.matcher.servers();
   for (auto& [window, some] : parcels) {
-    join::AssembleRequests(std::exchange(some, {}), window, run, servers, state.pieces[window]);
+    join::AssembleRequests(std::move(some), run, servers, learner, state.pieces);
   }
   servers.Forget(run.windows.end);
   return state.pieces.Finish();

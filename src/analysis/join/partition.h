@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "analysis/join/piece.h"
+#include "analysis/join/topology.h"
 #include "analysis/join/waiting_limits.h"
 #include "base/core/bytes.h"
 #include "trace/event/window.h"
@@ -24,9 +25,10 @@ struct Origin {
   uint64_t lot = 0;   // Differs between all that is split for one home and window. Best if small.
 };
 
-// Splits encoded host windows of one window, or a residue, into a share for each partition.
+// Splits encoded host windows of one window, or a residue, into a share for each partition. Records
+// that a provisional join has read are left out, if the remainders of all its pieces are given.
 std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
-                                size_t partitions);
+                                size_t partitions, std::span<const Bytes> remainders = {});
 std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions);
 
 class Partition {
@@ -50,8 +52,9 @@ class Partition {
   // `everything` says that no records follow those added, so nothing may stay open.
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Step(std::span<const Bytes> inbox);
-  // A piece for each window of the run that has anything, in order.
-  std::vector<Piece> Finish(std::span<const Bytes> inbox);
+  // The pieces of each window of the run that has anything, in order. They lack the whole pieces
+  // whose remainders were read. If those do not hold, one of these three throws Contradiction.
+  std::vector<Piece> Finish(std::span<const Bytes> inbox, TopologyLearner* learner = nullptr);
 
   // After Finish: what is unsettled from the finished windows, and what was claimed from later
   // ones. New partitions that get every residue, and the records of the later windows, go on as

@@ -34,6 +34,11 @@ struct Piece {
   Bytes summary;       // Summary::Encode
   Bytes slow_graphs;   // The slowest requests, and a few typical ones.
   Bytes other_graphs;  // All the rest.
+
+  // A provisional join makes two pieces of a window. One has its whole requests, and is a part of
+  // every later result for the window. The other counts only until the window is joined again.
+  bool whole = false;
+  Bytes remainder;  // What that join must read in place of this one's records.
 };
 
 // Decodes `slow_graphs` or `other_graphs`. The request is valid during the call. Throws Error.

@@ -47,13 +47,21 @@ void PieceBuilder::Book(PackedHop hop, Unmatched reason) {
 
 Piece PieceBuilder::Finish() {
   head_.digest += Digest(head_.ledger, window_);
-  return {window_, std::move(head_), Bytes(summary_.Encode()), slow_, other_};
+  return {window_,
+          std::move(head_),
+          Bytes(summary_.Encode()),
+          slow_,
+          other_,
+          false,
+          remainder_ ? remainder_->Finish() : Bytes()};
 }
 
 std::vector<Piece> PieceBuilders::Finish() {
   std::vector<Piece> pieces;
   pieces.reserve(builders_.size());
-  for (auto& [window, builder] : builders_) pieces.push_back(builder.Finish());
+  for (auto& [name, builder] : builders_) {
+    pieces.emplace_back(builder.Finish()).whole = name.second;
+  }
   builders_.clear();
   return pieces;
 }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "analysis/explain/summary.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/piece.h"
+#include "analysis/join/remainder.h"
 
 namespace stitch::join {
 
@@ -18,6 +20,8 @@ class PieceBuilder {
   void AddOpenHop(PackedHop hop);
   void Book(PackedHop hop, Unmatched reason);
   Ledger& ledger() { return head_.ledger; }
+  // For a provisional run.
+  RemainderWriter& remainder() { return remainder_ ? *remainder_ : remainder_.emplace(); }
 
   Piece Finish();
 
@@ -27,20 +31,24 @@ class PieceBuilder {
   Summary summary_;
   Bytes slow_;
   Bytes other_;
+  std::optional<RemainderWriter> remainder_;
   Hop open_hop_;
 };
 
 // A builder for each window that has anything.
 class PieceBuilders {
  public:
-  PieceBuilder& operator[](Window window) {
-    return builders_.try_emplace(window, window).first->second;
-  }
+  PieceBuilder& operator[](Window window) { return Of(window, false); }
+  PieceBuilder& Whole(Window window) { return Of(window, true); }
 
   std::vector<Piece> Finish();
 
  private:
-  std::map<Window, PieceBuilder> builders_;
+  PieceBuilder& Of(Window window, bool whole) {
+    return builders_.try_emplace({window, whole}, window).first->second;
+  }
+
+  std::map<std::pair<Window, bool>, PieceBuilder> builders_;
 };
 
 }  // namespace stitch::join

@@ -37,12 +37,12 @@ Partition::Outbox Puller::Step(std::span<const Bytes> inbox) {
   return EndRound();
 }
 
-std::map<Window, std::vector<Bytes>> Puller::Finish(std::span<const Bytes> inbox) {
+std::map<Window, std::vector<Parcel>> Puller::Finish(std::span<const Bytes> inbox) {
   Receive(inbox);
   if (!mail_.pulls.empty() || !mail_.fetches.empty()) throw Error("the join ended a round early");
-  std::map<Window, std::vector<Bytes>> bundles;
-  for (Parcel& parcel : mail_.parcels) bundles[parcel.window].push_back(std::move(parcel.bundles));
-  return bundles;
+  std::map<Window, std::vector<Parcel>> parcels;
+  for (Parcel& parcel : mail_.parcels) parcels[parcel.window].push_back(std::move(parcel));
+  return parcels;
 }
 
 size_t Puller::MemoryBytes() const {
@@ -63,7 +63,10 @@ void Puller::Start(const Root& root) {
 
 void Puller::Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth) {
   const auto& [origin, hop_window] = *held.lot;
-  Send({held.key.id, root, {hop_window, window, purpose, origin.lot}}, origin.home);
+  if (!held.key.guard()) {
+    if (purpose == kGuard) throw Contradiction();
+    Send({held.key.id, root, {hop_window, window, purpose, origin.lot}}, origin.home);
+  }
   if (depth == kMaxDepth || purpose == kDrop) return;
   const Pull::Context context{hop_window, window, purpose == kRoot ? kCallee : purpose,
                               static_cast<uint8_t>(depth + 1)};
@@ -103,6 +106,7 @@ void Puller::Serve(std::span<const Pull> pulls) {
     if (context.purpose != kOpen && ClaimChildren(pulls[i], calls[i])) continue;
     if (IsBooking(context.purpose)) continue;
     if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
+      if (context.purpose == kGuard) throw Contradiction();
       Claim(*open, root, context.window, kOpen, context.depth);
     }
   }

@@ -24,8 +24,8 @@ class Puller {
 
   Partition::Outbox Begin();
   Partition::Outbox Step(std::span<const Bytes> inbox);
-  // The bundles that hold this partition's requests, by window.
-  std::map<Window, std::vector<Bytes>> Finish(std::span<const Bytes> inbox);
+  // The parcels that hold this partition's requests, by window.
+  std::map<Window, std::vector<Parcel>> Finish(std::span<const Bytes> inbox);
 
   const Run& run() const { return run_; }
   size_t MemoryBytes() const;

@@ -12,6 +12,8 @@ struct Run {
   Window lookahead = 0;
   bool everything = false;
 
+  // Hosts may be missing, so it leaves a remainder of each window.
+  bool provisional() const { return lookahead == 0; }
   Window last() const { return windows.end - 1; }
   // Nothing may be left open after this window.
   bool Flushes(Window window) const { return everything && window == last(); }

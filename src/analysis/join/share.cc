@@ -12,7 +12,7 @@ namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 
 // With no lookahead, clocks may differ by this much before a hop near a window's end is decided
 // without its peer.
@@ -37,7 +37,8 @@ Share Share::Decode(std::string_view bytes) {
   Share share{{static_cast<uint32_t>(in.Varint()), in.Varint()}};
   share.servers.resize(in.Count());
   for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
-  for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys}) {
+  for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys, &share.guards,
+                        &share.untraced}) {
     *section = in.String();
   }
   share.cargo = in.rest();
@@ -59,11 +60,34 @@ void Splitter::Add(const HostWindow& host) {
   for (const Dialled& dialled : host.dialled) {
     To(dialled.connection).probes.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
   }
-  for (WireReader in(host.open_calls); !in.done();) {
+  AddOpenCalls(host.open_calls);
+  AddBundles(host.bundle, true);
+}
+
+void Splitter::Add(const Remainder& remainder) {
+  ledger_ += remainder.ledger;
+  for (WireReader in(remainder.servers); !in.done();) servers_.push_back(in.Fixed<uint64_t>());
+  sections_[origin_.home].untraced.Raw(remainder.untraced);
+  for (WireReader in(remainder.probes); !in.done();) {
+    const auto probe = in.Fixed<Probe>();
+    To(probe.connection).probes.Fixed(probe);
+  }
+  for (WireReader in(remainder.guards); !in.done();) {
+    const std::string_view from = in.rest();
+    HopKey guard;
+    guard.ReadGuard(in);
+    To(guard.link.connection).guards.Raw(from.substr(0, from.size() - in.left()));
+    AddCalls(guard.calls, true);
+  }
+  AddOpenCalls(remainder.open_calls);
+  AddBundles(remainder.bundles, true);
+}
+
+void Splitter::AddOpenCalls(std::string_view calls) {
+  for (WireReader in(calls); !in.done();) {
     const CallRange call = CallRange::Decode(in);
     call.Encode(To(call.link.connection).open_calls);
   }
-  AddBundles(host.bundle, true);
 }
 
 void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
@@ -122,10 +146,12 @@ std::vector<Bytes> Splitter::Finish() {
   EncodeLedger(ledger_, ledger);
 
   std::vector<Bytes> shares;
-  for (const auto& [probes, calls, open_calls, keys, last_id] : sections_) {
+  for (const auto& [probes, calls, open_calls, keys, guards, untraced, last_id] : sections_) {
     Concatenation share;
     share.Raw(head.view());
-    for (const WireWriter* section : {&probes, &calls, &open_calls, &keys}) {
+    size_t records = 0;
+    for (const WireWriter* section : {&probes, &calls, &open_calls, &keys, &guards, &untraced}) {
+      records += section->size();
       share.String(section->view());
     }
     const bool home = shares.size() == origin_.home;
@@ -133,7 +159,6 @@ std::vector<Bytes> Splitter::Finish() {
       share.Raw(ledger.view());
       for (const std::string_view bundles : bundles_) share.Raw(bundles);
     }
-    const size_t records = probes.size() + calls.size() + open_calls.size() + keys.size();
     shares.push_back(home || records + servers_.size() > 0 ? share.Finish() : Bytes());
   }
   return shares;
@@ -142,9 +167,10 @@ std::vector<Bytes> Splitter::Finish() {
 }  // namespace join
 
 std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
-                                size_t partitions) {
+                                size_t partitions, std::span<const Bytes> remainders) {
   join::Splitter splitter(window, origin, partitions);
   for (const Bytes& bytes : host_windows) splitter.Add(HostWindow::Decode(bytes.view()));
+  for (const Bytes& bytes : remainders) splitter.Add(join::Remainder::Decode(bytes.view()));
   return splitter.Finish();
 }
 

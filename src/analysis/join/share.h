@@ -10,6 +10,7 @@
 
 #include "analysis/graph/host_window.h"
 #include "analysis/join/partition.h"
+#include "analysis/join/remainder.h"
 #include "base/core/bytes.h"
 #include "trace/event/window.h"
 
@@ -32,6 +33,8 @@ struct HopKey {
   bool set_up() const { return bits & kSetUp; }
   // It ends so late in its window that a peer with another clock may be in the next.
   bool near_edge() const { return bits & kNearEdge; }
+  // It stands for a whole request, and `calls` are those that might yet get a callee.
+  bool guard() const { return id == 0; }
   // About the bytes that it keeps waiting, if it waits.
   size_t weight() const { return kLeastWeight << (bits >> kWeightShift); }
 
@@ -41,6 +44,10 @@ struct HopKey {
     link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
     bits = in.Fixed<uint8_t>();
     calls = bits & kHasCalls ? in.String() : std::string_view();
+  }
+
+  void ReadGuard(WireReader& in) {
+    *this = {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.String()};
   }
 
   enum Bit : uint8_t { kOpen = 1, kSetUp = 2, kNearEdge = 4, kHasCalls = 8 };
@@ -68,6 +75,8 @@ struct Share {
   std::string_view calls;         // For CallRange::Decode.
   std::string_view open_calls;    // Likewise.
   std::string_view keys;          // For HopKey::ReadNext.
+  std::string_view guards;        // For HopKey::ReadGuard.
+  std::string_view untraced;      // As in a remainder. At the lot's home only.
   std::string_view cargo;         // At the lot's home only: a ledger, and then bundles.
 
   // Throws Error.
@@ -80,6 +89,7 @@ class Splitter {
   Splitter(Window window, Origin origin, size_t partitions);
 
   void Add(const HostWindow& host);
+  void Add(const Remainder& remainder);
   // Hops of a residue. Their calls have been matched already.
   void AddWaiting(std::string_view bundles) { AddBundles(bundles, false); }
 
@@ -91,10 +101,13 @@ class Splitter {
     WireWriter calls;
     WireWriter open_calls;
     WireWriter keys;
+    WireWriter guards;
+    WireWriter untraced;
     uint32_t last_id = 0;
   };
 
   Sections& To(uint64_t connection);
+  void AddOpenCalls(std::string_view calls);
   void AddBundles(std::string_view bundles, bool with_calls);
   size_t AddCalls(std::string_view calls, bool send);
   void AddOpenHop(PackedHop hop);

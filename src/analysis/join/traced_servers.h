@@ -19,10 +19,15 @@ class TracedServers {
   bool SeenIn(SeenServer server) const { return seen_.contains({server.key, server.window}); }
 
   // For a request of `window`, which reads the records up to `visible`.
-  bool Contains(const Endpoint& server, Window window, Window visible) const {
-    const uint64_t key = ServerKey(server);
+  bool Contains(uint64_t key, Window window, Window visible) const {
     const auto found = seen_.lower_bound({key, window - kHorizonWindows});
     return found != seen_.end() && found->first == key && found->second <= visible;
+  }
+
+  void ForEachIn(WindowRange windows, const auto& visit) const {
+    for (const auto& [key, window] : seen_) {
+      if (window >= windows.begin && window < windows.end) visit(SeenServer{key, window});
+    }
   }
 
   // Keeps only what requests from `frontier` on can tell apart.

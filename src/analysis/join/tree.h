@@ -28,6 +28,7 @@ struct Tree {
   };
 
   uint64_t hash = 0;
+  bool in_one_window = true;  // No hop is open, or from a window before the request's.
   // Breadth first: by parent, then by call, then in the order of the call's bytes.
   std::vector<Branch> branches;
   std::vector<CallRef> lost;        // Calls whose callee should be here, and is not.

@@ -39,10 +39,7 @@ void TakeSurvey(Network& network, const std::vector<std::string>& addresses, Win
               Raise(atlas.wanted, survey.wanted());
               Atlas::Node& node = atlas.nodes.emplace_back(addresses[i]);
               node.unwilling = survey.unwilling();
-              for (const auto& holding : survey.holdings()) {
-                WindowSet& held = node.holdings[FromWire(holding.series())];
-                for (const wire::Range& run : holding.windows()) held += AsInterval(FromWire(run));
-              }
+              node.holdings = FromWire(survey.holdings());
             }
             done(std::move(atlas));
           });

@@ -15,7 +15,7 @@ constexpr size_t kPlacesForAnIndex = 256;  // At least, so that their list stays
 
 // Short-lived series get short segments, since space is freed by whole files.
 size_t EntriesPerSegment(const Series& series) {
-  return series.provisional || series.shelf == Shelf::kResidue ? 32 : 2048;
+  return series.provisional ? 256 : series.shelf == Shelf::kResidue ? 32 : 2048;
 }
 
 std::string NamePrefix(const Series& series) {
@@ -262,6 +262,16 @@ Holdings BlockStore::Held() const {
   const std::lock_guard lock(mutex_);
   Holdings holdings;
   for (const auto& [series, row] : rows_) holdings.emplace_hint(holdings.end(), series, row.held);
+  return holdings;
+}
+
+Holdings BlockStore::Held(WindowRange windows) const {
+  const std::lock_guard lock(mutex_);
+  Holdings holdings;
+  for (const auto& [series, row] : rows_) {
+    if (Empty(windows) || !intersects(row.held, AsInterval(windows))) continue;
+    holdings.emplace_hint(holdings.end(), series, row.held & AsInterval(windows));
+  }
   return holdings;
 }
 

@@ -45,6 +45,7 @@ class BlockStore {
 
   // These do not touch the disk.
   Holdings Held() const;
+  Holdings Held(WindowRange windows) const;  // Without the series that have none of them.
   std::vector<SegmentInfo> Segments() const;
   // Holds the windows again that the disk failed to read, in case that has passed.
   void ForgetReadErrors(const Series& series);

@@ -44,6 +44,25 @@ wire::Series ToWire(const Series& series) {
   return out;
 }
 
+Holdings FromWire(const WireHoldings& holdings) {
+  Holdings out;
+  for (const wire::Holding& holding : holdings) {
+    WindowSet& held = out[FromWire(holding.series())];
+    for (const wire::Range& run : holding.windows()) held += AsInterval(FromWire(run));
+  }
+  return out;
+}
+
+WireHoldings ToWire(const Holdings& holdings) {
+  WireHoldings out;
+  for (const auto& [series, held] : holdings) {
+    wire::Holding& holding = *out.Add();
+    *holding.mutable_series() = ToWire(series);
+    for (const Interval run : held) *holding.add_windows() = ToWire(AsRange(run));
+  }
+  return out;
+}
+
 bool Raise(wire::Floors& floors, const wire::Floors& other) {
   const bool rose = other.kept() > floors.kept() || other.graphs() > floors.graphs();
   floors.set_kept(std::max(floors.kept(), other.kept()));
@@ -77,10 +96,6 @@ Ledger LedgerOf(const wire::Catalog& catalog) {
 
 void Extend(wire::Catalog& catalog, const Settled& step) {
   auto& eras = *catalog.mutable_eras();
-  while (!eras.empty() && eras.rbegin()->windows().begin() >= step.windows.begin) eras.RemoveLast();
-  if (EndOf(catalog) > step.windows.begin) {
-    eras.rbegin()->mutable_windows()->set_end(step.windows.begin);
-  }
   if (eras.empty() || eras.rbegin()->id() != step.era) {
     wire::Era& era = *eras.Add();
     era.set_id(step.era);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "analysis/graph/ledger.h"
-#include "cluster/results/block.h"
+#include "cluster/results/block_store.h"
 #include "cluster/results/results.pb.h"
 
 namespace stitch::results {
@@ -14,6 +14,10 @@ inline WindowRange FromWire(const wire::Range& range) { return {range.begin(), r
 wire::Range ToWire(WindowRange range);
 Series FromWire(const wire::Series& series);
 wire::Series ToWire(const Series& series);
+
+using WireHoldings = google::protobuf::RepeatedPtrField<wire::Holding>;
+Holdings FromWire(const WireHoldings& holdings);
+WireHoldings ToWire(const Holdings& holdings);
 
 // Raises each floor to at least the other's. Returns whether any rose.
 bool Raise(wire::Floors& floors, const wire::Floors& other);
@@ -35,7 +39,7 @@ struct Settled {
   wire::Floors wanted;  // By the nodes that stored it.
 };
 
-// Adds a step, in place of anything that the catalog has from its first window on.
+// Adds a final step, which begins at the catalog's end.
 void Extend(wire::Catalog& catalog, const Settled& step);
 // Raises the floors, but not past the catalog's end, and forgets the eras below them. Returns
 // whether that changed anything.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/join/remainder.h"
 #include "base/core/log.h"
 #include "cluster/results/seat.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
+constexpr Nanos kRetryDelay = 50 * kMillisecond;
+constexpr Nanos kBriefStep = 400 * kMillisecond;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
@@ -24,7 +27,7 @@ constexpr uint32_t kStepWindows = 64;
 constexpr uint64_t kStepBytes = 7 << 20;
 
 // Where the records that fit into one step end.
-Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room) {
+Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room, uint32_t most) {
   std::map<Window, uint64_t> total;
   for (const auto& [size, parts] : sizes.each) {
     for (int i = 0; i < std::min(size.windows_size(), size.bytes_size()); ++i) {
@@ -33,7 +36,7 @@ Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room
   }
   uint32_t windows = 0;
   for (const auto& [window, bytes] : total) {
-    if (bytes > room || ++windows > kStepWindows) return window;
+    if (bytes > room || ++windows > most) return window;
     room -= bytes;
   }
   return reach;
@@ -53,7 +56,7 @@ Addressed<Request> Announcing(Addressed<Request> requests, const Replies<wire::R
 }
 
 // The block of each window's summed heads. It notes their totals in `settled`.
-Parts AddUp(const Replies<wire::Status>& heads, Nanos now, Settled& settled) {
+Parts AddUp(const Replies<wire::TopologyReply>& heads, Nanos now, Settled& settled) {
   std::vector<Block> blocks;
   blocks.reserve(heads.each.size());
   for (const auto& reply : heads.each) blocks.push_back(DecodeBlock(reply.parts));
@@ -66,11 +69,25 @@ Parts AddUp(const Replies<wire::Status>& heads, Nanos now, Settled& settled) {
 
 }  // namespace
 
+void Setbacks::Note(const Chain& chain, Nanos steady) {
+  if (!chain.failure()) return;
+  const auto [timed_out, contradicted_before] = *chain.failure();
+  timeouts_ += timed_out;
+  not_before_ = steady + (kRetryDelay << std::min(++failures_, kMostDoublings + 1));
+  if (contradicted_before == 0) return;
+  // What misled one draft has often misled the next ones too.
+  const bool again = contradicted_before <= trust_from_ + kStepWindows;
+  distrusted_ = again ? std::min(4 * distrusted_, 2 * kHorizonWindows) : 4;
+  trust_from_ = contradicted_before + distrusted_;
+}
+
+Nanos Setbacks::patience() const { return kPatience << std::min(timeouts_, kMostDoublings); }
+
 Chain::Chain(Site& site, Options options)
     : site_(site),
       options_(std::move(options)),
-      lookahead_(options_.provisional ? 0 : kSkewWindows),
-      patience_(kPatience << std::min(options_.timeouts, kMostDoublings)),
+      lookahead_(provisional() ? 0 : kSkewWindows),
+      patience_(options_.setbacks.patience()),
       era_(site.loop.Random() | 1),
       epoch_(site.view.state().epoch()),
       epoch_since_(site.loop.Steady()),
@@ -98,7 +115,7 @@ bool Chain::Broken() {
   // A node that crashes again and again must not start an era each time: their number is limited.
   const bool outgrown = now - epoch_since_ >= kProbation &&
                         std::ranges::count_if(state.members(), Staying) > std::ssize(members_);
-  return failed_ || outdated_ || outgrown;
+  return failure_ || outdated_ || outgrown;
 }
 
 template <typename F>
@@ -124,14 +141,24 @@ bool Chain::CanJoin() const {
 
 void Chain::Join(Goal goal) {
   STITCH_CHECK(!std::exchange(joining_, true));
-  plan_ = {.after = {.roster_revision = site_.view.state().roster_revision()},
+  plan_ = {.brief = goal.brief,
+           .after = {.roster_revision = site_.view.state().roster_revision()},
            .began = site_.loop.Steady()};
   if (!ChooseSources(goal.reach)) return Postpone();
+  // With every copy of some batches gone, a draft may have records that no longer count.
+  const bool lost =
+      std::ranges::count(site_.view.state().roster(), pb::COPIES_LOST, &pb::Tenure::ending) > 0;
+  if (options_.role != wire::FRESH && !lost &&
+      EndOf(site_.catalogs.provisional) > position_.read_before) {
+    plan_.drafts.emplace(site_.catalogs.provisional);
+    for (const std::string& address : addresses_) plan_.sources[address];
+  }
   Addressed<wire::MeasureRequest> requests;
   for (const auto& [address, tenures] : plan_.sources) {
     wire::MeasureRequest request;
     request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
     *request.mutable_windows() = ToWire(WindowRange{position_.read_before, goal.reach});
+    request.set_with_drafts(plan_.drafts.has_value());
     request.set_most(kStepWindows + 1);
     requests.push_back({address, {request}});
   }
@@ -149,7 +176,9 @@ bool Chain::ChooseSources(Window reach) {
     const auto owner = std::ranges::find(state.members(), tenure.owner(), &pb::Member::id);
     if (owner != state.members().end() && owner->live()) {
       plan_.sources[owner->address()].push_back(tenure.id());
-    } else if (!options_.provisional) {
+    } else if (provisional()) {
+      plan_.complete_before[tenure.id()] = 0;
+    } else {
       return false;
     }
   }
@@ -162,29 +191,79 @@ void Chain::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   const uint64_t room = std::min({kStepBytes, site_.budget.limit(Budget::kResultMemory) / 24,
                                   site_.budget.limit(Budget::kResultDisk) / 96});
   const Window least = std::max(position_.next, options_.keep_from) + 1;
-  Window reach = Fit(sizes, goal.reach, room * addresses_.size());
+  Window reach =
+      Fit(sizes, goal.reach, room * addresses_.size(), goal.brief ? brief_windows_ : kStepWindows);
   reach = std::min(std::max(reach, least + lookahead_), goal.reach);
-  if (!options_.provisional) {
-    // A new owner may not yet have sliced as far as the old one did.
-    for (const auto& size : sizes.each) reach = std::min(reach, size.head.complete_before());
+  for (auto size = sizes.each.begin(); const auto& [address, tenures] : plan_.sources) {
+    const auto& passed = size++->head.complete_before();
+    if (passed.size() != std::ssize(tenures)) return Postpone();
+    for (int i = 0; i < passed.size(); ++i) {
+      plan_.complete_before[tenures[i]] = passed[i];
+      // A new owner may not yet have sliced as far as the old one did.
+      if (!provisional()) reach = std::min(reach, passed[i]);
+    }
   }
   plan_.after.read_before = reach;
   plan_.after.drained = goal.everything && reach == goal.reach;
   plan_.after.next = plan_.after.drained ? reach : reach - lookahead_;
   plan_.windows = {position_.next, plan_.after.next};
   if (plan_.windows.end < least) return Postpone();
+  if (plan_.drafts) ChooseDrafts(sizes);
   begun_ ? Load({}) : Open();
+}
+
+void Chain::ChooseDrafts(const Replies<wire::MeasureReply>& sizes) {
+  std::vector<Holdings> held(addresses_.size());
+  for (auto size = sizes.each.begin(); const auto& [address, tenures] : plan_.sources) {
+    const size_t index = std::ranges::find(addresses_, address) - addresses_.begin();
+    if (index < held.size()) held[index] = FromWire(size->head.drafts());
+    ++size;
+  }
+  const WindowRange trusted{std::max(position_.read_before, options_.setbacks.trust_from()),
+                            plan_.after.read_before};
+  plan_.draft_reads = ChooseDraftReaders(plan_.drafts->catalog(), trusted, addresses_, held);
+}
+
+void Chain::AskForRecords(std::map<std::string, wire::LoadRequest>& requests) {
+  std::map<TenureId, const std::string*> owners;
+  for (const auto& [address, tenures] : plan_.sources) {
+    for (const TenureId tenure : tenures) owners[tenure] = &address;
+  }
+  const WindowSet all(AsInterval({position_.read_before, plan_.after.read_before}));
+  const WindowSet undrafted = all - plan_.draft_reads.windows;
+  // Tenures that want the same windows from one owner are read together.
+  std::map<std::tuple<std::string, Window, Window>, std::vector<TenureId>> reads;
+  for (const auto& [tenure, complete_before] : plan_.complete_before) {
+    WindowSet wanted = undrafted;
+    if (plan_.drafts) wanted += all & plan_.drafts->Lacking(tenure);
+    const Interval passed = AsInterval({0, complete_before});
+    if (provisional()) plan_.lacks[tenure] = wanted - passed;
+    for (const Interval run : wanted& passed) {
+      reads[{*owners.at(tenure), run.lower(), run.upper()}].push_back(tenure);
+    }
+  }
+  for (const auto& [place, tenures] : reads) {
+    const auto& [address, begin, end] = place;
+    wire::LoadRequest::Records& records = *requests[address].add_records();
+    records.mutable_tenures()->Assign(tenures.begin(), tenures.end());
+    *records.mutable_windows() = ToWire(WindowRange{begin, end});
+  }
 }
 
 void Chain::Open() {
   wire::OpenRequest request;
   request.set_era(era_);
-  request.set_provisional(options_.provisional);
+  request.set_role(options_.role);
+  request.set_ask_topology(!site_.asked_for_topology);
   request.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
   auto requests = ToEach(addresses_, request);
   for (size_t i = 0; i < requests.size(); ++i) requests[i].second.head.set_index(i);
-  Command(kOpen, std::move(requests),
-          [this](const auto&) { options_.provisional ? Load({}) : FindResidues(); });
+  Command(kOpen, std::move(requests), [this](const auto& replies) {
+    site_.asked_for_topology = true;
+    Learn(replies);
+    untold_ = site_.topology.snapshot()->All();
+    provisional() ? Load({}) : FindResidues();
+  });
 }
 
 void Chain::FindResidues() {
@@ -228,19 +307,22 @@ void Chain::Load(const std::map<std::string, std::vector<Series>>& residues) {
   wire::LoadRequest common;
   common.set_era(era_);
   common.set_round(++round_);
-  common.set_provisional(options_.provisional);
   common.mutable_addresses()->Assign(addresses_.begin(), addresses_.end());
-  *common.mutable_windows() = ToWire(WindowRange{position_.read_before, plan_.after.read_before});
   common.set_residue_window(position_.next - 1);
   common.set_timeout_ns(patience_);
-  for (const auto& [address, series] : residues) plan_.sources[address];
+  std::map<std::string, wire::LoadRequest> own;
+  AskForRecords(own);
+  for (const auto& [address, some] : residues) {
+    for (const Series& series : some) *own[address].add_residues() = ToWire(series);
+  }
+  for (const auto& [address, reads] : plan_.draft_reads.by_address) {
+    Holdings drafts;
+    for (const auto& [series, windows] : reads) drafts[series] += AsInterval(windows);
+    *own[address].mutable_drafts() = ToWire(drafts);
+  }
   Addressed<wire::LoadRequest> requests;
-  for (const auto& [address, tenures] : plan_.sources) {
-    wire::LoadRequest request = common;
-    request.mutable_tenures()->Assign(tenures.begin(), tenures.end());
-    if (const auto held = residues.find(address); held != residues.end()) {
-      for (const Series& series : held->second) *request.add_residues() = ToWire(series);
-    }
+  for (auto& [address, request] : own) {
+    request.MergeFrom(common);
     requests.push_back({address, {std::move(request)}});
   }
   asked_at_ = site_.loop.Steady();
@@ -280,13 +362,22 @@ void Chain::Finish(const Replies<wire::RoundReply>& before) {
   request.set_round(++round_);
   request.set_timeout_ns(patience_);
   *request.mutable_windows() = ToWire(kept);
+  request.mutable_facts()->Assign(untold_.begin(), untold_.end());
+  untold_.clear();
   Command(
       kFinish, Announcing(ToEach(addresses_, request), before),
-      [this, kept](const Replies<wire::Status>& replies) {
+      [this, kept](const Replies<wire::TopologyReply>& replies) {
+        Learn(replies);
         const auto joined = std::make_shared<Joined>();
         joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
                         plan_.after,
-                        site_.loop.Steady() - plan_.began};
+                        site_.loop.Steady() - plan_.began,
+                        std::move(plan_.lacks)};
+        if (plan_.brief) {
+          const Window fit = (plan_.windows.end - plan_.windows.begin) * kBriefStep /
+                             std::max(joined->step.join_time, kMillisecond);
+          brief_windows_ = std::clamp<Window>(fit, 2, std::min(2 * brief_windows_, kStepWindows));
+        }
         NotePhase("finish", replies.slowest);
         LogIfSlow(joined->step);
         // One block that is dated too early would expire all results before it.
@@ -316,7 +407,8 @@ std::optional<Chain::Step> Chain::Store() {
   wire::StoreRequest request;
   request.set_era(era_);
   request.set_seal(site_.view.seal().number() + 1);
-  request.set_copies(options_.provisional ? 1 : CopiesOf(site_.view.state()));
+  const int copies = CopiesOf(site_.view.state());
+  request.set_copies(provisional() ? std::min<int>(copies, addresses_.size()) : copies);
   request.set_timeout_ns(patience_);
   Command(kStore, ToEach(addresses_, request, oldest.heads), [this, &oldest](const auto& replies) {
     for (const auto& reply : replies.each) Raise(oldest.step.settled.wanted, reply.head.wanted());
@@ -324,6 +416,15 @@ std::optional<Chain::Step> Chain::Store() {
     options_.changed();
   });
   return std::nullopt;
+}
+
+void Chain::Learn(const Replies<wire::TopologyReply>& replies) {
+  for (const auto& reply : replies.each) {
+    untold_.insert(untold_.end(), reply.head.facts().begin(), reply.head.facts().end());
+  }
+  std::ranges::sort(untold_);
+  untold_.erase(std::ranges::unique(untold_).begin(), untold_.end());
+  site_.topology.Add(untold_);
 }
 
 void Chain::NotePhase(std::string_view name, const std::string& slowest) {
@@ -337,7 +438,7 @@ void Chain::LogIfSlow(const Step& step) {
   if (step.join_time < kWindowLength || now < quiet_until_) return;
   quiet_until_ = now + kLogInterval;
   Log("a {} join of {} windows took {} ms; its phases and their slowest nodes: {}",
-      options_.provisional ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
+      provisional() ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
       step.join_time / kMillisecond, fmt::join(plan_.phases, ", "));
 }
 
@@ -348,9 +449,9 @@ void Chain::Postpone() {
 
 void Chain::Fail(const std::string& error) {
   Log("the {} join failed near window {}, and will start again: {}",
-      options_.provisional ? "provisional" : "final", position_.next, error);
-  failed_ = true;
-  timed_out_ = site_.loop.Steady() - asked_at_ >= patience_;
+      provisional() ? "provisional" : "final", position_.next, error);
+  failure_ = {site_.loop.Steady() - asked_at_ >= patience_,
+              error.ends_with(Contradiction::kText) ? plan_.after.read_before : 0};
   options_.changed();
 }
 

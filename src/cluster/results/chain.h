@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/results/atlas.h"
+#include "cluster/results/drafts.h"
 #include "cluster/results/site.h"
 
 namespace stitch::results {
@@ -14,6 +15,32 @@ namespace stitch::results {
 struct Goal {
   Window reach = 0;
   bool everything = false;  // None follow.
+  bool brief = false;       // Fresh windows are being joined too, and must not wait long.
+};
+
+class Chain;
+
+// What the failures of earlier chains mean for the next.
+class Setbacks {
+ public:
+  // Takes note if the chain has failed.
+  void Note(const Chain& chain, Nanos steady);
+  // A step has succeeded.
+  void Clear() { failures_ = timeouts_ = 0; }
+
+  bool any() const { return failures_ > 0; }
+  bool Over(Nanos steady) const { return steady >= not_before_; }
+  // How long a node may take for a call. It doubles with each chain that timed out.
+  Nanos patience() const;
+  // Earlier windows are joined without their drafts, since late records contradicted some.
+  Window trust_from() const { return trust_from_; }
+
+ private:
+  int failures_ = 0;  // In a row, like the next.
+  int timeouts_ = 0;
+  Nanos not_before_ = 0;
+  Window trust_from_ = 0;
+  Window distrusted_ = 0;  // How many windows the last contradiction cost.
 };
 
 // Paces one partition on each node through consecutive steps, each of a run of windows:
@@ -26,11 +53,11 @@ struct Goal {
 class Chain : public std::enable_shared_from_this<Chain> {
  public:
   struct Options {
-    bool provisional = false;
+    wire::Role role = wire::FINAL;
     Window first = 0;      // A final chain must start at the seal.
     Window keep_from = 0;  // Earlier windows only warm the partitions up.
-    int timeouts = 0;      // Of the chains just before. Each doubles this one's patience.
-    Task changed;          // What the calls below return may have changed.
+    Setbacks setbacks;
+    Task changed;  // What the calls below return may have changed.
   };
   // Where the partitions stand.
   struct Position {
@@ -44,6 +71,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
     Settled settled;
     Position after;
     Nanos join_time = 0;
+    Lacks lacks;  // Of a provisional step.
   };
 
   Chain(Site& site, Options options);
@@ -57,17 +85,26 @@ class Chain : public std::enable_shared_from_this<Chain> {
   const Position& position() const { return position_; }
   // It has no step under way.
   bool Idle() const { return !joining_ && joined_.empty(); }
+  bool joining() const { return joining_; }
   // The nodes are at work on a step.
   bool Working() const { return joining_ && !Empty(plan_.windows); }
-  bool failed() const { return failed_; }
-  // It failed after a long wait, so its steps may just need more time.
-  bool timed_out() const { return timed_out_; }
+  struct Failure {
+    bool timed_out = false;  // Its steps may just need more time.
+    // The end of the windows among which late records contradicted a draft, or 0.
+    Window contradicted_before = 0;
+  };
+  const std::optional<Failure>& failure() const { return failure_; }
   // It failed, or should give way to a chain on other nodes.
   bool Broken();
 
  private:
   struct Plan {
     std::map<std::string, std::vector<TenureId>> sources;  // By their owner's address.
+    std::map<TenureId, Window> complete_before;            // At those owners.
+    std::optional<DraftCatalog> drafts;                    // If some windows have one.
+    DraftReads draft_reads;
+    Lacks lacks;
+    bool brief = false;
     Position after;
     WindowRange windows;
     Nanos began = 0;
@@ -84,6 +121,9 @@ class Chain : public std::enable_shared_from_this<Chain> {
 
   bool ChooseSources(Window reach);
   void Size(Goal goal, const Replies<wire::MeasureReply>& sizes);
+  void ChooseDrafts(const Replies<wire::MeasureReply>& sizes);
+  // Adds to each owner's request the records that the drafts do not stand for.
+  void AskForRecords(std::map<std::string, wire::LoadRequest>& requests);
   void Open();
   void FindResidues();
   bool LostForGood(const Atlas& atlas);
@@ -91,6 +131,8 @@ class Chain : public std::enable_shared_from_this<Chain> {
   // `before` are the replies to the load or round whose letters they read.
   void Round(bool first, const Replies<wire::RoundReply>& before);
   void Finish(const Replies<wire::RoundReply>& before);
+  void Learn(const Replies<wire::TopologyReply>& replies);
+  bool provisional() const { return options_.role != wire::FINAL; }
   void NotePhase(std::string_view name, const std::string& slowest);
   void LogIfSlow(const Step& step);
   void Postpone();
@@ -116,8 +158,9 @@ class Chain : public std::enable_shared_from_this<Chain> {
   int failed_loads_ = 0;
   bool begun_ = false;
   bool joining_ = false;
-  bool failed_ = false;
-  bool timed_out_ = false;
+  std::optional<Failure> failure_;
+  uint32_t brief_windows_ = 2;          // So many make a step that is over soon.
+  std::vector<Topology::Fact> untold_;  // For the next finish.
   Nanos asked_at_ = 0;
   bool outdated_ = false;
   Nanos not_before_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/control/view.h"
 #include "cluster/results/gather.h"
 #include "cluster/results/heads.h"
 
@@ -19,7 +20,10 @@ constexpr Window kWaitingWindows = 4096;
 
 Extent ExtentOf(const Gatherer& gatherer) {
   const auto& [sealed, provisional] = gatherer.catalogs();
-  Extent extent{.final_before = EndOf(sealed), .live = !gatherer.home().hosts().empty()};
+  Extent extent{.final_before = EndOf(sealed),
+                .live = std::ranges::any_of(gatherer.home().hosts(), [](const auto& host) {
+                  return host.complete_before() != kEndOfTime;
+                })};
   extent.draining = gatherer.home().data_before() > extent.final_before ||
                     (extent.final_before != 0 && !sealed.drained());
   const Window end = std::max(extent.final_before, EndOf(provisional));
@@ -38,7 +42,10 @@ Extent ExtentOf(const Gatherer& gatherer) {
 std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
   std::vector<std::string> hosts;
   for (const auto& host : home.hosts()) {
-    if (host.complete_before() <= window + kSkewWindows) hosts.push_back(host.name());
+    const bool lacking = std::ranges::any_of(host.lacking(), [&](const wire::Range& range) {
+      return range.begin() <= window && window < range.end();
+    });
+    if (lacking || host.complete_before() <= window + kSkewWindows) hosts.push_back(host.name());
   }
   std::ranges::sort(hosts);
   hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());

@@ -4,6 +4,7 @@
 #include "analysis/join/keys.h"
 #include "analysis/join/piece.h"
 #include "base/core/log.h"
+#include "cluster/results/drafts.h"
 #include "cluster/results/heads.h"
 #include "cluster/results/rollup.h"
 #include "cluster/results/schedule.h"
@@ -97,13 +98,9 @@ void Holder::Put(Parts parts, uint64_t seal, Finished done) {
 void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
   site_.RequireOpen();
   wire::Survey survey;
-  for (const auto& [series, held] : site_.store.Held()) {
-    const WindowSet asked = held & AsInterval(FromWire(request.windows()));
-    if (series.shelf >= Shelf::kRollup || asked.empty()) continue;
-    wire::Survey::Holding& holding = *survey.add_holdings();
-    *holding.mutable_series() = ToWire(series);
-    for (const Interval run : asked) *holding.add_windows() = ToWire(AsRange(run));
-  }
+  Holdings held = site_.store.Held(FromWire(request.windows()));
+  std::erase_if(held, [](const auto& one) { return one.first.shelf >= Shelf::kRollup; });
+  *survey.mutable_holdings() = ToWire(held);
   *survey.mutable_sealed() = site_.catalogs.sealed;
   *survey.mutable_provisional() = site_.catalogs.provisional;
   *survey.mutable_wanted() = usage_.wanted;
@@ -116,12 +113,16 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
       survey.add_live_addresses(address);
     }
+    const DraftCatalog drafts(site_.catalogs.provisional);
     for (const pb::Tenure& tenure : site_.view.state().roster()) {
       const Window complete_before = site_.view.ProgressOf(tenure).complete_before;
-      if (complete_before == kEndOfTime) continue;
+      const WindowSet lacking =
+          drafts.Lacking(tenure.id()) & AsInterval({tenure.first_window(), kEndOfTime});
+      if (complete_before == kEndOfTime && lacking.empty()) continue;
       wire::Survey::Host& host = *survey.add_hosts();
       host.set_name(tenure.host());
       host.set_complete_before(complete_before);
+      for (const Interval run : lacking) *host.add_lacking() = ToWire(AsRange(run));
     }
   }
   respond(Pack(survey));

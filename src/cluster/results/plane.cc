@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "cluster/results/drafter.h"
 #include "cluster/results/holder.h"
-#include "cluster/results/previewer.h"
 #include "cluster/results/repairer.h"
 #include "cluster/results/sealer.h"
 #include "cluster/results/worker.h"
@@ -16,6 +16,8 @@ using namespace results;
 namespace {
 
 constexpr Nanos kPokePeriod = 100 * kMillisecond;
+// Even if fresh windows take all the time there is, the seal must move: it frees the disks.
+constexpr Nanos kLongestRest = 2 * kSecond;
 
 // Space is freed by whole segments, so each is a small part of the limit.
 uint64_t SegmentBytes(const Budget& budget) {
@@ -47,7 +49,11 @@ class ResultsPlane::Plane {
   void Start() {
     site_.view.SetHoldsResults(true);
     Attempt(
-        site_.loop, Loop::Pool::kDisk, [this] { site_.store.Open(); },
+        site_.loop, Loop::Pool::kDisk,
+        [this] {
+          site_.store.Open();
+          site_.topology.Load();
+        },
         [this](const std::string& error) {
           if (error.empty()) return Run();
           Log("cannot open stored results: {}", error);
@@ -68,6 +74,7 @@ class ResultsPlane::Plane {
   }
 
   void Tick() {
+    site_.topology.Tick();
     Poke();
     site_.loop.After(kPokePeriod, [this] { Tick(); });
   }
@@ -92,13 +99,29 @@ class ResultsPlane::Plane {
     if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
       ReportProgress();
       sealer_.Stop();
-      previewer_.Stop();
+      drafter_.Stop();
       return;
     }
     Publish();
+    Coordinate();
+  }
+
+  // Fresh windows go first. The final and the amending chain take turns in the time that is left.
+  void Coordinate() {
     const Front front = Front::Of(site_.view);
-    previewer_.Poke(front, sealer_.Standing());
-    sealer_.Poke(front);
+    const Chains chains = sealer_.Standing();
+    const Leeway leeway = drafter_.Poke(front, chains);
+    const Nanos now = site_.loop.Steady();
+    if (sealer_.joining() || drafter_.amending()) busy_at_ = now;
+    const bool turn = leeway.spare || now - busy_at_ >= kLongestRest;
+    sealer_.Poke(front, leeway, turn && !(leeway.shared() && drafter_.amending()));
+    if (turn && !sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, chains), leeway);
+  }
+
+  // The final chain will join the windows before this one soon.
+  static Window LeftToTheSeal(const Front& front, const Chains& chains) {
+    if (chains.seal_pending >= kLongestRest) return 0;
+    return front.passed.empty() ? kEndOfTime : front.passed.front();
   }
 
   // The coordinator waits for the slowest stream, so only that one is worth a message.
@@ -144,10 +167,11 @@ class ResultsPlane::Plane {
   Holder holder_{site_};
   Worker worker_{site_};
   Sealer sealer_{site_, poke_};
-  Previewer previewer_{site_, poke_};
+  Drafter drafter_{site_, poke_};
   Repairer repairer_{site_, holder_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   std::pair<uint64_t, uint64_t> published_;
   Window reported_ = 0;
+  Nanos busy_at_ = 0;  // When the final or the amending chain was last at work.
 };
 
 ResultsPlane::ResultsPlane(Loop& loop, Disk& disk, Network& network, ClusterView& view,

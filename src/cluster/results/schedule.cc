@@ -14,14 +14,12 @@ constexpr Nanos kWaitAfterLead = 1000 * kMillisecond;
 constexpr Nanos kLate = 400 * kMillisecond;
 constexpr Nanos kSealStuck = kWindowLength + kLate;
 constexpr Nanos kSlowMetaStore = 250 * kMillisecond;
-constexpr Nanos kBacklog = 2 * kSecond;
+constexpr Nanos kBacklog = 900 * kMillisecond;
+constexpr Window kCloseBehind = 3;
 constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the chain.
 constexpr Nanos kStall = 2 * kSecond;
 constexpr Nanos kPaceSpan = 4 * kSecond;
-constexpr Nanos kMostCost = 2500 * kMillisecond;
-static_assert(kSkewWindows * kWindowLength + 2 * kLate + kMostCost < kPaceSpan);
-constexpr int kSlowSteps = 3;
-constexpr Nanos kYieldTime = 30 * kSecond;
+static_assert(kSkewWindows * kWindowLength + 2 * kLate < kPaceSpan);
 // Data this close to the clock is live.
 constexpr Window kLiveWindows = 10 * kSecond / kWindowLength;
 
@@ -76,17 +74,18 @@ void Pacer::Observe(const Front& front, const Chains& chains, Nanos steady) {
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
   samples_.push_back({steady, passed(0), passed(middle), front.lead, chains.sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
-  const Nanos cost = std::min(chains.final_step, kMostCost);
-  if (chains.seal_pending >= kSlowMetaStore || HeldUp(cost) ||
-      (Backlogged(chains.previewed_before, cost) && steady >= yield_until_)) {
+  if (chains.seal_pending >= kSlowMetaStore || HeldUp() || Backlogged(chains.drafted_before)) {
     wanted_until_ = steady + kLinger;
   }
 }
 
-Window Pacer::Due(const Front& front, Window from, Window clock) const {
+bool Pacer::Wanted(const Front& front, Window clock) const {
   const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
-  if (samples_.empty() || samples_.back().time >= wanted_until_ || (!live && !Stalled()))
-    return from;
+  return !samples_.empty() && samples_.back().time < wanted_until_ && (live || Stalled());
+}
+
+Window Pacer::Due(const Front& front, Window from, Window clock) const {
+  if (!Wanted(front, clock)) return from;
   const auto punctual = std::ranges::lower_bound(front.passed, from);
   Window due = punctual == front.passed.end() ? front.lead : std::min(*punctual, front.lead);
   if (const Sample* then = Before(kWaitAfterMajority)) due = std::max(due, then->majority);
@@ -94,14 +93,9 @@ Window Pacer::Due(const Front& front, Window from, Window clock) const {
   return std::min(due, clock);
 }
 
-void Pacer::NoteStep(Window windows, Nanos duration) {
-  slow_steps_ = duration / kWindowLength >= windows ? slow_steps_ + 1 : 0;
-  if (slow_steps_ >= kSlowSteps) yield_until_ = samples_.back().time + kYieldTime;
-}
-
-bool Pacer::HeldUp(Nanos cost) const {
+bool Pacer::HeldUp() const {
   const Sample& now = samples_.back();
-  const Nanos late = kSkewWindows * kWindowLength + kLate + cost;
+  const Nanos late = kSkewWindows * kWindowLength + kLate;
   const auto behind = [&](Nanos age, Window Sample::* others) {
     const Sample* then = Before(age);
     return then != nullptr && now.slowest - kSkewWindows < then->*others;
@@ -111,12 +105,11 @@ bool Pacer::HeldUp(Nanos cost) const {
          seal_waited_ >= kSealStuck;
 }
 
-bool Pacer::Backlogged(Window previewed_before, Nanos cost) const {
+bool Pacer::Backlogged(Window drafted_before) const {
   const Sample& now = samples_.back();
   const Sample* then = Before(kBacklog);
   return then != nullptr && now.sealed_before < then->slowest - kSkewWindows &&
-         (previewed_before - now.sealed_before >= WindowOf(kBacklog + 2 * cost) ||
-          now.slowest - now.sealed_before > kMostBehind);
+         (drafted_before <= now.sealed_before || now.slowest - now.sealed_before > kCloseBehind);
 }
 
 const Pacer::Sample* Pacer::Before(Nanos age) const {

@@ -24,21 +24,25 @@ std::optional<Goal> FinalGoal(const Front& front, const Chain::Position& from, W
 
 Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 
-// A live preview that is further behind than this skips ahead, and leaves the gap to the final
-// chain.
-inline constexpr Window kMostBehind = WindowOf(30 * kSecond);
+// What the join of fresh windows leaves to the other chains.
+struct Leeway {
+  // Later windows are about to get drafts, and are best joined from those.
+  Window reach = kEndOfTime;
+  bool spare = true;  // Fresh windows are joined in time, so there is time for others.
 
-// Where the two chains stand.
+  bool shared() const { return reach != kEndOfTime; }
+};
+
+// Where the chains stand.
 struct Chains {
   Window sealed_before = 0;
-  Window previewed_before = 0;
+  Window drafted_before = 0;
   bool final_working = false;  // It waits for its own join alone, and the last did not fail.
-  Nanos final_step = 0;        // How long its last join took.
   Nanos seal_pending = 0;      // How long a stored step has waited for the meta store.
 };
 
-// Decides how far provisional results should go. They cost a second join, so there are none while
-// final ones come in time.
+// Decides how far provisional results should go. They are stored and read once more than final
+// ones, so there are none while those come in time.
 class Pacer {
  public:
   // Call it several times a second.
@@ -46,9 +50,7 @@ class Pacer {
   // Windows from `from` to the result are due. It waits briefly for hosts that have kept up so far,
   // and not at all for the rest.
   Window Due(const Front& front, Window from, Window clock) const;
-  // When steps keep taking longer than their windows last, the cluster cannot run both chains. For
-  // a while this one is then due only if the final one is held up.
-  void NoteStep(Window windows, Nanos duration);
+  bool Wanted(const Front& front, Window clock) const;
 
  private:
   struct Sample {
@@ -64,15 +66,12 @@ class Pacer {
   bool Stalled() const;
   bool InRealTime() const;
   // The final chain waits for a host or for the seal, and not for its own work.
-  // A second join would slow the first by about `cost`, so a host must be later than that.
-  bool HeldUp(Nanos cost) const;
-  // The final chain is behind, and a preview would not merely repeat its next step.
-  bool Backlogged(Window previewed_before, Nanos cost) const;
+  bool HeldUp() const;
+  // The final chain is behind, and is not about to catch up with the drafts.
+  bool Backlogged(Window drafted_before) const;
 
   std::deque<Sample> samples_;
   Nanos seal_waited_ = 0;  // Since it last moved, less the time spent joining.
-  int slow_steps_ = 0;
-  Nanos yield_until_ = 0;
   Nanos wanted_until_ = 0;
 };
 

@@ -48,7 +48,7 @@ class PacerTest : public ::testing::Test {
       for (size_t i = 0; i < lags.size(); ++i) passed[i] = WindowOf(data_ - lags[i]);
       std::ranges::sort(passed);
       if (sealing_) sealed_ = std::max(sealed_, passed[0] - kSkewWindows - backlog_);
-      pacer_.Observe(Open(passed), {sealed_, end_, working_, step_, pending_}, now_);
+      pacer_.Observe(Open(passed), {sealed_, end_, working_, pending_}, now_);
       const Window from = std::max(sealed_, end_);
       const Window due = pacer_.Due(Open(passed), from, WindowOf(data_ + age_));
       if (due > from) previewed += (end_ = due) - from;
@@ -64,7 +64,6 @@ class PacerTest : public ::testing::Test {
   int speed_ = 1;
   bool sealing_ = true;
   bool working_ = false;
-  Nanos step_ = 0;
   Nanos pending_ = 0;
   Window backlog_ = 0;
   Window sealed_ = 0;
@@ -97,20 +96,11 @@ TEST_F(PacerTest, PreviewsAtOnceWhenAStoredStepWaitsForTheMetaStore) {
   EXPECT_TRUE(Fresh());
 }
 
-TEST_F(PacerTest, AddsNoSecondJoinToAFinalChainThatIsMerelySlow) {
+TEST_F(PacerTest, PreviewsWhileAFinalStepTakesLong) {
   working_ = true;
-  for (int step = 0; step < 5; ++step) {
-    sealing_ = true;
-    EXPECT_EQ(Run(100 * kMillisecond, {0, 0}), 0);
-    sealing_ = false;
-    EXPECT_EQ(Run(3 * kSecond, {0, 0}), 0);
-  }
-}
-
-TEST_F(PacerTest, ABusyClusterPreviewsOnlyWhenAHostIsLaterThanAStepIsLong) {
-  step_ = 2 * kSecond;
-  EXPECT_EQ(Run(10 * kSecond, {0, 0, 1500 * kMillisecond}), 0);
-  Run(5 * kSecond, {0, 0, 30 * kSecond});
+  EXPECT_EQ(Run(5 * kSecond, {0, 0}), 0);
+  sealing_ = false;
+  Run(1500 * kMillisecond, {0, 0});
   EXPECT_TRUE(Fresh());
 }
 
@@ -136,11 +126,11 @@ TEST_F(PacerTest, FollowsOldDataThatComesInRealTime) {
   EXPECT_TRUE(Fresh());
 }
 
-TEST_F(PacerTest, PreviewsOverABacklogOnlyIfItCanKeepUp) {
+TEST_F(PacerTest, PreviewsOverABacklogUntilItIsGone) {
   backlog_ = 100;
   Run(5 * kSecond, {0, 0});
   EXPECT_TRUE(Fresh());
-  for (int step = 0; step < 3; ++step) pacer_.NoteStep(1, kWindowLength + 1);
+  backlog_ = 0;
   Run(3 * kSecond, {0, 0});
   EXPECT_EQ(Run(5 * kSecond, {0, 0}), 0);
 }

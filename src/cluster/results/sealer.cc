@@ -6,11 +6,10 @@ namespace stitch::results {
 namespace {
 
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
-constexpr int kMostDoublings = 5;
 
 }  // namespace
 
-void Sealer::Poke(const Front& front) {
+void Sealer::Poke(const Front& front, const Leeway& leeway, bool may_join) {
   if (proposal_) Resolve();
   CheckChain();
   const pb::Seal& seal = site_.view.seal();
@@ -19,9 +18,9 @@ void Sealer::Poke(const Front& front) {
   if (!proposal_ && chain_) {
     if (const auto step = chain_->Store()) Seal(*step);
   }
-  if (site_.loop.Steady() < not_before_) return;
+  if (!setbacks_.Over(site_.loop.Steady())) return;
   // After a failure an empty seal goes first, since the step may have lacked the space it frees.
-  if (!litter_) Join(front);
+  if (!litter_ && may_join) Join(front, leeway);
   if (proposal_ || (chain_ && !chain_->Idle())) return;
   wire::Catalog catalog = site_.catalogs.sealed;
   if (Expire(catalog, wanted_) || litter_) {
@@ -31,9 +30,8 @@ void Sealer::Poke(const Front& front) {
 
 Chains Sealer::Standing() const {
   return {.sealed_before = EndOf(site_.catalogs.sealed),
-          .previewed_before = EndOf(site_.catalogs.provisional),
-          .final_working = chain_ && chain_->Working() && failures_ == 0 && !proposal_,
-          .final_step = step_time_,
+          .drafted_before = EndOf(site_.catalogs.provisional),
+          .final_working = chain_ && chain_->Working() && !setbacks_.any() && !proposal_,
           .seal_pending = proposal_ ? site_.loop.Steady() - proposal_->made_at : 0};
 }
 
@@ -44,10 +42,7 @@ void Sealer::Stop() {
 
 void Sealer::CheckChain() {
   if (!chain_) return;
-  if (chain_->failed()) {
-    timeouts_ += chain_->timed_out();
-    not_before_ = site_.loop.Steady() + (kRetryDelay << std::min(++failures_, kMostDoublings));
-  }
+  setbacks_.Note(*chain_, site_.loop.Steady());
   const Chain::Position& position = chain_->position();
   if (chain_->Broken() || site_.view.seal().number() != chain_seal_ ||
       Overtaken(position.roster_revision, position.read_before)) {
@@ -57,8 +52,7 @@ void Sealer::CheckChain() {
 }
 
 void Sealer::Seal(const Chain::Step& step) {
-  failures_ = timeouts_ = 0;
-  step_time_ = step.join_time;
+  setbacks_.Clear();
   wire::Catalog catalog = site_.catalogs.sealed;
   Extend(catalog, step.settled);
   catalog.set_drained(step.after.drained);
@@ -67,20 +61,23 @@ void Sealer::Seal(const Chain::Step& step) {
   Propose(std::move(catalog), step.after.read_before, step.after.roster_revision);
 }
 
-void Sealer::Join(const Front& front) {
+void Sealer::Join(const Front& front, const Leeway& leeway) {
   const pb::ControlState& state = site_.view.state();
   const pb::Seal& seal = site_.view.seal();
   if (chain_ ? !chain_->CanJoin() : proposal_ != nullptr) return;
   if (std::ssize(LiveAddresses(state, true)) < CopiesOf(state)) return;
   const bool ahead = chain_ && chain_->position().next > seal.sealed_before();
-  const auto goal =
-      FinalGoal(front, ahead ? chain_->position() : PositionOf(seal, site_.catalogs.sealed),
-                WindowOf(site_.view.Now()));
+  const Chain::Position from = ahead ? chain_->position() : PositionOf(seal, site_.catalogs.sealed);
+  auto goal = FinalGoal(front, from, WindowOf(site_.view.Now()));
   if (!goal) return;
+  if (leeway.shared()) {
+    goal = {.reach = std::min(goal->reach, leeway.reach), .brief = true};
+    if (goal->reach - kSkewWindows <= from.next) return;
+  }
   if (!chain_) {
     chain_ = std::make_shared<Chain>(
         site_,
-        Chain::Options{.first = seal.sealed_before(), .timeouts = timeouts_, .changed = changed_});
+        Chain::Options{.first = seal.sealed_before(), .setbacks = setbacks_, .changed = changed_});
     chain_seal_ = seal.number();
   }
   chain_->Join(*goal);

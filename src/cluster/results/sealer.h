@@ -15,8 +15,9 @@ class Sealer {
   // `changed` must lead to another Poke, in a task of its own.
   Sealer(Site& site, Task changed) : site_(site), changed_(std::move(changed)) {}
 
-  // Does whatever can be done now. For the coordinator only.
-  void Poke(const Front& front);
+  // Does whatever can be done now, and starts a step if `may_join`. For the coordinator only.
+  void Poke(const Front& front, const Leeway& leeway, bool may_join);
+  bool joining() const { return chain_ && chain_->joining(); }
   // This node no longer coordinates.
   void Stop();
   Chains Standing() const;
@@ -33,7 +34,7 @@ class Sealer {
 
   void CheckChain();
   void Seal(const Chain::Step& step);
-  void Join(const Front& front);
+  void Join(const Front& front, const Leeway& leeway);
   void Propose(wire::Catalog catalog, Window read_before, uint64_t roster_revision);
   // Follows the proposal until the seal shows whether it won.
   void Resolve();
@@ -47,10 +48,8 @@ class Sealer {
   std::shared_ptr<Proposal> proposal_;
   wire::Floors wanted_;
   bool litter_ = false;  // Blocks may be stored for the next seal, which will not name them.
-  int failures_ = 0;     // In a row, like the next.
-  int timeouts_ = 0;
-  Nanos step_time_ = 0;
-  Nanos not_before_ = 0;
+  Setbacks setbacks_;
+  Nanos not_before_ = 0;  // For proposing again.
 };
 
 }  // namespace stitch::results

@@ -12,14 +12,53 @@ Entry HeadEntry(Window window, const PieceHead& head) {
   return {window, Field::kHead, Bytes(out.Take())};
 }
 
+// A draft has its whole pieces' heads and remainders on the shelf that a final result's residue
+// has.
+Shelf ShelfOf(Field field) {
+  if (field == Field::kOtherGraphs) return Shelf::kGraphs;
+  return field == Field::kSummary || field == Field::kSlowGraphs ? Shelf::kKept : Shelf::kResidue;
+}
+
+void AddEntries(const Piece& piece, bool provisional, std::vector<Entry>& entries) {
+  entries.push_back({piece.window, Field::kSummary, piece.summary});
+  entries.push_back({piece.window, Field::kSlowGraphs, piece.slow_graphs});
+  entries.push_back({piece.window, Field::kOtherGraphs, piece.other_graphs});
+  if (!provisional) return;
+  entries.push_back(HeadEntry(piece.window, piece.head));
+  entries.push_back({piece.window, Field::kResidue, piece.remainder});
+}
+
 }  // namespace
+
+// Of each window's entries with one field, all but the last belong to whole pieces.
+Draft Draft::Read(BlockStore& store, const Series& series, WindowRange windows) {
+  Draft draft;
+  for (const Shelf shelf : {Shelf::kResidue, Shelf::kKept, Shelf::kGraphs}) {
+    const uint32_t fields = shelf == Shelf::kKept ? kAllFields & ~Bit(Field::kHead) : kAllFields;
+    const Block block = store.Read(series.On(shelf), windows, {fields, SIZE_MAX});
+    if (block.windows.end != windows.end) throw Error("a provisional result is not held here");
+    for (auto entry = block.entries.begin(); entry != block.entries.end(); ++entry) {
+      if (entry->field == Field::kResidue && !entry->bytes.empty()) {
+        draft.remainders[entry->window].push_back(entry->bytes);
+      }
+      const auto next = std::next(entry);
+      if (next != block.entries.end() && next->window == entry->window &&
+          next->field == entry->field) {
+        draft.whole.push_back(*entry);
+      }
+    }
+  }
+  return draft;
+}
 
 Seat::Seat(const Series& series, size_t partitions, WaitingLimits waiting)
     : series_(series),
       partitions_(partitions),
       partition_(series.partition, partitions, series.provisional ? 0 : kSkewWindows, waiting) {}
 
-Partition::Outbox Seat::Begin(Mail mail, WindowRange windows, bool everything) {
+Partition::Outbox Seat::Begin(Mail mail, WholeRequests whole, WindowRange windows,
+                              bool everything) {
+  std::ranges::move(whole, std::back_inserter(whole_));
   for (auto& letter : mail) {
     for (int i = 0; Bytes & part : letter.parts) {
       if (i < letter.head.windows_size()) {
@@ -45,33 +84,55 @@ std::vector<Bytes> Seat::Inbox(Mail mail) const {
   return inbox;
 }
 
-Seat::Output Seat::Finish(Mail mail, WindowRange windows) {
-  Output output{.heads = {series_, windows}, .pieces = partition_.Finish(Inbox(std::move(mail)))};
-  std::erase_if(output.pieces, [&](const Piece& piece) { return piece.window < windows.begin; });
-  for (const Piece& piece : output.pieces) {
-    output.heads.entries.push_back(HeadEntry(piece.window, piece.head));
+Seat::Output Seat::Finish(Mail mail, WindowRange windows, const Topology& topology) {
+  TopologyLearner learner(topology);
+  std::vector<Piece> pieces = partition_.Finish(Inbox(std::move(mail)), &learner);
+  Output output{.heads = {series_, windows}, .learned = learner.Finish()};
+  std::map<Window, PieceHead> heads;
+  std::erase_if(whole_, [&](const Entry& entry) {
+    if (entry.window < windows.begin || entry.window >= windows.end) {
+      return entry.window < windows.begin;
+    }
+    if (entry.field == Field::kHead) heads[entry.window] += HeadOf(entry);
+    if (series_.provisional || ShelfOf(entry.field) != Shelf::kResidue) {
+      output.entries.push_back(entry);
+    }
+    return true;
+  });
+  std::erase_if(pieces, [&](const Piece& piece) { return piece.window < windows.begin; });
+  std::map<Window, Piece> last;
+  for (Piece& piece : pieces) {
+    heads[piece.window] += piece.head;
+    if (piece.whole) {
+      AddEntries(piece, series_.provisional, output.entries);
+    } else {
+      last[piece.window] = std::move(piece);
+    }
   }
-  if (!series_.provisional) output.residue = partition_.Residue();
+  for (const auto& [window, head] : heads) {
+    last[window].window = window;
+    AddEntries(last[window], series_.provisional, output.entries);
+    output.heads.entries.push_back(HeadEntry(window, head));
+  }
+  if (!series_.provisional) {
+    output.entries.push_back({windows.end - 1, Field::kResidue, partition_.Residue()});
+    std::erase_if(output.entries, [](const Entry& entry) { return entry.bytes.empty(); });
+  }
   return output;
 }
 
 std::vector<Block> Seat::Output::Blocks(const Block& sums) const {
-  const auto on = [&](Shelf shelf, std::vector<Entry> entries) {
-    std::erase_if(entries, [](const Entry& entry) { return entry.bytes.empty(); });
-    std::ranges::sort(entries, {},
-                      [](const Entry& one) { return std::pair(one.window, one.field); });
-    return Block{heads.series.On(shelf), sums.windows, sums.written, std::move(entries)};
-  };
-  std::vector<Entry> kept = sums.entries;
-  std::vector<Entry> graphs;
-  for (const Piece& piece : pieces) {
-    kept.push_back({piece.window, Field::kSummary, piece.summary});
-    kept.push_back({piece.window, Field::kSlowGraphs, piece.slow_graphs});
-    graphs.push_back({piece.window, Field::kOtherGraphs, piece.other_graphs});
-  }
-  std::vector blocks = {on(Shelf::kKept, std::move(kept)), on(Shelf::kGraphs, std::move(graphs))};
-  if (!heads.series.provisional) {
-    blocks.push_back(on(Shelf::kResidue, {{sums.windows.end - 1, Field::kResidue, residue}}));
+  std::vector<Block> blocks;
+  for (const Shelf shelf : {Shelf::kKept, Shelf::kGraphs, Shelf::kResidue}) {
+    // It keeps equal keys in the order in which they came.
+    std::multimap<std::pair<Window, Field>, const Entry*> sorted;
+    const auto add = [&](const Entry& one) { sorted.insert({{one.window, one.field}, &one}); };
+    if (shelf == Shelf::kKept) std::ranges::for_each(sums.entries, add);
+    for (const Entry& entry : entries) {
+      if (ShelfOf(entry.field) == shelf) add(entry);
+    }
+    Block& block = blocks.emplace_back(heads.series.On(shelf), sums.windows, sums.written);
+    for (const auto& [key, entry] : sorted) block.entries.push_back(*entry);
   }
   return blocks;
 }

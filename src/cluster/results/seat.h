@@ -1,13 +1,26 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "analysis/join/partition.h"
-#include "cluster/results/block.h"
+#include "cluster/results/block_store.h"
 #include "cluster/results/calls.h"
 
 namespace stitch::results {
+
+// Whole requests that an earlier join put together, as entries of any shelf.
+using WholeRequests = std::vector<Entry>;
+
+// Some windows of one partition's provisional result, for the next join of them.
+struct Draft {
+  // Throws Error unless all of it is held.
+  static Draft Read(BlockStore& store, const Series& series, WindowRange windows);
+
+  WholeRequests whole;
+  std::map<Window, std::vector<Bytes>> remainders;
+};
 
 // One partition of a chain, from records to the blocks that are stored. For one thread at a time.
 class Seat {
@@ -21,17 +34,17 @@ class Seat {
     std::vector<Block> Blocks(const Block& sums) const;
 
     Block heads;
-    std::vector<Piece> pieces;
-    Bytes residue;
+    std::vector<Entry> entries;  // Of all shelves.
+    std::vector<Topology::Fact> learned;
   };
 
   // `series` names the era and the partition.
   Seat(const Series& series, size_t partitions, WaitingLimits waiting = {});
 
-  Partition::Outbox Begin(Mail mail, WindowRange windows, bool everything);
+  Partition::Outbox Begin(Mail mail, WholeRequests whole, WindowRange windows, bool everything);
   Partition::Outbox Step(Mail mail);
   // Ends the step, and drops its pieces of earlier windows than these.
-  Output Finish(Mail mail, WindowRange windows);
+  Output Finish(Mail mail, WindowRange windows, const Topology& topology);
 
   size_t MemoryBytes() const { return partition_.MemoryBytes(); }
 
@@ -41,6 +54,7 @@ class Seat {
   Series series_;
   size_t partitions_;
   Partition partition_;
+  WholeRequests whole_;  // Until their windows are settled.
 };
 
 // The sum of each window's heads, over the partitions.

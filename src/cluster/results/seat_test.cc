@@ -15,8 +15,8 @@ TEST(Seat, TakesRecordsAndStoresABlockOnEachShelf) {
   letter.head.add_windows(0);
 
   Seat seat({.era = 7}, 1);
-  seat.Begin({letter}, {0, 4}, true);
-  const Seat::Output output = seat.Finish({}, {0, 4});
+  seat.Begin({letter}, {}, {0, 4}, true);
+  const Seat::Output output = seat.Finish({}, {0, 4}, {});
   const Block& heads = output.heads;
   ASSERT_EQ(heads.entries.size(), 1);
   const Block summed = SumHeads(std::vector{heads, heads});

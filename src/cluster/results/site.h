@@ -7,6 +7,7 @@
 #include "cluster/control/view.h"
 #include "cluster/results/block_store.h"
 #include "cluster/results/catalog.h"
+#include "cluster/results/topology_file.h"
 #include "cluster/store/budget.h"
 
 namespace stitch::results {
@@ -26,7 +27,9 @@ struct Site {
   const NodeOptions options;
   BlockStore store;
   Catalogs catalogs;  // The newest that this node has heard of.
-  bool open = false;  // The view is valid, and the store has been opened.
+  TopologyFile topology{loop, disk};
+  bool asked_for_topology = false;  // The other nodes, since this one started.
+  bool open = false;                // The view is valid, and the store has been opened.
   // Ages are taken from the slowest wall clock of the last survey, so one fast clock deletes
   // nothing.
   Nanos earliest_clock = 0;

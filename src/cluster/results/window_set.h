@@ -11,7 +11,9 @@ using Interval = boost::icl::right_open_interval<Window>;
 using WindowSet = boost::icl::interval_set<Window, std::less, Interval>;
 
 inline bool Empty(WindowRange range) { return range.end <= range.begin; }
-inline Interval AsInterval(WindowRange range) { return {range.begin, range.end}; }
+inline Interval AsInterval(WindowRange range) {
+  return {range.begin, std::max(range.begin, range.end)};
+}
 inline WindowRange AsRange(Interval interval) { return {interval.lower(), interval.upper()}; }
 inline WindowRange Overlap(WindowRange first, WindowRange second) {
   return {std::max(first.begin, second.begin), std::min(first.end, second.end)};

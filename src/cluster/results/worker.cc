@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/core/hash.h"
+#include "cluster/results/drafts.h"
 #include "cluster/results/seat.h"
 
 namespace stitch::results {
@@ -19,7 +20,8 @@ struct Worker::Member {
   Series series;
   std::vector<std::string> addresses;
   Seat seat;
-  std::map<uint64_t, Seat::Mail> mail;  // By round.
+  std::map<uint64_t, Seat::Mail> mail;                       // By round.
+  std::map<uint64_t, std::shared_ptr<WholeRequests>> whole;  // Of drafts, by the load's round.
   std::deque<Seat::Output> unstored;
   size_t memory = 0;
   // The command that waits for letters. It returns whether it had them all.
@@ -94,7 +96,7 @@ Origin OriginOf(const wire::LoadRequest& request, const std::string& self) {
 
 Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Origin origin,
                                             const std::vector<TenureWindow>& records,
-                                            BlockStore& store) {
+                                            BlockStore& store, WholeRequests& whole) {
   wire::DeliverRequest head;
   head.set_era(request.era());
   head.set_round(request.round());
@@ -109,8 +111,19 @@ Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Or
 
   std::map<Window, std::vector<Bytes>> by_window;
   for (const TenureWindow& record : records) by_window[record.window].push_back(record.records);
+  std::map<Window, std::vector<Bytes>> remainders;
+  for (const auto& [series, runs] : FromWire(request.drafts())) {
+    for (const Interval run : runs) {
+      Draft draft = Draft::Read(store, series, AsRange(run));
+      std::ranges::move(draft.whole, std::back_inserter(whole));
+      for (auto& [window, some] : draft.remainders) {
+        std::ranges::move(some, std::back_inserter(remainders[window]));
+        by_window[window];
+      }
+    }
+  }
   for (const auto& [window, hosts] : by_window) {
-    add(SplitRecords(window, hosts, origin, letters.size()), window);
+    add(SplitRecords(window, hosts, origin, letters.size(), remainders[window]), window);
   }
   for (const wire::Series& series : request.residues()) {
     const Window window = request.residue_window();
@@ -151,10 +164,7 @@ void Worker::AwaitMail(const Request& request, const Network::Respond& respond,
 Worker::Worker(Site& site) : site_(site) {
   Network& network = site.network;
   Serve(network, kMeasure, [this](auto request, auto respond) { Measure(request.head, respond); });
-  Serve(network, kOpen, [this](auto request, auto respond) {
-    Open(request.head);
-    respond({});
-  });
+  Serve(network, kOpen, [this](auto request, auto respond) { respond(Pack(Open(request.head))); });
   Serve(network, kLoad, [this](auto request, auto respond) { Load(request.head, respond); });
   Serve(network, kRound,
         [this](auto request, auto respond) { AwaitMail(request.head, respond, &Worker::Round); });
@@ -174,10 +184,12 @@ void Worker::Measure(const wire::MeasureRequest& request, const Network::Respond
   site_.RequireOpen();
   const std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
   wire::MeasureReply reply;
-  reply.set_complete_before(kEndOfTime);
   for (const TenureId tenure : tenures) {
-    const Progress progress = site_.view.LocalProgress(tenure).value_or(Progress{});
-    reply.set_complete_before(std::min(reply.complete_before(), progress.complete_before));
+    reply.add_complete_before(
+        site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before);
+  }
+  if (request.with_drafts()) {
+    *reply.mutable_drafts() = ToWire(DraftsHeld(site_.store, FromWire(request.windows())));
   }
   for (const auto& [window, bytes] :
        site_.view.RecordBytes(tenures, FromWire(request.windows()), request.most())) {
@@ -187,54 +199,83 @@ void Worker::Measure(const wire::MeasureRequest& request, const Network::Respond
   respond(Pack(reply));
 }
 
-void Worker::Open(const wire::OpenRequest& request) {
+wire::TopologyReply Worker::Open(const wire::OpenRequest& request) {
   site_.RequireOpen();
   const size_t partitions = request.addresses().size();
   if (request.index() >= partitions) throw Error("no partition has index {}", request.index());
-  const Series series{request.era(), request.index(), Shelf::kKept, request.provisional()};
+  const Series series{request.era(), request.index(), Shelf::kKept, request.role() != wire::FINAL};
+  if (!wire::Role_IsValid(request.role())) throw Error("no chain has that role");
   std::shared_ptr<Member> member(
       new Member{series,
                  {request.addresses().begin(), request.addresses().end()},
                  Seat(series, partitions, WaitingLimitsOf(site_.budget))});
-  std::swap(member, members_[request.provisional()]);
+  std::swap(member, members_[request.role()]);
   if (member) member->waiting = nullptr;
   // Freeing a large partition takes a while.
   site_.loop.Offload(
       Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
+  wire::TopologyReply reply;
+  if (request.ask_topology()) {
+    for (const Topology::Fact fact : site_.topology.snapshot()->All()) reply.add_facts(fact);
+  }
+  return reply;
 }
 
 void Worker::Load(const wire::LoadRequest& request, const Network::Respond& respond) {
   site_.RequireOpen();
-  const WindowRange windows = FromWire(request.windows());
-  std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
-  if (request.provisional()) {
-    std::erase_if(tenures, [&](TenureId tenure) {
-      return site_.view.LocalProgress(tenure).value_or(Progress{}).complete_before < windows.end;
-    });
-  }
-  const auto scatter = [this, request, respond](std::optional<std::vector<TenureWindow>> records) {
-    if (!records) return respond(Failure("its records are not complete"));
-    Send(
-        request.residues().empty() ? Loop::Pool::kCompute : Loop::Pool::kDisk,
-        {request.addresses().begin(), request.addresses().end()},
-        [this, request, records = std::move(*records)](wire::RoundReply&) {
-          return SplitShares(request, OriginOf(request, site_.options.address), records,
-                             site_.store);
-        },
-        request.timeout_ns(), respond);
+  if (request.records().empty()) return Scatter(request, {}, respond);
+  struct Reading {
+    wire::LoadRequest request;
+    int left = request.records_size();
+    bool complete = true;
+    std::vector<TenureWindow> records;
   };
-  if (tenures.empty()) return scatter(std::vector<TenureWindow>());
-  site_.view.ReadRecords(tenures, windows, scatter);
+  const auto reading = std::make_shared<Reading>(request);
+  const auto read = [this, reading, respond](std::optional<std::vector<TenureWindow>> records) {
+    reading->complete &= records.has_value();
+    if (records) std::ranges::move(*records, std::back_inserter(reading->records));
+    if (--reading->left > 0) return;
+    if (!reading->complete) return respond(Failure("its records are not complete"));
+    Scatter(reading->request, std::move(reading->records), respond);
+  };
+  for (const auto& some : request.records()) {
+    site_.view.ReadRecords({some.tenures().begin(), some.tenures().end()}, FromWire(some.windows()),
+                           read);
+  }
+}
+
+void Worker::Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
+                     const Network::Respond& respond) {
+  const auto whole = std::make_shared<WholeRequests>();
+  if (!request.drafts().empty()) {
+    const auto member = std::ranges::find_if(
+        members_, [&](const auto& one) { return one && one->series.era == request.era(); });
+    if (member == members_.end()) return respond(Failure("it has no partition of this chain"));
+    (*member)->whole[request.round()] = whole;
+  }
+  const bool from_disk = !request.residues().empty() || !request.drafts().empty();
+  Send(
+      from_disk ? Loop::Pool::kDisk : Loop::Pool::kCompute,
+      {request.addresses().begin(), request.addresses().end()},
+      [this, request, whole, records = std::move(records)](wire::RoundReply&) {
+        return SplitShares(request, OriginOf(request, site_.options.address), records, site_.store,
+                           *whole);
+      },
+      request.timeout_ns(), respond);
 }
 
 void Worker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
-  auto work = [member, request,
+  const auto loaded = member->whole.find(request.round());
+  const auto whole =
+      loaded == member->whole.end() ? std::make_shared<WholeRequests>() : loaded->second;
+  member->whole.erase(member->whole.begin(), member->whole.upper_bound(request.round()));
+  auto work = [member, request, whole,
                mail = member->TakeMail(request.round())](wire::RoundReply& reply) mutable {
     const auto [outbox, asks] =
-        request.has_begin()
-            ? member->seat.Begin(std::move(mail), FromWire(request.begin()), request.everything())
-            : member->seat.Step(std::move(mail));
+        request.has_begin() ? member->seat.Begin(std::move(mail), std::move(*whole),
+                                                 FromWire(request.begin()), request.everything())
+                            : member->seat.Step(std::move(mail));
     reply.set_asked(asks);
     wire::DeliverRequest head;
     head.set_era(request.era());
@@ -269,12 +310,13 @@ void Worker::Send(Loop::Pool pool, std::vector<std::string> addresses,
 
 void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
+  site_.topology.Add({request.facts().data(), static_cast<size_t>(request.facts_size())});
   const auto result = std::make_shared<std::pair<Seat::Output, size_t>>();
   Attempt(
       site_.loop, Loop::Pool::kCompute,
-      [member, result, mail = member->TakeMail(request.round()),
-       windows = FromWire(request.windows())]() mutable {
-        result->first = member->seat.Finish(std::move(mail), windows);
+      [member, result, topology = site_.topology.snapshot(),
+       mail = member->TakeMail(request.round()), windows = FromWire(request.windows())]() mutable {
+        result->first = member->seat.Finish(std::move(mail), windows, *topology);
         result->second = member->seat.MemoryBytes();
       },
       [this, member, result, respond](const std::string& error) {
@@ -284,7 +326,10 @@ void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& 
         size_t memory = 0;
         for (const auto& each : members_) memory += each ? each->memory : 0;
         site_.budget.Set(Budget::kResultMemory, memory);
-        respond({.parts = EncodeBlock(member->unstored.back().heads)});
+        const Seat::Output& output = member->unstored.back();
+        wire::TopologyReply reply;
+        reply.mutable_facts()->Assign(output.learned.begin(), output.learned.end());
+        respond(Pack(reply, EncodeBlock(output.heads)));
       });
 }
 

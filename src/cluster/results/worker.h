@@ -8,8 +8,8 @@
 
 namespace stitch::results {
 
-// A node's side of the join: it supplies its streams' records, and runs one partition of the final
-// chain and one of the provisional. It does what a Chain tells it, and all its state is a cache.
+// A node's side of the join: it supplies its streams' records, and runs one partition of each
+// chain. It does what a Chain tells it, and all its state is a cache.
 class Worker {
  public:
   explicit Worker(Site& site);
@@ -19,8 +19,10 @@ class Worker {
   using Letters = Addressed<wire::DeliverRequest>;
 
   void Measure(const wire::MeasureRequest& request, const Network::Respond& respond);
-  void Open(const wire::OpenRequest& request);
+  wire::TopologyReply Open(const wire::OpenRequest& request);
   void Load(const wire::LoadRequest& request, const Network::Respond& respond);
+  void Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
+               const Network::Respond& respond);
   void Round(const wire::RoundRequest& request, const Network::Respond& respond);
   // Sends the letters that `write` makes off the loop, and says to whom in the reply.
   void Send(Loop::Pool pool, std::vector<std::string> addresses,
@@ -35,7 +37,7 @@ class Worker {
   std::shared_ptr<Member> Find(uint64_t era) const;
 
   Site& site_;
-  std::array<std::shared_ptr<Member>, 2> members_;  // Final, then provisional.
+  std::array<std::shared_ptr<Member>, wire::Role_ARRAYSIZE> members_;
 };
 
 }  // namespace stitch::results
