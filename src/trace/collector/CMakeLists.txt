@@ -1,8 +1,5 @@
 file(GLOB_RECURSE kernel_side CONFIGURE_DEPENDS *.h *.c)
 list(FILTER kernel_side INCLUDE REGEX "/bpf/")
-file(GLOB parts CONFIGURE_DEPENDS */*.cc)
-file(GLOB tests_of_parts CONFIGURE_DEPENDS */*_test.cc)
-list(FILTER parts EXCLUDE REGEX "_test\\.cc$")
 find_program(BPFTOOL bpftool REQUIRED PATHS /usr/sbin)
 
 # Compiles the kernel side into generated/NAME.skel.h. Linking through bpftool drops the DWARF.
@@ -22,7 +19,6 @@ endfunction()
 
 bpf_skeleton(trace)
 bpf_skeleton(trace_without_casts -DWITHOUT_CASTS)
-stitch_library(collector DEPS event heap ext_absl ext_bpf SOURCES ${skeletons} ${parts})
-target_sources(collector_test PRIVATE ${tests_of_parts})
+stitch_library(collector DEPS event heap ext_absl ext_bpf ext_nghttp2 SOURCES ${skeletons})
 # Clang 19 warns about the inside of libstdc++ 12's stable_sort.
 target_compile_options(collector PRIVATE -Wno-deprecated-declarations)

@@ -1,13 +1,14 @@
 #include "trace/collector/extension.h"
 
+#include "trace/collector/framing/framing.h"
 #include "trace/collector/stacks/sampler.h"
 
 namespace stitch {
 
-Extensions MakeExtensions([[maybe_unused]] const CollectorOptions& options,
-                          [[maybe_unused]] Catalog& catalog) {
+Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   Extensions all;
   all.push_back(MakeSampler(catalog));
+  if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   return all;
 }
 

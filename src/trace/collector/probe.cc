@@ -124,15 +124,17 @@ void Probe::Load(const CollectorOptions& options) {
   NextEpoch();
   const int bits = std::countr_zero(ring_bytes / sizeof(event_record));
   programs_->rodata->ring_bits = bits;
+  const size_t rings = programs_->rodata->rings =
+      Must(sysconf(_SC_NPROCESSORS_ONLN), "count the CPUs");
   const auto& maps = programs_->maps;
-  bpf_map__set_max_entries(maps.events, cpus_ << bits);
+  bpf_map__set_max_entries(maps.events, rings << bits);
   bpf_map__set_max_entries(maps.cpus, cpus_);
   bpf_map__set_max_entries(maps.definitions, 2 * ring_bytes);
   for (const auto& extension : extensions_) extension->Prepare(*programs_);
   if (trace_bpf__load(programs_.get()) != 0) {
     throw Error("the kernel refused the BPF programs:\n{}", LibraryMessages());
   }
-  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, bits);
+  events_.emplace(bpf_map__fd(maps.events), bpf_map__fd(maps.cpus), cpus_, rings, bits);
   definitions_.emplace(bpf_map__fd(maps.definitions), 2 * ring_bytes);
 }
 

@@ -21,19 +21,19 @@ Mapping::~Mapping() { munmap(address_, size_); }
 RecordRing::RecordRing(int fd, size_t size)
     : size_(size), consumer_(fd, 0, kPage, true), producer_(fd, kPage, kPage + 2 * size, false) {}
 
-EventRings::EventRings(int events_fd, int states_fd, size_t cpus, int bits)
+EventRings::EventRings(int events_fd, int states_fd, size_t cpus, size_t rings, int bits)
     : cpus_(cpus),
       bits_(bits),
-      events_(events_fd, 0, cpus * sizeof(event_record) << bits, false),
+      events_(events_fd, 0, rings * sizeof(event_record) << bits, false),
       states_(states_fd, 0, cpus * sizeof(cpu_state), true),
-      emptied_(cpus) {}
+      emptied_(rings) {}
 
 Nanos EventRings::Drain(Nanos now, Nanos shift, std::vector<Event>& out) {
   constexpr uint64_t kAhead = 32;
   const uint64_t mask = (uint64_t{1} << bits_) - 1;
   event_record* ring = events_.as<event_record>();
   auto emptied = emptied_.begin();
-  for (cpu_state& state : states()) {
+  for (cpu_state& state : states().first(emptied_.size())) {
     const uint64_t head = std::atomic_ref(state.head).load(std::memory_order_acquire);
     uint64_t at = state.tail;
     for (int looks = 0; at < head && looks < kLooksAtOpenRecord;) {

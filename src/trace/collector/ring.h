@@ -73,7 +73,7 @@ class RecordRing {
 // The rings of events, one for each CPU. bpf/output.h has the writing side.
 class EventRings {
  public:
-  EventRings(int events_fd, int states_fd, size_t cpus, int bits);
+  EventRings(int events_fd, int states_fd, size_t cpus, size_t rings, int bits);
 
   std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
 
@@ -87,7 +87,7 @@ class EventRings {
   int bits_;
   Mapping events_;
   Mapping states_;
-  std::vector<Nanos> emptied_;  // By CPU.
+  std::vector<Nanos> emptied_;  // By ring.
 };
 
 }  // namespace stitch

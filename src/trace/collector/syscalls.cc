@@ -20,6 +20,11 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_sendmmsg}, {OP_WRITE, SHAPE_MESSAGES});
   set({SYS_splice, SYS_copy_file_range}, {OP_WRITE, SHAPE_SPLICE});
   set({SYS_sendfile}, {OP_WRITE, SHAPE_SENDFILE});
+  for (const int number : {SYS_read, SYS_write, SYS_recvfrom, SYS_sendto})
+    rules[number].buffers = BUFFERS_ONE;
+  for (const int number : {SYS_readv, SYS_writev, SYS_preadv2, SYS_pwritev2})
+    rules[number].buffers = BUFFERS_VECTOR;
+  for (const int number : {SYS_recvmsg, SYS_sendmsg}) rules[number].buffers = BUFFERS_MESSAGE;
 
   set({SYS_listen}, {OP_OTHER, SHAPE_LISTEN});
   set({SYS_accept, SYS_accept4}, {OP_ACCEPT, SHAPE_LISTEN});

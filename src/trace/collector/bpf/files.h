@@ -61,6 +61,7 @@ static __always_inline void aim(struct target* target, struct object* object, u6
   barrier();
   target->epoch = target->defined && settled ? now : 0;
   target->base = tcp_base(object, target->direction);
+  target->out_base = tcp_base(object, OUT);
 }
 
 static __always_inline struct object* socket_object(u64 sk, u64 inode) {
@@ -141,6 +142,7 @@ static __always_inline bool open_known_tcp(struct target* target, u64 file, u32 
   target->kind = KIND_TCP;
   target->direction = direction;
   target->base = direction == IN ? bases : bases >> 32;
+  target->out_base = bases >> 32;
   target->start = tcp_sequence(target) - target->base;
   target->moves = target->defined = true;
   return true;

@@ -9,6 +9,7 @@ const volatile u32 pid_namespace;  // The collector's: its inode number.
 const volatile u32 own_pid;
 const volatile u32 kernel_only;  // Read no byte of a message, and place no uprobe.
 const volatile u32 name_routes;
+const volatile u32 rings;
 const volatile u32 ring_bits;  // A CPU's ring has 2 to this power slots.
 
 // Read by every event, so kept off the cache line of `last_id`.
@@ -50,6 +51,12 @@ static __always_inline struct cpu_state* this_cpu(void) {
   return bpf_map_lookup_elem(&cpus, &cpu);
 }
 
+// CPUs that come online after the collector's start share the rings of others.
+static __always_inline u32 this_ring(void) {
+  u32 cpu = bpf_get_smp_processor_id();
+  return likely(cpu < rings) ? cpu : cpu % rings;
+}
+
 static __noinline void count_loss(bool ring_full) {
   struct cpu_state* state = this_cpu();
   if (!state) return;
@@ -84,7 +91,7 @@ static __always_inline bool take_slot(struct cpu_state* state, u32 slots, u64* p
 // An event whose ids could not be `defined` is lost like one that found no room itself. Returns
 // its time, or 0 if it is lost.
 static __always_inline u64 emit(const struct event_record* event, bool defined) {
-  u32 cpu = bpf_get_smp_processor_id();
+  u32 cpu = this_ring();
   u32 bits = ring_bits;
   u32 slots = 1 << bits;
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);

@@ -65,6 +65,9 @@ enum {
   SHAPE_POLL_POINTER  // `argument` points to a timeout, or is null.
 };
 
+// Where the second and third arguments say that a transfer's bytes are.
+enum { BUFFERS_NONE, BUFFERS_ONE, BUFFERS_VECTOR, BUFFERS_MESSAGE };
+
 enum { SYSCALL_SLOTS = 512, NO_ARGUMENT = 6, STACK_BYTES = 1024, NAME_BYTES = 64 };
 
 struct syscall_rule {
@@ -72,6 +75,7 @@ struct syscall_rule {
   __u8 shape;
   __u8 argument;
   __u8 watched;  // A poll: the argument that counts its descriptors. With none, it is a sleep.
+  __u8 buffers;
 };
 
 enum { SCOPE_NONE, SCOPE_NAMESPACE, SCOPE_PROCESS, SCOPE_CGROUP };
@@ -88,7 +92,7 @@ enum { VISIT_BITS = 6 };
 
 // The state of one CPU's ring of events. `head` and `tail` count slots from the first ever.
 struct cpu_state {
-  __u64 head;  // Slots handed out. Only this CPU writes it.
+  __u64 head;  // Slots handed out.
   __u64 tail;  // Slots read. Only user space writes it.
   __u64 ring_full;
   __u64 table_full;
@@ -98,8 +102,11 @@ struct cpu_state {
   __u64 leader;  // The untraced task that leads the vote of neighbours.h, or 0.
   __u64 leader_born;
   __u64 lead;
-  __u64 voted;  // The time up to which votes are counted.
-  __u64 padding[5];
+  __u64 voted;          // The time up to which votes are counted.
+  __u32 excerpts_head;  // Bytes of the ring of excerpts, handed out and given back.
+  __u32 excerpts_tail;
+  __u64 excerpts_lost;
+  __u64 padding[3];
   __u64 visits[1 << VISIT_BITS];  // The marks of arrivals that were just handled.
 };
 

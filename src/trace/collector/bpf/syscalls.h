@@ -4,6 +4,7 @@
 #include "futexes.h"
 #include "positions.h"
 #include "trace/collector/delays/bpf/delays.h"
+#include "trace/collector/framing/bpf/excerpts.h"
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
@@ -28,7 +29,7 @@ static __always_inline struct syscall_rule rule_for(struct task_struct* task, u6
     return (struct syscall_rule){};
   barrier_var(number);
   const volatile struct syscall_rule* rule = &rules[number & (SYSCALL_SLOTS - 1)];
-  return (struct syscall_rule){rule->op, rule->shape, rule->argument, rule->watched};
+  return (struct syscall_rule){rule->op, rule->shape, rule->argument, rule->watched, rule->buffers};
 }
 
 static __always_inline u32 use_of(u8 op) {
@@ -108,6 +109,7 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
   thread->syscall = number;
   thread->signature = signature_of(regs);
   thread->shape = rule.shape;
+  thread->buffers = rule.buffers;
   thread->op = rule.op;
   thread->flags = 0;
   thread->target = (struct target){.late = late};
@@ -245,6 +247,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   if (thread->target.id && thread->op != OP_CLOSE)
     defined &= close_target(&thread->target, bytes, &event);
   emit_call(thread, &event, defined);
+  excerpt_exit(thread, &event);
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
     note_delays(thread->target.address, thread->target.id, thread->op, regs->di);
 }

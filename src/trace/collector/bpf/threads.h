@@ -11,6 +11,7 @@ struct target {
   u32 epoch;  // Until this passes, the table need not be asked again.
   u32 start;  // The byte position on entry.
   u32 base;   // TCP: the sequence number of position 0.
+  u32 out_base;
   u8 kind;
   u8 direction;
   bool moves;  // The call transfers bytes.
@@ -32,6 +33,7 @@ struct thread {
   // The system call in progress.
   bool in_call;
   u8 shape;
+  u8 buffers;
   u8 op;
   u8 flags;
   u16 syscall;

@@ -1,0 +1,56 @@
+// What the kernel and the framers share about excerpts. Compiled as C and as C++.
+#pragma once
+
+#include <linux/types.h>
+
+// What the kernel copies of each transfer in one direction. User space gives the order.
+enum {
+  COPY_UNDECIDED,  // As COPY_FRAMES if it looks like HTTP/2, and else UNDECIDED_BYTES and the tail.
+  COPY_NOTHING,
+  COPY_SHORT,  // Only transfers of up to SHORT_BYTES.
+  COPY_HEAD,   // HEAD_BYTES and the tail.
+  COPY_MOST,   // MOST_BYTES and the tail.
+  COPY_FRAMES  // All but the inside of long DATA frames of HTTP/2.
+};
+
+enum {
+  SHORT_BYTES = 96,
+  HEAD_BYTES = 2048,
+  UNDECIDED_BYTES = 16384,
+  MOST_BYTES = 65536,
+  TAIL_BYTES = 16,
+  LONGEST_EXCERPT = 16384,
+  MOST_COPY_STEPS = 1024
+};
+
+// A socket's orders are in the word that its id's low bits choose. The word has the id's other bits
+// in their place, and below them four bits for each direction of each layer.
+enum { ORDER_SLOTS = 1 << 16 };
+
+static inline __u32 order_shift(__u32 plaintext, __u32 direction) {
+  return plaintext * 8 + direction * 4;
+}
+
+static inline __u32 order_in(__u32 word, __u32 socket, __u32 shift) {
+  return (word ^ socket) < ORDER_SLOTS ? word >> shift & 15 : (__u32)COPY_UNDECIDED;
+}
+
+// Some bytes of a transfer, which follow this header in a CPU's ring of excerpts.
+struct excerpt {
+  __u32 previous;  // Where in the ring the transfer's excerpt before this one is; its own for none.
+  __u32 offset;    // In the transfer.
+  __u32 bytes;
+  __u32 transfer_bytes;
+  __u32 written;  // A read from TCP: the position up to which the socket has taken writes.
+  __u32 unused;
+};
+
+// An excerpt never wraps, but runs on into this.
+enum { EXCERPT_RING_SLACK = LONGEST_EXCERPT + 64 };
+
+// An EV_FRAME from the kernel stands for a transfer, and never leaves the collector. Its `syscall`
+// is the ring, and its `value` the place of the last excerpt. Its `flags` are these.
+enum {
+  EXCERPT_PLAINTEXT = 1,
+  EXCERPT_NONE = 2  // Nothing could be copied, and `value` is the transfer's size.
+};

@@ -1,0 +1,299 @@
+// Copies the parts of a transfer that hold its framing, for the framers in the collector's process.
+// One copy costs the application less than a parser here would: see journal/framing.md.
+#pragma once
+
+#include "trace/collector/bpf/files.h"
+#include "trace/collector/framing/bpf/excerpt_records.h"
+#include "trace/collector/framing/bpf/frame_walk.h"
+
+const volatile u32 excerpt_mask;  // A ring has one byte more. 0 if nothing is copied.
+u32 orders[ORDER_SLOTS];
+
+// A ring for each CPU. User space sets the sizes.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(key_size, sizeof(u32));
+  __uint(value_size, EXCERPT_RING_SLACK);
+  __uint(max_entries, 1);
+} excerpts SEC(".maps");
+
+struct walk_entry {
+  struct frame_walk walk;
+  u32 position;  // Of the next transfer, if none goes unseen.
+};
+
+// By socket, layer and direction.
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 15);
+  __type(key, u64);
+  __type(value, struct walk_entry);
+} frame_walks SEC(".maps");
+
+struct user_span {
+  u64 address;
+  u64 bytes;
+};
+
+enum { SPANS_AT_ONCE = 3, WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
+
+// A transfer that is being copied.
+struct copying {
+  struct user_span spans[SPANS_AT_ONCE];  // The first has the byte at `offset`.
+  u64 vector;                             // Of the spans after those.
+  u32 vector_left;
+  u32 offset;
+  u32 bytes;
+  u32 allowance;  // Unless `walking`.
+  u32 written;
+  u32 last;  // The place of the last excerpt, if `copied`.
+  struct frame_walk walk;
+  bool walking;
+  bool skipped;
+  bool copied;
+};
+
+// What a step of bpf_loop returns. The verifier must see that it is 0 or 1.
+static __always_inline long stop_unless(u64 go_on) {
+  barrier_var(go_on);
+  return go_on == 0;
+}
+
+struct walking {
+  struct frame_walk* walk;
+  u8* ring;
+  u32 at;
+  u32 end;
+  bool failed;
+};
+
+static long walk_frame(u32 index, struct walking* walking) {
+  struct frame_walk* walk = walking->walk;
+  u32 at = walking->at;
+  u32 passed = walk->left < walking->end - at ? walk->left : walking->end - at;
+  walk->left -= passed;
+  at += passed;
+#pragma unroll
+  for (int count = 0; count < H2_HEADER_BYTES; count++) {
+    u64 place = at;
+    barrier_var(place);
+    if (at >= walking->end || place >= excerpt_mask + EXCERPT_RING_SLACK) return 1;
+    add_header_byte(walk, walking->ring[place]);
+    at++;
+    if (walk->have >= H2_HEADER_BYTES) break;
+  }
+  walking->at = at;
+  walking->failed = !finish_header(walk);
+  return stop_unless(!walking->failed);
+}
+
+// Returns false if the bytes from `at` to `end` of the ring are no HTTP/2.
+__noinline int walk_excerpt(struct frame_walk* walk, u32 at, u32 end) {
+  u32 index = this_ring();
+  struct walking walking = {walk, bpf_map_lookup_elem(&excerpts, &index), at, end};
+  if (!walk || !walking.ring) return false;
+  bpf_loop(WALKED_BYTES / H2_HEADER_BYTES + 2, walk_frame, &walking, 0);
+  return !walking.failed;
+}
+
+// Returns false if there is none.
+static __always_inline bool next_span(struct copying* copying) {
+  struct user_span* spans = copying->spans;
+  spans[0] = spans[1];
+  spans[1] = spans[2];
+  spans[2].bytes = 0;
+  if (spans[0].bytes || spans[1].bytes) return true;
+  u64 count = copying->vector_left;
+  barrier_var(count);
+  if (count > SPANS_AT_ONCE) count = SPANS_AT_ONCE;
+  if (count == 0 || bpf_probe_read_user(spans, count * sizeof(*spans), (void*)copying->vector))
+    return false;
+  copying->vector += count * sizeof(*spans);
+  copying->vector_left -= count;
+  return true;
+}
+
+static __always_inline void advance(struct copying* copying, u32 bytes) {
+  copying->spans[0].address += bytes;
+  copying->spans[0].bytes -= bytes;
+  copying->offset += bytes;
+}
+
+// Copies up to `bytes` from the first span. Returns false if the ring is full or memory is absent.
+static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
+  u32 index = this_ring();
+  struct cpu_state* state = bpf_map_lookup_elem(&cpus, &index);
+  u8* ring = bpf_map_lookup_elem(&excerpts, &index);
+  if (!state || !ring) return false;
+  u32 used = state->excerpts_head - state->excerpts_tail;
+  if (unlikely(used > excerpt_mask / 2) && !copying->walking &&
+      copying->allowance > CROWDED_BYTES) {
+    // Bulk must not take the room of other connections' heads.
+    copying->allowance = CROWDED_BYTES;
+    if (bytes > CROWDED_BYTES) bytes = CROWDED_BYTES;
+  }
+  barrier_var(bytes);
+  if (bytes > LONGEST_EXCERPT) bytes = LONGEST_EXCERPT;
+  u32 room = (sizeof(struct excerpt) + bytes + 7) & ~7;
+  if (unlikely(used + room > excerpt_mask)) {
+    __sync_fetch_and_add(&state->excerpts_lost, 1);
+    return false;
+  }
+  u32 place = __sync_fetch_and_add(&state->excerpts_head, room);
+  u64 at = place & excerpt_mask;
+  struct excerpt* excerpt = (void*)(ring + at);
+  if (bpf_probe_read_user(excerpt + 1, bytes, (void*)copying->spans[0].address)) return false;
+  *excerpt = (struct excerpt){copying->copied ? copying->last : place, copying->offset, bytes,
+                              copying->bytes, copying->written};
+  copying->last = place;
+  copying->copied = true;
+  copying->skipped = false;
+  copying->allowance -= bytes < copying->allowance ? bytes : copying->allowance;
+  advance(copying, bytes);
+  at += sizeof(*excerpt);
+  if (copying->walking) copying->walking = walk_excerpt(&copying->walk, at, at + bytes);
+  return true;
+}
+
+// Returns whether there is more to do.
+static __always_inline bool copy_step(struct copying* copying) {
+  if (copying->spans[0].bytes == 0 && !next_span(copying)) return false;
+  u32 rest = copying->bytes - copying->offset;
+  u32 bytes = copying->spans[0].bytes < rest ? copying->spans[0].bytes : rest;
+  if (bytes == 0) return true;
+  u32 most = copying->allowance ?: TAIL_BYTES;
+  u32 skip = copying->allowance == 0 && rest > TAIL_BYTES ? rest - TAIL_BYTES : 0;
+  if (copying->walking) {
+    most = copying->skipped ? AFTER_SKIP_BYTES : WALKED_BYTES;
+    skip = is_inside_data(&copying->walk) ? copying->walk.left : 0;
+  }
+  if (skip) {
+    if (skip > bytes) skip = bytes;
+    if (copying->walking) copying->walk.left -= skip;
+    copying->skipped = true;
+    advance(copying, skip);
+  } else if (!copy_excerpt(copying, bytes < most ? bytes : most)) {
+    return false;
+  }
+  return copying->offset < copying->bytes;
+}
+
+__noinline int copy_further(struct copying* copying) { return copying && copy_step(copying); }
+
+static long copy_in_loop(u32 index, struct copying** copying) {
+  return stop_unless(copy_further(*copying));
+}
+
+// Bytes that were not looked at must lie within a frame's payload.
+static __always_inline bool pass_unseen(struct frame_walk* walk, u32 bytes) {
+  if (bytes > walk->left) return false;
+  walk->left -= bytes;
+  return true;
+}
+
+// A walk that has lost its place tries the start of each transfer.
+__noinline int copy_frames(struct copying* copying, u64 key, u32 position, u32 positioned) {
+  if (!copying) return 0;
+  struct walk_entry* entry = bpf_map_lookup_elem(&frame_walks, &key);
+  if (entry) copying->walk = entry->walk;
+  if (entry && positioned && !pass_unseen(&copying->walk, position - entry->position))
+    copying->walk = (struct frame_walk){};
+  copying->walking = true;
+  struct copying* held = copying;
+  if (copy_further(copying)) bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
+  struct walk_entry next = {copying->walk, position + copying->bytes};
+  if (!copying->walking || !pass_unseen(&next.walk, copying->bytes - copying->offset))
+    next.walk = (struct frame_walk){};
+  if (entry) {
+    *entry = next;
+  } else if (next.walk.trust || next.walk.have) {
+    bpf_map_update_elem(&frame_walks, &key, &next, BPF_ANY);
+  }
+  return 0;
+}
+
+// The order for a transfer of this size.
+static __always_inline u32 order_for(u32 socket, u32 shift, u32 bytes) {
+  u32 order = order_in(orders[socket & (ORDER_SLOTS - 1)], socket, shift);
+  return order == COPY_SHORT && bytes > SHORT_BYTES ? COPY_NOTHING : order;
+}
+
+// `event` has its thread, object, position, op and EXCERPT_PLAINTEXT.
+static __always_inline void copy_transfer(struct copying* copying, struct event_record* event,
+                                          u32 order, u32 shift) {
+  copying->allowance = order == COPY_MOST        ? MOST_BYTES
+                       : order == COPY_UNDECIDED ? UNDECIDED_BYTES
+                                                 : HEAD_BYTES;
+  if (order == COPY_FRAMES || order == COPY_UNDECIDED) {
+    copy_frames(copying, (u64)event->object << 8 | shift, event->position, !event->flags);
+  } else if (copy_step(copying)) {
+    struct copying* held = copying;
+    bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
+  }
+  event->type = EV_FRAME;
+  event->syscall = this_ring();
+  event->value = copying->copied ? copying->last : copying->bytes;
+  if (!copying->copied) event->flags |= EXCERPT_NONE;
+}
+
+// Bytes that a TLS library has decrypted, or is about to encrypt.
+struct plaintext {
+  u64 address;
+  u32 bytes;
+  u32 thread;
+  u32 socket;  // Its id, which must be defined.
+  u32 direction;
+  u32 position;  // In the socket's own bytes.
+};
+
+__noinline int excerpt_plaintext(const struct plaintext* text) {
+  if (!excerpt_mask || !text || text->bytes == 0) return 0;
+  u32 shift = order_shift(true, text->direction & 1);
+  u32 order = order_for(text->socket, shift, text->bytes);
+  if (order == COPY_NOTHING) return 0;
+  struct copying copying = {.spans = {{text->address, text->bytes}}, .bytes = text->bytes};
+  struct event_record event = {.thread = text->thread,
+                               .object = text->socket,
+                               .position = text->position,
+                               .op = text->direction == IN ? OP_READ : OP_WRITE,
+                               .flags = EXCERPT_PLAINTEXT};
+  copy_transfer(&copying, &event, order, shift);
+  emit(&event, true);
+  return 0;
+}
+
+// The part of struct msghdr from its vector on.
+enum { MESSAGE_VECTOR_AT = 16 };
+
+__noinline int excerpt_call(const struct thread* thread, struct event_record* event, u32 order) {
+  if (!thread || !event) return 0;
+  const struct target* target = &thread->target;
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
+  struct copying copying = {.bytes = event->value};
+  struct user_span given = {regs->si, regs->dx};
+  if (thread->buffers == BUFFERS_MESSAGE)
+    bpf_probe_read_user(&given, sizeof(given), (void*)(given.address + MESSAGE_VECTOR_AT));
+  if (thread->buffers == BUFFERS_ONE) {
+    copying.spans[0] = given;
+  } else if (thread->buffers != BUFFERS_NONE) {
+    copying.vector = given.address;
+    copying.vector_left = given.bytes;
+  }
+  if (target->kind == KIND_TCP && target->direction == IN)
+    copying.written = READ(tcp_sock, target->address, write_seq) - target->out_base;
+  event->flags = 0;
+  copy_transfer(&copying, event, order, order_shift(false, target->direction & 1));
+  emit(event, true);
+  return 0;
+}
+
+// After the event `exit` of a call has been emitted. This overwrites it.
+static __always_inline void excerpt_exit(const struct thread* thread, struct event_record* exit) {
+  const struct target* target = &thread->target;
+  if (!excerpt_mask || !target->id || !target->moves || target->kind > KIND_UNIX ||
+      exit->value <= 0)
+    return;
+  u32 order = order_for(target->id, order_shift(false, target->direction & 1), exit->value);
+  if (order != COPY_NOTHING) excerpt_call(thread, exit, order);
+}

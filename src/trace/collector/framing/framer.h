@@ -1,0 +1,90 @@
+// What all framers have in common.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "trace/collector/framing/bpf/excerpt_records.h"
+#include "trace/collector/framing/transfer.h"
+#include "trace/event/frame.h"
+
+namespace stitch::framing {
+
+// What the head of an HTTP request says of it. It stays in the collector.
+struct RequestHead {
+  std::string method;
+  std::string target;  // Empty if unknown.
+  std::string traceparent;
+};
+
+// Becomes a Type::kFrame event.
+struct Edge {
+  uint32_t position = 0;
+  uint32_t stream = 0;
+  uint8_t flags = 0;
+  Framing framing = Framing::kUnknown;
+  Status status = Status::kUnknown;
+  int32_t head = -1;  // An index of `Report::heads`.
+
+  bool operator==(const Edge&) const = default;
+};
+
+// What a framer finds in one transfer.
+struct Report {
+  void AddHead(const RequestHead& head) {
+    if (head.target.empty()) return;
+    if (heads.size() == heads_used) heads.emplace_back();
+    edges.back().head = static_cast<int32_t>(heads_used);
+    heads[heads_used++] = head;
+  }
+
+  void Clear() {
+    edges.clear();
+    heads_used = 0;
+    control = payload = goodbye = finished = false;
+  }
+
+  std::vector<Edge> edges;
+  std::vector<RequestHead> heads;  // Kept for their memory.
+  size_t heads_used = 0;
+  bool control = false;   // It has bytes of no request or reply,
+  bool payload = false;   // and bytes of one, or that are not understood.
+  bool goodbye = false;   // With `control`.
+  bool finished = false;  // The connection is not, or no longer, of this framer's protocol.
+};
+
+// Follows both directions of one connection. Any bytes are safe to give it, and its memory is
+// bounded.
+class Framer {
+ public:
+  virtual ~Framer() = default;
+
+  // Each side's transfers come in order and with nothing between them, unless Lose is called.
+  virtual void Take(const Transfer& transfer, Report& report) = 0;
+
+  // An unknown number of bytes on that side have been missed.
+  virtual void Lose(Side side, Report& report) = 0;
+
+  // The reader of the events has missed some, and has forgotten the open requests.
+  virtual void Realign(Report& /*report*/) {}
+
+  virtual Framing framing() const = 0;
+
+  // What the kernel should copy: one of COPY_.
+  virtual uint32_t Order(Side side) const = 0;
+
+  // Roughly, in bytes.
+  virtual size_t Footprint() const { return 512; }
+};
+
+// Each gives a framer if the transfer is of its protocol. `client` is the side that connected.
+using Recogniser = std::unique_ptr<Framer>(const Transfer& transfer, Side client);
+Recogniser RecogniseHttp1, RecogniseHttp2, RecognisePostgres, RecognisePush, RecogniseRedis,
+    RecogniseTls;
+
+constexpr Status StatusOfHttp(int code) {
+  return code < 400 ? Status::kOk : code < 500 ? Status::kClientError : Status::kFailed;
+}
+
+}  // namespace stitch::framing

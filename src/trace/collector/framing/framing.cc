@@ -1,0 +1,211 @@
+#include "trace/collector/framing/framing.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bit>
+
+#include "trace/collector/framing/excerpt_rings.h"
+#include "trace/collector/framing/layer.h"
+#include "trace/collector/framing/notes.h"
+#include "trace/collector/programs.h"
+
+namespace stitch {
+namespace framing {
+namespace {
+
+constexpr size_t kMostConnections = 1 << 17;  // As many as the kernel side knows.
+constexpr size_t kMostFootprint = 64 << 20;
+constexpr size_t kSmallestRing = 128 << 10;
+
+struct Connection {
+  explicit Connection(Side client) : layers{Layer(client), Layer(client)} {}
+
+  std::array<Layer, 2> layers;  // The socket's bytes, and the plaintext.
+  bool tcp = false;
+  bool ignored = false;
+  bool closed = false;  // A descriptor was, since the last transfer. Others may remain.
+  uint32_t used = 0;    // In ticks.
+  uint32_t holes = 0;
+};
+
+class Framers : public Extension {
+ public:
+  Framers(const CollectorOptions& options, Catalog& catalog)
+      : catalog_(catalog),
+        ring_bytes_(std::max(std::bit_ceil(options.ring_bytes) / 2, kSmallestRing)),
+        notes_(catalog, [this] { return NewId(*programs_); }, options.name_routes) {}
+
+  void Prepare(trace_bpf& programs) override {
+    programs.rodata->excerpt_mask = ring_bytes_ - 1;
+    bpf_map__set_value_size(programs.maps.excerpts, ring_bytes_ + EXCERPT_RING_SLACK);
+    bpf_map__set_max_entries(programs.maps.excerpts, programs.rodata->rings);
+  }
+
+  void Start(trace_bpf& programs) override {
+    programs_ = &programs;
+    rings_.emplace(bpf_map__fd(programs.maps.excerpts), bpf_map__fd(programs.maps.cpus),
+                   programs.rodata->rings, ring_bytes_);
+  }
+
+  void Step(Harvest& harvest) override {
+    if (harvest.hole_end != 0) {
+      hole_end_ = harvest.hole_end;
+      ++holes_;
+    }
+    events_.clear();
+    for (const Event& event : harvest.events) {
+      if (event.type == Type::kFrame) {
+        Frame(event);
+        continue;
+      }
+      events_.push_back(event);
+      if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event.object);
+    }
+    harvest.events = events_;
+    rings_->Release();
+    if (harvest.progress < next_tick_) return;
+    next_tick_ = harvest.progress + kSecond;
+    Tick();
+  }
+
+ private:
+  void NoteClose(Id socket) {
+    const auto found = connections_.find(socket);
+    if (found == connections_.end()) return;
+    found->second.closed = true;
+    found->second.used = ticks_;
+  }
+
+  Connection* ConnectionOf(Id socket) {
+    if (const auto found = connections_.find(socket); found != connections_.end())
+      return &found->second;
+    const ObjectInfo* info = catalog_.FindObject(socket);
+    if (info == nullptr) return nullptr;
+    Connection& connection =
+        connections_.try_emplace(socket, info->accepted ? kIn : kOut).first->second;
+    connection.tcp = info->kind == ObjectKind::kTcp;
+    connection.ignored = info->paired;  // It has no server's end, and so no requests.
+    connection.holes = holes_;
+    return &connection;
+  }
+
+  void Frame(const Event& event) {
+    Connection* connection = ConnectionOf(event.object);
+    if (connection == nullptr) return;
+    connection->closed = false;
+    connection->used = ticks_;
+    if (connection->holes != holes_) {
+      if (event.time > hole_end_) connection->holes = holes_;
+      connection->layers[0].NoteHole(!connection->tcp);
+      connection->layers[1].NoteHole(true);
+    }
+    const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
+    Layer& layer = connection->layers[plaintext ? 1 : 0];
+    auto taken = connection->ignored ? std::nullopt : rings_->Take(event);
+    if (taken) {
+      if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
+      layer.Take(taken->transfer, taken->written, report_);
+      for (const Edge& edge : report_.edges) AddEvents(event, edge, *connection);
+    } else {
+      layer.NoteHole(plaintext);
+    }
+    GiveOrders(event.object, *connection);
+  }
+
+  void AddEvents(Event event, const Edge& edge, const Connection& connection) {
+    const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
+    const bool of_record = !plaintext && (edge.flags & kFrameInTls) != 0;
+    if (!plaintext) event.position = edge.position;
+    event.value = static_cast<int32_t>(edge.stream);
+    event.flags = edge.flags | (plaintext ? kFrameInTls : 0);
+    event.syscall =
+        FrameDetail{of_record ? connection.layers[1].framing() : edge.framing, edge.status}.Pack();
+    events_.push_back(event);
+    if (edge.head < 0 || event.op != Op::kRead) return;
+    const RequestHead& head = report_.heads[edge.head];
+    for (const Id id : {notes_.EndpointOf(head, edge.framing), notes_.TraceOf(head)}) {
+      if (id == 0) continue;
+      events_.push_back({event.time, event.thread, event.object, id, event.value, Type::kNote});
+    }
+  }
+
+  // Of two sockets that share a word, one is copied as if undecided until its next transfer is
+  // read.
+  void GiveOrders(Id socket, const Connection& connection) {
+    uint32_t word = socket / ORDER_SLOTS * ORDER_SLOTS;
+    for (const bool plaintext : {false, true}) {
+      for (const Side side : {kIn, kOut}) {
+        const Layer& layer = connection.layers[plaintext ? 1 : 0];
+        word |= (connection.ignored ? COPY_NOTHING : layer.Order(side))
+                << order_shift(plaintext ? 1 : 0, side);
+      }
+    }
+    SetOrders(socket, word);
+  }
+
+  void SetOrders(Id socket, uint32_t word) {
+    const std::atomic_ref slot(programs_->bss->orders[socket % ORDER_SLOTS]);
+    if (slot.load(std::memory_order_relaxed) != word) slot.store(word, std::memory_order_relaxed);
+  }
+
+  void Tick() {
+    ++ticks_;
+    notes_.Tick();
+    size_t footprint = 0;
+    absl::erase_if(connections_, [&](auto& entry) {
+      auto& [socket, connection] = entry;
+      if (connection.closed && ticks_ - connection.used > 1) {
+        SetOrders(socket, 0);
+        return true;
+      }
+      for (Layer& layer : connection.layers) {
+        layer.Tick();
+        footprint += layer.Footprint();
+      }
+      GiveOrders(socket, connection);
+      return false;
+    });
+    if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint);
+  }
+
+  // Those that have been idle for longest go first.
+  void Shed(size_t footprint) {
+    std::vector<std::pair<uint32_t, Id>> by_age;
+    by_age.reserve(connections_.size());
+    for (const auto& [socket, connection] : connections_)
+      by_age.emplace_back(connection.used, socket);
+    std::ranges::sort(by_age);
+    for (const auto& [used, socket] : by_age) {
+      const bool too_many = connections_.size() > kMostConnections * 7 / 8;
+      if (!too_many && footprint <= kMostFootprint * 7 / 8) return;
+      for (Layer& layer : connections_.at(socket).layers) {
+        footprint -= layer.Footprint();
+        layer.Evict();
+      }
+      SetOrders(socket, 0);
+      if (too_many) connections_.erase(socket);
+    }
+  }
+
+  Catalog& catalog_;
+  size_t ring_bytes_;
+  trace_bpf* programs_ = nullptr;
+  std::optional<ExcerptRings> rings_;
+  Notes notes_;
+  absl::flat_hash_map<Id, Connection> connections_;
+  Report report_;
+  std::vector<Event> events_;
+  Nanos hole_end_ = 0;
+  uint32_t holes_ = 0;
+  Nanos next_tick_ = 0;
+  uint32_t ticks_ = 0;
+};
+
+}  // namespace
+}  // namespace framing
+
+std::unique_ptr<Extension> MakeFraming(const CollectorOptions& options, Catalog& catalog) {
+  return std::make_unique<framing::Framers>(options, catalog);
+}
+
+}  // namespace stitch

@@ -1,0 +1,250 @@
+// HTTP/1.0 and 1.1.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <charconv>
+
+#include "trace/collector/framing/ordered_framer.h"
+
+namespace stitch::framing {
+namespace {
+
+constexpr std::string_view kVersion = "HTTP/1.";
+
+absl::string_view ForAbsl(std::string_view text) { return {text.data(), text.size()}; }
+
+// The value, if the line is the header `name`, which ends in its colon.
+std::optional<std::string_view> ValueOf(std::string_view line, std::string_view name) {
+  if (line.size() < name.size() || line[name.size() - 1] != ':' ||
+      !absl::StartsWithIgnoreCase(ForAbsl(line), ForAbsl(name)))
+    return std::nullopt;
+  const absl::string_view value = absl::StripAsciiWhitespace(ForAbsl(line.substr(name.size())));
+  return std::string_view(value.data(), value.size());
+}
+
+bool StartsWithNumber(std::string_view text, int base, uint64_t& number) {
+  return std::from_chars(text.data(), text.data() + text.size(), number, base).ec == std::errc() &&
+         number >> 60 == 0;
+}
+
+// The method's length, or 0. A line that is cut short need not have the version.
+size_t MethodOf(std::string_view line, bool whole) {
+  constexpr size_t kLongest = 16;
+  size_t length = 0;
+  while (length < std::min(line.size(), kLongest) && absl::ascii_isupper(line[length])) ++length;
+  if (length < 3 || line.size() <= length + 1 || line[length] != ' ') return 0;
+  const bool http =
+      whole ? line.substr(0, line.size() - 1).ends_with(kVersion) : line[length + 1] == '/';
+  return http ? length : 0;
+}
+
+bool StartsWithRequest(const Transfer& transfer) {
+  Cursor cursor(transfer);
+  LineReader lines;
+  std::string_view line;
+  Got got = Got::kPart;
+  // Most transfers of other protocols are turned down by their first byte.
+  if (transfer.head().empty() || !absl::ascii_isupper(transfer.head()[0])) return false;
+  while (got == Got::kPart && !cursor.done() && !cursor.Visible().empty())
+    got = lines.Next(cursor, line);
+  return MethodOf(line, got == Got::kAll && line.size() + 1 < LineReader::kLongest) != 0;
+}
+
+class Http1 : public OrderedFramer {
+ public:
+  explicit Http1(Side client) : OrderedFramer(Framing::kHttp1, client) {}
+
+  uint32_t Order(Side /*side*/) const override {
+    return pushing() ? COPY_NOTHING : needs_all() ? COPY_MOST : COPY_HEAD;
+  }
+
+ private:
+  enum Method : uint8_t { kOther, kHead, kConnect };
+
+  enum class Part : uint8_t {
+    kStartLine,
+    kHeaders,
+    kBody,
+    kChunkSize,
+    kChunk,
+    kTrailers,
+    kHiddenChunks,  // Their sizes were not copied. The last one shows at the end of a transfer.
+    kUntilClose
+  };
+
+  struct Message {
+    Part part = Part::kStartLine;
+    uint32_t position = 0;
+    uint64_t code = 0;  // 0 for a request.
+    std::optional<uint64_t> length;
+    uint64_t left = 0;
+    bool chunked = false;
+    bool events = false;  // Server-sent events.
+    bool to_http2 = false;
+  };
+
+  struct Direction {
+    LineReader lines;
+    Message message;
+  };
+
+  bool BeginsRequest(const Transfer& transfer) const override {
+    return StartsWithRequest(transfer);
+  }
+
+  void Restart() override { request_ = reply_ = {}; }
+
+  bool StepRequest(Cursor& cursor, Report& report) override {
+    return Step(request_, cursor, report);
+  }
+  bool StepReply(Cursor& cursor, Report& report) override { return Step(reply_, cursor, report); }
+
+  bool Step(Direction& direction, Cursor& cursor, Report& report) {
+    Message& message = direction.message;
+    if (message.events && message.part > Part::kHeaders && report.edges.empty())
+      Mark(cursor.position(), kFrameMore, Status::kUnknown, report);
+    if (message.part > Part::kHeaders) report.payload = true;
+    switch (message.part) {
+      case Part::kBody:
+      case Part::kChunk:
+        message.left -= cursor.Advance(message.left);
+        if (message.left != 0) return true;
+        if (message.part == Part::kBody) return End(message, cursor, report);
+        message.part = Part::kChunkSize;
+        return true;
+      case Part::kHiddenChunks:
+      case Part::kUntilClose:
+        return StepUnframed(direction, cursor, report);
+      default:
+        return StepLine(direction, cursor, report);
+    }
+  }
+
+  bool StepUnframed(Direction& direction, Cursor& cursor, Report& report) {
+    const Transfer& transfer = cursor.transfer();
+    cursor.Finish();
+    if (direction.message.part == Part::kUntilClose) return true;
+    const bool last = transfer.EndsWith(transfer.size == 5 ? "0\r\n\r\n" : "\n0\r\n\r\n");
+    if (last) return End(direction.message, cursor, report);
+    return &direction == &reply_ ? !reply_owed() : reply_owed();
+  }
+
+  bool StepLine(Direction& direction, Cursor& cursor, Report& report) {
+    Message& message = direction.message;
+    if (message.part == Part::kStartLine && !direction.lines.inside())
+      message.position = cursor.position();
+    std::string_view line;
+    const Got got = direction.lines.Next(cursor, line);
+    if (got == Got::kPart) return true;
+    if (got == Got::kHidden) {
+      if (message.part <= Part::kHeaders) return false;
+      direction.lines = {};
+      message.part = Part::kHiddenChunks;
+      return true;
+    }
+    switch (message.part) {
+      case Part::kStartLine:
+        if (line.empty()) return report.control = true;
+        message.part = Part::kHeaders;
+        return &direction == &request_ ? ReadRequestLine(line) : ReadStatusLine(line);
+      case Part::kHeaders:
+        if (!line.empty()) return ReadHeader(line, message);
+        return message.code == 0 ? BeginRequest(cursor, report) : BeginReply(cursor, report);
+      case Part::kChunkSize:
+        if (!StartsWithNumber(line, 16, message.left)) return false;
+        message.part = message.left == 0 ? Part::kTrailers : Part::kChunk;
+        message.left += 2;
+        return true;
+      default:
+        return !line.empty() || End(message, cursor, report);
+    }
+  }
+
+  bool ReadRequestLine(std::string_view line) {
+    const size_t length = MethodOf(line, line.size() + 1 < LineReader::kLongest);
+    if (length == 0) return false;
+    head_.method = line.substr(0, length);
+    line.remove_prefix(length + 1);
+    head_.target = line.substr(0, line.find(' '));
+    head_.traceparent.clear();
+    return true;
+  }
+
+  bool ReadStatusLine(std::string_view line) {
+    constexpr size_t kCodeAt = kVersion.size() + 2;
+    uint64_t& code = reply_.message.code;
+    return line.starts_with(kVersion) && line.size() > kCodeAt &&
+           StartsWithNumber(line.substr(kCodeAt, 3), 10, code) && code >= 100;
+  }
+
+  bool ReadHeader(std::string_view line, Message& message) {
+    if (const auto length = ValueOf(line, "content-length:"))
+      return StartsWithNumber(*length, 10, message.length.emplace());
+    if (const auto coding = ValueOf(line, "transfer-encoding:"))
+      message.chunked = absl::EndsWithIgnoreCase(ForAbsl(*coding), "chunked");
+    if (message.code == 0) {
+      if (const auto parent = ValueOf(line, "traceparent:")) head_.traceparent = *parent;
+    } else if (const auto type = ValueOf(line, "content-type:")) {
+      message.events = type->starts_with("text/event-stream");
+    } else if (const auto protocol = ValueOf(line, "upgrade:")) {
+      message.to_http2 = *protocol == "h2c";
+    }
+    return true;
+  }
+
+  bool BeginRequest(Cursor& cursor, Report& report) {
+    Message& message = request_.message;
+    OweReply(head_.method == "HEAD" ? kHead : head_.method == "CONNECT" ? kConnect : kOther);
+    Mark(message.position, kFrameBegins, Status::kUnknown, report);
+    report.AddHead(head_);
+    if (!message.length) message.length = 0;
+    return BeginBody(message, cursor, report);
+  }
+
+  bool BeginReply(Cursor& cursor, Report& report) {
+    Message& message = reply_.message;
+    const uint64_t code = message.code;
+    if (code < 200 && code != 101) {
+      message = {};
+      return report.control = true;
+    }
+    const std::optional<uint32_t> method = TakeRequest(cursor.transfer());
+    if (!method) return false;
+    Mark(message.position, kFrameBegins, StatusOfHttp(code), report);
+    const bool tunnel = (*method == kConnect && code < 300) || (code == 101 && message.to_http2);
+    if (!tunnel && code != 101 && code != 204 && code != 304 && *method != kHead)
+      return BeginBody(message, cursor, report);
+    End(message, cursor, report);
+    report.finished = tunnel;
+    if (code == 101 && !tunnel) StartPushing(cursor, report);
+    return true;
+  }
+
+  bool BeginBody(Message& message, Cursor& cursor, Report& report) {
+    if (!message.chunked && message.length == 0) return End(message, cursor, report);
+    message.left = message.length.value_or(0);
+    message.part = message.chunked  ? Part::kChunkSize
+                   : message.length ? Part::kBody
+                                    : Part::kUntilClose;
+    return true;
+  }
+
+  bool End(Message& message, const Cursor& cursor, Report& report) {
+    const Status status = message.code == 0 ? Status::kUnknown : StatusOfHttp(message.code);
+    Mark(cursor.position() - 1, kFrameEnds, status, report);
+    message = {};
+    return true;
+  }
+
+  Direction request_;
+  Direction reply_;
+  RequestHead head_;
+};
+
+}  // namespace
+
+std::unique_ptr<Framer> RecogniseHttp1(const Transfer& transfer, Side /*client*/) {
+  return StartsWithRequest(transfer) ? std::make_unique<Http1>(transfer.side) : nullptr;
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,94 @@
+#include "trace/collector/framing/layer.h"
+
+#include <utility>
+
+namespace stitch::framing {
+namespace {
+
+constexpr uint8_t kMostMisses = 16;
+constexpr int kLongestPause = 128;
+
+bool IsBefore(uint32_t position, uint32_t other) {
+  return static_cast<int32_t>(position - other) < 0;
+}
+
+}  // namespace
+
+void Layer::Take(Transfer transfer, std::optional<uint32_t> written, Report& report) {
+  report.Clear();
+  if (written) written_ = written;
+  transfer.overtakes = written && next_[kOut] && IsBefore(*next_[kOut], *written);
+  transfer.overtaken = transfer.side == kOut && written_ && IsBefore(transfer.position, *written_);
+  if (evicted_ != Framing::kUnknown)
+    report.edges.push_back({transfer.position, 0, kFrameLost, std::exchange(evicted_, {})});
+  if (framer_) CatchUp(transfer, report);
+  realign_ = broken_[transfer.side] = false;
+  next_[transfer.side] = transfer.position + transfer.size;
+  if (!framer_) Recognise(transfer);
+  if (framer_) {
+    const size_t edges_before = report.edges.size();
+    framer_->Take(transfer, report);
+    if (report.control && !report.payload && report.edges.size() == edges_before) {
+      const uint8_t flags =
+          kFrameControl | (report.goodbye ? kFrameGoodbye : 0) | (tls_ ? kFrameInTls : 0);
+      report.edges.push_back({transfer.position, 0, flags, framer_->framing()});
+    }
+    if (report.finished) Finish(transfer.position, report);
+  }
+  if (tls_ || framing() != Framing::kUnknown) {
+    misses_ = pause_ = last_pause_ = 0;
+  } else if (pause_ == 0 && ++misses_ >= kMostMisses) {
+    misses_ = 0;
+    pause_ = last_pause_ = std::clamp(2 * last_pause_, 2, kLongestPause);
+  }
+}
+
+// Bytes that no event told of, such as those of io_uring, are a transfer of hidden bytes.
+void Layer::CatchUp(const Transfer& transfer, Report& report) {
+  const uint32_t expected = next_[transfer.side].value_or(transfer.position);
+  if (realign_) framer_->Realign(report);
+  if (broken_[transfer.side] || IsBefore(transfer.position, expected)) {
+    framer_->Lose(transfer.side, report);
+  } else if (transfer.position != expected) {
+    framer_->Take({transfer.side, expected, transfer.position - expected}, report);
+  }
+  if (report.finished) Finish(transfer.position, report);
+  report.control = report.payload = report.goodbye = report.finished = false;
+}
+
+void Layer::Recognise(const Transfer& transfer) {
+  for (Recogniser* recognise : {RecogniseTls, RecogniseHttp1, RecognisePush, RecogniseRedis,
+                                RecognisePostgres, RecogniseHttp2}) {
+    framer_ = recognise(transfer, client_);
+    tls_ = framer_ && recognise == RecogniseTls;
+    if (framer_) return;
+  }
+}
+
+// What follows is another protocol: TLS after a greeting, or whatever goes through a tunnel.
+void Layer::Finish(uint32_t position, Report& report) {
+  if (framing() != Framing::kUnknown) report.edges.push_back({position, 0, kFrameLost});
+  framer_.reset();
+}
+
+void Layer::NoteHole(bool bytes_too) {
+  realign_ = true;
+  if (bytes_too) broken_ = {true, true};
+}
+
+void Layer::Evict() {
+  if (framing() != Framing::kUnknown) evicted_ = framing();
+  framer_.reset();
+  tls_ = false;
+}
+
+void Layer::Tick() {
+  if (pause_ != 0) --pause_;
+}
+
+uint32_t Layer::Order(Side side) const {
+  if (pause_ != 0) return COPY_NOTHING;
+  return framer_ ? framer_->Order(side) : uint32_t{COPY_UNDECIDED};
+}
+
+}  // namespace stitch::framing

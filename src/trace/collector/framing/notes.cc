@@ -1,0 +1,55 @@
+#include "trace/collector/framing/notes.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <utility>
+
+namespace stitch::framing {
+namespace {
+
+constexpr uint32_t kTicksToAge = 300;
+
+}  // namespace
+
+Id Notes::EndpointOf(const RequestHead& head, Framing framing) {
+  std::string_view name = routes_.Name(head.method, head.target, framing == Framing::kHttp2);
+  uint64_t key = HashBytes(name);
+  if (endpoints_.size() >= kMostEndpoints && !endpoints_.contains(key)) {
+    name = "OTHER /**";
+    key = HashBytes(name);
+  }
+  Known& known = endpoints_[key];
+  known.used = true;
+  if (known.id != 0 && known.epoch == catalog_.epoch()) return known.id;
+  if (known.id == 0) known.id = new_id_();
+  known.epoch = catalog_.epoch();
+  catalog_.Define(ObjectInfo{.id = known.id,
+                             .kind = ObjectKind::kEndpoint,
+                             .key = key,
+                             .label = std::string(named_ ? name : "")});
+  return known.id;
+}
+
+// The header is a version, the trace id, the parent's id and flags, in hexadecimal between dashes.
+Id Notes::TraceOf(const RequestHead& head) {
+  const std::string& header = head.traceparent;
+  if (!named_ || header.size() < 55 || header[2] != '-' || header[35] != '-' || header[52] != '-')
+    return 0;
+  const absl::string_view digits(header.data() + 3, 32);
+  if (!std::ranges::all_of(digits, absl::ascii_isxdigit) ||
+      digits.find_first_not_of('0') == digits.npos)
+    return 0;
+  const Id id = new_id_();
+  catalog_.Define(
+      ObjectInfo{.id = id, .kind = ObjectKind::kTrace, .label = absl::HexStringToBytes(digits)});
+  return id;
+}
+
+void Notes::Tick() {
+  if (++ticks_ % kTicksToAge != 0) return;
+  routes_.Age();
+  absl::erase_if(endpoints_, [](auto& entry) { return !std::exchange(entry.second.used, false); });
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,229 @@
+// PostgreSQL. An exchange is a query, or the messages up to a Sync, and all up to ReadyForQuery.
+#include <utility>
+
+#include "trace/collector/framing/ordered_framer.h"
+
+namespace stitch::framing {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t kHeaderBytes = 5;  // A letter, and a length that counts itself.
+constexpr std::string_view kSync = "S\0\0\0\4"sv;
+constexpr std::string_view kFlush = "H\0\0\0\4"sv;
+constexpr std::string_view kTerminate = "X\0\0\0\4"sv;
+
+// A connection's first messages have a length and one of these codes, and no letter.
+constexpr uint32_t kVersion3 = 3 << 16, kCancel = 80877102, kAskTls = 80877103, kAskGss = 80877104;
+
+bool IsAnyOf(char letter, std::string_view letters) { return letters.find(letter) != letters.npos; }
+
+bool IsOpening(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  if (head.size() < 8 || BigEndian(head.substr(0, 4)) != transfer.size) return false;
+  const uint32_t code = BigEndian(head.substr(4, 4));
+  return code - kVersion3 < 16 || code == kCancel || code == kAskTls || code == kAskGss;
+}
+
+bool StartsWithRequest(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  if (head.size() < kHeaderBytes) return false;
+  if (head == kTerminate) return true;
+  const uint32_t length = BigEndian(head.substr(1, 4));
+  if (length <= 4 || length >= transfer.size) return false;
+  if (head[0] == 'Q' && transfer.EndsWith("\0"sv)) return true;
+  return IsAnyOf(head[0], "QPBC") && (transfer.EndsWith(kSync) || transfer.EndsWith(kFlush));
+}
+
+// By the class of the error's code.
+Status StatusOfError(std::string_view fields) {
+  const size_t code = fields.find("\0C"sv);
+  if (code == fields.npos || fields.size() < code + 4) return Status::kFailed;
+  for (const std::string_view own : {"0A", "22", "23", "25", "26", "28", "3D", "3F", "42", "P0"}) {
+    if (fields.substr(code + 2, 2) == own) return Status::kClientError;
+  }
+  return Status::kFailed;
+}
+
+class Postgres : public OrderedFramer {
+ public:
+  explicit Postgres(Side client) : OrderedFramer(Framing::kPostgres, client) {}
+
+  uint32_t Order(Side side) const override {
+    if (pushing()) return COPY_NOTHING;
+    return side == client() || needs_all() ? COPY_MOST : COPY_HEAD;
+  }
+
+ private:
+  // What ends a reply. A request that ends in a Flush has as its kind the number of its messages,
+  // each of which gets one answer.
+  static constexpr uint32_t kReady = 0, kReadyAfterSync = 1 << 30;
+
+  struct Direction {
+    Gathered<kHeaderBytes + 48> start;
+    uint32_t position = 0;
+    uint32_t left = 0;  // After `start`, once that is read.
+    bool in_body = false;
+    bool open = false;  // A request or reply has begun.
+  };
+
+  struct State {
+    Direction request;
+    Direction reply;
+    bool logging_in = false;
+    bool asked_for_encryption = false;
+    bool spare_sync = false;  // The server ignores the Sync that came with a COPY FROM.
+    bool rows_hidden = false;
+    bool answered_early = false;
+    uint32_t messages = 0;  // Of the open request.
+    uint32_t awaited = kReady;
+    Status status = Status::kOk;
+  };
+
+  bool BeginsRequest(const Transfer& transfer) const override {
+    return IsOpening(transfer) || StartsWithRequest(transfer);
+  }
+
+  void Restart() override { state_ = {}; }
+
+  // Reads on in a message. With kAll it is over, and `start` has its header, and an error's fields.
+  static Got Read(Direction& direction, Cursor& cursor, bool reply) {
+    auto& start = direction.start;
+    if (!direction.in_body) {
+      if (start.size() == 0) direction.position = cursor.position();
+      if (const Got got = start.Fill(cursor, kHeaderBytes); got != Got::kAll) return got;
+      const uint32_t length = BigEndian(start.view().substr(1, 4));
+      if (length < 4 || length >> 30 != 0) return Got::kHidden;
+      if (reply && start.view()[0] == 'E' && start.Fill(cursor, 1 + length) == Got::kPart)
+        return Got::kPart;
+      direction.left = 1 + length - start.size();
+      direction.in_body = true;
+    }
+    direction.left -= cursor.Advance(direction.left);
+    direction.in_body = direction.left != 0;
+    return direction.in_body ? Got::kPart : Got::kAll;
+  }
+
+  bool StepRequest(Cursor& cursor, Report& report) override {
+    Direction& request = state_.request;
+    if (request.start.size() == 0 && cursor.position() == cursor.transfer().position &&
+        IsOpening(cursor.transfer())) {
+      state_.logging_in = true;
+      state_.asked_for_encryption = BigEndian(cursor.Visible().substr(4, 4)) >= kAskTls;
+      cursor.Finish();
+      return report.control = true;
+    }
+    const Got got = Read(request, cursor, false);
+    if (got == Got::kHidden) return false;
+    const char letter = request.start.view()[0];
+    if (got == Got::kAll) request.start.Clear();
+    if (letter == 'X' || letter == 'p' || (letter == 'H' && !request.open) ||
+        (letter == 'S' && state_.spare_sync)) {
+      if (letter == 'S' && got == Got::kAll) state_.spare_sync = false;
+      report.goodbye |= letter == 'X';
+      return report.control = true;
+    }
+    report.payload = true;
+    if (IsAnyOf(letter, "dcf")) return true;  // The rows of a COPY FROM.
+    if (!IsAnyOf(letter, "QFPBDECSH")) return false;
+    if (!std::exchange(request.open, true)) {
+      state_.messages = 0;
+      Mark(request.position, kFrameBegins, Status::kUnknown, report);
+    }
+    if (got == Got::kPart) return true;
+    if (IsAnyOf(letter, "PBDEC")) ++state_.messages;
+    if (IsAnyOf(letter, "QFS") || (letter == 'H' && cursor.done())) {
+      request.open = false;
+      const uint32_t kind = letter == 'H' ? state_.messages : letter == 'S' ? kReadyAfterSync : 0;
+      if (std::exchange(state_.answered_early, false)) {
+        state_.awaited = kReadyAfterSync;
+      } else {
+        OweReply(kind == kReadyAfterSync && reply_owed() ? kReady : kind);
+      }
+      Mark(request.position, kFrameEnds, Status::kUnknown, report);
+    }
+    return true;
+  }
+
+  bool StepReply(Cursor& cursor, Report& report) override {
+    Direction& reply = state_.reply;
+    if (std::exchange(state_.asked_for_encryption, false)) {
+      report.finished = !cursor.Visible().starts_with('N');
+      cursor.Finish();
+      return report.control = true;
+    }
+    const Got got = state_.rows_hidden ? Got::kHidden : Read(reply, cursor, true);
+    if (got == Got::kHidden) return StepHiddenRows(cursor, report);
+    const auto start = reply.start;
+    const char letter = start.view()[0];
+    if (got == Got::kAll) reply.start.Clear();
+    const bool unasked = !reply.open && !reply_owed() && !state_.request.open &&
+                         !cursor.transfer().overtakes && IsAnyOf(letter, "ENS");
+    if (state_.logging_in || letter == 'A' || unasked) {
+      if (letter == 'Z' && got == Got::kAll) state_.logging_in = false;
+      report.goodbye |= letter == 'E';
+      return report.control = true;
+    }
+    report.payload = true;
+    if (!IsAnyOf(letter, "123CDEGHINSTVWZcdnst")) return false;
+    if (!reply.open && !BeginReply(cursor.transfer(), report)) return false;
+    if (got == Got::kAll) ReadAnswer(start.view(), cursor, report);
+    return true;
+  }
+
+  bool BeginReply(const Transfer& transfer, Report& report) {
+    // The server answers a long batch before its Sync has come.
+    state_.answered_early = state_.request.open && !reply_owed();
+    const std::optional<uint32_t> kind = state_.answered_early ? kReady : TakeRequest(transfer);
+    if (!kind) return false;
+    state_.awaited = *kind;
+    state_.status = Status::kOk;
+    state_.reply.open = true;
+    Mark(state_.reply.position, kFrameBegins, Status::kUnknown, report);
+    return true;
+  }
+
+  void ReadAnswer(std::string_view message, Cursor& cursor, Report& report) {
+    const char letter = message[0];
+    const bool counted = state_.awaited != kReady && state_.awaited != kReadyAfterSync;
+    if (letter == 'E') state_.status = StatusOfError(message);
+    if (letter == 'G') state_.spare_sync = state_.awaited == kReadyAfterSync;
+    const bool fatal = letter == 'E' && message.find("FATAL\0"sv) != message.npos;
+    if (letter == 'Z' || letter == 'W' || fatal ||
+        (counted && (letter == 'E' || (IsAnyOf(letter, "123TnCIs") && --state_.awaited == 0))))
+      EndReply(state_.reply.position, report);
+    if (letter == 'W') StartPushing(cursor, report);  // Replication.
+  }
+
+  // Long results are not copied. The server sends at once what ends in ReadyForQuery.
+  bool StepHiddenRows(Cursor& cursor, Report& report) {
+    if (!state_.reply.open || reply_owed()) return false;
+    state_.rows_hidden = report.payload = true;
+    cursor.Finish();
+    for (const std::string_view ready : {"Z\0\0\0\5I"sv, "Z\0\0\0\5T"sv, "Z\0\0\0\5E"sv}) {
+      if (!cursor.transfer().EndsWith(ready)) continue;
+      if (state_.status == Status::kOk) state_.status = Status::kUnknown;
+      EndReply(cursor.position() - ready.size(), report);
+      state_.reply = {};
+      state_.rows_hidden = false;
+    }
+    return true;
+  }
+
+  void EndReply(uint32_t position, Report& report) {
+    state_.reply.open = false;
+    Mark(position, kFrameEnds, state_.status, report);
+  }
+
+  State state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Framer> RecognisePostgres(const Transfer& transfer, Side client) {
+  if (transfer.side != client || !(IsOpening(transfer) || StartsWithRequest(transfer)))
+    return nullptr;
+  return std::make_unique<Postgres>(client);
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,201 @@
+// Redis, in versions 2 and 3 of its protocol. An exchange is a command and one value.
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
+#include "trace/collector/framing/ordered_framer.h"
+
+namespace stitch::framing {
+namespace {
+
+using Word = Gathered<12>;
+
+bool IsAnyOf(std::string_view word, std::initializer_list<std::string_view> words) {
+  return std::ranges::any_of(words, [&](std::string_view known) {
+    return std::ranges::equal(word, known, {}, absl::ascii_toupper);
+  });
+}
+
+// The first string, if the transfer starts with an array of strings.
+std::string_view FirstWord(const Transfer& transfer) {
+  std::string_view head = transfer.head().substr(0, 48);
+  for (const char type : {'*', '$'}) {
+    const size_t end = head.find_first_not_of("0123456789", 1);
+    if (!head.starts_with(type) || end == 1 || end == head.npos || head.substr(end, 2) != "\r\n")
+      return {};
+    head.remove_prefix(end + 2);
+  }
+  return !head.empty() && absl::ascii_isalpha(head[0]) ? head.substr(0, head.find('\r')) : "";
+}
+
+bool Subscribes(std::string_view command) {
+  return IsAnyOf(command, {"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"});
+}
+
+Status StatusOfError(std::string_view line) {
+  const bool servers = IsAnyOf(line.substr(0, line.find(' ')),
+                               {"BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "MISCONF",
+                                "NOREPLICAS", "OOM", "READONLY", "TRYAGAIN"});
+  return servers ? Status::kFailed : Status::kClientError;
+}
+
+class Redis : public OrderedFramer {
+ public:
+  explicit Redis(Side client) : OrderedFramer(Framing::kRedis, client) {}
+
+  void Take(const Transfer& transfer, Report& report) override {
+    const bool request = transfer.side == client();
+    if (pushing() && subscribed_ && request) {
+      // A pool may use the connection for commands again.
+      const std::string_view command = FirstWord(transfer);
+      if (!command.empty() && !Subscribes(command) &&
+          !IsAnyOf(command, {"UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "PING", "QUIT"}))
+        StopPushing();
+    } else if (!pushing() && !in_step() && !request && IsPublished(transfer)) {
+      Cursor cursor(transfer);
+      subscribed_ = true;
+      StartPushing(cursor, report);
+    }
+    OrderedFramer::Take(transfer, report);
+  }
+
+  uint32_t Order(Side side) const override {
+    return !pushing() || (subscribed_ && side == client()) ? COPY_MOST : COPY_NOTHING;
+  }
+
+  static bool IsPublished(const Transfer& transfer) {
+    const std::string_view head = transfer.head();
+    return head.starts_with("*3\r\n$7\r\nmessage\r\n") ||
+           head.starts_with("*4\r\n$8\r\npmessage\r\n") ||
+           head.starts_with("*3\r\n$8\r\nsmessage\r\n");
+  }
+
+ private:
+  struct Value {
+    uint32_t position = 0;
+    uint64_t open = 0;         // Elements to come, at any depth. 0 between values.
+    uint64_t string_left = 0;  // With its line end.
+    uint32_t strings = 0;
+    bool begun = false;
+    bool unasked = false;
+    Status status = Status::kOk;
+  };
+
+  struct Direction {
+    LineReader lines;
+    Value value;
+  };
+
+  bool BeginsRequest(const Transfer& transfer) const override {
+    return !FirstWord(transfer).empty();
+  }
+
+  void Restart() override { request_ = reply_ = {}; }
+
+  bool StepRequest(Cursor& cursor, Report& report) override {
+    Value& value = request_.value;
+    if (value.string_left > 2 && value.strings <= words_.size()) {
+      Word& word = words_[value.strings - 1];
+      const size_t before = word.size();
+      word.Fill(cursor, before + value.string_left - 2);
+      value.string_left -= word.size() - before;
+    }
+    if (value.open == 0) words_ = {};
+    if (!Read(request_, cursor, true)) return false;
+    report.payload = true;
+    const bool whole = value.open == 0 && !request_.lines.inside();
+    // A long command is reported from when its name is known.
+    if (!value.begun && (whole || (cursor.done() && value.strings > words_.size()))) {
+      const std::string_view command = words_[0].view();
+      subscribed_ = Subscribes(command);
+      if (subscribed_ || IsAnyOf(command, {"MONITOR", "PSYNC", "SYNC", "REPLCONF"}) ||
+          (IsAnyOf(command, {"CLIENT"}) && IsAnyOf(words_[1].view(), {"REPLY"}))) {
+        StartPushing(cursor, report);
+        return true;
+      }
+      value.begun = true;
+      OweReply();
+      Mark(value.position, kFrameBegins, Status::kUnknown, report);
+    }
+    if (!whole) return true;
+    Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
+    value = {};
+    return true;
+  }
+
+  bool StepReply(Cursor& cursor, Report& report) override {
+    Value& value = reply_.value;
+    if (!value.begun) {
+      value.begun = true;
+      value.unasked = cursor.Visible().starts_with('>');
+      if (!value.unasked && !TakeRequest(cursor.transfer())) return false;
+      if (!value.unasked) Mark(cursor.position(), kFrameBegins, Status::kUnknown, report);
+    }
+    if (!Read(reply_, cursor, false)) return false;
+    (value.unasked ? report.control : report.payload) = true;
+    if (value.open != 0 || reply_.lines.inside()) return true;
+    if (!value.unasked) Mark(cursor.position() - 1, kFrameEnds, value.status, report);
+    value = {};
+    return true;
+  }
+
+  // Reads on in a line or a string.
+  static bool Read(Direction& direction, Cursor& cursor, bool request) {
+    Value& value = direction.value;
+    if (value.string_left != 0) {
+      value.string_left -= cursor.Advance(value.string_left);
+      if (value.string_left == 0) --value.open;
+      return true;
+    }
+    const bool outermost = value.open == 0;
+    if (outermost && !direction.lines.inside()) value.position = cursor.position();
+    std::string_view line;
+    if (const Got got = direction.lines.Next(cursor, line); got != Got::kAll)
+      return got == Got::kPart;
+    if (line.empty()) return false;
+    // A command may also be a plain line.
+    if (request && outermost && line[0] != '*') return absl::ascii_isalpha(line[0]);
+    if (request && !outermost && line[0] != '$') return false;
+    if (outermost) value.open = 1;
+    if (outermost && line[0] == '-') value.status = StatusOfError(line.substr(1));
+    return ReadElement(line, value);
+  }
+
+  static bool ReadElement(std::string_view line, Value& value) {
+    const char type = line[0];
+    int32_t count = -1;
+    if (std::string_view("+-:_#,(").find(type) == line.npos) {
+      const auto [end, error] = std::from_chars(line.data() + 1, line.data() + line.size(), count);
+      if (error != std::errc() || end != line.data() + line.size()) return false;
+    }
+    if (count < 0) {
+      --value.open;
+    } else if (type == '$' || type == '=' || type == '!') {
+      value.string_left = count + uint64_t{2};
+      ++value.strings;
+    } else if (type == '*' || type == '~' || type == '>') {
+      value.open = value.open + count - 1;
+    } else if (type == '%' || type == '|') {
+      // Attributes come before the value that they describe.
+      value.open = value.open + uint64_t{2} * count - (type == '%' ? 1 : 0);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  Direction request_;
+  Direction reply_;
+  std::array<Word, 2> words_;  // The starts of the command's first strings.
+  bool subscribed_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Framer> RecogniseRedis(const Transfer& transfer, Side client) {
+  const bool redis =
+      transfer.side == client ? !FirstWord(transfer).empty() : Redis::IsPublished(transfer);
+  return redis ? std::make_unique<Redis>(client) : nullptr;
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,125 @@
+#include "trace/collector/framing/routes.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+namespace stitch::framing {
+namespace {
+
+constexpr int kDeepest = 8;
+constexpr size_t kLongestName = 200;
+constexpr uint64_t kSteadyRequests = 16;
+
+constexpr std::array<std::string_view, 9> kMethods = {
+    "GET", "POST", "PUT", "DELETE", "HEAD", "PATCH", "OPTIONS", "CONNECT", "TRACE"};
+
+// Digits are allowed as in "v2" and "oauth2". Words of a protobuf package may each have them.
+bool IsWord(std::string_view part, bool grpc) {
+  if (part.empty() || part.size() > (grpc ? 80 : 32) || absl::ascii_isdigit(part[0])) return false;
+  int digits = 0;
+  char previous = 0;
+  for (const char letter : part) {
+    if (absl::ascii_isdigit(letter)) {
+      // After a mark, or a whole word, a number names one of many: "user-7", "item12".
+      if (!absl::ascii_isalnum(previous) || ++digits > (grpc ? 4 : 2)) return false;
+      if (!grpc && absl::ascii_isdigit(previous) && &letter - part.data() > 2) return false;
+    } else if (!absl::ascii_isalpha(letter) && letter != '.' && letter != '_' && letter != '-') {
+      return false;
+    }
+    previous = letter;
+  }
+  return true;
+}
+
+// Without the scheme, the host and the query.
+std::string_view PathOf(std::string_view target) {
+  target = target.substr(0, std::ranges::find_if(target, [](char letter) {
+                              return letter == '?' || letter == '#';
+                            }) - target.begin());
+  if (target.starts_with('/')) return target;
+  const size_t host = target.find("://");
+  if (host == target.npos) return "/*";
+  const size_t path = target.find('/', host + 3);
+  return path == target.npos ? "/" : target.substr(path);
+}
+
+// By the path alone, which is all that a collector may know on a connection older than itself.
+bool IsGrpcMethod(std::string_view path) {
+  const size_t slash = path.find('/', 1);
+  if (slash == path.npos) return false;
+  const std::string_view service = path.substr(1, slash - 1);
+  return IsWord(service, true) && IsWord(path.substr(slash + 1), true) &&
+         (absl::ascii_isupper(service[0]) || service.find('.') != service.npos);
+}
+
+}  // namespace
+
+std::string_view Routes::Name(std::string_view method, std::string_view target, bool http2) {
+  std::string_view path = PathOf(target);
+  const bool grpc = http2 && method == "POST" && IsGrpcMethod(path);
+  name_.clear();
+  if (!grpc) {
+    name_ = std::ranges::find(kMethods, method) != kMethods.end() ? method : "OTHER";
+    name_ += ' ';
+  }
+  if (path == "/") return name_ += '/';
+  Place* place = &root_;
+  for (int depth = 0; path.size() > 1; ++depth) {
+    if (depth == kDeepest || name_.size() > kLongestName) return name_ += "/**";
+    std::string_view part = path.substr(1, path.find('/', 1) - 1);
+    path.remove_prefix(1 + part.size());
+    part = part.substr(0, part.find(';'));
+    ++place->requests;
+    Place* const next = IsWord(part, grpc) ? Follow(*place, part) : nullptr;
+    name_.append("/").append(next != nullptr ? part : "*");
+    if (next == nullptr && !place->variable) place->variable = std::make_unique<Place>();
+    place = next != nullptr ? next : place->variable.get();
+  }
+  ++place->requests;
+  return name_;
+}
+
+Routes::Place* Routes::Follow(Place& place, std::string_view word) {
+  const auto is_steady = [&](const Place& next) {
+    return next.requests >= kSteadyRequests &&
+           next.requests * 2 * kMostWordsInOnePlace >= place.requests;
+  };
+  auto found = place.words.find(absl::string_view(word.data(), word.size()));
+  if (found == place.words.end()) {
+    if (place.words.size() >= kMostWordsInOnePlace || words_ >= kMostWords) {
+      place.crowded = true;
+      // Now and then, room is made for a word that is new and frequent.
+      if (++place.turned_away % 1024 == 0)
+        DropWords(place, [&](const Place& next) { return !is_steady(next); });
+      return nullptr;
+    }
+    ++words_;
+    found = place.words.emplace(word, std::make_unique<Place>()).first;
+  }
+  Place& next = *found->second;
+  if (!place.crowded || is_steady(next)) return &next;
+  ++next.requests;
+  return nullptr;
+}
+
+template <typename Test>
+void Routes::DropWords(Place& place, Test test) {
+  absl::erase_if(place.words, [&](const auto& word) {
+    if (!test(*word.second)) return false;
+    for (Place* below = word.second.get(); below != nullptr; below = below->variable.get())
+      DropWords<bool (*)(const Place&)>(*below, [](const Place&) { return true; });
+    --words_;
+    return true;
+  });
+}
+
+void Routes::Age(Place& place) {
+  place.requests /= 2;
+  for (auto& [word, next] : place.words) Age(*next);
+  if (place.variable) Age(*place.variable);
+  DropWords(place, [](const Place& next) { return next.requests == 0; });
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,48 @@
+// From a request's method and target to the name of its endpoint.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace stitch::framing {
+
+// A part of a path is variable if it does not look like a word, or if so many words have been seen
+// in its place that they must be data. There, only words with a steady share of the requests stay.
+class Routes {
+ public:
+  static constexpr size_t kMostWords = 8192;
+  static constexpr size_t kMostWordsInOnePlace = 100;
+
+  // Such as "GET /users/*/orders", or a gRPC method such as "/shop.Orders/Get". It has only
+  // letters, digits, a space and "/*._-", and lasts until the next call.
+  std::string_view Name(std::string_view method, std::string_view target, bool http2);
+
+  // Halves all counts, and forgets the words that then have none.
+  void Age() { Age(root_); }
+
+  size_t words() const { return words_; }
+
+ private:
+  struct Place {
+    absl::flat_hash_map<std::string, std::unique_ptr<Place>> words;
+    std::unique_ptr<Place> variable;
+    uint64_t requests = 0;
+    uint32_t turned_away = 0;
+    bool crowded = false;
+  };
+
+  // Null if the word counts as variable.
+  Place* Follow(Place& place, std::string_view word);
+  void Age(Place& place);
+  template <typename Test>
+  void DropWords(Place& place, Test test);
+
+  Place root_;
+  size_t words_ = 0;
+  std::string name_;
+};
+
+}  // namespace stitch::framing

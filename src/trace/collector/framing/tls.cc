@@ -1,0 +1,153 @@
+// TLS, by the headers of its records: it tells set-up and goodbyes from the application's data.
+#include "trace/collector/framing/framer.h"
+
+namespace stitch::framing {
+namespace {
+
+constexpr size_t kHeaderBytes = 5;
+enum RecordType : uint8_t { kChangeCipher = 20, kAlert, kHandshake, kEncrypted };
+
+// In TLS 1.3 all later records have one type, and add their true type and a tag to their content.
+constexpr uint32_t kSealBytes = 1 + 16;
+constexpr uint32_t kAlertBytes = 2 + kSealBytes;
+constexpr uint32_t kJavasPadding = 16;
+
+bool IsHeader(std::string_view bytes) {
+  constexpr uint32_t kLongest = (1 << 14) + 2048;
+  return bytes.size() >= kHeaderBytes && bytes[0] >= kChangeCipher && bytes[0] <= kEncrypted &&
+         bytes[1] == 3 && bytes[2] >= 1 && bytes[2] <= 3 &&
+         BigEndian(bytes.substr(3, 2)) - 1 < kLongest;
+}
+
+class Tls : public Framer {
+ public:
+  Tls(Side client, bool from_hello)
+      : client_(client), stage_(from_hello ? Stage::kHello : Stage::kData) {}
+
+  void Take(const Transfer& transfer, Report& report) override {
+    Direction& direction = directions_[transfer.side];
+    bool whole_record = false;
+    for (Cursor cursor(transfer); !cursor.done();) {
+      if (direction.left == 0) {
+        const Got got = direction.header.Fill(cursor, kHeaderBytes);
+        if (got == Got::kPart) break;
+        if (got == Got::kHidden || !IsHeader(direction.header.view()))
+          return Lose(transfer.side, report);
+        BeginRecord(transfer.side);
+        whole_record = !cursor.done();
+      }
+      (direction.content == Content::kData ? report.payload : report.control) = true;
+      report.goodbye |= direction.content == Content::kGoodbye;
+      if (direction.content == Content::kServerHello) ReadServerHello(cursor, direction);
+      direction.left -= cursor.Advance(direction.left);
+    }
+    // A client may put its certificate and its Finished in one record, and it sends them at once.
+    if (stage_ == Stage::kClientsProof && whole_record && direction.left == 0)
+      stage_ = Stage::kTickets;
+  }
+
+  // In the end only short transfers are copied, so this is usual. The next may begin a record.
+  void Lose(Side side, Report& report) override {
+    directions_[side].left = 0;
+    directions_[side].header.Clear();
+    stage_ = Stage::kData;
+    report.payload = true;
+  }
+
+  Framing framing() const override { return Framing::kUnknown; }
+
+  uint32_t Order(Side /*side*/) const override {
+    return stage_ == Stage::kData ? COPY_SHORT : COPY_MOST;
+  }
+
+ private:
+  // Of TLS 1.3, but for the first and the last. Older versions show every record's type.
+  enum class Stage : uint8_t { kHello, kServersProof, kClientsProof, kTickets, kData };
+  enum class Content : uint8_t { kData, kSetUp, kServerHello, kGoodbye };
+
+  struct Direction {
+    Gathered<kHeaderBytes> header;
+    uint32_t left = 0;
+    Content content = Content::kData;
+    uint32_t alert_bytes = kAlertBytes;  // 0 if no encrypted record is taken for an alert.
+  };
+
+  void BeginRecord(Side side) {
+    Direction& direction = directions_[side];
+    const char type = direction.header.view()[0];
+    direction.left = BigEndian(direction.header.view().substr(3));
+    direction.header.Clear();
+    // Nothing follows a goodbye, so this application sends messages of two bytes.
+    if (direction.content == Content::kGoodbye) direction.alert_bytes = 0;
+    if (type == kEncrypted) {
+      direction.content = ContentOfEncrypted(side, direction.left);
+    } else if (type == kHandshake && side != client_ && hello_.size() == 0) {
+      direction.content = Content::kServerHello;
+    } else {
+      direction.content = type == kAlert ? Content::kGoodbye : Content::kSetUp;
+    }
+  }
+
+  Content ContentOfEncrypted(Side side, uint32_t bytes) {
+    Direction& direction = directions_[side];
+    if (bytes == direction.alert_bytes) return Content::kGoodbye;
+    if (stage_ == Stage::kData) return Content::kData;
+    if (side != client_) {
+      if (stage_ == Stage::kClientsProof) stage_ = Stage::kTickets;
+      if (stage_ != Stage::kHello && !early_data_) return Content::kSetUp;
+    } else if (stage_ == Stage::kHello && hello_.size() == 0) {
+      early_data_ = true;
+      return Content::kData;
+    } else if (stage_ == Stage::kServersProof || stage_ == Stage::kClientsProof) {
+      // Its Finished has a size that the cipher sets. A certificate and a signature may come first.
+      if (bytes == finished_bytes_ + kJavasPadding) direction.alert_bytes += kJavasPadding;
+      const bool last = bytes == finished_bytes_ || bytes == finished_bytes_ + kJavasPadding;
+      stage_ = last || ++proofs_ == 3 ? Stage::kTickets : Stage::kClientsProof;
+      return Content::kSetUp;
+    }
+    stage_ = Stage::kData;
+    return Content::kData;
+  }
+
+  // Its cipher tells the version. That follows 38 fixed bytes and a session id.
+  void ReadServerHello(Cursor& cursor, Direction& direction) {
+    constexpr size_t kSessionAt = 38;
+    const size_t before = hello_.size();
+    const Got got = hello_.Fill(cursor, before + direction.left);
+    direction.left -= hello_.size() - before;
+    if (got == Got::kPart) return;
+    direction.content = Content::kSetUp;
+    const std::string_view hello = hello_.view();
+    if (stage_ != Stage::kHello || hello.size() <= kSessionAt) return;
+    const size_t cipher_at = kSessionAt + 1 + BigEndian(hello.substr(kSessionAt, 1));
+    const uint32_t cipher = BigEndian(hello.substr(std::min(cipher_at, hello.size()), 2));
+    if (cipher >> 8 == 0x13) {
+      constexpr uint32_t kWithSha384 = 0x1302;
+      finished_bytes_ = 4 + (cipher == kWithSha384 ? 48 : 32) + kSealBytes;
+      stage_ = Stage::kServersProof;
+    } else {
+      for (Direction& each : directions_) each.alert_bytes = 0;
+    }
+  }
+
+  Side client_;
+  Stage stage_;
+  bool early_data_ = false;
+  uint8_t proofs_ = 0;
+  uint32_t finished_bytes_ = 0;
+  std::array<Direction, 2> directions_;
+  Gathered<38 + 1 + 32 + 2> hello_;
+};
+
+}  // namespace
+
+std::unique_ptr<Framer> RecogniseTls(const Transfer& transfer, Side client) {
+  const std::string_view head = transfer.head();
+  if (!IsHeader(head)) return nullptr;
+  if (head[0] == kHandshake) return std::make_unique<Tls>(client, true);
+  const bool fits =
+      transfer.size == kHeaderBytes || transfer.size >= kHeaderBytes + BigEndian(head.substr(3, 2));
+  return fits ? std::make_unique<Tls>(client, false) : nullptr;
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,34 @@
+#include "trace/collector/framing/transfer.h"
+
+namespace stitch::framing {
+
+bool Transfer::EndsWith(std::string_view tail) const {
+  uint32_t end = size;
+  for (size_t index = pieces.size(); index-- > 0 && !tail.empty();) {
+    const Piece& piece = pieces[index];
+    const size_t count = std::min(tail.size(), piece.bytes.size());
+    if (piece.offset + piece.bytes.size() != end ||
+        !piece.bytes.ends_with(tail.substr(tail.size() - count)))
+      return false;
+    tail.remove_suffix(count);
+    end = piece.offset;
+  }
+  return tail.empty();
+}
+
+Got LineReader::Next(Cursor& cursor, std::string_view& line) {
+  const std::string_view visible = cursor.Visible();
+  if (visible.empty()) return Got::kHidden;
+  const size_t end = visible.find('\n');
+  line = visible.substr(0, std::min(end, kLongest));
+  cursor.Advance(end == visible.npos ? visible.size() : end + 1);
+  if (inside_ || end == visible.npos) {
+    if (!inside_) start_.clear();
+    line = start_.append(line.substr(0, kLongest - start_.size()));
+  }
+  inside_ = end == visible.npos;
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return inside_ ? Got::kPart : Got::kAll;
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,121 @@
+// The bytes of one read or write, as far as they were copied, and ways to read them.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace stitch::framing {
+
+enum Side : uint8_t { kIn, kOut };
+
+inline Side Opposite(Side side) { return side == kIn ? kOut : kIn; }
+
+struct Piece {
+  uint32_t offset = 0;  // In the transfer.
+  std::string_view bytes;
+};
+
+struct Transfer {
+  // The bytes at its start and at its end. Empty if they are hidden.
+  std::string_view head() const {
+    return !pieces.empty() && pieces[0].offset == 0 ? pieces[0].bytes : std::string_view();
+  }
+  bool EndsWith(std::string_view tail) const;
+
+  Side side = kIn;
+  uint32_t position = 0;
+  uint32_t size = 0;
+  std::span<const Piece> pieces;  // In order, apart and not empty. Other bytes are hidden.
+  // A reply can be read on one thread before the write of its request has returned on another.
+  bool overtakes = false;  // A read, while a write is under way.
+  bool overtaken = false;  // That write.
+};
+
+// A place in a transfer.
+class Cursor {
+ public:
+  explicit Cursor(const Transfer& transfer) : transfer_(transfer) {}
+
+  const Transfer& transfer() const { return transfer_; }
+  uint32_t position() const { return transfer_.position + offset_; }
+  bool done() const { return offset_ == transfer_.size; }
+
+  // The next bytes, up to the end of their piece. Empty if they are hidden.
+  std::string_view Visible() const {
+    if (piece_ == transfer_.pieces.size()) return {};
+    const Piece& piece = transfer_.pieces[piece_];
+    return offset_ < piece.offset ? std::string_view() : piece.bytes.substr(offset_ - piece.offset);
+  }
+
+  // Returns how many of them the transfer had.
+  uint32_t Advance(uint64_t bytes) {
+    const uint32_t step = std::min<uint64_t>(bytes, transfer_.size - offset_);
+    offset_ += step;
+    for (; piece_ < transfer_.pieces.size(); ++piece_) {
+      const Piece& piece = transfer_.pieces[piece_];
+      if (offset_ < piece.offset + piece.bytes.size()) break;
+    }
+    return step;
+  }
+
+  void Finish() { Advance(transfer_.size); }
+
+ private:
+  const Transfer& transfer_;
+  size_t piece_ = 0;
+  uint32_t offset_ = 0;
+};
+
+enum class Got : uint8_t { kAll, kPart, kHidden };
+
+// A few bytes that may be spread over transfers.
+template <size_t capacity>
+class Gathered {
+ public:
+  // Takes bytes until it has `wanted`, or is full.
+  Got Fill(Cursor& cursor, size_t wanted) {
+    wanted = std::min(wanted, capacity);
+    while (size_ < wanted) {
+      if (cursor.done()) return Got::kPart;
+      const size_t count = cursor.Visible().copy(bytes_.data() + size_, wanted - size_);
+      if (count == 0) return Got::kHidden;
+      size_ += cursor.Advance(count);
+    }
+    return Got::kAll;
+  }
+
+  std::string_view view() const { return {bytes_.data(), size_}; }
+  size_t size() const { return size_; }
+  void Clear() { size_ = 0; }
+
+ private:
+  std::array<char, capacity> bytes_{};
+  uint8_t size_ = 0;
+};
+
+// Lines that may be spread over transfers. Of a long one that is, it keeps the start.
+class LineReader {
+ public:
+  static constexpr size_t kLongest = 1024;
+
+  // With kAll, `line` has no line end, and lasts until the next call.
+  Got Next(Cursor& cursor, std::string_view& line);
+
+  bool inside() const { return inside_; }
+
+ private:
+  std::string start_;
+  bool inside_ = false;
+};
+
+inline uint32_t BigEndian(std::string_view bytes) {
+  uint32_t number = 0;
+  for (const char byte : bytes) number = number << 8 | static_cast<uint8_t>(byte);
+  return number;
+}
+
+}  // namespace stitch::framing
