@@ -1,0 +1,96 @@
+// Any transfers give edges that lie in them, in bounded memory, and routes that are plain text. The
+// walk of HTTP/2's frames is the source that the kernel runs too.
+#include "base/core/error.h"
+#include "lab/fuzz/arbitrary.h"
+#include "trace/collector/framing/layer.h"
+#include "trace/collector/framing/routes.h"
+
+namespace stitch::fuzz {
+namespace {
+
+using namespace framing;
+using namespace std::string_view_literals;
+
+// For each protocol, how a client begins and then parts of messages. Chance alone finds few.
+const std::vector<std::vector<std::string_view>> kPhrases = {
+    {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "\0\0\3\1\4\0\0\0\1\x83\x86\x84"sv,
+     "\0\0\7\1\5\0\0\0\3\x82\x44\4/a/b"sv, "\0\0\1\1\4\0\0\0\1\x88"sv, "\0\0\1\1\5\0\0\0\3\xbe"sv,
+     "\0\0\7\0\0\0\0\0\1\0\0\0\0\2ab"sv, "\0\0\3\0\x09\0\0\0\1\2\0\0"sv,
+     "\0\0\x08\1\x28\0\0\0\5\1\0\0\0\0\0\x82\0"sv, "\0\0\1\x09\4\0\0\0\5\x84"sv,
+     "\0\0\4\3\0\0\0\0\1\0\0\0\x08"sv, "\0\0\x08\7\0\0\0\0\0\0\0\0\1\0\0\0\0"sv,
+     "\0\0\5\5\4\0\0\0\1\0\0\0\2\x82"sv, "\0\0\x08\6\0\0\0\0\0pingping"sv},
+    {"GET /a/b HTTP/1.1\r\n", "\r\n", "HTTP/1.1 200 OK\r\n", "HTTP/1.1 101 S\r\n",
+     "HTTP/1.1 100 C\r\n", "CONNECT a:1 HTTP/1.1\r\n", "HEAD http://a/b;c?d HTTP/1.0\r\n",
+     "Content-Length: 3\r\n", "Transfer-Encoding: chunked\r\n", "2\r\nab\r\n", "0\r\n\r\n",
+     "Content-Type: text/event-stream\r\n", "Upgrade: h2c\r\n", "\x81\2ab"},
+    {"Q\0\0\0\6a\0"sv, "\0\0\0\x08\0\3\0\0"sv, "\0\0\0\x08\4\xd2\x16\x2f"sv, "N", "P\0\0\0\5a"sv,
+     "E\0\0\0\x13SFATAL\0C57P01\0\0"sv, "S\0\0\0\4"sv, "H\0\0\0\4"sv, "X\0\0\0\4"sv, "1\0\0\0\4"sv,
+     "Z\0\0\0\5I"sv, "G\0\0\0\4"sv, "W\0\0\0\4"sv, "A\0\0\0\4"sv, "D\0\0\0\6ab"sv},
+    {"*1\r\n$4\r\nPING\r\n", "*2\r\n", "$9\r\nSUBSCRIBE\r\n", "$6\r\nCLIENT\r\n", "$5\r\nREPLY\r\n",
+     "+OK\r\n", "-OOM a\r\n", "$-1\r\n", "%1\r\n", "|1\r\n", ">1\r\n", "*2147483647\r\n", "*0\r\n",
+     "*3\r\n$7\r\nmessage\r\n", "PING\r\n", "MSG a 1\r\n"},
+    {"\x16\3\1\0\1a"sv, "\x16\3\3\0\x29ssssssssssssssssssssssssssssssssssssss\0\x13\1"sv,
+     "\x14\3\3\0\1\1"sv, "\x15\3\3\0\2ab"sv, "\x17\3\3\0\x13sssssssssssssssssss"sv,
+     "\x17\3\3\0\1s"sv, "\x17\3\3\0\x35"sv}};
+
+std::string Compose(FuzzedDataProvider& input, const std::vector<std::string_view>& phrases) {
+  std::string bytes;
+  for (int count = input.ConsumeIntegralInRange(1, 4); count > 0; --count) {
+    const size_t choice = input.ConsumeIntegralInRange<size_t>(0, phrases.size());
+    bytes += choice < phrases.size() ? phrases[choice] : input.ConsumeRandomLengthString(40);
+  }
+  if (input.ConsumeIntegral<uint8_t>() > 230) Damage(input, bytes);
+  return bytes;
+}
+
+void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view bytes,
+          Routes& routes) {
+  std::vector<Piece> pieces;
+  std::vector<std::vector<char>> copies;  // Apart, so that a read past a piece's end is seen.
+  for (uint32_t at = 0; at < bytes.size();) {
+    const auto dice = input.ConsumeIntegral<uint8_t>();
+    const std::string_view part = bytes.substr(at, dice < 128 ? bytes.npos : dice % 16 + 1);
+    const auto& copy = copies.emplace_back(part.begin(), part.end());
+    if (dice < 248) pieces.push_back({at, {copy.data(), copy.size()}});
+    at += part.size();
+  }
+  const auto dice = input.ConsumeIntegral<uint8_t>();
+  if (dice == 255) layer.NoteHole(input.ConsumeBool());
+  if (dice == 254) layer.Evict();
+  const uint32_t position = layer.next_position(side) + (dice == 253 ? 7 : dice == 252 ? -1 : 0);
+  Report report;
+  layer.Take({side, position, static_cast<uint32_t>(bytes.size()), pieces},
+             layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
+  STITCH_CHECK(layer.Footprint() < 4 << 20);
+  for (const Edge& edge : report.edges) {
+    STITCH_CHECK(edge.flags != 0 && (edge.stream == 0 || edge.framing == Framing::kHttp2));
+    if (edge.head < 0) continue;
+    const RequestHead& head = report.heads.at(edge.head);
+    const std::string_view name = routes.Name(head.method, head.target, input.ConsumeBool());
+    STITCH_CHECK(name.size() < 256 && std::ranges::all_of(name, [](unsigned char letter) {
+                   return std::isalnum(letter) != 0 || " /*._-"sv.find(letter) != ""sv.npos;
+                 }));
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  const auto& phrases = kPhrases[input.ConsumeIntegralInRange<size_t>(0, kPhrases.size() - 1)];
+  Layer layer(kIn);
+  Routes routes;
+  if (!input.ConsumeBool()) Feed(input, layer, kIn, phrases[0], routes);
+  while (input.remaining_bytes() != 0) {
+    const Side side = input.ConsumeBool() ? kIn : kOut;
+    const std::string whole = Compose(input, phrases);
+    const std::string_view bytes = whole;
+    const size_t cut = std::min<size_t>(input.ConsumeIntegral<uint8_t>(), bytes.size());
+    for (const std::string_view part : {bytes.substr(0, cut), bytes.substr(cut)}) {
+      if (!part.empty()) Feed(input, layer, side, part, routes);
+    }
+  }
+  return 0;
+}
+
+}  // namespace stitch::fuzz

@@ -1,0 +1,380 @@
+#include "trace/collector/framing/layer.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace stitch::framing {
+namespace {
+
+using namespace std::string_literals;
+
+// A server's end. What it reports is written as words: B, E, M and R for begins, ends, more and
+// reset, with the stream if any, and ! or ? after an end that failed or was the client's fault.
+class Server {
+ public:
+  std::string Reads(std::string_view bytes) { return Take(kIn, bytes); }
+  std::string Writes(std::string_view bytes) { return Take(kOut, bytes); }
+
+  // As the kernel copies a long one.
+  std::string WritesHeadAndTail(std::string_view bytes) {
+    const uint32_t tail = bytes.size() - TAIL_BYTES;
+    return Take(kOut, bytes.size(), {{0, bytes.substr(0, HEAD_BYTES)}, {tail, bytes.substr(tail)}});
+  }
+
+  // The edges of messages, if each byte is a transfer.
+  std::string ByteByByte(Side side, std::string_view bytes) {
+    std::string words;
+    for (size_t at = 0; at < bytes.size(); ++at) {
+      if (const std::string found = Take(side, bytes.substr(at, 1)); found != "control")
+        words += found;
+    }
+    return words;
+  }
+
+  std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
+                   std::optional<uint32_t> written = {}) {
+    layer.Take({side, layer.next_position(side), size, pieces}, written, report);
+    std::vector<std::string> words;
+    for (const Edge& edge : report.edges) words.push_back(Word(edge));
+    return fmt::format("{}", fmt::join(words, " "));
+  }
+
+  Layer layer{kIn};
+  Report report;
+
+ private:
+  std::string Take(Side side, std::string_view bytes) {
+    return Take(side, bytes.size(), {{0, bytes}});
+  }
+
+  static std::string Word(const Edge& edge) {
+    if (edge.framing == Framing::kPush) return "push";
+    if ((edge.flags & kFrameLost) != 0) return "lost";
+    if ((edge.flags & kFrameControl) != 0)
+      return (edge.flags & kFrameGoodbye) != 0 ? "goodbye" : "control";
+    std::string word;
+    for (const auto& [bit, letter] :
+         {std::pair{kFrameBegins, 'B'}, {kFrameEnds, 'E'}, {kFrameMore, 'M'}, {kFrameReset, 'R'}}) {
+      if ((edge.flags & bit) != 0) word += letter;
+    }
+    if (edge.stream != 0) word += std::to_string(edge.stream);
+    if ((edge.flags & kFrameEnds) == 0) return word;
+    return word + (edge.status == Status::kFailed        ? "!"
+                   : edge.status == Status::kClientError ? "?"
+                                                         : "");
+  }
+};
+
+std::string Number(uint32_t number, int bytes) {
+  std::string text;
+  while (bytes-- > 0) text += static_cast<char>(number >> 8 * bytes);
+  return text;
+}
+
+std::string Repeated(const std::string& text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+const std::string kGet = "GET /a HTTP/1.1\r\nHost: a\r\n\r\n";
+const std::string kOk = "HTTP/1.1 200 OK\r\ncontent-LENGTH: 2\r\n\r\nok";
+const std::string kChunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+TEST(Http1, CountsPipelinedRequestsAndKnowsWhichRepliesHaveNoBody) {
+  Server server;
+  EXPECT_EQ(server.Reads(kGet + "HEAD / HTTP/1.1\r\n\r\n" + kGet + kGet), "BE BE BE BE");
+  EXPECT_EQ(server.report.edges[1].position, kGet.size());
+  EXPECT_EQ(server.Writes(kOk + "HTTP/1.1 404 No\r\nContent-Length: 9\r\n\r\n" +
+                          "HTTP/1.1 304 Same\r\n\r\nHTTP/1.1 503 No\r\nContent-Length: 1\r\n\r\n"),
+            "BE BE? BE B");
+  EXPECT_EQ(server.Writes("x"), "E!");
+}
+
+TEST(Http1, FollowsBodiesHoweverTheyAreCut) {
+  Server server;
+  EXPECT_EQ(server.Reads("POST /a HTTP/1.1\r\nContent-Length: 28\r\nExpect: 100-continue\r\n\r\n"),
+            "B");
+  EXPECT_EQ(server.Writes("HTTP/1.1 100 Continue\r\n\r\n"), "control");
+  EXPECT_EQ(server.ByteByByte(kIn, kGet), "E");
+  EXPECT_EQ(server.ByteByByte(kOut, kChunked + "5;x\r\n0\r\n\r\n\r\n0\r\nA: b\r\n\r\n"), "BE");
+  EXPECT_EQ(server.ByteByByte(kIn, kGet), "BE");
+}
+
+TEST(Http1, FindsTheEndOfChunksThatWereNotCopied) {
+  Server server;
+  server.Reads(kGet);
+  const std::string chunks = Repeated("3\r\nabc\r\n", 1000);
+  EXPECT_EQ(server.WritesHeadAndTail(kChunked + chunks), "B");
+  EXPECT_EQ(server.WritesHeadAndTail(chunks + "0\r\n\r\n"), "E");
+  EXPECT_EQ(server.layer.Order(kOut), COPY_HEAD);
+}
+
+TEST(Http1, AsksForMoreOnceHeadersWereTooLong) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(
+      server.WritesHeadAndTail("HTTP/1.1 204 OK\r\nA: " + std::string(3000, 'a') + "\r\n\r\n"),
+      "lost");
+  EXPECT_EQ(server.layer.Order(kOut), COPY_MOST);
+  EXPECT_EQ(server.Reads(kGet), "BE");
+}
+
+TEST(Http1, AWebSocketAnswersNothing) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes("HTTP/1.1 101 S\r\nUpgrade: websocket\r\n\r\n\x81\1a"), "BE push");
+  EXPECT_EQ(server.Reads(kGet), "");
+  EXPECT_EQ(server.layer.Order(kIn), COPY_NOTHING);
+  Server late;
+  EXPECT_EQ(late.Writes("\x81\1a") + late.Writes("\x81\1a") + late.Writes("\x81\1a"), "push");
+}
+
+TEST(Http1, ServerSentEventsAreFurtherMessages) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\ndata: a\n\n"),
+            "B");
+  EXPECT_EQ(server.Writes("data: b\n\n"), "M");
+}
+
+TEST(Http1, AReplyToNoRequestStartsTheCountAgain) {
+  Server late;
+  EXPECT_EQ(late.Reads(kGet), "BE");
+  EXPECT_EQ(late.Writes(kOk + kOk), "BE lost");
+  EXPECT_EQ(late.Reads(kGet), "BE");
+  EXPECT_EQ(late.Writes(kOk), "BE");
+}
+
+TEST(Http1, AReplyMayOvertakeTheWriteOfItsRequest) {
+  Server client;
+  EXPECT_EQ(client.Writes(kGet), "BE");
+  EXPECT_EQ(client.Take(kIn, kOk.size(), {{0, kOk}}, kGet.size()), "BE");
+  EXPECT_EQ(client.Take(kIn, kOk.size(), {{0, kOk}}, 2 * kGet.size()), "BE");
+  EXPECT_EQ(client.Writes(kGet), "BE");
+  // So none is open.
+  EXPECT_EQ(client.Take(kIn, kOk.size(), {{0, kOk}}, 2 * kGet.size()), "lost");
+}
+
+std::string Frame(uint8_t type, uint8_t flags, uint32_t stream, const std::string& payload) {
+  return Number(payload.size(), 3) + Number(type, 1) + Number(flags, 1) + Number(stream, 4) +
+         payload;
+}
+
+std::string Field(const std::string& name, const std::string& value) {
+  return "\x40" + Number(name.size(), 1) + name + Number(value.size(), 1) + value;
+}
+
+const std::string kPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + Frame(4, 0, 0, "");
+const std::string kMessage = "\0\0\0\0\2ab"s;
+
+std::string Call(uint32_t stream) {
+  return Frame(1, 4, stream, "\x83" + Field(":path", "/a.B/C")) + Frame(0, 1, stream, kMessage);
+}
+
+TEST(Http2, TellsStreamsApartHoweverFramesAreCut) {
+  Server server;
+  EXPECT_EQ(server.Reads(kPreface), "control");
+  EXPECT_EQ(server.ByteByByte(kIn, Call(1) + Call(3)), "B1E1B3E3");
+  EXPECT_EQ(server.Writes(Frame(4, 0, 0, "") + Frame(4, 1, 0, "")), "control");
+  EXPECT_EQ(
+      server.ByteByByte(kOut, Frame(1, 4, 3, "\x88") + Frame(0, 0, 3, kMessage.substr(0, 6)) +
+                                  Frame(0, 0, 3, "b") + Frame(0, 8, 3, "\1" + kMessage + "p") +
+                                  Frame(1, 5, 1, "\x88" + Field("grpc-status", "5")) +
+                                  Frame(1, 5, 3, Field("grpc-status", "14"))),
+      "B3M3BE1?E3!");
+}
+
+TEST(Http2, ReadsAHeadThatIsPaddedAndContinued) {
+  Server server;
+  const std::string block = "\x82" + Field(":path", "/a?b");
+  EXPECT_EQ(server.Reads(kPreface + Frame(1, 0x29, 1, "\2prior" + block.substr(0, 4) + "pp") +
+                         Frame(9, 4, 1, block.substr(4))),
+            "BE1");
+  EXPECT_EQ(server.report.heads[0].method + server.report.heads[0].target, "GET/a?b");
+}
+
+TEST(Http2, CancelsOnlyWhatIsOpen) {
+  Server server;
+  server.Reads(kPreface + Call(1) + Call(3) + Call(5) + Frame(1, 4, 7, "\x83"));
+  EXPECT_EQ(server.Reads(Frame(3, 0, 1, Number(8, 4))), "R1");
+  EXPECT_EQ(server.Writes(Frame(6, 1, 0, "pingping") + Frame(1, 5, 1, "\x88")), "");
+  EXPECT_EQ(server.Writes(Frame(1, 5, 7, "\x88") + Frame(3, 0, 7, Number(0, 4))), "BE7");
+  EXPECT_EQ(server.Writes(Frame(7, 0, 0, Number(3, 4) + Number(0, 4))), "R5");
+  EXPECT_EQ(server.Writes(Frame(1, 5, 3, "\x88")), "BE3");
+  EXPECT_EQ(server.Reads(Frame(7, 0, 0, Number(0, 4) + Number(0, 4))), "goodbye");
+}
+
+TEST(Http2, AnIdleConnectionIsKnownByOnePing) {
+  EXPECT_EQ(Server().Reads(Frame(6, 0, 0, "pingping")), "control");
+}
+
+TEST(Http2, ALateStartLearnsWhatIsSentInFull) {
+  Server late;
+  EXPECT_EQ(late.Reads(Frame(1, 4, 91, "\x83\xc5") + Frame(0, 1, 91, kMessage)), "B91 E91");
+  EXPECT_EQ(late.report.heads_used, 0);
+  late.Reads(Call(93));
+  EXPECT_EQ(late.Reads(Frame(1, 5, 95, "\x83\xbe\xc6")), "BE95");
+  EXPECT_EQ(late.report.heads[0].target, "/a.B/C");
+}
+
+TEST(Http2, PayloadThatLooksLikeAHeaderIsNotReported) {
+  Server late;
+  EXPECT_EQ(late.Reads(Frame(1, 5, 0x34313131, "\x82") + "4111 1111 1111"), "");
+  EXPECT_EQ(late.layer.framing(), Framing::kUnknown);
+}
+
+TEST(Http2, FindsItsPlaceAgain) {
+  Server server;
+  server.Reads(kPreface + Call(1));
+  EXPECT_EQ(server.Take(kIn, 100, {}), "lost");
+  EXPECT_EQ(server.Reads(Call(5)), "B5 E5");
+}
+
+TEST(Http2, StreamsThatNeverEndTakeBoundedMemory) {
+  Server server;
+  server.Reads(kPreface);
+  for (uint32_t stream = 1; stream < 400'000; stream += 2)
+    server.Reads(Frame(1, 4, stream, "\x82"));
+  EXPECT_LT(server.layer.Footprint(), 2 << 20);
+}
+
+std::string Record(uint8_t type, const std::string& body) {
+  return Number(type, 1) + "\3\3" + Number(body.size(), 2) + body;
+}
+
+std::string Sealed(size_t bytes) { return Record(23, std::string(bytes, 'x')); }
+
+void Greet(Server& server) {
+  EXPECT_EQ(server.Reads(Record(22, "hello")), "control");
+  EXPECT_EQ(server.Writes(Record(22, std::string(38, 'x') + "\0\x13\1"s) + Sealed(900)), "control");
+}
+
+TEST(Tls, ARequestThatComesWithTheEndOfTheHandshakeIsData) {
+  Server server;
+  Greet(server);
+  EXPECT_EQ(server.Reads(Record(20, "\1") + Sealed(53) + Sealed(53)), "");
+  EXPECT_EQ(server.layer.Order(kIn), COPY_SHORT);
+}
+
+TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {
+  Server server;
+  Greet(server);
+  for (const std::string& record : {Sealed(700), Sealed(96), Sealed(53)}) {
+    EXPECT_EQ(server.Reads(record.substr(0, 5)), "control");
+    EXPECT_EQ(server.Reads(record.substr(5)), "control");
+  }
+  EXPECT_EQ(server.Writes(Sealed(250)), "control");
+  EXPECT_EQ(server.Reads(Sealed(96)) + server.Writes(Sealed(250)), "");
+  EXPECT_EQ(server.Reads(Sealed(19)), "goodbye");
+}
+
+std::string Message(char letter, const std::string& body = "") {
+  return letter + Number(4 + body.size(), 4) + body;
+}
+
+const std::string kQuery = Message('Q', "SELECT 1\0"s);
+const std::string kExecute = Message('B', "b") + Message('E', "e");
+const std::string kReady = Message('Z', "I");
+const std::string kDone = Message('2') + Message('C', "c");
+
+TEST(Postgres, LoginNoticesAndGoodbyeAreNoRequests) {
+  Server server;
+  EXPECT_EQ(server.Reads(Number(8, 4) + Number(80877103, 4)), "control");
+  EXPECT_EQ(server.Writes("N"), "control");
+  EXPECT_EQ(server.Reads(Number(9, 4) + Number(3 << 16, 4) + "u"), "control");
+  EXPECT_EQ(server.Writes(Message('R', "r")), "control");
+  EXPECT_EQ(server.Reads(Message('p', "secret")), "control");
+  EXPECT_EQ(server.Writes(Message('R', "r") + Message('K', "k") + kReady), "control");
+  EXPECT_EQ(server.Reads(kQuery), "BE");
+  EXPECT_EQ(server.ByteByByte(kOut, Message('E', "SERROR\0C40P01\0"s) + kReady), "BE!");
+  EXPECT_EQ(server.Writes(Message('A', "news")), "control");
+  EXPECT_EQ(server.Reads(Message('X')), "goodbye");
+}
+
+TEST(Postgres, APipelineHasAnExchangeForEachSync) {
+  Server server;
+  EXPECT_EQ(server.Reads(kExecute + kExecute + Message('S') + kExecute + Message('S')), "BE BE");
+  EXPECT_EQ(server.Writes(kDone + kDone + kReady + Message('E', "SERROR\0C23505\0"s) + kReady),
+            "BE BE?");
+  EXPECT_EQ(server.Reads(kExecute), "B");
+  EXPECT_EQ(server.Writes(kDone), "B");
+  EXPECT_EQ(server.Reads(Message('S')), "E");
+  EXPECT_EQ(server.Writes(kReady), "E");
+  EXPECT_EQ(server.Writes(kReady), "lost");
+}
+
+TEST(Postgres, AFlushIsAnsweredWithoutReadyForQuery) {
+  Server server;
+  EXPECT_EQ(server.Reads(Message('P', "p") + Message('D', "d") + Message('H')), "BE");
+  EXPECT_EQ(server.Writes(Message('1') + Message('t', "t") + Message('T', "T")), "BE");
+}
+
+TEST(Postgres, ACopyIsOneExchange) {
+  Server server;
+  EXPECT_EQ(server.Reads(kExecute + Message('S')), "BE");
+  EXPECT_EQ(server.Writes(Message('2') + Message('G', "g")), "B");
+  EXPECT_EQ(server.Reads(Message('d', "row") + Message('c') + Message('S')), "");
+  EXPECT_EQ(server.Writes(Message('C', "c") + kReady), "E");
+}
+
+TEST(Postgres, FindsTheEndOfRowsThatWereNotCopied) {
+  Server server;
+  server.Reads(kQuery);
+  const std::string rows = Repeated(Message('D', "a row"), 800);
+  EXPECT_EQ(server.WritesHeadAndTail(rows), "B");
+  EXPECT_EQ(server.WritesHeadAndTail(rows + kReady), "E");
+  EXPECT_EQ(server.Reads(kQuery), "BE");
+}
+
+TEST(Postgres, ReplicationAnswersNothing) {
+  Server server;
+  server.Reads(kQuery);
+  EXPECT_EQ(server.Writes(Message('W', "w") + Message('d', "wal")), "BE push");
+  EXPECT_EQ(Server().Reads(Message('d', "r" + std::string(33, 0))), "push");
+}
+
+std::string Command(std::initializer_list<std::string> words) {
+  std::string bytes = fmt::format("*{}\r\n", words.size());
+  for (const std::string& word : words) bytes += fmt::format("${}\r\n{}\r\n", word.size(), word);
+  return bytes;
+}
+
+TEST(Redis, CountsNestedValues) {
+  Server server;
+  const std::string set = Command({"SET", "a", "*1\r\n"});
+  EXPECT_EQ(server.Reads(set + "PING\r\n" + set), "BE BE BE");
+  EXPECT_EQ(server.ByteByByte(kIn, set), "BE");
+  EXPECT_EQ(server.Writes("*3\r\n*0\r\n$-1\r\n%1\r\n+a\r\n$2\r\n\r\n\r\n-OOM no\r\n"), "BE BE!");
+  EXPECT_EQ(server.Writes(">1\r\n+news\r\n"), "control");
+  EXPECT_EQ(server.ByteByByte(kOut, "|1\r\n+a\r\n+b\r\n:1\r\n-ERR no\r\n"), "BEBE?");
+}
+
+TEST(Redis, ASubscriptionAnswersNothingWhileItLasts) {
+  Server server;
+  EXPECT_EQ(server.Reads(Command({"subscribe", "a"})), "push");
+  EXPECT_EQ(server.Writes(Command({"message", "a", "b"})), "");
+  EXPECT_EQ(server.Reads(Command({"UNSUBSCRIBE"})), "");
+  EXPECT_EQ(server.Reads(Command({"GET", "a"})), "BE");
+  EXPECT_EQ(Server().Writes(Command({"message", "a", "b"})), "push");
+  EXPECT_EQ(Server().Reads(Command({"REPLCONF", "ACK", "7"})), "push");
+}
+
+TEST(Layer, StopsCopyingAnUnknownProtocolAndLooksAgainLater) {
+  Server server;
+  for (int count = 0; count < 16; ++count) EXPECT_EQ(server.Reads("get key\r\n"), "");
+  EXPECT_EQ(server.layer.Order(kIn), COPY_NOTHING);
+  server.layer.Tick();
+  server.layer.Tick();
+  EXPECT_EQ(server.layer.Order(kIn), COPY_UNDECIDED);
+}
+
+TEST(Layer, SaysThatItWasEvicted) {
+  Server server;
+  server.Reads(kGet);
+  server.layer.Evict();
+  EXPECT_EQ(server.Writes(kOk), "lost");
+}
+
+}  // namespace
+}  // namespace stitch::framing

@@ -1,0 +1,65 @@
+#include "trace/collector/framing/routes.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace stitch::framing {
+namespace {
+
+TEST(Routes, RemovesWhatIsNoWord) {
+  Routes routes;
+  for (const auto& [target, name] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"/", "GET /"},
+           {"/?a=/b", "GET /"},
+           {"/api/v2/accounts/4111111111111111/refund/?card=1", "GET /api/v2/accounts/*/refund"},
+           {"/oauth2/user-7/item12/a@b.c/%41", "GET /oauth2/*/*/*/*"},
+           {"/f/de305d54-75b4-431b-adb2-eb6b9e546014;jsessionid=a", "GET /f/*"},
+           {"http://user:secret@host/index.html#a", "GET /index.html"},
+           {"/<script>/\x1b[2J/\"\xff", "GET /*/*/*"},
+           {"/a/b/c/d/e/f/g/h/i/j", "GET /a/b/c/d/e/f/g/h/**"},
+           {"host:443", "GET /*"}}) {
+    EXPECT_EQ(routes.Name("GET", target, false), name);
+  }
+  EXPECT_EQ(routes.Name("SECRET", "/a", false), "OTHER /a");
+  EXPECT_EQ(routes.Name("POST", "/shop.v1.Orders/Get", true), "/shop.v1.Orders/Get");
+  EXPECT_EQ(routes.Name("POST", "/shop.Orders/Get4111111111111111", true), "POST /shop.Orders/*");
+}
+
+std::string Letters(int number) {
+  std::string word;
+  for (; number > 0; number /= 26) word += static_cast<char>('a' + number % 26);
+  return word;
+}
+
+TEST(Routes, AMillionWordsAreOneRoute) {
+  Routes routes;
+  std::set<std::string, std::less<>> late_names;
+  for (int user = 1; user <= 1'000'000; ++user) {
+    for (const std::string& target :
+         {"/users/" + Letters(user) + "/orders", std::string("/users/search")}) {
+      const std::string_view name = routes.Name("GET", target, false);
+      if (user > 1000) late_names.emplace(name);
+    }
+  }
+  EXPECT_EQ(late_names,
+            (std::set<std::string, std::less<>>{"GET /users/*/orders", "GET /users/search"}));
+  EXPECT_LT(routes.words(), 300);
+}
+
+TEST(Routes, ANewRouteGetsItsNameAmongJunk) {
+  Routes routes;
+  for (int junk = 1; junk < 100'000; ++junk) {
+    routes.Name(
+        "GET",
+        "/" + Letters(junk % 90 + 1) + "/" + Letters(junk / 90 % 99 + 1) + "/" + Letters(junk),
+        false);
+    ASSERT_LE(routes.words(), Routes::kMostWords);
+  }
+  for (int rounds = 0; rounds < 12; ++rounds) routes.Age();
+  for (int count = 0; count < 100; ++count) routes.Name("GET", "/checkout", false);
+  EXPECT_EQ(routes.Name("GET", "/checkout", false), "GET /checkout");
+}
+
+}  // namespace
+}  // namespace stitch::framing
