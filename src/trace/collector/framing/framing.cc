@@ -105,14 +105,14 @@ class Framers : public Extension {
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
       layer.Take(taken->transfer, taken->written, report_);
-      for (const Edge& edge : report_.edges) AddEvents(event, edge, *connection);
+      for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
     } else {
       layer.NoteHole(plaintext);
     }
     GiveOrders(event.object, *connection);
   }
 
-  void AddEvents(Event event, const Edge& edge, const Connection& connection) {
+  void AddEdge(Event event, const Edge& edge, const Connection& connection) {
     const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
     const bool of_record = !plaintext && (edge.flags & kFrameInTls) != 0;
     if (!plaintext) event.position = edge.position;
