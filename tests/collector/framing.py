@@ -4,9 +4,7 @@ import collections
 import contextlib
 import socket
 
-BEGINS, ENDS, RESET, CONTROL, GOODBYE, LOST, IN_TLS, MORE = (
-    1 << bit for bit in range(8)
-)
+BEGINS, ENDS, RESET, CONTROL, GOODBYE, LOST, IN_TLS, MORE = (1 << bit for bit in range(8))
 FRAMINGS = ["unknown", "http1", "redis", "postgres", "http2", "push"]
 STATUSES = ["unknown", "ok", "client_error", "failed"]
 
@@ -27,9 +25,7 @@ class Frames:
 
     @classmethod
     def of_servers(cls, trace):
-        ends = [
-            o for o in trace.objects if o["kind"] in ("tcp", "unix") and o["accepted"]
-        ]
+        ends = [o for o in trace.objects if o["kind"] in ("tcp", "unix") and o["accepted"]]
         return [frames for end in ends if (frames := cls(trace, end)).all]
 
     @classmethod
@@ -54,8 +50,7 @@ class Frames:
 
     def notes(self, kind):
         named = [
-            self.trace.ids[e["position"]]
-            for e in self.trace.find(type="note", object=self.end)
+            self.trace.ids[e["position"]] for e in self.trace.find(type="note", object=self.end)
         ]
         return [note for note in named if note["kind"] == kind]
 

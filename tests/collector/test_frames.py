@@ -25,20 +25,16 @@ def grpc_service():
         "Echo": grpc.unary_unary_rpc_method_handler(lambda request, _: request),
         "Fail": grpc.unary_unary_rpc_method_handler(fail),
         "Hang": grpc.unary_unary_rpc_method_handler(hang),
-        "Watch": grpc.unary_stream_rpc_method_handler(
-            lambda request, _: iter([request] * 5)
-        ),
+        "Watch": grpc.unary_stream_rpc_method_handler(lambda request, _: iter([request] * 5)),
     }
     server = grpc.server(ThreadPoolExecutor(8))
-    server.add_generic_rpc_handlers(
-        [grpc.method_handlers_generic_handler("shop.Orders", methods)]
-    )
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("shop.Orders", methods)])
     port = server.add_insecure_port("127.0.0.1:0")
     server.start()
     with grpc.insecure_channel(f"127.0.0.1:{port}") as channel:
-        yield lambda name: (
-            channel.unary_stream if name == "Watch" else channel.unary_unary
-        )(f"/shop.Orders/{name}")
+        yield lambda name: (channel.unary_stream if name == "Watch" else channel.unary_unary)(
+            f"/shop.Orders/{name}"
+        )
     server.stop(0).wait()
 
 
@@ -66,12 +62,9 @@ def test_streaming_failed_and_cancelled_calls(record):
         method("Echo")(b"")
     _, server = Frames.of_only_connection(recorder.trace)
     assert server.streams("write", MORE) == [1] * 4
-    assert [f.status for f in server.having(ENDS, "write") if f.stream == 3] == [
-        "failed"
-    ]
-    assert {f.stream for f in server.having(RESET)} | set(
-        server.streams("write", ENDS)
-    ) == {1, 3, 5, 7}
+    assert [f.status for f in server.having(ENDS, "write") if f.stream == 3] == ["failed"]
+    over = server.streams("read", RESET) + server.streams("write", RESET | ENDS)
+    assert set(over) == {1, 3, 5, 7}
     assert set(server.endpoints()) == {""}
 
 
