@@ -35,6 +35,7 @@ class Server {
                    std::optional<uint32_t> written = {}) {
     layer.Take({side, layer.next_position(side), size, pieces}, written, report);
     std::vector<std::string> words;
+    words.reserve(report.edges.size());
     for (const Edge& edge : report.edges) words.push_back(Word(edge));
     return fmt::format("{}", fmt::join(words, " "));
   }
