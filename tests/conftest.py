@@ -1,9 +1,14 @@
 import os
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from lab.cluster import STITCH
+from tests.processes import output
+
+REPOSITORY = Path(__file__).resolve().parents[1]
 
 
 @pytest.fixture(scope="session")
@@ -12,3 +17,31 @@ def tracing_works():
     if doctor.returncode != 0:
         stop = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         stop(f"TRACING IS NOT TESTED: BPF cannot be loaded here.\n{doctor.stdout}{doctor.stderr}")
+
+
+@pytest.fixture(scope="session")
+def conda_tools():
+    if not shutil.which("micromamba"):
+        pytest.skip("needs micromamba, for Helm, Kubernetes and an older C library")
+    output(REPOSITORY / "tools/fetch-conda-tools")
+    return REPOSITORY / "build/conda-tools"
+
+
+@pytest.fixture(scope="session")
+def packages(tmp_path_factory):
+    """The folder that `make package` would write."""
+    folder = tmp_path_factory.mktemp("dist")
+    output(REPOSITORY / "tools/package", STITCH, folder)
+    return folder
+
+
+@pytest.fixture(scope="session")
+def image(packages, tracing_works, tmp_path_factory):
+    """The image, unpacked for runc."""
+    if os.geteuid() != 0:
+        pytest.skip("containers that trace need root")
+    folder = tmp_path_factory.mktemp("image")
+    output("tar", "-C", folder, "-xf", *packages.glob("*.oci.tar"))
+    tag = output("umoci", "list", f"--layout={folder}").strip()
+    output("umoci", "unpack", f"--image={folder}:{tag}", folder / "bundle")
+    return folder / "bundle"

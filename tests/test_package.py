@@ -1,24 +1,18 @@
-"""The package and the tarball hold a program that runs the main job outside the checkout."""
+"""The package, the tarball and the image each run the main job outside the checkout."""
 
 import filecmp
 import json
 import re
 import subprocess
-from pathlib import Path
 
 from lab.cluster import STITCH, STITCH_LAB
-
-REPOSITORY = Path(__file__).resolve().parents[1]
-
-
-def run(*command, **options):
-    return subprocess.check_output(list(map(str, command)), text=True, **options)
+from tests.containers import SHOP_TIERS, Node, find_the_slow_container
+from tests.processes import output as run
 
 
-def test_the_packaged_program_stitches_recordings(tmp_path):
-    run(REPOSITORY / "tools/package", STITCH, tmp_path)
-    run("dpkg-deb", "--extract", *tmp_path.glob("*.deb"), tmp_path / "deb")
-    run("tar", "-C", tmp_path, "-xzf", *tmp_path.glob("*.tar.gz"))
+def test_the_packaged_program_stitches_recordings(packages, tmp_path):
+    run("dpkg-deb", "--extract", *packages.glob("*.deb"), tmp_path / "deb")
+    run("tar", "-C", tmp_path, "-xzf", *packages.glob("*.tar.gz"))
     program = tmp_path / "deb/usr/bin/stitch"
     (unpacked,) = tmp_path.glob("stitch-*/usr/bin/stitch")
     assert filecmp.cmp(program, unpacked)
@@ -33,3 +27,36 @@ def test_the_packaged_program_stitches_recordings(tmp_path):
         (command,) = re.findall(r"^ExecStart=/usr/bin/stitch (.*)", unit.read_text(), re.MULTILINE)
         name, flag, _ = command.split()
         assert flag in run(program, name, "--help")
+
+
+def test_the_program_needs_no_later_c_library_than_that_of_rhel_9():
+    assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", run("objdump", "-p", STITCH)))) <= 34
+
+
+def test_the_program_answers_and_reports_errors_on_that_c_library(conda_tools, tmp_path):
+    (libraries,) = conda_tools.glob("x86_64-*/sysroot/lib64")
+    assert "version 2.34" in run(libraries / "ld-linux-x86-64.so.2", "--version")
+    program = [libraries / "ld-linux-x86-64.so.2", "--library-path", libraries, STITCH]
+    run(STITCH_LAB, "fleet", "--hosts=3", "--seconds=1", "--seed=1", "--output", tmp_path)
+    assert json.loads(run(*program, "audit", "--json", "--input", tmp_path))["in_graphs"] > 0
+    # An exception crosses our own stand-in for a function of the newer library.
+    wrong = [*program, "why", f"--input={tmp_path}", "--range=soon"]
+    assert "is not a time" in subprocess.run(wrong, capture_output=True, text=True).stderr
+
+
+def test_the_image_traces_other_containers(image, tmp_path):
+    with Node(tmp_path) as node:
+        for folder in "data", "spool":
+            (tmp_path / folder).mkdir(mode=0o700)
+        run("chown", "65532", tmp_path / "data")
+        serve = ["serve", "--data=/data", "--listen=0.0.0.0:7400", "--advertise=stitcher:7400"]
+        node.start("stitcher", image, [*serve, "--insecure"], {"/data": tmp_path / "data"})
+        collect = ["collect", "--cluster=stitcher:7400", "--insecure", "--spool=/spool"]
+        rights = {"user": 0, "capabilities": ["BPF", "PERFMON"], "host_pids": True}
+        node.start("agent", image, collect + SHOP_TIERS, {"/spool": tmp_path / "spool"}, **rights)
+
+        def ask(*question):
+            return node.ask("stitcher", *question, "--cluster=127.0.0.1:7400")
+
+        cause = find_the_slow_container(node, image, ask)["causes"][0]
+        assert (cause["tier"], cause["kind"]) == ("store", "sleep")

@@ -18,6 +18,10 @@ Command::Run Declare(CLI::App& command) {
           .add_flag("--bootstrap", options->bootstrap, "For the very first start, and never again")
           ->configurable(false);
   command
+      .add_flag("--bootstrap-if-new", options->bootstrap_if_new,
+                "As --bootstrap, unless this folder has data or the others are running")
+      ->excludes(bootstrap);
+  command
       .add_option("--replaces", options->replaces, "A member that is gone, and that this succeeds")
       ->type_name("ADDR")
       ->excludes(bootstrap);

@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/core/error.h"
@@ -165,10 +166,19 @@ std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOpt
 
 bool HasData(const EtcdMemberOptions& options) { return fs::exists(options.data / "member/wal"); }
 
-bool HasSnapshot(const EtcdMemberOptions& options) {
-  std::error_code none;
-  return std::ranges::any_of(fs::directory_iterator(options.data / "member/snap", none),
-                             [](const auto& file) { return file.path().extension() == ".snap"; });
+// Every version logs this, while not all of them write a file for it.
+bool SavedSnapshot(const fs::path& log) {
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(R"("msg":"saved snapshot)") != std::string::npos) return true;
+  }
+  return false;
+}
+
+bool IsNewCluster(const EtcdMemberOptions& options) {
+  return !HasData(options) && std::ranges::none_of(options.members.addresses, [&](auto& member) {
+    return EtcdHasQuorum(member, options.members.security);
+  });
 }
 
 // Returns the members to start with. etcd ends unless a new member names exactly those that the
@@ -193,7 +203,8 @@ Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
   }
 }
 
-std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Addresses& members) {
+std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Addresses& members,
+                                     bool bootstrap = false) {
   const Security& security = options.members.security;
   const auto [host, port] = SplitAddress(options.listen);
   // etcd binds only to numbers.
@@ -214,7 +225,7 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Add
       "--listen-peer-urls=" + Url(bound, port + 1, security),
       "--initial-advertise-peer-urls=" + Url(host, port + 1, security),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      fmt::format("--initial-cluster-state={}", options.bootstrap ? "new" : "existing"),
+      fmt::format("--initial-cluster-state={}", bootstrap ? "new" : "existing"),
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--snapshot-count=5000",
@@ -265,8 +276,9 @@ bool EtcdHasQuorum(const std::string& address, const Security& security) {
 
 void BecomeEtcdMember(const EtcdMemberOptions& options) {
   const int folder = Prepare(options);
-  Execute(EtcdCommand(options,
-                      options.bootstrap ? options.members.addresses : Rejoin(options, folder)));
+  const bool bootstrap = options.bootstrap || (options.bootstrap_if_new && IsNewCluster(options));
+  Execute(EtcdCommand(options, bootstrap ? options.members.addresses : Rejoin(options, folder),
+                      bootstrap));
   throw Error("cannot run etcd: {}. Debian's package is etcd-server", std::strerror(errno));
 }
 
@@ -283,9 +295,10 @@ void RecoverEtcdMember(const EtcdMemberOptions& options) {
   std::vector<std::string> command = EtcdCommand(options, members);
   // This cuts off the log's last entries, which after a crash the database may hold all the same.
   // Members that replayed that log would differ for ever. After a snapshot they get the database.
-  command.insert(command.end(), {"--force-new-cluster", "--snapshot-count=1"});
+  command.insert(command.end(), {"--force-new-cluster", "--snapshot-count=1", "--log-level=info"});
+  fs::remove(options.data / "recovery.log");
   Child etcd(command, options.data / "recovery.log");
-  while (!EtcdHasQuorum(options.listen, security) || !HasSnapshot(options)) {
+  while (!EtcdHasQuorum(options.listen, security) || !SavedSnapshot(etcd.log())) {
     if (!etcd.Running())
       throw Error("etcd ended with {}: see {}", etcd.Ending(), etcd.log().string());
     std::this_thread::sleep_for(kRest);

@@ -13,7 +13,8 @@ struct EtcdMemberOptions {
   std::string listen;      // One of the members. Each uses its port, and the next for its peers.
   ClusterAccess members;   // All of them.
   bool bootstrap = false;  // The cluster is new.
-  std::string replaces;    // A member that is gone, and whose place this one takes.
+  bool bootstrap_if_new = false;  // The same, unless it has data or the others have a majority.
+  std::string replaces;           // A member that is gone, and whose place this one takes.
 };
 
 // Replaces this process with etcd. Throws Error.

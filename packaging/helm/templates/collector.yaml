@@ -1,0 +1,44 @@
+{{- $role := list . "collector" -}}
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: {{ .Release.Name }}-collector
+  labels: {{ include "stitch.labels" $role }}
+spec:
+  selector: {matchLabels: {{ include "stitch.labels" $role }}}
+  # With no surge, two collectors never trace one node at once.
+  updateStrategy: {rollingUpdate: {maxSurge: 0, maxUnavailable: 10%}}
+  template:
+    metadata:
+      labels: {{ include "stitch.labels" $role }}
+    spec:
+      {{- include "stitch.pod" . | nindent 6 }}
+      hostPID: true
+      nodeSelector: {{ toJson .Values.collector.nodeSelector }}
+      tolerations: {{ toJson .Values.collector.tolerations }}
+      securityContext:
+        runAsUser: 0  # Kubernetes gives capabilities to no other user.
+        runAsGroup: 0
+        seccompProfile: {type: RuntimeDefault}
+        appArmorProfile: {type: Unconfined}  # The default hides other containers' binaries.
+      containers:
+        - name: collector
+          image: {{ include "stitch.image" . }}
+          args:
+            - collect
+            - --cluster={{ include "stitch.members" (list . "stitcher" .Values.stitcher.replicas 7400) }}
+            - --certs=/certs
+            - --host=$(NODE)
+            - --spool=/spool
+            {{- range .Values.collector.args }}
+            - {{ quote . }}
+            {{- end }}
+          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          resources: {{ toJson .Values.collector.resources }}
+          securityContext: {{- include "stitch.confined" .Values.collector.capabilities | nindent 12 }}
+          volumeMounts:
+            - {name: spool, mountPath: /spool}
+            - {name: certs, mountPath: /certs, readOnly: true}
+      volumes:
+        - {name: spool, hostPath: {path: {{ quote .Values.collector.spoolPath }}, type: DirectoryOrCreate}}
+        - {name: certs, secret: {secretName: {{ .Release.Name }}-collector, defaultMode: 0400}}

@@ -1,0 +1,75 @@
+{{- $role := list . "stitcher" -}}
+{{ include "stitch.headless" (list . "stitcher" 7400) }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{ include "stitch.labels" $role }}
+spec:
+  selector: {{ include "stitch.labels" $role }}
+  ports: [{name: https, port: 7500}]
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}-stitcher
+  labels: {{ include "stitch.labels" $role }}
+spec:
+  serviceName: {{ .Release.Name }}-stitcher
+  replicas: {{ .Values.stitcher.replicas }}
+  podManagementPolicy: Parallel
+  minReadySeconds: 30  # In an upgrade, time to rebuild copies before the next one stops.
+  selector: {matchLabels: {{ include "stitch.labels" $role }}}
+  template:
+    metadata:
+      labels: {{ include "stitch.labels" $role }}
+      annotations: {{ toJson .Values.stitcher.podAnnotations }}
+    spec:
+      {{- include "stitch.server" $role | nindent 6 }}
+      nodeSelector: {{ toJson .Values.stitcher.nodeSelector }}
+      containers:
+        - name: stitcher
+          image: {{ include "stitch.image" . }}
+          args:
+            - serve
+            - --data=/data/stitch
+            - --certs=/certs
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).{{ include "stitch.domain" $role }}:7400
+            - --etcd={{ include "stitch.members" (list . "etcd" .Values.etcd.replicas 2379) }}
+            - --http=0.0.0.0:7500
+            - --token-file=/token/token
+            - --memory={{ .Values.stitcher.memoryMiB }}M
+            {{- /* The file system needs room of its own. */}}
+            - --disk={{ mul .Values.stitcher.diskGiB 900 }}M
+            {{- range .Values.stitcher.args }}
+            - {{ quote . }}
+            {{- end }}
+          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
+          ports: [{name: calls, containerPort: 7400}, {name: https, containerPort: 7500}]
+          startupProbe: {httpGet: {scheme: HTTPS, port: https, path: /healthz}, periodSeconds: 2, failureThreshold: 300}
+          livenessProbe: {httpGet: {scheme: HTTPS, port: https, path: /healthz}, timeoutSeconds: 5, failureThreshold: 6}
+          readinessProbe: {httpGet: {scheme: HTTPS, port: https, path: /readyz}, timeoutSeconds: 5}
+          resources:
+            requests: {cpu: {{ .Values.stitcher.cpu }}, memory: {{ .Values.stitcher.memoryMiB }}Mi}
+            limits: {memory: {{ .Values.stitcher.memoryMiB }}Mi}
+          securityContext: {{- include "stitch.confined" list | nindent 12 }}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: certs, mountPath: /certs, readOnly: true}
+            - {name: token, mountPath: /token, readOnly: true}
+      volumes:
+        - {name: token, secret: {secretName: {{ .Release.Name }}-token, defaultMode: 0440}}
+        - name: certs
+          projected:
+            defaultMode: 0440
+            sources:
+              - secret: {name: {{ .Release.Name }}-stitcher}
+              - secret:
+                  name: {{ .Release.Name }}-stitcher-etcd
+                  items:
+                    {{- range list "ca.pem" "cert.pem" "key.pem" }}
+                    - {key: {{ . }}, path: etcd/{{ . }}}
+                    {{- end }}
+  volumeClaimTemplates: {{- include "stitch.disk" (list . .Values.stitcher.diskGiB) | nindent 4 }}

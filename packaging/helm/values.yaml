@@ -1,0 +1,32 @@
+image:
+  repository: ""  # Where you pushed the image from `make package`.
+  tag: ""  # By default the chart's version.
+  pullSecrets: []
+
+# Empty for the cluster's default. Every acknowledgement waits for a sync, so choose fast disks.
+storageClass: ""
+
+stitcher:
+  replicas: 3  # Drain a stitcher before you lower this.
+  cpu: 2
+  memoryMiB: 2048
+  diskGiB: 20
+  args: []  # More flags of `stitch serve`.
+  podAnnotations: {}
+  nodeSelector: {}
+
+etcd:
+  replicas: 3  # Fixed once installed: the certificate names the members.
+  diskGiB: 4
+  # Whether members with empty disks may found a cluster. By default only in the first release.
+  # Set it yourself if you apply the output of `helm template`.
+  bootstrap: null
+
+collector:
+  args: []  # More flags of `stitch collect`, such as --name-routes or --tier-rule=web=port:443.
+  spoolPath: /var/lib/stitch-collect  # On the node, so that a new pod sends what the last one left.
+  capabilities: [BPF, PERFMON, SYS_PTRACE]
+  resources:
+    requests: {cpu: 200m, memory: 256Mi}  # No limit on CPU: a throttled collector loses events.
+  nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
+  tolerations: [{operator: Exists}]

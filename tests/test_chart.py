@@ -1,0 +1,136 @@
+"""The Helm chart: a real API server takes it, and its pods run the main job under runc."""
+
+import json
+import subprocess
+
+import pytest
+import yaml
+
+from lab.cluster import STITCH, wait_until
+from tests.containers import SHOP_TIERS, Node, find_the_slow_container
+from tests.processes import free_port, output, running
+
+IMAGE = "--set=image.repository=registry.example/stitch"
+
+
+@pytest.fixture
+def kubernetes(conda_tools, tmp_path):
+    """An API server on loopback, with no node. Yields the flag that leads to it."""
+    etcd, peer, port = free_port(), free_port(), free_port()
+    (tmp_path / "tokens").write_text("secret,admin,1,system:masters\n")
+    output("openssl", "genrsa", "-out", tmp_path / "key")
+    store = f"""etcd --data-dir={tmp_path}/etcd --listen-client-urls=http://127.0.0.1:{etcd}
+        --advertise-client-urls=http://127.0.0.1:{etcd}
+        --listen-peer-urls=http://127.0.0.1:{peer}"""
+    server = f"""{conda_tools}/bin/kube-apiserver --etcd-servers=http://127.0.0.1:{etcd}
+        --bind-address=127.0.0.1 --advertise-address=127.0.0.1 --secure-port={port}
+        --endpoint-reconciler-type=none --cert-dir={tmp_path} --token-auth-file={tmp_path}/tokens
+        --service-account-key-file={tmp_path}/key --service-account-signing-key-file={tmp_path}/key
+        --service-account-issuer=test --service-cluster-ip-range=10.8.0.0/24
+        --disable-admission-plugins=ServiceAccount"""
+    access = {"server": f"https://127.0.0.1:{port}", "insecure-skip-tls-verify": True}
+    config = {
+        "clusters": [{"name": "t", "cluster": access}],
+        "users": [{"name": "t", "user": {"token": "secret"}}],
+        "contexts": [{"name": "t", "context": {"cluster": "t", "user": "t"}}],
+        "current-context": "t",
+    }
+    (tmp_path / "config").write_text(json.dumps(config))
+    flag = f"--kubeconfig={tmp_path}/config"
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    with running(store.split(), **quiet), running(server.split(), **quiet):
+        probe = [conda_tools / "bin/kubectl", flag, "get", "--raw=/readyz"]
+        wait_until(lambda: subprocess.run(probe, **quiet).returncode == 0, "the API server")
+        yield flag
+
+
+def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
+    conda_tools, kubernetes, packages, tmp_path
+):
+    (chart,) = packages.glob("*.tgz")
+    helm = conda_tools / "bin/helm", kubernetes, "--namespace=stitch"
+    kubectl = [conda_tools / "bin/kubectl", kubernetes, f"--cache-dir={tmp_path}", "-n=stitch"]
+
+    def workloads():
+        listed = json.loads(output(*kubectl, "get", "statefulsets,daemonsets", "-o=json"))
+        return {item["metadata"]["name"]: item["spec"]["template"] for item in listed["items"]}
+
+    output(*helm, "lint", "--strict", chart, IMAGE)
+    output(*helm, "install", "stitch", chart, IMAGE, "--create-namespace")
+    assert "--bootstrap-if-new" in str(workloads()["stitch-etcd"])
+    output(*helm, "upgrade", "stitch", chart, "--reuse-values")
+    assert "--bootstrap" not in str(workloads()["stitch-etcd"])
+
+    def admitted():
+        names = set()
+        for name, template in workloads().items():
+            pod = {"apiVersion": "v1", "kind": "Pod", "metadata": {"name": name}}
+            template["spec"]["volumes"].append({"name": "data", "emptyDir": {}})
+            text = json.dumps(pod | {"spec": template["spec"]}).encode()
+            create = [*kubectl, "create", "--dry-run=server", "-f=-"]
+            names |= {name} if subprocess.run(create, input=text).returncode == 0 else set()
+        return names
+
+    assert admitted() == {"stitch-collector", "stitch-etcd", "stitch-stitcher"}
+    policy = "pod-security.kubernetes.io/enforce=restricted"
+    output(*kubectl, "label", "namespace", "stitch", policy)
+    assert admitted() == {"stitch-etcd", "stitch-stitcher"}
+
+
+def start_pod(node, bundle, name, spec, secrets):
+    """Does what a kubelet would with the parts of a pod that the chart uses."""
+    (container,) = spec["containers"]
+    user = spec["securityContext"]["runAsUser"]
+    volumes = {volume["name"]: volume for volume in spec["volumes"]}
+    mounts = {}
+    for mount in container["volumeMounts"]:
+        folder = mounts[mount["mountPath"]] = node.folder / f"{name}.{mount['name']}"
+        folder.mkdir(exist_ok=True)
+        volume = volumes.get(mount["name"], {})
+        for source in volume.get("projected", {}).get("sources", [volume]):
+            if secret := source.get("secret"):
+                files = secrets[secret.get("name") or secret["secretName"]]
+                for item in secret.get("items", [{"key": key, "path": key} for key in files]):
+                    (folder / item["path"]).parent.mkdir(exist_ok=True)
+                    (folder / item["path"]).write_text(files[item["key"]])
+        output("chown", "-R", f"{user}:{user}", folder)
+    arguments = [a.replace("$(POD)", name).replace("$(NODE)", "node-1") for a in container["args"]]
+    capabilities = container["securityContext"]["capabilities"]["add"]
+    node.start(name, bundle, arguments, mounts, user, capabilities, spec.get("hostPID", False))
+
+
+def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
+    conda_tools, packages, image, tmp_path
+):
+    (chart,) = packages.glob("*.tgz")
+    tiers = f"--set-json=collector.args={json.dumps(SHOP_TIERS)}"
+    text = output(conda_tools / "bin/helm", "template", "s", chart, "-n=ns", IMAGE, tiers)
+    members = ",".join(f"s-etcd-{i}.s-etcd.ns.svc" for i in range(3))
+    output(STITCH, "certs", f"--output={tmp_path}/certs", f"--etcd-hosts={members}")
+    secrets = {"s-token": {"token": "0123456789abcdef"}}
+    for role in "collector", "etcd", "stitcher", "stitcher/etcd":
+        files = (tmp_path / "certs" / role).glob("*.pem")
+        secrets[f"s-{role.replace('/', '-')}"] = {file.name: file.read_text() for file in files}
+
+    with Node(tmp_path) as node:
+        pods = {}
+        for item in yaml.safe_load_all(text):
+            for i in range(item["spec"].get("replicas", 1) if "template" in item["spec"] else 0):
+                name = f"{item['metadata']['name']}-{i}"
+                pods[name] = item["spec"]["template"]["spec"]
+                node.add_address(name, f"{name}.{item['spec'].get('serviceName')}.ns.svc")
+        for name, spec in pods.items():
+            start_pod(node, image, name, spec, secrets)
+
+        def ask(*question):
+            return node.ask("s-stitcher-0", *question, "--cluster=127.0.0.1:7400", "--certs=/certs")
+
+        cause = find_the_slow_container(node, image, ask)["causes"][0]
+        assert (cause["host"], cause["tier"], cause["kind"]) == ("node-1", "store", "sleep")
+
+        # An etcd member that lost its disk rejoins, and founds no cluster of its own.
+        node.stop("s-etcd-1")
+        output("rm", "-r", tmp_path / "s-etcd-1.data")
+        start_pod(node, image, "s-etcd-1", pods["s-etcd-1"], secrets)
+        wait_until(lambda: "joining the other members" in node.log("s-etcd-1"), "the member", 60)
+        assert sum(stitcher["live"] for stitcher in ask("status")["nodes"]) == 3
