@@ -19,7 +19,8 @@ from lab.cluster import Cluster
 from lab.grade.truth import Json
 
 # Hosts and seconds. A lean host serves far more requests, and each one is graded.
-CASES = {"fleet": (60, 20), "lean": (12, 20), "real": (5, 30), "live": (30, 60)}
+CASES = {"fleet": (60, 20), "lean": (12, 20), "real": (30, 10), "live": (30, 60)}
+CASES |= {workload: (0, 30) for workload in inputs.WORKLOADS}
 # One simulator keeps up with this many hosts in real time.
 HOSTS_OF_A_FLEET = 150
 
@@ -34,6 +35,7 @@ def stream(cluster: Cluster, options: argparse.Namespace, seconds: int, fleet: J
     """Streams in real time. Only the first fleet has the incident and a truth."""
     parts = -(-fleet["hosts"] // HOSTS_OF_A_FLEET)
     common = dict(cluster=cluster.address, seconds=seconds, hosts=fleet["hosts"] // parts)
+    common["shape"] = options.shape
     common |= dict(start=time.time() + 1, threads=max(1, (os.cpu_count() or 1) // parts))
     others = [
         dict(seed=options.seed + 1000 * part, prefix=f"f{part}-", incident="none")
@@ -69,8 +71,8 @@ def measure(case: str, options: argparse.Namespace, scratch: Path) -> Json:
     folder = (options.inputs or scratch) / f"{case}-{hosts}-{seconds}-{options.seed}"
     fleet = dict(hosts=hosts, seed=options.seed, truth_every=options.truth_every)
     fleet["incident"] = options.incident
-    if case == "real" and not folder.exists():
-        inputs.record_real(folder, options.seed, seconds)
+    if case in inputs.WORKLOADS and not folder.exists():
+        inputs.record(case, folder, options.seed, seconds)
     elif case != "live" and not folder.exists():
         inputs.simulate(folder, seconds=seconds, shape=case, **fleet)
 
@@ -83,12 +85,17 @@ def measure(case: str, options: argparse.Namespace, scratch: Path) -> Json:
             row = replay(cluster, folder)
         cluster.settle(600)
         cpu += row.pop("killed_cpu_s", 0) + sum(node.cpu_seconds() for node in cluster.nodes)
+        # Frames, tasks and samples cost CPU, and earn no credit.
+        counted = row["events"] * (inputs.plain_share(folder) if case in inputs.WORKLOADS else 1)
+        requests = sum(window["requests"] for window in cluster.lines("windows"))
         row |= {
             "seconds": round(time.monotonic() - begun, 1),
             "resident_mb": [node.resident_bytes() >> 20 for node in cluster.nodes],
             "stored_mb": stored_megabytes(cluster),
             "bytes_per_event": round(row.pop("bytes") / row["events"], 2),
-            "m_events_per_cpu_s": round(row["events"] / cpu / 1e6, 2),
+            "m_events_per_cpu_s": round(counted / cpu / 1e6, 2),
+            "cpu_us_per_request": round(cpu / requests * 1e6, 2),
+            "requests": requests,
         }
         return (
             {"case": case} | row | check(cluster.address, folder, row["events"], not options.quick)
@@ -102,6 +109,7 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, help="simulated hosts, in place of each case's own")
     parser.add_argument("--seconds", type=int, help="in place of each case's own")
     parser.add_argument("--disk", default="20G", help="for each stitcher")
+    parser.add_argument("--shape", default="fleet", help="live: as for `stitch-lab fleet`")
     parser.add_argument("--kill-at", type=float, help="live: kill a stitcher after so many seconds")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--incident", default="lock", help="as for `stitch-lab fleet`")

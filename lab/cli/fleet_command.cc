@@ -103,7 +103,8 @@ Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   Options& options = flags->options;
   options.threads = static_cast<int>(std::thread::hardware_concurrency());
-  const std::map<std::string, Shape> shapes{{"fleet", Shape::kFleet}, {"lean", Shape::kLean}};
+  const std::map<std::string, Shape> shapes{
+      {"fleet", Shape::kFleet}, {"lean", Shape::kLean}, {"real", Shape::kReal}};
   const std::map<std::string, Incident> incidents{{"none", Incident::kNone},
                                                   {"lock", Incident::kLock},
                                                   {"disk", Incident::kDisk},
@@ -118,7 +119,9 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--truth", flags->truth, "Folder for the truth (default: --output)");
   command.add_option("--truth-every", options.truth_every, "Describe one request in so many")
       ->check(CLI::PositiveNumber);
-  command.add_option("--shape", options.shape, "fleet: 2,250 events a request; lean: 100")
+  command
+      .add_option("--shape", options.shape,
+                  "fleet: 2,250 events a request; lean: 100; real: 200, nearly all markers")
       ->transform(CLI::CheckedTransformer(shapes).description(""));
   command.add_option("--rate", options.events_per_second, "Mean events/s of a host")
       ->check(CLI::Range(100.0, 400000.0));

@@ -12,6 +12,7 @@ namespace {
 
 struct Profile {
   double events = 0;
+  double added = 0;  // Frames, samples and the like: all that is not of calls and the scheduler.
   double bytes = 0;
   double markers = 0;
   double sockets = 0;
@@ -58,6 +59,7 @@ void Add(const std::filesystem::path& path, Profile& profile) {
     Event previous{.time = batch.header.begin};
     for (const Event& event : batch.events) {
       ++profile.events;
+      profile.added += event.type > Type::kGap ? 1 : 0;
       profile.sockets += sockets.contains(event.object) ? 1 : 0;
       profile.futexes += event.op == Op::kFutexWait || event.op == Op::kFutexWake ? 1 : 0;
       profile.scheduler += event.type >= Type::kSwitchOut && event.type <= Type::kWake ? 1 : 0;
@@ -70,19 +72,22 @@ void Add(const std::filesystem::path& path, Profile& profile) {
 
 int Run(const std::vector<std::string>& paths) {
   fmt::print(
-      "| Input | M events | Markers | Socket | Futex | Scheduler | Thread changes | "
+      "| Input | M events | Frames, tasks, samples | Markers | Socket | Futex | Scheduler | Thread "
+      "changes | "
       "Gap p50, p90 (ns) | Bytes/event | Decode ns | Encode ns |\n"
-      "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
+      "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|\n");
   for (const std::string& path : paths) {
     Profile all;
     for (const auto& file : FindRecordings({path})) Add(file, all);
     const double percent = 100 / all.events;
     fmt::print(
-        "| {} | {:.1f} | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {}, {} | {:.2f} | "
+        "| {} | {:.1f} | {:.2f}% | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {:.0f}% | {}, {} | "
+        "{:.2f} | "
         "{:.1f} | {:.1f} |\n",
-        path, all.events / 1e6, all.markers * percent, all.sockets * percent, all.futexes * percent,
-        all.scheduler * percent, all.thread_changes * percent, all.GapAt(0.5), all.GapAt(0.9),
-        all.bytes / all.events, all.decode_ns / all.events, all.encode_ns / all.events);
+        path, all.events / 1e6, all.added * percent, all.markers * percent, all.sockets * percent,
+        all.futexes * percent, all.scheduler * percent, all.thread_changes * percent,
+        all.GapAt(0.5), all.GapAt(0.9), all.bytes / all.events, all.decode_ns / all.events,
+        all.encode_ns / all.events);
   }
   return 0;
 }

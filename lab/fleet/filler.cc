@@ -47,7 +47,10 @@ void Fill(const Work& work, Random& random, std::vector<Event>& events) {
   Pen pen(events, random, kit.thread, 0);
   while (events.size() - first + 1 < work.events) {
     const bool may_block = kit.helper != 0 && events.size() - first + 16 < work.events;
-    const uint32_t draw = random.Below(may_block ? 200 : 194);
+    uint32_t draw = random.Below(may_block ? 200 : 194);
+    // Two draws in three are for one of the last three kinds, which have no quiet events.
+    if (!kit.plain && !random.OneIn(3))
+      draw = 191 + random.Below(may_block ? 9 : kit.helper != 0 ? 6 : 3);
     if (draw < 84) {
       PlainCall(pen, random);
     } else if (draw < 134) {

@@ -14,6 +14,7 @@ namespace stitch::fleet {
 enum class Shape : uint8_t {
   kFleet,  // About 2,250 events and 10 to 12 hops a request.
   kLean,   // About 100 events and 3 hops a request.
+  kReal,   // As real hosts: 5 hops of about 40 events each, nearly all of them markers.
 };
 
 enum class Incident : uint8_t {

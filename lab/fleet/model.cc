@@ -14,6 +14,8 @@ struct ShapeModel {
 
 constexpr ShapeModel kFleetShape{2250, {1, 1, 9}, {1.0 / 6, 1.0 / 3, 1.0 / 2}, {17, 74, 19}};
 constexpr ShapeModel kLeanShape{100, {1, 1, 1}, {1.0 / 3, 1.0 / 3, 1.0 / 3}, {15, 24, 17}};
+constexpr ShapeModel kRealShape{200, {1, 1, 3}, {1.0 / 6, 1.0 / 3, 1.0 / 2}, {15, 34, 18}};
+constexpr std::array kShapes = {kFleetShape, kLeanShape, kRealShape};
 
 Id AddFutex(Host& host, uint64_t address, std::string label = {}) {
   return AddObject(host, {.kind = ObjectKind::kFutex,
@@ -70,7 +72,8 @@ void StartHost(Host& host, const Options& options, Random& random) {
       .log_file = AddObject(host, {.kind = ObjectKind::kFile, .key = 11, .label = "access.log"}),
       .data_file = AddObject(host, {.kind = ObjectKind::kFile, .key = 12, .label = "table.dat"}),
       .idle_futex = AddFutex(host, heap + 0x100),
-      .neighbour = AddThread(host, {.tid = 77, .pid = 77, .traced = false, .name = "kworker/0:1"})};
+      .neighbour = AddThread(host, {.tid = 77, .pid = 77, .traced = false, .name = "kworker/0:1"}),
+      .plain = options.shape != Shape::kReal};
   for (int i = 0; i < (host.tier == kGateway ? 8 : 2); ++i) {
     const char* role = host.tier == kGateway ? "loop" : "dispatcher";
     StartThread(host, host.loops.emplace_back(), fmt::format("{}-{}", role, i), shared);
@@ -101,7 +104,7 @@ Id AddObject(Host& host, ObjectInfo info) {
 void RenewThread(Worker& worker) { worker.kit.thread = AddThread(*worker.host, worker.info); }
 
 Fleet::Fleet(const Options& options, Random& random) {
-  const ShapeModel& shape = options.shape == Shape::kFleet ? kFleetShape : kLeanShape;
+  const ShapeModel& shape = kShapes[static_cast<size_t>(options.shape)];
   requests_per_second = options.hosts * options.events_per_second / shape.events;
   for (const Tier tier : {kGateway, kOrder, kLedger}) {
     const int count = tier == kLedger

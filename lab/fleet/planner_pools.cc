@@ -63,7 +63,9 @@ void Planner::Call(Worker& worker) {
     return At(turn.time, Action::kLook, &worker);
   }
   --hop.stages_left;
-  const uint32_t calls = !fleet_shape ? 1 : hop.stages_left == 1 ? 2 + random_.Below(3) : 3;
+  uint32_t calls = options_.shape == Shape::kLean ? 1 : 3;
+  if (options_.shape != Shape::kLean && hop.stages_left == (fleet_shape ? 1 : 0))
+    calls = 2 + random_.Below(3);
   for (uint32_t i = 0; i < calls; ++i) Send(hop, kLedger, turn);
   At(turn.time, Action::kCollect, &worker);
 }

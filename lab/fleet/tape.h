@@ -21,6 +21,7 @@ struct Kit {
   Id data_file = 0;
   Id idle_futex = 0;  // Nobody waits on it.
   Id neighbour = 0;   // An untraced thread that takes the CPU.
+  bool plain = true;  // Most of its other calls are plain ones, or on files.
 };
 
 // A stretch that the renderer fills with about so many events.
