@@ -16,6 +16,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.host }} is {{ $value | humanizeDuration }} behind, and no later window can become final"
+      - alert: StitchHostGivenUp
+        expr: max by (job, host) (stitch_host_given_up) == 1
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.host }} fell silent and is no longer waited for; `stitch retire` takes it off the list"
+      - alert: StitchEtcdFails
+        expr: min by (job) (stitch_meta_store_writable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd is unreachable or full: no window becomes final, and no host can join"
+      - alert: StitchNotReady
+        expr: stitch_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve; its log says what it waits for"
+      - alert: StitchOverloaded
+        expr: max by (job) (stitch_overloaded) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The stitchers do not keep up, and collectors are slowed; add stitchers"
       - alert: StitchLosesEvents
         expr: max by (job, reason) (increase(stitch_events_lost_total[5m])) > 0
         labels: {severity: warning}

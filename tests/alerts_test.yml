@@ -11,6 +11,10 @@ tests:
       - {series: 'stitch_streams_short_of_copies{job="s"}', values: 0x40 3x10}
       - {series: 'stitch_audit_balanced{job="s"}', values: 1x40 0x10}
       - {series: 'stitch_results_lost{job="s"}', values: 0x40 1x10}
+      - {series: 'stitch_host_given_up{job="s", host="h"}', values: _x41 1x10}
+      - {series: 'stitch_meta_store_writable{job="s"}', values: 1x40 0x10}
+      - {series: 'stitch_ready{job="s", instance="a"}', values: 1x40 0x10}
+      - {series: 'stitch_overloaded{job="s"}', values: 0x40 1x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 39m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -18,6 +22,10 @@ tests:
         exp_samples:
           - {labels: '{alertname="StitchLatencyRose"}', value: 1}
           - {labels: '{alertname="StitchHostLags"}', value: 1}
+          - {labels: '{alertname="StitchHostGivenUp"}', value: 1}
+          - {labels: '{alertname="StitchEtcdFails"}', value: 1}
+          - {labels: '{alertname="StitchNotReady"}', value: 1}
+          - {labels: '{alertname="StitchOverloaded"}', value: 1}
           - {labels: '{alertname="StitchLosesEvents"}', value: 1}
           - {labels: '{alertname="StitchShortOfCopies"}', value: 1}
           - {labels: '{alertname="StitchAuditFails"}', value: 1}

@@ -4,45 +4,31 @@
 
 #include <memory>
 
-#include "base/core/compress.h"
 #include "base/core/error.h"
 #include "cluster/control/identity.h"
 
 namespace stitch {
 namespace {
 
-constexpr uint32_t kStateFormat = 1;
-constexpr const char* kAllPrefix = "stitch/control/";
-constexpr const char* kStateKey = "stitch/control/state";
 constexpr const char* kHeadPrefix = "stitch/control/head/";
 constexpr const char* kStampKey = "stitch/control/head/stamp";
 constexpr const char* kSealKey = "stitch/control/head/seal";
-constexpr size_t kMaxStateBytes = 16 << 20;
 
 // Heartbeats tell of changes sooner. The poll finds those of a node that died right after.
 constexpr Nanos kPollInterval = 500 * kMillisecond;
 constexpr Nanos kRememberInterval = kSecond;
 constexpr int kMaxAttempts = 20;
+constexpr uint64_t kMostChangesRead = 32;
 // Longer than the pause of any part between two tries of a write.
 constexpr Nanos kWriteRetried = 5 * kSecond;
-
-std::string DepartureKey(StreamId stream) { return fmt::format("stitch/departed/{:016x}", stream); }
 
 MetaStore::Entry EntryOf(const MetaStore::Outcome& outcome, std::string_view key) {
   const auto at = std::ranges::find(outcome.entries, key, &MetaStore::Entry::key);
   return at == outcome.entries.end() ? MetaStore::Entry{} : *at;
 }
 
-pb::ControlState ParseState(const std::string& value) {
-  pb::ControlState state;
-  if (value.empty()) return state;
-  std::string bytes;
-  Decompress(value, kMaxStateBytes, bytes);
-  if (!state.ParseFromString(bytes) || state.format() != kStateFormat) {
-    throw Error("its state has format {}, and this program reads format {}", state.format(),
-                kStateFormat);
-  }
-  return state;
+uint64_t VersionOf(const MetaStore::Outcome& outcome) {
+  return std::strtoull(EntryOf(outcome, kStampKey).value.c_str(), nullptr, 10);
 }
 
 // etcd 3.4.20 to 3.4.41 can answer a read from the past when a member was paused. A write goes
@@ -114,7 +100,7 @@ void Control::Sync(Done done) {
 
 void Control::RunSync() {
   if (syncs_.empty() || std::exchange(syncing_, true)) return;
-  Exchange({}, false, [this, waiting = std::exchange(syncs_, {})](Result result) {
+  Exchange({}, 1, [this, waiting = std::exchange(syncs_, {})](Result result) {
     for (const Done& done : waiting) done(result != Result::kUnknown);
     syncing_ = false;
     RunSync();
@@ -138,72 +124,52 @@ void Control::RunUpdate() {
     }
     if (!updates_.empty()) RunUpdate();
   };
-  Edit edit{state_};
+  Edit edit{state()};
   if (!updates_.front().change(edit)) return loop_.Post([finish] { finish(Result::kApplied); });
-  edit.state.set_format(kStateFormat);
-  edit.state.set_version(state_.version() + 1);
   MetaStore::Transaction transaction = Unchanged();
-  transaction.writes = {{kStateKey, Compress(edit.state.SerializeAsString())},
-                        {kStampKey, std::to_string(edit.state.version())}};
-  for (const auto& [stream, departure] : edit.departures) {
-    transaction.writes.push_back({DepartureKey(stream), departure.SerializeAsString()});
-  }
-  Exchange(std::move(transaction), true, finish);
+  transaction.writes = std::move(edit.departures);
+  transaction.writes.push_back({kStampKey, std::to_string(state().version() + 1)});
+  log_.Store(std::move(edit.state), transaction.writes);
+  Exchange(std::move(transaction), 1, finish);
 }
 
 void Control::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done) {
-  const bool undercut = std::ranges::any_of(state_.roster(), [&](const pb::Tenure& tenure) {
+  const bool undercut = std::ranges::any_of(state().roster(), [&](const pb::Tenure& tenure) {
     return tenure.id() > roster_revision && tenure.first_window() < next.read_before();
   });
-  if (undercut || next.number() != seal_.number() + 1 || epoch != state_.epoch()) {
+  if (undercut || next.number() != seal_.number() + 1 || epoch != state().epoch()) {
     return loop_.Post([done] { done(false); });
   }
   MetaStore::Transaction transaction = Unchanged();
   transaction.writes = {{kSealKey, next.SerializeAsString()}};
-  Exchange(std::move(transaction), false, [=, this](Result result) {
+  Exchange(std::move(transaction), 1, [=, this](Result result) {
     if (result == Result::kRefused) return MoveSeal(next, epoch, roster_revision, done);
     done(result == Result::kApplied);
   });
 }
 
-void Control::ReadDepartures(const std::vector<StreamId>& streams,
-                             std::function<void(std::optional<Departures>)> done) {
-  if (streams.empty()) return done(Departures{});
-  const auto middle = streams.begin() + std::min(streams.size(), kMaxDeparturesAtOnce);
-  const std::vector<StreamId> first(streams.begin(), middle);
-  const std::vector<StreamId> rest(middle, streams.end());
-  MetaStore::Transaction transaction;
-  for (const StreamId stream : first) transaction.reads.push_back(DepartureKey(stream));
-  meta_.Run(std::move(transaction), [=, this](std::optional<MetaStore::Outcome> outcome) {
-    if (!outcome) return done(std::nullopt);
-    ReadDepartures(rest, [=](std::optional<Departures> found) {
-      for (const StreamId stream : first) {
-        const MetaStore::Entry entry = EntryOf(*outcome, DepartureKey(stream));
-        if (found && entry.revision != 0) (*found)[stream].ParseFromString(entry.value);
-      }
-      done(std::move(found));
-    });
-  });
-}
-
-void Control::Exchange(MetaStore::Transaction transaction, bool read_state,
+void Control::Exchange(MetaStore::Transaction transaction, uint64_t changes,
                        std::function<void(Result)> done) {
   if (transaction.writes.empty() || answered_revision_ >= seen_.meta_revision()) {
-    return Send(std::move(transaction), read_state, std::move(done));
+    return Send(std::move(transaction), changes, std::move(done));
   }
   // A peer has seen more. Only a store that has lost that would take our write, and would then be
   // at the revision that the peer saw, with other contents.
-  Send({}, read_state,
-       [=](Result read) { done(read == Result::kUnknown ? read : Result::kRefused); });
+  Send({}, changes, [=](Result read) { done(read == Result::kUnknown ? read : Result::kRefused); });
 }
 
-void Control::Send(MetaStore::Transaction transaction, bool read_state,
+void Control::Send(MetaStore::Transaction transaction, uint64_t changes,
                    std::function<void(Result)> done) {
   if (stopped_) return;
-  transaction.reads = {read_state ? kAllPrefix : kHeadPrefix};
+  const uint64_t from = state().version() + 1;
+  const bool whole = changes == kEverything;
+  transaction.reads = {whole ? std::string(kControlPrefix) : kHeadPrefix};
+  for (uint64_t i = 0; !whole && i < changes; ++i) {
+    transaction.reads.push_back(StateLog::ChangeKey(from + i));
+  }
   const bool logged = !transaction.writes.empty();
   // An answer may be older than one that overtook it, but not than what was seen before it began.
-  meta_.Run(std::move(transaction), [this, done = std::move(done), logged, read_state,
+  meta_.Run(std::move(transaction), [=, this, done = std::move(done),
                                      floor = seen_](std::optional<MetaStore::Outcome> outcome) {
     if (stopped_) return;
     if (!outcome && logged) {
@@ -212,29 +178,33 @@ void Control::Send(MetaStore::Transaction transaction, bool read_state,
     }
     if (!outcome) return done(Result::kUnknown);
     if (!logged && outcome->revision < floor.meta_revision()) {
-      return Send(LoggedRead(), read_state, done);
+      return Send(LoggedRead(), changes, done);
     }
     const Result result = outcome->applied ? Result::kApplied : Result::kRefused;
     bool adopted = false;
     try {
-      adopted = Adopt(*outcome, floor);
+      adopted = Adopt(*outcome, floor, whole);
     } catch (const Error& error) {
+      IndexRoster();
       return Stop(true, fmt::format("cannot use the meta store: {}", error.what()));
     }
     if (adopted) return done(result);
-    Exchange({}, true, [=](Result read) { done(read == Result::kUnknown ? read : result); });
+    const uint64_t behind = VersionOf(*outcome) - state().version();
+    const bool listed = from > 1 && EntryOf(*outcome, StateLog::ChangeKey(from)).revision != 0;
+    const bool near = listed && changes < behind && behind <= kMostChangesRead;
+    Exchange({}, near ? 2 * behind : kEverything,
+             [=](Result read) { done(read == Result::kUnknown ? read : result); });
   });
 }
 
-bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor) {
+bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor, bool whole) {
   RequireAtLeast("revision", outcome.revision, floor.meta_revision());
   const MetaStore::Entry stamp = EntryOf(outcome, kStampKey);
   const MetaStore::Entry seal_entry = EntryOf(outcome, kSealKey);
   pb::Seal seal;
   if (!seal.ParseFromString(seal_entry.value)) throw Error("its seal is damaged");
   RequireAtLeast("seal number", seal.number(), floor.seal_number());
-  RequireAtLeast("state version", std::strtoull(stamp.value.c_str(), nullptr, 10),
-                 floor.state_version());
+  RequireAtLeast("state version", VersionOf(outcome), floor.state_version());
   const bool reachable_before = silence() < kPatience;
   if (!reachable_before) present_since_ = loop_.Steady();
   answered_at_ = loop_.Steady();
@@ -245,17 +215,19 @@ bool Control::Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor
   const bool new_seal = seal_entry.revision > seal_revision_;
   if (new_state || new_seal || !reachable_before) writes_fail_since_.reset();
   if (new_state) {
-    const MetaStore::Entry entry = EntryOf(outcome, kStateKey);
-    if (entry.revision == 0) return false;
-    pb::ControlState state = ParseState(entry.value);
-    if (seen_.cluster() != 0 && seen_.cluster() != state.cluster()) {
+    if (!log_.Catch(outcome.entries, VersionOf(outcome), whole)) return false;
+    if (state().format() > options_.newest_format) {
+      options_.on_misconfigured();
+      throw Error("the cluster has gone on to format {}, and this program knows only format {}",
+                  state().format(), options_.newest_format);
+    }
+    if (seen_.cluster() != 0 && seen_.cluster() != state().cluster()) {
       throw Error("it belongs to another cluster than this data folder does");
     }
-    state_ = std::move(state);
     stamp_revision_ = stamp.revision;
     const bool first_contact = seen_.cluster() == 0;
-    seen_.set_cluster(state_.cluster());
-    seen_.set_state_version(state_.version());
+    seen_.set_cluster(state().cluster());
+    seen_.set_state_version(state().version());
     if (first_contact) SaveSeen();  // Or the folder could hold data and not yet know whose.
     IndexRoster();
   }
@@ -277,7 +249,7 @@ bool Control::refuses_writes() const {
 void Control::IndexRoster() {
   by_stream_.clear();
   first_window_ = kEndOfTime;
-  for (const pb::Tenure& tenure : state_.roster()) {
+  for (const pb::Tenure& tenure : state().roster()) {
     by_stream_[tenure.stream()] = &tenure;
     first_window_ = std::min(first_window_, tenure.first_window());
   }

@@ -1,8 +1,8 @@
 // This node's copy of the control state and the seal, and the only way to change either.
 //
-// The state is one value that is replaced by compare-and-swap. A small stamp changes with it, so
-// that polls and seals need not read it. Every answer is checked against the most that this node
-// and its peers have seen, and a meta store that has gone back stops the node.
+// Each change is a compare-and-swap on a small stamp, the state's version, and on the seal. Every
+// answer is checked against the most that this node and its peers have seen, and a meta store that
+// has gone back stops the node.
 #pragma once
 
 #include <deque>
@@ -12,20 +12,19 @@
 #include <vector>
 
 #include "base/runtime/runtime.h"
+#include "cluster/control/departures.h"
 #include "cluster/control/options.h"
-#include "cluster/control/state.h"
+#include "cluster/control/state_log.h"
 
 namespace stitch {
 
 class Control {
  public:
   using Done = std::function<void(bool ok)>;
-  using Departures = std::map<StreamId, pb::Departure>;
-  static constexpr size_t kMaxDeparturesAtOnce = 90;
 
   struct Edit {
     pb::ControlState state;
-    Departures departures;  // To be stored with it.
+    StateLog::Writes departures;  // To be stored with it; at most kMaxDeparturesAtOnce.
   };
   // Returns whether it changed anything. It runs again if the state or the seal moved meanwhile.
   using Change = std::function<bool(Edit&)>;
@@ -46,14 +45,15 @@ class Control {
   void Update(Change change, Done done);
   // As ClusterView::MoveSeal.
   void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision, Done done);
-  void ReadDepartures(const std::vector<StreamId>& streams,
-                      std::function<void(std::optional<Departures>)> done);
   // A peer has seen this revision, so the store can never answer with a lower one.
   void NoteRevision(int64_t revision);
 
-  const pb::ControlState& state() const { return state_; }
+  const pb::ControlState& state() const { return log_.state(); }
+  const StateLog& log() const { return log_; }
   const pb::Seal& seal() const { return seal_; }
   const pb::Identity& seen() const { return seen_; }
+  MetaStore& meta() const { return meta_; }
+  const NodeOptions& options() const { return options_; }
   NodeId self() const { return seen_.node(); }
   bool stopped() const { return stopped_; }
   // The stream's latest tenure on the roster, or null.
@@ -65,12 +65,13 @@ class Control {
   // How long ago the store last answered, and for how long it has done so without a break.
   Nanos silence() const { return loop_.Steady() - answered_at_; }
   Nanos presence() const { return answered_at_ - present_since_; }
-  bool reachable() const { return state_.version() > 0 && silence() < kPatience; }
+  bool reachable() const { return state().version() > 0 && silence() < kPatience; }
   // Whether this node's writes keep failing while its reads work, as when the store is full.
   bool refuses_writes() const;
 
  private:
   static constexpr Nanos kPatience = 1500 * kMillisecond;
+  static constexpr uint64_t kEverything = UINT64_MAX;
   enum class Result : uint8_t { kUnknown, kRefused, kApplied };
   struct Pending {
     Change change;
@@ -82,11 +83,12 @@ class Control {
   void RunSync();
   void RunUpdate();
   // Runs the transaction, and brings this copy up to date with the store as it left it.
-  void Exchange(MetaStore::Transaction transaction, bool read_state,
+  // It reads the next `changes` of the state along with it, or with kEverything all of its keys.
+  void Exchange(MetaStore::Transaction transaction, uint64_t changes,
                 std::function<void(Result)> done);
-  void Send(MetaStore::Transaction transaction, bool read_state, std::function<void(Result)> done);
+  void Send(MetaStore::Transaction transaction, uint64_t changes, std::function<void(Result)> done);
   // Returns false if the outcome has a stamp without its state. Throws Error for a bad store.
-  bool Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor);
+  bool Adopt(const MetaStore::Outcome& outcome, const pb::Identity& floor, bool whole);
   void IndexRoster();
   MetaStore::Transaction Unchanged() const;
   void Remember();
@@ -99,7 +101,7 @@ class Control {
   std::vector<Task> on_state_;
   std::vector<Task> on_seal_;
 
-  pb::ControlState state_;
+  StateLog log_;
   pb::Seal seal_;
   int64_t stamp_revision_ = 0;
   int64_t seal_revision_ = 0;

@@ -14,6 +14,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kForwardTimeout = 3 * kSecond;
+// What is admitted at once must fit into one request to etcd, which takes 1.5 MiB.
+constexpr size_t kMostWaitingBytes = 256 << 10;
 
 pb::OpenReply Reply(pb::OpenReply::Status status, const std::string& error = "") {
   pb::OpenReply reply;
@@ -24,7 +26,7 @@ pb::OpenReply Reply(pb::OpenReply::Status status, const std::string& error = "")
 
 // Each stream has an open tenure, or has ended for good and is in `past`.
 pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& state,
-                     const Control::Departures& past,
+                     const Departures& past,
                      const std::function<const pb::Tenure*(StreamId)>& open_tenure) {
   pb::OpenReply reply = Reply(pb::OpenReply::OK);
   for (const pb::OpenRequest::Stream& stream : request.streams()) {
@@ -49,7 +51,7 @@ class Admission {
  public:
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
-            const Control::Departures& past)
+            const Departures& past)
       : state_(state),
         seal_(seal),
         peers_(peers),
@@ -171,7 +173,7 @@ class Admission {
   pb::ControlState& state_;
   const pb::Seal& seal_;
   const Peers& peers_;
-  const Control::Departures& past_;
+  const Departures& past_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
   // The tenures that have an origin.
@@ -184,7 +186,7 @@ class Admission {
 struct Enroller::Round {
   std::vector<Call> calls;
   uint64_t roster_revision = 0;  // When `past` was gathered.
-  Control::Departures past;
+  Departures past;
 };
 
 Enroller::Enroller(Network& network, Control& control, Peers& peers)
@@ -224,7 +226,7 @@ void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
   if (const std::string fault = FaultOf(request); !fault.empty()) {
     return respond(Pack(Reply(pb::OpenReply::REFUSED, fault)));
   }
-  if (!started_ || waiting_streams_ > kMaxStreamsInACall) {
+  if (!started_ || waiting_bytes_ > kMostWaitingBytes) {
     return respond(Pack(Reply(pb::OpenReply::RETRY, "the stitcher is starting or busy")));
   }
   // Finding an owner needs neither the planner nor the meta store, either of which may be down.
@@ -242,14 +244,14 @@ void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
                          Pack(request), kForwardTimeout,
                          [respond](auto reply) { respond(reply.value_or(Message{})); });
   }
-  waiting_streams_ += 1 + request.streams_size();
+  waiting_bytes_ += request.ByteSizeLong();
   waiting_.push_back({std::move(request), std::move(respond)});
   Next();
 }
 
 void Enroller::Next() {
   if (waiting_.empty() || std::exchange(running_, true)) return;
-  waiting_streams_ = 0;
+  waiting_bytes_ = 0;
   auto round = std::make_shared<Round>(
       Round{std::exchange(waiting_, {}), control_.state().roster_revision()});
   std::vector<StreamId> absent;
@@ -273,7 +275,7 @@ void Enroller::Next() {
     }
     return current && edit.state.roster_revision() != round->roster_revision;
   };
-  control_.ReadDepartures(absent, [=, this](std::optional<Control::Departures> departures) {
+  ReadDepartures(control_.meta(), absent, [=, this](std::optional<Departures> departures) {
     if (!departures) return Finish(*round, false);
     for (const auto& [stream, departure] : *departures) round->past[stream] = departure;
     control_.Update(admit, [=, this](bool ok) { Finish(*round, ok); });

@@ -38,7 +38,7 @@ class Enroller {
   bool started_ = false;
   bool running_ = false;
   std::vector<Call> waiting_;
-  size_t waiting_streams_ = 0;
+  size_t waiting_bytes_ = 0;
 };
 
 }  // namespace stitch

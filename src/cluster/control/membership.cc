@@ -140,6 +140,8 @@ bool Membership::Register(pb::ControlState& state) {
   member.set_address(options_.address);
   member.set_incarnation(incarnation_);
   member.set_live(true);
+  member.set_newest_format(options_.newest_format);
+  member.set_version(STITCH_VERSION);
   state.set_epoch(state.epoch() + 1);
   for (pb::Tenure& tenure : *state.mutable_roster()) {
     if (Serves(tenure, self)) tenure.set_epoch(tenure.epoch() + 1);

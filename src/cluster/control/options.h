@@ -8,6 +8,9 @@
 
 namespace stitch {
 
+// Of all that stitchers read of each other's: see docs/formats/replication.md.
+inline constexpr uint32_t kNewestFormat = 2;
+
 struct NodeOptions {
   std::string address;  // At which peers and collectors reach this node.
   uint64_t memory = uint64_t{2} << 30;
@@ -20,6 +23,9 @@ struct NodeOptions {
   // How long results are kept, if there is room: every graph, and the slow ones with the summaries.
   Nanos keep_graphs = 6 * 3600 * kSecond;
   Nanos keep_summaries = 28 * 24 * 3600 * kSecond;
+  // The high marks of about so many ended streams are kept, so that a retry is known for one.
+  uint64_t kept_departures = 1 << 16;
+  uint32_t newest_format = kNewestFormat;  // Tests raise it, to stand for a later program.
 
   // Called once, when the node is a member, has read its disk and serves.
   std::function<void()> on_ready = [] {};

@@ -30,6 +30,16 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   InsertById(former, std::move(tenure));
 }
 
+// Members that are down count too, since they must be able to come back.
+bool RaiseFormat(pb::ControlState& state) {
+  uint32_t common = UINT32_MAX;
+  for (const pb::Member& member : state.members())
+    common = std::min(common, member.newest_format());
+  if (common <= state.format()) return false;
+  state.set_format(common);
+  return true;
+}
+
 bool ForgetFormer(pb::ControlState& state, Nanos now) {
   const int before = state.former_size();
   EraseIf(*state.mutable_former(),
@@ -61,6 +71,7 @@ void Planner::Tick() {
   std::set<NodeId> living = Living();
   if (!round && living == living_ && version_ == control_.state().version() &&
       proposals_ == peers_.proposals()) {
+    if (!grown_groups_.empty()) TrimDepartures();
     return;
   }
   if (round) next_round_ = loop_.Steady() + kRoundInterval;
@@ -111,19 +122,21 @@ std::set<NodeId> Planner::Living() const {
   return living;
 }
 
-bool Planner::Plan(Control::Edit& edit, bool balance) const {
+bool Planner::Plan(Control::Edit& edit, bool round) {
   pb::ControlState& state = edit.state;
   bool changed = MarkLiving(state);
   changed |= AcceptProposals(state);
   changed |= RemoveSealed(edit);
   changed |= ForgetFormer(state, peers_.Now());
   changed |= RemoveDrained(state);
+  changed |= RaiseFormat(state);
+  changed |= round && control_.log().has_unstored();
   Placement placement = PlacementOf(state, peers_);
   if (!placement.possible()) return changed;
   changed |= placement.Repair();
   const bool calm = std::ranges::all_of(
       state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
-  if (balance && calm) changed |= placement.Balance();
+  if (round && calm) changed |= placement.Balance();
   return changed;
 }
 
@@ -156,7 +169,7 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
   return changed;
 }
 
-bool Planner::RemoveSealed(Control::Edit& edit) const {
+bool Planner::RemoveSealed(Control::Edit& edit) {
   IngestTotals totals = DepartedTotals(edit.state);
   std::set<StreamId> seen;
   std::set<TenureId> leaving;
@@ -166,20 +179,44 @@ bool Planner::RemoveSealed(Control::Edit& edit) const {
     const Progress progress = peers_.ProgressOf(tenure);
     if (progress.complete_before != kEndOfTime ||
         progress.data_before > control_.seal().sealed_before() ||
-        leaving.size() == Control::kMaxDeparturesAtOnce) {
+        leaving.size() == kMaxDeparturesAtOnce) {
       continue;
     }
     leaving.insert(tenure.id());
     AddToTotals(tenure, tenure.end(), totals);
     KeepInSight(tenure, peers_.Now(), edit.state);
-    pb::Departure& departure = edit.departures[tenure.stream()];
-    departure.set_ending(tenure.ending());
-    *departure.mutable_end() = tenure.end();
+    edit.departures.push_back(StoreDeparture(tenure));
+    grown_groups_.insert(DepartureGroupOf(tenure.stream()));
   }
+  if (leaving.empty()) return false;
+  edit.state.set_departures(edit.state.departures() + 1);
   EraseIf(*edit.state.mutable_roster(), [&](const auto& t) { return leaving.contains(t.id()); });
   edit.state.set_departed_events(totals.acknowledged);
   edit.state.mutable_departed_lost()->Assign(totals.lost.begin(), totals.lost.end());
-  return !leaving.empty();
+  return true;
+}
+
+void Planner::TrimDepartures() {
+  const uint8_t group = *grown_groups_.begin();
+  grown_groups_.erase(group);
+  planning_ = true;
+  ReadDepartureGroup(
+      control_.meta(), group,
+      [=, this, before = control_.state().departures()](std::optional<Departures> found) {
+        const size_t kept = control_.options().kept_departures / kDepartureGroups;
+        const auto forget = [=, this](Control::Edit& edit) {
+          // A stream that has left again since the read has a higher mark than the read showed.
+          if (!found || edit.state.departures() != before) return false;
+          edit.departures =
+              ForgetDepartures(*found, kept, control_.seal().sealed_before(), edit.state);
+          if (edit.departures.size() == kMaxDeparturesAtOnce) grown_groups_.insert(group);
+          return !edit.departures.empty();
+        };
+        if (found && found->size() > kept) {
+          return control_.Update(forget, [this](bool) { planning_ = false; });
+        }
+        planning_ = false;
+      });
 }
 
 bool Planner::RemoveDrained(pb::ControlState& state) const {

@@ -26,16 +26,18 @@ class Planner {
   void Tick();
   bool Chosen() const;
   std::set<NodeId> Living() const;
-  bool Plan(Control::Edit& edit, bool balance) const;
+  bool Plan(Control::Edit& edit, bool round);
   bool MarkLiving(pb::ControlState& state) const;
   bool AcceptProposals(pb::ControlState& state) const;
-  bool RemoveSealed(Control::Edit& edit) const;
+  bool RemoveSealed(Control::Edit& edit);
+  void TrimDepartures();
   bool RemoveDrained(pb::ControlState& state) const;
 
   Loop& loop_;
   Control& control_;
   Peers& peers_;
   bool planning_ = false;
+  std::set<uint8_t> grown_groups_;  // Of departures, since they were last trimmed.
   Nanos next_round_ = 0;
   // What the last plan was made from.
   std::set<NodeId> living_;

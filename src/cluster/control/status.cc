@@ -90,6 +90,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     node.set_address(member.address());
     node.set_live(member.live() && peers.Hears(member.id()));
     if (node.live() && beat.meta_refuses_writes()) status.set_meta_store_writable(false);
+    node.set_version(member.version());
     node.set_draining(member.draining());
     node.set_owned(owned[member.id()]);
     node.set_followed(followed[member.id()]);

@@ -190,5 +190,54 @@ TEST(Status, ShowsOnEveryNodeThatEtcdIsFull) {
   EXPECT_TRUE(rig.Finish());
 }
 
+TEST(Roster, TakesThousandsOfStreamsAndItsKeysStayBounded) {
+  Rig rig(
+      {.hosts = 1, .seconds = 60, .node = {.silence_limit = 2 * kSecond, .kept_departures = 256}});
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  for (int i = 0; i < 5000; ++i) {
+    request.add_streams()->set_stream(rig.world.Random());
+    request.mutable_streams(i)->set_begin(sim::kEpoch + rig.world.now());
+  }
+  EXPECT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(), pb::OpenReply::OK);
+  EXPECT_TRUE(rig.Finish());
+  // The high marks, the hosts that stay in sight, and the latest changes.
+  EXPECT_LE(rig.world.etcd.entries.size(), 256 + 1000 + 40);
+}
+
+TEST(Roster, AStreamWhoseMarkIsForgottenCannotCountTwice) {
+  Rig rig({.hosts = 2, .seconds = 4, .node = {.kept_departures = 0}});
+  rig.hosts[1].lag = sim::kForever;
+  rig.world.RunFor(5 * kSecond);
+  rig.hosts[1].lag = 0;
+  ASSERT_TRUE(rig.Finish());
+  rig.world.RunFor(2 * kSecond);
+  ASSERT_GT(rig.state().forgotten_by(), 0);
+  const uint64_t acknowledged = StatusOf(rig).acknowledged();
+
+  const auto opened = rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, rig.OpenRequestOf(0));
+  rig.world.RunFor(kSecond);
+  const auto reply =
+      rig.Ask<pb::AppendReply>(*rig.world.Find(opened.streams(0).owner()), kAppendMethod,
+                               rig.AppendRequestOf(0), {rig.hosts[0].batches[0]});
+  EXPECT_EQ(reply.status(), pb::AppendReply::MALFORMED);
+  EXPECT_THAT(reply.error(), HasSubstr("so old"));
+  EXPECT_EQ(StatusOf(rig).acknowledged(), acknowledged);
+}
+
+TEST(Upgrade, TheFormatRisesOnlyOnceEveryMemberKnowsIt) {
+  Rig rig({});
+  for (int node = 0; node < rig.nodes(); ++node) {
+    EXPECT_EQ(rig.state().format(), kNewestFormat);
+    rig.Start(rig.node(node), {.newest_format = kNewestFormat + 1});
+    EXPECT_LT(rig.TimeToResume(), 3 * kSecond);
+    rig.world.RunFor(2 * kSecond);
+  }
+  EXPECT_EQ(rig.state().format(), kNewestFormat + 1);
+  rig.Start(rig.node(0), {});
+  EXPECT_TRUE(rig.Finish());
+  EXPECT_THAT(rig.stops, ElementsAre(Pair("node0", HasSubstr("knows only format"))));
+}
+
 }  // namespace
 }  // namespace stitch

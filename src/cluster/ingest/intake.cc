@@ -143,6 +143,10 @@ Reply::Status Intake::TakeOne(const Bytes& batch) {
       header.first_event != tail.next_event()) {
     throw Error("its events are numbered from {}, not {}", header.first_event, tail.next_event());
   }
+  if (tail.progress() == 0 && ClusterTimeOf(header) <= context_.control.state().forgotten_by() &&
+      context_.control.state().forgotten_by() != 0) {
+    throw Error("it is so old that the cluster no longer knows whether it has counted it");
+  }
   const Nanos lead = ClusterTimeOf(header) - context_.peers.Now();
   if (lead > kMaxClockLead) return Reply::TOO_EARLY;
 

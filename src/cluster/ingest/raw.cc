@@ -46,9 +46,7 @@ RawService::RawService(Loop& loop, Disk& disk, Control& control, const Storage& 
 }
 
 void RawService::FollowState() {
-  const auto& roster = control_.state().roster();
-  for (pb::Tenure& tenure : roster_) {
-    if (FindById(roster, tenure.id())) continue;
+  for (pb::Tenure tenure : control_.log().just_left()) {
     if (tenure.ending() == pb::NOT_ENDED) {
       // It ended and left at one stroke. All that is known is that its records are sealed.
       tenure.set_ending(pb::CLOSED);
@@ -58,7 +56,6 @@ void RawService::FollowState() {
     departed_.push_back(std::move(tenure));
     if (departed_.size() > kDepartedTenures) departed_.pop_front();
   }
-  roster_ = roster;
 }
 
 void RawService::Read(const pb::RawRequest& request, Network::Respond respond) const {
@@ -68,7 +65,7 @@ void RawService::Read(const pb::RawRequest& request, Network::Respond respond) c
     pb::RawReply end;
     end.set_ok(true);
     if (request.from().empty()) {
-      *end.mutable_tenures() = roster_;
+      *end.mutable_tenures() = control_.state().roster();
       end.mutable_tenures()->Add(departed_.begin(), departed_.end());
     }
     return respond(Pack(end));

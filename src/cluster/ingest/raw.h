@@ -24,7 +24,6 @@ class RawService {
   Disk& disk_;
   const Control& control_;
   const Storage& storage_;
-  google::protobuf::RepeatedPtrField<pb::Tenure> roster_;
   std::deque<pb::Tenure> departed_;
 };
 

@@ -66,14 +66,17 @@ bool Rig::RunUntil(const std::function<bool()>& condition, Nanos limit) {
 sim::Machine& Rig::AddNode() {
   sim::Machine& machine = world.AddMachine(fmt::format("node{}", nodes_.size()));
   nodes_.push_back(&machine);
-  NodeOptions options = options_.node;
+  Start(machine, options_.node);
+  return machine;
+}
+
+void Rig::Start(sim::Machine& machine, NodeOptions options) {
   options.address = machine.address();
   options.on_stop = [this, &machine](bool, const std::string& message) {
     stops[machine.address()] = message;
     world.After(0, [&machine] { machine.Kill(); });
   };
   machine.Start([options](sim::Process& p) { return std::make_shared<Program>(p, options); });
-  return machine;
 }
 
 void Rig::AddHost() {

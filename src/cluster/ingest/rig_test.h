@@ -45,6 +45,8 @@ class Rig {
   explicit Rig(Options options);
 
   sim::Machine& AddNode();
+  // Starts a node again, with other options.
+  void Start(sim::Machine& machine, NodeOptions options);
   sim::Machine& node(int index) { return *nodes_[index]; }
   int nodes() const { return nodes_.size(); }
   // Null unless the node is up and serves.

@@ -23,6 +23,7 @@ void WriteLost(JsonWriter& json, const auto& counts) {
 void WriteNode(JsonWriter& json, const pb::ClusterStatus::Node& node) {
   json.Field("id", fmt::format("{:016x}", node.id()))
       .Field("address", node.address())
+      .Field("version", node.version())
       .Field("live", node.live())
       .Field("draining", node.draining())
       .Field("disk_full", node.disk_full())

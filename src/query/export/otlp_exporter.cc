@@ -166,6 +166,18 @@ WindowRange FinalPart(Answerer& answerer, const Question& question) {
           std::min(WindowOf(answer["to_ns"]), WindowOf(answer["final_before_ns"]))};
 }
 
+// Only final requests are exported, so a seal that stands still would look like no traffic.
+void SayWhyNothingIsFinal(Answerer& answerer) {
+  const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
+  if (status["meta_store_writable"] == false) {
+    LogLine("nothing becomes final, and so nothing is exported: etcd is unreachable or full");
+  } else if (const auto& late = status["waiting_for"]; !late.empty()) {
+    Log("the export waits for {} late hosts, such as {}", late.size(), late[0].dump());
+  } else if (status["overloaded"] == true) {
+    LogLine("the export waits for stitchers that do not keep up");
+  }
+}
+
 }  // namespace
 
 ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
@@ -174,6 +186,9 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
   Exporter exporter(answerer, receiver, follow ? INT64_MAX : patience, pause);
   WindowRange range = FinalPart(answerer, question);
   if (follow && !question.parameters.contains("range")) range.begin = range.end;
+  constexpr int kStillSeconds = 5;
+  constexpr int kRepeatSeconds = 30;
+  int still_seconds = 0;
   try {
     exporter.Send(question, range);
     for (Window next = std::max(range.begin, range.end); follow && !pause(kSecond);) {
@@ -181,6 +196,8 @@ ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& r
         range = FinalPart(answerer, {});
         // Left to the cluster, which says so if a part has expired while the receiver was away.
         exporter.Send(question, {next, range.end});
+        still_seconds = range.end > next ? 0 : still_seconds + 1;
+        if (still_seconds % kRepeatSeconds == kStillSeconds) SayWhyNothingIsFinal(answerer);
         next = std::max(next, range.end);
       } catch (const NotFound& error) {
         LogLine(error.what());

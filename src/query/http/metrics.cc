@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/core/time.h"
 #include "base/heap/heap.h"
@@ -78,6 +79,12 @@ void Cluster(const Json& status, Exposition& out) {
   out.Sample("state", "down", status["nodes"].size() - live);
   out.Family("meta_store_reachable", "1 if this stitcher reaches etcd, or needs none.")
       .Sample(status["meta_store_reachable"] == true);
+  out.Family("meta_store_writable", "1 if etcd takes writes; 0 also while it is full.")
+      .Sample(status["meta_store_writable"] == true);
+  out.Family("overloaded", "1 while the stitchers do not keep up with the hosts.")
+      .Sample(status["overloaded"] == true);
+  out.Family("final_backlog_seconds", "How far final results are behind the slowest host.")
+      .Sample(Seconds(status["final_backlog_ns"]));
   out.Family("repairing", "1 while some batch or final result may lack a copy.")
       .Sample(status["repairing"] == true);
   out.Family("results_lost", "1 while every copy of some final result is gone.")
@@ -85,8 +92,12 @@ void Cluster(const Json& status, Exposition& out) {
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
   std::map<std::string, double> lags;  // A host may have had several streams.
+  std::set<std::string> given_up;
   size_t short_of_copies = 0;
+  size_t slowed = 0;
   for (const Json& host : status["hosts"]) {
+    if (host["state"] == "silent") given_up.insert(host["host"].get<std::string>());
+    slowed += host["slowed"] ? 1 : 0;
     if (host["lag_ns"].is_null()) continue;
     lags[host["host"]] = std::max(lags[host["host"]], Seconds(host["lag_ns"]));
     short_of_copies += host["copies"] < status["copies"] ? 1 : 0;
@@ -95,6 +106,12 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(short_of_copies);
   out.Family("host_lag_seconds", "How far the slicing of a host's events is behind the clock.");
   for (const auto& [host, lag] : lags) out.Sample("host", host, lag);
+  out.Family("hosts_slowed", "Hosts whose batches are taken or sliced more slowly than they come.")
+      .Sample(slowed);
+  out.Family("host_given_up", "1 for a host that was given up as silent and has not returned.");
+  for (const std::string& host : given_up) {
+    if (!lags.contains(host)) out.Sample("host", host, 1);
+  }
 }
 
 void Latency(const Json& minute, Exposition& out) {

@@ -1,0 +1,70 @@
+#include "cluster/control/departures.h"
+
+#include <fmt/core.h>
+
+namespace stitch {
+namespace {
+
+constexpr std::string_view kPrefix = "stitch/departed/";
+constexpr size_t kReadAtOnce = 100;
+
+std::string KeyOf(StreamId stream) { return fmt::format("{}{:016x}", kPrefix, stream); }
+
+// Reads the last of `prefixes`, and goes on with the rest.
+void Read(MetaStore& meta, std::vector<std::string> prefixes, Departures found, OnDepartures done) {
+  if (prefixes.empty()) return done(std::move(found));
+  const auto last = prefixes.end() - std::min(prefixes.size(), kReadAtOnce);
+  MetaStore::Transaction transaction{.reads = {last, prefixes.end()}};
+  prefixes.erase(last, prefixes.end());
+  meta.Run(std::move(transaction),
+           [&meta, prefixes = std::move(prefixes), found = std::move(found),
+            done = std::move(done)](std::optional<MetaStore::Outcome> outcome) mutable {
+             if (!outcome) return done(std::nullopt);
+             for (const MetaStore::Entry& entry : outcome->entries) {
+               const StreamId stream = std::strtoull(&entry.key[kPrefix.size()], nullptr, 16);
+               found[stream].ParseFromString(entry.value);
+             }
+             Read(meta, std::move(prefixes), std::move(found), std::move(done));
+           });
+}
+
+}  // namespace
+
+MetaStore::Transaction::Write StoreDeparture(const pb::Tenure& tenure) {
+  pb::Departure departure;
+  departure.set_ending(tenure.ending());
+  *departure.mutable_end() = tenure.end();
+  return {KeyOf(tenure.stream()), departure.SerializeAsString()};
+}
+
+void ReadDepartures(MetaStore& meta, std::vector<StreamId> streams, OnDepartures done) {
+  std::vector<std::string> keys(streams.size());
+  std::ranges::transform(streams, keys.begin(), KeyOf);
+  Read(meta, std::move(keys), {}, std::move(done));
+}
+
+void ReadDepartureGroup(MetaStore& meta, uint8_t group, OnDepartures done) {
+  Read(meta, {fmt::format("{}{:02x}", kPrefix, group)}, {}, std::move(done));
+}
+
+std::vector<MetaStore::Transaction::Write> ForgetDepartures(const Departures& group, size_t kept,
+                                                            Window sealed_before,
+                                                            pb::ControlState& state) {
+  std::vector<std::pair<Nanos, StreamId>> by_age;
+  for (const auto& [stream, departure] : group) {
+    by_age.emplace_back(departure.end().progress(), stream);
+  }
+  std::ranges::sort(by_age);
+  std::vector<MetaStore::Transaction::Write> writes;
+  for (const auto& [ended, stream] : by_age) {
+    if (group.size() - writes.size() <= kept || writes.size() == kMaxDeparturesAtOnce ||
+        ended >= StartOf(sealed_before)) {
+      break;
+    }
+    writes.push_back({KeyOf(stream), std::nullopt});
+    state.set_forgotten_by(std::max(state.forgotten_by(), ended));
+  }
+  return writes;
+}
+
+}  // namespace stitch
