@@ -63,8 +63,7 @@ struct Link {
   uint32_t position = 0;
 };
 
-// Each HTTP/2 stream is joined as a connection of its own, under this key. Given that key and the
-// stream, it returns the connection's.
+// Where both ends of a connection know an HTTP/2 stream, they meet under this key.
 constexpr uint64_t StreamKey(uint64_t connection, uint32_t stream) {
   return stream == 0 || connection == 0 ? connection : connection ^ Mix(stream);
 }
@@ -80,6 +79,7 @@ struct Call {
   Endpoint server;
   Reason reason = Reason::kNone;  // What the socket showed of delays on the way.
   Nanos transit = 0;              // With a reason: the most time that it accounts for.
+  uint32_t stream = 0;            // The HTTP/2 stream id.
 };
 
 // The bytes that one end of a connection wrote are known by this key. Those of the client and of
@@ -147,7 +147,7 @@ struct Hop {
   // They add up to end - start. Waits for calls stand at their true times. Between two of those,
   // segments with the same owner may be summed into one.
   std::vector<Segment> segments;
-  uint32_t stream = 0;  // The HTTP/2 stream id. `link` then has the StreamKey.
+  uint32_t stream = 0;  // The HTTP/2 stream id.
   Status status = Status::kUnknown;
   Route route;
   TraceId trace{};

@@ -114,7 +114,7 @@ void Filing::FileEverything(Unmatched reason) {
 void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   host_.calls.ForEach([&](const OpenCall& open) {
     const Call& call = open.call;
-    if (call.size > 0 && call.start < until) writer.AddOpenCall(call.link, call.size);
+    if (!OnlySetsUp(open) && call.start < until) writer.AddOpenCall(call.link, call.size);
   });
   for (const Stuck& stuck : FindStuckHops(host_)) {
     Hop& hop = builder_.Peek(*stuck.hop, stuck.worker, stuck.queued);

@@ -97,19 +97,25 @@ struct Host {
   size_t spans = 0;   // In all timelines, as of the last upkeep.
   uint32_t upkeeps = 0;
   uint64_t tickets = 0;
-  std::vector<Closed> closed;  // Hops that are yet to be filed, in order.
-  std::vector<Id> unread;      // Sockets that may have arrivals.
-  std::vector<Id> lone_ends;   // Of socket pairs whose other end has not been seen.
-  std::vector<Interval> gaps;  // The latest, in order.
-  Nanos last_gap = -1;         // The end of the last.
-  Ledger ledger;               // Not yet booked in a window.
+  std::vector<Closed> closed;      // Hops that are yet to be filed, in order.
+  std::vector<Id> unread;          // Sockets that may have arrivals.
+  std::vector<Id> lone_ends;       // Of socket pairs whose other end has not been seen.
+  std::vector<NamedTrace> traces;  // The latest, by id.
+  std::vector<Interval> gaps;      // The latest, in order.
+  Nanos last_gap = -1;             // The end of the last.
+  Ledger ledger;                   // Not yet booked in a window.
 };
+
+// The marker in hand and the next few.
+inline std::span<const Event> LookAhead(const Host& host) {
+  constexpr ptrdiff_t kLookAhead = 64;
+  const auto [next, end] = host.upcoming;
+  return {next, next + std::min(end - next, kLookAhead)};
+}
 
 // How many bytes the write that the thread is entering will take, or 0 if that is not yet known.
 inline uint32_t SizeOfWrite(const Host& host, const Thread& thread) {
-  constexpr ptrdiff_t kLookAhead = 64;
-  const auto [next, end] = host.upcoming;
-  for (const Event& event : std::span(next, std::min(end - next, kLookAhead))) {
+  for (const Event& event : LookAhead(host)) {
     if (event.thread == thread.id && event.type == Type::kExit)
       return event.op == Op::kWrite ? std::max(event.value, 0) : 0;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "analysis/slice/framing/frames.h"
 #include "analysis/slice/framing/inbound.h"
 #include "analysis/slice/framing/outbound.h"
 #include "analysis/slice/framing/socket.h"
@@ -171,6 +172,10 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
   } else if constexpr (type == Type::kSample) {
     if (Object* stack = host.objects.Find(event.object)) stack->seen = event.time;
     host.samples.Add(event, static_cast<Id>(event.value));
+  } else if constexpr (type == Type::kFrame) {
+    if (Object* object = Touch(host, event.object)) TakeFrame(host, thread, *object, event);
+  } else if constexpr (type == Type::kNote) {
+    if (const Object* object = host.objects.Find(event.object)) TakeNote(host, *object, event);
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteBirth(host.threads[event.object], thread, event.time);
@@ -208,6 +213,10 @@ void Define(Host& host, const Batch& batch) {
     thread.seen = std::max(thread.seen, batch.header.begin);
   }
   for (const ObjectInfo& info : batch.objects) {
+    if (info.kind == ObjectKind::kTrace) {
+      DefineTrace(host, info);
+      continue;
+    }
     Object& object = host.objects[info.id];
     object.info = info;
     object.seen = batch.header.progress;

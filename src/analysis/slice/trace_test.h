@@ -159,6 +159,20 @@ class Trace {
   Trace& Write(Id thread, Id object, int32_t size = 100) {
     return Call(thread, Op::kWrite, object, size);
   }
+  // An edge of a message, so many bytes into the thread's last read or write.
+  Trace& Frame(Id thread, Framing framing, uint8_t flags, uint32_t offset = 0, int32_t stream = 0,
+               Status status = Status::kUnknown) {
+    const Event& last = *std::ranges::find_if(
+        events_.rbegin(), events_.rend(),
+        [&](const Event& e) { return e.thread == thread && e.type == Type::kExit; });
+    return Add({0, thread, last.object, last.position + offset, stream, Type::kFrame, last.op,
+                flags, FrameDetail{framing, status}.Pack()});
+  }
+  Id Named(ObjectKind kind, std::string label) {
+    Object(kind);
+    objects_.back().label = std::move(label);
+    return ids_;
+  }
   Trace& Poll(Id thread) { return Call(thread, Op::kPoll, 0, 1); }
   Trace& Arrive(Id socket, uint32_t size = 100) {
     return Add({.object = socket, .position = arrived_[socket] += size, .type = Type::kArrive});

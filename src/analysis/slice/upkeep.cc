@@ -117,7 +117,7 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeli
 size_t Listed(const Object& object) {
   const Socket& socket = object.socket;
   return socket.arrivals.size() + socket.waiting.size() + socket.calls.size() +
-         object.channel.messages.size();
+         socket.exchanges.size() + socket.unframed.size() + object.channel.messages.size();
 }
 
 void TidyObjects(Host& host, Nanos horizon, std::vector<Timeline*>& timelines) {
@@ -193,7 +193,7 @@ size_t EstimateMemory(const Host& host) {
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
          host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
          host.slices * sizeof(Slice) + host.samples.size() * sizeof(Sample) +
-         3 * host.spans * sizeof(Span);
+         host.traces.size() * sizeof(NamedTrace) + 3 * host.spans * sizeof(Span);
 }
 
 void SettleLooseEvents(Host& host) {

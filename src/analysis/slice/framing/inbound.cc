@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "analysis/slice/framing/frames.h"
 #include "analysis/slice/framing/handshake.h"
 #include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/framing/messages.h"
 #include "analysis/slice/framing/multiplex.h"
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/framing/socket.h"
@@ -19,6 +21,7 @@ namespace {
 constexpr Nanos kLongestRequest = kSecond;
 // A part of a request that was lost and sent again comes sooner than this.
 constexpr Nanos kPauseBetweenMessages = 300 * kMillisecond;
+constexpr uint32_t kLongestHandshake = 1 << 13;
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,
 // the first was no request.
@@ -84,7 +87,9 @@ bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
 }
 
 void NoteFarewell(const Socket& socket, OpenHop& hop) {
-  if (socket.tls == Tls::kYes && MayBeTlsAlert(hop.request_size)) hop.flags |= kHopSetUp;
+  if (socket.tls == Tls::kYes && hop.request == Request::kGuessed &&
+      MayBeTlsAlert(hop.request_size))
+    hop.flags |= kHopSetUp;
 }
 
 }  // namespace
@@ -92,29 +97,50 @@ void NoteFarewell(const Socket& socket, OpenHop& hop) {
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = object.socket;
   NoteWork(thread);
-  if (!socket.has_read && event.position == 0 && socket.replied == 0) socket.tls = Tls::kPossible;
+  if (socket.framer != Framer::kTurns) return ReadMessages(thread, socket, event);
+  const bool framed = socket.framed != 0;
+  if (!socket.has_read && event.position == 0 && socket.replied == 0 && !framed)
+    socket.tls = Tls::kPossible;
   if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, socket, event);
-  if (ReadMultiplexed(host, thread, object, event)) return;
+  if (!framed && ReadMultiplexed(host, thread, object, event)) return;
   const Arrived arrived = Consume(socket, thread, event);
-  if (socket.unanswered >= kOneWayTurns) return;
+  if (!framed && socket.unanswered >= kOneWayTurns) return;
 
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop != nullptr && arrived.first > socket.replied &&
+  if (hop != nullptr && !framed && arrived.first > socket.replied &&
       hop->request_size < uint32_t{kSmallMessage} && IsRemainder(host, socket, *hop)) {
     Discard(host, *hop);
   }
   if (hop == nullptr || !hop->serving || arrived.skipped || hop->last_read <= host.last_gap ||
-      WasOneWay(host, thread, *hop, arrived)) {
+      (!framed && WasOneWay(host, thread, *hop, arrived))) {
     if (hop != nullptr) CloseHop(host, *hop);
     hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
     if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
-  } else if (EndsAsStream(host, socket, *hop, event)) {
+    if (framed) hop->request = Request::kExpected;
+  } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
     return;
   }
+  socket.control_end = hop->request == Request::kNone ? event.position : hop->link.position;
+  if (hop->request == Request::kNone)
+    hop->request = framed ? Request::kExpected : Request::kGuessed;
   SkipHandshake(socket, *hop, event, arrived);
   if (!(hop->flags & kHopSetUp)) socket.handshake_end = 0;
   hop->request_size = socket.read - hop->link.position;
   TakeRequest(host, thread, socket, *hop);
+}
+
+void ReadWasControl(Host& host, Socket& socket) {
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || !hop->serving || hop->request >= Request::kPartial) return;
+  // Under TLS with no frames inside, a request may precede it. A record may be read in two parts.
+  constexpr int32_t kRecordHeader = 5;
+  const bool asked = hop->request == Request::kGuessed && !(hop->flags & kHopSetUp) &&
+                     Ahead(socket.read_begin, socket.control_end) > kRecordHeader;
+  if (asked) return;
+  hop->request = Request::kNone;
+  hop->flags |= kHopSetUp;
+  socket.handshake_end = socket.read;
+  host.jobs.Find(hop->job)->link.ticket = 0;
 }
 
 void ReadEnd(Host& host, const Thread& thread, const Object& object) {
@@ -125,6 +151,7 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   Socket& socket = object.socket;
   socket.unanswered = 0;
   if (thread.link.inbox != 0) CheckInbox(host, thread);
+  if (socket.framer != Framer::kTurns) return;
   if (!socket.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr || hop->closed) {
@@ -135,7 +162,13 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
     }
     return;
   }
-  if (!hop->serving && hop->writer != thread.id) NoteSecondReply(host, thread, socket, *hop);
+  // Session tickets and `100 Continue` may be written with a request in hand.
+  const bool young = socket.tls == Tls::kYes && hop->link.position < kLongestHandshake;
+  if (hop->request != Request::kNone && (young || hop->request == Request::kPartial) &&
+      !std::exchange(socket.announced, false) && WritesControl(host, thread))
+    return;
+  if (!hop->serving && hop->writer != thread.id && socket.framed == 0)
+    NoteSecondReply(host, thread, socket, *hop);
   NoteFarewell(socket, *hop);
   ClaimForReply(host, thread, *hop);
   socket.replied = host.now;
@@ -144,6 +177,7 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
 void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = object.socket;
   if (event.value > 0) socket.written = event.position + event.value;
+  if (socket.framer != Framer::kTurns) return;
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && !hop->closed) {
     if (hop->writer == thread.id && thread.slept) {
@@ -169,20 +203,20 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     if (hop == nullptr || hop->process != thread.info.process) return;
     NoteFarewell(socket, *hop);
     if (!hop->serving || (hop->flags & kHopSetUp)) return CloseHop(host, *hop);
-    if (IsRemainder(host, socket, *hop)) return Discard(host, *hop);
+    if (hop->request < Request::kPartial && IsRemainder(host, socket, *hop))
+      return Discard(host, *hop);
     if (thread.link.replies && !thread.link.reads_requests) {
       // For a pool's worker, closing names the request just as a reply does.
       ClaimForReply(host, thread, *hop);
       hop->flags |= kHopNoReply;
       return CloseHop(host, *hop);
     }
-    host.processes[hop->process].link.abandoned = host.now;
-    // Another descriptor may yet carry the reply, so the hop is only left to fall quiet.
-    hop->hung_up = host.now;
-    host.jobs.Find(hop->job)->link.ticket = 0;
+    HangUp(host, *hop);
   };
   hang_up(socket.hop);
   std::ranges::for_each(socket.waiting, hang_up);
+  if (!ByMessage(socket)) return;
+  for (const Exchange& exchange : socket.exchanges) hang_up(exchange.hop);
 }
 
 }  // namespace stitch::slice

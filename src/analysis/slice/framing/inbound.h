@@ -6,6 +6,8 @@
 namespace stitch::slice {
 
 void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event);
+// The last read held only set-up, a ping or a goodbye.
+void ReadWasControl(Host& host, Socket& socket);
 // A read found the connection closed or broken.
 void ReadEnd(Host& host, const Thread& thread, const Object& object);
 

@@ -13,6 +13,8 @@ constexpr Nanos kQuietTime = 100 * kMillisecond;
 constexpr Nanos kLongestPause = 2 * kSecond;
 // Waiting for longer than this for every reply of a process would make all its answers stale.
 constexpr Nanos kLongestQuietTime = 750 * kMillisecond;
+// A reply that goes on for longer is a subscription, and its request ended when it began.
+constexpr Nanos kLongestReply = 10 * kSecond;
 constexpr Nanos kLongestHop = 600 * kSecond;
 
 // Whether the thread that wrote last has stayed with the request, perhaps in a pause of its reply.
@@ -60,6 +62,13 @@ void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
   }
 }
 
+void HangUp(Host& host, OpenHop& hop) {
+  hop.streaming = false;
+  if (!hop.serving) return;
+  host.processes[hop.process].link.abandoned = hop.hung_up = host.now;
+  host.jobs.Find(hop.job)->link.ticket = 0;
+}
+
 void CloseHop(Host& host, OpenHop& hop) {
   if (hop.serving) {
     hop.flags |= kHopNoReply;
@@ -73,6 +82,11 @@ void CloseHop(Host& host, OpenHop& hop) {
 void CloseIfQuiet(Host& host, OpenHop& hop) {
   if (host.now - hop.start > kLongestHop) {
     hop.flags |= kHopTruncated;
+    return CloseHop(host, hop);
+  }
+  if (hop.streaming) {
+    if (host.now - hop.replied < kLongestReply) return;
+    hop.end = hop.replied;
     return CloseHop(host, hop);
   }
   const Nanos since = hop.serving ? hop.hung_up : hop.end;

@@ -10,6 +10,8 @@ OpenHop& OpenHopOn(Host& host, Thread& thread, Object& object, uint32_t position
 // The thread has read some or all of the hop's request.
 void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop);
 
+// The client has gone. A reply may still be written, so the hop is only left to fall quiet.
+void HangUp(Host& host, OpenHop& hop);
 void CloseHop(Host& host, OpenHop& hop);
 // A hop with a reply closes once it has been quiet for a while.
 void CloseIfQuiet(Host& host, OpenHop& hop);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/slice/framing/handshake.h"
+#include "analysis/slice/framing/messages.h"
 #include "analysis/slice/framing/socket.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
@@ -15,24 +16,6 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxCallsPerSocket = 64;
-
-OpenCall* LastCall(const Host& host, const Socket& socket) {
-  return socket.calls.empty() ? nullptr : host.calls.Find(socket.calls.back());
-}
-
-OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
-  OpenCall& call = AddCall(host, thread, job, start);
-  call.turn = thread.link.turn;
-  job.link.worker = 0;
-  job.link.prompted = false;
-  if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
-  call.call.server = object.info.remote;
-  call.shared = Multiplexed(host, object.socket);
-
-  object.socket.calls.push_back(call.self);
-  MarkOutput(host, thread, job);
-  return call;
-}
 
 // A new connection may have been ready ever since its thread last slept in a poll. If most of the
 // time to the first write came after that, it was the thread's and not the network's.
@@ -52,16 +35,18 @@ bool MayShakeHands(Host& host, const Thread& thread, const OpenCall& flight) {
 
 // Whether the thread has only set the connection up, for no request, and has read one since.
 bool WasOpenedAhead(const Host& host, const Thread& thread, const OpenCall& last) {
-  return last.call.size == 0 && last.thread == thread.id && thread.link.serving == 1 &&
+  return OnlySetsUp(last) && last.thread == thread.id && thread.link.serving == 1 &&
          !thread.link.juggles && HopOf(host, *host.jobs.Find(last.job)) == nullptr;
 }
 
 // Whether a write is more of the connection's last call.
 bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
+  if (OnlySetsUp(last)) return MayContinueSetUp(host, thread, last);
   if (last.call.start <= host.last_gap || LiveJob(host, last.job) == nullptr) return false;
-  if (last.call.size == 0) return !last.call.answered || MayShakeHands(host, thread, last);
-
-  if (last.call.end != 0) return false;
+  if (last.framed && !socket.exchanges.empty() && socket.exchanges.back().call == last.self &&
+      !socket.exchanges.back().asked)
+    return true;
+  if (last.call.end != 0 || (last.framed && socket.tls == Tls::kNo)) return false;
   // With nothing else taken in since, the writer is still at the same message.
   return thread.work.job == last.job ||
          (!thread.work.attached && !Multiplexed(host, socket) && !thread.link.inputs.empty() &&
@@ -88,7 +73,7 @@ void EndEarlierCalls(Host& host, Socket& socket) {
     if (job == nullptr || call->call.start <= host.last_gap) return true;
     if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
     // An answer that has arrived, though nobody has read it yet, shows no overlap.
-    if (socket.has_read && socket.arrivals.empty()) {
+    if (socket.has_read && socket.arrivals.empty() && socket.framed == 0) {
       call->shared = true;
       socket.overlapped = host.now;
     }
@@ -96,6 +81,13 @@ void EndEarlierCalls(Host& host, Socket& socket) {
   };
   socket.calls.erase(std::remove_if(socket.calls.begin(), socket.calls.end(), over),
                      socket.calls.end());
+}
+
+// Frames from inside TLS told of a request before the write that began its call.
+void BindAnnounced(Socket& socket, OpenCall& call) {
+  if (!std::exchange(socket.announced, false) || socket.exchanges.empty()) return;
+  socket.exchanges.back().call = call.self;
+  call.framed = true;
 }
 
 // The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
@@ -110,15 +102,61 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
 
 }  // namespace
 
+OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
+  OpenCall& call = AddCall(host, thread, job, start);
+  call.turn = thread.link.turn;
+  job.link.worker = 0;
+  job.link.prompted = false;
+  if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
+  // A thread that serves a shared connection may write what any other has left for it.
+  if (ByMessage(object.socket) && job.edge.rule != Rule::kRuntime &&
+      (thread.link.loops || thread.link.serving != 1))
+    Extend(job, Rule::kConnection);
+  call.call.server = object.info.remote;
+  call.shared = Multiplexed(host, object.socket);
+
+  object.socket.calls.push_back(call.self);
+  MarkOutput(host, thread, job);
+  return call;
+}
+
+bool MayContinueSetUp(Host& host, const Thread& thread, const OpenCall& last) {
+  return last.call.start > host.last_gap && LiveJob(host, last.job) != nullptr &&
+         (!last.call.answered || MayShakeHands(host, thread, last));
+}
+
+void ContinueCall(Host& host, Thread& thread, OpenCall& last) {
+  Job& job = *host.jobs.Find(last.job);
+  ResumeWait(host, last);
+  SkipWaitForThread(host, thread, last);
+  // A connection that one request opened may go to another.
+  if (thread.link.serving > 1 || last.thread != thread.id) Extend(job, Rule::kConnection);
+  if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
+  job.link.ticket = 0;
+  MarkOutput(host, thread, job);
+}
+
+void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, const OpenCall& call) {
+  Job& job = *host.jobs.Find(call.job);
+  if (call.thread != thread.id && job.edge.rule != Rule::kRuntime) Extend(job, Rule::kOtherThread);
+  Process& process = host.processes[thread.info.process];
+  NoteAnswered(process.link.relays, call.self);
+  if (!ByMessage(socket)) NoteAnswer(host, process, thread, call);
+  job.events += std::exchange(socket.events, {});
+  MarkInput(host, thread, job, thread.entered);
+}
+
 void Connect(Host& host, Thread& thread, Object& object) {
   if (!object.socket.calls.empty() || object.socket.has_read) return;
-  Job* job = JobForCall(host, thread);
+  Job* job = JobForCall(host, thread, {object});
   if (job != nullptr) BeginCall(host, thread, object, *job, thread.entered).connected = host.now;
 }
 
 void EnterCall(Host& host, Thread& thread, Object& object) {
   Socket& socket = object.socket;
-  if (socket.unanswered >= kOneWayTurns) return;
+  socket.writer = thread.id;
+  if (socket.framed != 0) socket.unanswered = 0;
+  if (socket.framer != Framer::kTurns || socket.unanswered >= kOneWayTurns) return;
   if (Multiplexed(host, socket) && IsPing(socket, SizeOfWrite(host, thread), socket.pings.written))
     return;
   // That call has long left the cache, and need not be looked at again.
@@ -129,28 +167,27 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     host.jobs.Find(std::exchange(last, nullptr)->job)->link.ticket = 0;
   }
   if (last != nullptr && Continues(host, thread, socket, *last)) {
-    Job& job = *host.jobs.Find(last->job);
-    ResumeWait(host, *last);
-    SkipWaitForThread(host, thread, *last);
-    // A connection that one request opened may go to another.
-    if (thread.link.serving > 1 || last->thread != thread.id) Extend(job, Rule::kConnection);
-    if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
-    job.link.ticket = 0;
-    return MarkOutput(host, thread, job);
+    ContinueCall(host, thread, *last);
+    return BindAnnounced(socket, *last);
   }
-  if (!socket.has_read && ++socket.unanswered >= kOneWayTurns) return;
+  if (!socket.has_read && socket.framed == 0 && ++socket.unanswered >= kOneWayTurns) return;
   Job* job = last != nullptr ? JobInHandshake(host, thread, socket, *last) : nullptr;
   EndEarlierCalls(host, socket);
-  if (job == nullptr) job = JobForCall(host, thread);
+  if (job == nullptr) job = JobForCall(host, thread, {object});
   if (job == nullptr) return socket.calls.clear();
-  BeginCall(host, thread, object, *job, host.now);
+  BindAnnounced(socket, BeginCall(host, thread, object, *job, host.now));
 }
 
 void ExitCall(Host& host, Object& object, const Event& event) {
   Socket& socket = object.socket;
+  if (event.value <= 0) return;
+  socket.write_begin = event.position;
+  socket.written = event.position + event.value;
+  if (socket.framer != Framer::kTurns) return WroteMessages(host, socket);
   OpenCall* open = LastCall(host, socket);
-  if (open == nullptr || event.value <= 0 || socket.unanswered >= kOneWayTurns) return;
+  if (open == nullptr || socket.unanswered >= kOneWayTurns) return;
   Call& call = open->call;
+  open->set_up = false;
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
     call.server = object.info.remote;
@@ -159,26 +196,55 @@ void ExitCall(Host& host, Object& object, const Event& event) {
   if (event.flags & kPositionUnsure) call.evidence = Evidence::kInferred;
 
   if (event.position == 0) {
-    if (!socket.has_read) socket.tls = Tls::kPossible;
+    if (!socket.has_read && socket.framed == 0) socket.tls = Tls::kPossible;
     socket.first_call = open->self;
   } else if (socket.tls == Tls::kPossible && socket.has_read &&
              call.size != kChangeCipherSpecSize) {
     socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
     if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
-  } else if (socket.tls == Tls::kYes && MayBeTlsAlert(call.size)) {
+  } else if (socket.tls == Tls::kYes && !open->framed && MayBeTlsAlert(call.size)) {
     call.size = 0;
     EndWait(host, *open, call.start);
   }
 }
 
+void CallWasControl(Host& host, Socket& socket, bool goodbye) {
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || open->framed ||
+      (open->call.link.position != socket.write_begin && socket.control_end != socket.write_begin))
+    return;
+  socket.control_end = socket.written;
+  open->set_up = true;
+  if (goodbye) EndWait(host, *open, open->call.start);
+}
+
+void AnswerWasControl(Host& host, Socket& socket) {
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr) return;
+  if (OnlySetsUp(*open)) {
+    // Bytes that had an answer cannot be read together with the request.
+    open->call.size = 0;
+    socket.turn_over = false;
+  } else if (socket.first_answer) {
+    ResumeWait(host, *open);
+    host.jobs.Find(open->job)->link.ticket = 0;
+    socket.turn_over = false;
+  }
+}
+
 void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = object.socket;
+  if (socket.framer != Framer::kTurns) {
+    if (thread.slept) thread.link.round = host.tickets;
+    return ReadMessages(thread, socket, event);
+  }
+  socket.first_answer = false;
   const Arrived arrived = Consume(socket, thread, event);
   socket.unanswered = 0;
   if (Multiplexed(host, socket) && arrived.whole && IsPing(socket, event.value, socket.pings.read))
     return;
   if (thread.slept) thread.link.round = host.tickets;
-  Job* oldest = nullptr;
+  bool oldest = true;
   // Which of several calls an answer is for cannot be seen, so it may be for any made before it.
   for (const Ref<OpenCall> ref : socket.calls) {
     OpenCall* call = host.calls.Find(ref);
@@ -192,33 +258,31 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
       continue;
     Job& job = *host.jobs.Find(call->job);
     EndWait(host, *call, arrived.last);
-    call->call.answered = true;
+    socket.first_answer = !std::exchange(call->call.answered, true);
     socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
-    if (call->thread != thread.id) Extend(job, Rule::kOtherThread);
 
-    if (oldest == nullptr) {
-      oldest = &job;
-      Process& process = host.processes[thread.info.process];
-      NoteAnswered(process.link.relays, ref);
-      NoteAnswer(host, process, thread, *call);
-      job.events += std::exchange(socket.events, {});
-      MarkInput(host, thread, job, thread.entered);
+    if (std::exchange(oldest, false)) {
+      NoteAnswerRead(host, thread, socket, *call);
+    } else if (call->thread != thread.id) {
+      Extend(job, Rule::kOtherThread);
     }
     if (job.waiting == 0) AddInput(host, thread, job);
   }
 }
 
 void CloseOutbound(Host& host, Thread& thread, Object& object) {
-  for (const Ref<OpenCall> ref : object.socket.calls) {
+  const auto give_up = [&](Ref<OpenCall> ref) {
     OpenCall* call = host.calls.Find(ref);
-    if (call == nullptr || call->call.end != 0) continue;
+    if (call == nullptr || call->call.end != 0) return;
     Job& job = *host.jobs.Find(call->job);
-    if (job.process != 0 && job.process != thread.info.process) continue;
+    if (job.process != 0 && job.process != thread.info.process) return;
     // The caller has given up. It goes on with a retry or an error.
     EndWait(host, *call, thread.work.resumed != 0 ? thread.work.resumed : thread.entered);
     MarkInput(host, thread, job, thread.entered);
     if (job.waiting == 0) AddInput(host, thread, job);
-  }
+  };
+  for (const Exchange& exchange : object.socket.exchanges) give_up(exchange.call);
+  std::ranges::for_each(object.socket.calls, give_up);
 }
 
 }  // namespace stitch::slice

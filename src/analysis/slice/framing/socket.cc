@@ -17,8 +17,10 @@ void Arrive(Host& host, Object& object, uint32_t end, const Tally& event) {
   // The end of the stream is announced like data.
   if (socket.arrivals.empty() ? socket.has_read && Ahead(end, socket.read) <= 0
                               : Ahead(end, socket.arrivals.back().end) <= 0) {
+    socket.finished = host.now;
     return;
   }
+  socket.finished = 0;
   if (socket.arrivals.size() == kMaxArrivals) socket.arrivals.pop_back();
   socket.arrivals.emplace_back() = {host.now, end};
 }
@@ -41,7 +43,9 @@ Arrived Consume(Socket& socket, const Thread& thread, const Event& read) {
   socket.arrivals.erase(socket.arrivals.begin(), arrival);
   if (arrived.first < 0) arrived.first = assumed;
   arrived.whole = fresh && end == socket.arrived;
+  socket.read_begin = read.position;
   socket.read = end;
+  socket.last_arrival = arrived.last;
   socket.has_read = true;
   return arrived;
 }

@@ -17,6 +17,11 @@ struct Arrived {
 // Moves the socket's position past the read.
 Arrived Consume(Socket& socket, const Thread& thread, const Event& read);
 
+inline bool ByMessage(const Socket& socket) {
+  return socket.framer == Framer::kPipelined || socket.framer == Framer::kStreams;
+}
+
+// Whether exchanges overlap on a connection that has no frames to tell them apart.
 inline bool Multiplexed(const Host& host, const Socket& socket) {
   constexpr Nanos kRemembered = 30 * kSecond;
   return socket.overlapped != 0 && host.now - socket.overlapped < kRemembered;

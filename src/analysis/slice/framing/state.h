@@ -23,6 +23,30 @@ struct Pings {
   bool ruled_out = false;  // It has had a message that is shorter than any frame.
 };
 
+// What divides a connection's bytes into exchanges.
+enum class Framer : uint8_t {
+  kTurns,      // Each change from reading to writing and back.
+  kPipelined,  // Frames: the nth reply answers the nth request.
+  kStreams,    // Frames, by their stream.
+  kPush,       // Nothing: neither end answers the other.
+};
+
+// A request and its reply, as far as frames have told of them.
+struct Exchange {
+  uint32_t stream = 0;
+  Ref<OpenHop> hop;    // At the server.
+  Ref<OpenCall> call;  // At the client, unless it is for no request.
+  bool asked = false;  // The client has written all of the request.
+  bool replying = false;
+  bool over = false;
+  Nanos overtaken = 0;  // When its answer came, if the write of its request has yet to return.
+};
+
+struct NamedTrace {
+  Id id = 0;
+  TraceId trace{};
+};
+
 struct Socket {
   absl::InlinedVector<Arrival, 2> arrivals;  // Not yet read in full.
   Tally events;                              // Their events.
@@ -42,6 +66,20 @@ struct Socket {
   std::vector<Ref<OpenHop>> waiting;            // If it is multiplexed: its hops with no reply.
   Nanos replied = 0;                            // The end of its last hop.
   absl::InlinedVector<Ref<OpenCall>, 1> calls;  // That may get more of an answer, oldest first.
+  Nanos last_arrival = 0;                       // Of what was last read.
+  Nanos finished = 0;                           // When the peer closed its side.
+  uint32_t read_begin = 0;                      // Of the last read.
+  uint32_t write_begin = 0;
+  Id writer = 0;
+
+  Framer framer = Framer::kTurns;
+  Nanos framed = 0;  // The time of its last frame, or 0 if its messages are not being reported.
+  bool announced = false;     // Frames from inside TLS have told of the next write.
+  bool first_answer = false;  // The last read was the first of its call's answer.
+  uint32_t control_end = 0;   // Of the client's bytes that were only set-up.
+  uint32_t unplaced = 0;      // The least position for its next hop or call.
+  absl::InlinedVector<Exchange, 1> exchanges;  // By stream, and then the oldest first.
+  std::vector<Arrival> unframed;               // Read, with frames perhaps still to come.
 };
 
 }  // namespace stitch::slice

@@ -17,16 +17,10 @@ bool Any(const Job&) { return true; }
 // The loop's own work, as far as is known. It competes for a call only right after its own input.
 bool IsStray(const Job& job) { return !job.hop && !job.parent && job.link.finished == 0; }
 
-// The server that the thread is now writing or connecting to.
-Endpoint PeerOfCall(Host& host, const Thread& thread) {
-  const Object* object = host.objects.Find(thread.object);
-  return object != nullptr ? object->info.remote : Endpoint{};
-}
-
 // Whether the call may be one that the loop's timer makes for no request.
-bool MayBeTimers(Host& host, const Thread& thread) {
+bool MayBeTimers(Host& host, const Thread& thread, const Outgoing& outgoing) {
   return thread.link.own_timer && !Undivided(host, thread) &&
-         PeerOfCall(host, thread) == thread.link.timer_peer;
+         outgoing.connection.info.remote == thread.link.timer_peer;
 }
 
 // What can be seen of the call that the thread is beginning.
@@ -35,10 +29,11 @@ struct Outline {
   uint32_t size = 0;  // 0 if it is not known.
 };
 
-Outline OutlineOfCall(Host& host, const Thread& thread) {
-  const Endpoint peer = PeerOfCall(host, thread);
+Outline OutlineOfCall(Host& host, const Thread& thread, const Outgoing& outgoing) {
+  const Endpoint peer = outgoing.connection.info.remote;
   const auto words = std::bit_cast<std::array<uint32_t, 4>>(peer.address);
-  return {static_cast<int32_t>(words[3] * 65537 + words[2] + peer.port), SizeOfWrite(host, thread)};
+  return {static_cast<int32_t>(words[3] * 65537 + words[2] + peer.port),
+          outgoing.framed ? outgoing.size : SizeOfWrite(host, thread)};
 }
 
 // By how much the call is longer than the job's request, if both are known.
@@ -77,9 +72,9 @@ struct Rank {
 };
 
 // As ChooseJob, for a thread that reads requests and may have several in hand.
-Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
+Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits, const Outgoing& outgoing) {
   Rhythm& rhythm = habits.rhythm;
-  const Outline call = OutlineOfCall(host, thread);
+  const Outline call = OutlineOfCall(host, thread, outgoing);
   Job* const current = CurrentJob(host, thread);
   const bool fanning = current != nullptr && current->waiting > 0 && thread.work.resumed == 0;
   const Odds fan_out = fanning ? rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
@@ -105,7 +100,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
   const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
                                      (fan_out == Odds::kPossible && !rivalled));
   const bool like_timer =
-      thread.link.has_timer && PeerOfCall(host, thread) == thread.link.timer_peer;
+      thread.link.has_timer && outgoing.connection.info.remote == thread.link.timer_peer;
   if (continues) {
     if (candidates == 0) rhythm.NoteFanOut(current->calls.size());
     // A timer that is due runs in whatever turn comes next, after that turn's inputs.
@@ -115,8 +110,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Habits& habits) {
       return {.timer = true};
     }
     best = current;
-  } else if (rivalled ? MayBeTimers(host, thread) && VotesOfSize(host, habits, *best, call) < 0
-                      : like_timer || (thread.link.juggles && thread.work.resumed != 0)) {
+  } else if (rivalled
+                 ? MayBeTimers(host, thread, outgoing) && VotesOfSize(host, habits, *best, call) < 0
+                 : like_timer || (thread.link.juggles && thread.work.resumed != 0)) {
     // With no input that it fits, a timer made this call. If it is for a request, the reply will
     // say.
     return {.timer = true};
@@ -165,10 +161,10 @@ Choice ChooseJob(Host& host, Thread& thread) {
            std::max(thread.link.serving, 1U)}};
 }
 
-Job* JobForCall(Host& host, Thread& thread) {
+Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (thread.link.timed_out) {
     thread.link.has_timer = true;
-    const Endpoint peer = PeerOfCall(host, thread);
+    const Endpoint peer = outgoing.connection.info.remote;
     thread.link.own_timer =
         thread.link.serving == 0 || (thread.link.own_timer && peer == thread.link.timer_peer);
     thread.link.timer_peer = peer;
@@ -176,11 +172,11 @@ Job* JobForCall(Host& host, Thread& thread) {
   Process& process = host.processes[thread.info.process];
   if (Migrates(process)) return DealCall(host, thread, process);
   if (TakesTasks(host, thread)) {
-    if (Job* job = JobForHelper(host, thread, PeerOfCall(host, thread))) return job;
+    if (Job* job = JobForHelper(host, thread, outgoing.connection.info.remote)) return job;
   }
-  const auto [job, edge, alone, timer] = thread.link.serving > 0
-                                             ? ChooseOnLoop(host, thread, process.link.habits)
-                                             : ChooseJob(host, thread);
+  const auto [job, edge, alone, timer] =
+      thread.link.serving > 0 ? ChooseOnLoop(host, thread, process.link.habits, outgoing)
+                              : ChooseJob(host, thread);
   if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     Extend(*job, job->thread == thread.id ? edge : Rule::kOtherThread);
@@ -189,7 +185,7 @@ Job* JobForCall(Host& host, Thread& thread) {
   if (job != nullptr) {
     Job& child = AddJob(host, thread, job, thread.link.serving > 0 ? edge : Rule::kOtherThread);
     child.link.alone = alone;
-    child.link.suspect = MayBeTimers(host, thread);
+    child.link.suspect = MayBeTimers(host, thread, outgoing);
     return &child;
   }
   // The thread that read a request and has only just written to its client is still at it.
@@ -206,7 +202,7 @@ Job* JobForCall(Host& host, Thread& thread) {
   const bool marked = thread.work.resumed != 0 && !thread.link.reads_requests;
   Job& unknown = AddJob(host, thread, nullptr, marked ? Rule::kPoolTurn : Rule::kNoMark);
   if (process.serving.empty()) unknown.process = 0;
-  unknown.link.suspect = MayBeTimers(host, thread);
+  unknown.link.suspect = MayBeTimers(host, thread, outgoing);
 
   return &unknown;
 }

@@ -16,7 +16,16 @@ struct Choice {
 };
 Choice ChooseJob(Host& host, Thread& thread);
 
+// A call that is beginning.
+struct Outgoing {
+  Object& connection;
+  uint32_t stream = 0;
+  uint32_t size = 0;  // 0 if it is not known.
+  bool framed =
+      false;  // A frame tells of it. Otherwise the thread is entering a write or has connected.
+};
+
 // The job that a call which the thread now begins is part of. Null if it can be for no request.
-Job* JobForCall(Host& host, Thread& thread);
+Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing);
 
 }  // namespace stitch::slice

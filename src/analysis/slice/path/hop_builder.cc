@@ -67,8 +67,9 @@ Hop* HopBuilder::Take(OpenHop& open) {
   Gather(open);
 
   const bool unanswered = open.flags & kHopNoReply;
-  const bool trivial = calls_.empty() && open.end - open.start < kShortestUnanswered;
-  Hop* hop = unanswered && trivial ? nullptr : &hop_;
+  const bool trivial =
+      calls_.empty() && (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
+  Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
     Describe(open);
     if (!(open.flags & kHopSetUp))
@@ -126,7 +127,7 @@ void HopBuilder::Gather(const OpenHop& open) {
       // What a loop does after a reply is as likely to be its own business.
       if (call.start < open.read || (on_loop && call.start > work_.end)) continue;
       const Nanos end = call.end != 0 ? call.end : std::max(call.start, work_.end);
-      if (call.size == 0 && (end == call.start || call.answered)) continue;
+      if (OnlySetsUp(made) && (end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
       const bool forced = job->edge.Proves() && MayProve(process, open) && job->link.confirmed &&
                           call.answered && end <= work_.end;
@@ -153,6 +154,7 @@ void HopBuilder::Describe(const OpenHop& open) {
   for (const auto& [made, end, forced] : calls_) {
     Call& call = hop_.calls.emplace_back(made->call);
     call.end = end;
+    if (made->set_up) call.size = 0;
     if (!forced || (hop_.flags & (kHopTouchesGap | kHopUnsplit)))
       call.evidence = Evidence::kInferred;
     work_.call_threads.push_back(made->thread);
@@ -161,6 +163,11 @@ void HopBuilder::Describe(const OpenHop& open) {
 
   hop_.link = open.link;
   hop_.request_size = open.request_size;
+  hop_.stream = open.stream;
+  hop_.status = open.status;
+  hop_.trace = open.trace;
+  const Object* endpoint = host_.objects.Find(open.endpoint);
+  hop_.route = {open.route, endpoint != nullptr ? std::string_view(endpoint->info.label) : ""};
   hop_.evidence = open.evidence;
   hop_.client = open.client;
   hop_.server = open.server;

@@ -37,7 +37,7 @@ bool MayHaveItsReply(Host& host, const OpenHop& hop) {
 std::vector<Stuck> FindStuckHops(Host& host) {
   std::vector<Stuck> stuck;
   host.hops.ForEach([&](OpenHop& hop) {
-    if (hop.serving && !(hop.flags & kHopSetUp) && host.now - hop.start >= kStuckAfter &&
+    if (hop.serving && AsksForReply(hop) && host.now - hop.start >= kStuckAfter &&
         LetGoAt(host, hop) == 0 && !MayHaveItsReply(host, hop))
       stuck.push_back({&hop});
   });

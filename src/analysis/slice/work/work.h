@@ -30,7 +30,10 @@ struct OpenCall {
   Call call;            // Its end is 0 while the caller still waits.
   uint32_t turn = 0;    // That thread's.
   Nanos connected = 0;  // When `connect` returned, until the first write.
-  bool shared = false;  // It overlapped another call on its connection.
+  bool shared =
+      false;  // It overlapped another call on its connection, with no frames to part them.
+  bool framed = false;  // A frame has told of its request.
+  bool set_up = false;  // Frames have told that all its bytes so far only set its connection up.
 };
 
 // A chain of slices and calls that belong together, whichever request they are for. A hop's work is
@@ -52,6 +55,15 @@ struct Job {
   absl::InlinedVector<Ref<OpenCall>, 4> calls;
 };
 
+// What shows that a hop's bytes are a request.
+enum class Request : uint8_t {
+  kNone,      // Frames say that they are not.
+  kGuessed,   // They came in on a connection with no frames.
+  kExpected,  // No frame has told of them yet.
+  kPartial,   // A frame has begun a request.
+  kWhole,     // And another has ended it.
+};
+
 struct OpenHop {
   Ref<OpenHop> self;
   Ref<Job> job;
@@ -63,18 +75,35 @@ struct OpenHop {
   uint32_t request_size = 0;
   Evidence evidence = Evidence::kProven;
   uint8_t flags = 0;
-  bool serving = true;  // It has no reply and is not closed.
-  bool closed = false;  // It takes no more bytes, and is about to be filed.
+  bool serving = true;     // It has no reply and is not closed.
+  bool closed = false;     // It takes no more bytes, and is about to be filed.
+  bool streaming = false;  // Frames have begun its reply and not ended it.
+  Request request = Request::kGuessed;
+  Status status = Status::kUnknown;
+  uint32_t stream = 0;
+  Id endpoint = 0;
+  uint64_t route = 0;  // That object's key.
+  TraceId trace{};
 
   Endpoint client;
   Endpoint server;
   Nanos start = 0;
   Nanos read = 0;  // When the first read returned.
   Nanos last_read = 0;
+  Nanos replied = 0;  // When frames began its reply.
   Nanos end = 0;
   Nanos hung_up = 0;         // When its socket was closed with no reply.
   Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
   Nanos let_go = 0;          // See one_way.h.
 };
+
+// Whether a client is owed a reply, as far as the hop's own bytes show.
+inline bool AsksForReply(const OpenHop& hop) {
+  return !(hop.flags & kHopSetUp) &&
+         (hop.request == Request::kGuessed || hop.request == Request::kWhole ||
+          (hop.request == Request::kPartial && hop.stream == 0));
+}
+
+inline bool OnlySetsUp(const OpenCall& open) { return open.call.size == 0 || open.set_up; }
 
 }  // namespace stitch::slice

@@ -1,0 +1,108 @@
+#include "analysis/slice/framing/frames.h"
+
+#include <algorithm>
+
+#include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/framing/inbound.h"
+#include "analysis/slice/framing/messages.h"
+#include "analysis/slice/framing/outbound.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxTraces = 1 << 16;
+
+// Whether a request that begins now shows that the connection does not take turns.
+bool Overlaps(const Host& host, const Object& object) {
+  const auto open = [&](const Exchange& exchange) {
+    if (!object.info.accepted) return exchange.overtaken == 0;
+    // A reply's frames are due until its write has returned.
+    const OpenHop* hop = host.hops.Find(exchange.hop);
+    return exchange.replying || (hop != nullptr && hop->serving);
+  };
+  return std::ranges::any_of(object.socket.exchanges, open);
+}
+
+void TakeControl(Host& host, Object& object, const Event& frame) {
+  if (object.socket.framer != Framer::kTurns) return;
+  if (object.info.accepted) {
+    if (frame.op == Op::kRead) ReadWasControl(host, object.socket);
+  } else {
+    frame.op == Op::kWrite ? CallWasControl(host, object.socket, frame.flags & kFrameGoodbye)
+                           : AnswerWasControl(host, object.socket);
+  }
+}
+
+}  // namespace
+
+void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  if (!IsConnection(object.info)) return;
+  const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
+  // No size is needed to tell a handshake now.
+  socket.tls = frame.flags & kFrameInTls ? Tls::kYes : Tls::kNo;
+  if (framing != Framing::kUnknown && frame.op == Op::kWrite && (frame.flags & kFrameInTls))
+    socket.announced = !(frame.flags & (kFrameControl | kFrameLost));
+  if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
+  if (frame.flags & kFrameLost) return DropExchanges(host, object);
+  if (frame.flags & kFrameControl) TakeControl(host, object, frame);
+  if (framing == Framing::kUnknown) return;
+  if (framing == Framing::kPush) {
+    DropExchanges(host, object);
+    socket.framer = Framer::kPush;
+    return;
+  }
+  if (socket.framer == Framer::kPush) socket.framer = Framer::kTurns;
+  socket.framed = host.now;
+  socket.overlapped = 0;
+  const bool request = (frame.op == Op::kRead) == object.info.accepted;
+  if (framing == Framing::kHttp2) {
+    socket.framer = Framer::kStreams;
+  } else if (socket.framer == Framer::kTurns && request && (frame.flags & kFrameBegins) &&
+             Overlaps(host, object)) {
+    socket.framer = Framer::kPipelined;
+  }
+  if (frame.flags & kFrameControl) return;
+  if (object.info.accepted) {
+    request ? ReadRequestFrame(host, thread, object, frame)
+            : WriteReplyFrame(host, thread, object, frame);
+  } else {
+    request ? WriteCallFrame(host, thread, object, frame)
+            : ReadAnswerFrame(host, thread, object, frame);
+  }
+}
+
+void TakeNote(Host& host, const Object& object, const Event& note) {
+  OpenHop* hop = host.hops.Find(object.socket.hop);
+  if (hop == nullptr || hop->stream != static_cast<uint32_t>(note.value)) return;
+  const auto trace = std::ranges::lower_bound(host.traces, note.position, {}, &NamedTrace::id);
+  if (trace != host.traces.end() && trace->id == note.position) {
+    hop->trace = trace->trace;
+  } else if (Object* endpoint = host.objects.Find(note.position);
+             endpoint != nullptr && endpoint->info.kind == ObjectKind::kEndpoint) {
+    endpoint->seen = host.now;
+    hop->endpoint = endpoint->id;
+    hop->route = endpoint->info.key;
+  }
+}
+
+void DefineTrace(Host& host, const ObjectInfo& info) {
+  std::vector<NamedTrace>& traces = host.traces;
+  if (info.label.size() != sizeof(TraceId)) return;
+  if (traces.size() == kMaxTraces) traces.erase(traces.begin(), traces.begin() + kMaxTraces / 2);
+  auto place = std::ranges::lower_bound(traces, info.id, {}, &NamedTrace::id);
+  if (place == traces.end() || place->id != info.id) place = traces.insert(place, {info.id});
+  std::ranges::copy(info.label, place->trace.begin());
+}
+
+bool WritesControl(const Host& host, const Thread& thread) {
+  bool returned = false;
+  for (const Event& event : LookAhead(host)) {
+    if (event.thread != thread.id || event.object != thread.object) continue;
+    if (returned) return event.type == Type::kFrame && (event.flags & kFrameControl);
+    returned = event.type == Type::kExit;
+  }
+  return false;
+}
+
+}  // namespace stitch::slice

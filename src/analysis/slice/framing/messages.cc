@@ -1,0 +1,268 @@
+#include "analysis/slice/framing/messages.h"
+
+#include <algorithm>
+
+#include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/framing/outbound.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/claim.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/ownership.h"
+#include "analysis/slice/work/calls.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxUnframed = 128;
+
+// When the byte of a frame that was read reached the socket.
+Nanos ArrivalOf(Socket& socket, const Event& frame) {
+  auto& arrivals = socket.unframed;
+  const auto holds = [&](const Arrival& one) { return Ahead(one.end, frame.position) > 0; };
+  arrivals.erase(arrivals.begin(), std::ranges::find_if(arrivals, holds));
+  return arrivals.empty() ? socket.last_arrival : arrivals.front().time;
+}
+
+// When a frame was written. Those inside TLS are reported before their write, and others after.
+Nanos DepartureOf(const Host& host, const Thread& thread, const Event& frame) {
+  return frame.flags & kFrameInTls ? host.now : thread.entered;
+}
+
+// Frames in one TLS record have one position, but each hop and call needs its own.
+uint32_t PlaceAfterLast(Socket& socket, uint32_t position) {
+  constexpr int32_t kMostShared = 1 << 14;
+  const int32_t lead = Ahead(socket.unplaced, position);
+  if (lead > 0 && lead < kMostShared) position = socket.unplaced;
+  socket.unplaced = position + 1;
+  return position;
+}
+
+// The size of the message that the frame begins, up to the next one or to `end`.
+uint32_t SizeOf(const Host& host, const Event& frame, uint32_t end) {
+  for (const Event& event : LookAhead(host).subspan(1)) {
+    if (event.type != Type::kFrame && event.type != Type::kNote) break;
+    if (event.type == Type::kFrame && event.object == frame.object &&
+        (event.flags & kFrameBegins)) {
+      end = event.position;
+      break;
+    }
+  }
+  return std::max(Ahead(end, frame.position), 1);
+}
+
+OpenHop& BeginRequest(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  // The read that brought it may have opened a hop, if the connection was still taking turns.
+  OpenHop* hop = host.hops.Find(socket.hop);
+  const bool opened = hop != nullptr && hop->serving && hop->request < Request::kPartial;
+  if (hop != nullptr && hop->serving && !opened && frame.value == 0)
+    hop->request_size = std::max(Ahead(frame.position, hop->link.position), 1);
+  const uint32_t position = PlaceAfterLast(socket, frame.position);
+  if (!opened) {
+    if (hop != nullptr && !ByMessage(socket)) CloseHop(host, *hop);
+    hop = &OpenHopOn(host, thread, object, position, ArrivalOf(socket, frame));
+  } else if (ByMessage(socket) || (hop->flags & kHopSetUp)) {
+    if (hop->link.position != position) hop->start = ArrivalOf(socket, frame);
+    hop->link.position = position;
+  }
+  hop->flags &= ~(kHopSetUp | kHopUnsplit);
+  hop->request = Request::kPartial;
+  hop->stream = frame.value;
+  socket.handshake_end = 0;
+  if (ByMessage(socket) || !opened) hop->request_size = SizeOf(host, frame, socket.read);
+  socket.waiting.clear();
+  AddExchange(host, object, frame.value).hop = hop->self;
+  if (!opened || ByMessage(socket)) TakeRequest(host, thread, socket, *hop);
+  return *hop;
+}
+
+// Gives a call its bytes, and takes them from the call before.
+void PlaceCall(Host& host, Object& object, OpenCall* call, const Event& frame) {
+  Socket& socket = object.socket;
+  // The first call of a write has what precedes it there.
+  const bool first = !(frame.flags & kFrameInTls) &&
+                     Ahead(socket.unplaced, socket.write_begin) <= 0 &&
+                     Ahead(frame.position, socket.write_begin) > 0;
+  const uint32_t position = PlaceAfterLast(socket, first ? socket.write_begin : frame.position);
+  for (const Ref<OpenCall> ref : socket.calls) {
+    OpenCall* earlier = host.calls.Find(ref);
+    if (earlier == nullptr || earlier == call || earlier->call.size == 0) continue;
+    const int32_t room = Ahead(position, earlier->call.link.position);
+    earlier->call.size = std::min<uint32_t>(earlier->call.size, std::max(room, 1));
+  }
+  socket.calls.clear();
+  if (call == nullptr) return;
+  socket.calls.push_back(call->self);
+  call->call.link = {object.info.key, position};
+  call->call.size = std::max(Ahead(socket.written, position), 1);
+  call->call.stream = frame.value;
+  call->call.server = object.info.remote;
+  call->set_up = call->shared = false;
+}
+
+OpenCall* CallForMessage(Host& host, Thread& thread, Object& object, const Event& frame) {
+  // The write may have begun a call, if the connection was still taking turns or being set up.
+  OpenCall* last = LastCall(host, object.socket);
+  if (last != nullptr && !last->framed) {
+    if (last->call.end == 0 && !last->set_up && last->call.start >= thread.entered) return last;
+    if (OnlySetsUp(*last) && MayContinueSetUp(host, thread, *last)) {
+      ContinueCall(host, thread, *last);
+      return last;
+    }
+    EndWait(host, *last, last->call.end != 0 ? last->call.end : host.now);
+  }
+  const uint32_t size = frame.flags & kFrameInTls ? 0 : SizeOf(host, frame, object.socket.written);
+  Job* job = JobForCall(host, thread, {object, static_cast<uint32_t>(frame.value), size, true});
+  if (job == nullptr) return nullptr;
+  return &BeginCall(host, thread, object, *job, DepartureOf(host, thread, frame));
+}
+
+// The call's answer came, or its caller gave up, and the thread may go on from that.
+void TakeAnswer(Host& host, Thread& thread, Socket& socket, OpenCall& call, Nanos time) {
+  EndWait(host, call, time);
+  Job& job = *host.jobs.Find(call.job);
+  NoteAnswerRead(host, thread, socket, call);
+  if (job.waiting == 0) AddInput(host, thread, job);
+}
+
+bool IsBeingWritten(Host& host, const Object& object) {
+  const Thread* writer = host.threads.Find(object.socket.writer);
+  return writer != nullptr && writer->op == Op::kWrite && writer->object == object.id;
+}
+
+}  // namespace
+
+void ReadRequestFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  const bool begins = frame.flags & kFrameBegins;
+  Exchange* exchange = begins ? nullptr : ExchangeOfRequest(socket, frame);
+  OpenHop* hop = begins                ? &BeginRequest(host, thread, object, frame)
+                 : exchange != nullptr ? host.hops.Find(exchange->hop)
+                                       : nullptr;
+  if ((frame.flags & kFrameReset) && exchange != nullptr) {
+    RemoveExchange(socket, *exchange);
+    if (hop != nullptr) HangUp(host, *hop);
+    return;
+  }
+  if (hop == nullptr) return;
+  if (frame.flags & kFrameEnds) hop->request = Request::kWhole;
+  if (!begins && hop->serving && ByMessage(socket)) TakeRequest(host, thread, socket, *hop);
+}
+
+void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  Exchange* exchange = ExchangeOfReply(socket, frame);
+  if (exchange == nullptr) return;
+  OpenHop* hop = host.hops.Find(exchange->hop);
+  const Nanos time = DepartureOf(host, thread, frame);
+  // It answers a request that is older than the frames.
+  if (frame.value == 0 && hop != nullptr && hop->serving && hop->read > time && !exchange->replying)
+    return;
+  const bool ends = frame.flags & (kFrameEnds | kFrameReset);
+  exchange->replying = true;
+  if (ends) RemoveExchange(socket, *exchange);
+  if (hop == nullptr || hop->closed) return;
+  const Status status = FrameDetail::Unpack(frame.syscall).status;
+  if (status != Status::kUnknown) hop->status = status;
+  if (frame.flags & kFrameReset) hop->status = Status::kFailed;
+  if (!ByMessage(socket)) {
+    if (hop->replied == 0) hop->replied = hop->end;
+    hop->streaming = !ends && (frame.flags & kFrameMore);
+    return;
+  }
+  const bool first = hop->serving;
+  ClaimForReply(host, thread, *hop);
+  const bool blocked = thread.slept && !(frame.flags & kFrameInTls);
+  hop->end = std::max({time, blocked ? thread.sched.dispatched : 0, hop->last_read});
+  if (first) hop->replied = hop->end;
+  hop->streaming = !ends;
+  socket.replied = host.now;
+  // A server that makes no calls has no doubts to settle, and may have very many such hops.
+  if (ends && host.calls.size() == 0) CloseHop(host, *hop);
+}
+
+void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  if (!(frame.flags & kFrameBegins)) {
+    Exchange* exchange = ExchangeOfRequest(socket, frame);
+    if (exchange == nullptr) return;
+    exchange->asked |= frame.flags & kFrameEnds;
+    if (!(frame.flags & kFrameReset)) return;
+    OpenCall* call = host.calls.Find(exchange->call);
+    RemoveExchange(socket, *exchange);
+    if (call != nullptr && call->call.end == 0)
+      TakeAnswer(host, thread, socket, *call, DepartureOf(host, thread, frame));
+    return;
+  }
+  OpenCall* call = nullptr;
+  if (ByMessage(socket)) {
+    call = CallForMessage(host, thread, object, frame);
+    PlaceCall(host, object, call, frame);
+  } else if (!(frame.flags & kFrameInTls)) {
+    call = LastCall(host, socket);
+    socket.unplaced = frame.position + 1;
+  }
+  Exchange* early = FindExchange(socket, frame.value);
+  if (early != nullptr && early->overtaken == 0) early = nullptr;
+  Exchange& exchange = early != nullptr ? *early : AddExchange(host, object, frame.value);
+  exchange.asked = frame.flags & kFrameEnds;
+  const Nanos answered = std::exchange(exchange.overtaken, 0);
+  if (call != nullptr) {
+    call->framed = true;
+    exchange.call = call->self;
+    if (answered != 0 && ByMessage(socket)) {
+      call->call.answered = true;
+      EndWait(host, *call, answered);
+    }
+  }
+  if (exchange.over) RemoveExchange(socket, exchange);
+}
+
+void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = object.socket;
+  const bool ends = frame.flags & (kFrameEnds | kFrameReset);
+  const Nanos time = ArrivalOf(socket, frame);
+  Exchange* exchange = ExchangeOfReply(socket, frame);
+  if (exchange == nullptr) {
+    if (!(frame.flags & kFrameBegins) || !IsBeingWritten(host, object)) return;
+    exchange = &AddExchange(host, object, frame.value);
+    exchange->overtaken = time;
+  }
+  exchange->replying = true;
+  if (exchange->overtaken != 0) {
+    exchange->overtaken = std::max<Nanos>(time, 1);
+    exchange->over = ends;
+    return;
+  }
+  OpenCall* call = host.calls.Find(exchange->call);
+  if (ends) RemoveExchange(socket, *exchange);
+  if (call == nullptr || !ByMessage(socket)) return;
+  // The rest of a long answer does not keep a call that its request has done with.
+  if (call->call.answered && LiveJob(host, call->job) == nullptr &&
+      !HopOf(host, *host.jobs.Find(call->job))->streaming)
+    return;
+  call->call.answered = true;
+  TakeAnswer(
+      host, thread, socket, *call,
+      ends && frame.value == 0 && !(frame.flags & kFrameBegins) ? socket.last_arrival : time);
+}
+
+void ReadMessages(const Thread& thread, Socket& socket, const Event& read) {
+  auto& unframed = socket.unframed;
+  if (unframed.size() > kMaxUnframed) unframed.erase(unframed.begin(), unframed.end() - 1);
+  const uint32_t end = read.position + read.value;
+  for (const Arrival& arrival : socket.arrivals) {
+    if (Ahead(arrival.end, end) >= 0) break;
+    if (Ahead(arrival.end, read.position) > 0) unframed.push_back(arrival);
+  }
+  unframed.push_back({Consume(socket, thread, read).last, end});
+}
+
+void WroteMessages(Host& host, Socket& socket) {
+  OpenCall* last = LastCall(host, socket);
+  if (last == nullptr || !last->framed) return;
+  last->call.size = std::max(Ahead(socket.written, last->call.link.position), 1);
+}
+
+}  // namespace stitch::slice
