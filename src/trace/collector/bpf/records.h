@@ -140,6 +140,7 @@ enum {
   RECORD_OBJECT,
   RECORD_SITE,
   RECORD_SAMPLE,
+  RECORD_GO_STACK,
 };
 
 // An id is defined before its first use in each epoch, so user space only keeps a cache.

@@ -1,0 +1,217 @@
+// Probes in Go's scheduler and libraries. They only read, and report steps of event/task.h.
+#pragma once
+
+#include "go_records.h"
+#include "trace/collector/bpf/threads.h"
+
+// The registers at a probe, as x86-64 Linux has always laid them out.
+struct registers {
+  u64 r15, r14, r13, r12, bp, bx, r11, r10, r9, r8, ax, cx, dx, si, di, orig_ax, ip, cs, flags, sp;
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(max_entries, 1 << 10);
+  __type(key, u32);
+  __type(value, struct go_process);
+} go_processes SEC(".maps");
+
+// By goroutine and process: where it last began to wait for a lock.
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 14);
+  __type(key, struct object_key);
+  __type(value, u64);
+} go_lock_waits SEC(".maps");
+
+static __always_inline u64 user_word(u64 address) {
+  u64 word = 0;
+  bpf_probe_read_user(&word, sizeof(word), (void*)address);
+  return word;
+}
+
+static __always_inline u32 handle_of(u64 address) { return address >> 3; }
+
+// Most probes sit on the jump that ends a function's check of its stack, where the arguments are
+// still in their registers. If it is taken, the stack grows and the function begins again.
+static __always_inline bool will_restart(const struct registers* regs) {
+  const u64 carry = 1, zero = 1 << 6;
+  return regs->flags & (carry | zero);
+}
+
+struct go_hit {
+  struct task_struct* task;
+  struct thread* thread;
+  struct go_process* process;
+  struct go_site* site;
+};
+
+static __always_inline void emit_step(const struct go_hit* hit, struct event_record* event,
+                                      bool defined) {
+  event->thread = hit->thread->id;
+  event->type = EV_TASK;
+  emit(event, define_thread(hit->task, hit->thread) && defined);
+}
+
+// Returns whether the process is traced, and has all its probes.
+static __always_inline bool find_hit(struct registers* regs, struct go_hit* hit) {
+  hit->task = bpf_get_current_task_btf();
+  hit->thread = find_thread(hit->task);
+  if (!hit->thread) return false;
+  u32 process = hit->thread->process;
+  hit->process = bpf_map_lookup_elem(&go_processes, &process);
+  if (!hit->process) return false;
+  hit->site = &hit->process->sites[bpf_get_attach_cookie(regs) & (GO_SITES - 1)];
+  return true;
+}
+
+// Returns whether the probe is to report a step.
+static __always_inline bool begin_hit(struct registers* regs, struct go_hit* hit) {
+  if (!find_hit(regs, hit)) return false;
+  if (likely(hit->process->state == GO_WATCHED)) return true;
+  struct event_record event = {.flags = STEP_UNWATCHED};
+  if (__sync_lock_test_and_set(&hit->process->state, GO_LEFT) == GO_LEAVING)
+    emit_step(hit, &event, true);
+  return false;
+}
+
+// runtime.execute(gp)
+SEC("?uprobe")
+int on_go_execute(struct registers* regs) {
+  struct go_hit hit;
+  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
+  if (bpf_get_prandom_u32() % GO_SWITCHES_PER_COUNT == 0)
+    __sync_fetch_and_add(&hit.process->switches, 1);
+  struct event_record event = {.flags = STEP_RUN, .position = handle_of(regs->ax)};
+  event.value = user_word(regs->ax + hit.process->goid);
+  emit_step(&hit, &event, true);
+  return 0;
+}
+
+// Follows frame pointers from `frame`. Returns a hash of what it found.
+static __always_inline u64 walk_frames(struct go_stack_record* stack, u32 from, u64 frame,
+                                       u64 bias) {
+  u64 hash = 0;
+  for (u32 depth = from; depth < GO_STACK_FRAMES && frame != 0; depth++) {
+    u64 link[2] = {};
+    if (bpf_probe_read_user(link, sizeof(link), (void*)frame) != 0) break;
+    stack->returns[depth] = link[1] - bias;
+    hash = spread(hash ^ link[1]) + (hash >> 32);
+    frame = link[0];
+  }
+  return hash;
+}
+
+static __always_inline bool send_go_stack(const struct go_stack_record* stack) {
+  struct go_stack_record* record = reserve(RECORD_GO_STACK, sizeof(*record));
+  if (!record) return false;
+  *record = *stack;
+  submit(record);
+  return true;
+}
+
+// The id of the stack, or 0.
+__noinline u32 define_go_stack(u32 process, u64 frame, u64 bias) {
+  struct go_stack_record stack = {.process = process};
+  // No futex has an odd address.
+  struct object* object =
+      get_object(walk_frames(&stack, 0, frame, bias) | 1, process, 1, KIND_OTHER);
+  if (!object) return 0;
+  stack.id = object->id;
+  if (object->epoch != epoch && !send_go_stack(&stack)) return 0;
+  object->epoch = epoch;
+  return stack.id;
+}
+
+// Whether the parked goroutine waits for a lock. It may have got the last one without parking, so
+// its stack must still lead through the function that was probed then.
+static __always_inline bool waits_for_lock(const struct go_hit* hit, u64 goroutine) {
+  enum { LONGEST_WRAPPER = 128 };
+  struct object_key key = {goroutine, hit->thread->process};
+  u64* began = bpf_map_lookup_elem(&go_lock_waits, &key);
+  if (likely(!began)) return false;
+  u64 site = *began;
+  bpf_map_delete_elem(&go_lock_waits, &key);
+  u64 in_semaphore = user_word(user_word(goroutine + hit->process->saved_bp));
+  return user_word(in_semaphore + 8) - site < LONGEST_WRAPPER;
+}
+
+// runtime.runqput(pp, gp, next), by which a goroutine is both started and woken. Without `next`, it
+// only moves between queues. This runs on the thread's own stack, for the goroutine `curg` if any.
+SEC("?uprobe")
+int on_go_queue(struct registers* regs) {
+  struct go_hit hit;
+  if (will_restart(regs) || (u8)regs->cx == 0 || !begin_hit(regs, &hit)) return 0;
+  const struct go_process* go = hit.process;
+  u64 goroutine = regs->bx;
+  u64 current = user_word(user_word(regs->r14 + go->m) + go->curg);
+  struct event_record event = {.position = handle_of(goroutine)};
+  if (user_word(goroutine + go->saved_pc) == user_word(goroutine + go->start_pc)) {
+    event.flags = current ? STEP_START : STEP_SPAWN;
+    event.value = user_word(goroutine + go->goid);
+  } else if (current && waits_for_lock(&hit, goroutine)) {
+    event.flags = STEP_UNLOCK;
+    event.object = define_go_stack(hit.thread->process, user_word(current + go->saved_bp),
+                                   regs->ip - hit.site->address);
+  } else {
+    event.flags = current ? STEP_READY : STEP_TIMER;
+    event.value = user_word(goroutine + go->stack_top) - user_word(goroutine + go->saved_sp);
+  }
+  emit_step(&hit, &event, true);
+  return 0;
+}
+
+__noinline int name_go_lock(struct go_stack_record* stack, u64 frame, u64 bias) {
+  if (!stack) return false;
+  walk_frames(stack, 1, frame, bias);
+  return send_go_stack(stack);
+}
+
+// sync.runtime_SemacquireMutex(addr) and its like, which only a contended lock gets to.
+SEC("?uprobe")
+int on_go_lock_wait(struct registers* regs) {
+  struct go_hit hit;
+  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
+  u32 process = hit.thread->process;
+  struct object_key key = {regs->r14, process};
+  u64 site = regs->ip, bias = site - hit.site->address;
+  bpf_map_update_elem(&go_lock_waits, &key, &site, BPF_ANY);
+  struct object* lock = get_object(regs->ax, process, 1, KIND_FUTEX);
+  if (!lock) return 0;
+  if (lock->epoch != epoch) {
+    struct go_stack_record stack = {lock->id, process, true, {user_word(regs->sp) - bias}};
+    name_go_lock(&stack, regs->bp, bias);
+    lock->key = regs->ax;
+    struct object_record* record = start_definition(lock);
+    if (record) {
+      record->process = process;
+      finish_definition(lock, record);
+    }
+  }
+  struct event_record event = {.flags = STEP_LOCK_WAIT, .object = lock->id};
+  emit_step(&hit, &event, lock->epoch == epoch);
+  return 0;
+}
+
+static __always_inline u64 follow_path(const struct go_path* path, const u64 arguments[8]) {
+  u64 value = arguments[path->argument & 7];
+#pragma unroll
+  for (int step = 0; step < GO_PATH_STEPS; step++) {
+    if (step < path->steps) value = user_word(value + path->offsets[step]);
+  }
+  return value;
+}
+
+// A library's function, whose site says what to report.
+SEC("?uprobe")
+int on_go_step(struct registers* regs) {
+  struct go_hit hit;
+  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
+  u64 arguments[8] = {0, regs->ax, regs->bx, regs->cx, regs->di, regs->si, regs->r8, regs->r9};
+  struct event_record event = {.flags = hit.site->step};
+  event.position = handle_of(follow_path(&hit.site->handle, arguments));
+  event.value = follow_path(&hit.site->value, arguments);
+  emit_step(&hit, &event, true);
+  return 0;
+}

@@ -1,0 +1,54 @@
+// Probes in Go's crypto/tls, one for each record of application data.
+#pragma once
+
+#include "go.h"
+#include "plaintext.h"
+
+enum { TLS_APPLICATION_DATA = 23, TLS_LONGEST_RECORD = 1 << 14, MOST_WRAPPERS = 5 };
+
+// The descriptor under a tls.Conn, or -1. Like a net.TCPConn, each wrapper in between is taken to
+// begin with what it wraps: a net.Conn, which is a table of methods and a pointer, or a pointer.
+static __always_inline int descriptor_under(const struct go_process* go, u64 connection) {
+  u64 object = connection + go->tls_inner;
+  u64 interface = user_word(user_word(object));
+  for (int depth = 0; depth < MOST_WRAPPERS; depth++) {
+    u64 first = user_word(object);
+    if (user_word(first) == interface) {
+      object = user_word(object + 8);
+      continue;
+    }
+    u64 kind[2] = {};  // A net.netFD has its family and type side by side.
+    bpf_probe_read_user(kind, sizeof(kind), (void*)(first + go->fd_family));
+    if ((kind[0] == AF_INET || kind[0] == AF_INET6) && kind[1] == SOCK_STREAM)
+      return user_word(first + go->fd_number);
+    object = first;
+  }
+  return -1;
+}
+
+static __always_inline void excerpt_record(const struct go_hit* hit, u64 connection, u32 direction,
+                                           u64 address, u64 bytes) {
+  if (bytes == 0 || bytes > TLS_LONGEST_RECORD || !define_thread(hit->task, hit->thread)) return;
+  struct plaintext text = {address, bytes, hit->thread->id, .direction = direction};
+  excerpt_for_descriptor(&text, descriptor_under(hit->process, connection));
+}
+
+// (*halfConn).encrypt(record, payload []byte), where `record` has the header so far.
+SEC("?uprobe")
+int on_go_encrypt(struct registers* regs) {
+  struct go_hit hit;
+  if (will_restart(regs) || !find_hit(regs, &hit)) return 0;
+  if ((u8)user_word(regs->bx) == TLS_APPLICATION_DATA)
+    excerpt_record(&hit, regs->ax - hit.process->tls_out, OUT, regs->si, regs->r8);
+  return 0;
+}
+
+// In a method of tls.Conn, where decrypt has just returned (plaintext []byte, recordType, error).
+// The method keeps its receiver above its return address.
+SEC("?uprobe")
+int on_go_decrypted(struct registers* regs) {
+  struct go_hit hit;
+  if ((u8)regs->di == TLS_APPLICATION_DATA && regs->si == 0 && find_hit(regs, &hit))
+    excerpt_record(&hit, user_word(regs->bp + 16), IN, regs->ax, regs->bx);
+  return 0;
+}

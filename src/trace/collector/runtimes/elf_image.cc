@@ -1,0 +1,77 @@
+#include "trace/collector/runtimes/elf_image.h"
+
+#include <fcntl.h>
+#include <gelf.h>
+
+#include <algorithm>
+
+namespace stitch {
+
+ElfImage::ElfImage(const std::filesystem::path& path)
+    : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()),
+      elf_(nullptr, elf_end) {
+  elf_version(EV_CURRENT);
+  elf_.reset(elf_begin(file_.get(), ELF_C_READ_MMAP, nullptr));
+  GElf_Ehdr header{};
+  if (gelf_getehdr(elf_.get(), &header) == nullptr || header.e_machine != EM_X86_64) return;
+  size_t size = 0;
+  const char* start = elf_rawfile(elf_.get(), &size);
+  const std::string_view file(start, size);
+  GElf_Phdr part{};
+  for (int index = 0; gelf_getphdr(elf_.get(), index, &part) != nullptr; ++index) {
+    if (part.p_type != PT_LOAD || part.p_offset > size) continue;
+    segments_.push_back({part.p_vaddr, part.p_offset, file.substr(part.p_offset, part.p_filesz),
+                         (part.p_flags & PF_W) != 0});
+  }
+}
+
+void ElfImage::ReadRelocations() {
+  GElf_Shdr header{};
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
+    if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_RELA) continue;
+    Elf_Data* data = elf_getdata(section, nullptr);
+    GElf_Rela entry{};
+    for (int index = 0; gelf_getrela(data, index, &entry) != nullptr; ++index) {
+      if (GELF_R_TYPE(entry.r_info) == R_X86_64_RELATIVE && Read<uint64_t>(entry.r_offset) == 0)
+        pointers_.emplace_back(entry.r_offset, entry.r_addend);
+    }
+  }
+  std::ranges::sort(pointers_);
+}
+
+bool ElfImage::HasSection(std::string_view name) const {
+  size_t names = 0;
+  if (segments_.empty() || elf_getshdrstrndx(elf_.get(), &names) != 0) return false;
+  GElf_Shdr header{};
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
+    if (gelf_getshdr(section, &header) == nullptr) continue;
+    const char* text = elf_strptr(elf_.get(), names, header.sh_name);
+    if (text != nullptr && text == name) return true;
+  }
+  return false;
+}
+
+const ElfImage::Segment* ElfImage::SegmentOf(uint64_t address) const {
+  const auto found = std::ranges::find_if(segments_, [&](const Segment& segment) {
+    return address - segment.address < segment.bytes.size();
+  });
+  return found == segments_.end() ? nullptr : &*found;
+}
+
+std::string_view ElfImage::From(uint64_t address) const {
+  const Segment* segment = SegmentOf(address);
+  return segment == nullptr ? "" : segment->bytes.substr(address - segment->address);
+}
+
+uint64_t ElfImage::FileOffset(uint64_t address) const {
+  const Segment* segment = SegmentOf(address);
+  return segment == nullptr ? 0 : address - segment->address + segment->offset;
+}
+
+uint64_t ElfImage::Pointer(uint64_t address) const {
+  if (const auto word = Read<uint64_t>(address); word != 0) return word;
+  const auto found = std::ranges::lower_bound(pointers_, std::pair(address, uint64_t{0}));
+  return found != pointers_.end() && found->first == address ? found->second : 0;
+}
+
+}  // namespace stitch
