@@ -210,7 +210,9 @@ def go(
     program = run.scratch / f"service-{toolchain}"
     if not program.exists():
         build_go(SERVICES / "go", program, toolchain)
-    return _start(run, host, list(stages), settings, "env", "GOMAXPROCS=4", program)
+    address = _start(run, host, list(stages), settings, "env", "GOMAXPROCS=4", program)
+    run.await_probes(host)
+    return address
 
 
 def uring_cache(run: Run) -> Json:

@@ -130,6 +130,11 @@ class Run(ExitStack):
         log = self.folder / f"{host}.log"
         wait_until(lambda: "tracing as host" in log.read_text(), f"collector of {host}")
 
+    def await_probes(self, host: str) -> None:
+        """A collector places them some tens of milliseconds after a Go program starts."""
+        log = self.folder / f"{host}.log"
+        wait_until(lambda: "goroutines of" in log.read_text(), f"probes in {host}", 20)
+
     @staticmethod
     def children(pid: int) -> list[int]:
         lists = Path(f"/proc/{pid}/task").glob("*/children")

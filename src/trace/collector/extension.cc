@@ -1,6 +1,7 @@
 #include "trace/collector/extension.h"
 
 #include "trace/collector/framing/framing.h"
+#include "trace/collector/runtimes/goroutines.h"
 #include "trace/collector/stacks/sampler.h"
 
 namespace stitch {
@@ -9,6 +10,7 @@ Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   Extensions all;
   all.push_back(MakeSampler(catalog));
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
+  if (!options.kernel_only) all.push_back(FollowGoroutines(catalog));
   return all;
 }
 

@@ -1,8 +1,9 @@
-// The kernel side of the collector. Every program hangs on a tracepoint and only observes.
+// The kernel side of the collector. Every program only observes.
 #include "arrivals.h"
 #include "neighbours.h"
 #include "stand_ins.h"
 #include "syscalls.h"
+#include "trace/collector/runtimes/bpf/go_tls.h"
 #include "trace/collector/stacks/bpf/samples.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.

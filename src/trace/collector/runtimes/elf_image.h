@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <cstring>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -39,7 +38,7 @@ class ElfImage {
   Number Read(uint64_t address) const {
     Number number = 0;
     const std::string_view bytes = From(address);
-    if (bytes.size() >= sizeof number) std::memcpy(&number, bytes.data(), sizeof number);
+    if (bytes.size() >= sizeof number) bytes.copy(reinterpret_cast<char*>(&number), sizeof number);
     return number;
   }
   // As Read, for a word that the loader may have to fill in. It needs ReadRelocations.

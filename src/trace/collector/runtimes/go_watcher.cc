@@ -1,0 +1,189 @@
+#include "trace/collector/runtimes/go_watcher.h"
+
+#include <bpf/bpf.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <ctime>
+
+#include "base/core/log.h"
+#include "trace/collector/give_way.h"
+#include "trace/collector/proc.h"
+#include "trace/collector/programs.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kCheckPeriod = kSecond;
+constexpr size_t kMaxNewcomers = 1 << 14;
+// A switch of goroutines costs about two probes. A process that does little else, and much of it,
+// would be slowed severalfold, so it goes without them for a while. See journal/goroutines.md.
+constexpr Nanos kLeastWorkPerSwitch = 5 * kMicrosecond;
+constexpr Nanos kRareSwitch = 20 * kMicrosecond;
+constexpr Nanos kRespite = 60 * kSecond;
+
+std::optional<Nanos> CpuTimeOf(uint32_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(static_cast<pid_t>(pid), &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+}  // namespace
+
+std::array<bpf_program*, 6> GoHandlers(const trace_bpf& programs) {
+  const auto& all = programs.progs;
+  return {all.on_go_execute, all.on_go_queue,   all.on_go_lock_wait,
+          all.on_go_step,    all.on_go_encrypt, all.on_go_decrypted};
+}
+
+GoWatcher::GoWatcher(trace_bpf& programs)
+    : programs_(programs),
+      table_(bpf_map__fd(programs.maps.go_processes)),
+      worker_([this](const std::stop_token& stop) { Work(stop); }) {}
+
+void GoWatcher::Consider(Id process, uint32_t pid) {
+  const std::lock_guard lock(mutex_);
+  if (newcomers_.size() < kMaxNewcomers) newcomers_.emplace_back(process, pid);
+  asked_.notify_one();
+}
+
+std::shared_ptr<const GoProgram> GoWatcher::ProgramOf(Id process) {
+  const std::lock_guard lock(mutex_);
+  const auto found = probed_.find(process);
+  return found != probed_.end() ? found->second : nullptr;
+}
+
+void GoWatcher::Work(const std::stop_token& stop) {
+  GiveWay(100 * kMillisecond);
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    asked_.wait_for(lock, stop, std::chrono::nanoseconds(kCheckPeriod / 4),
+                    [&] { return !newcomers_.empty(); });
+    const auto newcomers = std::exchange(newcomers_, {});
+    lock.unlock();
+    for (const auto& [process, pid] : newcomers) {
+      if (!stop.stop_requested()) Begin(process, pid);
+    }
+    std::vector<uint32_t> gone;
+    for (auto& [pid, watched] : watched_) {
+      if (SteadyClock() - watched.changed >= kCheckPeriod && !Check(pid, watched))
+        gone.push_back(pid);
+    }
+    for (const uint32_t pid : gone) End(pid);
+  }
+}
+
+std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
+  struct stat file{};
+  Must(stat(path.c_str(), &file), "find its program");
+  std::erase_if(binaries_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const Binary>& known = binaries_[{file.st_dev, file.st_ino}];
+  if (auto binary = known.lock()) return binary;
+  const std::shared_ptr<const GoProgram> program = GoProgram::Open(path);
+  if (program == nullptr) return nullptr;
+  auto binary = std::make_shared<const Binary>(Binary{program, PlanProbes(*program)});
+  known = binary;
+  return binary;
+}
+
+void GoWatcher::Begin(Id process, uint32_t pid) {
+  if (const auto old = watched_.find(pid); old != watched_.end()) {
+    if (old->second.process == process) return;
+    End(pid);  // It runs another program now.
+  }
+  const std::filesystem::path path = ProcFolder(pid) / "exe";
+  std::error_code unreadable;
+  const std::filesystem::path program = std::filesystem::read_symlink(path, unreadable);
+  if (unreadable == std::errc::permission_denied && !std::exchange(was_refused_, true))
+    Log("goroutines are not followed in other users' processes, which takes CAP_SYS_PTRACE");
+  if (unreadable) return;
+  Watched& watched = watched_[pid];
+  watched.process = process;
+  watched.name = fmt::format("{} (pid {})", program.filename().string(), pid);
+  try {
+    watched.binary = Read(path);
+    if (watched.binary == nullptr) return End(pid);
+    Place(pid, watched);
+    Log("following the goroutines of {}", watched.name);
+    for (const std::string& library : watched.binary->plan.unknown)
+      Log("{} has an unknown version of {}, so links there are inferred", watched.name, library);
+  } catch (const Error& error) {
+    if (std::filesystem::exists(path, unreadable))
+      Log("goroutines of {} are not followed, so its links are inferred: {}", watched.name,
+          error.what());
+    End(pid);
+  }
+}
+
+void GoWatcher::Place(uint32_t pid, Watched& watched) {
+  const auto& [program, plan] = *watched.binary;
+  const std::filesystem::path path = ProcFolder(pid) / "exe";
+  // Offsets in one program would damage another, so hold on to the file and make sure of it.
+  const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "find its program");
+  const std::string held = fmt::format("/proc/self/fd/{}", file.get());
+  if (Read(held) != watched.binary) throw Error("it has changed its program");
+  Uprobes probes;
+  Uprobes tls_probes;
+  for (size_t site = 0; site < plan.handlers.size(); ++site) {
+    const GoHandler handler = plan.handlers[site];
+    if (ReadsTls(handler) && watched.tls_probes) continue;
+    (ReadsTls(handler) ? tls_probes : probes)
+        .Add(GoHandlers(programs_)[static_cast<size_t>(handler)], static_cast<int>(pid), held,
+             program->image().FileOffset(plan.settings.sites[site].address), site);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    probed_[watched.process] = program;
+  }
+  // They all begin to report at once.
+  Must(bpf_map_update_elem(table_, &watched.process, &plan.settings, BPF_ANY), "list the process");
+  watched.probes.emplace(std::move(probes));
+  if (!watched.tls_probes) watched.tls_probes.emplace(std::move(tls_probes));
+  watched.changed = SteadyClock();
+  watched.cpu_time = CpuTimeOf(pid).value_or(0);
+  watched.switches = 0;
+}
+
+// Returns whether the process is still there.
+bool GoWatcher::Check(uint32_t pid, Watched& watched) {
+  const std::optional<Nanos> cpu_time = CpuTimeOf(pid);
+  if (!cpu_time) return false;
+  const Nanos elapsed = SteadyClock() - watched.changed;
+  if (!watched.probes) {
+    try {
+      if (elapsed >= kRespite) Place(pid, watched);
+    } catch (const Error&) {
+      return false;
+    }
+    return true;
+  }
+  go_process kernel{};
+  if (bpf_map_lookup_elem(table_, &watched.process, &kernel) != 0) return false;
+  const auto switches = static_cast<Nanos>(
+      (kernel.switches - std::exchange(watched.switches, kernel.switches)) * GO_SWITCHES_PER_COUNT);
+  const Nanos work = *cpu_time - std::exchange(watched.cpu_time, *cpu_time);
+  watched.changed += elapsed;
+  if (kernel.state == GO_WATCHED && switches * kRareSwitch > elapsed &&
+      switches * kLeastWorkPerSwitch > work) {
+    kernel.state = GO_LEAVING;
+    bpf_map_update_elem(table_, &watched.process, &kernel, BPF_EXIST);
+    Log("{} switches goroutines {} times a second, so for {} s it has no probes and its links are "
+        "inferred",
+        watched.name, switches * kMillisecond / elapsed * 1000, kRespite / kSecond);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    bpf_map_lookup_elem(table_, &watched.process, &kernel);
+  }
+  // Only once the stream has said so.
+  if (kernel.state == GO_LEFT) watched.probes.reset();
+  return true;
+}
+
+void GoWatcher::End(uint32_t pid) {
+  const Id process = watched_.extract(pid).mapped().process;
+  const std::lock_guard lock(mutex_);
+  if (probed_.erase(process) != 0) bpf_map_delete_elem(table_, &process);
+}
+
+}  // namespace stitch
