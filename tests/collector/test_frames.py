@@ -1,12 +1,22 @@
 """The edges of messages, on real clients and servers."""
 
 import contextlib
+import os
+import signal
+import ssl
+import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
-from framing import BEGINS, ENDS, LOST, MORE, RESET, Frames
+from framing import BEGINS, CONTROL, ENDS, GOODBYE, IN_TLS, LOST, MORE, RESET, Frames, connected
+from tracing import Task
+
+from lab.cluster import wait_until
+from lab.suite.stores import AS_NOBODY
 
 
 @contextlib.contextmanager
@@ -81,3 +91,132 @@ def test_grpc_on_a_connection_older_than_the_collector(record):
     assert server.streams("write", ENDS)[-20:] == list(range(5, 45, 2))
     assert server.statuses()["failed"] == 1
     assert server.endpoints()["/shop.Orders/Fail"] == 1
+
+
+def exchange(client, server, request, reply):
+    for source, sink, message in (client, server, request), (server, client, reply):
+        reader = Task(sink.makefile("rb").read, len(message))
+        source.sendall(message)
+        assert reader.result() == message
+
+
+GET = b"GET /users/17?a=b HTTP/1.1\r\n\r\n"
+OK = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+
+
+def test_kernel_only_reads_nothing(record):
+    with record("--kernel-only") as recorder, connected() as (client, server):
+        exchange(client, server, GET, OK)
+    assert recorder.trace.find(type="exit", op="read", value=len(GET))
+    assert not recorder.trace.of("frame") + recorder.trace.of("note")
+
+
+def test_an_endpoint_has_one_id_for_all_collectors_and_a_name_only_if_asked(record):
+    parent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
+    request = GET[:-2] + f"Traceparent: {parent}\r\n\r\n".encode()
+    with record() as plain, record("--name-routes") as named, connected() as (client, server):
+        exchange(client, server, request, OK)
+    (plain,), (named,) = Frames.of_servers(plain.trace), Frames.of_servers(named.trace)
+    assert plain.notes("endpoint")[0]["key"] == named.notes("endpoint")[0]["key"]
+    assert (plain.endpoints(), named.endpoints()) == ({"": 1}, {"GET /users/*": 1})
+    assert (len(plain.notes("trace")), len(named.notes("trace"))) == (0, 1)
+
+
+def test_http_in_vectors_files_and_long_chunks(record, tmp_path):
+    (tmp_path / "body").write_bytes(bytes(50_000))
+    chunked = b"HTTP/1.1 503 No\r\nTransfer-Encoding: chunked\r\n\r\n"
+    with record() as recorder, connected() as (client, server):
+        for _ in range(3):
+            client.sendmsg([GET[:7], b"", b"", b"", GET[7:20], GET[20:], GET])
+            assert server.recvmsg_into([bytearray(5), bytearray(999)])[0] == 2 * len(GET)
+            os.writev(
+                server.fileno(), [OK, b"HTTP/1.1 404 No\r\n", b"Content-Length: 50000\r\n\r\n"]
+            )
+            with open(tmp_path / "body", "rb") as body:
+                server.sendfile(body)
+            client.makefile("rb").read(len(OK) + 42 + 50_000)
+            time.sleep(0.05)  # The kernel then has its orders.
+        for _ in range(3):
+            exchange(client, server, GET, chunked + b"4\r\nabcd\r\n" * 30_000 + b"0\r\n\r\n")
+    client, server = Frames.of_only_connection(recorder.trace)
+    assert server.statuses() == {"ok": 3, "client_error": 3, "failed": 3}
+    for op, other in ("write", "read"), ("read", "write"):
+        for edge in BEGINS, ENDS:
+            assert len(client.places(op, edge)) == 9
+            assert client.places(op, edge) == server.places(other, edge)
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@pytest.mark.parametrize("key, mutual", [("rsa:2048", False), ("ed25519", True)])
+def test_only_the_applications_data_is_left_of_tls(record, tmp_path, version, key, mutual):
+    pem = tmp_path / "own.pem"
+    make = f"openssl req -x509 -nodes -subj /CN=a -newkey {key} -keyout {pem} -out {pem}"
+    subprocess.run(make.split(), check=True, capture_output=True)
+    serving, calling = map(ssl.SSLContext, (ssl.PROTOCOL_TLS_SERVER, ssl.PROTOCOL_TLS_CLIENT))
+    for context in serving, calling:
+        context.load_cert_chain(pem)
+        context.load_verify_locations(pem)
+        context.maximum_version = version
+    serving.verify_mode = ssl.CERT_REQUIRED if mutual else ssl.CERT_NONE
+    with record() as recorder, connected() as (client, server):
+        accepting = Task(lambda: serving.wrap_socket(server, server_side=True))
+        client, server = calling.wrap_socket(client, server_hostname="a"), accepting.result()
+        exchange(client, server, bytes(200), bytes(300))
+        time.sleep(0.05)
+        closing = Task(server.unwrap)
+        client.unwrap().close()
+        closing.result().close()
+    for end, op in zip(Frames.of_only_connection(recorder.trace), ("write", "read")):
+        control = {f.position for f in end.having(CONTROL, op) if f.bits & IN_TLS}
+        transfers = recorder.trace.transfers(op, end.end)
+        assert 200 < sum(e["value"] for e in transfers if e["position"] not in control) < 230
+        assert end.having(GOODBYE, op)
+
+
+def test_pipelined_redis(record, tmp_path):
+    path = tmp_path / "socket"
+    command = ["redis-server", "--port", "0", "--unixsocket", path, "--save", "", "--dir", tmp_path]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as redis:
+        try:
+            wait_until(path.exists, "Redis")
+            with record("--pid", redis.pid) as recorder:
+                load = f"redis-benchmark -s {path} -c1 -n640 -P16 -d3000 -t set,get,lrange_100"
+                subprocess.run(load.split(), check=True, capture_output=True)
+        finally:
+            redis.kill()
+    ends = Frames.of_servers(recorder.trace)
+    # It also fills the list, and asks for two settings.
+    assert sum(len(end.having(BEGINS, "read")) for end in ends) == 4 * 640 + 2
+    assert sum(end.statuses()["ok"] for end in ends) == 4 * 640 + 2
+
+
+def test_pipelined_postgres(record):
+    programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o777)
+        data, script = Path(folder, "data"), Path(folder, "script")
+        initdb = [*AS_NOBODY, programs / "initdb", "--no-sync", "-A", "trust", "-U", "lab", data]
+        subprocess.run(initdb, check=True, capture_output=True, cwd="/")
+        script.write_text(
+            "\\startpipeline\nselect 1;\nselect generate_series(1, 20000);\n\\endpipeline\n"
+        )
+        login = ["-h", data, "-U", "lab", "postgres"]
+        command = [*AS_NOBODY, programs / "postgres", "-D", data, "-h", "", "-k", data]
+        with subprocess.Popen(command, cwd="/", stderr=subprocess.DEVNULL) as postgres:
+            try:
+                state = data / "postmaster.pid"
+                wait_until(lambda: state.exists() and "ready" in state.read_text(), "PostgreSQL")
+                with record("--pid", postgres.pid) as recorder:
+                    load = [programs / "pgbench", "-n", "-t20", "-Mextended", "-f", script, *login]
+                    subprocess.run(load, check=True, capture_output=True)
+                    subprocess.run(
+                        [programs / "psql", "-c", "select 1/0", *login], capture_output=True
+                    )
+                    time.sleep(0.2)
+            finally:
+                postgres.send_signal(signal.SIGQUIT)
+    ends = Frames.of_servers(recorder.trace)
+    for op, edge in ("read", BEGINS), ("read", ENDS), ("write", BEGINS), ("write", ENDS):
+        assert sum(len(end.having(edge, op)) for end in ends) == 21
+    assert sum(end.statuses()["client_error"] for end in ends) == 1
+    assert all(end.all[0].bits == CONTROL and end.all[-1].bits & GOODBYE for end in ends)

@@ -1,0 +1,62 @@
+"""Sends a card number in every part of every protocol's messages, once a line comes in."""
+
+import struct
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+from framing import connected
+
+CARD = "4929173065528841"
+NAME = "Wilhelmina"  # No rule about digits could catch this.
+SECRET = f"{NAME}{CARD}"
+
+
+def letter(kind, body):
+    return kind + struct.pack("!I", 4 + len(body)) + body
+
+
+def conversations():
+    dashed = "-".join(CARD[at : at + 4] for at in range(0, 16, 4))
+    headers = f"Cookie: {SECRET}\r\ntraceparent: {SECRET}\r\nContent-Length: 26\r\n\r\n{SECRET}"
+    for start in (
+        f"POST /cards/{CARD}/refund?{SECRET}",
+        f"POST /cards/{dashed}/x{CARD}/{dashed.replace('-', '/')};{NAME}#{NAME}",
+        f"POST http://{NAME}:{CARD}@{NAME}/cards?next=/{NAME}",
+        f"{NAME.upper()} /cards/{NAME}@example.com",
+    ):
+        yield f"{start} HTTP/1.1\r\n{headers}".encode(), f"HTTP/1.1 500 {SECRET}\r\n{headers}".encode()
+    secret = SECRET.encode()
+    yield b"*2\r\n$26\r\n%b\r\n$26\r\n%b\r\n" % (secret, secret), b"-%b\r\n" % secret
+    yield letter(b"Q", secret + b"\0"), letter(b"E", b"M" + secret) + letter(b"Z", b"I")
+    yield b"\x17\3\3\0\x1a" + secret, b"\x17\3\3\0\x1a" + secret
+    # Content where HTTP/2 has its stream id.
+    yield b"\0\0\1\1\5" + CARD.encode(), b"\0\0\1\1\5" + CARD.encode()
+
+
+def call_grpc():
+    def refuse(_, context):
+        context.abort(grpc.StatusCode.INTERNAL, SECRET)
+
+    server = grpc.server(ThreadPoolExecutor(1))
+    methods = {"Pay": grpc.unary_unary_rpc_method_handler(refuse)}
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("shop.Cards", methods)])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    with grpc.insecure_channel(f"127.0.0.1:{port}") as channel:
+        for method in "Pay", f"Pay{CARD}", f"Pay?{NAME}":
+            call = channel.unary_unary(f"/shop.Cards/{method}")
+            assert call.future(SECRET.encode(), metadata=[("card", SECRET)]).exception()
+    server.stop(0).wait()
+
+
+if __name__ == "__main__":
+    sys.stdin.readline()
+    for request, reply in conversations():
+        with connected() as (client, server):
+            for source, sink, message in (client, server, request), (server, client, reply):
+                source.sendall(message)
+                sink.recv(1000)
+    call_grpc()
+    print("done", flush=True)
+    sys.stdin.readline()
