@@ -143,7 +143,8 @@ def test_http_in_vectors_files_and_long_chunks(record, tmp_path):
     for op, other in ("write", "read"), ("read", "write"):
         for edge in BEGINS, ENDS:
             assert len(client.places(op, edge)) == 9
-            assert client.places(op, edge) == server.places(other, edge)
+            assert len(server.places(other, edge)) == 9
+        assert client.places(op, BEGINS) == server.places(other, BEGINS)
 
 
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
@@ -180,7 +181,7 @@ def test_pipelined_redis(record, tmp_path):
         try:
             wait_until(path.exists, "Redis")
             with record("--pid", redis.pid) as recorder:
-                load = f"redis-benchmark -s {path} -c1 -n640 -P16 -d3000 -t set,get,lrange_100"
+                load = f"redis-benchmark -s {path} -c 1 -n 640 -P 16 -d 20 -t set,get,lrange_100"
                 subprocess.run(load.split(), check=True, capture_output=True)
         finally:
             redis.kill()

@@ -5,7 +5,7 @@
 
 // What the kernel copies of each transfer in one direction. User space gives the order.
 enum {
-  COPY_UNDECIDED,  // As COPY_FRAMES if it looks like HTTP/2, and else UNDECIDED_BYTES and the tail.
+  COPY_UNDECIDED,  // As COPY_FRAMES if it looks like HTTP/2, and else mostly as COPY_MOST.
   COPY_NOTHING,
   COPY_SHORT,  // Only transfers of up to SHORT_BYTES.
   COPY_HEAD,   // HEAD_BYTES and the tail.
@@ -16,7 +16,6 @@ enum {
 enum {
   SHORT_BYTES = 96,
   HEAD_BYTES = 2048,
-  UNDECIDED_BYTES = 16384,
   MOST_BYTES = 65536,
   TAIL_BYTES = 16,
   LONGEST_EXCERPT = 16384,

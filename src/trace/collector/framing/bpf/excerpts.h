@@ -38,6 +38,8 @@ struct user_span {
 
 enum { SPANS_AT_ONCE = 3, WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
 
+enum { TLS_DATA_RECORD = 23, HTTP_REPLY = 'H' };  // Their first bytes.
+
 // A transfer that is being copied.
 struct copying {
   struct user_span spans[SPANS_AT_ONCE];  // The first has the byte at `offset`.
@@ -152,7 +154,11 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   copying->allowance -= bytes < copying->allowance ? bytes : copying->allowance;
   advance(copying, bytes);
   at += sizeof(*excerpt);
-  if (copying->walking) copying->walking = walk_excerpt(&copying->walk, at, at + bytes);
+  if (!copying->walking) return true;
+  copying->walking = walk_excerpt(&copying->walk, at, at + bytes);
+  // A short connection is over before its orders come, so these two are spared here.
+  if (!copying->walking && (ring[at] == TLS_DATA_RECORD || ring[at] == HTTP_REPLY))
+    copying->allowance = 2 * HEAD_BYTES;
   return true;
 }
 
@@ -222,9 +228,7 @@ static __always_inline u32 order_for(u32 socket, u32 shift, u32 bytes) {
 // `event` has its thread, object, position, op and EXCERPT_PLAINTEXT.
 static __always_inline void copy_transfer(struct copying* copying, struct event_record* event,
                                           u32 order, u32 shift) {
-  copying->allowance = order == COPY_MOST        ? MOST_BYTES
-                       : order == COPY_UNDECIDED ? UNDECIDED_BYTES
-                                                 : HEAD_BYTES;
+  copying->allowance = order == COPY_MOST || order == COPY_UNDECIDED ? MOST_BYTES : HEAD_BYTES;
   if (order == COPY_FRAMES || order == COPY_UNDECIDED) {
     copy_frames(copying, (u64)event->object << 8 | shift, event->position, !event->flags);
   } else if (copy_step(copying)) {
