@@ -25,7 +25,8 @@ def conversations():
         f"POST http://{NAME}:{CARD}@{NAME}/cards?next=/{NAME}",
         f"{NAME.upper()} /cards/{NAME}@example.com",
     ):
-        yield f"{start} HTTP/1.1\r\n{headers}".encode(), f"HTTP/1.1 500 {SECRET}\r\n{headers}".encode()
+        lines = f"{start} HTTP/1.1", f"HTTP/1.1 500 {SECRET}"
+        yield [f"{line}\r\n{headers}".encode() for line in lines]
     secret = SECRET.encode()
     yield b"*2\r\n$26\r\n%b\r\n$26\r\n%b\r\n" % (secret, secret), b"-%b\r\n" % secret
     yield letter(b"Q", secret + b"\0"), letter(b"E", b"M" + secret) + letter(b"Z", b"I")

@@ -181,7 +181,7 @@ def test_pipelined_redis(record, tmp_path):
         try:
             wait_until(path.exists, "Redis")
             with record("--pid", redis.pid) as recorder:
-                load = f"redis-benchmark -s {path} -c 1 -n 640 -P 16 -d 20 -t set,get,lrange_100"
+                load = f"redis-benchmark -s {path} -c 1 -n 640 -P 16 -t set,get,lrange_100"
                 subprocess.run(load.split(), check=True, capture_output=True)
         finally:
             redis.kill()

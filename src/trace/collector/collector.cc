@@ -93,7 +93,7 @@ int Collector::Trace(const BatchSink& sink) {
   probe_->Trace(scope_);
   Log("tracing as host {}", host_);
   watch_.StartCommand();
-  while (!(exit_code_ = watch_.Wait(poll_time_))) {
+  while (!(exit_code_ = watch_.Wait(harvest_.hurry ? poll_time_ / 4 : poll_time_))) {
     Step(batcher);
     if (probe_->ids_used() > kMaxIds) {
       batcher.Close();

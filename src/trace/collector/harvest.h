@@ -20,6 +20,7 @@ struct Harvest {
   // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
   Nanos hole_begin = 0;
   Nanos hole_end = 0;
+  bool hurry = false;  // The next poll should come sooner.
 };
 
 }  // namespace stitch

@@ -7,10 +7,10 @@
 namespace stitch::framing {
 
 ExcerptRings::ExcerptRings(int excerpts_fd, int states_fd, size_t rings, size_t ring_bytes)
-    : ring_bytes_(ring_bytes),
+    : rings_(rings),
+      ring_bytes_(ring_bytes),
       excerpts_(excerpts_fd, 0, rings * (ring_bytes + EXCERPT_RING_SLACK), false),
-      states_(states_fd, 0, rings * sizeof(cpu_state), true),
-      heads_(rings) {}
+      states_(states_fd, 0, rings * sizeof(cpu_state), true) {}
 
 std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event) {
   Taken taken{{event.op == Op::kRead ? kIn : kOut, event.position}};
@@ -20,11 +20,11 @@ std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event) {
     return taken;
   }
   const char* ring = excerpts_.as<char>() + event.syscall * (ring_bytes_ + EXCERPT_RING_SLACK);
-  const uint32_t tail = states_.as<cpu_state>()[event.syscall].excerpts_tail;
+  const uint32_t head = std::atomic_ref(states_.as<cpu_state>()[event.syscall].excerpts_head);
   pieces_.clear();
   for (uint32_t place = event.value, end = 0;;) {
-    // Only an event that was held up for two polls comes after its room was given back.
-    if (static_cast<int32_t>(place - tail) < 0) return std::nullopt;
+    // The room of the last poll's latest excerpts has been given back, but is the last to be used.
+    if (head - place > ring_bytes_) return std::nullopt;
     excerpt header{};
     const char* at = ring + (place & (ring_bytes_ - 1));
     std::memcpy(&header, at, sizeof(header));
@@ -44,13 +44,14 @@ std::optional<ExcerptRings::Taken> ExcerptRings::Take(const Event& event) {
   return taken;
 }
 
-void ExcerptRings::Release() {
-  cpu_state* state = states_.as<cpu_state>();
-  for (uint32_t& head : heads_) {
-    if (state->excerpts_tail != head) std::atomic_ref(state->excerpts_tail) = head;
-    head = std::atomic_ref(state->excerpts_head);
-    ++state;
+bool ExcerptRings::Release() {
+  bool filling = false;
+  for (cpu_state& state : std::span(states_.as<cpu_state>(), rings_)) {
+    const uint32_t head = std::atomic_ref(state.excerpts_head);
+    filling |= head - state.excerpts_tail > ring_bytes_ / 16;
+    if (head != state.excerpts_tail) std::atomic_ref(state.excerpts_tail) = head;
   }
+  return filling;
 }
 
 }  // namespace stitch::framing

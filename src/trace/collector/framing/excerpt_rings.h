@@ -22,14 +22,14 @@ class ExcerptRings {
   // overwritten.
   std::optional<Taken> Take(const Event& event);
 
-  // Gives the kernel the room of what it had written before the last call.
-  void Release();
+  // Gives the kernel the room of all that it has written. Returns whether a ring was filling fast.
+  bool Release();
 
  private:
+  size_t rings_;
   size_t ring_bytes_;
   Mapping excerpts_;
   Mapping states_;
-  std::vector<uint32_t> heads_;  // At the last call.
   std::vector<Piece> pieces_;
 };
 

@@ -62,7 +62,7 @@ class Framers : public Extension {
       if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event.object);
     }
     harvest.events = events_;
-    rings_->Release();
+    harvest.hurry = rings_->Release();
     if (harvest.progress < next_tick_) return;
     next_tick_ = harvest.progress + kSecond;
     Tick();
