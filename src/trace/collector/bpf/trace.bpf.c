@@ -3,7 +3,7 @@
 #include "neighbours.h"
 #include "stand_ins.h"
 #include "syscalls.h"
-#include "trace/collector/runtimes/bpf/go_tls.h"
+#include "trace/collector/runtimes/bpf/go_probe.h"
 #include "trace/collector/stacks/bpf/samples.h"
 
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.

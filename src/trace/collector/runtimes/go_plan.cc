@@ -21,7 +21,7 @@ struct Source {
 
 struct Rule {
   std::string_view function;
-  GoHandler handler = GoHandler::kStep;
+  uint16_t handler = GO_STEP;
   TaskStep step = TaskStep::kRun;
   Source handle;
   Source value;
@@ -35,7 +35,7 @@ struct Feature {
 };
 
 Rule Step(std::string_view function, TaskStep step, Source handle = {}, Source value = {}) {
-  return {function, GoHandler::kStep, step, handle, value};
+  return {function, GO_STEP, step, handle, value};
 }
 
 #define GRPC_TRANSPORT "google.golang.org/grpc/internal/transport."
@@ -45,19 +45,18 @@ std::vector<Feature> Features() {
   using enum TaskStep;
   constexpr std::string_view kHandleStream = "google.golang.org/grpc.(*Server).handleStream";
   return {
-      {"the scheduler",
-       {{{"runtime.execute", GoHandler::kExecute}}, {{"runtime.runqput", GoHandler::kQueue}}}},
+      {"the scheduler", {{{"runtime.execute", GO_EXECUTE}}, {{"runtime.runqput", GO_QUEUE}}}},
       {"the garbage collector",
        {{Step("runtime.stopTheWorldWithSema", kPause)},
         {Step("runtime.startTheWorldWithSema", kResume)}}},
       {"crypto/tls",
-       {{{"crypto/tls.(*halfConn).encrypt", GoHandler::kEncrypt}},
-        {{"crypto/tls.(*Conn).readRecordOrCCS", GoHandler::kDecrypted}}}},
+       {{{"crypto/tls.(*halfConn).encrypt", GO_ENCRYPT}},
+        {{"crypto/tls.(*Conn).readRecordOrCCS", GO_DECRYPTED}}}},
       {"sync.Mutex",
-       {{{"internal/sync.runtime_SemacquireMutex", GoHandler::kLockWait},
-         {"sync.runtime_SemacquireMutex", GoHandler::kLockWait}}}},
-      {"sync.RWMutex", {{{"sync.runtime_SemacquireRWMutex", GoHandler::kLockWait}}}},
-      {"sync.RWMutex", {{{"sync.runtime_SemacquireRWMutexR", GoHandler::kLockWait}}}},
+       {{{"internal/sync.runtime_SemacquireMutex", GO_LOCK_WAIT},
+         {"sync.runtime_SemacquireMutex", GO_LOCK_WAIT}}}},
+      {"sync.RWMutex", {{{"sync.runtime_SemacquireRWMutex", GO_LOCK_WAIT}}}},
+      {"sync.RWMutex", {{{"sync.runtime_SemacquireRWMutexR", GO_LOCK_WAIT}}}},
       {"net/http's client",
        {{Step("net/http.(*persistConn).roundTrip", kOffer,
               {2, "http.transportRequest", "Request"})},
@@ -240,26 +239,25 @@ class Planner {
   bool Add(const Rule& rule) {
     const GoProgram::Function& function = functions_.at(rule.function);
     if (function.entry == 0) return false;
-    if (rule.handler == GoHandler::kEncrypt && !FindTlsFields()) return false;
+    if (rule.handler == GO_ENCRYPT && !FindTlsFields()) return false;
     const std::optional<size_t> place =
-        rule.handler == GoHandler::kDecrypted
+        rule.handler == GO_DECRYPTED
             ? FindReturnFrom(program_, function, "crypto/tls.(*halfConn).decrypt")
             : FindStackCheck(program_.image().From(function.entry));
     const std::optional<go_path> handle = PathOf(rule.handle);
     const std::optional<go_path> value = PathOf(rule.value);
     if (!place || !handle || !value) return false;
-    STITCH_CHECK(plan_.handlers.size() < GO_SITES);
-    plan_.settings.sites[plan_.handlers.size()] = {
-        function.entry + *place, static_cast<uint32_t>(rule.step), *handle, *value};
-    plan_.handlers.push_back(rule.handler);
+    STITCH_CHECK(plan_.site_count < GO_SITES);
+    plan_.settings.sites[plan_.site_count++] = {function.entry + *place, rule.handler,
+                                                static_cast<uint16_t>(rule.step), *handle, *value};
     return true;
   }
 
   bool Add(const Feature& feature) {
-    const size_t before = plan_.handlers.size();
+    const size_t before = plan_.site_count;
     for (const std::vector<Rule>& slot : feature.slots) {
       if (std::ranges::none_of(slot, [&](const Rule& rule) { return Add(rule); })) {
-        plan_.handlers.resize(before);
+        plan_.site_count = before;
         return false;
       }
     }

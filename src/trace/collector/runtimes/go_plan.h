@@ -9,14 +9,9 @@
 
 namespace stitch {
 
-// The programs of bpf/go.h and bpf/go_tls.h.
-enum class GoHandler : uint8_t { kExecute, kQueue, kLockWait, kStep, kEncrypt, kDecrypted };
-
-inline bool ReadsTls(GoHandler handler) { return handler >= GoHandler::kEncrypt; }
-
 struct GoPlan {
   go_process settings{};
-  std::vector<GoHandler> handlers;   // For each of its sites.
+  size_t site_count = 0;
   std::vector<std::string> unknown;  // Libraries that it has in a version that is not understood.
 };
 

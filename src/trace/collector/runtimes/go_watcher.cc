@@ -32,12 +32,6 @@ std::optional<Nanos> CpuTimeOf(uint32_t pid) {
 
 }  // namespace
 
-std::array<bpf_program*, 6> GoHandlers(const trace_bpf& programs) {
-  const auto& all = programs.progs;
-  return {all.on_go_execute, all.on_go_queue,   all.on_go_lock_wait,
-          all.on_go_step,    all.on_go_encrypt, all.on_go_decrypted};
-}
-
 GoWatcher::GoWatcher(trace_bpf& programs)
     : programs_(programs),
       table_(bpf_map__fd(programs.maps.go_processes)),
@@ -73,6 +67,7 @@ void GoWatcher::Work(const std::stop_token& stop) {
     }
     for (const uint32_t pid : gone) End(pid);
   }
+  while (!watched_.empty()) End(watched_.begin()->first);
 }
 
 std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
@@ -124,23 +119,21 @@ void GoWatcher::Place(uint32_t pid, Watched& watched) {
   const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "find its program");
   const std::string held = fmt::format("/proc/self/fd/{}", file.get());
   if (Read(held) != watched.binary) throw Error("it has changed its program");
-  Uprobes probes;
-  Uprobes tls_probes;
-  for (size_t site = 0; site < plan.handlers.size(); ++site) {
-    const GoHandler handler = plan.handlers[site];
-    if (ReadsTls(handler) && watched.tls_probes) continue;
-    (ReadsTls(handler) ? tls_probes : probes)
-        .Add(GoHandlers(programs_)[static_cast<size_t>(handler)], static_cast<int>(pid), held,
-             program->image().FileOffset(plan.settings.sites[site].address), site);
+  std::vector<Uprobes::Site> of_tls, others;
+  for (size_t index = 0; index < plan.site_count; ++index) {
+    const go_site& site = plan.settings.sites[index];
+    (site.handler >= GO_ENCRYPT ? of_tls : others)
+        .push_back({program->image().FileOffset(site.address), index});
   }
+  const bpf_program* handler = programs_.progs.on_go_probe;
+  if (!watched.tls_probes) watched.tls_probes.emplace(handler, pid, held, of_tls);
+  watched.probes.emplace(handler, pid, held, others);
   {
     const std::lock_guard lock(mutex_);
     probed_[watched.process] = program;
   }
   // They all begin to report at once.
   Must(bpf_map_update_elem(table_, &watched.process, &plan.settings, BPF_ANY), "list the process");
-  watched.probes.emplace(std::move(probes));
-  if (!watched.tls_probes) watched.tls_probes.emplace(std::move(tls_probes));
   watched.changed = SteadyClock();
   watched.cpu_time = CpuTimeOf(pid).value_or(0);
   watched.switches = 0;
@@ -176,12 +169,25 @@ bool GoWatcher::Check(uint32_t pid, Watched& watched) {
     bpf_map_lookup_elem(table_, &watched.process, &kernel);
   }
   // Only once the stream has said so.
-  if (kernel.state == GO_LEFT) watched.probes.reset();
+  if (kernel.state == GO_LEFT) Remove(watched.probes);
   return true;
 }
 
+// The kernel takes its time over that, but can do many at once.
+void GoWatcher::Remove(std::optional<Uprobes>& probes) {
+  std::erase_if(removals_, [](const std::future<void>& removal) {
+    return removal.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  if (!probes) return;
+  removals_.push_back(std::async(
+      std::launch::async, [](Uprobes /*closed*/) {}, *std::exchange(probes, std::nullopt)));
+}
+
 void GoWatcher::End(uint32_t pid) {
-  const Id process = watched_.extract(pid).mapped().process;
+  Watched watched = std::move(watched_.extract(pid).mapped());
+  Remove(watched.probes);
+  Remove(watched.tls_probes);
+  const Id process = watched.process;
   const std::lock_guard lock(mutex_);
   if (probed_.erase(process) != 0) bpf_map_delete_elem(table_, &process);
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
+#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -15,9 +16,6 @@
 struct trace_bpf;
 
 namespace stitch {
-
-// In the order of GoHandler.
-std::array<bpf_program*, 6> GoHandlers(const trace_bpf& programs);
 
 // Keeps probes in the traced processes that are Go programs. It has a thread of its own, since
 // reading a binary takes longer than the rings last.
@@ -52,10 +50,12 @@ class GoWatcher {
   void Begin(Id process, uint32_t pid);
   void Place(uint32_t pid, Watched& watched);
   bool Check(uint32_t pid, Watched& watched);
+  void Remove(std::optional<Uprobes>& probes);
   void End(uint32_t pid);
 
   trace_bpf& programs_;
   const int table_;  // The kernel's map of processes.
+  std::vector<std::future<void>> removals_;
   bool was_refused_ = false;
   std::map<uint32_t, Watched> watched_;  // By pid.
   // By device and inode. Processes of one binary share it.

@@ -31,12 +31,7 @@ class Goroutines : public Extension {
  public:
   explicit Goroutines(Catalog& catalog) : catalog_(catalog) {}
 
-  void Prepare(trace_bpf& programs) override {
-    for (bpf_program* program : GoHandlers(programs)) {
-      bpf_program__set_autoload(program, true);
-      bpf_program__set_autoattach(program, false);
-    }
-  }
+  void Prepare(trace_bpf& programs) override { Uprobes::Prepare(programs.progs.on_go_probe); }
 
   void Start(trace_bpf& programs) override { watcher_.emplace(programs); }
 

@@ -66,27 +66,13 @@ static __always_inline bool find_hit(struct registers* regs, struct go_hit* hit)
   return true;
 }
 
-// Returns whether the probe is to report a step.
-static __always_inline bool begin_hit(struct registers* regs, struct go_hit* hit) {
-  if (!find_hit(regs, hit)) return false;
-  if (likely(hit->process->state == GO_WATCHED)) return true;
-  struct event_record event = {.flags = STEP_UNWATCHED};
-  if (__sync_lock_test_and_set(&hit->process->state, GO_LEFT) == GO_LEAVING)
-    emit_step(hit, &event, true);
-  return false;
-}
-
 // runtime.execute(gp)
-SEC("?uprobe")
-int on_go_execute(struct registers* regs) {
-  struct go_hit hit;
-  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
+static __always_inline void at_go_execute(const struct registers* regs, const struct go_hit* hit) {
   if (bpf_get_prandom_u32() % GO_SWITCHES_PER_COUNT == 0)
-    __sync_fetch_and_add(&hit.process->switches, 1);
+    __sync_fetch_and_add(&hit->process->switches, 1);
   struct event_record event = {.flags = STEP_RUN, .position = handle_of(regs->ax)};
-  event.value = user_word(regs->ax + hit.process->goid);
-  emit_step(&hit, &event, true);
-  return 0;
+  event.value = user_word(regs->ax + hit->process->goid);
+  emit_step(hit, &event, true);
 }
 
 // Follows frame pointers from `frame`. Returns a hash of what it found.
@@ -139,27 +125,24 @@ static __always_inline bool waits_for_lock(const struct go_hit* hit, u64 gorouti
 
 // runtime.runqput(pp, gp, next), by which a goroutine is both started and woken. Without `next`, it
 // only moves between queues. This runs on the thread's own stack, for the goroutine `curg` if any.
-SEC("?uprobe")
-int on_go_queue(struct registers* regs) {
-  struct go_hit hit;
-  if (will_restart(regs) || (u8)regs->cx == 0 || !begin_hit(regs, &hit)) return 0;
-  const struct go_process* go = hit.process;
+static __always_inline void at_go_queue(const struct registers* regs, const struct go_hit* hit) {
+  if ((u8)regs->cx == 0) return;
+  const struct go_process* go = hit->process;
   u64 goroutine = regs->bx;
   u64 current = user_word(user_word(regs->r14 + go->m) + go->curg);
   struct event_record event = {.position = handle_of(goroutine)};
   if (user_word(goroutine + go->saved_pc) == user_word(goroutine + go->start_pc)) {
     event.flags = current ? STEP_START : STEP_SPAWN;
     event.value = user_word(goroutine + go->goid);
-  } else if (current && waits_for_lock(&hit, goroutine)) {
+  } else if (current && waits_for_lock(hit, goroutine)) {
     event.flags = STEP_UNLOCK;
-    event.object = define_go_stack(hit.thread->process, user_word(current + go->saved_bp),
-                                   regs->ip - hit.site->address);
+    event.object = define_go_stack(hit->thread->process, user_word(current + go->saved_bp),
+                                   regs->ip - hit->site->address);
   } else {
     event.flags = current ? STEP_READY : STEP_TIMER;
     event.value = user_word(goroutine + go->stack_top) - user_word(goroutine + go->saved_sp);
   }
-  emit_step(&hit, &event, true);
-  return 0;
+  emit_step(hit, &event, true);
 }
 
 __noinline int name_go_lock(struct go_stack_record* stack, u64 frame, u64 bias) {
@@ -169,16 +152,14 @@ __noinline int name_go_lock(struct go_stack_record* stack, u64 frame, u64 bias) 
 }
 
 // sync.runtime_SemacquireMutex(addr) and its like, which only a contended lock gets to.
-SEC("?uprobe")
-int on_go_lock_wait(struct registers* regs) {
-  struct go_hit hit;
-  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
-  u32 process = hit.thread->process;
+static __always_inline void at_go_lock_wait(const struct registers* regs,
+                                            const struct go_hit* hit) {
+  u32 process = hit->thread->process;
   struct object_key key = {regs->r14, process};
-  u64 site = regs->ip, bias = site - hit.site->address;
+  u64 site = regs->ip, bias = site - hit->site->address;
   bpf_map_update_elem(&go_lock_waits, &key, &site, BPF_ANY);
   struct object* lock = get_object(regs->ax, process, 1, KIND_FUTEX);
-  if (!lock) return 0;
+  if (!lock) return;
   if (lock->epoch != epoch) {
     struct go_stack_record stack = {lock->id, process, true, {user_word(regs->sp) - bias}};
     name_go_lock(&stack, regs->bp, bias);
@@ -190,8 +171,7 @@ int on_go_lock_wait(struct registers* regs) {
     }
   }
   struct event_record event = {.flags = STEP_LOCK_WAIT, .object = lock->id};
-  emit_step(&hit, &event, lock->epoch == epoch);
-  return 0;
+  emit_step(hit, &event, lock->epoch == epoch);
 }
 
 static __always_inline u64 follow_path(const struct go_path* path, const u64 arguments[8]) {
@@ -204,14 +184,10 @@ static __always_inline u64 follow_path(const struct go_path* path, const u64 arg
 }
 
 // A library's function, whose site says what to report.
-SEC("?uprobe")
-int on_go_step(struct registers* regs) {
-  struct go_hit hit;
-  if (will_restart(regs) || !begin_hit(regs, &hit)) return 0;
+static __always_inline void at_go_step(const struct registers* regs, const struct go_hit* hit) {
   u64 arguments[8] = {0, regs->ax, regs->bx, regs->cx, regs->di, regs->si, regs->r8, regs->r9};
-  struct event_record event = {.flags = hit.site->step};
-  event.position = handle_of(follow_path(&hit.site->handle, arguments));
-  event.value = follow_path(&hit.site->value, arguments);
-  emit_step(&hit, &event, true);
-  return 0;
+  struct event_record event = {.flags = hit->site->step};
+  event.position = handle_of(follow_path(&hit->site->handle, arguments));
+  event.value = follow_path(&hit->site->value, arguments);
+  emit_step(hit, &event, true);
 }

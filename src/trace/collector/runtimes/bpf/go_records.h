@@ -32,9 +32,13 @@ struct go_path {
   __u32 offsets[GO_PATH_STEPS];
 };
 
+// What a probe does. The last two read TLS.
+enum { GO_EXECUTE, GO_QUEUE, GO_LOCK_WAIT, GO_STEP, GO_ENCRYPT, GO_DECRYPTED };
+
 struct go_site {
   __u64 address;  // As linked.
-  __u32 step;
+  __u16 handler;
+  __u16 step;
   struct go_path handle;
   struct go_path value;
 };

@@ -34,21 +34,15 @@ static __always_inline void excerpt_record(const struct go_hit* hit, u64 connect
 }
 
 // (*halfConn).encrypt(record, payload []byte), where `record` has the header so far.
-SEC("?uprobe")
-int on_go_encrypt(struct registers* regs) {
-  struct go_hit hit;
-  if (will_restart(regs) || !find_hit(regs, &hit)) return 0;
+static __always_inline void at_go_encrypt(const struct registers* regs, const struct go_hit* hit) {
   if ((u8)user_word(regs->bx) == TLS_APPLICATION_DATA)
-    excerpt_record(&hit, regs->ax - hit.process->tls_out, OUT, regs->si, regs->r8);
-  return 0;
+    excerpt_record(hit, regs->ax - hit->process->tls_out, OUT, regs->si, regs->r8);
 }
 
 // In a method of tls.Conn, where decrypt has just returned (plaintext []byte, recordType, error).
 // The method keeps its receiver above its return address.
-SEC("?uprobe")
-int on_go_decrypted(struct registers* regs) {
-  struct go_hit hit;
-  if ((u8)regs->di == TLS_APPLICATION_DATA && regs->si == 0 && find_hit(regs, &hit))
-    excerpt_record(&hit, user_word(regs->bp + 16), IN, regs->ax, regs->bx);
-  return 0;
+static __always_inline void at_go_decrypted(const struct registers* regs,
+                                            const struct go_hit* hit) {
+  if ((u8)regs->di == TLS_APPLICATION_DATA && regs->si == 0)
+    excerpt_record(hit, user_word(regs->bp + 16), IN, regs->ax, regs->bx);
 }
