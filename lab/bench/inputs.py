@@ -20,32 +20,45 @@ def simulate(folder: Path, **options: object) -> None:
 def _nginx(run: Run, seconds: int) -> None:
     """nginx in front of the payments application's pools."""
     orders = payments.tiers(run, roles=("ledger", "order"))
-    run.load(proxies.nginx(run, orders, workers=2), front=proxies.FRONT, rate=8000, seconds=seconds)
+    run.load(
+        proxies.nginx(run, orders, workers=2),
+        front=proxies.FRONT,
+        rate=8000,
+        seconds=seconds,
+        failures=True,
+    )
 
 
 def _postgres(run: Run, seconds: int) -> None:
     """A pool of Java threads that each make two queries."""
     database = stores.postgres(run)
-    run.load(middle.java(run, [database], [database], workers=8), rate=4000, seconds=seconds)
+    run.load(
+        middle.java(run, [database], [database], workers=8),
+        rate=4000,
+        seconds=seconds,
+        failures=True,
+    )
 
 
 def _redis(run: Run, seconds: int) -> None:
     """nginx, Node.js and Redis: three event loops."""
     front = proxies.nginx(run, [middle.node(run, [stores.redis(run)])])
-    run.load(front, front=proxies.FRONT, rate=4000, seconds=seconds)
+    run.load(front, front=proxies.FRONT, rate=4000, seconds=seconds, failures=True)
 
 
 def _haproxy(run: Run, seconds: int) -> None:
     """HAProxy, Python processes and memcached."""
     back = middle.python(run, [stores.memcached(run)])
-    run.load(proxies.haproxy(run, [back]), front=proxies.FRONT, rate=2500, seconds=seconds)
+    run.load(
+        proxies.haproxy(run, [back]), front=proxies.FRONT, rate=2500, seconds=seconds, failures=True
+    )
 
 
 def _grpc(run: Run, seconds: int) -> None:
     """Two Go services that speak gRPC, before a ledger."""
     back = middle.go(run, [middle.http(payments.host(run, "ledger-1"))], host="back", serve="grpc")
     callee = {"client": "grpc", "address": back, "tls": ""}
-    run.load(middle.go(run, [callee]), rate=4000, seconds=seconds)
+    run.load(middle.go(run, [callee]), rate=4000, seconds=seconds, failures=True)
 
 
 WORKLOADS: dict[str, Callable[[Run, int], None]] = {

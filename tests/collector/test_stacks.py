@@ -1,0 +1,88 @@
+"""Samples of stacks, and the names that people know a process by."""
+
+import shutil
+import subprocess
+from collections import Counter
+
+import pytest
+
+NATIVE = """
+#include <pthread.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+char from[1 << 20], to[1 << 20];
+pthread_spinlock_t guard;
+#define STEP __attribute__((noinline)) void
+#define KEEP_FRAME __asm__ volatile("" ::: "memory")
+STEP copy_rows(void) { for (int i = 0; i < 300; i++) { memcpy(to, from, sizeof to); KEEP_FRAME; } }
+STEP back_off(void) { usleep(20000); KEEP_FRAME; }
+STEP write_log(void) { pthread_spin_lock(&guard); pthread_spin_unlock(&guard); KEEP_FRAME; }
+void* spin(void* unused) { write_log(); return unused; }
+int main(void) {
+  pthread_t other;
+  pthread_spin_init(&guard, 0);
+  pthread_spin_lock(&guard);
+  pthread_create(&other, 0, spin, 0);
+  for (time_t end = time(0) + 3; time(0) < end;) { copy_rows(); back_off(); }
+}
+"""
+SPINNING = 8
+
+
+def samples(trace):
+    """Counts of (innermost own function, whether asleep, reason)."""
+    found = Counter()
+    for event in trace.find(type="sample"):
+        frames = event["object"]["label"].splitlines() if event["object"] else []
+        own = next((frame for frame in frames if not frame.startswith("~")), None)
+        found[own, event["op"] == "sleep", event["bits"]] += 1
+    return found
+
+
+def native(folder, *flags):
+    command = ["clang-19", "-O2", "-pthread", *flags, "-xc", "-", "-o", folder / "native"]
+    subprocess.run(command, input=NATIVE, text=True, check=True)
+    return folder / "native"
+
+
+@pytest.mark.parametrize("frames", ["-fomit-frame-pointer", "-fno-omit-frame-pointer"])
+def test_native_code_is_named_through_its_libraries(record, tmp_path, frames):
+    found = samples(record("--", native(tmp_path, frames)).finish())
+    places = {(function, asleep) for function, asleep, _ in found}
+    assert {("copy_rows", False), ("back_off", True), ("write_log", False)} <= places
+    assert {function for function, _, reason in found if reason == SPINNING} == {"write_log"}
+    assert ("copy_rows", True, 0) not in found
+
+
+def test_a_stripped_program_gets_no_function(record, tmp_path):
+    found = samples(record("--", native(tmp_path, "-s")).finish())
+    assert found.total() > 20
+    assert {function for function, *_ in found} == {None}
+
+
+@pytest.mark.parametrize("publishes", [True, False])
+def test_node_is_named_by_the_map_that_it_publishes(record, tmp_path, monkeypatch, publishes):
+    monkeypatch.chdir(tmp_path)
+    script = tmp_path / "app.js"
+    script.write_text(
+        "function score(n) { let x = 0; for (let i = 0; i < n; i++) x = (x * 31 + i) % 1009;"
+        " return x; }\nfor (const end = Date.now() + 5000; Date.now() < end;) score(1e6);\n"
+        "require('fs').rmSync(`/tmp/perf-${process.pid}.map`, {force: true});"
+    )
+    flags = ["--perf-basic-prof"] if publishes else []
+    found = samples(record("--", "node", *flags, script).finish())
+    functions = {function for function, *_ in found}
+    assert "score" in functions if publishes else functions == {None}
+
+
+def test_a_process_has_its_unit_its_inner_pid_and_the_name_that_it_was_run_by(
+    record, tmp_path, cgroup
+):
+    shutil.copy(native(tmp_path), tmp_path / "check-files")
+    (tmp_path / "server").symlink_to("check-files")
+    unit = cgroup("cgroup2", "x" * 40 + ".service")
+    script = f"echo $$ > {unit}/cgroup.procs; exec unshare --pid --fork {tmp_path}/server"
+    trace = record("--", "sh", "-c", script).finish()
+    servers = [thread for thread in trace.threads if thread["tier"] == "server"]
+    assert {(thread["unit"], thread["inner_pid"]) for thread in servers} == {(unit.name, 1)}
