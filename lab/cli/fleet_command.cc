@@ -18,6 +18,10 @@ struct Flags {
   double seconds = 10;
   double skew_ms = 5;
   double hold_back = 0;
+  size_t cut_hosts = 0;
+  double cut_from = 0;
+  double cut_for = 45;
+  double die_every = 0;
   double start = 0;
   bool flat_out = false;
   std::filesystem::path output;
@@ -38,11 +42,28 @@ Totals Record(const Flags& flags, std::ostream* truth) {
   });
 }
 
+// Hosts are in order of tier, so these are spread over all three.
+bool IsCutOff(const Flags& flags, size_t host, Nanos elapsed) {
+  const size_t hosts = flags.options.hosts;
+  const Nanos since = elapsed - FromSeconds(flags.cut_from);
+  return since >= 0 && since < FromSeconds(flags.cut_for) &&
+         (host + 1) * flags.cut_hosts / hosts != host * flags.cut_hosts / hosts;
+}
+
+// Its collector has stopped for good, with no last batch. The host still serves.
+bool IsDead(const Flags& flags, size_t host, Nanos elapsed) {
+  constexpr size_t kStride = 7919;
+  const Nanos deaths = flags.die_every > 0 ? elapsed / FromSeconds(flags.die_every) : 0;
+  return std::cmp_less((host * kStride + flags.options.seed) % flags.options.hosts, deaths);
+}
+
 Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
   // Room for the seconds of a failover, as the collectors' spools would give.
   Sender sender(
       {.cluster = flags.cluster, .memory_bytes = (uint64_t{16} + 8 * flags.options.hosts) << 20});
-  std::deque<std::string> held;
+  constexpr int kCatchUp = 50;
+  std::vector<std::deque<std::string>> held(flags.options.hosts);
+  uint64_t unsent = 0;
   Nanos behind = 0;
   const Totals totals =
       Simulate(flags.options, truth, [&](std::vector<std::string> batches, Nanos elapsed) {
@@ -56,14 +77,25 @@ Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
           std::this_thread::sleep_for(std::chrono::nanoseconds(early));
           behind = std::max(behind, -early);
         }
-        held.push_back(std::move(batches.back()));
-        batches.pop_back();
-        for (std::string& batch : batches) sender.Send(std::move(batch));
-        for (; std::ssize(held) * kBatchLength > FromSeconds(flags.hold_back); held.pop_front()) {
-          sender.Send(std::move(held.front()));
+        for (size_t i = 0; i < batches.size(); ++i) {
+          if (IsDead(flags, i, elapsed)) {
+            unsent += ReadBatchHeader(batches[i]).events;
+            continue;
+          }
+          held[i].push_back(std::move(batches[i]));
+          if (IsCutOff(flags, i, elapsed)) continue;
+          const Nanos late = i + 1 == batches.size() ? FromSeconds(flags.hold_back) : 0;
+          // Each collector would send its own backlog, with no wait for the others'.
+          for (int sent = 0; sent < kCatchUp && std::ssize(held[i]) * kBatchLength > late; ++sent) {
+            sender.Send(std::move(held[i].front()));
+            held[i].pop_front();
+          }
         }
       });
-  for (std::string& batch : held) sender.Send(std::move(batch));
+  for (auto& batches : held) {
+    for (std::string& batch : batches) sender.Send(std::move(batch));
+  }
+  report["unsent"] = unsent;
   if (!sender.Drain(120 * kSecond)) throw Error("the cluster stopped acknowledging batches");
   report["acknowledged"] = sender.counts().acknowledged;
   report["most_behind_ns"] = behind;
@@ -140,6 +172,14 @@ Command::Run Declare(CLI::App& command) {
   command
       .add_option("--hold-back", flags->hold_back, "Send one host's batches so many seconds late")
       ->check(CLI::NonNegativeNumber)
+      ->needs(cluster);
+  command.add_option("--cut-hosts", flags->cut_hosts, "So many hosts are cut off for a time")
+      ->needs(cluster);
+  command.add_option("--cut-from", flags->cut_from, "Seconds into the run")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--cut-for", flags->cut_for, "Seconds")->check(CLI::NonNegativeNumber);
+  command.add_option("--die-every", flags->die_every, "Seconds between deaths of collectors")
+      ->check(CLI::Range(0.1, 1e6))
       ->needs(cluster);
   command.add_flag("--flat-out", flags->flat_out, "Send as fast as possible, dated in the past")
       ->needs(cluster);
