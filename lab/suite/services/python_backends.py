@@ -2,7 +2,8 @@
 
 A back end may have `transaction` (several exchanges per call), `reconnect` (a connection per call),
 `in_parts` (two writes per call), `slow_while` (a file: some queries sleep), `tls`, `timeout_ms`
-(after which the call is tried again on another connection), and `behind` (it is a pooler in front
+(after which the call is tried again on another connection), `commands` (for Redis, in which {id} is
+the request's), and `behind` (it is a pooler in front
 of that host).
 """
 
@@ -113,6 +114,8 @@ class Connection:
             "redis": [f"INCR account:{account}\r\n"],
             "memcached": [f"get account:{account}\r\n"],
         }.get(kind, [f"update accounts set balance = balance + 1 where id = {account}"])
+        if "commands" in self.backend:
+            statements = [f"{line.format(id=request.id)}\r\n" for line in self.backend["commands"]]
         if request.id % 20 == 0 and os.path.exists(self.backend.get("slow_while", "")):
             statements = ["select pg_sleep(0.03)"]
         if self.backend.get("transaction"):

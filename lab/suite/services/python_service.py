@@ -2,8 +2,8 @@
 
 `model`: thread or fork (per connection), prefork (workers that accept, answer once and close) or
 pool (a poller hands readable connections to `workers` threads).
-`reply`: plain, pause, peek (the request is peeked at first), large or sendfile. The last two
-have many sizes, or the one in `size`.
+`reply`: plain, pause, peek (the request is peeked at first), nagle (in trouble, some come in two
+parts with Nagle's algorithm on), large or sendfile. The last two have many sizes, or `size`.
 `afterwards`: back ends to call once the reply is sent.
 `bystander`: a process of that name spins on the one CPU that the service then has.
 `backlog`: of its listener.
@@ -78,6 +78,11 @@ class Service:
         size = self.config.get("size", size)
         close = "Connection: close\r\n" * closing
         head = f"HTTP/1.1 200 OK\r\n{close}Content-Length: {size + 3}\r\n\r\n".encode()
+        if self.reply == "nagle":
+            parted = request.id % 10 == 0 and os.path.exists(self.config["trouble_file"])
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, not parted)
+            connection.sendall(head * parted)
+            return head * (not parted) + b"ok\n"
         if self.reply in ("plain", "peek"):
             return head + b"ok\n"
         connection.sendall(head)

@@ -82,10 +82,10 @@ struct Call {
   uint32_t stream = 0;            // The HTTP/2 stream id.
 };
 
-// The bytes that one end of a connection wrote are known by this key. Those of the client and of
-// the server are counted apart, so their keys differ.
+// The bytes that one end of a connection wrote are known by this key. It is neither the other
+// end's, nor the one by which calls find their callees.
 constexpr uint64_t WriterKey(uint64_t connection, bool by_server) {
-  return by_server ? ~connection : connection;
+  return connection ^ (by_server ? 0x5e57e5 : 0xc11e27) * 0x9e3779b97f4a7c15;
 }
 
 // The arrival that ended a long wait. The join follows it to the writer's trail: a Hop that ends
@@ -145,7 +145,8 @@ struct Hop {
   std::vector<LockName> locks;
   std::vector<Call> calls;
   // They add up to end - start. Waits for calls stand at their true times. Between two of those,
-  // segments with the same owner may be summed into one.
+  // segments with the same owner may be summed into one. A first one of no length and kNetwork has
+  // the reason why the way from the client was slow of late.
   std::vector<Segment> segments;
   uint32_t stream = 0;  // The HTTP/2 stream id.
   Status status = Status::kUnknown;

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "analysis/graph/fields.h"
 #include "analysis/join/keys.h"
 
 namespace stitch::join {
 namespace {
+
+// A gap between a call and its callee needs no evidence up to here: a collector reports no shorter
+// round trip than half of it.
+constexpr Nanos kPlainTransit = kMillisecond;
+// A connection that a full listen queue dropped is tried again no sooner.
+constexpr Nanos kShortestRetry = 200 * kMillisecond;
 
 Nanos Duration(const Node& node) { return node.hop.end - node.hop.start; }
 
@@ -29,10 +36,12 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
     node.open = branch.open;
     node.evidence = node.hop.evidence;
     node.offset = 0;
+    node.followed = false;
     cursors_.emplace_back() = {static_cast<uint32_t>(served_.size())};
     for (const Call& call : node.hop.calls) {
       const bool wrote = WroteBytes({call.link, call.size});
-      served_.emplace_back() = {.rest = wrote ? Kind::kExternal : Kind::kNetwork};
+      Served& served = served_.emplace_back() = {.rest = wrote ? Kind::kExternal : Kind::kNetwork};
+      if (!wrote) WeighEvidence(served, call, call.end - call.start);
     }
     if (branch.parent != kNone) {
       const Call& call = request_.nodes[branch.parent].hop.calls[branch.call];
@@ -63,8 +72,27 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   }
   for (const Tree::CallRef call : tree.lost) Callees(call).rest = Kind::kUnknown;
   request_.path.clear();
+  follower_.Begin();
+  if (!tree.trails.empty()) AddTrails(tree);
   Walk(0, 0, request_.latency);
   return request_;
+}
+
+void Blamer::AddTrails(const Tree& tree) {
+  uint32_t index = request_.nodes.size();
+  Resize(index + tree.trails.size());
+  for (const auto& [trail, parent, lead] : tree.trails) {
+    SegmentsOf(parent);
+    Node& node = request_.nodes[index];
+    trail.Decode(node.hop);
+    node.parent = parent;
+    node.call = kNone;
+    node.evidence = request_.nodes[parent].hop.leads[lead].evidence;
+    node.offset = 0;
+    node.open = false;
+    node.followed = true;
+    follower_.AddTrail(index++, lead);
+  }
 }
 
 const Request& Blamer::DecodeTheRest() {
@@ -107,6 +135,21 @@ void Blamer::Place(Served& served) {
   }
   const bool replied = !callees.back().open && !(callees.back().hop.flags & kHopNoReply);
   served.rest = replied ? Kind::kNetwork : Kind::kUnknown;
+  if (replied) WeighEvidence(served, call, call.end - call.start - span);
+}
+
+// `gap` is the part of the call that its callees do not fill.
+void Blamer::WeighEvidence(Served& served, const Call& call, Nanos gap) {
+  served.reason = call.reason;
+  served.transit =
+      call.reason != Reason::kNone || gap <= kPlainTransit ? call.transit + kPlainTransit : 0;
+  if (gap <= kPlainTransit || served.end == 0) return;
+  const Segment& way = SegmentsOf(served.next).front();
+  if (way.duration != 0 || way.kind != Kind::kNetwork) return;
+  if (way.reason == Reason::kListenQueue ? gap >= kShortestRetry : gap > served.transit) {
+    served.reason = way.reason;
+    served.transit = gap;
+  }
 }
 
 // Gives [from, to), which lies within the node, to the node's segments.
@@ -118,10 +161,13 @@ void Blamer::Walk(uint32_t node, Nanos from, Nanos to) {
     const Nanos segment_end = cursor.segment_start + segment.duration;
     const Nanos until = std::min(to, segment_end);
     if (from < until) {
-      if (segment.call == kNone) {
-        request_.path.emplace_back() = {until - from, segment.kind, node, cursor.segment};
-      } else {
+      if (segment.call != kNone) {
         WalkCall(node, cursor.segment, from, until);
+      } else if ((segment.lead & segment.behind) != kNone) [[unlikely]] {
+        follower_.Spend(node, cursor.segment, until - from);
+      } else {
+        request_.path.emplace_back() = {until - from,   segment.kind, node,
+                                        cursor.segment, kNone,        segment.reason};
       }
       from = until;
     }
@@ -133,8 +179,17 @@ void Blamer::WalkCall(uint32_t node, uint32_t segment, Nanos from, Nanos to) {
   Served& served = Callees({node, request_.nodes[node].hop.segments[segment].call});
   const auto rest_until = [&](Nanos until) {
     if (from >= until) return;
-    request_.path.emplace_back() = {until - from, served.rest, node, segment};
-    from = until;
+    Nanos rest = until - std::exchange(from, until);
+    Kind kind = served.rest;
+    if (kind == Kind::kNetwork) {
+      const Nanos shown = std::min(rest, served.transit);
+      if (shown > 0)
+        request_.path.emplace_back() = {shown, kind, node, segment, kNone, served.reason};
+      served.transit -= shown;
+      rest -= shown;
+      kind = Kind::kUnknown;
+    }
+    if (rest > 0) request_.path.emplace_back() = {rest, kind, node, segment};
   };
   for (; served.next < served.end; ++served.next) {
     const Node& callee = request_.nodes[served.next];

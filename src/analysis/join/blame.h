@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "analysis/graph/request.h"
+#include "analysis/join/follower.h"
 #include "analysis/join/tree.h"
 
 namespace stitch::join {
@@ -11,7 +12,8 @@ namespace stitch::join {
 //
 // No two hosts' clocks are compared. A callee is placed by its duration alone: in the middle of an
 // answered call, and at the start of one that was given up or that it outlasts. Wherever a caller
-// waits for that call, the instant goes to the callee's own path, or else to the network.
+// waits for that call, the instant goes to the callee's own path. The rest is the network's as far
+// as the sockets account for it, and otherwise unknown.
 class Blamer {
  public:
   // The first step, which does not read `tree.lost`. Throws Error.
@@ -29,6 +31,8 @@ class Blamer {
     uint32_t next = 0;
     uint32_t end = 0;
     Kind rest = Kind::kExternal;  // Of the wait that no callee explains.
+    Reason reason = Reason::kNone;
+    Nanos transit = 0;  // If that is the network: how much more of it there is evidence for.
   };
   // The path only moves forward, so each node's segments are passed once.
   struct Cursor {
@@ -45,11 +49,14 @@ class Blamer {
   }
   void Resize(size_t nodes);
   const std::vector<Segment>& SegmentsOf(uint32_t node);
+  void AddTrails(const Tree& tree);
   void Place(Served& served);
+  void WeighEvidence(Served& served, const Call& call, Nanos gap);
   void Walk(uint32_t node, Nanos from, Nanos to);
   void WalkCall(uint32_t node, uint32_t segment, Nanos from, Nanos to);
 
   Request request_;
+  Follower follower_{request_};
   std::vector<Node> spare_;
   std::vector<PackedHop::Path> paths_;
   std::vector<Cursor> cursors_;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "analysis/join/keys.h"
+#include "analysis/join/trails.h"
 #include "base/core/error.h"
 
 namespace stitch::join {
@@ -55,10 +56,12 @@ Tree& Forest::Link(uint32_t request) {
   callers_.resize(1);
   callers_[0] = {root.calls};
   bytes_ = 0;
+  bool leads = false;
   for (uint32_t node = 0; node < callers_.size(); ++node) {
     uint32_t index = 0;
     for (WireReader calls(callers_[node].calls); !calls.done(); ++index) {
       const CallRange call = CallRange::Decode(calls);
+      leads |= call.lead;
       if (!WroteBytes(call)) continue;
       const uint32_t last = call.link.position + call.size - 1;
       const bool wraps = last < call.link.position;
@@ -67,6 +70,8 @@ Tree& Forest::Link(uint32_t request) {
       if (!fits) tree_.lost.push_back({node, index});
     }
   }
+  tree_.trails.clear();
+  if (leads) AttachTrails();
   tree_.left_out.clear();
   for (uint32_t index = FirstFree(0); index < callees_.size(); index = FirstFree(index + 1)) {
     const Member& member = *callees_[index].member;
@@ -135,6 +140,22 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
     callers_.emplace_back() = {callee.calls, depth};
   }
   return true;
+}
+
+void Forest::AttachTrails() {
+  // A late host may yet bring a trail.
+  tree_.in_one_window = false;
+  for (Caller& caller : callers_) caller.depth = 0;
+  for (uint32_t node = 0; node < callers_.size(); ++node) {
+    const int depth = callers_[node].depth;
+    ForEachLead(callers_[node].calls, depth, [&](stitch::Link lead, uint32_t index) {
+      const Callee* trail = FindTrail(std::span<const Callee>(callees_), lead,
+                                      [](const Callee& callee) { return callee.member->hop; });
+      if (trail == nullptr || tree_.trails.size() == kMaxTreeTrails) return;
+      tree_.trails.push_back({trail->member->hop, node, index});
+      callers_.push_back({trail->calls, depth + 1});
+    });
+  }
 }
 
 void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {

@@ -14,7 +14,8 @@ namespace stitch::join {
 // For reserving memory.
 inline constexpr size_t kTypicalHopBytes = 64;
 
-// In the bundles of requests, a hop's tag has its request's index and its role there.
+// In the bundles of requests, a hop's tag has its request's index and its role there. A trail
+// goes as an open hop: it is only a copy, and its link is no call's.
 enum class Role : uint8_t { kRoot, kCallee, kOpen };
 constexpr uint64_t TagOf(uint32_t request, Role role) {
   return uint64_t{request} * 3 + static_cast<uint8_t>(role);
@@ -65,6 +66,7 @@ class Forest {
   void SortCallees(uint32_t request);
   uint32_t FirstFree(uint32_t index);
   bool Attach(Tree::CallRef call, stitch::Link first, uint32_t last);
+  void AttachTrails();
 
   size_t bundle_bytes_ = 0;
   BundleReader reader_;

@@ -11,7 +11,7 @@
 namespace stitch {
 
 struct Partition::State {
-  // Leaves the share's cargo in the depot, and returns the rest.
+  // Leaves the share's cargo in the depot and its trails with the others, and returns the rest.
   Bytes Unload(Window window, const Bytes& bytes);
 
   size_t index;
@@ -19,6 +19,7 @@ struct Partition::State {
   Window lookahead;
   join::Matcher matcher;
   join::Depot depot;
+  join::Trails trails;
   join::PieceBuilders pieces;
   std::optional<join::Puller> puller;  // During a run.
 };
@@ -31,6 +32,7 @@ Partition::~Partition() = default;
 Bytes Partition::State::Unload(Window window, const Bytes& bytes) {
   const join::Share share = join::Share::Decode(bytes.view());
   if (share.origin.home >= partitions) throw Error("a share is from a partition that is not there");
+  if (!share.trails.empty()) trails.Add(window, Bytes(std::string(share.trails)));
   if (!share.cargo.empty()) depot.Add(window, share.origin.lot, bytes.Share(share.cargo));
   return bytes.Share(bytes.view().substr(0, bytes.size() - share.cargo.size()));
 }
@@ -53,7 +55,8 @@ Partition::Outbox Partition::Begin(WindowRange windows, bool everything) {
   STITCH_CHECK(!state.puller && windows.begin < windows.end);
   const join::Run run{windows, state.lookahead, everything};
   return state.puller
-      .emplace(state.index, state.partitions, run, state.matcher, state.depot, state.pieces)
+      .emplace(state.index, state.partitions, run, state.matcher, state.depot, state.trails,
+               state.pieces)
       .Begin();
 }
 
@@ -74,6 +77,7 @@ std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearn
   // These come first, so that the requests are put together in the memory that they free.
   state.matcher.Close(run);
   state.depot.Close(run, state.pieces);
+  state.trails.Close(run, state.pieces);
   join::TracedServers& servers = state.matcher.servers();
   for (auto& [window, some] : parcels) {
     join::AssembleRequests(std::move(some), run, servers, learner, state.pieces);
@@ -86,16 +90,19 @@ Bytes Partition::Residue() const {
   STITCH_CHECK(!state_->puller);
   join::Residue residue = state_->matcher.Save();
   state_->depot.Save(residue);
+  state_->trails.Save(residue);
   // Every partition knows the same servers.
   if (state_->index != 0) residue.servers.clear();
   return Bytes(residue.Encode());
 }
 
-bool Partition::idle() const { return state_->matcher.idle() && state_->depot.idle(); }
+bool Partition::idle() const {
+  return state_->matcher.idle() && state_->depot.idle() && state_->trails.idle();
+}
 
 size_t Partition::MemoryBytes() const {
   return state_->matcher.MemoryBytes() + state_->depot.MemoryBytes() +
-         (state_->puller ? state_->puller->MemoryBytes() : 0);
+         state_->trails.MemoryBytes() + (state_->puller ? state_->puller->MemoryBytes() : 0);
 }
 
 }  // namespace stitch

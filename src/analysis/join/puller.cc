@@ -14,11 +14,12 @@ constexpr size_t kBatch = 16;
 }  // namespace
 
 Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, Depot& depot,
-               PieceBuilders& pieces)
+               Trails& trails, PieceBuilders& pieces)
     : index_(index),
       run_(run),
       matcher_(matcher),
       depot_(depot),
+      trails_(trails),
       pieces_(pieces),
       outbox_(partitions, MessageWriter(run)) {}
 
@@ -70,12 +71,24 @@ void Puller::Claim(const HeldHop& held, RootPlace root, Window window, Purpose p
   if (depth == kMaxDepth || purpose == kDrop) return;
   const Pull::Context context{hop_window, window, purpose == kRoot ? kCallee : purpose,
                               static_cast<uint8_t>(depth + 1)};
+  bool leads = false;
   for (WireReader calls(held.key.calls); !calls.done();) {
     const Pull pull{CallRange::Decode(calls), root, context};
-    if (!WroteBytes(pull.call)) continue;
-    const size_t owner = PartitionOf(pull.call.link.connection, outbox_.size());
-    owner == index_ ? mail_.pulls.push_back(pull) : outbox_[owner].Add(pull);
+    leads |= pull.call.lead;
+    if (WroteBytes(pull.call)) Ask(pull);
   }
+  if (leads && context.purpose == kCallee) AskForTrails(held.key.calls, root, window, 0);
+}
+
+[[gnu::always_inline]] inline void Puller::Ask(const Pull& pull) {
+  const size_t owner = PartitionOf(pull.call.link.connection, outbox_.size());
+  owner == index_ ? mail_.pulls.push_back(pull) : outbox_[owner].Add(pull);
+}
+
+void Puller::AskForTrails(std::string_view ranges, RootPlace root, Window window, uint8_t depth) {
+  ForEachLead(ranges, depth, [&](Link link, uint32_t) {
+    Ask({{.link = link, .lead = true}, root, {window, window, kCallee, depth}});
+  });
 }
 
 void Puller::Send(const Fetch& fetch, uint32_t home) {
@@ -103,6 +116,12 @@ void Puller::Serve(std::span<const Pull> pulls) {
   }
   for (size_t i = 0; i < pulls.size(); ++i) {
     const auto& [call, root, context] = pulls[i];
+    if (call.lead) [[unlikely]] {
+      if (const PackedHop* trail = trails_.Take(pulls[i], run_)) {
+        AskForTrails(trail->prefix().calls, root, context.window, context.depth + 1);
+      }
+      continue;
+    }
     if (context.purpose != kOpen && ClaimChildren(pulls[i], calls[i])) continue;
     if (IsBooking(context.purpose)) continue;
     if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
@@ -149,10 +168,12 @@ Partition::Outbox Puller::EndRound() {
     parcels_.Clear();
     ParcelWriter writer(run_, parcels_);
     depot_.Ship(to, writer);
+    trails_.Ship(to, writer);
     writer.End();
     outbox.asks |= outbox_[to].asks();
     outbox.messages.push_back(outbox_[to].Finish(aliases, parcels_.view()));
   }
+  trails_.EndRound();
   mail_.Read(std::exchange(outbox.messages[index_], {}), run_, outbox_.size());
   return outbox;
 }

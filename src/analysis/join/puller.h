@@ -8,6 +8,7 @@
 #include "analysis/join/matcher.h"
 #include "analysis/join/message.h"
 #include "analysis/join/partition.h"
+#include "analysis/join/trails.h"
 #include "base/core/bytes.h"
 
 namespace stitch::join {
@@ -20,7 +21,7 @@ namespace stitch::join {
 class Puller {
  public:
   Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, Depot& depot,
-         PieceBuilders& pieces);
+         Trails& trails, PieceBuilders& pieces);
 
   Partition::Outbox Begin();
   Partition::Outbox Step(std::span<const Bytes> inbox);
@@ -34,6 +35,8 @@ class Puller {
   void Receive(std::span<const Bytes> inbox);
   void Start(const Root& root);
   void Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth);
+  void Ask(const Pull& pull);
+  void AskForTrails(std::string_view ranges, RootPlace root, Window window, uint8_t depth);
   void Send(const Fetch& fetch, uint32_t home);
   void Serve(std::span<const Pull> pulls);
   bool ClaimChildren(const Pull& pull, CallId call);
@@ -43,6 +46,7 @@ class Puller {
   const Run run_;
   Matcher& matcher_;
   Depot& depot_;
+  Trails& trails_;
   PieceBuilders& pieces_;
   Buckets<Matcher::Child> children_;
   std::map<Window, uint32_t> requests_;  // How many there are.

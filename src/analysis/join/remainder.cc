@@ -10,8 +10,8 @@ namespace {
 constexpr uint8_t kVersion = 1;
 
 auto SectionsOf(auto& all) {
-  return std::array{&all.servers,    &all.untraced, &all.probes,
-                    &all.open_calls, &all.guards,   &all.bundles};
+  return std::array{&all.servers, &all.untraced, &all.probes, &all.open_calls,
+                    &all.guards,  &all.bundles,  &all.trails};
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ struct RemainderOf {
   Section open_calls;  // For CallRange::Decode.
   Section guards;      // Each the root's link, and a string of the calls that might get a callee.
   Section bundles;     // Tagged as in a host window.
+  Section trails;      // Bundles of all that the window has.
   Ledger ledger;
 };
 

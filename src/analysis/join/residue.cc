@@ -10,7 +10,8 @@ namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kOldestVersion = 2;
+constexpr uint8_t kVersion = 3;
 
 void Put(const Fate& fate, Window window, WireWriter& out) {
   out.Fixed(fate.state);
@@ -100,12 +101,13 @@ void ForEachList(Self& residue, Visit visit) {
 }  // namespace
 
 std::string Residue::Encode() const {
-  size_t items = 0;
+  size_t items = trails.size();
   ForEachList(*this, [&](const auto& list) { items += list.size(); });
   if (items == 0) return {};
   WireWriter out;
   out.Fixed(kVersion);
   ForEachList(*this, [&](const auto& list) { PutAll(list, out); });
+  if (!trails.empty()) PutAll(trails, out);
   return out.Take();
 }
 
@@ -113,8 +115,9 @@ Residue Residue::Decode(std::string_view bytes) {
   Residue residue;
   if (bytes.empty()) return residue;
   WireReader in(bytes);
-  ExpectVersion(in, kVersion, "the join's residue");
+  ReadVersion(in, kOldestVersion, kVersion, "the join's residue");
   ForEachList(residue, [&](auto& list) { GetAll(in, list); });
+  if (!in.done()) GetAll(in, residue.trails);
   return residue;
 }
 
@@ -130,6 +133,9 @@ std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t part
   std::map<Window, Splitter> lots;
   for (const auto& [bundles, window] : whole.waiting) {
     lots.try_emplace(window, window, origin, partitions).first->second.AddWaiting(bundles);
+  }
+  for (const auto& [bundles, window] : whole.trails) {
+    lots.try_emplace(window, window, origin, partitions).first->second.AddTrails(bundles);
   }
   std::vector<Bytes> kept;
   for (auto& [window, lot] : lots) {

@@ -43,6 +43,7 @@ struct Residue {
   std::vector<Cover> lingering_covers;
   std::vector<SpentCall> spent;
   std::vector<SeenServer> servers;
+  std::vector<WindowBytes> trails;  // Bundles.
 
   // Empty if there is nothing.
   std::string Encode() const;

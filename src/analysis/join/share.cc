@@ -6,6 +6,7 @@
 #include "analysis/graph/fields.h"
 #include "analysis/join/concatenation.h"
 #include "analysis/join/keys.h"
+#include "analysis/join/trails.h"
 #include "base/core/version.h"
 
 namespace stitch {
@@ -38,7 +39,7 @@ Share Share::Decode(std::string_view bytes) {
   share.servers.resize(in.Count());
   for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
   for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys, &share.guards,
-                        &share.untraced}) {
+                        &share.untraced, &share.trails}) {
     *section = in.String();
   }
   share.cargo = in.rest();
@@ -62,6 +63,7 @@ void Splitter::Add(const HostWindow& host) {
   }
   AddOpenCalls(host.open_calls);
   AddBundles(host.bundle, true);
+  AddTrails(host.trails);
 }
 
 void Splitter::Add(const Remainder& remainder) {
@@ -81,6 +83,15 @@ void Splitter::Add(const Remainder& remainder) {
   }
   AddOpenCalls(remainder.open_calls);
   AddBundles(remainder.bundles, true);
+  AddTrails(remainder.trails);
+}
+
+void Splitter::AddTrails(std::string_view bundles) {
+  if (bundles.empty()) return;
+  std::vector<WireWriter*> partitions;
+  partitions.reserve(sections_.size());
+  for (Sections& to : sections_) partitions.push_back(&to.trails);
+  SplitTrails(bundles, partitions);
 }
 
 void Splitter::AddOpenCalls(std::string_view calls) {
@@ -146,11 +157,13 @@ std::vector<Bytes> Splitter::Finish() {
   EncodeLedger(ledger_, ledger);
 
   std::vector<Bytes> shares;
-  for (const auto& [probes, calls, open_calls, keys, guards, untraced, last_id] : sections_) {
+  for (const auto& [probes, calls, open_calls, keys, guards, untraced, trails, last_id] :
+       sections_) {
     Concatenation share;
     share.Raw(head.view());
     size_t records = 0;
-    for (const WireWriter* section : {&probes, &calls, &open_calls, &keys, &guards, &untraced}) {
+    for (const WireWriter* section :
+         {&probes, &calls, &open_calls, &keys, &guards, &untraced, &trails}) {
       records += section->size();
       share.String(section->view());
     }

@@ -77,6 +77,7 @@ struct Share {
   std::string_view keys;          // For HopKey::ReadNext.
   std::string_view guards;        // For HopKey::ReadGuard.
   std::string_view untraced;      // As in a remainder. At the lot's home only.
+  std::string_view trails;        // Bundles.
   std::string_view cargo;         // At the lot's home only: a ledger, and then bundles.
 
   // Throws Error.
@@ -92,6 +93,7 @@ class Splitter {
   void Add(const Remainder& remainder);
   // Hops of a residue. Their calls have been matched already.
   void AddWaiting(std::string_view bundles) { AddBundles(bundles, false); }
+  void AddTrails(std::string_view bundles);
 
   std::vector<Bytes> Finish();
 
@@ -103,6 +105,7 @@ class Splitter {
     WireWriter keys;
     WireWriter guards;
     WireWriter untraced;
+    WireWriter trails;
     uint32_t last_id = 0;
   };
 

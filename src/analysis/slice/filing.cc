@@ -5,6 +5,7 @@
 #include "analysis/slice/framing/lifetime.h"
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/path/stuck.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -41,6 +42,8 @@ void Filing::Stamp(Hop& hop) const {
 }
 
 void Filing::File(OpenHop& open) {
+  const std::optional<Writing> reply =
+      open.end - open.start >= kLongWait ? TakeReply(host_, open) : std::nullopt;
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;
   parts_ += 8 + hop->calls.size() * 4 + hop->segments.size();
@@ -55,6 +58,12 @@ void Filing::File(OpenHop& open) {
       }
     }
   }
+  if (reply) FileTrail(builder_.AsTrail(*reply));
+}
+
+void Filing::FileTrail(Hop& trail) {
+  Stamp(trail);
+  WriterOf(WindowOf(trail.end + clock_offset_)).AddTrail(trail);
 }
 
 void Filing::FileSettledHops() {
@@ -64,6 +73,10 @@ void Filing::FileSettledHops() {
 }
 
 void Filing::FileClosedHops() {
+  for (const Writing& message : host_.path.messages) {
+    if (Hop* trail = builder_.TrailOf(message)) FileTrail(*trail);
+  }
+  host_.path.messages.clear();
   FindOneWayMessages(host_);
   const size_t earlier = host_.closed.size();
   host_.hops.ForEach([&](OpenHop& hop) {

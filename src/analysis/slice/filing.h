@@ -45,6 +45,7 @@ class Filing {
  private:
   void FileFirstClosed(size_t count);
   void File(OpenHop& open);
+  void FileTrail(Hop& trail);
   void Stamp(Hop& hop) const;
   void AddNotices(HostWindowWriter& writer, Nanos until);
   void Emit(std::vector<SlicedWindow>& out);

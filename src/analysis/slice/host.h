@@ -7,6 +7,7 @@
 #include "analysis/graph/ledger.h"
 #include "analysis/slice/framing/state.h"
 #include "analysis/slice/link/state.h"
+#include "analysis/slice/path/state.h"
 #include "analysis/slice/pool.h"
 #include "analysis/slice/sched/samples.h"
 #include "analysis/slice/sched/state.h"
@@ -40,6 +41,7 @@ struct Object {
   bool closed = false;
   Nanos seen = 0;
   ObjectInfo info;
+  SocketPath path;
   Socket socket;
   Futex futex;
   Channel channel;
@@ -51,6 +53,7 @@ struct Process {
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Nanos oldest_read = 0;              // Of its open hops, as of the last upkeep.
   Nanos quiet_time = 0;               // Longer than the pauses seen within its replies.
+  Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
   Passages passages;
   ProcessLink link;
 };
@@ -90,6 +93,7 @@ struct Host {
   IdTable<Object> objects;
   IdTable<Process> processes;
   Samples samples;
+  HostPath path;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;

@@ -9,6 +9,8 @@
 #include "analysis/slice/framing/socket.h"
 #include "analysis/slice/link/handoff.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -37,18 +39,23 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
   if (IsChannel(object.info)) return ExitChannelWrite(thread, object, event);
   if (!IsConnection(object.info)) return;
   object.info.accepted ? ExitReply(host, thread, object, event) : ExitCall(host, object, event);
+  NoteWrite(host, thread, object, event);
 }
 
 void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
   object.closed = false;
   object.user = thread.info.process;
-  if (object.info.kind == ObjectKind::kOther) return NoteOtherInput(thread);
+  if (object.info.kind == ObjectKind::kOther) {
+    NoteRead(host, thread, object, event);
+    return NoteOtherInput(thread);
+  }
   if (IsChannel(object.info)) {
     Object* source = object.info.paired ? host.objects.Find(object.channel.peer) : &object;
     if (source != nullptr) ExitChannelRead(host, thread, *source, event);
     return;
   }
   if (!IsConnection(object.info)) return;
+  NoteRead(host, thread, object, event);
   object.info.accepted ? ReadRequest(host, thread, object, event)
                        : ReadAnswer(host, thread, object, event);
 }
@@ -57,6 +64,7 @@ void Close(Host& host, Thread& thread, Object& object) {
   // A descriptor that was inherited or passed on may be closed by a process that never used it.
   object.closed |= object.user == thread.info.process || !object.info.accepted;
   if (!IsConnection(object.info)) return;
+  if (object.path.unsent != Reason::kNone) EndUnsent(host, object, thread.entered);
   object.info.accepted ? CloseInbound(host, thread, object) : CloseOutbound(host, thread, object);
 }
 
@@ -84,6 +92,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
   } else if constexpr (op == Op::kPoll) {
     MarkPause(host, thread, event.time);
     NoteTimeout(thread, event);
+    NotePoll(thread, event);
   } else if constexpr (op == Op::kSync) {
     NoteSync(thread, event.time, event.syscall);
   } else if constexpr (op == Op::kUring) {
@@ -176,6 +185,8 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     if (Object* object = Touch(host, event.object)) TakeFrame(host, thread, *object, event);
   } else if constexpr (type == Type::kNote) {
     if (const Object* object = host.objects.Find(event.object)) TakeNote(host, *object, event);
+  } else if constexpr (type == Type::kSocket) {
+    NoteDelay(host, event);
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteBirth(host.threads[event.object], thread, event.time);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -105,7 +107,7 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeli
     if (doomed) return true;
     listed += thread.link.inputs.size();
     if (listed > kMaxListed) thread.link.inputs = std::vector<Input>();
-    thread.sched.timeline.Forget(horizon);
+    thread.sched.timeline.Forget(std::min(horizon, TrailHorizon(host, thread)));
     timelines.push_back(&thread.sched.timeline);
     if (Object* awaited = thread.op == Op::kOther ? nullptr : host.objects.Find(thread.object)) {
       awaited->seen = host.now;
@@ -172,6 +174,8 @@ void Tidy(Host& host) {
   const Nanos horizon = FindHorizon(host);
   DropUnclaimedJobs(host, horizon);
   host.samples.Forget(horizon);
+  ForgetTransfers(host, horizon);
+  ForgetDelays(host, horizon);
   std::vector<Timeline*> timelines;
   // A host may have tens of thousands of idle connections and threads, too many to visit after
   // every batch.
@@ -193,7 +197,8 @@ size_t EstimateMemory(const Host& host) {
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
          host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
          host.slices * sizeof(Slice) + host.samples.size() * sizeof(Sample) +
-         host.traces.size() * sizeof(NamedTrace) + 3 * host.spans * sizeof(Span);
+         host.traces.size() * sizeof(NamedTrace) + host.path.readings.capacity() * sizeof(Reading) +
+         3 * host.spans * sizeof(Span);
 }
 
 void SettleLooseEvents(Host& host) {

@@ -103,9 +103,9 @@ class RequestWriter {
         });
     WriteExchange(json_, request_.nodes.front().hop);
     if (detail == Detail::kBrief) {
-      json_.Field("hop_count", request_.nodes.size());
+      json_.Field("hop_count", OwnNodes(request_).size());
     } else {
-      json_.Objects("hops", request_.nodes, [&](const Node& node) {
+      json_.Objects("hops", OwnNodes(request_), [&](const Node& node) {
         WriteHop(node);
         if (detail == Detail::kWaterfall) WriteHopDetail(node);
       });
@@ -121,7 +121,7 @@ class RequestWriter {
  private:
   Owner OwnerOfSegment(const Hop& hop, const Segment& segment, Kind kind) {
     Owner owner = OwnerOf<std::string_view>(hop, segment, kind, [&](std::string_view name) {
-      return kind == Kind::kExternal ? std::string_view(kept_.emplace_back(name)) : name;
+      return segment.call != kNone ? std::string_view(kept_.emplace_back(name)) : name;
     });
     owner.route = hop.tier;
     return owner;
@@ -130,8 +130,13 @@ class RequestWriter {
   Owner OwnerOfStep(const Step& step) {
     const Hop& hop = request_.nodes[step.node].hop;
     Owner owner = OwnerOfSegment(hop, hop.segments[step.segment], step.kind);
-    const uint32_t callee = step.kind == Kind::kNetwork ? CalleeOf(request_, step) : kNone;
-    if (callee != kNone) owner.label = std::exchange(owner.host, request_.nodes[callee].hop.host);
+    owner.reason = step.reason;
+    const uint32_t callee = CalleeOf(request_, step);
+    if (callee != kNone && step.kind == Kind::kNetwork) {
+      owner.label = std::exchange(owner.host, request_.nodes[callee].hop.host);
+    } else if (callee != kNone) {
+      owner.label = request_.nodes[callee].hop.host;
+    }
     return owner;
   }
 
@@ -179,7 +184,7 @@ class RequestWriter {
     const Hop& hop = node.hop;
     Index("call", node.call);
     json_.Field("events", hop.events.count).Object("link", [&] {
-      WriteLink({StreamKey(hop.link.connection, hop.stream), hop.link.position}, hop.request_size);
+      WriteLink(hop.link, hop.request_size);
     });
     json_.Objects("threads", hop.actors | std::views::take(hop.workers), [&](const Actor& actor) {
       json_.Field("thread", actor.name).Field("tid", actor.tid).Field("pid", actor.pid);
@@ -209,14 +214,40 @@ class RequestWriter {
   void WritePath() {
     Nanos offset = 0;
     json_.Objects("path", request_.path, [&](const Step& step) {
-      const Owner owner = OwnerOfStep(step);
-      WriteOwner(json_, owner, FunctionsOfStep(step));
-      json_.Optional("holder_evidence", HolderEvidence(owner, request_.nodes[step.node]))
-          .Field("hop", step.node)
-          .Field("segment", step.segment)
+      // From the step out to the request's own wait.
+      std::vector<const Step*> chain = {&step};
+      while (chain.back()->behind != kNone) chain.push_back(&request_.waits[chain.back()->behind]);
+      const Step& own = **std::ranges::find_if(
+          chain, [&](const Step* one) { return !request_.nodes[one->node].followed; });
+      WriteStep(step);
+      json_.Field("hop", own.node)
+          .Field("segment", own.segment)
           .Field("offset_ns", std::exchange(offset, offset + step.duration))
           .Field("ns", step.duration);
+      if (chain.size() == 1) return;
+      json_.Objects("behind", std::views::iota(size_t{1}, chain.size()) | std::views::reverse,
+                    [&](size_t index) { WriteWait(*chain[index], *chain[index - 1]); });
     });
+  }
+
+  void WriteStep(const Step& step) {
+    const Owner owner = OwnerOfStep(step);
+    const Node& node = request_.nodes[step.node];
+    WriteOwner(json_, owner, FunctionsOfStep(step));
+    json_.Optional("holder_evidence", HolderEvidence(owner, node));
+    const uint32_t lead = node.hop.segments[step.segment].lead;
+    if (lead != kNone) Address("awaited", node.hop.leads[lead].peer);
+  }
+
+  // With the edge that leads from the wait to `next`.
+  void WriteWait(const Step& wait, const Step& next) {
+    WriteStep(wait);
+    const bool written = next.node != wait.node;
+    const Segment& segment = request_.nodes[wait.node].hop.segments[wait.segment];
+    // A wait with no holder is a loop's, whose wakers were taken to work for this request.
+    const Evidence local = segment.holder != kNone ? Evidence::kProven : Evidence::kInferred;
+    json_.Field("edge", written ? "write" : "wake")
+        .Field("evidence", Name(written ? request_.nodes[next.node].evidence : local));
   }
 
   JsonWriter& json_;
@@ -233,7 +264,9 @@ void WriteOwner(JsonWriter& json, const Owner& owner, const Functions& functions
       .Optional("tid", owner.tid)
       .Field("kind", Name(owner.kind))
       .Optional("lock", owner.lock == 0 ? "" : fmt::format("{:#x}", owner.lock));
-  if (!owner.label.empty()) json.Field(IsRemote(owner.kind) ? "peer" : "lock_name", owner.label);
+  if (!owner.label.empty())
+    json.Field(IsRemote(owner.kind) || owner.kind == Kind::kUnknown ? "peer" : "lock_name",
+               owner.label);
   json.IfAny("function", functions.own)
       .IfAny("reason", kReasonNames[static_cast<size_t>(owner.reason)])
       .IfAny("task", owner.task)

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <vector>
 
 #include "query/answers/words.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr Nanos kBarWidth = 48;
 constexpr size_t kBlameRows = 12;
+constexpr size_t kChains = 4;
 
 double PartOf(const Json& request, const Json& ns) {
   return ns.get<double>() / std::max(request["latency_ns"].get<double>(), 1.0);
@@ -84,6 +87,33 @@ std::string Blame(const Json& request) {
   return table.Text();
 }
 
+// The heaviest chains of waits that were followed, each from the request's own wait to its cause.
+std::string Chains(const Json& request) {
+  using Rows = std::vector<std::vector<std::string>>;
+  std::map<Rows, Nanos> chains;
+  for (const Json& step : request["path"]) {
+    if (!step.contains("behind")) continue;
+    Rows rows;
+    std::string edge = "waited";
+    for (const Json& wait : step["behind"]) {
+      rows.push_back(WithOwner({"", edge}, wait));
+      edge = fmt::format("└ {}, {}", Cell(wait["edge"]), Cell(wait["evidence"]));
+    }
+    rows.push_back(WithOwner({"", edge}, step));
+    chains[rows] += step["ns"].get<Nanos>();
+  }
+  if (chains.empty()) return "";
+  std::multimap<Nanos, Rows, std::greater<>> heaviest;
+  for (const auto& [rows, ns] : chains) heaviest.emplace(ns, rows);
+  Table table("><<<<<<");
+  table.Add(WithOwnerHeading({"TIME", "FOLLOWED BY"}));
+  for (auto& [ns, rows] : heaviest | std::views::take(kChains)) {
+    rows.front().front() = DurationText(ns);
+    for (const auto& row : rows) table.Add(row);
+  }
+  return "\n" + table.Text();
+}
+
 }  // namespace
 
 std::string ShowText(std::string_view line) {
@@ -91,11 +121,11 @@ std::string ShowText(std::string_view line) {
   std::vector<std::string> tiers;
   for (const auto& [tier, ns] : request["tiers"].items())
     tiers.push_back(tier + " " + DurationCell(ns));
-  return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n\n{}\n{}",
+  return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n\n{}\n{}{}",
                      Cell(request["id"]), DurationCell(request["latency_ns"]),
                      TimeText(request["start_ns"]), request["complete"] ? "complete" : "incomplete",
                      request["final"] ? "final" : "provisional", CountText(request["events"]),
-                     fmt::join(tiers, ", "), Waterfall(request), Blame(request));
+                     fmt::join(tiers, ", "), Waterfall(request), Blame(request), Chains(request));
 }
 
 std::string RequestRow(std::string_view brief_line) {

@@ -20,6 +20,7 @@ enum class Type : uint8_t {
   kEnter,      // `thread` enters a system call: see Op.
   kExit,       // It returns. `value` is the result, a negated errno on failure.
   kSwitchOut,  // `thread` leaves its CPU. `flags` is an Off. If preempted, `object` took the CPU.
+               // `value` is 1 for a sleep that no signal can end.
   kSwitchIn,   // `thread` gets a CPU. `object` is the thread that had it, 0 if it was idle. After
                // an untraced thread, it is the untraced one that had most of that CPU lately.
   kWake,       // `thread` wakes the thread `object`. `thread` is 0 for an interrupt.

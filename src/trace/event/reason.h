@@ -22,8 +22,10 @@ enum class Reason : uint8_t {
   kListenQueue,
   kHeldBack,
   kClosedWindow,
+  kUnacknowledged,
+  kFullSendBuffer,
 };
-inline constexpr std::array<std::string_view, 14> kReasonNames = {
+inline constexpr std::array<std::string_view, 16> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -37,6 +39,8 @@ inline constexpr std::array<std::string_view, 14> kReasonNames = {
     "retransmissions",
     "a full listen queue",
     "bytes held back by Nagle's algorithm or a cork",
-    "a peer that does not read"};
+    "a peer that does not read",
+    "bytes that wait for earlier ones to be acknowledged",
+    "a full send buffer"};
 
 }  // namespace stitch

@@ -5,6 +5,7 @@
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/inputs.h"
+#include "analysis/slice/path/delays.h"
 
 namespace stitch::slice {
 namespace {
@@ -92,6 +93,9 @@ void CloseIfQuiet(Host& host, OpenHop& hop) {
   const Nanos since = hop.serving ? hop.hung_up : hop.end;
   const Nanos quiet = host.now - since;
   if (since == 0 || quiet < kQuietTime || quiet < host.processes[hop.process].quiet_time) return;
+  // A reply ends when its last byte leaves.
+  if (const Object* object = host.objects.Find(hop.socket); object && IsSending(host, *object))
+    return;
   if (const Thread* writer = host.threads.Find(hop.writer)) {
     // A write may block for as long as the client does not read.
     if (writer->op == Op::kWrite && writer->object == hop.socket) return;

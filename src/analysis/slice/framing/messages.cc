@@ -9,6 +9,7 @@
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/ownership.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -177,6 +178,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   hop->end = std::max({time, blocked ? thread.sched.dispatched : 0, hop->last_read});
   if (first) hop->replied = hop->end;
   hop->streaming = !ends;
+  if (ends && !(frame.flags & kFrameInTls)) NoteReply(host, object, *hop, hop->end);
   socket.replied = host.now;
   // A server that makes no calls has no doubts to settle, and may have very many such hops.
   if (ends && host.calls.size() == 0) CloseHop(host, *hop);

@@ -199,7 +199,7 @@ TEST_F(TwoRequests, AWaitingRequestGetsTheConnectionThatAnotherFrees) {
   ASSERT_EQ(sliced.hops[1].calls.size(), 1);
   ASSERT_EQ(sliced.hops[2].calls.size(), 1);
   EXPECT_EQ(sliced.hops[2].calls[0].link.position, 200);
-  EXPECT_GE(Spent(sliced.hops[2], Kind::kQueue), 480);
+  EXPECT_GE(Spent(sliced.hops[2], Kind::kWait), 480);
 }
 
 TEST_F(TwoRequests, ALoopThatActsTwoPollsLaterIsFollowed) {

@@ -77,7 +77,7 @@ void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
     owner.holder = holder == thread_ ? 0 : holder;
     owner.doing = KindOf(doing.state);
     owner.syscall = doing.syscall;
-    Add(from, to, owner);
+    AddHeld(from, to, owner);
   };
   if (lock == nullptr) return Add(begin, end, unnamed);
 
@@ -184,6 +184,11 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
        end > begin && steps++ < kMaxSteps;) {
     const Thread* holder = host_.threads.Find(std::exchange(waker, 0));
     if (holder == nullptr) break;
+    if (!holder->info.traced) {
+      // All that is known of it is that it ended the wait.
+      owner.holder = holder->id;
+      break;
+    }
     holder->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
       if (SameQueue(host_, wait, doing)) {
         waker = doing.other;
@@ -200,7 +205,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       held.holder = holder->id == thread_ ? 0 : holder->id;
       held.doing = KindOf(AsHolder(doing, to - from));
       held.syscall = doing.syscall;
-      Add(from, to, held);
+      AddHeld(from, to, held);
       end = from;
       return ++steps < kMaxSteps;
     });

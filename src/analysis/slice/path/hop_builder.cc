@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -71,7 +73,8 @@ Hop* HopBuilder::Take(OpenHop& open) {
       calls_.empty() && (open.end - open.start < kShortestUnanswered || !AsksForReply(open));
   Hop* hop = (unanswered && trivial) || open.request == Request::kNone ? nullptr : &hop_;
   if (hop != nullptr) {
-    Describe(open);
+    Describe(open, true);
+    if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     if (!(open.flags & kHopSetUp))
       host_.processes[open.process].link.habits.calls.Add(calls_.size());
   }
@@ -102,7 +105,7 @@ Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
   }
   CollectTree(host_, *host_.jobs.Find(open.job), tree_);
   Gather(open);
-  Describe(open);
+  Describe(open, false);
   hop_.events = {};
   return hop_;
 }
@@ -136,9 +139,10 @@ void HopBuilder::Gather(const OpenHop& open) {
   }
 }
 
-void HopBuilder::Describe(const OpenHop& open) {
+void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.start = open.start;
-
+  work_.read = open.read;
+  work_.connection = open.link.connection;
   work_.end = std::max(work_.end, work_.start);
   // Ties are broken in full, so that the order does not depend on the library's sort.
   SortMostlySorted(work_.slices,
@@ -173,13 +177,7 @@ void HopBuilder::Describe(const OpenHop& open) {
   hop_.server = open.server;
   hop_.start = work_.start;
   hop_.end = work_.end;
-  hop_.actors.clear();
-  hop_.locks.clear();
-  hop_.segments.clear();
-  actors_.clear();
-  locks_.clear();
-  stacks_.clear();
-  hop_.stacks.clear();
+  ClearPath();
   const Thread* reader = host_.threads.Find(open.reader);
   hop_.tier = reader != nullptr ? std::string_view(reader->info.tier) : "";
   ActorIndex(open.reader);
@@ -188,11 +186,23 @@ void HopBuilder::Describe(const OpenHop& open) {
     if (actors_.size() < kMaxWorkers) ActorIndex(slice.thread);
   }
   hop_.workers = actors_.size();
+  AddShares(finder_.Find(work_, follow));
+}
 
-  std::vector<Share>& shares = finder_.Find(work_);
+void HopBuilder::ClearPath() {
+  hop_.actors.clear();
+  hop_.locks.clear();
+  hop_.segments.clear();
+  hop_.stacks.clear();
+  actors_.clear();
+  locks_.clear();
+  stacks_.clear();
+}
+
+void HopBuilder::AddShares(std::vector<Share>& shares) {
   if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
-  for (const auto& [duration, owner, call, reason, stack, holder_stack] :
-       std::views::reverse(shares)) {
+  const auto add = [&](const Share& share) {
+    const auto& [duration, owner, call, reason, stack, holder_stack, behind, lead] = share;
     hop_.segments.emplace_back() = {duration,
                                     owner.kind,
                                     ActorIndex(owner.actor),
@@ -203,8 +213,76 @@ void HopBuilder::Describe(const OpenHop& open) {
                                     owner.syscall,
                                     reason,
                                     StackIndex(stack),
-                                    StackIndex(holder_stack)};
+                                    StackIndex(holder_stack),
+                                    lead - 1U,
+                                    behind - 1U};
+  };
+  static_assert(0 - 1U == kNone);
+  for (const Detail& wait : finder_.waits()) add({.owner = wait.owner, .behind = wait.behind});
+  for (const Share& share : std::views::reverse(shares)) add(share);
+  hop_.leads = finder_.leads();
+}
+
+// Adds what the sockets showed of the hop's calls, its request and its reply.
+void HopBuilder::AddDelays() {
+  for (Call& call : hop_.calls) {
+    if (call.end - call.start >= kShortestDelay / 2) AddEvidence(host_, call);
   }
+  const Unsent* unsent = FindUnsent(host_, hop_.link.connection, true, {hop_.start, hop_.end});
+  // Other streams' bytes may keep a connection's queue from ever being empty.
+  if (unsent != nullptr && unsent->end > hop_.end && !(hop_.flags & kHopNoReply) &&
+      (hop_.stream == 0 || unsent->reason == Reason::kHeldBack)) {
+    hop_.segments.push_back({.duration = unsent->end - std::exchange(hop_.end, unsent->end),
+                             .kind = Kind::kNetwork,
+                             .actor = ActorIndex(work_.last_thread),
+                             .reason = unsent->reason});
+  }
+  if (const Reason trouble = TroubleOnTheWay(host_, hop_); trouble != Reason::kNone) {
+    for (Segment& segment : hop_.segments) segment.behind += segment.behind != kNone;
+    hop_.segments.insert(hop_.segments.begin(), {.kind = Kind::kNetwork, .reason = trouble});
+  }
+}
+
+Hop& HopBuilder::AsTrail(const Writing& reply) {
+  for (Segment& segment : hop_.segments) {
+    if (segment.call == kNone) continue;
+    const Call& call = hop_.calls[std::exchange(segment.call, kNone)];
+    segment.kind = Kind::kWait;
+    segment.doing = Kind::kNetwork;
+    const Reading* answer = segment.duration >= kLongWait && hop_.leads.size() < kMaxLeads
+                                ? FindAnswer(host_, call)
+                                : nullptr;
+    if (answer == nullptr) continue;
+    segment.lead = hop_.leads.size();
+    hop_.leads.push_back({{WriterKey(call.link.connection, true), answer->last},
+                          segment.duration,
+                          call.evidence,
+                          call.server});
+  }
+  hop_.calls.clear();
+  hop_.events = {};
+  hop_.link = reply.link;
+  hop_.request_size = reply.size;
+  return hop_;
+}
+
+Hop* HopBuilder::TrailOf(const Writing& message) {
+  const Thread* writer = host_.threads.Find(message.thread);
+  if (writer == nullptr) return nullptr;
+  work_ = {.start = message.time - kLongestTrail, .end = message.time, .last_thread = writer->id};
+  std::vector<Share>& shares = finder_.FindTrail(work_);
+  if (work_.start == work_.end) return nullptr;
+  hop_ = {.link = message.link,
+          .request_size = message.size,
+          .flags = kHopNoReply,
+          .tier = writer->info.tier,
+          .start = work_.start,
+          .end = work_.end,
+          .workers = 1};
+  ClearPath();
+  ActorIndex(writer->id);
+  AddShares(shares);
+  return &hop_;
 }
 
 void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
@@ -226,7 +304,7 @@ void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
       share.owner.holder = 0;
     }
     if (share.call == kNone && share.reason == Reason::kNone &&
-        share.stack + share.holder_stack == 0) {
+        share.stack + share.holder_stack + share.behind + share.lead == 0) {
       sums_.Add(share.owner, share.duration);
     } else {
       if (share.call != kNone) flush();

@@ -20,6 +20,11 @@ class HopBuilder {
   // `queued`, to be what it waits for.
   Hop& Peek(OpenHop& open, const Thread* worker, bool queued);
 
+  // Makes the hop that was last taken into the trail of its reply.
+  Hop& AsTrail(const Writing& reply);
+  // The trail of any other write, or null if nothing is known of what led up to it.
+  Hop* TrailOf(const Writing& message);
+
  private:
   struct Made {
     const OpenCall* open = nullptr;
@@ -28,7 +33,10 @@ class HopBuilder {
   };
 
   void Gather(const OpenHop& open);
-  void Describe(const OpenHop& open);
+  void Describe(const OpenHop& open, bool follow);
+  void ClearPath();
+  void AddShares(std::vector<Share>& shares);
+  void AddDelays();
 
   void KeepHeaviestHolders(std::vector<Share>& shares);
   uint32_t ActorIndex(Id thread);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "analysis/slice/path/delays.h"
+#include "analysis/slice/path/transfers.h"
+
 namespace stitch::slice {
 namespace {
 
@@ -9,13 +12,14 @@ namespace {
 constexpr size_t kLookBack = 128;
 constexpr int kMaxGenerations = 2;
 constexpr int kMaxStalls = 8;
+constexpr int kMaxHoldersFollowed = 1024;
 // From the arrival of data to the wake of its reader.
 constexpr Nanos kLongestWake = 50 * kMicrosecond;
 
 // Whether a thread in this state may have been waiting for the answer to a call.
 bool MayAwaitCall(State state) {
   return state != State::kRunning && state != State::kMutex && state != State::kDisk &&
-         state != State::kSleep && state != State::kThrottled;
+         state != State::kStalled && state != State::kSleep && state != State::kThrottled;
 }
 
 bool AwaitsPeer(State state) {
@@ -24,7 +28,7 @@ bool AwaitsPeer(State state) {
 
 }  // namespace
 
-std::vector<Share>& PathFinder::Find(const Work& work) {
+void PathFinder::Begin(const Work& work, bool follow) {
   work_ = &work;
   cursor_ = work.end;
   thread_ = work.last_thread;
@@ -32,6 +36,14 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
   calls_ = work.calls.size();
   shares_.clear();
   sampled_.Begin(host_.samples.Between(work.start, work.end));
+  steps_ = follow && work.end - work.start >= kLongWait ? kMaxHoldersFollowed : 0;
+  in_order_ = false;
+  waits_.clear();
+  leads_.clear();
+}
+
+std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
+  Begin(work, follow);
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);
@@ -42,7 +54,7 @@ std::vector<Share>& PathFinder::Find(const Work& work) {
     if (thread != nullptr && floor < cursor_) {
       WalkOwn(thread->sched.timeline, std::max(floor, work.start));
     } else {
-      WalkQueue(thread != nullptr ? &thread->sched.timeline : nullptr);
+      WalkQueue(thread);
     }
     stalls_ = cursor_ < before ? 0 : stalls_ + 1;
   }
@@ -130,7 +142,8 @@ bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
 }
 
 // The thread had not yet turned to this hop. It could have, since the last thing done for it.
-void PathFinder::WalkQueue(const Timeline* timeline) {
+void PathFinder::WalkQueue(const Thread* thread) {
+  const Timeline* timeline = thread != nullptr ? &thread->sched.timeline : nullptr;
   Nanos ready = work_->start;
   Id from = thread_;
   size_t call = kNone;
@@ -153,11 +166,26 @@ void PathFinder::WalkQueue(const Timeline* timeline) {
     // Only a thread that had the hop in hand can have set a timer for it, or sent it to a pool.
     in_hand_ = call != kNone || (from == thread_ && worked > work_->start);
     if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
-    AddQueued(*timeline, ready, cursor_);
+    if (cursor_ - ready < kLongWait) {
+      AddQueued(*timeline, ready, cursor_);
+    } else if (const Nanos sent = AddUnsentReply(ready); !AddParked(*thread, sent, cursor_)) {
+      AddQueued(*timeline, sent, cursor_);
+    }
   }
   cursor_ = ready;
   thread_ = from;
   if (call != kNone) AddCall(call);
+}
+
+// A loop cannot go on with a reply while the socket has no room. Returns when it had, from `since`.
+Nanos PathFinder::AddUnsentReply(Nanos since) {
+  const Unsent* unsent = FindUnsent(host_, work_->connection, true, {work_->start, since});
+  if (unsent == nullptr || unsent->end <= since || unsent->reason == Reason::kHeldBack)
+    return since;
+  const Nanos until = std::min(unsent->end, cursor_);
+  AddDetail(since, until,
+            {.owner = {.actor = thread_, .kind = Kind::kNetwork}, .reason = unsent->reason});
+  return until;
 }
 
 // A loop that went on with the hop after a worker's wake had been waiting for that worker's pool.
@@ -177,11 +205,19 @@ void PathFinder::AddErrand(const Timeline& timeline, Nanos since) {
 
 void PathFinder::AddCall(size_t index) {
   Flush();
-  const Nanos start = std::max(work_->calls[index].start, work_->start);
-  if (start < cursor_) {
-    shares_.emplace_back() = {
-        cursor_ - start, {.actor = thread_, .kind = Kind::kNetwork}, static_cast<uint32_t>(index)};
-  }
+  const Call& call = work_->calls[index];
+  const Nanos start = std::max(call.start, work_->start);
+  const Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
+  const Unsent* unsent = cursor_ - start >= kShortestDelay
+                             ? FindUnsent(host_, call.link.connection, false, {start, cursor_})
+                             : nullptr;
+  // Otherwise the callee says why it was slow to read.
+  const bool held = unsent != nullptr && unsent->reason == Reason::kHeldBack;
+  const Nanos sent = held ? std::min(unsent->end, cursor_) : start;
+  if (sent < cursor_)
+    shares_.emplace_back() = {cursor_ - sent, owner, static_cast<uint32_t>(index)};
+  if (start < sent)
+    shares_.push_back({.duration = sent - start, .owner = owner, .reason = unsent->reason});
   cursor_ = std::min(cursor_, start);
   thread_ = work_->call_threads[index];
 }
@@ -201,8 +237,10 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
       return AddQueued(begin, end, activity);
     case State::kPoll:
     case State::kSocket:
-      if (activity.other != 0) return AddWakers(begin, end, activity);
-      if (end - begin < kLongestWake) owner = {.actor = thread_, .kind = Kind::kRunqueue};
+      if (activity.other != 0 && activity.reason == Reason::kNone)
+        return AddWakers(begin, end, activity);
+      if (end - begin >= kLongestWake) return AddInputWait(begin, end, activity);
+      owner = {.actor = thread_, .kind = Kind::kRunqueue};
       break;
     case State::kBlocked:
     case State::kWait:
@@ -231,8 +269,13 @@ void PathFinder::AddQueued(const Timeline& timeline, Nanos from, Nanos to) {
       *sum += end - begin;
       sampled_.Note(begin, end, common[ran]);
     } else if (sampled && KindOf(activity.state) == Kind::kRunqueue) {
+      // Of those that had the CPU, the first is known, or else the last.
+      const Id evictor = activity.object != 0 ? activity.object : activity.other;
       Add(begin, end,
-          {.actor = thread_, .holder = thread_, .kind = Kind::kQueue, .doing = Kind::kRunqueue});
+          {.actor = thread_,
+           .holder = evictor,
+           .kind = Kind::kRunqueue,
+           .doing = evictor != 0 ? Kind::kCpu : Kind::kUnknown});
     } else {
       AddQueued(begin, end, activity);
     }
@@ -260,6 +303,11 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
     case State::kPoll:
     case State::kSocket:
       if (end - begin < kLongestWake) return AddOwn(begin, end, activity);
+      // A loop that is idle in its poll is no queue.
+      if (const Thread* thread = host_.threads.Find(thread_);
+          activity.state != State::kSocket && thread != nullptr && IsLoop(*thread)) {
+        return Add(begin, end, {.actor = thread_, .kind = Kind::kWait});
+      }
       [[fallthrough]];
     default:
       owner.holder = thread_;
@@ -269,10 +317,12 @@ void PathFinder::AddQueued(Nanos begin, Nanos end, const Activity& activity) {
   }
   if (activity.state == State::kWait) {
     const Interval stop = AddStoppedFeeder(begin, end);
-    Add(stop.end, end, owner);
-    end = stop.begin;
+    if (stop.begin < stop.end) {
+      Add(stop.end, end, owner);
+      return Add(begin, stop.begin, owner);
+    }
   }
-  Add(begin, end, owner);
+  AddHeld(begin, end, owner);
 }
 
 // The thread that was to serve the hop had yet to be started or woken by `parent`.
@@ -287,6 +337,8 @@ void PathFinder::AddQueuedOn(Id parent, Nanos begin, Nanos end) {
 }
 
 void PathFinder::Add(Nanos begin, Nanos end, Owner owner) {
+  if (behind_ != 0) [[unlikely]]
+    return AddDetail(begin, end, {owner});
   if (begin < host_.last_gap) [[unlikely]]
     return AddNearGap(begin, end, owner);
   if (end <= begin) return;
@@ -303,10 +355,39 @@ void PathFinder::AddNearGap(Nanos begin, Nanos end, Owner owner) {
   if (end - begin > lost) sums_.Add(owner, end - begin - lost);
 }
 
+void PathFinder::AddDetail(Nanos begin, Nanos end, Detail detail) {
+  end = std::min(end, visible_until_);
+  if (end <= begin) return;
+  detail.behind = behind_;
+  if (std::ranges::any_of(
+          host_.gaps, [&](const Interval& gap) { return gap.begin < end && gap.end > begin; })) {
+    detail = {};
+  }
+  sampled_.Note(begin, end, detail.owner);
+  if (nesting_ > 0) {
+    nested_.emplace_back(detail, end - begin);
+  } else {
+    Sum(detail, end - begin);
+  }
+}
+
+void PathFinder::Sum(const Detail& detail, Nanos duration) {
+  if (duration == 0) return;
+  detail == Detail{detail.owner} ? sums_.Add(detail.owner, duration)
+                                 : details_.Add(detail, duration);
+}
+
 void PathFinder::Flush() {
   const size_t first = shares_.size();
   sums_.Drain(
       [&](const Owner& owner, Nanos duration) { shares_.emplace_back() = {duration, owner}; });
+  details_.Drain([&](const Detail& detail, Nanos duration) {
+    shares_.push_back({.duration = duration,
+                       .owner = detail.owner,
+                       .reason = detail.reason,
+                       .behind = detail.behind,
+                       .lead = detail.lead});
+  });
   sampled_.Split(shares_, first);
 }
 

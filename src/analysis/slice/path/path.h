@@ -14,8 +14,9 @@ namespace stitch::slice {
 // What is known of one hop's work.
 struct Work {
   Nanos start = 0;
-
+  Nanos read = 0;
   Nanos end = 0;
+  uint64_t connection = 0;
   Id last_thread = 0;
   std::vector<Slice> slices;     // By start.
   std::span<const Call> calls;   // By start.
@@ -25,18 +26,30 @@ struct Work {
 // A shorter wait for a CPU is the cost of a switch, and no fault of the thread that ran before.
 inline constexpr Nanos kShortestEviction = 100 * kMicrosecond;
 
+inline constexpr size_t kMaxLeads = 8;
+
 class PathFinder {
  public:
   explicit PathFinder(Host& host) : host_(host) {}
 
   // The shares, the latest first, summed by owner between waits for calls. Valid until the next
-  // call.
-  std::vector<Share>& Find(const Work& work);
+  // call. With `follow`, long waits go on to what ended them.
+  std::vector<Share>& Find(const Work& work, bool follow);
+  // The same for what led up to a write by the last thread at the end. The start is moved to where
+  // that is no longer known.
+  std::vector<Share>& FindTrail(Work& work);
+
+  // What the shares refer to.
+  std::span<const Detail> waits() const { return waits_; }
+  const std::vector<Lead>& leads() const { return leads_; }
 
  private:
+  void Begin(const Work& work, bool follow);
+
   // Each of these explains some time before the cursor and moves it, or moves to another thread.
   void WalkOwn(const Timeline& timeline, Nanos floor);
-  void WalkQueue(const Timeline* timeline);
+  void WalkQueue(const Thread* thread);
+  Nanos AddUnsentReply(Nanos since);
   bool TakeCall(Nanos begin, const Activity& activity);
   bool FollowHelper(Nanos begin, const Activity& activity);
   void AddErrand(const Timeline& timeline, Nanos since);
@@ -53,7 +66,21 @@ class PathFinder {
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
   void Add(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);
+  [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
+  void Sum(const Detail& detail, Nanos duration);
   void Flush();
+
+  // See follow.cc.
+  void AddHeld(Nanos begin, Nanos end, Owner owner);
+  void AddInputWait(Nanos begin, Nanos end, const Activity& activity);
+  void AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper, Interval sleep);
+  bool AddParked(const Thread& thread, Nanos from, Nanos to);
+  Nanos WalkChain(Nanos floor, Nanos end, Nanos acted);
+  Nanos SampleChain(const Timeline& timeline, Nanos floor, Nanos end);
+  void KeepOrder(Nanos begin, Nanos end);
+  uint8_t WaitIndex(const Owner& owner);
+  uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
+  bool IsLoop(const Thread& thread) const;
 
   std::span<const Slice> RecentSlices();
   size_t FirstRecentCall();
@@ -71,6 +98,17 @@ class PathFinder {
   Sums<Owner> sums_;
   SampledTime sampled_;
   std::vector<Share> shares_;
+
+  int steps_ = 0;                 // How many more holders may be followed.
+  uint8_t behind_ = 0;            // The wait whose place is being filled.
+  int nesting_ = 0;               // How many holders' waits are being walked, one within the other.
+  Nanos visible_until_ = kNever;  // What such a wait has after this is left out.
+  bool in_order_ = false;         // It is a trail.
+  Nanos flushed_ = 0;
+  std::vector<std::pair<Detail, Nanos>> nested_;
+  Sums<Detail> details_;
+  std::vector<Detail> waits_;
+  std::vector<Lead> leads_;
 };
 
 }  // namespace stitch::slice

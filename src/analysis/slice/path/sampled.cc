@@ -78,7 +78,7 @@ void SampledTime::SplitShares(std::vector<Share>& shares, size_t first) {
       if (seen.owner != whole.owner || seen.of_holder != by_holder) continue;
       Share part = whole;
       (by_holder ? part.holder_stack : part.stack) = seen.stack;
-      part.reason = seen.reason;
+      if (whole.reason == Reason::kNone) part.reason = seen.reason;
       if (seen.reason == Reason::kSpinning)
         (by_holder ? part.owner.doing : part.owner.kind) = Kind::kLock;
       // The last takes what rounding has left, in place of the whole.

@@ -38,6 +38,19 @@ struct Share {
   Reason reason = Reason::kNone;
   Id stack = 0;
   Id holder_stack = 0;
+  uint8_t behind = 0;  // These two are as in a Detail.
+  uint8_t lead = 0;
+};
+
+// An owner with more to say than most. The indexes count from 1, and are 0 for none.
+struct Detail {
+  Owner owner;
+  uint8_t behind = 0;  // Among the path's waits.
+  uint8_t lead = 0;    // Among its leads.
+  Reason reason = Reason::kNone;
+
+  bool operator==(const Detail&) const = default;
+  uint64_t Hash() const { return owner.Hash() + (behind << 8 | lead) * 31; }
 };
 
 }  // namespace stitch::slice

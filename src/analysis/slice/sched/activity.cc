@@ -79,7 +79,12 @@ bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
 
 void FallAsleep(Host& host, Thread& thread, Nanos time) {
   const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
-  const Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
+  Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
+  if (thread.op == Op::kPoll) sleep.timeout_bits = thread.sched.timeout_bits;
+  if (thread.op == Op::kWrite && sleep.state == State::kSocket) [[unlikely]] {
+    const Reason unsent = host.objects.Find(thread.object)->path.unsent;
+    sleep.reason = unsent == Reason::kClosedWindow ? unsent : Reason::kFullSendBuffer;
+  }
   thread.slept = true;
   if (on_object && MergeRetry(thread, time, sleep)) return;
   thread.sched.retry = 0;
@@ -231,6 +236,9 @@ void NoteBirth(Thread& child, Thread& parent, Nanos time) {
 void SwitchOut(Host& host, Thread& thread, const Event& event) {
   switch (static_cast<Off>(event.flags)) {
     case Off::kSleeping:
+      // The kernel has stalled it, whatever its call is meant to wait for.
+      if (event.value != 0 && thread.op != Op::kFutexWait && thread.op != Op::kFileLock)
+        return Become(thread, event.time, {.syscall = thread.syscall, .state = State::kStalled});
       return FallAsleep(host, thread, event.time);
     case Off::kDisk: {
       // A parent that lends its memory to a child sleeps, until the exec, as if for a disk.
@@ -272,6 +280,9 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
     if (sleep.state == State::kPoll && waker->op == Op::kSignal) BlockedSinceMarker(thread);
     if (sleep.state == State::kWait && sleep.object != 0) NoteConvoy(host, *waker, thread);
   }
+  const bool rested = thread.sched.state >= State::kWait && !thread.sched.timeline.empty() &&
+                      host.now - thread.sched.timeline.back().start >= kLongWait;
+  thread.sched.rested = rested ? host.now : thread.sched.rested;
   thread.sched.woken = host.now;
   Become(thread, host.now, {.syscall = SyncOf(thread), .state = State::kWoken});
   return caused;

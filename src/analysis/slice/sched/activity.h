@@ -9,6 +9,11 @@ namespace stitch::slice {
 void NoteRunning(Thread& thread, Nanos time);
 
 void NoteBirth(Thread& child, Thread& parent, Nanos time);
+inline void NotePoll(Thread& thread, const Event& entry) {
+  thread.sched.timeout_bits =
+      entry.flags & kTimed ? 1 + std::bit_width(static_cast<uint32_t>(entry.value)) : 0;
+}
+
 void SwitchOut(Host& host, Thread& thread, const Event& event);
 void SwitchIn(Thread& thread, const Event& event);
 

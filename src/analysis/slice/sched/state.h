@@ -18,7 +18,10 @@ struct ThreadSched {
   uint32_t owner_hint = 0;    // The tid in the lock that it waits for.
   uint16_t fork_syscall = 0;  // The call in which it last started a child, or 0.
 
+  uint8_t timeout_bits = 0;  // Of its last poll, as in an Activity.
+
   Nanos woken = 0;
+  Nanos rested = 0;      // When it was last woken from a long wait for input or work.
   Nanos dispatched = 0;  // When it last got a CPU after a sleep.
   Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.
   Nanos retry_since = 0;

@@ -10,6 +10,9 @@
 
 namespace stitch::slice {
 
+// Only a wait of this length is followed to what ended it.
+inline constexpr Nanos kLongWait = 2 * kMillisecond;
+
 enum class State : uint8_t {
   kUnknown,
   kUnborn,     // `other` had not yet started it.
@@ -19,6 +22,7 @@ enum class State : uint8_t {
   kThrottled,
   // In the rest the thread sleeps, on `object` if there is one, and `other` woke it.
   kDisk,
+  kStalled,  // Uninterruptibly, for no disk.
   kSleep,
   kMutex,    // On a futex that behaves as a lock.
   kBlocked,  // On a lock with no address: a file's, or one whose release sends a signal.
@@ -35,6 +39,8 @@ struct Activity {
   Id object = 0;
   uint16_t syscall = Segment::kNoSyscall;
   State state = State::kUnknown;
+  Reason reason = Reason::kNone;  // It is blocked in a write to a connection.
+  uint8_t timeout_bits = 0;       // A poll: 1 + the bits of its timeout in ms, or 0 for none.
 
   auto operator<=>(const Activity&) const = default;
   uint64_t Hash() const {
@@ -65,6 +71,7 @@ inline Kind KindOf(State state) {
     case State::kMutex:
     case State::kBlocked:
       return Kind::kLock;
+    case State::kStalled:
     case State::kWait:
     case State::kIdle:
       return Kind::kWait;

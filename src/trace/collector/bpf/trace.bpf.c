@@ -72,6 +72,7 @@ int on_sched_switch(u64* arguments) {
     struct event_record event = {.thread = leaving->id, .type = EV_SWITCH_OUT};
     event.flags = off_reason(from, leaving, (u8)arguments[0], state);
     if (event.flags == OFF_PREEMPTED && to->pid) event.object = party_id(to, coming);
+    if (event.flags == OFF_SLEEPING && (state & TASK_UNINTERRUPTIBLE)) event.value = 1;
     u64 now = emit(&event, define_thread(from, leaving));
     if (event.flags == OFF_SLEEPING || event.flags == OFF_DISK) note_sleep(leaving, state, now);
   }

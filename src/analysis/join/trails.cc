@@ -1,0 +1,136 @@
+#include "analysis/join/trails.h"
+
+#include "analysis/join/forest.h"
+
+namespace stitch::join {
+namespace {
+
+// A request mostly ends soon after its last long wait. But a stall leaves a backlog, whose requests
+// end long after the reply that they all waited for.
+constexpr Window kWindowsKept = 2;
+constexpr Window kWindowsKeptOfStall = 20;
+constexpr Nanos kStall = 500 * kMillisecond;
+
+}  // namespace
+
+uint32_t SizeOfTrail(PackedHop trail) {
+  thread_local Hop hop;
+  PackedHop::Path path;
+  trail.DecodeTimes(hop, path);
+  return hop.request_size;
+}
+
+void Trails::Add(Window window, Bytes bundles) {
+  if (!bundles.empty()) shelves_[window].bundles.push_back(std::move(bundles));
+}
+
+void Trails::Shelf::Index(Window window) {
+  if (indexed == bundles.size()) return;
+  for (; indexed < bundles.size(); ++indexed) {
+    reader.Read(bundles[indexed].view(), [&](PackedHop hop, uint64_t) {
+      const PackedHop::Outline outline = hop.outline();
+      const bool stall = outline.duration >= kStall && !(outline.flags & kHopNoReply);
+      trails.push_back({outline.link, hop, window + (stall ? kWindowsKeptOfStall : kWindowsKept)});
+    });
+  }
+  std::ranges::sort(trails, [](const Trail& a, const Trail& b) {
+    if (OrderOf(a.link) != OrderOf(b.link)) return OrderOf(a.link) < OrderOf(b.link);
+    return std::pair(a.last, a.hop.Fingerprint()) < std::pair(b.last, b.hop.Fingerprint());
+  });
+}
+
+const PackedHop* Trails::Take(const Pull& pull, const Run& run) {
+  const Window window = pull.context.window;
+  for (auto at = shelves_.lower_bound(window - kWindowsKeptOfStall);
+       at != shelves_.end() && at->first <= run.Visible(window); ++at) {
+    at->second.Index(at->first);
+    const Trail* trail = FindTrail(std::span<const Trail>(at->second.trails), pull.call.link,
+                                   [](const Trail& one) { return one.hop; });
+    if (trail == nullptr || trail->last < window) continue;
+    orders_.push_back({pull.root, window, trail->hop});
+    return &trail->hop;
+  }
+  return nullptr;
+}
+
+void Trails::Ship(size_t to, ParcelWriter& out) {
+  if (to == 0) {
+    // So the trails of one host window stay together, and its labels are sent once.
+    std::ranges::sort(orders_, {}, [](const Order& order) {
+      return std::tuple(order.root.partition, order.window, order.hop.bytes().data(),
+                        order.root.index);
+    });
+  }
+  const Order* previous = nullptr;
+  for (const Order& order : std::ranges::equal_range(
+           orders_, to, {}, [](const Order& one) -> size_t { return one.root.partition; })) {
+    const bool again = previous != nullptr && previous->window == order.window &&
+                       previous->root.index == order.root.index &&
+                       previous->hop.bytes().data() == order.hop.bytes().data();
+    if (!again) out.Add(order.window, false, order.hop, TagOf(order.root.index, Role::kOpen));
+    previous = &order;
+  }
+}
+
+void Trails::Close(const Run& run, PieceBuilders& pieces) {
+  for (auto at = shelves_.begin(); at != shelves_.end() && run.Reaches(at->first);) {
+    auto& [window, shelf] = *at;
+    if (run.provisional() && window == run.Booking(window)) {
+      for (const Bytes& some : shelf.bundles) pieces[window].remainder().trails.Raw(some.view());
+    }
+    shelf.Index(window);
+    const size_t gone =
+        std::erase_if(shelf.trails, [&](const Trail& trail) { return run.Reaches(trail.last); });
+    if (shelf.trails.empty()) {
+      at = shelves_.erase(at);
+      continue;
+    }
+    // A few trails must not keep all the bytes of their window alive.
+    if (gone > 0 || !shelf.closed) {
+      std::ranges::sort(shelf.trails, {}, [](const Trail& one) { return one.hop.bytes().data(); });
+      WireWriter out;
+      BundleWriter writer(out);
+      for (const Trail& trail : shelf.trails) writer.Add(trail.hop, 0);
+      writer.End();
+      shelf = {.bundles = {Bytes(std::string(out.view()))}, .closed = true};
+    }
+    ++at;
+  }
+}
+
+void Trails::Save(Residue& residue) const {
+  for (const auto& [window, shelf] : shelves_) {
+    if (shelf.closed) residue.trails.push_back({shelf.bundles.front().view(), window});
+  }
+}
+
+size_t Trails::MemoryBytes() const {
+  size_t bytes = 0;
+  for (const auto& [window, shelf] : shelves_) {
+    for (const Bytes& some : shelf.bundles) bytes += some.size();
+    bytes += shelf.reader.MemoryBytes() + shelf.trails.capacity() * sizeof(Trail);
+  }
+  return bytes;
+}
+
+void SplitTrails(std::string_view bundles, std::span<WireWriter* const> partitions) {
+  struct Routed {
+    PackedHop hop;
+    size_t to = 0;
+  };
+  BundleReader reader;
+  std::vector<Routed> all;
+  reader.Read(bundles, [&](PackedHop hop, uint64_t) {
+    all.push_back({hop, PartitionOf(hop.prefix().link.connection, partitions.size())});
+  });
+  std::ranges::sort(all, {},
+                    [](const Routed& one) { return std::pair(one.to, one.hop.bytes().data()); });
+  for (auto trail = all.begin(); trail != all.end();) {
+    const size_t to = trail->to;
+    BundleWriter writer(*partitions[to]);
+    for (; trail != all.end() && trail->to == to; ++trail) writer.Add(trail->hop, 0);
+    writer.End();
+  }
+}
+
+}  // namespace stitch::join

@@ -1,0 +1,137 @@
+#include "analysis/slice/path/delays.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "trace/event/socket_delay.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxWays = 4096;
+constexpr size_t kMaxUnsent = 4096;
+constexpr size_t kUnsentSearched = 256;
+// A hop is filed a while after its calls, when the round trip may be short again.
+constexpr Nanos kRoundTripHeld = 500 * kMillisecond;
+// What was seen on a way counts for so long. A dropped connection is tried again after seconds.
+constexpr Nanos kRoundTripLasts = kSecond;
+constexpr Nanos kLossLasts = 2 * kSecond;
+constexpr Nanos kFullQueueLasts = 8 * kSecond;
+// A call this early on its connection may include connecting and a handshake.
+constexpr uint32_t kOpeningBytes = 2048;
+
+uint64_t KeyOf(const Endpoint& peer) {
+  const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(peer.address);
+  return Mix(Mix(high, low), peer.port);
+}
+uint64_t KeyOfClient(const Endpoint& client) { return KeyOf({.address = client.address}); }
+uint64_t KeyOfPort(const Endpoint& server) { return server.port; }
+
+const Way* FindWay(const Host& host, uint64_t key) {
+  const std::vector<Way>& ways = host.path.ways;
+  const auto found = std::ranges::lower_bound(ways, key, {}, &Way::key);
+  return found != ways.end() && found->key == key ? &*found : nullptr;
+}
+
+Way* AddWay(Host& host, uint64_t key) {
+  std::vector<Way>& ways = host.path.ways;
+  const auto found = std::ranges::lower_bound(ways, key, {}, &Way::key);
+  if (found != ways.end() && found->key == key) return &*found;
+  return ways.size() < kMaxWays ? &*ways.insert(found, {key}) : nullptr;
+}
+
+bool TroubledSince(const Way* way, Nanos time) {
+  return way != nullptr && way->troubled != 0 && way->troubled >= time;
+}
+
+void BeginUnsent(const Host& host, SocketPath& socket, Reason reason) {
+  if (socket.unsent == Reason::kNone)
+    socket.unsent_since = socket.wrote != 0 ? socket.wrote : host.now;
+  socket.unsent = reason;
+}
+
+}  // namespace
+
+void NoteDelay(Host& host, const Event& event) {
+  Object* object = host.objects.Find(event.object);
+  if (object == nullptr) return;
+  const ObjectInfo& info = object->info;
+  const Nanos time = Nanos{std::max(event.value, 0)} * kMicrosecond / kTick * kTick;
+  const auto trouble = [&](uint64_t key) {
+    if (Way* way = AddWay(host, key)) way->troubled = host.now;
+  };
+  switch (static_cast<SocketDelay>(event.flags)) {
+    case SocketDelay::kHeldBack:
+      return BeginUnsent(host, object->path, Reason::kHeldBack);
+    case SocketDelay::kClosedWindow:
+      return BeginUnsent(host, object->path, Reason::kClosedWindow);
+    case SocketDelay::kCongested:
+      return BeginUnsent(host, object->path, Reason::kUnacknowledged);
+    case SocketDelay::kSent:
+      return EndUnsent(host, *object, host.now - time);
+    case SocketDelay::kRoundTrip: {
+      Way* way = AddWay(host, KeyOf(info.remote));
+      if (way == nullptr || (time < way->round_trip && host.now - way->measured < kRoundTripHeld))
+        return;
+      way->measured = host.now;
+      way->round_trip = time;
+      return;
+    }
+    case SocketDelay::kRetransmitted:
+      return trouble(info.accepted ? KeyOfClient(info.remote) : KeyOf(info.remote));
+    case SocketDelay::kListenQueueFull:
+      return trouble(KeyOfPort(info.local));
+  }
+}
+
+void EndUnsent(Host& host, Object& object, Nanos time) {
+  const Reason reason = std::exchange(object.path.unsent, Reason::kNone);
+  const Nanos since = object.path.unsent_since;
+  std::vector<Unsent>& unsent = host.path.unsent;
+  if (reason == Reason::kNone || time - since < kShortestDelay) return;
+  if (unsent.size() == kMaxUnsent) unsent.erase(unsent.begin(), unsent.begin() + kMaxUnsent / 2);
+  unsent.push_back({object.info.key, object.info.accepted, since, time, reason});
+}
+
+void ForgetDelays(Host& host, Nanos horizon) {
+  std::erase_if(host.path.unsent, [&](const Unsent& unsent) { return unsent.end < horizon; });
+  std::erase_if(host.path.ways, [&](const Way& way) {
+    return std::max(way.measured, way.troubled) < horizon - kFullQueueLasts;
+  });
+}
+
+const Unsent* FindUnsent(const Host& host, uint64_t connection, bool by_server, Interval written) {
+  for (const Unsent& unsent :
+       host.path.unsent | std::views::reverse | std::views::take(kUnsentSearched)) {
+    if (unsent.connection == connection && unsent.by_server == by_server &&
+        unsent.begin >= written.begin && unsent.begin <= written.end) {
+      return &unsent;
+    }
+  }
+  return nullptr;
+}
+
+void AddEvidence(const Host& host, Call& call) {
+  const Way* way = FindWay(host, KeyOf(call.server));
+  if (TroubledSince(way, call.start)) {
+    call.reason = Reason::kRetransmission;
+    call.transit = call.end - call.start;
+  } else if (way != nullptr && way->measured != 0 &&
+             way->measured >= call.start - kRoundTripLasts) {
+    // What was measured is the least of many, so as much again is allowed.
+    call.reason = Reason::kRoundTrip;
+    call.transit = way->round_trip * (call.link.position < kOpeningBytes ? 4 : 2);
+  }
+}
+
+Reason TroubleOnTheWay(const Host& host, const Hop& hop) {
+  if (hop.link.position == 0 &&
+      TroubledSince(FindWay(host, KeyOfPort(hop.server)), hop.start - kFullQueueLasts)) {
+    return Reason::kListenQueue;
+  }
+  return TroubledSince(FindWay(host, KeyOfClient(hop.client)), hop.start - kLossLasts)
+             ? Reason::kRetransmission
+             : Reason::kNone;
+}
+
+}  // namespace stitch::slice

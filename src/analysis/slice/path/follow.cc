@@ -1,0 +1,298 @@
+// The part of the path that goes on from a wait to whatever ended it.
+#include <algorithm>
+#include <numeric>
+
+#include "analysis/slice/path/path.h"
+#include "analysis/slice/path/transfers.h"
+
+namespace stitch::slice {
+namespace {
+
+// From a wait to its holder's wait, and so on.
+constexpr int kMaxNesting = 3;
+constexpr size_t kMaxWaits = 255;
+// A chain is walked span by span so far, and sampled from there on.
+constexpr int kMaxChainSpans = 384;
+constexpr int kMaxIdleSearch = 128;
+// A shorter sleep is a pause in the work, and a shorter run is no stall of a loop.
+constexpr Nanos kShortestRest = 50 * kMicrosecond;
+constexpr Nanos kShortestStall = kMillisecond;
+// A worker reads what it slept for within this time, unless it gets no CPU.
+constexpr Nanos kLongestPickUp = 50 * kMillisecond;
+
+bool IsWait(State state) {
+  return state == State::kMutex || state == State::kBlocked || state == State::kWait ||
+         state == State::kPoll || state == State::kSocket || state == State::kPipe;
+}
+
+// Whether nothing that the thread did before such a sleep bears on what it does after.
+bool IsRest(const Activity& activity) {
+  return (activity.state >= State::kWait && activity.reason == Reason::kNone) ||
+         activity.state == State::kUnborn;
+}
+
+// Whether a poll may have been set to end by `time`. Its timeout is known to a factor of two.
+bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
+  return poll.timeout_bits != 0 &&
+         begin + (Nanos{1} << poll.timeout_bits) / 4 * kMillisecond <= time + kMillisecond;
+}
+
+}  // namespace
+
+bool PathFinder::IsLoop(const Thread& thread) const {
+  const Process* process = host_.processes.Find(thread.info.process);
+  return thread.link.juggles || (process != nullptr && Migrates(*process));
+}
+
+// The index, from 1, by which shares refer to a wait. 0 if there are too many.
+uint8_t PathFinder::WaitIndex(const Owner& owner) {
+  const Detail wait = {owner, behind_};
+  const size_t index = std::ranges::find(waits_, wait) - waits_.begin();
+  if (index == kMaxWaits) return 0;
+  if (index == waits_.size()) waits_.push_back(wait);
+  return index + 1;
+}
+
+// The waits of one hop for one peer are many, and one arrival stands for them all: the latest,
+// unless an earlier one is much longer.
+uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evidence) {
+  const Object* object = host_.objects.Find(reading.socket);
+  if (object == nullptr || object->info.key == 0) return 0;
+  const ObjectInfo& info = object->info;
+  const Lead lead = {
+      {WriterKey(info.key, !info.accepted), reading.last}, span, evidence, info.remote};
+  const bool apart = in_order_ && leads_.size() < kMaxLeads / 2;
+  for (size_t i = apart ? leads_.size() : 0; i < leads_.size(); ++i) {
+    Lead& known = leads_[i];
+    if (known.peer != lead.peer) continue;
+    const bool same =
+        known.link.connection == lead.link.connection && known.link.position == lead.link.position;
+    if (same) {
+      known.span = std::max(known.span, span);
+      return i + 1;
+    }
+    if (span > 2 * known.span) known = lead;
+    known.evidence = Evidence::kInferred;
+    return i + 1;
+  }
+  if (leads_.size() == kMaxLeads) return 0;
+  leads_.push_back(lead);
+  return leads_.size();
+}
+
+// `sleep` is the whole of it, and `owner` gets [begin, end).
+void PathFinder::AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper,
+                            Interval sleep) {
+  const Reading* input = FindInput(host_, sleeper, sleep, sleep.end + kLongestPickUp);
+  Detail detail = {owner};
+  if (input != nullptr && input->thread == sleeper.id && sleep.end - sleep.begin >= kLongWait) {
+    detail.lead = LeadIndex(*input, sleep.end - std::max(begin, sleep.begin), Evidence::kProven);
+  }
+  AddDetail(begin, end, detail);
+}
+
+// A thread with the hop in hand slept for input that is no answer to any call of the hop.
+void PathFinder::AddInputWait(Nanos begin, Nanos end, const Activity& activity) {
+  Owner owner = {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kWait};
+  if (activity.reason != Reason::kNone) {
+    owner.kind = Kind::kNetwork;
+    return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
+  }
+  const Thread* thread = host_.threads.Find(thread_);
+  if (thread == nullptr || end - begin < kLongWait) return Add(begin, end, owner);
+  const Reading* input = FindInput(host_, *thread, {begin, end}, end + kLongestPickUp);
+  const Object* source = input != nullptr ? host_.objects.Find(input->socket) : nullptr;
+  // A datagram's sender is never traced to.
+  if (source != nullptr && source->info.kind == ObjectKind::kOther) owner.kind = Kind::kExternal;
+  AddAwaited(begin, end, owner, *thread, {begin, end});
+}
+
+// `owner` names a holder. Where that was itself in a long wait, the time goes on to what ended it.
+void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
+  const bool waits = owner.doing == Kind::kNetwork || owner.doing == Kind::kLock ||
+                     owner.doing == Kind::kWait || owner.doing == Kind::kIpc;
+  const Thread* holder =
+      waits && end > begin && steps_ > 0 ? host_.threads.Find(owner.holder) : nullptr;
+  if (holder == nullptr || begin >= visible_until_) return Add(begin, end, owner);
+  --steps_;
+  const Timeline& timeline = holder->sched.timeline;
+  // The stretch may be a sample, which stands for what went on at its middle.
+  const ptrdiff_t index = timeline.Before(std::midpoint(begin, std::min(end, visible_until_)) + 1);
+  if (index < 0 || index + 1 == std::ssize(timeline)) return Add(begin, end, owner);
+  const Activity activity = timeline[index].activity;
+  const Interval whole = {timeline[index].start, timeline[index + 1].start};
+  if (activity.reason != Reason::kNone) {
+    return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
+  }
+  const bool on_socket = activity.state == State::kSocket || activity.state == State::kPoll;
+  if (activity.state == State::kPoll && IsLoop(*holder)) {
+    owner.doing = Kind::kWait;
+    return Add(begin, end, owner);
+  }
+  if (!IsWait(activity.state) || whole.end - whole.begin < kLongWait) return Add(begin, end, owner);
+  if (on_socket && activity.other == 0) {
+    return AddAwaited(begin, end, owner, *holder, whole);
+  }
+  const uint8_t wait = nesting_ < kMaxNesting ? WaitIndex(owner) : 0;
+  if (wait == 0) return Add(begin, end, owner);
+
+  const Interval part = {std::max(begin, whole.begin), std::min({end, whole.end, visible_until_})};
+  const Nanos length = std::min(end, visible_until_) - begin;
+  const size_t first = nested_.size();
+  const auto outer = std::tuple(thread_, behind_, visible_until_, nesting_);
+  std::tie(thread_, behind_, visible_until_, nesting_) =
+      std::tuple(holder->id, wait, part.end, nesting_ + 1);
+  // Its holders are found from its end, which may be after this stretch.
+  AddOwn(part.begin, whole.end, activity);
+  std::tie(thread_, behind_, visible_until_, nesting_) = outer;
+
+  // What names nobody says no more than `owner` does.
+  Nanos left = length;
+  for (auto& [detail, duration] : std::span(nested_).subspan(first)) {
+    const double share = static_cast<double>(duration) / static_cast<double>(part.end - part.begin);
+    duration =
+        std::min(left, static_cast<Nanos>(share * static_cast<double>(length)) / kTick * kTick);
+    left -= duration;
+    if (detail.owner.kind == Kind::kUnknown ||
+        (detail.behind == wait && detail.owner.holder == 0 && detail.owner.lock == 0 &&
+         detail.owner.kind == Kind::kWait && detail.lead == 0)) {
+      detail = {owner, behind_};
+    }
+  }
+  if (nested_.size() == first) nested_.emplace_back(Detail{owner, behind_}, 0);
+  nested_.back().second += left;
+  if (nesting_ > 0) return;
+  for (const auto& [detail, duration] : nested_) Sum(detail, duration);
+  nested_.clear();
+}
+
+// A loop that has read a request, and then sleeps in its poll, is not keeping it waiting: the
+// request waits for whatever the loop wakes for. Says whether [from, to) was explained so.
+bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
+  if (steps_ <= 0 || to - from < kLongWait || !IsLoop(thread)) return false;
+  const Timeline& timeline = thread.sched.timeline;
+  const Process* process = host_.processes.Find(thread.info.process);
+  const bool migrates = process != nullptr && Migrates(*process);
+  if (!migrates && from < work_->read) return false;
+  Nanos woken = 0;
+  int spans = 0;
+  timeline.WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {
+    const bool polled = activity.state == State::kPoll || activity.state == State::kTimer;
+    if (end - begin >= kShortestRest && (migrates ? IsRest(activity) : polled)) woken = end;
+    return woken == 0 && ++spans < kMaxIdleSearch;
+  });
+  if (woken == 0 || woken - from < kLongWait) return false;
+  // A call that is taken for another request's may have been late because the loop stalled.
+  Nanos stalled = 0;
+  timeline.Survey(from, woken, [&](Nanos begin, Nanos end, const Activity& activity, bool) {
+    const ptrdiff_t index = timeline.Before(std::midpoint(begin, end) + 1);
+    if (IsRest(activity) || index < 0) return;
+    if (timeline[index + 1].start - timeline[index].start >= kShortestStall) stalled += end - begin;
+  });
+  const Owner parked = {.actor = thread_, .kind = Kind::kWait};
+  const uint8_t wait = stalled < (woken - from) / 2 ? WaitIndex(parked) : 0;
+  if (wait == 0) return false;
+  AddQueued(timeline, woken, to);
+  behind_ = wait;
+  const Nanos reached = WalkChain(from, woken, to);
+  behind_ = 0;
+  thread_ = thread.id;
+  Add(from, reached, parked);
+  return true;
+}
+
+// Walks back from `thread_` at `end`, to each waker in turn, until input or `floor` is reached.
+// The thread acted on what it woke for by `acted`. Returns the time that it got to.
+Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
+  Nanos timer = 0;  // When the one expired that the chain is waiting for.
+  for (int spans = 0; end > floor; ++spans) {
+    const Thread* thread = host_.threads.Find(thread_);
+    if (thread == nullptr || !thread->info.traced) break;
+    const Timeline& timeline = thread->sched.timeline;
+    const ptrdiff_t index = timeline.Before(end);
+    if (index < 0 || timeline[index].activity.state == State::kUnknown) break;
+    const Activity activity = timeline[index].activity;
+    const Nanos start = timeline[index].start;
+    const Nanos begin = std::max(floor, start);
+    if (spans == kMaxChainSpans) return SampleChain(timeline, floor, end);
+    KeepOrder(begin, end);
+    const Owner own = {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kWait};
+    const auto sleep = [&] {
+      // A timer of the waiting request's own process is as good as its own.
+      const uint8_t behind = std::exchange(behind_, 0);
+      Add(begin, end, {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kSleep});
+      behind_ = behind;
+    };
+    if (!IsRest(activity)) {
+      AddOwn(begin, end, activity);
+    } else if (activity.state == State::kTimer) {
+      timer = end;
+      sleep();
+    } else if (activity.other != 0 && activity.other != thread_) {
+      thread_ = activity.other;
+      acted = end;
+      continue;
+    } else if (timer != 0 && activity.state == State::kPoll && TimesOutBy(activity, start, timer)) {
+      sleep();
+    } else if (end - start < kShortestRest) {
+      Add(begin, end, own);
+    } else {
+      timer = 0;
+      const Reading* input = FindInput(host_, *thread, {start, end}, acted);
+      if (input == nullptr) break;
+      // After a call the thread goes on with what it did before. Other input begins new work.
+      const bool call = input->answer && input->thread == thread_ && !IsLoop(*thread);
+      if (call) {
+        AddAwaited(begin, end, own, *thread, {start, end});
+      } else {
+        const Evidence evidence = IsLoop(*thread) ? Evidence::kInferred : Evidence::kProven;
+        Detail detail = {own, 0, LeadIndex(*input, end - floor, evidence)};
+        if (in_order_) Flush();
+        // The wait that was being followed goes on in the trail of the writer.
+        const uint8_t behind = std::exchange(behind_, 0);
+        if (behind != 0) detail.owner = waits_[behind - 1].owner;
+        AddDetail(floor, end, detail);
+        behind_ = behind;
+        return floor;
+      }
+    }
+    end = begin;
+  }
+  return end;
+}
+
+// The rest of a long busy time, back to the thread's last long rest.
+Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) {
+  ptrdiff_t index = timeline.Before(end);
+  for (; index > 0 && timeline[index].start > floor; --index) {
+    const Span& before = timeline[index - 1];
+    if (IsRest(before.activity) && timeline[index].start - before.start >= kLongWait) break;
+  }
+  floor = std::max(floor, timeline[index].start);
+  timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {
+    KeepOrder(begin, until);
+    const Kind kind =
+        IsRest(activity) && activity.state != State::kTimer ? Kind::kWait : KindOf(activity.state);
+    Add(begin, until, {.actor = thread_, .kind = kind});
+  });
+  return floor;
+}
+
+// The join takes as much of a trail's end as the wait lasted. So shares are summed only over
+// stretches that are short beside their distance from that end.
+void PathFinder::KeepOrder(Nanos begin, Nanos end) {
+  if (!in_order_ || flushed_ - begin < (work_->end - flushed_) / 2 + kLongWait / 2) return;
+  Flush();
+  flushed_ = end;
+}
+
+std::vector<Share>& PathFinder::FindTrail(Work& work) {
+  Begin(work, true);
+  in_order_ = true;
+  flushed_ = work.end;
+  work.start = WalkChain(work.start, work.end, work.end);
+  Flush();
+  return shares_;
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,167 @@
+#include "analysis/slice/trace_test.h"
+#include "trace/event/socket_delay.h"
+
+namespace stitch {
+namespace {
+
+std::vector<Hop> TrailsOf(const Sliced& sliced) {
+  std::vector<Hop> trails;
+  for (const SlicedWindow& window : sliced.windows) {
+    BundleReader().Read(HostWindow::Decode(window.records.view()).trails,
+                        [&](PackedHop trail, uint64_t) { trail.Decode(trails.emplace_back()); });
+  }
+  std::ranges::sort(trails, {}, &Hop::end);
+  return trails;
+}
+
+Event Delay(Id socket, SocketDelay delay, int32_t micros = 0) {
+  return {0, 0, socket, 0, micros, Type::kSocket, Op::kOther, static_cast<uint8_t>(delay)};
+}
+
+TEST(FollowTest, ALoopThatIsIdleInItsPollIsNoQueueAndLeadsToTheInputThatWokeIt) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id waiter = trace.Inbound(), other = trace.Inbound(), worker = trace.Inbound();
+  trace.At(10).Poll(loop).Receive(loop, waiter).At(20).Block(loop, Op::kPoll);
+  trace.At(9'000).Arrive(other).Unblock(loop).Read(loop, other).Write(loop, other);
+  trace.Block(loop, Op::kPoll).At(50'000).Arrive(worker, 30).Unblock(loop).Read(loop, worker, 30);
+  trace.At(50'010).Write(loop, worker).At(50'020).Write(loop, waiter).Block(loop, Op::kPoll);
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_LT(Spent(hop, Kind::kQueue), 100);
+  const Segment& wait = Longest(hop);
+  EXPECT_EQ(wait.kind, Kind::kWait);
+  ASSERT_NE(wait.lead, kNone);
+  EXPECT_EQ(hop.leads[wait.lead].link.connection, WriterKey(worker, false));
+  EXPECT_EQ(hop.leads[wait.lead].link.position, 29);
+  EXPECT_EQ(hop.leads[wait.lead].span, wait.duration);
+
+  // Only the long reply has a trail.
+  const std::vector<Hop> trails = TrailsOf(sliced);
+  ASSERT_EQ(trails.size(), 1);
+  EXPECT_EQ(trails[0].link.connection, WriterKey(waiter, true));
+  EXPECT_EQ(trails[0].events.count, 0);
+}
+
+TEST(FollowTest, AWorkersWriteHasWhatItDidBeforeEvenForOtherJobs) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), broker = trace.Outbound(1);
+  const auto call = [&](Nanos from, Nanos to) {
+    trace.At(from).Write(worker, broker).Block(worker, Op::kRead, broker);
+    trace.At(to).Arrive(broker).Unblock(worker, 100);
+  };
+  call(0, 5'000);
+  trace.At(5'100).Block(worker, Op::kSleep).At(450'000).Unblock(worker, 0);
+  call(450'100, 450'200);
+  call(500'000, 500'100);
+  const Sliced sliced = trace.Slice();
+  const Hop trail = TrailsOf(sliced).back();
+  EXPECT_EQ(trail.link.connection, WriterKey(broker, false));
+  EXPECT_EQ(trail.link.position, 200);
+  EXPECT_EQ(Spent(trail, Kind::kSleep), 444'900);
+  EXPECT_EQ(trail.segments.back().kind, Kind::kCpu);
+}
+
+TEST(FollowTest, ATimerIsAwaitedThroughOtherInputButNotFromBeforeItWasSet) {
+  Trace trace;
+  const Id loop = trace.Thread("loop"), broker = trace.Outbound(1);
+  trace.Block(loop, Op::kPoll, 0, 1024, kTimed);
+  trace.At(100'000).Arrive(broker).Unblock(loop).Read(loop, broker);
+  trace.Block(loop, Op::kPoll, 0, 16, kTimed);
+  trace.At(110'000).Arrive(broker).Unblock(loop).Read(loop, broker);
+  trace.Block(loop, Op::kPoll, 0, 16, kTimed).At(130'000).Unblock(loop, 0).Write(loop, broker);
+  const Sliced sliced = trace.Slice();
+  const Hop trail = TrailsOf(sliced).at(0);
+  EXPECT_EQ(Spent(trail, Kind::kSleep), 30'000);
+  ASSERT_EQ(trail.leads.size(), 1);
+  EXPECT_EQ(trail.leads[0].link.position, 99);
+}
+
+TEST(FollowTest, AQueueLeadsToTheLockThatItsWorkerAwaitedAndOnToTheHoldersCall) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), holder = trace.Thread("holder");
+  const Id first = trace.Inbound(), second = trace.Inbound(), database = trace.Outbound(1);
+  const Id mutex = trace.Object(ObjectKind::kFutex);
+  trace.At(5).Write(holder, database).Block(holder, Op::kRead, database);
+  trace.At(10).Receive(worker, first).Lock(worker, mutex).At(20).Arrive(second);
+  trace.At(40'000).Arrive(database).Unblock(holder, 100).Signal(holder, mutex, worker);
+  trace.At(40'010).Write(worker, first).Read(worker, second).At(40'020).Write(worker, second);
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.at(1);
+  const Segment& lock = Longest(hop);
+  EXPECT_EQ(lock.kind, Kind::kLock);
+  EXPECT_EQ(Spent(hop, Kind::kLock, "holder"), 39'980);
+  ASSERT_NE(lock.behind, kNone);
+  EXPECT_EQ(hop.segments[lock.behind].kind, Kind::kQueue);
+  ASSERT_NE(lock.lead, kNone);
+  EXPECT_EQ(hop.leads[lock.lead].link.connection, WriterKey(database, true));
+  EXPECT_EQ(hop.leads[lock.lead].evidence, Evidence::kProven);
+}
+
+TEST(FollowTest, AnUntracedWakerIsNotSaidToHaveBeenRunning) {
+  Trace trace;
+  const Id server = trace.Thread("server"), stranger = trace.Neighbour("stranger");
+  const Id client = trace.Inbound(), file = trace.Object(ObjectKind::kFile);
+  trace.At(5).Wake(server, stranger).At(10).Receive(server, client);
+  trace.Block(server, Op::kFileLock, file).At(30'000).Wake(server, stranger).On(server);
+  trace.Exit(server).Write(server, client);
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kLock, "stranger"), 29'990);
+  EXPECT_EQ(Longest(sliced.hops[0]).doing, Kind::kUnknown);
+}
+
+TEST(DelayTest, AReplyEndsWhenItsLastByteLeaves) {
+  Trace trace;
+  const Id server = trace.Thread("server"), client = trace.Inbound();
+  trace.At(10).Receive(server, client).At(50).Write(server, client);
+  trace.Add(Delay(client, SocketDelay::kHeldBack)).Block(server, Op::kRead, client);
+  // A cork lasts longer than a hop may be quiet, and the acknowledgement comes later still.
+  trace.At(240'050).Add(Delay(client, SocketDelay::kSent, 40'960)).At(900'000);
+  const Sliced sliced = trace.Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_EQ(hop.end - hop.start, 200'040 * kUnit);
+  EXPECT_EQ(Spent(hop, Kind::kNetwork), 200'000);
+  EXPECT_EQ(hop.segments.back().reason, Reason::kHeldBack);
+}
+
+TEST(DelayTest, AHolderThatIsBlockedInAWriteAwaitsNoTier) {
+  Trace trace;
+  const Id server = trace.Thread("server"), feed = trace.Thread("feed");
+  const Id client = trace.Inbound(), subscriber = trace.Inbound();
+  const Id mutex = trace.Object(ObjectKind::kFutex);
+  trace.Write(feed, subscriber).Add(Delay(subscriber, SocketDelay::kClosedWindow));
+  trace.At(5)
+      .Block(feed, Op::kWrite, subscriber)
+      .At(10)
+      .Receive(server, client)
+      .Lock(server, mutex);
+  trace.At(30'000).Unblock(feed, 100).Signal(feed, mutex, server).Write(server, client);
+  const Sliced sliced = trace.Slice();
+  const Segment& lock = Longest(sliced.hops.at(0));
+  EXPECT_EQ(lock.kind, Kind::kLock);
+  EXPECT_EQ(lock.reason, Reason::kClosedWindow);
+  EXPECT_EQ(lock.lead, kNone);
+}
+
+TEST(DelayTest, ACallHasTheEvidenceOfItsOwnServerAlone) {
+  Trace trace;
+  const Id server = trace.Thread("server"), client = trace.Inbound();
+  const Id far = trace.Outbound(1), lossy = trace.Outbound(2), plain = trace.Outbound(3);
+  trace.At(10).Receive(server, client);
+  for (Nanos at = 20; const Id callee : {far, lossy, plain}) {
+    trace.At(at).Write(server, callee).Block(server, Op::kRead, callee).At(at += 20'000);
+    if (callee == lossy) trace.Add(Delay(lossy, SocketDelay::kRetransmitted));
+    trace.Arrive(callee).Unblock(server, 100);
+    if (callee == far) trace.Add(Delay(far, SocketDelay::kRoundTrip, 8'000));
+  }
+  const Sliced sliced = trace.Write(server, client).Slice();
+  const std::vector<Call>& calls = sliced.hops.at(0).calls;
+  ASSERT_EQ(calls.size(), 3);
+  EXPECT_EQ(calls[0].reason, Reason::kRoundTrip);
+  EXPECT_GE(calls[0].transit, 8 * kMillisecond);
+  EXPECT_EQ(calls[1].reason, Reason::kRetransmission);
+  EXPECT_EQ(calls[2].reason, Reason::kNone);
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,70 @@
+// What paths need to know of sockets. The rules of this folder alone change it.
+#pragma once
+
+#include <vector>
+
+#include "analysis/graph/hop.h"
+
+namespace stitch::slice {
+
+struct Reading {
+  Nanos time = 0;
+  Nanos arrived = 0;
+  Id thread = 0;
+  Id socket = 0;
+  uint32_t last = 0;     // The position of its last byte.
+  bool answer = false;   // The thread had written to this server, and not yet heard from it.
+  bool awaited = false;  // It came after a long sleep of the thread, or long after that write.
+};
+
+// Bytes that may have ended a long wait of their reader, and whose trail is yet to be filed.
+struct Writing {
+  Nanos time = 0;
+  Id thread = 0;
+  Id socket = 0;
+  Link link;  // Under its WriterKey.
+  uint32_t size = 0;
+};
+
+// A time in which a connection had bytes that were written and not sent.
+struct Unsent {
+  uint64_t connection = 0;
+  bool by_server = false;
+  Nanos begin = 0;
+  Nanos end = 0;
+  Reason reason = Reason::kNone;
+};
+
+// What was last seen on the way to a server or a client's address, or at a port of this host.
+struct Way {
+  uint64_t key = 0;
+  Nanos measured = 0;
+  Nanos round_trip = 0;
+  Nanos troubled = 0;  // By a retransmission, or at a port by a full listen queue.
+};
+
+struct SocketPath {
+  Nanos wrote = 0;        // Entry to the last write.
+  uint32_t position = 0;  // Its bytes.
+  uint32_t size = 0;
+  Id asker = 0;  // Who made it, until the next read.
+  Reason unsent = Reason::kNone;
+  Nanos unsent_since = 0;
+};
+
+// Bounds how many trails are filed: see trails.cc.
+struct Allowance {
+  Nanos spent_until = 0;
+};
+
+struct HostPath {
+  std::vector<Reading> readings;  // By time, as are the next three.
+  std::vector<Writing> replies;
+  std::vector<Writing> messages;
+  std::vector<Unsent> unsent;
+  std::vector<Way> ways;  // By key.
+  Allowance for_replies;
+  Allowance for_messages;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,166 @@
+#include "analysis/slice/path/transfers.h"
+
+#include <algorithm>
+#include <span>
+
+#include "analysis/slice/framing/socket.h"
+
+namespace stitch::slice {
+namespace {
+
+// No host can know whether a reader waited, so trails are filed in case, and must be few. Each uses
+// up a stretch of its host's time, and a host may draw on the time ahead.
+constexpr Nanos kTimePerReply = 2 * kMillisecond;
+constexpr Nanos kTimePerMessage = 4 * kMillisecond;
+constexpr Nanos kMostAhead = 2 * kSecond;
+// A shorter trail uses up more, and leaves half of the time ahead to those of this length.
+constexpr Nanos kFullLength = 16 * kMillisecond;
+// Writes of a busy thread share the trail of the first, within this part of its length.
+constexpr int kSharedPart = 16;
+constexpr size_t kWritingsSearched = 16;
+constexpr size_t kMaxReplies = 4096;
+
+constexpr size_t kMaxReadings = 1 << 14;
+constexpr size_t kReadingsSearched = 256;
+// A hop is filed within this time of its end, as a rule.
+constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
+// A loop takes in together what comes within this time of its wake.
+constexpr Nanos kOneTurn = kMillisecond;
+// From an arrival to the wake that it causes, and from there to a read by another thread.
+constexpr Nanos kLongestWake = 100 * kMicrosecond;
+constexpr Nanos kLongestHandOver = 5 * kMillisecond;
+constexpr size_t kSpansKept = 1024;
+
+bool Spend(const Host& host, Allowance& allowance, Nanos price, Nanos length) {
+  const Nanos ahead = std::max<Nanos>(allowance.spent_until - host.now, 0);
+  if (ahead >= (length < kFullLength ? kMostAhead / 2 : kMostAhead)) return false;
+  allowance.spent_until = host.now + ahead + price * std::max<Nanos>(kFullLength / length, 1);
+  return true;
+}
+
+Writing LastWrite(const Object& object, Id thread, Nanos time) {
+  const Link link = {WriterKey(object.info.key, object.info.accepted), object.path.position};
+  return {time, thread, object.id, link, object.path.size};
+}
+
+// Adds the bytes to a write on the same socket since `since`, if there is one.
+bool Extend(std::vector<Writing>& writings, const Writing& next, Nanos since) {
+  const std::span recent = std::span(writings).last(std::min(writings.size(), kWritingsSearched));
+  for (auto writing = recent.rbegin(); writing != recent.rend() && writing->time >= since;
+       ++writing) {
+    if (writing->socket != next.socket) continue;
+    writing->size = next.link.position + next.size - writing->link.position;
+    return true;
+  }
+  return false;
+}
+
+std::span<const Reading> ReadingsFrom(const Host& host, Nanos time) {
+  const std::vector<Reading>& all = host.path.readings;
+  const std::span later(std::ranges::lower_bound(all, time, {}, &Reading::time), all.end());
+  return later.first(std::min(later.size(), kReadingsSearched));
+}
+
+}  // namespace
+
+void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time) {
+  if (time - hop.start < kLongWait || object.info.key == 0) return;
+  HostPath& path = host.path;
+  const Writing writing = LastWrite(object, hop.writer, time);
+  if ((ByMessage(object.socket) || !Extend(path.replies, writing, hop.start)) &&
+      path.replies.size() < kMaxReplies &&
+      Spend(host, path.for_replies, kTimePerReply, time - hop.start)) {
+    path.replies.push_back(writing);
+  }
+}
+
+void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
+  if (object.info.accepted) {
+    // There the frames say whose reply it is.
+    if (ByMessage(object.socket)) return;
+    const OpenHop* hop = host.hops.Find(object.socket.hop);
+    if (hop != nullptr && !hop->closed && hop->writer == thread.id)
+      return NoteReply(host, object, *hop, thread.entered);
+  }
+  if (object.info.key == 0) return;
+  HostPath& path = host.path;
+  const Writing writing = LastWrite(object, thread.id, thread.entered);
+  Process& process = host.processes[thread.info.process];
+  // What is written for a young request can have kept nobody waiting for long.
+  const OpenHop* oldest = process.serving.empty() ? nullptr : host.hops.Find(process.serving[0]);
+  if (oldest != nullptr && host.now - oldest->start < kLongWait) return;
+  process.seen = process.wrote_late = host.now;
+  const Nanos busy = thread.entered - thread.sched.rested;
+  if (!Extend(path.messages, writing, thread.entered - busy / kSharedPart) &&
+      Spend(host, path.for_messages, kTimePerMessage,
+            std::max(busy, thread.entered - object.path.wrote))) {
+    path.messages.push_back(writing);
+  }
+}
+
+std::optional<Writing> TakeReply(Host& host, const OpenHop& hop) {
+  std::vector<Writing>& replies = host.path.replies;
+  const auto found = std::ranges::find_if(replies, [&](const Writing& reply) {
+    return reply.socket == hop.socket && reply.time >= hop.start && reply.time <= hop.end &&
+           (hop.stream == 0 || reply.time == hop.end);
+  });
+  if (found == replies.end()) return std::nullopt;
+  const Writing reply = *found;
+  replies.erase(found);
+  return reply;
+}
+
+const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until) {
+  const Reading* own = nullptr;
+  const Reading* others = nullptr;
+  for (const Reading& reading : ReadingsFrom(host, sleep.end)) {
+    if (reading.time > std::max(until, sleep.end + kLongestHandOver)) break;
+    if (reading.arrived < sleep.begin || reading.arrived > sleep.end + kOneTurn) continue;
+    if (reading.thread == thread.id) {
+      // A thread that waits for an answer wakes for that alone.
+      if (reading.answer && !thread.link.juggles && own == nullptr) return &reading;
+      if (reading.time <= until) own = &reading;
+    } else if (reading.arrived <= sleep.end && reading.arrived >= sleep.end - kLongestWake) {
+      const Thread* reader = host.threads.Find(reading.thread);
+      if (reader != nullptr && reader->info.process == thread.info.process) others = &reading;
+    }
+  }
+  return own != nullptr ? own : others;
+}
+
+const Reading* FindAnswer(Host& host, const Call& call) {
+  for (const Reading& reading : ReadingsFrom(host, call.end)) {
+    const Object* object =
+        reading.arrived >= call.end ? host.objects.Find(reading.socket) : nullptr;
+    if (object != nullptr && object->info.key == call.link.connection && !object->info.accepted) {
+      return &reading;
+    }
+  }
+  return nullptr;
+}
+
+Nanos TrailHorizon(Host& host, const Thread& thread) {
+  const Process* process = host.processes.Find(thread.info.process);
+  const Timeline& timeline = thread.sched.timeline;
+  if (process == nullptr || host.now - process->wrote_late > kLongestTrail) return host.now;
+  const Nanos kept =
+      timeline.size() > kSpansKept ? timeline[timeline.size() - kSpansKept].start : 0;
+  return std::max(host.now - kLongestTrail, kept);
+}
+
+void ForgetTransfers(Host& host, Nanos horizon) {
+  std::erase_if(host.path.replies, [&](const Writing& reply) { return reply.time < horizon; });
+  std::vector<Reading>& readings = host.path.readings;
+  const auto recent =
+      std::ranges::lower_bound(readings, host.now - kEveryReadingKept, {}, &Reading::time);
+  const Nanos oldest = std::min(horizon, host.now - kEveryReadingKept);
+  readings.erase(std::remove_if(readings.begin(), recent,
+                                [&](const Reading& reading) {
+                                  return !reading.awaited || reading.time < oldest;
+                                }),
+                 recent);
+  if (readings.size() > kMaxReadings)
+    readings.erase(readings.begin(), readings.end() - kMaxReadings);
+}
+
+}  // namespace stitch::slice

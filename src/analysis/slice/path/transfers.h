@@ -1,0 +1,54 @@
+// Remembers the reads that may have ended a wait here, and the writes that may have ended one
+// elsewhere. The first become leads, and the second get trails: see Lead.
+#pragma once
+
+#include <optional>
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+inline constexpr Nanos kLongestTrail = 8 * kSecond;
+
+// Before the read's arrivals are consumed.
+[[gnu::always_inline]] inline void NoteRead(Host& host, const Thread& thread, Object& object,
+                                            const Event& read) {
+  const auto& arrivals = object.socket.arrivals;
+  const Nanos arrived =
+      arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
+  const bool answer = (std::exchange(object.path.asker, 0) == thread.id) & !object.info.accepted;
+  const bool awaited = (thread.sched.rested == thread.sched.woken) |
+                       (!object.info.accepted & (arrived - object.path.wrote >= kLongWait));
+  host.path.readings.emplace_back() = {
+      host.now, arrived, thread.id, object.id, read.position + read.value - 1, answer, awaited};
+}
+
+void NoteLateWrite(Host& host, const Thread& thread, const Object& object);
+// The socket's last write was a part of the hop's reply.
+void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time);
+
+// After the write has been given to its hop or call.
+[[gnu::always_inline]] inline void NoteWrite(Host& host, const Thread& thread, Object& object,
+                                             const Event& write) {
+  if (write.value <= 0) return;
+  object.path.position = write.position;
+  object.path.size = write.value;
+  if (thread.entered - std::min(object.path.wrote, thread.sched.rested) >= kLongWait) {
+    NoteLateWrite(host, thread, object);
+  }
+  object.path.wrote = thread.entered;
+  object.path.asker = thread.id;
+}
+
+// The write that ended the hop, if it is to have a trail.
+std::optional<Writing> TakeReply(Host& host, const OpenHop& hop);
+
+// What `thread` went on with after a sleep that no thread ended, by `until`. Null if nothing.
+const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until);
+const Reading* FindAnswer(Host& host, const Call& call);
+
+// The earliest time that a trail may still need of the thread's history.
+Nanos TrailHorizon(Host& host, const Thread& thread);
+void ForgetTransfers(Host& host, Nanos horizon);
+
+}  // namespace stitch::slice
