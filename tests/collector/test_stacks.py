@@ -86,3 +86,51 @@ def test_a_process_has_its_unit_its_inner_pid_and_the_name_that_it_was_run_by(
     trace = record("--", "sh", "-c", script).finish()
     servers = [thread for thread in trace.threads if thread["tier"] == "server"]
     assert {(thread["unit"], thread["inner_pid"]) for thread in servers} == {(unit.name, 1)}
+
+
+GO = """package main
+
+import (
+    "crypto/sha256"
+    "time"
+
+    "shop/cart"
+)
+
+//go:noinline
+func sign(data []byte) { sha256.Sum256(data) }
+
+func main() {
+    data := make([]byte, 1<<22)
+    for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+        sign(data)
+        cart.Copy(data)
+    }
+}
+"""
+CART = """package cart
+
+var kept = make([]byte, 1<<22)
+
+//go:noinline
+func Copy(data []byte) {
+    for i := 0; i < 20; i++ {
+        copy(kept, data)
+    }
+}
+"""
+
+
+def test_stripped_go_is_named_through_frameless_leaves(record, tmp_path):
+    source = tmp_path / "shop"
+    (source / "cart").mkdir(parents=True)
+    (source / "go.mod").write_text("module shop\n")
+    (source / "main.go").write_text(GO)
+    (source / "cart/cart.go").write_text(CART)
+    subprocess.run(["go", "build", "-ldflags=-s -w", "-o", "shop"], cwd=source, check=True)
+    found = samples(record("--", source / "shop").finish())
+    on_cpu = Counter()
+    for (function, asleep, _), count in found.items():
+        on_cpu[function] += 0 if asleep else count
+    assert {function for function, _ in on_cpu.most_common(2)} == {"main.sign", "shop/cart.Copy"}
+    assert on_cpu["main.main"] < on_cpu["shop/cart.Copy"] / 10

@@ -4,6 +4,8 @@
 
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/go_watcher.h"
+#include "trace/collector/stacks/frame_names.h"
+#include "trace/collector/stacks/stack_label.h"
 
 namespace stitch {
 namespace {
@@ -41,7 +43,7 @@ class Goroutines : public Extension {
     const std::shared_ptr<const GoProgram> program = watcher_->ProgramOf(stack.process);
     if (program == nullptr) return;
     const std::vector<std::string_view> functions = FunctionsOf(*program, stack);
-    if (stack.is_lock == 0) return DefineStack(stack.id, functions);
+    if (stack.is_lock == 0) return DefineStack(stack.id, functions, MainModuleOf(*program));
     if (!functions.empty() && !catalog_.HasLabel(stack.id))
       catalog_.Label(stack.id, fmt::format("in {}", functions.front()));
   }
@@ -57,13 +59,11 @@ class Goroutines : public Extension {
   }
 
  private:
-  void DefineStack(Id id, std::span<const std::string_view> functions) {
-    ObjectInfo info{.id = id, .kind = ObjectKind::kStack};
-    for (const std::string_view function : functions) {
-      if (info.label.size() + function.size() >= kMaxNameBytes) break;
-      info.label.append(function).push_back('\n');
-    }
-    catalog_.Define(std::move(info));
+  void DefineStack(Id id, std::span<const std::string_view> functions, std::string_view module) {
+    std::vector<StackFrame> frames;
+    for (const std::string_view name : functions)
+      frames.push_back({std::string(name), IsOwnGo(name, module), true});
+    catalog_.Define(ObjectInfo{.id = id, .kind = ObjectKind::kStack, .label = StackLabel(frames)});
   }
 
   Catalog& catalog_;

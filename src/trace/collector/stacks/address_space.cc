@@ -68,7 +68,11 @@ void AddressSpace::ReadMaps() {
     fields >> std::hex >> code.start >> dash >> code.end >> rights >> code.file_offset >> device >>
         inode;
     std::getline(fields >> std::ws, code.path);
-    code.file = device.append(" ").append(inode);
+    // A file may be written anew in place between two runs.
+    struct stat status{};
+    if (code.path.starts_with('/')) stat(PathOf(code).c_str(), &status);
+    code.file =
+        fmt::format("{} {} {}.{}", device, inode, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
     bytes_ += sizeof(Code) + line.size();
     code_.push_back(std::move(code));
   }

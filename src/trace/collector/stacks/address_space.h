@@ -17,7 +17,7 @@ class AddressSpace {
     uint64_t end = 0;
     uint64_t file_offset = 0;
     std::string path;  // As the process sees it. Empty for code that it compiled itself.
-    std::string file;  // Its device and inode.
+    std::string file;  // Its device, inode and time of change.
   };
 
   // Blocks while it reads the process's files.

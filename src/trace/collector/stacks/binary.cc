@@ -64,6 +64,36 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   Dwarf_Addr bias = 0;
   unwind_tables_ = dwfl_module_eh_cfi(module, &bias);
   own_ = own_ && !IsRuntime(*symbols_);
+  // These are mapped, which is safe for a program: the kernel lets nobody cut it short as it runs.
+  if (path.filename() == "exe") ReadGoTables(path);
+}
+
+void Binary::ReadGoTables(const std::filesystem::path& path) {
+  try {
+    go_ = GoProgram::Open(path);
+  } catch (const Error&) {
+    return;  // Its symbols and frame pointers remain, and the probes say that its version is
+             // unknown.
+  }
+  if (go_) go_module_ = MainModuleOf(*go_);
+}
+
+bool Binary::DescribeGo(uint64_t address, Site& site) const {
+  const auto function = go_ ? go_->FunctionAt(address) : std::nullopt;
+  const auto frame_size = function ? go_->FrameSize(address) : std::nullopt;
+  if (!frame_size) return false;
+  site.function = function->name;
+  site.own = IsOwnGo(site.function, go_module_);
+  site.reason = ReasonOfRuntime(site.function);
+  // Below these lies another stack, or none.
+  constexpr std::array<std::string_view, 6> kLast = {"runtime.goexit",      "runtime.mstart",
+                                                     "runtime.mcall",       "runtime.morestack",
+                                                     "runtime.systemstack", "runtime.asmcgocall"};
+  site.base = std::ranges::count(kLast, site.function) != 0 ? Site::Base::kOutermost
+                                                            : Site::Base::kStackPointer;
+  site.frame_size = static_cast<int32_t>(*frame_size + sizeof(address));
+  site.saved_frame_pointer = 0;
+  return true;
 }
 
 Binary::~Binary() = default;
@@ -88,8 +118,10 @@ const Site& Binary::SiteAt(uint64_t address) {
   if (sites_.size() == kMaxSites) sites_.clear();
   const auto [at, added] = sites_.try_emplace(address);
   if (added && symbols_) {
-    Name(address, at->second);
-    ReadUnwindRule(address, at->second);
+    if (!DescribeGo(address, at->second)) {
+      Name(address, at->second);
+      ReadUnwindRule(address, at->second);
+    }
     if (Spins(address)) at->second.reason = Reason::kSpinning;
   }
   return at->second;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/core/descriptor.h"
+#include "trace/collector/runtimes/go_program.h"
 #include "trace/collector/stacks/symbol_table.h"
 #include "trace/event/reason.h"
 
@@ -60,6 +61,8 @@ class Binary {
   };
 
   void ReadSegments();
+  void ReadGoTables(const std::filesystem::path& path);
+  bool DescribeGo(uint64_t address, Site& site) const;
   void Name(uint64_t address, Site& site) const;
   void ReadUnwindRule(uint64_t address, Site& site) const;
   bool Spins(uint64_t address) const;
@@ -73,6 +76,8 @@ class Binary {
   Dwarf_CFI_s* unwind_tables_ = nullptr;
   size_t table_bytes_ = 0;
   std::optional<SymbolTable> symbols_;
+  std::unique_ptr<GoProgram> go_;
+  std::string go_module_;
   absl::node_hash_map<uint64_t, Site> sites_;
 };
 

@@ -84,6 +84,20 @@ bool IsStandard(std::string_view function) {
                                   "operator", "start_thread", "clone"});
 }
 
+std::string MainModuleOf(const GoProgram& program) {
+  // The linker puts its notes on the build near the start of the data.
+  constexpr size_t kNear = 1 << 16;
+  constexpr std::string_view kKey = "\nmod\t";
+  for (const ElfImage::Segment& segment : program.image().segments()) {
+    const std::string_view notes = segment.writable ? segment.bytes.substr(0, kNear) : "";
+    if (const size_t at = notes.find(kKey); at != notes.npos) {
+      const std::string_view rest = notes.substr(at + kKey.size());
+      return std::string(rest.substr(0, rest.find('\t')));
+    }
+  }
+  return "";
+}
+
 bool IsOwnGo(std::string_view function, std::string_view module) {
   if (function.starts_with("main.")) return true;
   if (module.empty() || !function.starts_with(module)) return false;
@@ -119,13 +133,26 @@ CompiledName NameOfCompiled(std::string_view entry) {
 }
 
 Reason ReasonOfRuntime(std::string_view function) {
-  const bool collects = StartsWithAny(
-      function,
-      {"runtime.gcBgMarkWorker", "runtime.gcAssistAlloc", "runtime.gcDrain", "runtime.gcStart",
-       "v8::internal::Heap::CollectGarbage", "v8::internal::Heap::PerformGarbageCollection",
-       "gc_collect_main", "VM_ParallelGC", "VM_GenCollect", "VM_G1Collect", "VM_G1Pause",
-       "VM_GC_Operation", "ParallelScavengeHeap::failed", "PSPromotionManager::",
-       "PSParallelCompact::", "ParCompactionManager::", "G1ParScanThreadState::", "G1FullGC"});
+  const bool collects = StartsWithAny(function, {"runtime.gcBgMarkWorker",
+                                                 "runtime.gcAssistAlloc",
+                                                 "runtime.gcDrain",
+                                                 "runtime.gcStart",
+                                                 "runtime.gcMark",
+                                                 "runtime.bgsweep",
+                                                 "v8::internal::Heap::CollectGarbage",
+                                                 "v8::internal::Heap::PerformGarbageCollection",
+                                                 "gc_collect_main",
+                                                 "VM_ParallelGC",
+                                                 "VM_GenCollect",
+                                                 "VM_G1Collect",
+                                                 "VM_G1Pause",
+                                                 "VM_GC_Operation",
+                                                 "ParallelScavengeHeap::failed",
+                                                 "PSPromotionManager::",
+                                                 "PSParallelCompact::",
+                                                 "ParCompactionManager::",
+                                                 "G1ParScanThreadState::",
+                                                 "G1FullGC"});
   return collects ? Reason::kGarbageCollection : Reason::kNone;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "trace/collector/runtimes/go_program.h"
 #include "trace/event/reason.h"
 
 namespace stitch {
@@ -14,6 +15,9 @@ std::string Readable(const std::string& symbol);
 // Whether C, C++ or Rust keeps this readable name for its own library, which a program may have
 // linked statically.
 bool IsStandard(std::string_view function);
+
+// The path of the module that a Go program was built from, or nothing.
+std::string MainModuleOf(const GoProgram& program);
 
 // Whether a Go function is the application's. `module` is the program's main module, if it has one.
 bool IsOwnGo(std::string_view function, std::string_view module);
