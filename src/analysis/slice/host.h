@@ -11,6 +11,7 @@
 #include "analysis/slice/pool.h"
 #include "analysis/slice/sched/samples.h"
 #include "analysis/slice/sched/state.h"
+#include "analysis/slice/tasks/state.h"
 #include "analysis/slice/work/state.h"
 
 namespace stitch::slice {
@@ -29,11 +30,15 @@ struct Thread {
   bool slept = false;
   bool ended = false;
 
+  Carrier carrier;
   OpenSlice work;
   ThreadSched sched;
   ThreadLink link;
   ThreadInfo info;
+  Task task;
 };
+
+inline bool IsTask(const Thread& thread) { return thread.id >= kFirstTaskId; }
 
 struct Object {
   Id id = 0;
@@ -45,6 +50,7 @@ struct Object {
   Socket socket;
   Futex futex;
   Channel channel;
+  SocketTasks tasks;
 };
 
 struct Process {
@@ -56,6 +62,7 @@ struct Process {
   Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
   Passages passages;
   ProcessLink link;
+  ProcessTasks tasks;
 };
 
 inline constexpr int kMovesToMigrate = 48;
@@ -94,6 +101,7 @@ struct Host {
   IdTable<Process> processes;
   Samples samples;
   HostPath path;
+  HostTasks tasks;
   Pool<OpenHop> hops;
   Pool<Job> jobs;
   Pool<OpenCall> calls;

@@ -12,6 +12,7 @@
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/sched/activity.h"
+#include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -180,7 +181,9 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     SwitchIn(thread, event);
   } else if constexpr (type == Type::kSample) {
     if (Object* stack = host.objects.Find(event.object)) stack->seen = event.time;
-    host.samples.Add(event, static_cast<Id>(event.value));
+    host.samples.Add(event, TaskOrThread(host, static_cast<Id>(event.value)));
+  } else if constexpr (type == Type::kTask) {
+    TakeStep(host, thread, event);
   } else if constexpr (type == Type::kFrame) {
     if (Object* object = Touch(host, event.object)) TakeFrame(host, thread, *object, event);
   } else if constexpr (type == Type::kNote) {
@@ -199,12 +202,11 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
 }
 
 // One jump by type and operation together costs one mispredicted branch instead of two or three.
-using Rule = void (*)(Host&, Thread&, const Event&, uint64_t);
 constexpr size_t kOps = static_cast<size_t>(Op::kUring) + 1;
 constexpr size_t kTypes = static_cast<size_t>(kLastType) + 1;
 
 template <size_t index>
-constexpr Rule RuleAt() {
+constexpr EventRule RuleAt() {
   constexpr auto type = static_cast<Type>(index / kOps);
   constexpr auto op = static_cast<Op>(index % kOps);
   if constexpr (type == Type::kEnter) return Enter<op>;
@@ -212,7 +214,7 @@ constexpr Rule RuleAt() {
   return ApplyOther<type>;
 }
 constexpr auto kRules = []<size_t... index>(std::index_sequence<index...>) {
-  return std::array<Rule, sizeof...(index)>{RuleAt<index>()...};
+  return std::array<EventRule, sizeof...(index)>{RuleAt<index>()...};
 }(std::make_index_sequence<kTypes * kOps>());
 
 }  // namespace
@@ -267,8 +269,13 @@ uint64_t Apply(Host& host, std::span<const Event> markers, const QuietRun* runs,
     if (thread.sched.state != State::kRunning && event.type != Type::kSwitchIn) [[unlikely]] {
       NoteRunning(thread, event.time);
     }
-    kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)](
-        host, thread, event, after - after_run);
+    const EventRule rule =
+        kRules[static_cast<size_t>(event.type) * kOps + static_cast<size_t>(event.op)];
+    if (thread.carrier.task != 0) [[unlikely]] {
+      ApplyOnCarrier(host, thread, event, after - after_run, rule);
+    } else {
+      rule(host, thread, event, after - after_run);
+    }
   }
   return serial;
 }

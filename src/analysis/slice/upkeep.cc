@@ -4,6 +4,7 @@
 
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/tasks/handles.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -101,7 +102,8 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, std::vector<Timeli
   host.threads.RemoveIf([&](Thread& thread) {
     if (thread.seen < seen_since && thread.work.events.count + thread.work.idle_events.count == 0)
       return false;
-    const bool gone = thread.ended || (!thread.info.traced && host.now - thread.seen > kLapse);
+    const bool gone = thread.ended ||
+                      ((!thread.info.traced || IsTask(thread)) && host.now - thread.seen > kLapse);
     const bool doomed = (gone && thread.seen < horizon - kLooseFor) || thread.seen <= cut_off;
     if (doomed || host.now - thread.work.marked > kLooseFor) Loosen(host, thread);
     if (doomed) return true;
@@ -184,6 +186,7 @@ void Tidy(Host& host) {
   TidyThreads(host, horizon, sweep ? 0 : host.now - kIdleAfter, timelines);
   if (!sweep) return;
   TidyObjects(host, horizon, timelines);
+  TidyHandles(host);
   host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {

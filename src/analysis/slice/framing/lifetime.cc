@@ -6,6 +6,7 @@
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
 namespace {
@@ -56,6 +57,7 @@ void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
   Job& job = *host.jobs.Find(hop.job);
   job.events += std::exchange(socket.events, {});
   MarkInput(host, thread, job, thread.entered);
+  if (IsTask(thread)) return TakeCharge(host, thread, hop);
   if (hop.flags & kHopSetUp) {
     job.link.ticket = 0;
   } else if (job.children.empty()) {

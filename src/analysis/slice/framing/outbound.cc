@@ -10,6 +10,7 @@
 #include "analysis/slice/link/ownership.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/tasks/charges.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -35,6 +36,7 @@ bool MayShakeHands(Host& host, const Thread& thread, const OpenCall& flight) {
 
 // Whether the thread has only set the connection up, for no request, and has read one since.
 bool WasOpenedAhead(const Host& host, const Thread& thread, const OpenCall& last) {
+  if (IsTask(thread)) return OnlySetsUp(last) && !SharesRequest(host, thread, last);
   return OnlySetsUp(last) && last.thread == thread.id && thread.link.serving == 1 &&
          !thread.link.juggles && HopOf(host, *host.jobs.Find(last.job)) == nullptr;
 }
@@ -121,6 +123,7 @@ OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos 
 }
 
 bool MayContinueSetUp(Host& host, const Thread& thread, const OpenCall& last) {
+  if (IsTask(thread)) return SharesRequest(host, thread, last);
   return last.call.start > host.last_gap && LiveJob(host, last.job) != nullptr &&
          (!last.call.answered || MayShakeHands(host, thread, last));
 }
@@ -130,7 +133,8 @@ void ContinueCall(Host& host, Thread& thread, OpenCall& last) {
   ResumeWait(host, last);
   SkipWaitForThread(host, thread, last);
   // A connection that one request opened may go to another.
-  if (thread.link.serving > 1 || last.thread != thread.id) Extend(job, Rule::kConnection);
+  if (!IsTask(thread) && (thread.link.serving > 1 || last.thread != thread.id))
+    Extend(job, Rule::kConnection);
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
   job.link.ticket = 0;
   MarkOutput(host, thread, job);
@@ -139,9 +143,11 @@ void ContinueCall(Host& host, Thread& thread, OpenCall& last) {
 void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, const OpenCall& call) {
   Job& job = *host.jobs.Find(call.job);
   if (call.thread != thread.id && job.edge.rule != Rule::kRuntime) Extend(job, Rule::kOtherThread);
-  Process& process = host.processes[thread.info.process];
-  NoteAnswered(process.link.relays, call.self);
-  if (!ByMessage(socket)) NoteAnswer(host, process, thread, call);
+  if (!IsTask(thread)) {
+    Process& process = host.processes[thread.info.process];
+    NoteAnswered(process.link.relays, call.self);
+    if (!ByMessage(socket)) NoteAnswer(host, process, thread, call);
+  }
   job.events += std::exchange(socket.events, {});
   MarkInput(host, thread, job, thread.entered);
 }

@@ -6,6 +6,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
 namespace {
@@ -167,6 +168,11 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
 }
 
 void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
+  if (IsTask(thread)) {
+    MarkOutput(host, thread, *host.jobs.Find(hop.job));
+    NoteReply(host, thread, hop);
+    return NoteTaskReply(host, thread, hop);
+  }
   Process& process = host.processes[hop.process];
   process.link.last_writer = thread.id;
   if (Migrates(process)) {

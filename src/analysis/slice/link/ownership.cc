@@ -8,6 +8,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
 namespace {
@@ -162,6 +163,7 @@ Choice ChooseJob(Host& host, Thread& thread) {
 }
 
 Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
+  if (IsTask(thread)) return &JobForTask(host, thread, outgoing.connection, outgoing.stream);
   if (thread.link.timed_out) {
     thread.link.has_timer = true;
     const Endpoint peer = outgoing.connection.info.remote;

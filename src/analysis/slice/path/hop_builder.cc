@@ -114,9 +114,10 @@ Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
 // request was read, and that part was for something else.
 void HopBuilder::Gather(const OpenHop& open) {
   const Process& process = host_.processes[open.process];
-  if (process.link.uses_uring || Migrates(process)) hop_.flags |= kHopUnsplit;
+  const bool by_tasks = open.reader >= kFirstTaskId;
+  if (!by_tasks && (process.link.uses_uring || Migrates(process))) hop_.flags |= kHopUnsplit;
   const Thread* reader = host_.threads.Find(open.reader);
-  const bool on_loop = reader != nullptr && reader->link.juggles;
+  const bool on_loop = !by_tasks && reader != nullptr && reader->link.juggles;
   for (const Job* job : tree_) {
     const Nanos floor = job->hop ? open.start : open.read;
     for (const Slice& slice : job->slices) {
@@ -132,8 +133,8 @@ void HopBuilder::Gather(const OpenHop& open) {
       const Nanos end = call.end != 0 ? call.end : std::max(call.start, work_.end);
       if (OnlySetsUp(made) && (end == call.start || call.answered)) continue;
       if (made.shared) hop_.flags |= kHopUnsplit;
-      const bool forced = job->edge.Proves() && MayProve(process, open) && job->link.confirmed &&
-                          call.answered && end <= work_.end;
+      const bool forced = job->edge.Proves() && (by_tasks || MayProve(process, open)) &&
+                          job->link.confirmed && call.answered && end <= work_.end;
       calls_.emplace_back() = {&made, end, forced};
     }
   }
@@ -141,6 +142,8 @@ void HopBuilder::Gather(const OpenHop& open) {
 
 void HopBuilder::Describe(const OpenHop& open, bool follow) {
   work_.start = open.start;
+  work_.replied = open.writer != 0;
+  work_.handler = open.stream != 0 || !work_.replied ? open.handler : 0;
   work_.read = open.read;
   work_.connection = open.link.connection;
   work_.end = std::max(work_.end, work_.start);

@@ -44,6 +44,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
 
 std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   Begin(work, follow);
+  if (work.handler != 0 || work.last_thread >= kFirstTaskId) WalkTasks();
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);

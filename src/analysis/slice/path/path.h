@@ -18,6 +18,8 @@ struct Work {
   Nanos end = 0;
   uint64_t connection = 0;
   Id last_thread = 0;
+  Id handler = 0;  // A task that had the hop to its end, or left the reply to the last thread.
+  bool replied = false;
   std::vector<Slice> slices;     // By start.
   std::span<const Call> calls;   // By start.
   std::vector<Id> call_threads;  // Who began each.
@@ -69,6 +71,14 @@ class PathFinder {
   [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
   void Sum(const Detail& detail, Nanos duration);
   void Flush();
+
+  // See tasks/task_path.cc.
+  void WalkTasks();
+  void WalkTask(Id id, Nanos floor, int depth);
+  void WalkParked(Nanos begin, const Activity& wait, bool ended, int depth);
+  void WalkServant(Id id, Nanos floor, int depth);
+  size_t AwaitedCall(Nanos begin, const Activity& wait, bool ended);
+  Nanos JoinedAt(Id task) const;
 
   // See follow.cc.
   void AddHeld(Nanos begin, Nanos end, Owner owner);

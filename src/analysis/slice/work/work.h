@@ -70,7 +70,8 @@ struct OpenHop {
   Id socket = 0;
   Id process = 0;
   Id reader = 0;
-  Id writer = 0;  // Of the last write. 0 until there is a reply.
+  Id handler = 0;  // The task that serves it, if that is known.
+  Id writer = 0;   // Of the last write. 0 until there is a reply.
   Link link;
   uint32_t request_size = 0;
   Evidence evidence = Evidence::kProven;

@@ -117,10 +117,10 @@ static __always_inline bool waits_for_lock(const struct go_hit* hit, u64 gorouti
   struct object_key key = {goroutine, hit->thread->process};
   u64* began = bpf_map_lookup_elem(&go_lock_waits, &key);
   if (likely(!began)) return false;
-  u64 site = *began;
-  bpf_map_delete_elem(&go_lock_waits, &key);
   u64 in_semaphore = user_word(user_word(goroutine + hit->process->saved_bp));
-  return user_word(in_semaphore + 8) - site < LONGEST_WRAPPER;
+  if (user_word(in_semaphore + 8) - *began < LONGEST_WRAPPER) return true;
+  bpf_map_delete_elem(&go_lock_waits, &key);
+  return false;
 }
 
 // runtime.runqput(pp, gp, next), by which a goroutine is both started and woken. Without `next`, it

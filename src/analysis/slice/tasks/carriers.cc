@@ -1,0 +1,323 @@
+#include "analysis/slice/tasks/carriers.h"
+
+#include <cerrno>
+#include <ranges>
+
+#include "analysis/slice/sched/activity.h"
+#include "analysis/slice/tasks/charges.h"
+#include "analysis/slice/tasks/handles.h"
+#include "analysis/slice/work/jobs.h"
+#include "trace/event/task.h"
+
+namespace stitch::slice {
+namespace {
+
+// A shorter wait for a carrier is not worth explaining.
+constexpr Nanos kShortestQueue = 100 * kMicrosecond;
+constexpr Nanos kShortestNamedHold = kMillisecond;
+constexpr size_t kMaxSpansOfQueue = 16;
+
+void Become(Thread& task, Nanos time, Activity activity) {
+  Timeline& timeline = task.sched.timeline;
+  task.sched.state = activity.state;
+  timeline.Append(timeline.empty() ? time : std::max(time, timeline.back().start), activity);
+}
+
+// As a sample would, says where or why the task has slept since `begin`.
+void NoteSleep(Host& host, const Thread& task, Nanos begin, Id stack, Reason reason) {
+  if (Object* known = host.objects.Find(stack)) known->seen = host.now;
+  const Nanos micros = std::min<Nanos>((host.now - begin) / kMicrosecond, UINT32_MAX);
+  host.samples.Add({.time = host.now,
+                    .object = stack,
+                    .position = static_cast<uint32_t>(micros),
+                    .op = Op::kSleep,
+                    .flags = static_cast<uint8_t>(reason)},
+                   task.id);
+}
+
+// What happens to a carrier happens to the task on it.
+void Mirror(Thread& carrier, Thread& task) {
+  const Timeline& timeline = carrier.sched.timeline;
+  size_t first = timeline.size();
+  while (first > 0 && timeline[first - 1].start > carrier.carrier.mirrored) --first;
+  for (; first < timeline.size(); ++first)
+    Become(task, timeline[first].start, timeline[first].activity);
+  // A span that has only just begun may yet be replaced.
+  if (!timeline.empty())
+    carrier.carrier.mirrored = std::max(carrier.carrier.mirrored, timeline[first - 1].start - 1);
+}
+
+Event FutexCall(const Host& host, Thread& task, Op op, Id lock) {
+  task.op = op;
+  task.object = lock;
+  task.entered = host.now;
+  return {.time = host.now, .object = lock, .op = op, .flags = kFutexPi};
+}
+
+// The scheduler does not say when a task stops. It has by the time that its carrier does anything
+// else, and what it waits for shows in what it did last.
+void Park(Host& host, Thread& carrier, Thread& task) {
+  if (!std::exchange(carrier.carrier.mounted, false)) return;
+  task.work.events += std::exchange(carrier.work.events, {});
+  const Object* awaited = host.objects.Find(task.task.awaited);
+  if (task.task.awaits_io) {
+    Become(task, host.now, {.state = awaited != nullptr ? State::kSocket : State::kIdle});
+  } else if (awaited != nullptr) {
+    EnterFutexWait(host, task, FutexCall(host, task, Op::kFutexWait, awaited->id));
+    SwitchOut(host, task, {.time = host.now, .flags = static_cast<uint8_t>(Off::kSleeping)});
+  } else {
+    Become(task, host.now, {.state = State::kWait});
+  }
+  CloseSlice(host, task);
+  task.work.attached = false;
+  if (task.work.job != task.task.calls || !task.task.calls)
+    task.work.job = task.task.charge.request;
+  if (task.task.awaits_io && awaited != nullptr && awaited->info.accepted)
+    MarkPause(host, task, host.now);
+}
+
+void ParkIfMounted(Host& host, Thread& task) {
+  Thread* carrier = host.threads.Find(task.task.carrier);
+  if (carrier != nullptr && carrier->carrier.task == task.id) Park(host, *carrier, task);
+}
+
+// Its last wait for a lock ended before it parked, so this wait is for something else.
+void TakeBackLockWait(Host& host, Thread& task) {
+  if (task.op != Op::kFutexWait) return;
+  task.sched.wants_lock = false;
+  ExitFutexWait(host, task, {.time = host.now});
+  task.op = Op::kOther;
+  if (task.sched.state == State::kMutex)
+    Become(task, task.sched.timeline.back().start, {.state = State::kWait});
+}
+
+// The task could have run since `ready`. Its carrier had other tasks, or had no CPU itself.
+void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
+  const Activity unexplained = {.state = State::kWoken};
+  Become(task, ready, unexplained);
+  if (host.now - ready < kShortestQueue) return;
+  absl::InlinedVector<Span, kMaxSpansOfQueue> spans;
+  const Id rival = carrier.carrier.task != task.id ? carrier.carrier.task : 0;
+  carrier.sched.timeline.WalkBack(ready, host.now, [&](Nanos begin, Nanos, Activity activity) {
+    if (activity.state == State::kRunning) {
+      activity = {.other = rival, .object = rival, .state = State::kPreempted};
+    } else if (activity.state != State::kThrottled && KindOf(activity.state) != Kind::kRunqueue) {
+      activity = unexplained;
+    }
+    spans.push_back({begin, activity});
+    return spans.size() < kMaxSpansOfQueue;
+  });
+  const ProcessTasks& process = host.processes[task.info.process].tasks;
+  Nanos resumed = 0;
+  if (const Nanos paused = std::max(process.paused, ready);
+      process.resumed - paused >= kShortestQueue) {
+    Become(task, paused, {.state = State::kStalled});
+    NoteSleep(host, task, paused, 0, Reason::kGarbageCollection);
+    resumed = process.resumed;
+  }
+  for (const Span& span : spans | std::views::reverse)
+    Become(task, std::max(span.start, resumed), span.activity);
+}
+
+// When a task that no step woke became able to run.
+Nanos ReadySince(Host& host, Thread& task) {
+  const Nanos since = task.sched.timeline.back().start;
+  if (task.sched.state == State::kIdle) return host.now;
+  if (task.sched.state != State::kSocket) return since;  // It was woken then, or preempted.
+  const Object* socket = host.objects.Find(task.task.awaited);
+  const bool arrived = socket != nullptr && !socket->socket.arrivals.empty();
+  return arrived ? std::max(since, socket->socket.arrivals.front().time) : host.now;
+}
+
+void Mount(Host& host, Thread& carrier, Thread& task) {
+  Become(task, host.now, {.object = carrier.carrier.task, .state = State::kRunning});
+  task.sched.dispatched = task.seen = host.now;
+  task.info.tid = carrier.info.tid;
+  task.task.carrier = carrier.id;
+  task.task.awaits_io = false;
+  task.task.awaited = 0;
+  carrier.carrier = {task.id, true, host.now, host.now};
+  if (task.op == Op::kFutexWait) ExitFutexWait(host, task, {.time = host.now});
+  task.op = Op::kOther;
+  MarkResume(task, host.now);
+  if (RequestOf(host, task) == nullptr) task.work.marked = host.now;
+}
+
+// Handles are reused, so a new id for one is the end of the task that had it.
+Thread& TaskWithId(Host& host, const Thread& carrier, const Event& step) {
+  Handle& handle = HandleOf(host, carrier.info.process, step.position);
+  const uint64_t number = std::max<uint32_t>(step.value, 1);
+  if (Thread* known = host.threads.Find(handle.task)) {
+    if (known->info.task == number && !known->ended) return *known;
+    ParkIfMounted(host, *known);
+    known->ended = true;
+  }
+  do {
+    handle.task = kFirstTaskId + host.tasks.started++ % (UINT32_MAX - kFirstTaskId);
+  } while (host.threads.Find(handle.task) != nullptr);
+  Thread& task = host.threads[handle.task];
+  task.info = carrier.info;
+  task.info.id = task.id;
+  task.info.task = number;
+  task.seen = task.work.marked = host.now;
+  return task;
+}
+
+void Run(Host& host, Thread& carrier, const Event& step) {
+  if (Thread* last = host.threads.Find(carrier.carrier.task)) Park(host, carrier, *last);
+  Thread& task = TaskWithId(host, carrier, step);
+  ParkIfMounted(host, task);
+  if (task.sched.state == State::kMutex) TakeBackLockWait(host, task);
+  if (!task.sched.timeline.empty()) Queue(host, task, carrier, ReadySince(host, task));
+  Mount(host, carrier, task);
+}
+
+void Start(Host& host, const Thread& carrier, const Thread* parent, const Event& step) {
+  Thread& child = TaskWithId(host, carrier, step);
+  if (!child.sched.timeline.empty()) return;
+  child.task.born = host.now;
+  Become(child, 0, {.other = parent != nullptr ? parent->id : 0, .state = State::kUnborn});
+  Become(child, host.now, {.state = State::kWoken});
+  if (parent != nullptr) Inherit(host, *parent, child);
+}
+
+void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) {
+  Thread* task = host.threads.Find(HandleOf(host, carrier.info.process, step.position).task);
+  if (task == nullptr || task == waker || task->sched.timeline.empty()) return;
+  ParkIfMounted(host, *task);
+  if (task->sched.state < State::kDisk) return;
+  const auto kind = static_cast<TaskStep>(step.flags);
+  if (kind == TaskStep::kUnlock && waker != nullptr && task->op == Op::kFutexWait) {
+    const Nanos held = host.objects[task->object].futex.released;
+    if (host.now - held >= kShortestNamedHold)
+      NoteSleep(host, *waker, held, step.object, Reason::kNone);
+    EnterFutexWake(host, *waker, FutexCall(host, *waker, Op::kFutexWake, task->object));
+    waker->op = Op::kOther;
+  } else {
+    TakeBackLockWait(host, *task);
+  }
+  Activity& sleep = task->sched.timeline.back().activity;
+  sleep.other = waker != nullptr ? waker->id : 0;
+  if (kind == TaskStep::kTimer) {
+    task->task.resting_depth = std::min<uint32_t>(task->task.resting_depth, step.value);
+    if (sleep.state == State::kWait) sleep.state = State::kSleep;
+  } else if (kind == TaskStep::kReady && waker != nullptr && sleep.state == State::kWait) {
+    // To wait for a task that only reads for others is to wait for its socket.
+    if (waker->task.last_read != 0 && !waker->task.calls && !HandlesRequest(host, *waker))
+      sleep.state = State::kSocket;
+    NoteWaker(host, *waker, *task, step.value);
+  }
+  task->sched.woken = task->seen = host.now;
+  Become(*task, host.now, {.state = State::kWoken});
+}
+
+// The task that the carrier last turned to, unless steps have been missed since.
+Thread* TaskOn(Host& host, Thread& carrier) {
+  Thread* task = host.threads.Find(carrier.carrier.task);
+  if (task != nullptr && carrier.carrier.turned > host.last_gap) return task;
+  carrier.carrier = {};
+  return nullptr;
+}
+
+// The same, for an event that only a task can have caused. So a sleep of the carrier that was taken
+// for the scheduler's was the task's own, in C code or on a lock of the runtime.
+Thread* ActingTask(Host& host, Thread& carrier) {
+  Thread* task = TaskOn(host, carrier);
+  if (task == nullptr || task->task.carrier != carrier.id || task->ended) return nullptr;
+  if (!carrier.carrier.mounted) {
+    TakeBackLockWait(host, *task);
+    Mount(host, carrier, *task);
+  }
+  task->seen = host.now;
+  task->task.awaits_io = false;
+  task->task.awaited = 0;
+  return task;
+}
+
+void Abandon(Host& host, Id process) {
+  host.threads.ForEach([&](Thread& thread) {
+    if (thread.info.process != process) return;
+    thread.carrier = {};
+    if (!IsTask(thread) || std::exchange(thread.ended, true)) return;
+    CloseSlice(host, thread);
+    Become(thread, host.now, {});
+  });
+}
+
+bool IsOnConnection(Host& host, const Event& event) {
+  if (event.type != Type::kEnter && event.type != Type::kExit)
+    return event.type == Type::kFrame || event.type == Type::kNote || event.type == Type::kSocket;
+  const Object* object = host.objects.Find(event.object);
+  return event.op == Op::kConnect || event.op == Op::kAccept ||
+         (object != nullptr && IsConnection(object->info));
+}
+
+bool IsSchedulers(const Event& event) {
+  return event.op == Op::kPoll || event.op == Op::kFutexWait || event.op == Op::kSleep ||
+         event.op == Op::kYield;
+}
+
+}  // namespace
+
+void ApplyOnCarrier(Host& host, Thread& carrier, const Event& event, uint64_t checksum,
+                    EventRule rule) {
+  Thread* task = TaskOn(host, carrier);
+  if (task == nullptr) return rule(host, carrier, event, checksum);
+  if (carrier.carrier.mounted) Mirror(carrier, *task);
+  const bool blocked =
+      event.type == Type::kExit && (event.value == -EAGAIN || event.value == -EINPROGRESS);
+  if (IsOnConnection(host, event) && ActingTask(host, carrier) != nullptr) {
+    task->work.events += std::exchange(carrier.work.events, {});
+    rule(host, *task, event, checksum);
+    if (event.type == Type::kExit && event.op == Op::kRead) task->task.last_read = event.object;
+    task->task.awaits_io = blocked;
+    task->task.awaited = blocked ? event.object : 0;
+    return;
+  }
+  if (!carrier.carrier.mounted) return rule(host, carrier, event, checksum);
+  if (event.type == Type::kWake && task->op == Op::kWrite)
+    return rule(host, *task, event, checksum);
+  if (IsSchedulers(event)) Park(host, carrier, *task);
+  rule(host, carrier, event, checksum);
+  if (carrier.carrier.mounted && carrier.carrier.task == task->id) Mirror(carrier, *task);
+}
+
+Id TaskOrThread(Host& host, Id id) {
+  const Thread* thread = host.threads.Find(id);
+  return thread != nullptr && thread->carrier.mounted ? thread->carrier.task : id;
+}
+
+void TakeStep(Host& host, Thread& carrier, const Event& event) {
+  const auto process = [&]() -> ProcessTasks& {
+    return host.processes[carrier.info.process].tasks;
+  };
+  switch (static_cast<TaskStep>(event.flags)) {
+    case TaskStep::kRun:
+      return Run(host, carrier, event);
+    case TaskStep::kStart:
+      return Start(host, carrier, ActingTask(host, carrier), event);
+    case TaskStep::kSpawn:
+      return Start(host, carrier, nullptr, event);
+    case TaskStep::kReady:
+    case TaskStep::kUnlock:
+      return Ready(host, carrier, ActingTask(host, carrier), event);
+    case TaskStep::kTimer:
+      if (Thread* last = TaskOn(host, carrier)) Park(host, carrier, *last);
+      return Ready(host, carrier, nullptr, event);
+    case TaskStep::kLockWait:
+      if (Thread* task = ActingTask(host, carrier)) task->task.awaited = event.object;
+      return;
+    case TaskStep::kPause:
+      process().paused = host.now;
+      return;
+    case TaskStep::kResume:
+      process().resumed = process().paused > process().resumed ? host.now : process().resumed;
+      return;
+    case TaskStep::kUnwatched:
+      return Abandon(host, carrier.info.process);
+    default:
+      if (Thread* task = ActingTask(host, carrier)) TakeLibraryStep(host, *task, event);
+  }
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,187 @@
+#include "analysis/slice/tasks/charges.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/tasks/handles.h"
+#include "analysis/slice/work/calls.h"
+#include "analysis/slice/work/jobs.h"
+#include "trace/event/task.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxClaims = 1024;
+constexpr size_t kMaxCandidates = 256;
+
+const OpenHop* ServedBy(const Host& host, const Thread& task) {
+  const Job* request = RequestOf(host, task);
+  const OpenHop* hop = request != nullptr ? host.hops.Find(request->hop) : nullptr;
+  return hop != nullptr && hop->serving ? hop : nullptr;
+}
+
+void SetCharge(Host& host, Thread& task, Charge charge, Role role) {
+  if (charge.request != task.task.charge.request || charge.edge.rule != task.task.charge.edge.rule)
+    task.task.calls = {};
+  task.task.charge = charge;
+  task.task.role = role;
+  if (task.work.job == charge.request) return;
+  CloseSlice(host, task);
+  task.work.job = charge.request;
+}
+
+// A worker that has handed one result back may take the next job from its queue with no wake. That
+// is likely for the request that has waited longest with nothing being done for it.
+Job* FindNeglected(Host& host, const Thread& worker) {
+  Job* best = nullptr;
+  Nanos oldest = kNever;
+  for (const Ref<OpenHop> ref :
+       host.processes[worker.info.process].serving | std::views::take(kMaxCandidates)) {
+    const OpenHop& hop = *host.hops.Find(ref);
+    Job& request = *host.jobs.Find(hop.job);
+    const Thread* handler = host.threads.Find(hop.handler);
+    const auto busy = [&](Ref<Job> child) { return host.jobs.Find(child)->waiting > 0; };
+    if (handler != nullptr && handler->sched.state == State::kWait && request.last < oldest &&
+        std::ranges::none_of(request.children, busy)) {
+      std::tie(best, oldest) = std::pair(&request, request.last);
+    }
+  }
+  return best;
+}
+
+// With no request, the job is in no hop, and its calls begin requests of their own.
+Job& OwnJob(Host& host, Thread& task) {
+  if (task.task.role == Role::kReturned) {
+    const Job* neglected = FindNeglected(host, task);
+    SetCharge(host, task, {neglected != nullptr ? neglected->self : Ref<Job>{}, Rule::kDealt},
+              Role::kBorrowed);
+    task.task.lender = neglected != nullptr ? host.hops.Find(neglected->hop)->handler : 0;
+  }
+  Job* job = host.jobs.Find(task.task.calls);
+  if (job == nullptr) {
+    job = &AddJob(host, task, RequestOf(host, task), task.task.charge.edge);
+    job->link.confirmed = true;
+    task.task.calls = job->self;
+  }
+  return *job;
+}
+
+void Serve(Host& host, Thread& task, Object* socket, uint32_t stream) {
+  OpenHop* hop = socket != nullptr ? HopOfStream(host, socket->socket, stream) : nullptr;
+  SetCharge(host, task, {hop != nullptr ? hop->job : Ref<Job>{}, Rule::kRuntime}, Role::kHandler);
+  if (hop != nullptr) hop->handler = task.id;
+}
+
+// The stream's first frames may or may not have been written. Later messages change nothing.
+void Claim(Host& host, Thread& task, Object& socket, uint32_t stream) {
+  const bool first = !std::exchange(socket.tasks.claimed, true);
+  if (const Exchange* exchange = FindExchange(socket.socket, stream)) {
+    OpenCall* call = host.calls.Find(exchange->call);
+    if (call != nullptr && (first || HopOf(host, *host.jobs.Find(call->job)) == nullptr))
+      MoveCall(host, *call, OwnJob(host, task));
+    return;
+  }
+  std::vector<StreamClaim>& claims = socket.tasks.claims;
+  if (claims.size() == kMaxClaims) claims.erase(claims.begin(), claims.begin() + kMaxClaims / 2);
+  claims.push_back({stream, OwnJob(host, task).self});
+}
+
+}  // namespace
+
+void TakeCharge(Host& host, Thread& task, OpenHop& hop) {
+  // The reader of streams hands them on. Unless its library says to whom, that has to be guessed.
+  const bool own = hop.stream == 0;
+  if (!own && task.task.only_reads) return;
+  const OpenHop* earlier = ServedBy(host, task);
+  if (own && earlier != nullptr && earlier->socket == hop.socket && earlier->stream == 0) return;
+  task.task.charge = {hop.job, own ? Rule::kRuntime : Rule::kWake};
+  task.task.calls = {};
+  task.task.role = Role::kHandler;
+  if (own) hop.handler = task.id;
+}
+
+void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
+  Object* connection = host.objects.Find(hop.socket);
+  if (hop.stream != 0 || hop.handler != task.id || connection == nullptr) return;
+  // It goes on with the next of a pipeline.
+  OpenHop* next = HopOfStream(host, connection->socket, 0);
+  if (next == nullptr || next == &hop) return;
+  SetCharge(host, task, {next->job, Rule::kAfterReply}, Role::kHandler);
+  next->handler = task.id;
+}
+
+void Inherit(Host& host, const Thread& parent, Thread& child) {
+  if (RequestOf(host, parent) == nullptr) return;
+  child.task.charge = parent.task.charge;
+  child.task.role = Role::kChild;
+  child.work.job = child.task.charge.request;
+}
+
+// A wake between requests may hand over a job, or only something that they share, such as a pool's
+// connection. A worker waits for its next job further out in its stack than for anything else.
+void NoteWaker(Host& host, Thread& waker, Thread& task, uint32_t depth) {
+  const bool resting = depth <= task.task.resting_depth;
+  task.task.resting_depth = std::min(depth, task.task.resting_depth);
+  if (RequestOf(host, waker) == nullptr || waker.task.role == Role::kReturned) return;
+  if (waker.task.charge.request == task.task.charge.request) {
+    if (waker.task.role == Role::kBorrowed && waker.task.lender == task.id)
+      waker.task.role = Role::kReturned;
+    if (task.task.role == Role::kReturned) task.task.role = Role::kBorrowed;
+    return;
+  }
+  const OpenHop* hop = ServedBy(host, waker);
+  if (!resting || hop == nullptr || task.task.role == Role::kHandler) return;
+  if (task.task.role == Role::kChild && ServedBy(host, task) != nullptr) {
+    // It may be a worker that its request happened to start.
+    SetCharge(host, task, {task.task.charge.request, Rule::kWake}, Role::kChild);
+    return;
+  }
+  if (task.task.born > hop->read) return;
+  SetCharge(host, task, {waker.task.charge.request, Rule::kWake}, Role::kBorrowed);
+  task.task.lender = waker.id;
+}
+
+void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
+  Handle& handle = HandleOf(host, task.info.process, event.position);
+  switch (static_cast<TaskStep>(event.flags)) {
+    case TaskStep::kOffer:
+      if (task.task.role == Role::kReturned) OwnJob(host, task);
+      handle.offer = task.task.charge;
+      break;
+    case TaskStep::kTake:
+      SetCharge(host, task, std::exchange(handle.offer, {}), Role::kHandler);
+      break;
+    case TaskStep::kReadsFor:
+      if (task.task.last_read != 0) handle.socket = task.task.last_read;
+      SetCharge(host, task, {}, Role::kHandler);
+      task.task.only_reads = true;
+      break;
+    case TaskStep::kServe:
+      Serve(host, task, host.objects.Find(handle.socket), event.value);
+      break;
+    case TaskStep::kCall:
+      if (Object* socket = host.objects.Find(handle.socket))
+        Claim(host, task, *socket, event.value);
+      break;
+    default:
+      break;
+  }
+}
+
+bool SharesRequest(const Host& host, const Thread& task, const OpenCall& call) {
+  return call.job == task.task.calls ||
+         &RootOf(host, *host.jobs.Find(call.job)) == RequestOf(host, task);
+}
+
+Job& JobForTask(Host& host, Thread& task, Object& socket, uint32_t stream) {
+  if (!socket.tasks.claimed) return OwnJob(host, task);
+  std::vector<StreamClaim>& claims = socket.tasks.claims;
+  const auto claim = std::ranges::find(claims, stream, &StreamClaim::stream);
+  Job* job = claim != claims.end() ? host.jobs.Find(claim->job) : nullptr;
+  // Streams begin in the order of their ids.
+  std::erase_if(claims, [&](const StreamClaim& other) { return other.stream <= stream; });
+  return job != nullptr ? *job : AddJob(host, task, nullptr, {});
+}
+
+}  // namespace stitch::slice

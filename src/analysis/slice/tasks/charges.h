@@ -1,0 +1,34 @@
+// Which request each task works for. For tasks this stands in for all the rules of link/.
+#pragma once
+
+#include "analysis/slice/host.h"
+
+namespace stitch::slice {
+
+// The first job of the task's request, while that is open.
+inline Job* RequestOf(const Host& host, const Thread& task) {
+  return host.jobs.Find(task.task.charge.request);
+}
+
+inline bool HandlesRequest(const Host& host, const Thread& task) {
+  const Job* request = RequestOf(host, task);
+  return request != nullptr && host.hops.Find(request->hop)->handler == task.id;
+}
+
+// The task has read some of the hop's request.
+void TakeCharge(Host& host, Thread& task, OpenHop& hop);
+// The task writes the hop's reply.
+void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop);
+void Inherit(Host& host, const Thread& parent, Thread& child);
+// `depth` is how much stack `task` had in use.
+void NoteWaker(Host& host, Thread& waker, Thread& task, uint32_t depth);
+// `event` is a step of one of the libraries.
+void TakeLibraryStep(Host& host, Thread& task, const Event& event);
+
+// Whether the call was made for the request that the task works for.
+bool SharesRequest(const Host& host, const Thread& task, const OpenCall& call);
+
+// The job of a call that the task writes. `stream` is 0 unless it is known.
+Job& JobForTask(Host& host, Thread& task, Object& socket, uint32_t stream);
+
+}  // namespace stitch::slice

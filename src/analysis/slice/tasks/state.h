@@ -1,0 +1,83 @@
+// What is known of the tasks of user-space schedulers. The rules of this folder alone change it.
+//
+// A task, such as a goroutine, is a Thread with an id of the slicer's own. The kernel's thread that
+// runs it is its *carrier*.
+#pragma once
+
+#include <vector>
+
+#include "analysis/slice/work/work.h"
+
+namespace stitch::slice {
+
+// A stream ends before its own ids get this far.
+inline constexpr Id kFirstTaskId = 4'100'000'000;
+
+struct Carrier {
+  Id task = 0;           // The last that it turned to.
+  bool mounted = false;  // That is taken to be running still.
+  Nanos turned = 0;
+  Nanos mirrored = 0;  // Its timeline is copied to the task's up to here.
+};
+
+// The request that a task works for.
+struct Charge {
+  Ref<Job> request;  // The first job of its hop.
+  Edge edge;
+};
+
+enum class Role : uint8_t {
+  kNone,
+  kHandler,   // It reads its requests, or a library says which it has. No wake changes that.
+  kChild,     // It was started for the request.
+  kBorrowed,  // It was resting, and a task of the request woke it.
+  kReturned,  // And it has since woken that one.
+};
+
+struct Task {
+  Id carrier = 0;  // The last.
+  Nanos born = 0;  // 0 if that was not seen.
+  Charge charge;
+  Role role = Role::kNone;
+  Id lender = 0;
+  Ref<Job> calls;                       // The job under which it makes them.
+  uint32_t resting_depth = UINT32_MAX;  // The least stack with which it has been woken.
+  Id last_read = 0;
+  bool only_reads = false;  // Its library tells who serves the streams that it reads.
+  // What it will wait for, if it parks before it does anything else.
+  bool awaits_io = false;
+  Id awaited = 0;  // That socket, or else a lock.
+};
+
+// What a handle of event/task.h last stood for.
+struct Handle {
+  Id id = 0;
+  Id process = 0;
+  Nanos seen = 0;
+  Id task = 0;
+  Id socket = 0;
+  Charge offer;
+};
+
+// A task has said that a call which another will write is its own.
+struct StreamClaim {
+  uint32_t stream = 0;
+  Ref<Job> job;
+};
+
+struct SocketTasks {
+  bool claimed = false;  // Its calls are, so their writer's own request means nothing.
+  std::vector<StreamClaim> claims;
+};
+
+struct ProcessTasks {
+  Nanos paused = 0;   // The last time that the runtime stopped them all,
+  Nanos resumed = 0;  // and let them go on.
+};
+
+struct HostTasks {
+  IdTable<Handle> handles;
+  uint32_t started = 0;
+};
+
+}  // namespace stitch::slice

@@ -1,0 +1,133 @@
+// The part of the path that goes through tasks. Every wake between them is recorded, so it follows
+// those and needs to guess nothing from slices.
+#include <algorithm>
+#include <ranges>
+
+#include "analysis/slice/path/path.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr int kMaxDepth = 24;
+constexpr size_t kLookBack = 128;
+// A caller that gives up resets its stream within this time.
+constexpr Nanos kLongestCancel = kMillisecond;
+
+bool IsParked(State state) {
+  return state == State::kWait || state == State::kSocket || state == State::kSleep;
+}
+
+}  // namespace
+
+void PathFinder::WalkTasks() {
+  const Work& work = *work_;
+  WalkTask(work.handler != 0 ? work.handler : work.last_thread, work.start, 0);
+}
+
+// When the task began on the hop, or kNever.
+Nanos PathFinder::JoinedAt(Id task) const {
+  const auto first = std::ranges::find(work_->slices, task, &Slice::thread);
+  return first != work_->slices.end() ? first->start : kNever;
+}
+
+// Explains the time from `floor` to the cursor by a task that works for the hop.
+void PathFinder::WalkTask(Id id, Nanos floor, int depth) {
+  const Thread* task = host_.threads.Find(id);
+  if (task == nullptr) return WalkServant(id, floor, depth);
+  const Timeline& timeline = task->sched.timeline;
+  const Nanos joined = depth == 0 && JoinedAt(id) == kNever ? floor : JoinedAt(id);
+  while (cursor_ > floor) {
+    const ptrdiff_t index = timeline.Before(cursor_);
+    if (index < 0) return WalkServant(id, floor, depth);
+    const auto [start, activity] = timeline[index];
+    const bool ended = index + 1 < std::ssize(timeline) && timeline[index + 1].start == cursor_;
+    const bool by_member = (ended || activity.state == State::kUnborn) && depth < kMaxDepth &&
+                           activity.other != 0 &&
+                           (activity.state == State::kUnborn || activity.state == State::kWait) &&
+                           JoinedAt(activity.other) < cursor_;
+    const Nanos begin = std::max(floor, start);
+    thread_ = id;
+    if (by_member && (id != work_->handler || cursor_ > joined)) {
+      WalkTask(activity.other, begin, depth + 1);
+    } else if (cursor_ <= joined && KindOf(activity.state) != Kind::kRunqueue) {
+      return WalkServant(id, floor, depth);
+    } else if (IsParked(activity.state)) {
+      WalkParked(begin, activity, ended, depth);
+    } else {
+      AddOwn(begin, cursor_, activity);
+      cursor_ = begin;
+    }
+  }
+}
+
+// The call that a task's wait from `begin` to the cursor was for, or kNone.
+size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
+  size_t answered = kNone;
+  size_t open = kNone;
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    const Call& call = work_->calls[i];
+    if (call.end <= begin) continue;
+    const bool own = work_->call_threads[i] == thread_;
+    if (call.end <= cursor_) {
+      if (wait.state == State::kSocket && (own || wait.other != 0) &&
+          (answered == kNone || call.end >= work_->calls[answered].end))
+        answered = i;
+    } else if (wait.state == State::kSocket || (!ended && call.end >= work_->end) ||
+               (call.start >= begin && call.end - cursor_ < kLongestCancel)) {
+      open = i;
+    }
+  }
+  return answered != kNone ? answered : open;
+}
+
+void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int depth) {
+  const Id id = thread_;
+  if (!ended && cursor_ == work_->end && work_->replied && id != work_->last_thread) {
+    return WalkServant(work_->last_thread, begin, depth + 1);  // It had left the reply to that one.
+  }
+  if (const size_t call = AwaitedCall(begin, wait, ended); call != kNone) {
+    WalkServant(wait.other != 0 ? wait.other : id, std::min(work_->calls[call].end, cursor_),
+                depth + 1);
+    thread_ = id;
+    AddCall(call);
+    if (thread_ != id) WalkServant(thread_, begin, depth + 1);
+    return;
+  }
+  if (!ended && cursor_ == work_->end && depth == 0) {
+    // The request hangs, perhaps because a task that it started does.
+    for (const Slice& slice : work_->slices | std::views::reverse | std::views::take(kLookBack)) {
+      const Thread* other = host_.threads.Find(slice.thread);
+      if (other != nullptr && other->id != id && other->task.role == Role::kChild &&
+          (other->sched.state == State::kMutex || other->sched.state == State::kDisk))
+        return WalkTask(other->id, begin, depth + 1);
+    }
+  }
+  AddOwn(begin, cursor_, ended ? wait : Activity{.state = wait.state});
+  cursor_ = begin;
+}
+
+// The same for a task that the hop was waiting for, and that serves others too. What it does is a
+// queue, and what it waits for is followed.
+void PathFinder::WalkServant(Id id, Nanos floor, int depth) {
+  const Thread* task = host_.threads.Find(id);
+  while (cursor_ > floor) {
+    const ptrdiff_t index = task != nullptr ? task->sched.timeline.Before(cursor_) : -1;
+    if (index < 0) {
+      Add(floor, std::exchange(cursor_, floor), {});
+      return;
+    }
+    const auto [start, activity] = task->sched.timeline[index];
+    const Nanos begin = std::max(floor, start);
+    const bool passed_on = activity.state == State::kUnborn || activity.state == State::kWait ||
+                           activity.state == State::kSocket;
+    if (passed_on && activity.other != 0 && depth < kMaxDepth) {
+      WalkServant(activity.other, begin, depth + 1);
+      continue;
+    }
+    thread_ = id;
+    AddQueued(begin, cursor_, activity);
+    cursor_ = begin;
+  }
+}
+
+}  // namespace stitch::slice
