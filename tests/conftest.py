@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -6,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from lab.cluster import STITCH
+from tests.browser import Page
 from tests.processes import output
 
 REPOSITORY = Path(__file__).resolve().parents[1]
@@ -45,3 +47,20 @@ def image(packages, tracing_works, tmp_path_factory):
     tag = output("umoci", "list", f"--layout={folder}").strip()
     output("umoci", "unpack", f"--image={folder}:{tag}", folder / "bundle")
     return folder / "bundle"
+
+
+@pytest.fixture(scope="session")
+def browser(tmp_path_factory):
+    page = Page(tmp_path_factory.mktemp("downloads"))
+    yield page
+    page.driver.quit()
+
+
+@pytest.fixture
+def page(browser):
+    """Fails the test on a script error, or on an attempt to load anything from elsewhere."""
+    yield browser
+    browser.driver.get("about:blank")
+    log = browser.driver.get_log("browser")
+    refused_question = r"^http://127\.0\.0\.1:\d+/api/v1/\S+ - Failed to load resource"
+    assert [line for line in log if not re.match(refused_question, line["message"])] == []

@@ -1,99 +1,20 @@
 """The web page, in real Chromium, against real stitchers."""
 
 import json
-import os
 import re
-import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver import ActionChains, Keys
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import Keys
 from selenium.webdriver.support.select import Select
 
 from lab.cluster import STITCH, STITCH_LAB, Cluster, wait_until
+from tests.processes import output, running
 
 HOSTILE = "<img src=x onerror=alert(1)>&\"'"
 START = 1_767_225_600
-
-
-class Page:
-    def __init__(self, downloads: Path) -> None:
-        options = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium")
-        flags = """headless disable-gpu disable-quic no-first-run disable-background-networking
-            disable-component-update disable-sync disable-dev-shm-usage window-size=1440,1200"""
-        for flag in flags.split() + (["no-sandbox"] if os.geteuid() == 0 else []):
-            options.add_argument(f"--{flag}")
-        options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
-        options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-        self.driver = webdriver.Chrome(
-            service=Service(shutil.which("chromedriver")), options=options
-        )
-        self.downloads = downloads
-
-    def open(self, url: str) -> None:
-        self.driver.get("about:blank")
-        self.driver.get(url)
-
-    def texts(self, selector: str) -> list[str]:
-        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)"
-        return self.driver.execute_script(script, selector)
-
-    def see(self, selector: str, pattern: str = "") -> str:
-        """Waits for an element whose text matches, and returns that text."""
-
-        def matching() -> list[str]:
-            return [t for t in self.texts(selector) if t is None or re.search(pattern, t, re.S)]
-
-        try:
-            return wait_until(matching, f"{pattern!r} in {selector}", 60)[0]
-        except TimeoutError:
-            pytest.fail(f"no {pattern!r} in {selector}; the page says {self.texts('main')}")
-
-    def find(self, selector: str):
-        self.see(selector)
-        return self.driver.find_element("css selector", selector)
-
-    def click(self, text: str) -> None:
-        """In one step, since a refresh may replace the element."""
-        script = """const found = [...document.querySelectorAll('a, button')]
-            .find(e => e.innerText.includes(arguments[0]));
-            found?.click();
-            return !!found;"""
-        wait_until(lambda: self.driver.execute_script(script, text), f"a link {text!r}", 60)
-
-    def drag(self, begin: float, end: float, shift: bool = False) -> None:
-        """Over a part of the heat map's width."""
-        overlay = self.find(".heatmap .overlay")
-        width = overlay.rect["width"]
-        actions = ActionChains(self.driver)
-        if shift:
-            actions.key_down(Keys.SHIFT)
-        actions.move_to_element_with_offset(overlay, int((begin - 0.5) * width), 0)
-        actions.click_and_hold().move_by_offset(int((end - begin) * width), 0).release()
-        actions.key_up(Keys.SHIFT).perform()
-
-
-@pytest.fixture(scope="module")
-def browser(tmp_path_factory) -> Iterator[Page]:
-    page = Page(tmp_path_factory.mktemp("downloads"))
-    yield page
-    page.driver.quit()
-
-
-@pytest.fixture
-def page(browser) -> Iterator[Page]:
-    """Fails the test on a script error, or on an attempt to load anything from elsewhere."""
-    yield browser
-    browser.driver.get("about:blank")
-    log = browser.driver.get_log("browser")
-    refused_question = r"^http://127\.0\.0\.1:\d+/api/v1/\S+ - Failed to load resource"
-    assert [line for line in log if not re.match(refused_question, line["message"])] == []
 
 
 @pytest.fixture(scope="module")
@@ -120,15 +41,6 @@ def cluster(tmp_path_factory, recordings) -> Iterator[Cluster]:
 @pytest.fixture
 def url(cluster) -> str:
     return f"http://{cluster.nodes[1].http}/"
-
-
-@contextmanager
-def running(*command: str) -> Iterator[subprocess.Popen]:
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
 
 
 def test_one_click_leads_from_the_verdict_to_the_holder(page, cluster, url):
@@ -194,17 +106,14 @@ def test_every_name_stays_text(page, url):
     # The simulator's thread and tier names are tame, so the browser spoils them on arrival.
     spoil = f"""const parse = JSON.parse, evil = {json.dumps(HOSTILE + "x" * 200)};
         const names = ['thread', 'tier', 'lock', 'text', 'verdict', 'note', 'client', 'address'];
-        JSON.parse = text => parse(text, (key, value) => names.includes(key) ? evil : value);
-        Response.prototype.json = async function() {{ return JSON.parse(await this.text()); }};"""
-    script = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": spoil})
-    page.open(url)
-    page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)
+        JSON.parse = text => parse(text, (key, value) =>
+            names.includes(key) ? evil : key === 'route' ? value.map(tier => evil + tier) : value);"""
+    page.open_with(url, spoil)
     for click, selector in ("Latency", ".chain"), ("Open a request", ".parties"), ("Fleet", "td"):
         page.click(click)
         page.see(selector, re.escape(HOSTILE + "xxx"))
         assert page.texts("main img") == []
-        fits = "return document.documentElement.scrollWidth <= innerWidth"
-        assert page.driver.execute_script(fits)
+        assert page.fits()
 
 
 @pytest.mark.parametrize(
@@ -222,7 +131,7 @@ def test_recordings_behind_a_token(page, recordings, tmp_path):
     token = tmp_path / "token"
     token.write_text("0123456789abcdef")
     flags = [f"--input={recordings}", "--http=127.0.0.1:0", f"--token-file={token}"]
-    with running(STITCH, "ui", *flags) as ui:
+    with running([STITCH, "ui", *flags], stderr=subprocess.PIPE) as ui:
         page.open(re.search(r"http://\S+", ui.stderr.readline())[0])
         page.find("[type=password]").send_keys("wrong", Keys.ENTER)
         page.see(".token", "refused")
@@ -233,7 +142,7 @@ def test_recordings_behind_a_token(page, recordings, tmp_path):
         page.click("Latency")
         page.see("h1", "compactor")
         ui.kill()
-        page.see("[role=alert]", "does not answer")
+        page.see("[role=alert]", r"^This stitcher does not answer\. Not live: .* UTC\.$")
 
 
 def test_a_live_fleet_of_a_thousand_hosts_names_the_late_one(page, tmp_path):
@@ -241,7 +150,7 @@ def test_a_live_fleet_of_a_thousand_hosts_names_the_late_one(page, tmp_path):
         page.open(f"http://{cluster.nodes[0].http}/")
         page.see("main", "^No results yet")
         flags = "--hosts 1000 --seconds 600 --rate 300 --shape lean --hold-back 600 --threads 1"
-        with running(STITCH_LAB, "fleet", *flags.split(), f"--cluster={cluster.address}"):
+        with running([STITCH_LAB, "fleet", *flags.split(), f"--cluster={cluster.address}"]):
             page.see(".period.provisional")
             page.see(".verdict .chip", "Provisional")
             page.see(".verdict .chip", "^Waiting for ledger-334$")
@@ -253,3 +162,96 @@ def test_a_live_fleet_of_a_thousand_hosts_names_the_late_one(page, tmp_path):
             page.find("[type=search]").send_keys("ledger-29")
             page.see("tbody tr:first-child", "^ledger-29")
             assert len(page.texts(".squares i")) == 11
+            page.find(".squares i").click()
+            page.see("tbody", r"^ledger-29\s")
+            assert len(page.texts(".squares i")) == 1
+            for typed, shown in ("LEDGER-299", "ledger-299"), ("nobody", "No host's name matches"):
+                page.find("[type=search]").send_keys(Keys.CONTROL, "a", Keys.NULL, typed)
+                page.see(".card", f"^Hosts.*{shown}")
+
+
+def test_the_keyboard_alone_chooses_both_periods(page, url):
+    page.open(url)
+    page.see("h1", "rose")
+    page.find("[name=range]").send_keys("00:00:06..00:00:09", Keys.TAB)
+    page.driver.switch_to.active_element.send_keys("00:00:01..00:00:03", Keys.ENTER)
+    page.see(".sides", "00:00:01 – 00:00:03.*Range.*00:00:06 – 00:00:09")
+    assert page.driver.switch_to.active_element.get_attribute("name") == "baseline"
+
+
+def test_on_a_phone_a_swipe_scrolls_and_a_button_makes_it_choose(page, url):
+    with page.as_phone():
+        page.open(f"{url}#span={START}..{START + 10}")
+        page.see("h1", "compactor")
+        assert page.fits()
+        page.swipe(0.1, 0.4)
+        page.swipe(0.1, 0.2, down=-100)
+        assert "range=" not in page.driver.current_url
+        page.click("Drag a baseline")
+        page.swipe(0.11, 0.29)
+        page.see(".sides", "00:00:01 – 00:00:03.*Range")
+
+        page.click("Open a request")
+        page.see(".waterfall")
+        cut = "return [...document.querySelectorAll('.label .key')].filter(e => e.scrollWidth > e.clientWidth)"
+        assert page.script(cut) == [] and page.fits()
+        ticks = page.script(
+            """return [...document.querySelectorAll('.axis span')].map(tick => {
+                const text = new Range();
+                text.selectNodeContents(tick);
+                return text.getBoundingClientRect();
+            })"""
+        )
+        assert len(ticks) > 1 and all(a["right"] < b["left"] for a, b in zip(ticks, ticks[1:]))
+
+
+def test_the_map_of_tiers_marks_the_way_to_the_cause(page, url):
+    page.open(url)
+    page.see(".tier.culprit")
+    names = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent).sort()"
+    assert page.script(names, ".tier.culprit .name") == ["ledger"]
+    assert page.script(names, ".call.guilty title") == ["gateway calls order", "order calls ledger"]
+    page.open(f"{url}#range={START + 3}..{START + 5}")
+    page.see(".tier")
+    assert page.texts(".tiers .guilty") == []
+
+
+def test_a_note_links_to_the_range_that_it_names(page, url):
+    page.open(f"{url}#range={START - 60}..{START - 50}")
+    page.see(".verdict .chip", "Before any results")
+    assert "Provisional" not in page.texts(".verdict .chip")
+    page.find(".verdict p a").click()
+    page.see(".sides", "Range.*requests")
+    assert "--" not in page.texts(".verdict")[0]
+    words = "import('./notes.js').then(({withLinks}) => arguments[1](withLinks(arguments[0]).map(p => p.hash ?? p)))"
+    page.open(url)
+    assert page.driver.execute_async_script(words, "Ask with --percentile 99.9.") == [
+        "Ask with ",
+        "#percentile=99.9",
+        ".",
+    ]
+
+
+def test_a_failed_download_keeps_its_button(page, url):
+    page.open(url)
+    page.click("Open a request")
+    page.see(".parties")
+    page.script("window.fetch = () => Promise.reject()")
+    page.click("Download for Perfetto")
+    page.see(".card [role=alert]", "The download failed")
+    assert "Download for Perfetto" in page.texts("button")
+
+
+def test_a_range_is_compared_with_the_same_time_yesterday(page, url, recordings, tmp_path):
+    page.open(url)
+    page.see("button:disabled", "No results from yesterday")
+    calm = f"--hosts 9 --seconds 10 --seed 4 --rate 100000 --start {START - 86400} --incident none"
+    output(STITCH_LAB, "fleet", *calm.split(), f"--output={tmp_path}/calm")
+    with Cluster(tmp_path / "data", nodes=1) as cluster:
+        for day in tmp_path / "calm", recordings:
+            cluster.run("replay", "--speed=max", str(day))
+            cluster.settle()
+        page.open(f"http://{cluster.nodes[0].http}/#range={START + 6}..{START + 9}")
+        page.click("Compare with yesterday")
+        page.see(".sides", "Baseline.*2025-12-31 00:00:06 – 00:00:09.*Range")
+        page.see("h1", "compactor")

@@ -5,20 +5,25 @@ declare const d3: any;
 
 type Counts = Record<string, number>;
 
-interface Holder {
+interface Process {
   host: string|null;
   thread: string|null;
   tid: number|null;
+  task?: number;
+  unit?: string;
+  inner_pid?: number;
+  function?: string;
+}
+
+interface Holder extends Process {
   pid: number|null;
   doing: string;
   syscall?: string;
 }
 
-interface Owner {
+interface Owner extends Process {
   tier: string|null;
-  host: string|null;
-  thread: string|null;
-  tid: number|null;
+  reason?: string;
   kind: string;
   lock: string|null;
   lock_name?: string;
@@ -26,6 +31,21 @@ interface Owner {
   syscall?: string;
   holder: Holder|null;
   ns: number;
+}
+
+interface Routed extends Owner {
+  route: string[];
+}
+
+interface Change {
+  baseline: number;
+  range: number;
+}
+
+interface Stack {
+  frames: string;
+  baseline_ns: number;
+  range_ns: number;
 }
 
 interface Effect extends Owner {
@@ -36,6 +56,11 @@ interface Effect extends Owner {
 interface Cause extends Effect {
   examples: string[];
   via: Effect[];
+  evidence?: string;
+  endpoint?: string;
+  calls?: Change;
+  stacks?: Stack[];
+  holder_stacks?: Stack[];
   open_hops?: number;
   open_ns?: number;
 }
@@ -51,7 +76,33 @@ interface Side extends Period {
   latency_ns: number;
 }
 
+interface EndpointSide {
+  requests: number;
+  per_second: number;
+  failed: number;
+  latency_ns: number;
+}
+
+interface EndpointRow {
+  endpoint: string;
+  range: EndpointSide;
+  baseline: EndpointSide;
+}
+
+interface OtherRise extends Period {
+  entry: string|null;
+  endpoint: string|null;
+  text: string;
+}
+
 interface Why {
+  state?: string;
+  began_ns?: number|null;
+  ended_ns?: number|null;
+  doubts?: string[];
+  failures?: Change|null;
+  endpoints?: EndpointRow[];
+  others?: OtherRise[];
   entry: string|null;
   verdict: string;
   percentile: number;
@@ -99,6 +150,9 @@ interface Stretch extends Owner {
 }
 
 interface Hop {
+  unit?: string;
+  endpoint?: string;
+  failed?: boolean;
   host: string;
   tier: string;
   parent: number|null;
@@ -120,10 +174,14 @@ interface Step extends Stretch {
   holder_evidence: 'release'|'wake'|'switch'|'arrival'|'unreleased'|null;
   hop: number;
   segment: number;
+  behind?: (Owner&{evidence: string, edge: 'wake'|'write'})[];
 }
 
 interface Graph {
   id: string;
+  endpoint?: string;
+  failed?: boolean;
+  trace_id?: string;
   start_ns: number;
   latency_ns: number;
   complete: boolean;
@@ -162,6 +220,8 @@ interface Host {
   host: string;
   state: string;
   owner: string|null;
+  follower: string|null;
+  slowed: boolean;
   copies: number;
   lag_ns: number|null;
 
@@ -174,6 +234,8 @@ interface Status {
   now_ns: number;
   copies: number;
   meta_store_reachable: boolean;
+  meta_store_writable: boolean;
+  overloaded: boolean;
   repairing: boolean;
   results_lost: boolean;
   final_before_ns: number|null;

@@ -1,6 +1,8 @@
 import {query} from './route.js';
+import {undisturbed} from './slot.js';
 
 const TOKEN = 'stitch-token';
+const NO_ANSWER = 'This stitcher does not answer.';
 
 export class ApiError extends Error {
   /**
@@ -33,7 +35,7 @@ async function call(question, parameters, signal) {
   const headers = token ? {Authorization: `Bearer ${token}`} : {};
   const reply =
       await fetch(`api/v1/${question}?${query(parameters)}`, {headers, signal}).catch(() => {
-        throw new ApiError(0, 'This stitcher does not answer. What is shown may be out of date.');
+        throw new ApiError(0, NO_ANSWER);
       });
   if (reply.ok) return reply;
   if (reply.status === 401) {
@@ -44,17 +46,29 @@ async function call(question, parameters, signal) {
   throw new ApiError(reply.status, body.error);
 }
 
-/** @type {(...args: Parameters<typeof call>) => Promise<any>} */
-export const ask = async (...args) => (await call(...args)).json();
-
 /**
- * For an answer of one object a line.
+ * For an answer of one object a line. It is handed over once it can be drawn.
  * @type {(...args: Parameters<typeof call>) => Promise<any[]>}
  */
 export async function askLines(...args) {
-  const text = await (await call(...args)).text();
+  const text = await (await call(...args)).text().catch(() => {
+    throw new ApiError(0, NO_ANSWER);
+  });
+  await undisturbed();
   return text.split('\n').filter(line => line).map(line => JSON.parse(line));
 }
+
+/** @type {(...args: Parameters<typeof call>) => Promise<any>} */
+export const ask = async (...args) => (await askLines(...args))[0];
+
+/**
+ * Null for recordings, which have no cluster.
+ * @type {(signal: AbortSignal) => Promise<Status|null>}
+ */
+export const askStatus = (signal) => ask('status', {}, signal).catch(error => {
+  if (error instanceof ApiError && error.status === 404) return null;
+  throw error;
+});
 
 /**
  * A plain link could not carry the token.

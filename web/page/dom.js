@@ -89,25 +89,33 @@ export function table(rows, columns) {
  */
 export function menu(label, options, chosen, choose) {
   const select = document.createElement('select');
-  for (const [value, text] of options) select.add(new Option(text, value, false, value === chosen));
-  select.onchange = () => choose(select.value);
-  return el('label', label, select);
+  for (const [value, text] of options)
+    select.add(new Option(text, value, value === chosen, value === chosen));
+  /** @param {Event} event */
+  const onchange = (event) => choose(/** @type {HTMLSelectElement} */ (event.target).value);
+  return el('label', label, set(select, {name: label, onchange}));
 }
 
+/** @type {(label: string, name: string, value?: string, placeholder?: string) => HTMLElement} */
+export const field = (label, name, value = '', placeholder = '') =>
+    el('label', label,
+       set(el('input'), {name, value, placeholder, autocapitalize: 'off', spellcheck: false}));
+
 /**
- * A place that is drawn again only when its data has changed, so that a refresh does not take away
- * a selection, the focus or an open menu.
- * @template {unknown[]} T
- * @param {HTMLElement} element
- * @param {(...data: T) => Child} draw
+ * @param {string} spec
+ * @param {(values: Record<string, string>) => void} submit Takes each input's value by its name.
+ * @param {...Child} children
  */
-export function slot(element, draw) {
-  let drawn = '';
-  /** @param {T} data */
-  const show = (...data) => {
-    const key = JSON.stringify(data);
-    if (key !== drawn) fill(element, draw(...data));
-    drawn = key;
+export function form(spec, submit, ...children) {
+  const element = el(spec, ...children);
+  element.onsubmit = (event) => {
+    event.preventDefault();
+    const inputs = [...element.querySelectorAll('input')];
+    submit(Object.fromEntries(inputs.map(
+        ({name,
+          type,
+          checked,
+          value}) => [name, type === 'checkbox' ? (checked ? 'true' : '') : value.trim()])));
   };
-  return {element, show};
+  return element;
 }

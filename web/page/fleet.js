@@ -1,24 +1,23 @@
 // Whether the answers can be trusted: each host's lag and loss, each stitcher's load, the ledger.
-import {ApiError, ask} from './api.js';
-import {card, chip, el, fact, fill, meter, set, slot, table} from './dom.js';
-import {count, counted, duration, percent, scaled, size, total, words} from './format.js';
+import {ask, askStatus} from './api.js';
+import {card, chip, el, fact, meter, set, table} from './dom.js';
+import {count, counted, duration, percent, scaled, size, someOf, total, words} from './format.js';
+import {BEHIND_NS, clusterBanners, isBehind, lateHosts, waitsForCluster} from './health.js';
 import {remember} from './route.js';
-import {someOf} from './verdict.js';
+import {slot} from './slot.js';
 
 const MOST_HOSTS = 10;
-const BEHIND_NS = 3e9;
 const FAR_BEHIND_NS = 10e9;
 const TONES = ['plain', 'good', 'warn', 'bad'];
 
-/** @type {(host: Host) => boolean} */
-const isBehind = (host) => (host.lag_ns ?? 0) > BEHIND_NS;
-
-/** @type {(host: Host, copies: number) => 'plain'|'good'|'warn'|'bad'} */
-function tone(host, copies) {
-  if ((host.lag_ns ?? 0) > FAR_BEHIND_NS || host.state === 'copies_lost') return 'bad';
+/** @type {(host: Host, status: Status) => 'plain'|'good'|'warn'|'bad'} */
+function tone(host, status) {
+  if (waitsForCluster(host, status)) return 'plain';
+  if ((host.lag_ns ?? 0) > FAR_BEHIND_NS || ['copies_lost', 'silent'].includes(host.state))
+    return 'bad';
   if (isBehind(host) || total(host.lost) > 0) return 'warn';
   if (host.state === 'closed' || host.state === 'retired') return 'plain';
-  return host.state === 'open' && host.copies >= copies ? 'good' : 'warn';
+  return host.state === 'open' && host.copies >= status.copies ? 'good' : 'warn';
 }
 
 /** @type {(lost: Counts) => string} */
@@ -29,24 +28,16 @@ const losses = (lost) => Object.entries(lost)
 
 /** @type {(status: Status, rates: Counts) => HTMLElement} */
 function overview(status, rates) {
-  const {hosts, nodes, copies, now_ns, final_before_ns, meta_store_reachable} = status;
+  const {hosts, nodes, copies, now_ns, final_before_ns} = status;
   const streaming = hosts.filter(host => host.lag_ns !== null);
-  const late = streaming.filter(isBehind).sort((a, b) => (b.lag_ns ?? 0) - (a.lag_ns ?? 0));
-  const down = nodes.filter(node => !node.live).map(node => node.address);
+  const late = lateHosts(status);
   const known = Object.keys(rates).length > 0;
   return el(
-      'div.view',
-      !meta_store_reachable &&
-          el('div.banner.bad',
-             'etcd cannot be reached. Results stay provisional until it is back.'),
-      down.length > 0 && el('div.banner.bad', `Down: ${someOf(down)}.`),
-      status.results_lost && el('div.banner.bad', 'Every copy of some final results is gone.'),
+      'div.view', clusterBanners(status),
       status.repairing &&
           el('div.banner.warn', 'Some data may have only one copy. It is being copied again.'),
       late.length > 0 &&
-          el('div.banner.warn',
-             `Results stay provisional because they wait for ${
-                 someOf(late.map(({host}) => host))}.`),
+          el('div.banner.warn', `Results stay provisional because they wait for ${someOf(late)}.`),
       el('section.card.tiles',
          fact('Hosts streaming', count(streaming.length), `of ${counted(hosts.length, 'stream')}`),
          fact('Events', known ? scaled(total(rates), '/s') : '…', 'acknowledged'),
@@ -79,30 +70,42 @@ const stitchers = (nodes, rates) => table(nodes, {
 });
 
 /**
+ * A filter in quotes is a whole name, and any other is a part of one, in either case.
+ * @type {(name: string, filter: string) => boolean}
+ */
+const matches = (name, filter) =>
+    filter === `"${name}"` || name.toLowerCase().includes(filter.trim().toLowerCase());
+
+/**
  * @type {(status: Status, filter: string, pick: (name: string) => void) =>
  *     import('./dom.js').Child}
  */
-function hostList({hosts, copies}, filter, pick) {
+function hostList(status, filter, pick) {
+  const {hosts} = status;
   if (hosts.length === 0)
     return el(
         'p.muted', 'No host has connected. Start one with ',
         el('code', 'stitch collect --cluster ADDR'), '.');
   const collator = new Intl.Collator('en', {numeric: true});
-  const matching = hosts.filter(({host}) => host.includes(filter))
+  const matching = hosts.filter(({host}) => matches(host, filter))
                        .sort((a, b) => collator.compare(a.host, b.host));
+  if (matching.length === 0) return el('p.muted', `No host's name matches ${filter}.`);
   const squares = matching.map(host => {
     const title = `${host.host}: ${
         host.lag_ns === null ? words(host.state) : `${duration(host.lag_ns)} behind`}`;
-    return set(el(`i.${tone(host, copies)}`), {title, onclick: () => pick(host.host)});
+    return set(el(`i.${tone(host, status)}`), {title, onclick: () => pick(`"${host.host}"`)});
   });
   // Healthy hosts stay in the order of their names, so that the list holds still.
   /** @type {(host: Host) => number} */
   const trouble = (host) =>
-      TONES.indexOf(tone(host, copies)) * 1e6 + Math.floor((host.lag_ns ?? 0) / BEHIND_NS);
+      TONES.indexOf(tone(host, status)) * 1e6 + Math.floor((host.lag_ns ?? 0) / BEHIND_NS);
   const rows = table(matching.sort((a, b) => trouble(b) - trouble(a)).slice(0, MOST_HOSTS), {
     'Host': host => host.host,
     'State': host => chip(
-        tone(host, copies), host.state === 'open' && isBehind(host) ? 'behind' : words(host.state)),
+        tone(host, status),
+        waitsForCluster(host, status)               ? 'waits for the cluster' :
+            host.state === 'open' && isBehind(host) ? 'behind' :
+                                                      words(host.state)),
     '>Lag': host => host.lag_ns !== null && duration(host.lag_ns),
     'Lost': host => losses(host.lost) || el('span.muted', 'none'),
     '>Acknowledged': host => count(host.acknowledged),
@@ -160,35 +163,32 @@ export function fleetView(route) {
   let status = null;
   const filter = document.createElement('input');
   set(filter, {type: 'search', value: route.hosts ?? '', oninput: () => pick(filter.value)});
-  const [top, nodes, hosts] = [el('div'), el('div'), el('div')];
+  const [top, nodes, hosts] =
+      [slot(el('div'), overview), slot(el('div'), stitchers), slot(el('div'), hostList)];
   const accounts = slot(el('div'), ledger);
   const cluster =
-      el('div.view', top,
-         el('section.card', el('div.bar', el('h2', 'Hosts'), el('label', 'Filter', filter)), hosts),
-         card('Stitchers', nodes));
+      el('div.view', top.element,
+         el('section.card', el('div.bar', el('h2', 'Hosts'), el('label', 'Filter', filter)),
+            hosts.element),
+         card('Stitchers', nodes.element));
   cluster.hidden = true;
 
   /** @param {string} name */
   function pick(name) {
     filter.value = name;
     remember({hosts: name});
-    if (status) fill(hosts, hostList(status, name, pick));
+    if (status) hosts.show(status, name, pick);
   }
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
-    /** @type {Status|null} */
-    const next = await ask('status', {}, signal).catch(error => {
-      // Recordings have a ledger, but no cluster.
-      if (error instanceof ApiError && error.status === 404) return null;
-      throw error;
-    });
+    const next = await askStatus(signal);
     if (next) {
       const rates = ratesSince(status, next);
       status = next;
-      fill(top, overview(next, rates));
-      fill(nodes, stitchers(next.nodes, rates));
-      fill(hosts, hostList(next, filter.value, pick));
+      top.show(next, rates);
+      nodes.show(next.nodes, rates);
+      hosts.show(next, filter.value, pick);
       cluster.hidden = false;
     }
     accounts.show(await ask('audit', {}, signal));

@@ -61,3 +61,22 @@ export const words = (name) => name.replaceAll('_', ' ');
 
 /** @type {(counts: Counts) => number} */
 export const total = (counts) => d3.sum(Object.values(counts));
+
+const MOST_NAMED = 3;
+
+/** @type {(names: string[]) => string} */
+export const someOf = (names) => names.slice(0, MOST_NAMED).join(', ') +
+    (names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : '');
+
+/**
+ * A range of the address as a person would type it.
+ * @param {string} range
+ */
+export function typedRange(range) {
+  if (!/^\d{9,10}(\.\d+)?\.\.\d{9,10}(\.\d+)?$/.test(range)) return range;
+  const [from, to] = range.split('..').map(seconds => Number(seconds) * 1e9);
+  return `${day(from)} ${clock(from)}..${day(to) === day(from) ? '' : `${day(to)} `}${clock(to)}`;
+}
+
+/** @type {(calls: Change) => string} */
+export const callsText = ({baseline, range}) => `${short(range)} a request, was ${short(baseline)}`;

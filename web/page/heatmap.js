@@ -11,6 +11,7 @@ const MARGIN = {
   left: 56
 };
 const BOTTOM = HEIGHT - MARGIN.bottom;
+const LEAST_DRAG_PX = 4;
 const LEAST_NS = 1000;
 const LINES = /** @type {const} */ (['p50', 'p90', 'p99']);
 
@@ -24,34 +25,72 @@ export class HeatmapChart {
   element = el('div.heatmap', this.canvas, this.tip);
   svg = d3.select(this.element).append('svg').attr('height', HEIGHT);
   marks = this.svg.append('g');
-  pointer = this.svg.append('g').attr('class', 'pointer');
+  dragged = this.svg.append('rect')
+                .attr('class', 'dragged')
+                .attr('y', MARGIN.top)
+                .attr('height', BOTTOM - MARGIN.top);
+  overlay = this.svg.append('rect')
+                .attr('class', 'overlay')
+                .attr('x', MARGIN.left)
+                .attr('height', BOTTOM);
   x = d3.scaleLinear();
   y = d3.scaleLog().range([BOTTOM, MARGIN.top]).clamp(true);
   dragging = false;
+  /** What the next drag chooses. Until that is set, a finger only scrolls the page. */
+  armed = '';
   /** @type {Heatmap|null} */
   map = null;
   /** @type {Record<string, Period>} */
   periods = {};
 
-  /** @param {(period: Period, shift: boolean) => void} choose Takes the period of a drag. */
+  /** @param {(name: string, period: Period) => void} choose Takes a dragged range or baseline. */
   constructor(choose) {
     this.svg.attr('role', 'img').attr('aria-label', 'Heat map of request latency over time');
     const hatch = this.svg.append('pattern').attr('id', 'hatch').attr('width', 7).attr('height', 7);
     hatch.attr('patternUnits', 'userSpaceOnUse').attr('patternTransform', 'rotate(45)');
     hatch.append('rect').attr('width', 2).attr('height', 7);
 
-    this.brush = d3.brushX().keyModifiers(false).on('start', () => this.dragging = true);
-    this.brush.on('end', () => {
-      const {selection, sourceEvent} = d3.event;
-      this.dragging = false;
-      if (!selection) return;
-      this.brush.move(this.pointer, null);
-      const [from_ns, to_ns] = selection.map(this.x.invert);
-      choose({from_ns, to_ns}, sourceEvent.shiftKey);
-    });
+    this.overlay.node().onpointerdown = (/** @type {PointerEvent} */ press) =>
+        this.drag(press, choose);
     this.element.onpointermove = (event) => this.showTip(event);
     this.element.onpointerleave = () => fill(this.tip);
     new ResizeObserver(() => this.draw()).observe(this.element);
+  }
+
+  /** @param {string} name "range", "baseline" or none. */
+  arm(name) {
+    this.armed = name;
+    this.element.classList.toggle('armed', name !== '');
+  }
+
+  /** @param {PointerEvent} event */
+  leftOf(event) {
+    return event.clientX - this.element.getBoundingClientRect().left;
+  }
+
+  /** @type {(press: PointerEvent, choose: (name: string, period: Period) => void) => void} */
+  drag(press, choose) {
+    if (press.button !== 0 || (press.pointerType === 'touch' && !this.armed)) return;
+    const overlay = this.overlay.node();
+    /** @param {PointerEvent} event */
+    const ends = (event) =>
+        d3.extent([press, event].map(at => this.x(this.x.invert(this.leftOf(at)))));
+    this.dragging = true;
+    overlay.setPointerCapture(press.pointerId);
+    overlay.onpointermove = (/** @type {PointerEvent} */ event) => {
+      const [left, right] = ends(event);
+      this.dragged.attr('x', left).attr('width', right - left);
+    };
+    overlay.onpointerup = overlay.onpointercancel = (/** @type {PointerEvent} */ event) => {
+      overlay.onpointermove = overlay.onpointerup = overlay.onpointercancel = null;
+      this.dragging = false;
+      this.dragged.attr('width', 0);
+      const [left, right] = ends(event);
+      if (event.type !== 'pointerup' || right - left < LEAST_DRAG_PX) return;
+      choose(
+          this.armed || (event.shiftKey ? 'baseline' : 'range'),
+          {from_ns: this.x.invert(left), to_ns: this.x.invert(right)});
+    };
   }
 
   /**
@@ -82,7 +121,7 @@ export class HeatmapChart {
     for (const [name, period] of Object.entries(this.periods)) this.drawPeriod(name, period, 14);
     this.drawPeriod('provisional', {from_ns: map.final_before_ns, to_ns: map.to_ns}, BOTTOM - 6);
     this.drawLines(map);
-    this.pointer.call(this.brush.extent([[MARGIN.left, 0], [width - MARGIN.right, BOTTOM]]));
+    this.overlay.attr('width', Math.max(width - MARGIN.left - MARGIN.right, 0));
   }
 
   /** @type {(map: Heatmap, width: number, most: number) => void} */
@@ -166,7 +205,7 @@ export class HeatmapChart {
 
   /** @param {PointerEvent} event */
   showTip(event) {
-    const left = event.clientX - this.element.getBoundingClientRect().left;
+    const left = this.leftOf(event);
     const ns = this.x.invert(left);
     const step = this.map?.step_ns ?? 0;
     const column = this.map?.columns.find(({start_ns}) => start_ns <= ns && ns < start_ns + step);

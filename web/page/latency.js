@@ -1,15 +1,19 @@
 // The first view: did latency rise, and why?
-import {ask, askLines} from './api.js';
-import {card, chip, el, fill, link, menu, set, slot, table} from './dom.js';
-import {day, duration, instant, percent, rangeText} from './format.js';
+import {ask, askLines, askStatus} from './api.js';
+import {button, card, chip, el, field, form, link, menu, set} from './dom.js';
+import {requestList} from './find.js';
+import {day, duration, rangeText, typedRange} from './format.js';
+import {clusterBanners, lateHosts} from './health.js';
 import {HeatmapChart, heatmapKey} from './heatmap.js';
-import {kindLabel, tierBar, tierLabel} from './owners.js';
 import {changed, go} from './route.js';
-import {causes, verdict} from './verdict.js';
+import {slot} from './slot.js';
+import {tierMap} from './tiers.js';
+import {causes, endpoints, verdict} from './verdict.js';
 
 const SLOWEST = 8;
-const HELD_UP_NS = 3e9;
-const STALE_NS = 15e9;
+const STALE_NS = 6e9;
+const DAY_NS = 86400e9;
+const FILTERS = ['endpoint', 'tier', 'host'];
 const SPANS = [
   ['', 'Latest'], ['-1m..', '1 minute'], ['-5m..', '5 minutes'], ['-1h..', '1 hour'],
   ['-6h..', '6 hours'], ['-1d..', '24 hours'], ['-7d..', '7 days']
@@ -34,9 +38,16 @@ function menus({span = '', percentile = '', entry = ''}, live, entries) {
   ];
 }
 
-/** @type {(route: import('./route.js').Route, span: string, why: Why) => HTMLElement[]} */
-function actions(route, span, {range, baseline, entry, entries}) {
-  if (range.requests === 0) return route.range ? [link('#', 'a.button', 'Clear selection')] : [];
+/**
+ * @type {(route: import('./route.js').Route, map: Heatmap, why: Why) => import('./dom.js').Child}
+ */
+function actions(route, map, {range, baseline, entry, entries}) {
+  const filters =
+      FILTERS.filter(name => route[name])
+          .map(name => link(changed({[name]: ''}), 'a.button', `Only ${name} ${route[name]} ✕`));
+  const clear = (route.range || route.baseline) &&
+      link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
+  if (range.requests === 0) return [clear, ...filters];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
   const fixed = {
@@ -44,19 +55,59 @@ function actions(route, span, {range, baseline, entry, entries}) {
     baseline: baseline.requests ? rangeText(baseline) : '',
     entry: entries.length > 1 ? entry ?? '' : route.entry
   };
-  const links = [
-    link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'),
-    link(changed({...fixed, span}), 'a.button', 'Permalink'),
+  const before = {from_ns: range.from_ns - DAY_NS, to_ns: range.to_ns - DAY_NS};
+  const yesterday = before.to_ns > map.oldest_ns ?
+      link(changed({...fixed, baseline: rangeText(before)}), 'a.button', 'Compare with yesterday') :
+      set(el('button', 'No results from yesterday'), {disabled: true});
+  return [
+    yesterday, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'),
+    link(changed({...fixed, span: rangeText(map)}), 'a.button', 'Permalink'), clear, ...filters
   ];
-  const clear = link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
-  return route.range || route.baseline ? [clear, ...links] : links;
 }
 
-/** @param {Heatmap} map */
-function dateline({live, to_ns, newest_ns}) {
-  const age = Date.now() * 1e6 - newest_ns;
-  const stale = live && age > STALE_NS && chip('warn', `The newest result is ${duration(age)} old`);
-  return [`${day(to_ns)} UTC`, live && !stale && ', live', ' ', stale];
+/**
+ * How old the newest result is, if that is more than usual. The browser's clock may be wrong.
+ * @type {(map: Heatmap, status: Status|null) => number}
+ */
+function staleness(map, status) {
+  const age =
+      map.live && status && map.newest_ns > map.oldest_ns ? status.now_ns - map.newest_ns : 0;
+  return age > STALE_NS ? age : 0;
+}
+
+/** @type {(age: number, status: Status|null) => import('./dom.js').Child} */
+function banners(age, status) {
+  return [
+    ...clusterBanners(status),
+    age > 0 &&
+        el('div.banner.warn', `Not live: the newest result is ${duration(age)} old.`,
+           link(changed({view: 'fleet'}), 'a.way-out', 'See the fleet'))
+  ];
+}
+
+/** @type {(map: Heatmap, status: Status|null) => import('./dom.js').Child} */
+const dateline = (map, status) =>
+    [map.entries.length > 1 && `at ${map.entry ?? 'all tiers'}, `, `${day(map.to_ns)} UTC `,
+     map.live && !staleness(map, status) && el('span.live', chip('good', 'live'))];
+
+/**
+ * Chooses the periods without a mouse: by typing them, or by arming the chart for a finger.
+ * @type {(route: import('./route.js').Route, chart: HeatmapChart) => HTMLElement}
+ */
+function periods(route, chart) {
+  const arms = slot(
+      el('span.actions.arms'),
+      () => ['range', 'baseline'].map(
+          name => set(button(`Drag a ${name}`, () => {
+                        chart.arm(chart.armed === name ? '' : name);
+                        arms.show();
+                      }), {type: 'button', ariaPressed: String(chart.armed === name)})));
+  arms.show();
+  return form(
+      'form.fields', go, arms.element,
+      field('Range', 'range', typedRange(route.range ?? ''), '5m, or 08:00..08:05'),
+      field('Baseline', 'baseline', typedRange(route.baseline ?? ''), 'the calm before'),
+      set(el('button', 'Compare'), {name: 'compare'}));
 }
 
 const welcome = () => card(
@@ -67,61 +118,83 @@ const welcome = () => card(
        link(changed({view: 'fleet'}), 'a', 'See which hosts are connected.')));
 
 /** @param {Graph[]} requests */
-function slowest(requests) {
-  if (requests.length === 0) return el('p.muted', 'No request ended in the range.');
-  const tiers = [...new Set(requests.flatMap(request => Object.keys(request.tiers)))];
-  const rows = table(requests, {
-    'Start': request => link(changed({request: request.id}), 'a', instant(request.start_ns)),
-    '>Latency': request => duration(request.latency_ns),
-    'By tier': request => tierBar(request, requests[0].latency_ns),
-    'Mostly': ({blame: [top], latency_ns}) => top &&
-        [
-          kindLabel(top.kind), ` ${top.host ?? ''} `, el('span.muted', percent(top.ns / latency_ns))
-        ],
-  });
-  return [rows, el('div.keys', tiers.map(tier => tierLabel(tier)))];
-}
+const slowest = (requests) =>
+    requests.length ? requestList(requests) : el('p.muted', 'No request ended in the range.');
 
 /**
  * @param {import('./route.js').Route} route
  * @returns {import('./main.js').View}
  */
 export function latencyView(route) {
-  const chart =
-      new HeatmapChart((period, shift) => go({[shift ? 'baseline' : 'range']: rangeText(period)}));
-  const opened = new Map();
-  let listed = '';                // The final range whose slowest requests are shown.
+  const chart = new HeatmapChart((name, period) => go({[name]: rangeText(period)}));
+  let listed = '';                // The final range whose slowest requests and tiers are shown.
   let shown = route.entry ?? '';  // The entry tier, or none for all together.
+  let age = 0;
   const slots = {
+    banners: slot(el('div.view'), banners),
     verdict: slot(el('div'), verdict),
-
+    date: slot(el('span.muted'), dateline),
     menus: slot(el('div.actions'), menus),
     actions: slot(el('div.actions'), actions),
-    causes: slot(el('div'), (/** @type {Why} */ why) => causes(why, opened)),
+    causes: slot(el('div'), causes),
+    endpoints: slot(
+        el('div'),
+        (/** @type {EndpointRow[]} */ rows) =>
+            rows.length > 0 && card('Endpoints', endpoints(rows))),
+    tiers: slot(el('div'), tierMap),
     slowest: slot(el('div'), slowest),
   };
-  const hint = el('span.muted', 'Drag to explain a range. Shift-drag to set the baseline.');
-  const date = el('span.muted');
+  const hint = el('span.muted.mouse', 'Drag to explain a range. Shift-drag to set the baseline.');
   const empty = set(welcome(), {hidden: true});
-  const results =
-      el('div.view', slots.verdict.element,
-         el('section.card', el('div.bar', el('h2', 'Latency ', date), slots.menus.element),
-            chart.element, el('div.bar', heatmapKey(), hint, slots.actions.element)),
-         el('div.columns', card('Causes of the rise', slots.causes.element),
-            card('Slowest requests in the range', slots.slowest.element)));
+  const results = el(
+      'div.view', slots.verdict.element,
+      el('section.card',
+         el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
+         chart.element, el('div.bar', heatmapKey(), hint),
+         el('div.bar', periods(route, chart), slots.actions.element)),
+      el('div.columns',
+         el('div.view', card('Causes of the rise', slots.causes.element), slots.endpoints.element),
+         el('div.view', card('Tiers', slots.tiers.element),
+            card('Slowest requests in the range', slots.slowest.element))));
+  results.hidden = true;
+
+  /** @type {(why: Why, signal: AbortSignal) => Promise<void>} */
+  async function showDetails(why, signal) {
+    const {endpoint, tier, host} = route;
+    const scope = {range: rangeText(why.range), entry: shown};
+    if (scope.range === listed) return;
+    const [rows, requests] = why.range.requests === 0 ? [[], []] : await Promise.all([
+      askLines('blame', scope, signal),
+      askLines(
+          'requests', {...scope, endpoint, tier, host, slowest: String(SLOWEST), brief: 'true'},
+          signal),
+    ]);
+    slots.tiers.show(rows, why);
+    slots.slowest.show(requests);
+    listed = why.final ? scope.range : '';
+  }
 
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
-    const {span, range, baseline, percentile, entry} = route;
-    const explained = ask('why', {range, baseline, percentile, entry}, signal);
+    const {span, range, baseline, percentile, entry, endpoint, tier, host} = route;
+    // The cluster's troubles are shown even if they keep it from answering the rest.
+    const checked = askStatus(signal).then(status => {
+      slots.banners.show(age, status);
+      return status;
+    });
+    const explained =
+        ask('why', {range, baseline, percentile, entry, endpoint, tier, host}, signal);
     /** @type {() => Promise<Heatmap>} */
-    const mapOfEntry = () => ask('heatmap', {range: span, entry: shown}, signal);
+    const mapOfEntry = () => ask('heatmap', {range: span, entry: shown, endpoint}, signal);
     const mapped = mapOfEntry();
     // The map is drawn even if the verdict is refused, so that another range can be dragged.
-    await Promise.allSettled([mapped, explained]);
+    await Promise.allSettled([mapped, explained, checked]);
+    const status = await checked;
     let map = await mapped;
     results.hidden = map.newest_ns <= map.oldest_ns;
     empty.hidden = !results.hidden;
+    age = staleness(map, status);
+    slots.banners.show(age, status);
     chart.show(map, {});
     /** @type {Why} */
     const why = await explained;
@@ -132,17 +205,18 @@ export function latencyView(route) {
       if (map.entry || map.entries.length > 1) map = await mapOfEntry();
     }
     chart.show(map, {baseline: why.baseline, range: why.range});
-    slots.verdict.show(why, map.newest_ns - map.final_before_ns > HELD_UP_NS);
-    fill(date, map.entries.length > 1 && `at ${map.entry ?? 'all tiers'}, `, dateline(map));
+    slots.verdict.show(why, map, status ? lateHosts(status) : []);
+    slots.date.show(map, status);
     slots.menus.show(route, map.live, why.entries);
-    slots.actions.show(route, rangeText(map), why);
+    slots.actions.show(route, map, why);
     slots.causes.show(why);
-    const slow = {range: rangeText(why.range), slowest: String(SLOWEST), entry: shown};
-    if (slow.range !== listed) {
-      slots.slowest.show(why.range.requests ? await askLines('requests', slow, signal) : []);
-      listed = why.final ? slow.range : '';
-    }
+    slots.endpoints.show(why.endpoints ?? []);
+    await showDetails(why, signal);
     return true;
   }
-  return {title: 'Latency', element: el('div', empty, results), refresh};
+  return {
+    title: 'Latency',
+    element: el('div.view', slots.banners.element, empty, results),
+    refresh
+  };
 }

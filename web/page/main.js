@@ -1,10 +1,14 @@
-// Shows the view that the address names, and keeps it fresh.
+// Shows the view that the address names, keeps it fresh, and says so when it is not.
 import {ApiError, useToken} from './api.js';
-import {el, fill, link, set} from './dom.js';
+import {el, fill, form, link, set} from './dom.js';
+import {findView} from './find.js';
 import {fleetView} from './fleet.js';
+import {clock} from './format.js';
 import {latencyView} from './latency.js';
+import {withLinks} from './notes.js';
 import {requestView} from './request.js';
 import {changed, currentRoute} from './route.js';
+import {slot, textIsSelected} from './slot.js';
 
 /**
  * @typedef {object} View
@@ -14,80 +18,166 @@ import {changed, currentRoute} from './route.js';
  */
 
 const REFRESH_MS = 2000;
+const OVERDUE_MS = 3000;
+const GIVE_UP_MS = 40000;
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
 const nav = /** @type {HTMLElement} */ (document.querySelector('nav'));
 let showing = new AbortController();
 
 /** @param {string} refusal */
 function tokenForm(refusal) {
-  const input = document.createElement('input');
-  set(input, {
+  const input = set(el('input'), {
+    name: 'token',
     type: 'password',
     autocomplete: 'current-password',
     required: true,
     autofocus: true,
     pattern: '[ -~]+'
   });
-  const form =
-      el('form.card.token', el('h2', 'This stitcher needs a token'), el('p.muted', refusal),
-         el('label', 'Token', input), el('button', 'Open'));
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    useToken(input.value.trim());
+  /** @param {Record<string, string>} values */
+  const submit = ({token}) => {
+    useToken(token);
     show();
   };
-  return form;
+  return form(
+      'form.card.token', submit, el('h2', 'This stitcher needs a token'), el('p.muted', refusal),
+      el('label', 'Token', input), el('button', 'Open'));
 }
 
 /**
- * @param {View} view
- * @param {AbortSignal} signal
+ * Refreshes one view until `signal` ends that. A frozen stitcher fails no call, so time is watched
+ * too.
  */
-async function keepFresh(view, signal) {
-  const problem = set(el('div.banner.bad'), {role: 'alert'});
-  main.ariaBusy = 'true';
-  for (let again = true; again; await new Promise(wake => setTimeout(wake, REFRESH_MS))) {
-    if (signal.aborted) return;
-    if (document.hidden && problem.isConnected) continue;
-    let error = null;
-    again = await view.refresh(signal).catch(thrown => {
-      error = thrown;
-      return !(error instanceof ApiError) || error.status === 0 || error.status >= 429;
-    });
-    if (signal.aborted) return;
-    const {status, message} = /** @type {Partial<ApiError>} */ (error ?? {});
+class Refresher {
+  shownAt = 0;         // When the last whole answer was asked for.
+  dueAt = Date.now();  // When the next one should be.
+  again = true;
+  /** @type {Partial<ApiError>|null} */
+  error = null;
+  banner = slot(set(el('div.banner.bad'), {role: 'alert'}), () => this.problem());
+  paused = set(el('div.paused', 'Paused while text is selected'), {hidden: true});
+
+  /**
+   * @param {View} view
+   * @param {AbortSignal} signal
+   */
+  constructor(view, signal) {
+    this.view = view;
+    this.signal = signal;
+  }
+
+  problem() {
+    if (this.error && !this.again)
+      return [...withLinks(this.error.message ?? ''), link('#', 'a.way-out', 'Start again')];
+    const late = Date.now() - this.dueAt;
+    if (!this.error && (!this.again || late < OVERDUE_MS || !this.paused.hidden)) return [];
+    const message =
+        this.error?.message ?? `This stitcher has not answered for ${Math.floor(late / 1000)} s.`;
+    const since = clock(Math.floor(this.shownAt / 1000) * 1e9);
+    return [
+      message.replace(/\.?$/, '.'), this.shownAt > 0 && ` Not live: this is from ${since} UTC.`
+    ];
+  }
+
+  showState() {
+    const pausing = this.again && textIsSelected();
+    if (pausing) this.dueAt = Math.max(this.dueAt, Date.now());
+    this.paused.hidden = !pausing;
+    this.banner.show();
+    const troubled = this.banner.element.hasChildNodes();
+    main.classList.toggle('stale', troubled && this.again);
+    if (this.error?.status !== 401 && troubled) this.mount();
+  }
+
+  mount() {
+    if (this.banner.element.isConnected) return;
+    // The control that led to this view has a twin in it.
+    const name = document.activeElement?.getAttribute('name');
     main.ariaBusy = 'false';
-    fill(problem, message, status && !again && link('#', 'a', 'Start again'));
-    if (status === 401) {
-      fill(main, tokenForm(message ?? ''));
-    } else if (!problem.isConnected) {
-      fill(main, problem, view.element);
+    fill(main, this.banner.element, this.paused, this.view.element);
+    if (name) document.getElementsByName(name)[0]?.focus();
+  }
+
+  async refresh() {
+    const askedAt = Date.now();
+    const attempt = new AbortController();
+    const giveUp = () => attempt.abort();
+    const timer = setTimeout(giveUp, GIVE_UP_MS);
+    this.signal.onabort = giveUp;
+    try {
+      this.again = await this.view.refresh(attempt.signal);
+      this.error = null;
+      this.shownAt = askedAt;
+    } catch (error) {
+      this.again = !(error instanceof ApiError) || error.status === 0 || error.status >= 429;
+      this.error = /** @type {Error} */ (error);
+    }
+    clearTimeout(timer);
+    this.dueAt = Date.now() + REFRESH_MS;
+  }
+
+  async run() {
+    main.ariaBusy = 'true';
+    const watch = setInterval(() => this.showState(), 250);
+    this.signal.addEventListener('abort', () => clearInterval(watch));
+    while (this.again && !this.signal.aborted) {
+      await this.refresh();
+      if (this.signal.aborted) return;
+      if (this.error?.status === 401) {
+        main.ariaBusy = 'false';
+        fill(main, tokenForm(this.error.message ?? ''));
+      } else {
+        this.mount();
+      }
+      this.showState();
+      while (Date.now() < this.dueAt || document.hidden)
+        await new Promise(wake => setTimeout(wake, 100));
     }
   }
 }
 
-/** @param {string} name */
-function showTabs(name) {
+const VIEWS = {
+  latency: latencyView,
+  request: requestView,
+  find: findView,
+  fleet: fleetView
+};
+
+const tabs = slot(nav, (/** @type {string} */ name) => {
   /** @type {(text: string, view: string) => HTMLElement} */
   const tab = (text, view) => {
-    const href = changed({view, request: '', kind: '', step: '', hosts: ''});
-    return link(href, name === view ? 'a.current' : 'a', text);
+    const own = {
+      request: '',
+      kind: '',
+      step: '',
+      hosts: '',
+      trace_id: '',
+      client: '',
+      failed: '',
+      slower_than: ''
+    };
+    return link(
+        changed({view, ...own}), name === (view || 'latency') ? 'a.tab.current' : 'a.tab', text);
   };
-  fill(
-      nav, tab('Latency', ''), name === 'request' && el('a.current', 'Request'),
-      tab('Fleet', 'fleet'));
-}
+  return [
+    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Find', 'find'),
+    tab('Fleet', 'fleet')
+  ];
+});
 
 function show() {
   showing.abort();
   showing = new AbortController();
+  if (textIsSelected()) getSelection()?.removeAllRanges();
   const route = currentRoute();
-  const name = route.request ? 'request' : route.view === 'fleet' ? 'fleet' : '';
-  const view = {'request': requestView, 'fleet': fleetView, '': latencyView}[name](route);
+  const name = route.request                          ? 'request' :
+      route.view === 'fleet' || route.view === 'find' ? route.view :
+                                                        'latency';
+  const view = VIEWS[name](route);
   if (!document.title.startsWith(view.title)) scrollTo(0, 0);
   document.title = `${view.title} · stitch`;
-  showTabs(name);
-  keepFresh(view, showing.signal);
+  tabs.show(name);
+  new Refresher(view, showing.signal).run();
 }
 
 addEventListener('hashchange', show);

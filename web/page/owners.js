@@ -1,5 +1,5 @@
 // Who a stretch of time is blamed on, in words and colours.
-import {cssPercent, el, fact, set, styled} from './dom.js';
+import {chip, cssPercent, el, fact, set, styled} from './dom.js';
 import {duration, percent} from './format.js';
 
 /** @type {Record<string, string>} */
@@ -22,6 +22,14 @@ const DOING = {
 export const doing = (owner) =>
     (DOING[owner.kind] ?? owner.kind) + (owner.syscall ? ` (${owner.syscall})` : '');
 
+/**
+ * The container, pod or systemd unit.
+ * @type {(who: Process) => string}
+ */
+export const unitName =
+    ({unit, inner_pid}) => [unit, inner_pid && `pid ${inner_pid} inside`].filter(Boolean).join(
+        ', ');
+
 /** @param {Holder} holder */
 export function holderDoing({doing, syscall}) {
   if (doing === 'unknown') return syscall ? `in ${syscall}` : '';
@@ -34,8 +42,12 @@ export const holderRole = (owner) =>
     ({lock: 'Held by', runqueue: 'CPU taken by', queue: 'Busy worker'})[owner.kind] ??
     'Waiting for';
 
-/** @type {(who: {thread: string|null, tid: number|null}) => string} */
-export const threadName = ({thread, tid}) => [thread, tid && `(${tid})`].filter(Boolean).join(' ');
+/** @type {(who: Process) => string} */
+export const threadName = ({
+  thread,
+  tid,
+  task
+}) => [thread, task ? `(goroutine ${task})` : tid && `(${tid})`].filter(Boolean).join(' ');
 
 /** @type {(owner: Owner) => string} */
 export const lockName = (owner) => [owner.lock_name, owner.lock].filter(Boolean).join(' at ');
@@ -57,12 +69,20 @@ export function chain(owner, absent) {
   const named = lockName(owner);
   const links = [
     fact('Tier', owner.tier ?? absent),
-    fact('Host', owner.host ?? absent),
+    fact('Host', owner.host ?? absent, unitName(owner)),
     peer && fact('Peer', peer),
     !remote && fact('Thread', owner.thread ?? absent, owner.tid && `tid ${owner.tid}`),
     named ? fact('Lock', owner.lock_name ?? owner.lock, owner.lock_name && owner.lock) :
             fact('State', doing(owner)),
-    holder && fact(holderRole(owner), threadName(holder) || absent, holderDoing(holder)),
+    holder &&
+        fact(
+            holderRole(owner), threadName(holder) || absent,
+            [el('div', holderDoing(holder)), holder.unit !== owner.unit && unitName(holder)]),
+    (holder?.function || owner.function) &&
+        fact(
+            holder?.function ? 'Holder\'s function' : 'Function',
+            holder?.function || owner.function),
+    owner.reason && fact('Reason', owner.reason),
   ];
   return el('div.chain', links);
 }
@@ -91,3 +111,8 @@ export function tierBar(request, longest) {
     return set(styled(el('i'), styles), {title});
   }));
 }
+
+/** @type {(evidence: string) => HTMLElement} */
+export const evidenceChip = (evidence) => evidence === 'proven' ?
+    chip('good', 'proven', 'The kernel\'s record forces this.') :
+    chip('warn', 'inferred', 'A rule chose this from several links that were possible.');

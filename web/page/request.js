@@ -1,35 +1,61 @@
 // One request: where its time went, who it waited for, and the evidence for each link.
 import {ask, download} from './api.js';
-import {button, card, chip, el, fact, fill, meter, set, slot, table} from './dom.js';
+import {button, card, chip, el, fact, meter, set, table} from './dom.js';
 import {count, counted, day, duration, instant, percent} from './format.js';
-import {doing, holderDoing, holderRole, kindClass, kindLabel, lockName, threadName, tierBar, tierLabel} from './owners.js';
+import {doing, evidenceChip, holderDoing, holderRole, kindClass, kindLabel, lockName, threadName, tierBar, tierLabel, unitName} from './owners.js';
 import {currentRoute, remember} from './route.js';
+import {slot} from './slot.js';
 import {finalChip} from './verdict.js';
 import {Waterfall} from './waterfall.js';
 
 const MOST_BLAMED = 12;
 
-/** @param {Graph} request */
-function heading(request) {
+/** @type {(request: Graph, save: () => void, failure: string) => HTMLElement} */
+function heading(request, save, failure) {
   const {latency_ns: latency, hops} = request;
   const tiers = Object.entries(request.tiers).sort((a, b) => b[1] - a[1]);
-  const chips = el(
-      'div.chips', finalChip(request.final),
-      request.complete ? chip('plain', 'Complete') :
-                         chip('warn', 'Incomplete', 'A part is missing or was still running.'),
-      chip('plain', counted(hops.length, 'hop')), chip('plain', counted(request.events, 'event')),
-      el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
-      el('code.muted', request.id));
-  const trace = button(
-      'Download for Perfetto',
-      () => download(`requests/${request.id}/trace`, `${request.id}.json`)
-                .catch(error => fill(trace, error.message)));
+  const chips =
+      el('div.chips', finalChip(request.final),
+         request.complete ? chip('plain', 'Complete') :
+                            chip('warn', 'Incomplete', 'A part is missing or was still running.'),
+         request.failed && chip('bad', 'Failed'), chip('plain', counted(hops.length, 'hop')),
+         chip('plain', counted(request.events, 'event')),
+         el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
+         el('code.muted', request.id),
+         request.trace_id && el('code.muted', `trace ${request.trace_id}`));
   return el(
       'section.card',
-      el('h1', `A request to ${hops[0].tier} on ${hops[0].host} took ${duration(latency)}`),
-      el('div.bar', chips, trace), tierBar(request, latency),
+      el('h1',
+         `A request ${request.endpoint ? `for ${request.endpoint} ` : ''}to ${hops[0].tier} on ${
+             hops[0].host} took ${duration(latency)}`),
+      el('div.bar', chips, button('Download for Perfetto', save)),
+      failure && set(el('p.banner.bad', `The download failed: ${failure}`), {role: 'alert'}),
+      tierBar(request, latency),
       el('div.keys',
          tiers.map(([tier, ns]) => tierLabel(tier, ` ${duration(ns)}, ${percent(ns / latency)}`))));
+}
+
+/** @type {(who: Process) => HTMLElement|null} */
+const whereabouts = (who) => who.function ? el('div', 'in ', el('code', who.function)) : null;
+
+/**
+ * From the request's own wait to the work that it came down to, with what ties each to the next.
+ * @param {Step} step
+ */
+function followed(step) {
+  if (!step.behind?.length) return null;
+  /** @param {Owner} wait */
+  const line = (wait) =>
+      [kindLabel(wait.kind), ' ', el('b', threadName(wait) || wait.tier),
+       ` of ${wait.tier} on ${wait.host}, `,
+       lockName(wait) ? `waiting on lock ${lockName(wait)}` : doing(wait)];
+  const waits = step.behind.map(
+      wait =>
+          el('li', line(wait),
+             el('div.edge', evidenceChip(wait.evidence),
+                wait.edge === 'write' ? ' ended by bytes written to its socket by' :
+                                        ' ended by a wake from')));
+  return el('ol.followed', waits, el('li', line(step)));
 }
 
 /**
@@ -44,9 +70,14 @@ function parties(step) {
       'div.parties',
       fact(
           holder ? 'Waiter' : 'Spent by', threadName(step) || step.tier,
-          [el('div', place), `${duration(step.ns)} ${state}`]),
+          [
+            el('div', place), el('div', unitName(step)), `${duration(step.ns)} ${state}`,
+            whereabouts(step), !holder && el('div', step.reason)
+          ]),
       holder && fact(holderRole(step), threadName(holder) || 'not known', [
-        el('div', holder.pid && `process ${holder.pid} `, `on ${holder.host}`), holderDoing(holder)
+        el('div', holder.pid && `process ${holder.pid} `, `on ${holder.host}`),
+        el('div', unitName(holder)), holderDoing(holder), whereabouts(holder),
+        el('div', step.reason)
       ]));
 }
 
@@ -81,16 +112,14 @@ function evidence(request, hop) {
   const call = caller?.calls[hop.call ?? 0];
   const connection =
       `connection ${hop.link.connection}` + (hop.client ? ` (${hop.client} → ${hop.server})` : '');
-  const mark = hop.evidence === 'proven' ?
-      chip('good', 'proven', 'The kernel\'s record forces this link.') :
-      chip('warn', 'inferred', 'A rule chose this link from several that were possible.');
   const text = caller && call ?
       `${caller.host} wrote ${bytes(call)} of ${connection}, and ${hop.host} read ${
           bytes(hop.link)}.` +
           (call.answered ? '' : ' The caller got no reply.') :
       `${hop.host} read ${bytes(hop.link)} of ${
           connection}. No traced request wrote them, so the request starts here.`;
-  return el('p.evidence', `How the request reached ${hop.host}: `, mark, ' ', text);
+  return el(
+      'p.evidence', `How the request reached ${hop.host}: `, evidenceChip(hop.evidence), ' ', text);
 }
 
 /** @param {Graph} request */
@@ -101,9 +130,10 @@ function blame({blame, latency_ns: latency}) {
     'Share': row => [meter(row.ns / latency, kindClass(row.kind)), ' ', percent(row.ns / latency)],
     'Kind': row => kindLabel(row.kind),
     'Tier': row => row.tier,
-    'Host': row => row.host,
+    'Host': row => [row.host, ' ', el('span.muted', row.unit)],
     'Thread': threadName,
     'Lock or peer': row => lockName(row) || row.peer,
+    'Where': row => [row.function, row.reason].filter(Boolean).join(', '),
     'Holder': row =>
         row.holder && [threadName(row.holder), ' ', el('span.muted', holderDoing(row.holder))],
   });
@@ -124,40 +154,29 @@ function firstStep({path, latency_ns: latency}) {
 
 /**
  * The waterfall, and the details of the step that is chosen in it.
- * @param {Graph} request
+ * @param {Waterfall} waterfall
+ * @param {import('./waterfall.js').Choice} choice
  */
-function path(request) {
-  const details = el('div.details');
+function path(waterfall, choice) {
+  const {request, choose} = waterfall;
+  const {hop, step} = choice;
   const steps = request.path;
   /** @type {(text: string, step: number) => HTMLElement} */
-  const move = (text, step) => set(
-      button(text, () => {
-        choose({hop: steps[step].hop, step});
-        [...details.querySelectorAll('button')].find(same => same.textContent === text)?.focus();
-      }), {disabled: !steps[step]});
-  /** @param {import('./waterfall.js').Choice} choice */
-  function choose(choice) {
-    const {hop, step} = choice;
-    remember({step: step < 0 ? '' : String(step + 1)});
-    waterfall.show(choice);
-    const title = step < 0 ? 'This hop delayed nothing' :
-                             `Step ${step + 1} of ${steps.length} on the critical path`;
-    fill(
-        details,
-        el('div.bar', el('h2', title),
-           step >= 0 && el('div.actions', move('← Earlier', step - 1), move('Later →', step + 1))),
-        step >= 0 && parties(steps[step]), step >= 0 && wake(steps[step]),
-        evidence(request, request.hops[hop]));
-  }
-  const waterfall = new Waterfall(request, choose);
-  const step = firstStep(request);
-  choose({hop: steps[step]?.hop ?? 0, step});
-
+  const move = (text, step) =>
+      set(button(text, () => choose({hop: steps[step].hop, step})), {disabled: !steps[step]});
+  const title = step < 0 ? 'This hop delayed nothing' :
+                           `Step ${step + 1} of ${steps.length} on the critical path`;
+  const details =
+      el('div.details',
+         el('div.bar', el('h2', title),
+            step >= 0 && el('div.actions', move('← Earlier', step - 1), move('Later →', step + 1))),
+         step >= 0 && [followed(steps[step]), parties(steps[step]), wake(steps[step])],
+         evidence(request, request.hops[hop]));
   const kinds = [...new Set(steps.map(({kind}) => kind))];
   const note =
       'Solid bars are the critical path. Callees are placed within their calls, not by their clocks.';
   return el(
-      'section.card', details, waterfall.element,
+      'section.card', details, waterfall.draw(choice),
       el('div.bar', el('div.keys', kinds.map(kindLabel)), el('span.muted', note)));
 }
 
@@ -166,14 +185,41 @@ function path(request) {
  * @returns {import('./main.js').View}
  */
 export function requestView(route) {
+  const id = route.request ?? '';
+  const question = `requests/${encodeURIComponent(id)}`;
+  /** @type {Waterfall} */
+  let waterfall;
+  let choice = {hop: 0, step: -1};
+  let failure = '';
   const {element, show} = slot(
       el('div.view'),
-      (/** @type {Graph} */ request) => [heading(request), path(request), blame(request)]);
+      () =>
+          [heading(waterfall.request, save, failure), path(waterfall, choice),
+           blame(waterfall.request)]);
+
+  async function save() {
+    failure =
+        await download(`${question}/trace`, `${id}.json`).then(() => '', error => error.message);
+    show();
+  }
+
+  /** @param {import('./waterfall.js').Choice} chosen */
+  function choose(chosen) {
+    choice = chosen;
+    remember({step: chosen.step < 0 ? '' : String(chosen.step + 1)});
+    show();
+  }
+
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     /** @type {Graph} */
-    const request = await ask(`requests/${encodeURIComponent(route.request ?? '')}`, {}, signal);
-    show(request);
+    const request = await ask(question, {}, signal);
+    if (signal.aborted) return true;
+    if (JSON.stringify(request) !== JSON.stringify(waterfall?.request)) {
+      waterfall = new Waterfall(request, choose);
+      const step = firstStep(request);
+      choose({hop: request.path[step]?.hop ?? 0, step});
+    }
     return !request.final;
   }
   return {title: 'Request', element, refresh};

@@ -1,28 +1,31 @@
 // The answer to "why": its sentence, how far to trust it, and its causes.
-import {chip, el, fact, link, meter, set} from './dom.js';
-import {count, counted, duration, during, percent} from './format.js';
-import {chain, kindClass} from './owners.js';
+import {chip, el, fact, link, meter, set, table} from './dom.js';
+import {flameGraph} from './flame.js';
+import {callsText, clock, counted, day, duration, during, percent, rangeText, scaled, someOf} from './format.js';
+import {withLinks} from './notes.js';
+import {chain, evidenceChip, kindClass} from './owners.js';
 import {changed} from './route.js';
-
-const MOST_NAMED = 3;
 
 /** @type {(final: boolean) => HTMLElement} */
 export const finalChip = (final) => final ?
     chip('good', 'Final', 'Every host has reported past this time. It will not change.') :
     chip('warn', 'Provisional', 'Some hosts may still report about this time.');
 
-/** @type {(names: string[]) => string} */
-export const someOf = (names) => names.slice(0, MOST_NAMED).join(', ') +
-    (names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : '');
-
-/** @type {(why: Why, heldUp: boolean) => HTMLElement} */
-function trust(why, heldUp) {
-  const {lost_events: lost, waiting_for: late, range: {incomplete, requests}} = why;
-
+/** @type {(why: Why, map: Heatmap, late: string[]) => HTMLElement} */
+function trust(why, map, late) {
+  const {lost_events: lost, range: {incomplete, requests, to_ns}} = why;
+  if (requests === 0 && to_ns <= map.oldest_ns)
+    return el('div.chips', chip('plain', 'Before any results'));
+  const awaited = why.waiting_for.filter(host => late.includes(host));
   return el('div.chips', [
     finalChip(why.final),
-    heldUp && late.length > 0 &&
-        link(changed({view: 'fleet'}), 'a', chip('warn', `Waiting for ${someOf(late)}`)),
+    !!why.began_ns &&
+        chip(
+            why.ended_ns ? 'plain' : 'bad',
+            why.ended_ns ? `From ${clock(why.began_ns)} to ${clock(why.ended_ns)}` :
+                           `Since ${clock(why.began_ns)}`),
+    awaited.length > 0 &&
+        link(changed({view: 'fleet'}), 'a', chip('warn', `Waiting for ${someOf(awaited)}`)),
     requests > 0 &&
         chip(
             why.coverage < 0.95 ? 'warn' : 'plain',
@@ -37,49 +40,79 @@ function trust(why, heldUp) {
   ]);
 }
 
+/** @param {OtherRise} rise */
+function otherRise(rise) {
+  const href = changed({
+    range: rangeText(rise),
+    baseline: '',
+    entry: rise.entry ?? '',
+    endpoint: rise.endpoint ?? ''
+  });
+  return el('p.muted', 'Also: ', link(href, 'a', rise.text));
+}
+
 /**
  * @param {Why} why
- * @param {boolean} heldUp Results are staying provisional for longer than usual.
+ * @param {Heatmap} map
+ * @param {string[]} late The hosts that are behind through no fault of the cluster.
  */
-export function verdict(why, heldUp) {
+export function verdict(why, map, late) {
   /** @type {(name: string, side: Side) => HTMLElement} */
   const side = (name, side) => fact(
       `${name} p${why.percentile}`, side.requests ? duration(side.latency_ns) : '–',
-      side.requests > 0 && [el('div', during(side)), counted(side.requests, 'request')]);
+      side.requests > 0 && [
+        el('div', day(side.from_ns) !== day(why.range.from_ns) && `${day(side.from_ns)} `,
+           during(side)),
+        counted(side.requests, 'request')
+      ]);
   return el(
-      why.causes.length ? 'section.card.verdict.rise' : 'section.card.verdict',
-      el('div', el('h1', why.verdict), trust(why, heldUp), why.note && el('p.muted', why.note)),
+      why.causes.length || why.failures ? 'section.card.verdict.rise' : 'section.card.verdict',
+      el('div', el('h1', withLinks(why.verdict)), trust(why, map, late),
+         (why.doubts ?? [])
+             .filter(doubt => !why.verdict.includes(doubt))
+             .map(doubt => el('p.doubt', withLinks(doubt))),
+         why.note && el('p.muted', withLinks(why.note)), (why.others ?? []).map(otherRise)),
       el('div.sides', side('Baseline', why.baseline), side('Range', why.range)));
 }
 
 /** @param {Cause} cause */
-function causeBody({kind, via, examples, open_hops, open_ns}) {
+function causeBody(
+    {kind, via, examples, open_hops, open_ns, evidence, endpoint, calls, stacks, holder_stacks}) {
   const effects = via.map(effect => el('li', el('b', percent(effect.share)), ' ', effect.text));
   const links = examples.map(
       (request, i) => link(
           changed({request, kind}), i ? 'a.button' : 'a.button.primary',
           i ? `Example ${i + 1}` : 'Open a request that it slowed'));
   return [
-    open_hops &&
+    el('div.chips', evidence && evidenceChip(evidence),
+       endpoint && link(changed({endpoint}), 'a', chip('plain', `Mostly in ${endpoint}`)),
+       calls && chip('bad', `Calls: ${callsText(calls)}`)),
+    !!open_hops &&
         el('p.banner.warn',
            `Still going on: ${counted(open_hops, 'request')} waiting, ` +
                `the longest for ${duration(open_ns ?? 0)}.`),
     via.length > 0 &&
         el('div.via', el('small', 'Its share includes the waits that are put down to it'),
            el('ul', effects)),
+    holder_stacks ? flameGraph(holder_stacks, 'Where the holder was.') :
+                    flameGraph(stacks ?? [], 'Where the time went.'),
     el('div.actions', links),
   ];
 }
 
-/**
- * @param {Why} why
- * @param {Map<string, boolean>} opened The user's choices, which outlast a refresh.
- */
-export function causes(why, opened) {
+/** @type {Record<string, string>} */
+const NO_CAUSE = {
+  too_little_data: 'There are too few requests to tell.',
+  failures: 'Requests fail more often, and are no slower.',
+  calm: 'There is no rise beyond noise to explain.',
+};
+
+/** @param {Why} why */
+export function causes(why) {
   if (why.causes.length === 0) {
     return el(
-        'p.muted', 'There is no rise beyond noise to explain. ',
-        'Drag over the heat map to ask about another time.');
+        'p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
+        ' Choose another range to ask about another time.');
   }
   return why.causes.map((cause, rank) => {
     const summary =
@@ -87,7 +120,25 @@ export function causes(why, opened) {
            meter(cause.share, kindClass(cause.kind)), el('span', cause.text),
            el('span.muted.number', `+${duration(cause.ns)}`));
     const details = el('details.cause', summary, chain(cause, 'several'), causeBody(cause));
-    summary.onclick = () => opened.set(cause.text, !details.hasAttribute('open'));
-    return set(details, {open: opened.get(cause.text) ?? rank === 0});
+    return set(details, {open: rank === 0});
+  });
+}
+
+/** @param {EndpointRow[]} rows */
+export function endpoints(rows) {
+  /**
+   * @type {(row: EndpointRow, text: (side: EndpointSide) => string) => import('./dom.js').Child}
+   */
+  const both = ({range, baseline}, text) =>
+      [range.requests ? text(range) : '–',
+       el('span.muted', ' was ', baseline.requests ? text(baseline) : '–')];
+  return table(rows, {
+    'Endpoint': ({endpoint}) => link(changed({endpoint}), 'a', endpoint),
+    '>Latency': row => both(row, side => duration(side.latency_ns)),
+    '>Rate': row => both(
+        row,
+        side => side.per_second < 1 ? `${side.per_second.toPrecision(2)} /s` :
+                                      scaled(side.per_second, '/s')),
+    '>Failed': row => both(row, side => percent(side.failed / side.requests)),
   });
 }

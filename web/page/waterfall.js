@@ -23,7 +23,6 @@ function depthFirst(hops) {
 }
 
 export class Waterfall {
-  element = el('div.waterfall');
   limit = MOST_ROWS;
 
   /**
@@ -43,18 +42,18 @@ export class Waterfall {
   }
 
   /** @param {Choice} choice */
-  show(choice) {
+  draw(choice) {
     const shown = this.rows.filter(({index}, row) => row < this.limit || index === choice.hop);
     const rest = this.rows.length - shown.length;
-    fill(
-        this.element, this.axis(),
+    return el(
+        'div.waterfall', this.axis(),
         shown.flatMap(
             ({index, depth}) =>
                 [this.row(index, depth, choice),
                  index === choice.hop && this.holderRow(choice, depth)]),
         rest > 0 && button(`Show more of the other ${count(rest)} hops`, () => {
           this.limit *= 4;
-          this.show(choice);
+          this.choose(choice);
         }));
   }
 
@@ -67,7 +66,7 @@ export class Waterfall {
 
   axis() {
     /** @type {number[]} */
-    const ticks = d3.ticks(0, this.request.latency_ns, 7);
+    const ticks = d3.ticks(0, this.request.latency_ns, innerWidth < 700 ? 3 : 7);
     const labels = ticks.map(ns => fill(this.bar('span', ns, 0), ns ? duration(ns) : '0'));
     return el('div.row.axis', el('div'), el('div.track', labels), el('div'));
   }
@@ -86,7 +85,9 @@ export class Waterfall {
            this.steps[index].map(step => this.step(step, choice)));
     const label =
         el('div.label', tierLabel(hop.tier), el('b', hop.host),
-           el('span.muted', hop.threads.map(({thread}) => thread).join(', ')),
+           hop.endpoint && el('span.muted', hop.endpoint), hop.failed && chip('bad', 'failed'),
+           el('span.muted',
+              [hop.unit, ...hop.threads.map(({thread}) => thread)].filter(Boolean).join(', ')),
            hop.evidence !== 'proven' && chip('warn', hop.evidence),
            hop.flags.map(flag => chip('warn', words(flag))));
     const row = el(
@@ -107,7 +108,10 @@ export class Waterfall {
       event.stopPropagation();
       this.choose({hop: step.hop, step: index});
     };
-    const title = `${duration(step.ns)} ${doing(step)}`;
+    const away = step.host !== this.request.hops[step.hop].host && step.behind?.length ?
+        ` on ${step.host}` :
+        '';
+    const title = `${duration(step.ns)} ${doing(step)}${away}`;
     return set(fill(bar, step.ns > this.request.latency_ns / 8 && title), {title});
   }
 

@@ -1,0 +1,147 @@
+// The map of tiers: who calls whom, where a request's time goes, and the way to the first cause.
+import {el} from './dom.js';
+import {callsText, count, duration} from './format.js';
+import {tierColour} from './owners.js';
+import {changed} from './route.js';
+
+const MOST_TIERS = 24;
+const BOX = {
+  width: 132,
+  height: 44
+};
+const GAP = {
+  x: 84,
+  y: 14
+};
+const NAME_LENGTH = 16;
+
+/**
+ * @typedef {{name: string, depth: number, own: number, total: number, x: number, y: number}} Tier
+ */
+/** @typedef {{from: Tier, to: Tier, ns: number}} Call */
+
+/** @param {Routed[]} rows */
+function survey(rows) {
+  /** @type {Map<string, Tier>} */
+  const tiers = new Map();
+  /** @type {Map<string, Call>} */
+  const calls = new Map();
+  for (const {route, ns, kind} of rows) {
+    const path = route.map((name, depth) => {
+      const tier = tiers.get(name) ?? {name, depth, own: 0, total: 0, x: 0, y: 0};
+      tiers.set(
+          name,
+          Object.assign(
+              tier, {depth: Math.max(tier.depth, route.indexOf(name)), total: tier.total + ns}));
+      return tier;
+    });
+    if (path.length > 0 && kind !== 'network') path[path.length - 1].own += ns;
+    for (const [from, to] of d3.pairs(path)) {
+      const key = JSON.stringify([from.name, to.name]);
+      if (from !== to) calls.set(key, {from, to, ns: ns + (calls.get(key)?.ns ?? 0)});
+    }
+  }
+  return {tiers: [...tiers.values()], calls: [...calls.values()]};
+}
+
+/**
+ * Of the routes on which the cause's time was spent, the one with the most.
+ * @type {(rows: Routed[], cause: Cause|undefined) => string[]}
+ */
+function guiltyRoute(rows, cause) {
+  const own = rows.filter(
+      row => row.kind === cause?.kind && row.tier === cause.tier &&
+          (cause.host ?? row.host) === row.host);
+  return own[d3.scan(own.map(row => -row.ns))]?.route ?? [];
+}
+
+/**
+ * In columns by depth, each in the order of names, so that the map holds still.
+ * @param {Tier[]} tiers
+ */
+function place(tiers) {
+  const depths = [...new Set(tiers.map(tier => tier.depth))].sort((a, b) => a - b);
+  const columns = depths.map(
+      depth =>
+          tiers.filter(tier => tier.depth === depth).sort((a, b) => a.name.localeCompare(b.name)));
+  const rows = Math.max(...columns.map(column => column.length));
+  columns.forEach((column, x) => column.forEach((tier, y) => {
+    tier.x = 2 + x * (BOX.width + GAP.x);
+    tier.y = 2 + (y + (rows - column.length) / 2) * (BOX.height + GAP.y);
+  }));
+  return {
+    width: columns.length * (BOX.width + GAP.x) - GAP.x + 4,
+    height: rows * (BOX.height + GAP.y) + GAP.y
+  };
+}
+
+/** @type {(svg: any, call: Call, guilty: boolean, label: string) => void} */
+function drawCall(svg, {from, to}, guilty, label) {
+  const [x0, y0, x1, y1] =
+      [from.x + BOX.width, from.y + BOX.height / 2, to.x - 7, to.y + BOX.height / 2];
+  // A call that does not lead to the next column dips under the boxes in its way.
+  const dip = to.x - from.x === BOX.width + GAP.x ? 0 : BOX.height;
+  const group = svg.append('g').attr('class', guilty ? 'call guilty' : 'call');
+  group.append('path').attr(
+      'd', `M${x0},${y0}C${x0 + 40},${y0 + dip} ${x1 - 40},${y1 + dip} ${x1},${y1}`);
+  group.append('polygon').attr('points', `${x1},${y1 - 4} ${x1 + 7},${y1} ${x1},${y1 + 4}`);
+  group.append('text')
+      .attr('x', (x0 + x1) / 2)
+      .attr('y', (y0 + y1) / 2 + 0.75 * dip - 6)
+      .text(label);
+  group.append('title').text(`${from.name} calls ${to.name}`);
+}
+
+/** @type {(svg: any, tier: Tier, role: string, label: string) => void} */
+function drawTier(svg, {name, x, y}, role, label) {
+  const box = svg.append('a')
+                  .attr('href', changed({view: 'find', tier: name}))
+                  .attr('class', `tier ${role}`)
+                  .attr('transform', `translate(${x},${y})`);
+  box.append('rect').attr('width', BOX.width).attr('height', BOX.height).attr('rx', 7);
+  box.append('circle').attr('cx', 13).attr('cy', 14).attr('r', 4).style('fill', tierColour(name));
+  box.append('text')
+      .attr('class', 'name')
+      .attr('x', 23)
+      .attr('y', 18)
+      .text(name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
+  box.append('text').attr('x', 23).attr('y', 35).text(label);
+  box.append('title').text(`Find requests through ${name}`);
+}
+
+/** @type {(rows: Routed[], why: Why) => import('./dom.js').Child} */
+export function tierMap(rows, why) {
+  const all = survey(rows);
+  if (all.tiers.length === 0) return el('p.muted', 'No request ended in the range.');
+  const [cause] = why.causes;
+  const route = guiltyRoute(rows, cause);
+  const tiers = all.tiers.sort((a, b) => b.total - a.total)
+                    .filter((tier, rank) => rank < MOST_TIERS || route.includes(tier.name));
+  const {width, height} = place(tiers);
+  const svg = d3.create('svg')
+                  .attr('viewBox', `0 0 ${width} ${height}`)
+                  .style('max-width', `${width}px`)
+                  .style('min-width', `${0.55 * width}px`);
+  /** @param {number} ns */
+  const mean = (ns) => duration(ns / Math.max(why.range.requests, 1));
+  for (const call of all.calls.filter(({from, to}) => tiers.includes(from) && tiers.includes(to))) {
+    drawCall(
+        svg, call,
+        route.some((name, i) => name === call.from.name && route[i + 1] === call.to.name),
+        mean(call.ns));
+  }
+  for (const tier of tiers) {
+    const role = tier.name === route[route.length - 1] ? 'guilty culprit' :
+        route.includes(tier.name)                      ? 'guilty' :
+                                                         '';
+    drawTier(svg, tier, role, `${mean(tier.own)} own`);
+  }
+  const hidden = all.tiers.length - tiers.length;
+  return [
+    el('div.scroll.tiers', svg.node()),
+    el('small', 'Mean time of a request in each tier, and in each call.',
+       route.length > 0 && ' Red leads to the first cause.',
+       cause?.calls && ` Its calls: ${callsText(cause.calls)}.`,
+       hidden > 0 && ` ${count(hidden)} lighter tiers are left out.`),
+  ];
+}
