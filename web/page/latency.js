@@ -146,16 +146,17 @@ export function latencyView(route) {
   };
   const hint = el('span.muted.mouse', 'Drag to explain a range. Shift-drag to set the baseline.');
   const empty = set(welcome(), {hidden: true});
-  const results = el(
-      'div.view', slots.verdict.element,
-      el('section.card',
-         el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
-         chart.element, el('div.bar', heatmapKey(), hint),
-         el('div.bar', periods(route, chart), slots.actions.element)),
-      el('div.columns',
-         el('div.view', card('Causes of the rise', slots.causes.element), slots.endpoints.element),
-         el('div.view', card('Tiers', slots.tiers.element),
-            card('Slowest requests in the range', slots.slowest.element))));
+  const results =
+      el('div.view', slots.verdict.element,
+         el('section.card',
+            el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
+            chart.element, el('div.bar', heatmapKey(), hint),
+            el('div.bar', periods(route, chart), slots.actions.element)),
+         el('div.columns',
+            el('div.view', card('Causes of the rise', slots.causes.element),
+               card('Tiers', slots.tiers.element)),
+            el('div.view', slots.endpoints.element,
+               card('Slowest requests in the range', slots.slowest.element))));
   results.hidden = true;
 
   /** @type {(why: Why, signal: AbortSignal) => Promise<void>} */

@@ -121,7 +121,7 @@ export function tierMap(rows, why) {
   const svg = d3.create('svg')
                   .attr('viewBox', `0 0 ${width} ${height}`)
                   .style('max-width', `${width}px`)
-                  .style('min-width', `${0.55 * width}px`);
+                  .style('min-width', `${0.8 * width}px`);
   /** @param {number} ns */
   const mean = (ns) => duration(ns / Math.max(why.range.requests, 1));
   for (const call of all.calls.filter(({from, to}) => tiers.includes(from) && tiers.includes(to))) {
