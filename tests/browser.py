@@ -34,14 +34,15 @@ class Page:
         self.driver.get(url)
 
     def texts(self, selector: str) -> list[str]:
-        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText)"
+        script = """return [...document.querySelectorAll(arguments[0])]
+            .map(e => e.innerText ?? e.textContent)"""
         return self.driver.execute_script(script, selector)
 
     def see(self, selector: str, pattern: str = "") -> str:
         """Waits for an element whose text matches, and returns that text."""
 
         def matching() -> list[str]:
-            return [t for t in self.texts(selector) if t is None or re.search(pattern, t, re.S)]
+            return [t for t in self.texts(selector) if re.search(pattern, t, re.S)]
 
         try:
             return wait_until(matching, f"{pattern!r} in {selector}", 60)[0]
@@ -108,7 +109,8 @@ class Page:
     def swipe(self, begin, end, down=0):
         """With a finger, over a part of the heat map's width."""
         box = self.script(
-            "arguments[0].scrollIntoView({block: 'center'}); return arguments[0].getBoundingClientRect()",
+            """arguments[0].scrollIntoView({block: 'center'});
+            return arguments[0].getBoundingClientRect()""",
             self.find(".heatmap .overlay"),
         )
         for step, kind in enumerate(["touchStart", *["touchMove"] * 8, "touchEnd"]):

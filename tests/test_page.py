@@ -107,7 +107,7 @@ def test_every_name_stays_text(page, url):
     spoil = f"""const parse = JSON.parse, evil = {json.dumps(HOSTILE + "x" * 200)};
         const names = ['thread', 'tier', 'lock', 'text', 'verdict', 'note', 'client', 'address'];
         JSON.parse = text => parse(text, (key, value) =>
-            names.includes(key) ? evil : key === 'route' ? value.map(tier => evil + tier) : value);"""
+            names.includes(key) ? evil : key === 'route' ? value.map(t => evil + t) : value);"""
     page.open_with(url, spoil)
     for click, selector in ("Latency", ".chain"), ("Open a request", ".parties"), ("Fleet", "td"):
         page.click(click)
@@ -193,7 +193,8 @@ def test_on_a_phone_a_swipe_scrolls_and_a_button_makes_it_choose(page, url):
 
         page.click("Open a request")
         page.see(".waterfall")
-        cut = "return [...document.querySelectorAll('.label .key')].filter(e => e.scrollWidth > e.clientWidth)"
+        cut = """return [...document.querySelectorAll('.label .key')]
+            .filter(e => e.scrollWidth > e.clientWidth)"""
         assert page.script(cut) == [] and page.fits()
         ticks = page.script(
             """return [...document.querySelectorAll('.axis span')].map(tick => {
@@ -208,9 +209,8 @@ def test_on_a_phone_a_swipe_scrolls_and_a_button_makes_it_choose(page, url):
 def test_the_map_of_tiers_marks_the_way_to_the_cause(page, url):
     page.open(url)
     page.see(".tier.culprit")
-    names = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent).sort()"
-    assert page.script(names, ".tier.culprit .name") == ["ledger"]
-    assert page.script(names, ".call.guilty title") == ["gateway calls order", "order calls ledger"]
+    assert page.texts(".tier.culprit .name") == ["ledger"]
+    assert sorted(page.texts(".call.guilty title")) == ["gateway calls order", "order calls ledger"]
     page.open(f"{url}#range={START + 3}..{START + 5}")
     page.see(".tier")
     assert page.texts(".tiers .guilty") == []
@@ -223,7 +223,8 @@ def test_a_note_links_to_the_range_that_it_names(page, url):
     page.find(".verdict p a").click()
     page.see(".sides", "Range.*requests")
     assert "--" not in page.texts(".verdict")[0]
-    words = "import('./notes.js').then(({withLinks}) => arguments[1](withLinks(arguments[0]).map(p => p.hash ?? p)))"
+    words = """import('./notes.js').then(
+        ({withLinks}) => arguments[1](withLinks(arguments[0]).map(part => part.hash ?? part)))"""
     page.open(url)
     assert page.driver.execute_async_script(words, "Ask with --percentile 99.9.") == [
         "Ask with ",

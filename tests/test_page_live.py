@@ -1,4 +1,4 @@
-"""The page against a cluster under load: refreshes disturb nothing, and old data never looks live."""
+"""The page of a cluster under load: refreshes disturb nothing, and old data never looks live."""
 
 import re
 import signal
