@@ -1,0 +1,149 @@
+"""The upgrade from the last release, under load, with its collectors still sending."""
+
+import json
+import signal
+import subprocess
+import tarfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from lab.cluster import STITCH, Cluster, wait_until
+from tests.processes import free_port, output, running
+from tests.test_stored_formats import ARCHIVES, assert_holds
+
+RELEASE = "f5fd572"
+# One tier on one host. With a second port it calls that for each request.
+SERVER = """
+import socket, sys
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+print(flush=True)
+sys.stdin.readline()
+below = [socket.create_connection(("127.0.0.1", int(port))) for port in sys.argv[2:]]
+client = listener.accept()[0]
+while client.recv(9):
+    for server in below:
+        server.sendall(b"ask")
+        server.recv(9)
+    client.sendall(b"done")
+"""
+# Asks until its input ends, and prints how often.
+CLIENT = """
+import select, socket, sys
+server, count = socket.create_connection(("127.0.0.1", int(sys.argv[1]))), 0
+while not select.select([sys.stdin], [], [], 0.001)[0]:
+    server.sendall(b"ask")
+    count += bool(server.recv(9))
+print(count)
+"""
+PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+
+
+@pytest.fixture(scope="module")
+def released():
+    build = Path(__file__).resolve().parents[1] / "tools/build-release"
+    return subprocess.check_output([build, RELEASE], text=True).strip()
+
+
+def ask(program, cluster, *question):
+    lines = output(program, *question, "--json", f"--cluster={cluster.address}").splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def await_final(cluster, time_ns):
+    def final():
+        try:
+            return (cluster.json("status")["final_before_ns"] or 0) >= time_ns
+        except RuntimeError:
+            return False
+
+    wait_until(final, "the windows to become final")
+
+
+def start_tier(stack, program, cluster, tier, *ports):
+    """A server, and a collector that has traced it from before its first connection."""
+    server = stack.enter_context(running(["/usr/bin/python3", "-c", SERVER, *ports], **PIPES))
+    server.stdout.readline()
+    log = cluster.data / f"{tier}.log"
+    flags = (
+        f"--host={tier}-1",
+        f"--tier={tier}",
+        f"--spool={cluster.data}/{tier}",
+        f"--pid={server.pid}",
+    )
+    command = [program, "collect", f"--cluster={cluster.address}", *flags]
+    collector = stack.enter_context(running(command, stderr=stack.enter_context(log.open("w"))))
+    wait_until(lambda: "tracing as" in log.read_text(), f"the collector of {tier}")
+    print(file=server.stdin, flush=True)
+    return collector
+
+
+def test_nothing_is_lost_and_old_results_read_as_before(
+    released, tracing_works, tmp_path, monkeypatch
+):
+    with tarfile.open(ARCHIVES / "0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path / "stored")
+    fleet = json.loads((tmp_path / "stored/expected.json").read_text())["fleet"]
+    with ExitStack() as stack:
+        monkeypatch.setattr("lab.cluster.STITCH", released)
+        cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=3))
+        front, back = free_port(), free_port()
+        collectors = [
+            start_tier(stack, released, cluster, "back", back),
+            start_tier(stack, released, cluster, "front", front, back),
+        ]
+        replay = [
+            released,
+            "replay",
+            "--shift",
+            f"--cluster={cluster.address}",
+            tmp_path / "stored/fleet",
+        ]
+        replaying = stack.enter_context(running(replay))
+        client = stack.enter_context(running(["/usr/bin/python3", "-c", CLIENT, front], **PIPES))
+        before = (int(time.time()) + 6) * 10**9
+        await_final(cluster, before)
+        questions = [(name, f"--range=..{before / 1e9}") for name in ("windows", "requests")]
+        stored = [ask(released, cluster, *question) for question in questions]
+        assert len(stored[1]) > 500
+        example = stored[1][-1]["id"]
+        shown = ask(released, cluster, "show", example)
+
+        # All stitchers stop once, for long enough that the collectors must spool.
+        for node in cluster.nodes:
+            node.signal(signal.SIGTERM)
+        wait_until(lambda: not any(node.alive() for node in cluster.nodes), "the stitchers to end")
+        wait_until(lambda: list(cluster.data.glob("front/*.batches")), "a spool")
+        monkeypatch.undo()
+        for node in cluster.nodes:
+            node.command[0] = STITCH
+            node.start()
+        await_final(cluster, time.time_ns())
+
+        # From now on stitchers can be replaced one at a time.
+        for node in cluster.nodes:
+            wait_until(lambda: not cluster.json("status")["repairing"], "every copy")
+            node.kill()
+            node.start()
+            await_final(cluster, time.time_ns())
+
+        asked = int(client.communicate()[0])
+        assert replaying.wait(120) == 0
+        for collector in collectors:
+            collector.terminate()
+            assert collector.wait(60) == 0
+        audit = cluster.settle()
+        assert audit["balanced"] and not any(audit["lost"].values())
+        assert audit["unmatched"]["malformed"] == audit["unmatched"]["late"] == 0
+
+        ours = cluster.lines("requests", "--entry=front")
+        assert len(ours) == asked
+        assert {tuple(hop["tier"] for hop in request["hops"]) for request in ours} == {
+            ("front", "back")
+        }
+        assert len(cluster.lines("requests")) == asked + fleet["requests"]
+        for program in STITCH, released:
+            assert_holds([ask(program, cluster, *question) for question in questions], stored)
+            assert_holds(ask(program, cluster, "show", example), shown)
