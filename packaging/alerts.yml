@@ -3,13 +3,32 @@ groups:
   - name: stitch
     rules:
       - alert: StitchLatencyRose
+        # The verdict's own baseline needs no history here, and outlasts a long incident.
         expr: |
+          max by (job, entry) (stitch_verdict_latency_seconds > 1.5 * stitch_verdict_baseline_seconds)
+          or
           max by (job, entry) (stitch_latency_p99_seconds)
             > 1.5 * max by (job, entry) (quantile_over_time(0.5, stitch_latency_p99_seconds[30m] offset 5m))
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "p99 at {{ $labels.entry }} is {{ $value | humanizeDuration }}, over 1.5 times its usual; run `stitch why --entry {{ $labels.entry }}`"
+          # The cause is in the text and not in a label, so that a changed cause is not a new alert.
+          summary: >-
+            p99 at {{ $labels.entry }} is {{ $value | humanizeDuration }}, over 1.5 times its usual;
+            {{ with printf "topk(1, stitch_verdict_cause_ratio{job=%q,entry=%q,rank='1'})" $labels.job $labels.entry | query -}}
+            {{ first . | value | humanizePercentage }} of the rise is {{ first . | label "text" }}
+            {{- else -}}
+            no cause is known yet
+            {{- end }}
+          description: "Run `stitch why --entry {{ $labels.entry }}`, or open the page"
+      - alert: StitchRequestsFail
+        expr: max by (job, entry, endpoint, tier) (stitch_verdict_failed_ratio)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of requests{{ with $labels.endpoint }} for {{ . }}{{ end }} at {{ $labels.entry }}
+            now fail{{ with $labels.tier }}, in {{ . }}{{ end }}
       - alert: StitchHostLags
         expr: max by (job, host) (stitch_host_lag_seconds) > 30
         for: 1m

@@ -15,6 +15,8 @@ tests:
       - {series: 'stitch_meta_store_writable{job="s"}', values: 1x40 0x10}
       - {series: 'stitch_ready{job="s", instance="a"}', values: 1x40 0x10}
       - {series: 'stitch_overloaded{job="s"}', values: 0x40 1x10}
+      - {series: 'stitch_certificate_expiry_timestamp_seconds{job="s", use="cluster"}', values: 2594700x50}
+      - {series: 'stitch_verdict_failed_ratio{job="s", entry="web", tier="db"}', values: _x41 0.2x9}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 39m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -30,3 +32,5 @@ tests:
           - {labels: '{alertname="StitchShortOfCopies"}', value: 1}
           - {labels: '{alertname="StitchAuditFails"}', value: 1}
           - {labels: '{alertname="StitchLostResults"}', value: 1}
+          - {labels: '{alertname="StitchCertificateExpires"}', value: 1}
+          - {labels: '{alertname="StitchRequestsFail"}', value: 1}

@@ -64,3 +64,10 @@ def page(browser):
     log = browser.driver.get_log("browser")
     refused_question = r"^http://127\.0\.0\.1:\d+/api/v1/\S+ - Failed to load resource"
     assert [line for line in log if not re.match(refused_question, line["message"])] == []
+
+
+@pytest.fixture(scope="session")
+def tools():
+    """The folder with Prometheus and Alertmanager."""
+    output(REPOSITORY / "tools/fetch-test-tools")
+    return REPOSITORY / "build/test-tools/usr/bin"

@@ -11,7 +11,6 @@ import socket
 import ssl
 import subprocess
 import threading
-import urllib.parse
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -72,12 +71,6 @@ def cluster(recordings, tmp_path_factory):
         started.json("replay", "--speed", "max", str(recordings))
         started.settle()
         yield started
-
-
-@pytest.fixture(scope="module")
-def tools():
-    subprocess.run([ROOT / "tools/fetch-test-tools"], check=True)
-    return TOOLS / "usr/bin"
 
 
 def get(address, path, method="GET", **headers):
@@ -240,46 +233,6 @@ def test_a_token_file_holds_nothing_else(recordings, tmp_path, text):
     (tmp_path / "token").write_text(text)
     flags = "--input", recordings, "--http=127.0.0.1:0", "--token-file", tmp_path / "token"
     assert "only a token" in stitch("ui", *flags, code=2)
-
-
-def test_prometheus_scrapes_a_live_cluster(tools, tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
-        target, address = cluster.nodes[0].http, free_address()
-        job = {"job_name": "s", "scrape_interval": "1s", "static_configs": [{"targets": [target]}]}
-        rules = str(ROOT / "packaging/alerts.yml")
-        (tmp_path / "config").write_text(
-            json.dumps({"scrape_configs": [job], "rule_files": [rules]})
-        )
-        fleet = "--hosts=3", "--seconds=300", "--rate=20000", f"--prefix={HOSTILE}"
-        flags = "--config.file=config", f"--web.listen-address={address}", "--storage.tsdb.path=db"
-
-        def query(expression):
-            try:
-                status, body = get(address, "/api/v1/query?query=" + urllib.parse.quote(expression))
-            except OSError:
-                return None
-            return status == 200 and json.loads(body)["data"]["result"]
-
-        with (
-            running(STITCH_LAB, "fleet", *fleet, "--cluster", cluster.address),
-            running(tools / "prometheus", *flags, cwd=tmp_path),
-        ):
-            wait_until(lambda: query("stitch_latency_p99_seconds > 0"), "a scraped latency")
-            wait_until(lambda: query("count(stitch_host_lag_seconds) == 3"), "every host's lag")
-            hosts = {series["metric"]["host"] for series in query("stitch_host_lag_seconds")}
-            assert hosts == {host["host"] for host in cluster.json("status")["hosts"]}
-            status = cluster.run("status")  # It lists hosts only until their streams are sealed.
-            assert "\\x1b[2J" in status and "\x1b" not in status
-            metrics = get(target, "/metrics")[1]
-    subprocess.run([tools / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
-    for name in re.findall(r"stitch_\w+", Path(rules).read_text()):
-        assert f"# TYPE {name} " in metrics
-
-
-def test_alerts_fire_on_trouble_only(tools):
-    subprocess.run(
-        [tools / "promtool", "test", "rules", ROOT / "tests/alerts_test.yml"], check=True
-    )
 
 
 def test_a_trace_has_nested_slices_and_bound_arrows(recordings, requests):

@@ -1,7 +1,10 @@
 #include "query/export/spans.h"
 
+#include <absl/strings/escaping.h>
+
 #include <boost/endian/conversion.hpp>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/core/hash.h"
@@ -37,6 +40,15 @@ void SetEndpoint(otlp::Span& span, const std::string& side, const Json& endpoint
   const size_t bracket = text.starts_with('[') ? 1 : 0;
   Set(span, side + ".address", text.substr(bracket, colon - 2 * bracket));
   Set(span, side + ".port", std::stoi(text.substr(colon + 1)));
+}
+
+// The trace that the application itself put the request in. A proxy in front may have started it,
+// so that only the hops below the root show it.
+std::optional<std::string> OwnersTrace(const Json& request) {
+  for (const Json& hop : request["hops"]) {
+    if (hop.contains("trace_id")) return absl::HexStringToBytes(hop["trace_id"].get<std::string>());
+  }
+  return std::nullopt;
 }
 
 // A holder serves another request, or none, so it is an attribute and never a parent.
@@ -79,14 +91,21 @@ void SpanBatch::Add(std::string_view line) {
   const Json request = Json::parse(line);
   const RequestId id = ParseId(request["id"].get<std::string>()).value();
   const auto span_id = [&](uint64_t hop) { return BigEndian(Mix(id.hash, hop) | 1); };
+  const std::string trace =
+      OwnersTrace(request).value_or(BigEndian(id.window) + BigEndian(id.hash));
   size_t index = 0;
   for (const Json& hop : request["hops"]) {
     otlp::Span& span =
         NewSpan(hop["tier"], hop["host"], hop["pid"].is_null() ? 0 : hop["pid"].get<int64_t>());
     const Nanos start = request["start_ns"].get<Nanos>() + hop["offset_ns"].get<Nanos>();
-    span.set_trace_id(BigEndian(id.window) + BigEndian(id.hash));
+    span.set_trace_id(trace);
     span.set_span_id(span_id(index++));
-    span.set_name(hop["tier"].get<std::string>());
+    span.set_name(hop.value("endpoint", "").find('/') != std::string::npos
+                      ? hop["endpoint"].get<std::string>()
+                      : hop["tier"].get<std::string>());
+    if (hop.value("failed", false)) span.mutable_status()->set_code(otlp::Span::Status::ERROR);
+    for (const char* field : {"endpoint", "unit"})
+      Set(span, std::string("stitch.") + field, hop.value(field, Json()));
     span.set_kind(otlp::Span::SERVER);
     span.set_start_time_unix_nano(start);
     span.set_end_time_unix_nano(start + hop["end_mono_ns"].get<Nanos>() -

@@ -1,43 +1,19 @@
 #include "query/http/metrics.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/core/time.h"
 #include "base/heap/heap.h"
 #include "base/system/expiry.h"
+#include "query/http/cause_metrics.h"
 
 namespace stitch {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using Json = Exposition::Json;
 
-class Exposition {
- public:
-  // A name that ends in _total is a counter.
-  Exposition& Family(std::string_view name, std::string_view help) {
-    name_ = fmt::format("stitch_{}", name);
-    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
-    return *this;
-  }
-  void Sample(double value) { text_ += fmt::format("{} {}\n", name_, value); }
-  // Names are printable, so JSON's escapes for them are Prometheus's too.
-  void Sample(std::string_view label, const Json& name, double value) {
-    text_ += fmt::format("{}{{{}={}}} {}\n", name_, label, name.dump(), value);
-  }
-  void Reasons(const Json& counts) {
-    for (const auto& [reason, count] : counts.items()) Sample("reason", reason, count);
-  }
-  std::string Take() { return std::move(text_); }
-
- private:
-  std::string name_;
-  std::string text_;
-};
-
-double Seconds(const Json& ns) { return ns.is_null() ? 0 : ns.get<double>() / kSecond; }
+constexpr Nanos kPatience = 2 * kSecond;
 
 void OwnNode(const Json& node, Exposition& out) {
   struct Metric {
@@ -151,18 +127,34 @@ std::string Metrics(Answerer& answerer, bool ready) {
   out.Family("certificate_expiry_timestamp_seconds", "When each certificate in use runs out.");
   for (const auto& [use, expiry] : NotedExpiries()) out.Sample("use", use, Seconds(expiry));
   bool answered = true;
-  const auto add = [&](const Question& question, void (*write)(const Json&, Exposition&)) {
+  const auto ask = [&](const Question& question) {
+    return Json::parse(answerer.Ask(question).lines);
+  };
+  const auto add = [&](const std::function<void()>& write) {
     try {
-      if (answered) write(Json::parse(answerer.Ask(question).lines), out);
+      if (answered) write();
     } catch (const NotFound&) {
       return;  // Recordings have no status.
     } catch (const Error&) {
       answered = false;
     }
   };
-  add({"status"}, Cluster);
-  add({"heatmap", {{"range", "-1m..now"}, {"columns", "1"}}}, Latency);
-  add({"audit"}, Audit);
+  const Nanos start = SteadyClock();
+  Json minute;
+  add([&] { Cluster(ask({"status"}), out); });
+  add([&] {
+    minute = ask({"heatmap", {{"range", "-1m..now"}, {"columns", "1"}}});
+    Latency(minute, out);
+  });
+  add([&] { Audit(ask({"audit"}), out); });
+  // On a struggling cluster, dearer questions could make the whole scrape time out.
+  answered = answered && SteadyClock() - start < kPatience;
+  add([&] {
+    if (minute.is_null()) return;
+    WriteBlame(answerer, minute["requests"], out);
+    // With no stream open, `why` is about the past.
+    if (minute["live"] == true) WriteVerdicts(answerer, out);
+  });
   out.Family("answering", "1 if the questions behind this scrape were answered.").Sample(answered);
   return out.Take();
 }

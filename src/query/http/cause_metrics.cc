@@ -1,0 +1,108 @@
+#include "query/http/cause_metrics.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <vector>
+
+namespace stitch {
+namespace {
+
+using Json = Exposition::Json;
+
+constexpr size_t kMostTiers = 20;
+constexpr size_t kMostVerdicts = 4;
+constexpr size_t kMostCauses = 3;
+
+Json Field(const Json& object, const char* name) {
+  return object.is_object() ? object.value(name, Json()) : Json();
+}
+
+// With one entry tier the verdict is of all requests, and names none.
+Json EntryOf(const Json& why) {
+  return why["entry"].is_null() && why["entries"].size() == 1 ? why["entries"][0] : why["entry"];
+}
+
+// The verdict of a bare `why`, and those of the other entry tiers in which it saw a rise.
+std::vector<Json> AskWhy(Answerer& answerer) {
+  std::vector<Json> verdicts{Json::parse(answerer.Ask({"why"}).lines)};
+  for (const Json& other : verdicts[0].value("others", Json::array())) {
+    const Json& entry = other["entry"];
+    if (verdicts.size() == kMostVerdicts || entry.is_null() ||
+        std::ranges::count(verdicts, entry, EntryOf) > 0)
+      continue;
+    verdicts.push_back(
+        Json::parse(answerer.Ask({"why", {{"entry", entry.get<std::string>()}}}).lines));
+  }
+  // An incident that is over stays in the verdict for a while, and must not keep an alert firing.
+  std::erase_if(verdicts, [](const Json& why) { return !Field(why, "ended_ns").is_null(); });
+  return verdicts;
+}
+
+Json LabelsOf(const Json& why, size_t rank) {
+  const Json& cause = why["causes"][rank];
+  const Json held_in = Field(cause["holder"], "function");
+  return {
+      {"entry", EntryOf(why)}, {"rank", std::to_string(rank + 1)},
+      {"tier", cause["tier"]}, {"host", cause["host"]},
+      {"kind", cause["kind"]}, {"function", held_in.is_null() ? Field(cause, "function") : held_in},
+      {"text", cause["text"]}};
+}
+
+}  // namespace
+
+void WriteBlame(Answerer& answerer, double requests, Exposition& out) {
+  std::map<std::string, std::map<std::string, double>> by_tier;
+  std::map<std::string, double> totals;
+  ForEachLine(answerer, {"blame", {{"range", "-1m..now"}}}, [&](std::string_view line) {
+    const Json row = Json::parse(line);
+    const std::string tier = row["tier"].is_null() ? "" : row["tier"];
+    by_tier[tier][row["kind"]] += Seconds(row["ns"]);
+    totals[tier] += Seconds(row["ns"]);
+  });
+  std::vector<std::pair<std::string, double>> ranked(totals.begin(), totals.end());
+  std::ranges::sort(ranked, std::greater(), &decltype(ranked)::value_type::second);
+  std::map<std::pair<std::string, std::string>, double> shown;
+  for (size_t rank = 0; rank < ranked.size(); ++rank) {
+    const std::string& tier = ranked[rank].first;
+    for (const auto& [kind, seconds] : by_tier[tier]) {
+      shown[{rank < kMostTiers && !tier.empty() ? tier : "(other)", kind}] += seconds;
+    }
+  }
+  out.Family("blame_seconds",
+             "Mean time of the last minute's requests, by where and how it was spent.");
+  for (const auto& [key, seconds] : shown) {
+    out.Sample({{"tier", key.first}, {"kind", key.second}}, seconds / std::max(requests, 1.0));
+  }
+}
+
+void WriteVerdicts(Answerer& answerer, Exposition& out) {
+  const std::vector<Json> verdicts = AskWhy(answerer);
+  const auto risen = [](const Json& why) { return !why["causes"].empty(); };
+  for (const auto& [name, side] :
+       {std::pair("verdict_latency_seconds", "range"), {"verdict_baseline_seconds", "baseline"}}) {
+    out.Family(name, fmt::format("The p99 in the {} of a rise that is going on.", side));
+    for (const Json& why : verdicts) {
+      if (risen(why)) out.Sample("entry", EntryOf(why), Seconds(why[side]["latency_ns"]));
+    }
+  }
+  out.Family("verdict_cause_ratio", "The share of that rise which each of its first causes has.");
+  for (const Json& why : verdicts) {
+    for (size_t rank = 0; rank < std::min(why["causes"].size(), kMostCauses); ++rank) {
+      out.Sample(LabelsOf(why, rank), why["causes"][rank]["share"]);
+    }
+  }
+  out.Family("verdict_failed_ratio",
+             "The part of requests that fail, while that is up, and where.");
+  for (const Json& why : verdicts) {
+    const Json failures = Field(why, "failures");
+    if (failures.is_null()) continue;
+    out.Sample({{"entry", EntryOf(why)},
+                {"endpoint", failures["endpoint"]},
+                {"tier", failures["tier"]},
+                {"host", failures["host"]}},
+               failures["range"]);
+  }
+}
+
+}  // namespace stitch

@@ -1,0 +1,14 @@
+// Metrics of blame and of the present verdict. However many tiers, hosts and locks there are, a
+// scrape has a bounded number of series.
+#pragma once
+
+#include "query/answers/question.h"
+#include "query/http/exposition.h"
+
+namespace stitch {
+
+// Where the last minute's `requests` spent their time. Both throw as Answerer::Ask does.
+void WriteBlame(Answerer& answerer, double requests, Exposition& out);
+void WriteVerdicts(Answerer& answerer, Exposition& out);
+
+}  // namespace stitch

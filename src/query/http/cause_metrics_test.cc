@@ -1,0 +1,59 @@
+#include "query/http/cause_metrics.h"
+
+#include <gmock/gmock.h>
+
+namespace stitch {
+namespace {
+
+using ::testing::HasSubstr;
+using Json = Exposition::Json;
+
+// A thousand tiers, each with a rise that has a hundred causes.
+struct HugeEstate : Answerer {
+  Page Ask(const Question& question) override {
+    Page page;
+    Json others;
+    for (int i = 0; i < 1000; ++i) {
+      const std::string tier = fmt::format("t{}", i);
+      page.lines += Json{{"tier", tier}, {"kind", "cpu"}, {"ns", kSecond}}.dump() + "\n";
+      others.push_back({{"entry", tier}});
+    }
+    if (question.name == "blame") return page;
+    const Json cause = {{"tier", "db"},      {"host", nullptr}, {"kind", "lock"},
+                        {"holder", nullptr}, {"share", 0.01},   {"text", "a \"lock\""}};
+    const Json side = {{"latency_ns", kSecond}};
+    const std::string entry = question.parameters.empty() ? "t0" : question.parameters.at("entry");
+    return {Json{{"entry", entry},
+                 {"others", others},
+                 {"causes", std::vector(100, cause)},
+                 {"range", side},
+                 {"baseline", side},
+                 {"ended_ns", entry == "t1" ? Json(5) : Json()}}
+                .dump()};
+  }
+};
+
+size_t Series(const std::string& text) { return std::ranges::count(text, '{'); }
+
+TEST(CauseMetrics, LightTiersShareOneLabelAndLoseNoTime) {
+  HugeEstate estate;
+  Exposition out;
+  WriteBlame(estate, 10, out);
+  const std::string text = out.Take();
+  EXPECT_EQ(Series(text), 21);
+  EXPECT_THAT(text, HasSubstr("stitch_blame_seconds{tier=\"(other)\",kind=\"cpu\"} 98\n"));
+}
+
+TEST(CauseMetrics, VerdictsAreFewAndOnlyOfWhatIsGoingOn) {
+  HugeEstate estate;
+  Exposition out;
+  WriteVerdicts(estate, out);
+  const std::string text = out.Take();
+  EXPECT_EQ(Series(text), 3 * (2 + 3));
+  EXPECT_THAT(text,
+              HasSubstr(R"({entry="t3",rank="1",tier="db",kind="lock",text="a \"lock\""} 0.01)"));
+  EXPECT_THAT(text, ::testing::Not(HasSubstr("t1")));
+}
+
+}  // namespace
+}  // namespace stitch
