@@ -76,6 +76,9 @@ def watched(tools, tmp_path_factory):
         )
         for command in (
             [
+                *"unshare --mount --map-root-user sh -c".split(),
+                # Debian's build reads its templates from there, and it is only unpacked.
+                f'mount --bind {tools}/../share /usr/share && exec "$0" "$@"',
                 tools / "prometheus-alertmanager",
                 "--config.file=manager",
                 "--storage.path=alerts",
