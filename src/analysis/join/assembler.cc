@@ -12,9 +12,6 @@ namespace {
 constexpr size_t kSlowOneIn = 100;
 constexpr size_t kLeastSlow = 4;
 constexpr size_t kTypical = 2;
-// A smaller piece has few hops for its labels, and many of its requests are among the slowest.
-// Packing it anew takes a millisecond at most.
-constexpr size_t kStoredAsItCameBytes = 256 << 10;
 // Who calls whom shows in a sample.
 constexpr uint32_t kLearnFromFirst = 128;
 constexpr uint32_t kLearnOneIn = 32;
@@ -47,21 +44,15 @@ class Group {
     piece_ = &piece;
   }
 
-  void Store(Window window, const Forest& forest, std::span<const std::string_view> bundles,
-             std::span<const Unserved> unserved) {
+  void Store(Window window, const Forest& forest, std::span<const Unserved> unserved) {
     if (ranks_.empty()) return;
     std::vector<uint32_t> all;
     std::ranges::transform(ranks_, std::back_inserter(all), &Rank::request);
     const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_));
     std::vector<uint32_t> rest;
     std::ranges::set_difference(all, kept, std::back_inserter(rest));
-    Bytes other;
-    if (all.size() == forest.size() && forest.bytes() >= kStoredAsItCameBytes) {
-      other = StoreAllBut(kept, window, bundles, unserved);
-    } else if (!rest.empty()) {
-      other = StoreOnly(rest, window, forest, unserved);
-    }
-    piece_->SetGraphs(StoreOnly(kept, window, forest, unserved), other);
+    piece_->SetGraphs(StoreRequests(kept, window, forest, unserved),
+                      rest.empty() ? Bytes() : StoreRequests(rest, window, forest, unserved));
   }
 
  private:
@@ -74,7 +65,6 @@ class Assembler {
   Assembler(Window window, std::span<const std::string_view> bundles, size_t older, const Run& run,
             const TracedServers& servers, TopologyLearner* learner, PieceBuilders& pieces)
       : window_(window),
-        bundles_(bundles),
         run_(run),
         servers_(servers),
         learner_(learner),
@@ -85,7 +75,7 @@ class Assembler {
 
   void AssembleAll() {
     for (uint32_t index = 0; index < forest_.size(); ++index) Assemble(index);
-    for (Group* group : {&ordinary_, &whole_}) group->Store(window_, forest_, bundles_, unserved_);
+    for (Group* group : {&ordinary_, &whole_}) group->Store(window_, forest_, unserved_);
     if (!run_.provisional()) return;
     forest_.CopyLatestHops(left_, piece_.remainder().bundles);
     std::ranges::sort(untraced_);
@@ -168,7 +158,6 @@ class Assembler {
   }
 
   const Window window_;
-  const std::span<const std::string_view> bundles_;
   const Run& run_;
   const TracedServers& servers_;
   TopologyLearner* const learner_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "analysis/join/columns.h"
 #include "analysis/join/keys.h"
 #include "analysis/join/trails.h"
 #include "base/core/error.h"
@@ -15,8 +16,9 @@ namespace {
 }  // namespace
 
 Forest::Forest(std::span<const std::string_view> bundles, size_t older) {
-  for (const std::string_view some : bundles) bundle_bytes_ += some.size();
-  members_.reserve(bundle_bytes_ / kTypicalHopBytes);
+  size_t bytes = 0;
+  for (const std::string_view some : bundles) bytes += some.size();
+  members_.reserve(bytes / kTypicalHopBytes);
   size_t roots = 0;
   for (size_t i = 0; i < bundles.size(); ++i) {
     reader_.Read(bundles[i], [&](PackedHop hop, uint64_t tag) {
@@ -159,14 +161,15 @@ void Forest::AttachTrails() {
 }
 
 void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
-  BundleWriter writer(out);
-  std::vector<uint32_t> numbers(size(), kNone);
-  for (uint32_t number = 0; const uint32_t request : requests) numbers[request] = number++;
-  for (const Member& member : members_) {
-    const uint32_t number = numbers[member.request];
-    if (number != kNone) writer.Add(member.hop, TagOf(number, member.role));
+  ColumnWriter writer;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const uint32_t ahead = requests[std::min(i + 2, requests.size() - 1)];
+    roots_[ahead]->hop.Prefetch();
+    for (const Member* member : by_request_[ahead]) member->hop.Prefetch();
+    writer.Add(root(requests[i]), Role::kRoot);
+    for (const Member* member : by_request_[requests[i]]) writer.Add(member->hop, member->role);
   }
-  writer.End();
+  writer.Finish(out);
 }
 
 void Forest::CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const {

@@ -31,7 +31,6 @@ class Forest {
   explicit Forest(std::span<const std::string_view> bundles, size_t older = 0);
 
   uint32_t size() const { return roots_.size(); }
-  size_t bytes() const { return bundle_bytes_; }
   PackedHop root(uint32_t request) const { return roots_[request]->hop; }
   // With its window, the request's id. It ends in the root's shard, which says where it is stored.
   static uint64_t HashOf(const PackedHop::Prefix& root);
@@ -39,7 +38,7 @@ class Forest {
   // Valid until the next call. It is quickest to take the requests in order.
   Tree& Link(uint32_t request);
 
-  // Bundles of these requests alone, numbered by their place in the list.
+  // The columns of these requests alone, numbered by their place in the list.
   void Copy(std::span<const uint32_t> requests, WireWriter& out) const;
   // Their closed hops that are not from earlier windows, tagged as in a host window.
   void CopyLatestHops(std::span<const uint32_t> requests, WireWriter& out) const;
@@ -68,7 +67,6 @@ class Forest {
   bool Attach(Tree::CallRef call, stitch::Link first, uint32_t last);
   void AttachTrails();
 
-  size_t bundle_bytes_ = 0;
   BundleReader reader_;
   std::vector<Member> members_;
   std::vector<const Member*> roots_;

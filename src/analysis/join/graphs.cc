@@ -4,7 +4,7 @@
 
 #include "analysis/graph/fields.h"
 #include "analysis/join/blame.h"
-#include "analysis/join/concatenation.h"
+#include "analysis/join/columns.h"
 #include "analysis/join/piece.h"
 #include "base/core/lz4_block.h"
 #include "base/core/version.h"
@@ -17,28 +17,16 @@ constexpr uint8_t kOldestVersion = 2;
 constexpr uint8_t kVersion = 3;
 constexpr std::string_view kWhat = "a block of stored requests";
 
-void PutHead(Window window, std::span<const uint32_t> others, std::span<const Unserved> unserved,
-             WireWriter& out) {
-  out.Fixed(kVersion);
-  out.Signed(window);
-  out.Varint(others.size());
-  for (const uint32_t request : others) out.Varint(request);
-  out.Varint(unserved.size());
-  for (const auto& [request, call] : unserved) {
-    for (const uint32_t field : {request, call.node, call.call}) out.Varint(field);
-  }
-}
-
 std::span<const Unserved> Of(uint32_t request, std::span<const Unserved> unserved) {
   return std::ranges::equal_range(unserved, request, {}, &Unserved::request);
 }
 
 struct Stored {
   explicit Stored(std::string_view graphs) : in(graphs) {
-    ReadVersion(in, kOldestVersion, kVersion, kWhat);
+    in_columns = kOldestVersion < ReadVersion(in, kOldestVersion, kVersion, kWhat);
     window = in.Signed();
     const auto number = [&] { return static_cast<uint32_t>(in.Varint()); };
-    others.resize(in.Count());
+    others.resize(in_columns ? 0 : in.Count());
     std::ranges::generate(others, number);
     unserved.resize(in.Count());
     for (Unserved& one : unserved) one = {number(), {number(), number()}};
@@ -47,7 +35,9 @@ struct Stored {
   // Once only. The forest is valid as long as this is.
   Forest Open() {
     std::string_view bundles;
-    if (const size_t size = in.Varint(); size > 0) {
+    if (in_columns) {
+      bundles = plain = BundlesFromColumns(in.rest());
+    } else if (const size_t size = in.Varint(); size > 0) {
       DecompressLz4(in.rest(), size, kWhat, plain);
       bundles = plain;
     } else {
@@ -58,39 +48,32 @@ struct Stored {
   bool Has(uint32_t request) const { return !std::ranges::binary_search(others, request); }
 
   WireReader in;
+  bool in_columns = false;
   Window window = 0;
-  std::vector<uint32_t> others;
+  std::vector<uint32_t> others;  // In version 2: requests that are here, but count elsewhere.
   std::vector<Unserved> unserved;
   std::string plain;
 };
 
 }  // namespace
 
-Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
-                  std::span<const std::string_view> bundles, std::span<const Unserved> unserved) {
-  Concatenation graphs;
-  PutHead(window, others, unserved, graphs.fields());
-  graphs.fields().Varint(0);
-  for (const std::string_view some : bundles) graphs.Raw(some);
-  return graphs.Finish();
-}
-
-Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
-                std::span<const Unserved> unserved) {
+Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
+                    std::span<const Unserved> unserved) {
   std::vector<Unserved> renumbered;
   for (uint32_t number = 0; number < requests.size(); ++number) {
     for (const Unserved& one : Of(requests[number], unserved)) {
       renumbered.push_back({number, one.call});
     }
   }
-  WireWriter bundles;
-  forest.Copy(requests, bundles);
-  std::string room;
-  Concatenation graphs;
-  PutHead(window, {}, renumbered, graphs.fields());
-  graphs.fields().Varint(bundles.size());
-  graphs.Raw(CompressLz4(bundles.view(), room));
-  return graphs.Finish();
+  WireWriter out;
+  out.Fixed(kVersion);
+  out.Signed(window);
+  out.Varint(renumbered.size());
+  for (const auto& [request, call] : renumbered) {
+    for (const uint32_t field : {request, call.node, call.call}) out.Varint(field);
+  }
+  forest.Copy(requests, out);
+  return Bytes(out.Take());
 }
 
 struct StoredRequests::State {
@@ -150,7 +133,8 @@ std::optional<std::string> FindRequest(std::string_view graphs, RequestId id) {
   const join::Forest forest = stored.Open();
   for (uint32_t request = 0; request < forest.size(); ++request) {
     if (join::Forest::HashOf(forest.root(request).prefix()) == id.hash && stored.Has(request)) {
-      return std::string(join::StoreOnly({&request, 1}, id.window, forest, stored.unserved).view());
+      return std::string(
+          join::StoreRequests({&request, 1}, id.window, forest, stored.unserved).view());
     }
   }
   return std::nullopt;

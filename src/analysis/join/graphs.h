@@ -19,17 +19,11 @@ struct Unserved {
   Tree::CallRef call;
 };
 
-// Lists are in the order of their requests.
+// Both lists are in the order of their requests.
+Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
+                    std::span<const Unserved> unserved);
 
-// All the requests of `bundles` but `others`. The bytes are kept as they came.
-Bytes StoreAllBut(std::span<const uint32_t> others, Window window,
-                  std::span<const std::string_view> bundles, std::span<const Unserved> unserved);
-
-// These requests alone, copied and compressed.
-Bytes StoreOnly(std::span<const uint32_t> requests, Window window, const Forest& forest,
-                std::span<const Unserved> unserved);
-
-// Reads what those two stored, and decodes only the requests that are asked for. The bytes must
+// Reads what that stored, and decodes only the requests that are asked for. The bytes must
 // outlive it. All throws Error.
 class StoredRequests {
  public:

@@ -29,7 +29,9 @@ inline unsigned __int128 OrderOf(Link link) {
 }
 
 // False for a call that only connected, or never got that far.
-inline bool WroteBytes(const CallRange& call) { return call.size > 0 && call.link.connection != 0; }
+inline bool WroteBytes(const CallRange& call) {
+  return call.size > 0 && call.link.connection != 0 && !call.lead;
+}
 
 using CallId = uint64_t;
 // Stands for calls that nothing tells apart. None of them gets the callee.
