@@ -181,19 +181,21 @@ TEST(LateHosts, AStitcherThatDiesTakesNoProvisionalResultWithIt) {
   }
 }
 
-// With etcd away nothing is late, so the seal has only the edges of windows left to join.
+// With etcd away nothing is late, and until the incident no request is long. So the seal has only
+// the edges of windows left to join.
 TEST(LateHosts, WhatIsWholeIsJoinedOnce) {
-  Play({.seed = kPlainSeed, .duration = 40 * kSecond}, [](Rig& rig, Observer& observer) {
-    rig.world.faults.etcd_away = true;
-    observer.Watch(25 * kSecond);
-    observer.joined_bytes[results::wire::FINAL] = 0;
-    rig.world.faults.etcd_away = false;
-    const Window drafted = observer.Reader().GetExtent().windows.end;
-    while (observer.Reader().GetExtent().final_before < drafted) observer.Watch(kSecond / 4);
-    EXPECT_LT(observer.joined_bytes[results::wire::FINAL],
-              observer.joined_bytes[results::wire::FRESH] / 5);
-    EXPECT_THAT(rig.log(), Not(HasSubstr("seemed whole")));
-  });
+  Play({.seed = kPlainSeed, .nodes = 1, .duration = 100 * kSecond},
+       [](Rig& rig, Observer& observer) {
+         rig.world.faults.etcd_away = true;
+         observer.Watch(15 * kSecond);
+         observer.joined_bytes[results::wire::FINAL] = 0;
+         rig.world.faults.etcd_away = false;
+         const Window drafted = observer.Reader().GetExtent().windows.end;
+         while (observer.Reader().GetExtent().final_before < drafted) observer.Watch(kSecond / 4);
+         EXPECT_LT(observer.joined_bytes[results::wire::FINAL],
+                   observer.joined_bytes[results::wire::FRESH] / 5);
+         EXPECT_THAT(rig.log(), Not(HasSubstr("seemed whole")));
+       });
 }
 
 }  // namespace

@@ -89,6 +89,10 @@ class ClusterView {
   // Nothing if some stream's count cannot be had just now.
   virtual void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) = 0;
 
+  // Answers are getting old. Until this is called with 0, tenures that have not come as far as
+  // `before` are sliced only a little faster than time passes.
+  virtual void HoldBacklog(Window before) = 0;
+
   // A live node that drains stays a member while this is true. It is false at first.
   virtual void SetHoldsResults(bool holds) = 0;
   virtual void SetResultsHealth(const ResultsHealth& health) = 0;

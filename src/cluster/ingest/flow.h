@@ -34,6 +34,9 @@ class Flow {
   bool SealGains() const { return seal_gains_; }
   // Whether every tenure is well past the seal, so that it waits for the join alone.
   bool JoinLags() const { return join_lags_; }
+  // As in ClusterView, and whether that applies to a slicer that has come so far.
+  void HoldBacklog(Window before) { held_before_ = before; }
+  bool Held(Window complete_before) const { return complete_before < held_before_; }
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
   bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
@@ -49,6 +52,7 @@ class Flow {
   size_t copies_ = 1;
   Nanos measured_at_ = 0;
   Window sealed_then_ = 0;
+  Window held_before_ = 0;
   bool seal_gains_ = false;
   bool join_lags_ = false;
 };

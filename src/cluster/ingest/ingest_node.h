@@ -48,6 +48,7 @@ class IngestNode : public ClusterView {
     return ingest_.RecordBytes(tenures, windows, most);
   }
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
+  void HoldBacklog(Window before) override { ingest_.HoldBacklog(before); }
   void SetHoldsResults(bool holds) override { holds_results_ = holds; }
   void SetResultsHealth(const ResultsHealth& health) override { results_health_ = health; }
 

@@ -25,6 +25,7 @@ class IngestPlane {
   void Describe(pb::Beat& beat) const;
 
   // As in ClusterView.
+  void HoldBacklog(Window before) { flow_.HoldBacklog(before); }
   std::optional<Progress> LocalProgress(TenureId tenure) const;
   void ReadRecords(const std::vector<TenureId>& tenures, WindowRange windows,
                    std::function<void(std::optional<std::vector<TenureWindow>>)> done);

@@ -19,6 +19,8 @@ constexpr Nanos kFresh = 3 * kSecond;
 constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
+// A backlog that must yield to fresh data gets one job so often, and so still shrinks.
+constexpr Nanos kHeldJobPeriod = 1400 * kMillisecond;
 // A slicer that is restored takes about so many times the size of its checkpoint.
 constexpr uint64_t kUnpackingFactor = 16;
 
@@ -137,6 +139,7 @@ void Slicing::Advance(uint64_t limit, bool truncate) {
   StoreSnapshot();
   SpillRecords();
   if (running_ || at_.finished()) return;
+  if (context_.flow.Held(at_.next_window()) && context_.loop.Steady() < held_until_) return;
   const bool yields = context_.flow.RecordsMustSpill() && !context_.flow.Urgent(tenure_) &&
                       position() >= replay_before_;
   yields ? Slice(position(), false) : Slice(limit, truncate);
@@ -169,6 +172,7 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
   if (inputs.empty() && !truncate && !snapshot) return;
 
   running_ = true;
+  held_until_ = context_.loop.Steady() + kHeldJobPeriod;
   const bool restore =
       !engine_.slicer && engine_.packed.empty() && copy_.checkpoint_location().segment != nullptr;
   if (restore) engine_.unpacked_bytes = kUnpackingFactor * copy_.checkpoint_location().size;

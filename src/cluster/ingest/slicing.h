@@ -70,6 +70,7 @@ class Slicing {
   uint64_t slicer_bytes_ = 0;  // As charged to the budget.
   pb::CheckpointHead at_;
   bool running_ = false;
+  Nanos held_until_ = 0;
   uint64_t replay_before_;  // Earlier batches were on disk before this slicer began.
 
   std::map<Window, Bytes> records_;

@@ -10,10 +10,23 @@ const WindowSet& Atlas::Node::Held(const Series& series) const {
   return found == holdings.end() ? nothing : found->second;
 }
 
+void Atlas::Index() {
+  holders.clear();
+  for (uint32_t index = 0; index < nodes.size(); ++index) {
+    for (const auto& [series, held] : nodes[index].holdings) holders[series].push_back(index);
+  }
+}
+
+std::span<const uint32_t> Atlas::Holders(const Series& series) const {
+  const auto found = holders.find(series);
+  return found == holders.end() ? std::span<const uint32_t>() : found->second;
+}
+
 Atlas::Source Atlas::Find(const Series& series, WindowRange windows, uint64_t turn) const {
   std::vector<const Node*> best;
   Window furthest = windows.begin + 1;
-  for (const Node& node : nodes) {
+  for (const uint32_t holder : Holders(series)) {
+    const Node& node = nodes[holder];
     const Window reach = std::min(Reach(node.Held(series), windows.begin), windows.end);
     if (reach < furthest) continue;
     if (reach > std::exchange(furthest, reach)) best.clear();
@@ -24,23 +37,25 @@ Atlas::Source Atlas::Find(const Series& series, WindowRange windows, uint64_t tu
 }
 
 void TakeSurvey(Network& network, const std::vector<std::string>& addresses, WindowRange windows,
-                Nanos timeout, std::function<void(Atlas)> done) {
+                const wire::Catalog& known, Nanos timeout, std::function<void(Atlas)> done) {
   wire::SurveyRequest request;
   *request.mutable_windows() = ToWire(windows);
+  request.set_known_seal(known.version());
   CallAll(network, kSurvey, ToEach(addresses, request), timeout,
-          [addresses, done = std::move(done)](const Replies<wire::Survey>& replies) {
-            Atlas atlas{.silent = replies.error};
+          [addresses, known, done = std::move(done)](const Replies<wire::Survey>& replies) {
+            Atlas atlas{.silent = replies.error, .catalogs = {known}};
             for (size_t i = 0; i < addresses.size(); ++i) {
               const wire::Survey& survey = replies.each[i].head;
               if (!survey.error().empty()) continue;
-              atlas.catalogs.Learn(survey.sealed(), survey.provisional());
+              if (survey.seal() > atlas.catalogs.sealed.version()) {
+                atlas.catalogs.Learn(ParseCatalog(survey.sealed()), {});
+              }
               atlas.unverified |= survey.unverified();
-              atlas.earliest_clock = std::min(atlas.earliest_clock, survey.now());
-              Raise(atlas.wanted, survey.wanted());
               Atlas::Node& node = atlas.nodes.emplace_back(addresses[i]);
               node.unwilling = survey.unwilling();
               node.holdings = FromWire(survey.holdings());
             }
+            atlas.Index();
             done(std::move(atlas));
           });
 }

@@ -29,15 +29,19 @@ struct Atlas {
   // A node that holds the longest run at the start of `windows`. `turn` chooses among equals.
   Source Find(const Series& series, WindowRange windows, uint64_t turn) const;
 
+  // Call it once `nodes` is complete, and before Find.
+  void Index();
+  // Of nodes, in order.
+  std::span<const uint32_t> Holders(const Series& series) const;
+
   std::vector<Node> nodes;
+  std::map<Series, std::vector<uint32_t>> holders;
   std::string silent;       // Why some node did not answer.
   bool unverified = false;  // Some node may hold less than it thinks.
-  Nanos earliest_clock = INT64_MAX;
-  Catalogs catalogs;
-  wire::Floors wanted;
+  Catalogs catalogs;        // Of the seal alone.
 };
 
 void TakeSurvey(Network& network, const std::vector<std::string>& addresses, WindowRange windows,
-                Nanos timeout, std::function<void(Atlas)> done);
+                const wire::Catalog& known, Nanos timeout, std::function<void(Atlas)> done);
 
 }  // namespace stitch::results

@@ -236,6 +236,7 @@ void BlockStore::MarkUnusable(const Segment& segment, WindowRange windows, const
     stored->unusable += AsInterval(windows);
   }
   Recount(row->second);
+  ++losses_;
 }
 
 void BlockStore::RemoveIf(const std::function<bool(const SegmentInfo&)>& unwanted) {

@@ -50,6 +50,8 @@ class BlockStore {
   // Holds the windows again that the disk failed to read, in case that has passed.
   void ForgetReadErrors(const Series& series);
   uint64_t read_errors() const { return read_errors_; }
+  // How often something that was held has turned out to be unusable.
+  uint64_t losses() const { return losses_; }
 
  private:
   struct Segment {
@@ -89,6 +91,7 @@ class BlockStore {
   const uint64_t segment_bytes_;
   std::vector<Disk::Entry> unread_;
   std::atomic<uint64_t> read_errors_ = 0;
+  std::atomic<uint64_t> losses_ = 0;
   mutable std::mutex mutex_;  // Never held while the disk works.
   uint64_t next_name_;
   std::map<Series, Row> rows_;

@@ -27,7 +27,7 @@ struct Method {
 };
 
 inline constexpr Network::Lane kBulk = Network::Lane::kBulk;
-inline constexpr Method<wire::PublishRequest, wire::Status> kPublish{"peer.results.publish"};
+inline constexpr Method<wire::PublishRequest, wire::PublishReply> kPublish{"peer.results.publish"};
 inline constexpr Method<wire::SurveyRequest, wire::Survey> kSurvey{"peer.results.survey"};
 inline constexpr Method<wire::ReadRequest, wire::ReadReply> kRead{"peer.results.read", kBulk};
 // The same call, for replies that are small and that a user waits for.

@@ -9,9 +9,10 @@
 namespace stitch::results {
 namespace {
 
-constexpr uint32_t kFormat = 1;
-// The catalog travels with every seal. An era begins when nodes fail, join or leave.
-constexpr int kMaxEras = 1024;
+constexpr uint32_t kFormat = 2;
+// An era begins when nodes fail, join or leave, and takes about 11 bytes of every seal. These are
+// all that etcd takes in one value: a failure every 25 s for four weeks.
+constexpr int kMaxEras = 100'000;
 
 Window FloorOf(const Catalogs& catalogs, Shelf shelf, bool provisional) {
   const Window sealed_before = EndOf(catalogs.sealed);
@@ -72,16 +73,39 @@ bool Raise(wire::Floors& floors, const wire::Floors& other) {
 
 wire::Catalog ParseCatalog(std::string_view payload) {
   wire::Catalog catalog;
-  if (!payload.empty() &&
-      (!catalog.ParseFromArray(payload.data(), payload.size()) || catalog.format() != kFormat)) {
-    throw Error("the seal's catalog has format {}, and this program reads {}", catalog.format(),
-                kFormat);
+  if (!payload.empty() && (!catalog.ParseFromArray(payload.data(), payload.size()) ||
+                           catalog.format() < 1 || catalog.format() > kFormat)) {
+    throw Error("the seal's catalog has format {}, and this program reads 1 to {}",
+                catalog.format(), kFormat);
   }
+  const int eras = catalog.era_ids_size();
+  if (catalog.era_partitions_size() != eras || catalog.era_lengths_size() != eras) {
+    throw Error("the seal's catalog is damaged");
+  }
+  Window begin = catalog.eras_begin();
+  for (int i = 0; i < eras; ++i) {
+    wire::Era& era = *catalog.add_eras();
+    era.set_id(catalog.era_ids(i));
+    era.set_partitions(catalog.era_partitions(i));
+    *era.mutable_windows() = ToWire(WindowRange{begin, begin + catalog.era_lengths(i)});
+    begin = era.windows().end();
+  }
+  catalog.clear_eras_begin();
+  catalog.clear_era_ids();
+  catalog.clear_era_partitions();
+  catalog.clear_era_lengths();
   return catalog;
 }
 
 std::string SerializeCatalog(wire::Catalog catalog) {
   catalog.set_format(kFormat);
+  if (!catalog.eras().empty()) catalog.set_eras_begin(catalog.eras(0).windows().begin());
+  for (const wire::Era& era : catalog.eras()) {
+    catalog.add_era_ids(era.id());
+    catalog.add_era_partitions(era.partitions());
+    catalog.add_era_lengths(era.windows().end() - era.windows().begin());
+  }
+  catalog.clear_eras();
   return catalog.SerializeAsString();
 }
 
@@ -145,12 +169,19 @@ std::vector<Span> Catalogs::Spans(Shelf shelf, WindowRange windows) const {
   return spans;
 }
 
-WindowRange Catalogs::Needed(const Series& series) const {
-  const auto& eras = (series.provisional ? provisional : sealed).eras();
-  const auto era = std::ranges::find(eras, series.era, &wire::Era::id);
-  if (era == eras.end()) return {};
-  const Window floor = FloorOf(*this, series.shelf, series.provisional);
-  return {std::max(era->windows().begin(), floor), era->windows().end()};
+Needs::Needs(const Catalogs& catalogs) : catalogs_(catalogs) {
+  for (const bool provisional : {false, true}) {
+    for (const wire::Era& era : (provisional ? catalogs.provisional : catalogs.sealed).eras()) {
+      eras_.try_emplace(era.id(), FromWire(era.windows())).first->second.end = era.windows().end();
+    }
+  }
+}
+
+WindowRange Needs::Of(const Series& series) const {
+  const auto era = eras_.find(series.era);
+  if (era == eras_.end()) return {};
+  const Window floor = FloorOf(catalogs_, series.shelf, series.provisional);
+  return {std::max(era->second.begin, floor), era->second.end};
 }
 
 }  // namespace stitch::results

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -61,11 +63,21 @@ struct Catalogs {
   void Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional);
   // In order. Only what is still kept on `shelf`; provisional only where nothing is final.
   std::vector<Span> Spans(Shelf shelf, WindowRange windows) const;
-  // The windows of a series that count.
-  WindowRange Needed(const Series& series) const;
 
   wire::Catalog sealed;
   wire::Catalog provisional;
+};
+
+// The windows of each series that count. The catalogs must outlive it.
+class Needs {
+ public:
+  explicit Needs(const Catalogs& catalogs);
+
+  WindowRange Of(const Series& series) const;
+
+ private:
+  const Catalogs& catalogs_;
+  absl::flat_hash_map<uint64_t, WindowRange> eras_;
 };
 
 }  // namespace stitch::results

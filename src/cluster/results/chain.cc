@@ -14,7 +14,10 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
-constexpr Nanos kBriefStep = 400 * kMillisecond;
+// Steps beside the fresh chain aim to take so long. On busy nodes most of a small step is waiting
+// at its barriers, so fewer windows would make it no shorter.
+constexpr Nanos kBriefStep = 800 * kMillisecond;
+constexpr uint32_t kLeastBriefWindows = 4;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
@@ -288,8 +291,8 @@ void Chain::FindResidues() {
         missing, StartOf(position_.next) / kSecond);
     Load(residues);
   };
-  TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, patience_,
-             IfAlive(choose));
+  TakeSurvey(site_.network, LiveAddresses(site_.view.state(), false), last, site_.catalogs.sealed,
+             patience_, IfAlive(choose));
 }
 
 // Waiting is right while any disk may yet turn up. After that it would stop the cluster for ever.
@@ -376,7 +379,8 @@ void Chain::Finish(const Replies<wire::RoundReply>& before) {
         if (plan_.brief) {
           const Window fit = (plan_.windows.end - plan_.windows.begin) * kBriefStep /
                              std::max(joined->step.join_time, kMillisecond);
-          brief_windows_ = std::clamp<Window>(fit, 2, std::min(2 * brief_windows_, kStepWindows));
+          brief_windows_ = std::clamp<Window>(fit, kLeastBriefWindows,
+                                              std::min(2 * brief_windows_, kStepWindows));
         }
         NotePhase("finish", replies.slowest);
         LogIfSlow(joined->step);

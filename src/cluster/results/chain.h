@@ -159,7 +159,7 @@ class Chain : public std::enable_shared_from_this<Chain> {
   bool begun_ = false;
   bool joining_ = false;
   std::optional<Failure> failure_;
-  uint32_t brief_windows_ = 2;          // So many make a step that is over soon.
+  uint32_t brief_windows_ = 4;          // So many make a step that is over soon.
   std::vector<Topology::Fact> untold_;  // For the next finish.
   Nanos asked_at_ = 0;
   bool outdated_ = false;

@@ -10,8 +10,7 @@ namespace {
 // A fresh chain that is further behind than this skips ahead, and leaves the gap to the others.
 constexpr Window kMostBehind = WindowOf(5 * kSecond);
 constexpr Window kLiveWindows = WindowOf(30 * kSecond);
-// While it is further behind than this, the other chains rest.
-constexpr Window kKeepingUp = 3;
+constexpr Window kAfterASkip = 2;
 // An amending chain first reads the remainders of so many windows, for the long requests in them.
 constexpr Window kWarmUpWindows = 8;
 constexpr Nanos kBetweenAmendingChains = 2 * kSecond;
@@ -30,7 +29,7 @@ Leeway Drafter::Poke(const Front& front, const Chains& chains) {
       front.passed.empty()) {
     return {};
   }
-  return {.reach = drafted, .spare = std::min(front.lead, clock) - drafted <= kKeepingUp};
+  return {drafted};
 }
 
 bool Drafter::Tend(Lane& lane) {
@@ -67,7 +66,7 @@ void Drafter::JoinFresh(const Front& front) {
   const bool skip = due - from > kMostBehind && clock - due < kLiveWindows;
   if (!fresh_.chain || next < from || skip) {
     if (fresh_.chain && !fresh_.chain->Idle()) return;
-    const Window keep_from = skip ? due - kKeepingUp : from;
+    const Window keep_from = skip ? due - kAfterASkip : from;
     Start(fresh_, wire::FRESH, keep_from - kSkewWindows, keep_from);
   }
   fresh_.chain->Join({due});

@@ -25,20 +25,22 @@ Gatherer::Gatherer(Caller caller, const std::string& home, const wire::Catalog& 
     : caller_(std::move(caller)), home_address_(home), attempt_(attempt) {
   wire::SurveyRequest request;
   request.set_with_hosts(true);
+  request.set_known_seal(known.version());
   home_ = caller_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout).each[0].head;
-  catalogs_ = {home_.sealed(), home_.provisional()};
+  catalogs_ = {ParseCatalog(home_.sealed()), home_.provisional()};
   catalogs_.Learn(known, {});
   const std::vector addresses(home_.live_addresses().begin(), home_.live_addresses().end());
-  atlas_ = caller_.Await<Atlas>([&network = caller_.network, addresses, attempt](auto done) {
-    TakeSurvey(network, addresses, {0, kEndOfTime}, kFirstSurveyTimeout << attempt,
-               std::move(done));
-  });
+  atlas_ = caller_.Await<Atlas>(
+      [&network = caller_.network, addresses, attempt, sealed = catalogs_.sealed](auto done) {
+        TakeSurvey(network, addresses, {0, kEndOfTime}, sealed, kFirstSurveyTimeout << attempt,
+                   std::move(done));
+      });
   if (atlas_.nodes.size() < home_.members()) {
     // A member that was not heard may know of a later seal.
     request.set_with_hosts(false);
     request.set_read_seal(true);
     const auto again = caller_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout);
-    atlas_.catalogs.Learn(again.each[0].head.sealed(), again.each[0].head.provisional());
+    atlas_.catalogs.Learn(ParseCatalog(again.each[0].head.sealed()), {});
   }
   // What any node has called final stays so, whichever is asked next. A step is stored well before
   // it is sealed, so the survey nearly always shows it; if not, a read fails and the next one will.

@@ -50,8 +50,15 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
 
 Holder::Holder(Site& site) : site_(site), allowance_(site.budget.limit(Budget::kResultDisk)) {
   Serve(site.network, kPublish, [this](const auto& request, const auto& respond) {
-    if (site_.open) site_.catalogs.Learn(request.head.sealed(), request.head.provisional());
-    respond({});
+    site_.RequireOpen();
+    site_.catalogs.Learn(ParseCatalog(request.head.sealed()), request.head.provisional());
+    if (request.head.earliest_clock() != 0) site_.earliest_clock = request.head.earliest_clock();
+    site_.conditions = request.head.conditions();
+    wire::PublishReply reply;
+    *reply.mutable_wanted() = usage_.wanted;
+    reply.set_now(site_.loop.Wall());
+    reply.set_condition(Condition());
+    respond(Pack(reply));
   });
   Serve(site.network, kSurvey, [this](const auto& request, const auto& respond) {
     request.head.read_seal() ? SurveyAfterRefresh(request.head, respond)
@@ -95,20 +102,26 @@ void Holder::Put(Parts parts, uint64_t seal, Finished done) {
   });
 }
 
+uint64_t Holder::Condition() const {
+  return site_.store.losses() << 3 | (Failing() ? 4 : 0) | (Unwilling() ? 2 : 0) |
+         (scrubber_.verified() ? 1 : 0);
+}
+
 void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
   site_.RequireOpen();
   wire::Survey survey;
   Holdings held = site_.store.Held(FromWire(request.windows()));
   std::erase_if(held, [](const auto& one) { return one.first.shelf >= Shelf::kRollup; });
   *survey.mutable_holdings() = ToWire(held);
-  *survey.mutable_sealed() = site_.catalogs.sealed;
-  *survey.mutable_provisional() = site_.catalogs.provisional;
-  *survey.mutable_wanted() = usage_.wanted;
-  survey.set_unwilling(Failing() || usage_.bytes >= allowance_.limit());
+  if (site_.catalogs.sealed.version() > request.known_seal()) {
+    survey.set_sealed(SerializeCatalog(site_.catalogs.sealed));
+  }
+  survey.set_seal(site_.catalogs.sealed.version());
+  survey.set_unwilling(Unwilling());
   survey.set_members(site_.view.state().members_size());
-  survey.set_now(site_.loop.Wall());
   survey.set_unverified(!scrubber_.verified() || Failing());
   if (request.with_hosts()) {
+    *survey.mutable_provisional() = site_.catalogs.provisional;
     survey.set_data_before(Front::Of(site_.view).data_before);
     for (const std::string& address : LiveAddresses(site_.view.state(), false)) {
       survey.add_live_addresses(address);
@@ -214,9 +227,10 @@ void Holder::Upkeep() {
     Sweep(site_.store, settled, limit);
     site_.store.RetryUnread();
     const Holdings held = site_.store.Held();
+    const Needs needs(catalogs);
     for (const auto& [series, windows] : held) {
       if (series.shelf != Shelf::kKept || failing) continue;
-      RollUp(site_.store, held, series, catalogs.Needed(series));
+      RollUp(site_.store, held, series, needs.Of(series));
     }
   };
   Change(work, [this](const std::string& error) {

@@ -19,6 +19,8 @@ class Holder {
   void Put(Parts parts, uint64_t seal, Finished done);
   // The disk has given an error lately.
   bool Failing() const { return site_.loop.Steady() < failing_until_; }
+  // It changes with whatever may call for a repair.
+  uint64_t Condition() const;
 
  private:
   struct Usage {
@@ -27,6 +29,7 @@ class Holder {
     wire::Floors wanted;
   };
 
+  bool Unwilling() const { return Failing() || usage_.bytes >= allowance_.limit(); }
   void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
   void SurveyAfterRefresh(const wire::SurveyRequest& request, const Network::Respond& respond);
   void Read(const wire::ReadRequest& request, const Network::Respond& respond);

@@ -5,6 +5,7 @@
 #include "base/core/log.h"
 #include "cluster/results/drafter.h"
 #include "cluster/results/holder.h"
+#include "cluster/results/publisher.h"
 #include "cluster/results/repairer.h"
 #include "cluster/results/sealer.h"
 #include "cluster/results/worker.h"
@@ -16,8 +17,16 @@ using namespace results;
 namespace {
 
 constexpr Nanos kPokePeriod = 100 * kMillisecond;
-// Even if fresh windows take all the time there is, the seal must move: it frees the disks.
-constexpr Nanos kLongestRest = 2 * kSecond;
+constexpr Nanos kFreshAge = 1300 * kMillisecond;
+constexpr Nanos kLiveAge = 30 * kSecond;
+// A tenure that is so far behind the provisional results has a backlog.
+constexpr Window kBacklogWindows = 4;
+// While answers age, the chains that join older windows rest between steps. They never stop, since
+// the seal frees the disks.
+constexpr Nanos kRest = 1 * kSecond;
+constexpr Nanos kLongestRest = 5 * kSecond;
+constexpr int kRestsForAStep = 4;
+constexpr Nanos kSealStuck = 2 * kSecond;
 
 // Space is freed by whole segments, so each is a small part of the limit.
 uint64_t SegmentBytes(const Budget& budget) {
@@ -75,6 +84,7 @@ class ResultsPlane::Plane {
 
   void Tick() {
     site_.topology.Tick();
+    repairer_.Tick();
     Poke();
     site_.loop.After(kPokePeriod, [this] { Tick(); });
   }
@@ -94,6 +104,8 @@ class ResultsPlane::Plane {
 
   void Poke() {
     if (!ReadSeal()) return;
+    const Window drafted = EndOf(site_.catalogs.provisional);
+    site_.view.HoldBacklog(AnswersAge() ? drafted - kBacklogWindows : 0);
     const auto& members = site_.view.state().members();
     const auto coordinator = std::ranges::find_if(members, Staying);
     if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
@@ -102,8 +114,15 @@ class ResultsPlane::Plane {
       drafter_.Stop();
       return;
     }
-    Publish();
+    publisher_.Poke();
     Coordinate();
+  }
+
+  // Whether live data gets provisional results, and the newest is older than it should be.
+  bool AnswersAge() const {
+    const Window drafted = EndOf(site_.catalogs.provisional);
+    const Nanos age = site_.view.Now() - StartOf(drafted);
+    return drafted > EndOf(site_.catalogs.sealed) && age > kFreshAge && age < kLiveAge;
   }
 
   // Fresh windows go first. The final and the amending chain take turns in the time that is left.
@@ -112,15 +131,19 @@ class ResultsPlane::Plane {
     const Chains chains = sealer_.Standing();
     const Leeway leeway = drafter_.Poke(front, chains);
     const Nanos now = site_.loop.Steady();
-    if (sealer_.joining() || drafter_.amending()) busy_at_ = now;
-    const bool turn = leeway.spare || now - busy_at_ >= kLongestRest;
+    if (sealer_.joining() || drafter_.amending()) {
+      rest_until_ = now + std::clamp(kRestsForAStep * (now - idle_at_), kRest, kLongestRest);
+    } else {
+      idle_at_ = now;
+    }
+    const bool turn = !leeway.shared() || !AnswersAge() || now >= rest_until_;
     sealer_.Poke(front, leeway, turn && !(leeway.shared() && drafter_.amending()));
     if (turn && !sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, chains), leeway);
   }
 
   // The final chain will join the windows before this one soon.
   static Window LeftToTheSeal(const Front& front, const Chains& chains) {
-    if (chains.seal_pending >= kLongestRest) return 0;
+    if (chains.seal_pending >= kSealStuck) return 0;
     return front.passed.empty() ? kEndOfTime : front.passed.front();
   }
 
@@ -132,18 +155,6 @@ class ResultsPlane::Plane {
       slowest = std::min(slowest, site_.view.ProgressOf(tenure).complete_before);
     }
     if (std::exchange(reported_, slowest) < slowest) site_.view.ReportProgress();
-  }
-
-  // A lost call is made good by the next one, or by a survey.
-  void Publish() {
-    const Catalogs& catalogs = site_.catalogs;
-    const std::pair versions(catalogs.sealed.version(), catalogs.provisional.version());
-    if (std::exchange(published_, versions) == versions) return;
-    wire::PublishRequest request;
-    *request.mutable_sealed() = catalogs.sealed;
-    *request.mutable_provisional() = catalogs.provisional;
-    CallAll(site_.network, kPublish, ToEach(LiveAddresses(site_.view.state(), false), request),
-            kSecond, [](const auto&) {});
   }
 
   // The seal is read first, so all that it has settled is in the count.
@@ -168,10 +179,11 @@ class ResultsPlane::Plane {
   Worker worker_{site_};
   Sealer sealer_{site_, poke_};
   Drafter drafter_{site_, poke_};
-  Repairer repairer_{site_, holder_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
-  std::pair<uint64_t, uint64_t> published_;
+  Publisher publisher_{site_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
+  Repairer repairer_{site_, holder_};
   Window reported_ = 0;
-  Nanos busy_at_ = 0;  // When the final or the amending chain was last at work.
+  Nanos idle_at_ = 0;  // When neither the final nor the amending chain was last at work.
+  Nanos rest_until_ = 0;
 };
 
 ResultsPlane::ResultsPlane(Loop& loop, Disk& disk, Network& network, ClusterView& view,

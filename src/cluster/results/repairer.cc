@@ -8,7 +8,11 @@
 namespace stitch::results {
 namespace {
 
-constexpr Nanos kSurveyPeriod = 1 * kSecond;
+// Each node asks all others, so a large cluster looks less often at a repair that is under way.
+constexpr Nanos kLeastSurveyPeriod = 1 * kSecond;
+constexpr Nanos kSurveyPeriodForANode = 40 * kMillisecond;
+// With nothing known to have changed, it looks this many times less often.
+constexpr int kCalmPeriods = 60;
 constexpr Nanos kSurveyTimeout = 2 * kSecond;
 constexpr Nanos kCopyTimeout = 10 * kSecond;
 constexpr Nanos kPlanLife = 2 * kSecond;
@@ -23,7 +27,8 @@ class Planner {
       : atlas_(atlas), copies_(copies) {
     for (const Atlas::Node& node : atlas.nodes) {
       if (node.address == self) self_ = &node;
-      if (std::ranges::count(staying, node.address) > 0) staying_.push_back(&node);
+      stays_.push_back(std::ranges::count(staying, node.address) > 0);
+      if (stays_.back()) staying_.push_back(&node);
     }
   }
 
@@ -31,17 +36,18 @@ class Planner {
     if (self_ == nullptr || Empty(needed)) return;
     WindowSet once;
     WindowSet twice;
-    for (const Atlas::Node* node : staying_) {
-      if (node->Held(series).empty()) continue;
-      twice += once & node->Held(series);
-      once += node->Held(series);
+    for (const uint32_t holder : atlas_.Holders(series)) {
+      if (!stays_[holder]) continue;
+      const WindowSet& held = atlas_.nodes[holder].Held(series);
+      twice += once & held;
+      once += held;
     }
     WindowSet lacking = WindowSet(AsInterval(needed)) - (copies_ > 1 ? twice : once);
     if (lacking.empty()) return;
     plan.needed |= intersects(lacking, self_->Held(series));
 
     WindowSet lost = lacking;
-    for (const Atlas::Node& node : atlas_.nodes) lost -= node.Held(series);
+    for (const uint32_t holder : atlas_.Holders(series)) lost -= atlas_.nodes[holder].Held(series);
     if (!lost.empty()) plan.lost.push_back(series);
     plan.whole &= lacking == lost;
     Assign(series, lacking - lost);
@@ -77,6 +83,7 @@ class Planner {
   int copies_;
   const Atlas::Node* self_ = nullptr;
   std::vector<const Atlas::Node*> staying_;
+  std::vector<bool> stays_;  // For each node.
 };
 
 }  // namespace
@@ -85,37 +92,55 @@ RepairPlan PlanRepair(const Atlas& atlas, const Catalogs& before,
                       const std::vector<std::string>& staying, const std::string& self,
                       int copies) {
   Planner planner(atlas, staying, self, copies);
+  const Needs needs(atlas.catalogs);
   for (const Shelf shelf : {Shelf::kResidue, Shelf::kKept, Shelf::kGraphs}) {
     for (const Span& span : before.Spans(shelf, kAllTime)) {
       if (span.provisional) continue;
       // What has expired since may be gone already.
-      const WindowRange needed = Overlap(span.windows, atlas.catalogs.Needed(span.Of(0, shelf)));
+      const WindowRange needed = Overlap(span.windows, needs.Of(span.Of(0, shelf)));
       for (uint32_t i = 0; i < span.partitions; ++i) planner.Check(span.Of(i, shelf), needed);
     }
   }
   return std::move(planner.plan);
 }
 
+Nanos Repairer::Period() const {
+  return std::max(kLeastSurveyPeriod, kSurveyPeriodForANode * site_.view.state().members_size());
+}
+
+Repairer::Situation Repairer::Now() const {
+  return {site_.view.state().epoch(), site_.conditions, holder_.Condition()};
+}
+
+void Repairer::Tick() {
+  if (!calm_until_) return;
+  if (Now() != planned_for_ || site_.loop.Steady() >= *calm_until_) {
+    if (Now().own != planned_for_.own) site_.view.SetResultsHealth({});
+    calm_until_.reset();
+    not_lost_at_ = site_.loop.Steady();
+    Survey();
+  }
+}
+
 void Repairer::Survey() {
   const pb::ControlState& state = site_.view.state();
+  planned_for_ = Now();
   if (std::exchange(epoch_, state.epoch()) != state.epoch()) not_lost_at_ = site_.loop.Steady();
   // The view's own seal, which is from the same moment as its list of who drains.
   const Catalogs before{ParseCatalog(site_.view.seal().payload())};
   seal_ = before.sealed.version();
   const auto self = std::ranges::find(state.members(), site_.view.self(), &pb::Member::id);
-  if (self == state.members().end() || !self->live()) return SurveyAfter(kSurveyPeriod);
+  if (self == state.members().end() || !self->live()) return SurveyLater();
 
   const auto plan_repair = [this, before, staying = LiveAddresses(state, true), self = *self,
                             copies = CopiesOf(state)](Atlas atlas) {
-    surveyed_(atlas.wanted);
-    site_.catalogs.Learn(atlas.catalogs.sealed, atlas.catalogs.provisional);
+    site_.catalogs.Learn(atlas.catalogs.sealed, {});
     // A node that did not answer may well have its copies.
     if (!atlas.silent.empty()) {
       site_.view.SetResultsHealth({});
       not_lost_at_ = site_.loop.Steady();
-      return SurveyAfter(kSurveyPeriod);
+      return SurveyLater();
     }
-    site_.earliest_clock = atlas.earliest_clock;
     const bool verified = !atlas.unverified;
     const auto plan = std::make_shared<RepairPlan>();
     site_.loop.Offload(
@@ -125,10 +150,14 @@ void Repairer::Survey() {
         },
         [this, plan, verified, draining = self.draining()] {
           Report(*plan, verified, draining);
-          Follow(std::move(*plan));
+          const bool calm = plan->whole && plan->lost.empty() && !draining;
+          if (!calm) return Follow(std::move(*plan));
+          site_.loop.After(Period(),
+                           [this] { calm_until_ = site_.loop.Steady() + kCalmPeriods * Period(); });
         });
   };
-  TakeSurvey(site_.network, LiveAddresses(state, false), kAllTime, kSurveyTimeout, plan_repair);
+  TakeSurvey(site_.network, LiveAddresses(state, false), kAllTime, site_.catalogs.sealed,
+             kSurveyTimeout, plan_repair);
 }
 
 void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
@@ -152,7 +181,7 @@ void Repairer::Report(const RepairPlan& plan, bool verified, bool draining) {
 
 void Repairer::Follow(RepairPlan plan) {
   for (const Series& series : plan.lost) site_.store.ForgetReadErrors(series);
-  if (plan.copies.empty()) return SurveyAfter(kSurveyPeriod);
+  if (plan.copies.empty()) return SurveyLater();
   copies_ = std::move(plan.copies);
   expires_ = site_.loop.Steady() + kPlanLife;
   CopyNext();
@@ -166,7 +195,7 @@ void Repairer::CopyNext() {
   *request.mutable_windows() = ToWire(copies_.front().windows);
   request.set_fields(kAllFields);
   const auto stored = [this, began](Window end, const std::string& error) {
-    if (!error.empty()) return SurveyAfter(kSurveyPeriod);
+    if (!error.empty()) return SurveyLater();
     copies_.front().windows.begin = end;
     if (Empty(copies_.front().windows)) copies_.pop_front();
     // Resting as long as the copy took leaves at least half of the link and the disk to ingest.
@@ -179,8 +208,8 @@ void Repairer::CopyNext() {
        });
 }
 
-void Repairer::SurveyAfter(Nanos delay) {
-  site_.loop.After(delay, [this] { Survey(); });
+void Repairer::SurveyLater() {
+  site_.loop.After(Period(), [this] { Survey(); });
 }
 
 }  // namespace stitch::results

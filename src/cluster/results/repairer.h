@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <functional>
+#include <optional>
 
 #include "cluster/results/atlas.h"
 #include "cluster/results/holder.h"
@@ -29,21 +29,33 @@ RepairPlan PlanRepair(const Atlas& atlas, const Catalogs& before,
 // Brings final results back to their number of copies, on nodes that do not drain.
 class Repairer {
  public:
-  // `surveyed` gets the floors that the nodes want.
-  Repairer(Site& site, Holder& holder, std::function<void(const wire::Floors&)> surveyed)
-      : site_(site), holder_(holder), surveyed_(std::move(surveyed)) {}
+  Repairer(Site& site, Holder& holder) : site_(site), holder_(holder) {}
 
+  // Plans, and goes on until every result has its copies.
   void Survey();
+  // Call it often. It plans again once members have changed, or the condition of some disk.
+  void Tick();
 
  private:
+  struct Situation {
+    uint64_t epoch = 0;
+    uint64_t conditions = 0;
+    uint64_t own = 0;
+
+    bool operator==(const Situation&) const = default;
+  };
+
+  Situation Now() const;
+  Nanos Period() const;
   void Report(const RepairPlan& plan, bool verified, bool draining);
   void Follow(RepairPlan plan);
   void CopyNext();
-  void SurveyAfter(Nanos delay);
+  void SurveyLater();
 
   Site& site_;
   Holder& holder_;
-  std::function<void(const wire::Floors&)> surveyed_;
+  Situation planned_for_;
+  std::optional<Nanos> calm_until_;  // Set while there is nothing to do.
   std::deque<RepairPlan::Copy> copies_;
   uint64_t epoch_ = 0;  // Of the plan.
   uint64_t seal_ = 0;

@@ -18,6 +18,7 @@ class RepairTest : public ::testing::Test {
     }
   }
   RepairPlan PlanOf(size_t node) {
+    atlas_.Index();
     return PlanRepair(atlas_, atlas_.catalogs, staying_, atlas_.nodes[node].address, 2);
   }
   // Has all nodes follow their plans until none has one. Returns the windows copied.

@@ -8,7 +8,10 @@ namespace {
 // Shares of the limit. The rest is room for the steps that are stored before a floor rises.
 constexpr double kFinalShare = 0.75;
 constexpr double kKeptShare = 0.45;  // A part of the final share.
-constexpr double kProvisionalShare = 0.125;
+// Provisional results may always have the least share. Beyond it they take the place of the oldest
+// graphs, as they would once they are final, and those begin to give way at half of it.
+constexpr double kLeastProvisionalShare = 0.125;
+constexpr double kMostProvisionalShare = 0.4;
 
 constexpr Nanos kRoomPeriod = 120 * kSecond;
 // Deleting below this would free too little to let ingest go on.
@@ -38,8 +41,16 @@ Cut KeepLatest(std::span<const SegmentInfo> segments, const Filter& chosen, doub
   return cut;
 }
 
-bool Counts(const SegmentInfo& info, const Catalogs& catalogs) {
-  return !Empty(Overlap(info.windows, catalogs.Needed(info.series)));
+double BytesOf(std::span<const SegmentInfo> segments, bool provisional) {
+  uint64_t bytes = 0;
+  for (const SegmentInfo& info : segments) {
+    if (info.series.provisional == provisional) bytes += info.bytes;
+  }
+  return static_cast<double>(bytes);
+}
+
+bool Counts(const SegmentInfo& info, const Needs& needs) {
+  return !Empty(Overlap(info.windows, needs.Of(info.series)));
 }
 
 }  // namespace
@@ -61,17 +72,20 @@ uint64_t Allowance::limit() const {
 
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
                           uint64_t limit, const NodeOptions& options, Nanos now) {
+  const Needs needs(catalogs);
   const auto on = [&](bool graphs) {
-    return [&catalogs, graphs](const SegmentInfo& info) {
+    return [&needs, graphs](const SegmentInfo& info) {
       return !info.series.provisional && info.series.shelf != Shelf::kResidue &&
-             (info.series.shelf == Shelf::kGraphs) == graphs && Counts(info, catalogs);
+             (info.series.shelf == Shelf::kGraphs) == graphs && Counts(info, needs);
     };
   };
   const auto bytes = static_cast<double>(limit);
   const Cut kept =
       KeepLatest(segments, on(false), bytes * kKeptShare, now - options.keep_summaries);
+  const double lent = std::clamp(BytesOf(segments, true) / bytes - kLeastProvisionalShare / 2, 0.0,
+                                 kMostProvisionalShare - kLeastProvisionalShare);
   const Cut graphs =
-      KeepLatest(segments, on(true), bytes * kFinalShare - static_cast<double>(kept.bytes),
+      KeepLatest(segments, on(true), bytes * (kFinalShare - lent) - static_cast<double>(kept.bytes),
                  now - options.keep_graphs);
   wire::Floors floors;
   floors.set_kept(kept.floor);
@@ -86,12 +100,16 @@ void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit) {
       return info.series.provisional && (info.series.shelf == Shelf::kGraphs) == graphs;
     };
   };
-  const double room = static_cast<double>(limit) * kProvisionalShare;
+  const auto bytes = static_cast<double>(limit);
+  const double room =
+      std::clamp(bytes * (kFinalShare + kLeastProvisionalShare) - BytesOf(segments, false),
+                 bytes * kLeastProvisionalShare, bytes * kMostProvisionalShare);
   const Cut kept = KeepLatest(segments, on(false), room);
   const Cut graphs = KeepLatest(segments, on(true), room - static_cast<double>(kept.bytes));
+  const Needs needs(catalogs);
   store.RemoveIf([&](const SegmentInfo& info) {
     if (!info.series.provisional) {
-      return info.seal <= catalogs.sealed.version() && !Counts(info, catalogs);
+      return info.seal <= catalogs.sealed.version() && !Counts(info, needs);
     }
     const Window floor = (info.series.shelf == Shelf::kGraphs ? graphs : kept).floor;
     return info.windows.end <= std::max(floor, EndOf(catalogs.sealed));

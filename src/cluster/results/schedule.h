@@ -28,7 +28,6 @@ Chain::Position PositionOf(const pb::Seal& seal, const wire::Catalog& sealed);
 struct Leeway {
   // Later windows are about to get drafts, and are best joined from those.
   Window reach = kEndOfTime;
-  bool spare = true;  // Fresh windows are joined in time, so there is time for others.
 
   bool shared() const { return reach != kEndOfTime; }
 };

@@ -33,9 +33,10 @@ void Scrubber::Continue() {
 
 bool Scrubber::ReadSome(const Catalogs& catalogs, size_t bytes) {
   const Holdings held = site_.store.Held();
+  const Needs needs(catalogs);
   for (auto at = held.lower_bound(series_); at != held.end(); ++at) {
     if (at->first != std::exchange(series_, at->first)) window_ = 0;
-    const WindowRange rest = Overlap(catalogs.Needed(series_), {window_, pass_end_});
+    const WindowRange rest = Overlap(needs.Of(series_), {window_, pass_end_});
     const WindowSet unread = at->second & AsInterval(rest);
     if (!series_.durable() || unread.empty()) continue;
     window_ = site_.store.Read(series_, AsRange(*unread.begin()), {.bytes = bytes}).windows.end;

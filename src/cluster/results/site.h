@@ -30,9 +30,10 @@ struct Site {
   TopologyFile topology{loop, disk};
   bool asked_for_topology = false;  // The other nodes, since this one started.
   bool open = false;                // The view is valid, and the store has been opened.
-  // Ages are taken from the slowest wall clock of the last survey, so one fast clock deletes
+  // Ages are taken from the slowest wall clock of all members, so one fast clock deletes
   // nothing.
   Nanos earliest_clock = 0;
+  uint64_t conditions = 0;  // It changes with any node's Holder::Condition.
   // At this frontier and epoch, no member has had all of the residue since this steady time.
   std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;
 };

@@ -24,12 +24,16 @@ struct Worker::Member {
   std::map<uint64_t, std::shared_ptr<WholeRequests>> whole;  // Of drafts, by the load's round.
   std::deque<Seat::Output> unstored;
   size_t memory = 0;
+  Nanos finished_at = 0;
   // The command that waits for letters. It returns whether it had them all.
   std::function<bool()> waiting;
   uint64_t waiting_round = 0;
 };
 
 namespace {
+
+// A provisional partition that has been idle for so long frees its memory.
+constexpr Nanos kIdleLife = 60 * kSecond;
 
 // Puts blocks on the first `copies` of `candidates` that take them.
 class Placing : public std::enable_shared_from_this<Placing> {
@@ -70,9 +74,10 @@ class Placing : public std::enable_shared_from_this<Placing> {
 
 // A hop that waits takes about six times its weight, with its copies in residues. And a residue
 // must fit into one message.
-WaitingLimits WaitingLimitsOf(const Budget& budget) {
-  return {.in_all =
-              std::clamp<size_t>(budget.limit(Budget::kResultMemory) / 6, 4 << 20, 128 << 20)};
+// What a provisional partition sheds is in its remainders still.
+WaitingLimits WaitingLimitsOf(const Budget& budget, bool provisional) {
+  const size_t room = budget.limit(Budget::kResultMemory) / (provisional ? 16 : 6);
+  return {.in_all = std::clamp<size_t>(room, 4 << 20, 128 << 20)};
 }
 
 // The partition's own node, then the others in a turn that gives each node one second copy.
@@ -208,12 +213,8 @@ wire::TopologyReply Worker::Open(const wire::OpenRequest& request) {
   std::shared_ptr<Member> member(
       new Member{series,
                  {request.addresses().begin(), request.addresses().end()},
-                 Seat(series, partitions, WaitingLimitsOf(site_.budget))});
-  std::swap(member, members_[request.role()]);
-  if (member) member->waiting = nullptr;
-  // Freeing a large partition takes a while.
-  site_.loop.Offload(
-      Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
+                 Seat(series, partitions, WaitingLimitsOf(site_.budget, series.provisional))});
+  Replace(request.role(), std::move(member));
   wire::TopologyReply reply;
   if (request.ask_topology()) {
     for (const Topology::Fact fact : site_.topology.snapshot()->All()) reply.add_facts(fact);
@@ -323,6 +324,8 @@ void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& 
         if (!error.empty()) return respond(Failure(error));
         member->unstored.push_back(std::move(result->first));
         member->memory = result->second;
+        member->finished_at = site_.loop.Steady();
+        DropIdlePartitions();
         size_t memory = 0;
         for (const auto& each : members_) memory += each ? each->memory : 0;
         site_.budget.Set(Budget::kResultMemory, memory);
@@ -331,6 +334,24 @@ void Worker::Finish(const wire::FinishRequest& request, const Network::Respond& 
         reply.mutable_facts()->Assign(output.learned.begin(), output.learned.end());
         respond(Pack(reply, EncodeBlock(output.heads)));
       });
+}
+
+void Worker::DropIdlePartitions() {
+  for (const wire::Role role : {wire::FRESH, wire::AMENDING}) {
+    const auto& member = members_[role];
+    if (member && member->finished_at != 0 &&
+        site_.loop.Steady() - member->finished_at > kIdleLife) {
+      Replace(role, nullptr);
+    }
+  }
+}
+
+void Worker::Replace(wire::Role role, std::shared_ptr<Member> member) {
+  std::swap(member, members_[role]);
+  if (member) member->waiting = nullptr;
+  // Freeing a large partition takes a while.
+  site_.loop.Offload(
+      Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
 }
 
 void Worker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {

@@ -34,6 +34,8 @@ class Worker {
                  void (Worker::*next)(const Request&, const Network::Respond&));
   void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
   void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
+  void DropIdlePartitions();
+  void Replace(wire::Role role, std::shared_ptr<Member> member);
   std::shared_ptr<Member> Find(uint64_t era) const;
 
   Site& site_;
