@@ -211,6 +211,7 @@ class Planner {
     try {
       go_process& settings = plan_.settings;
       settings.tls_inner = Offset("tls.Conn", "conn");
+      settings.tls_input = Offset("tls.Conn", "rawInput.buf");
       settings.tls_out = Offset("tls.Conn", "out");
       settings.fd_family = Offset("net.netFD", "family");
       settings.fd_number = Offset("net.netFD", "pfd.Sysfd");

@@ -49,8 +49,8 @@ enum { GO_WATCHED, GO_LEAVING, GO_LEFT };
 struct go_process {
   // Offsets of fields of the runtime's `g`, and of `curg` in its `m`.
   __u32 goid, m, curg, start_pc, stack_top, saved_sp, saved_pc, saved_bp;
-  __u32 tls_inner, tls_out;    // Of fields of a tls.Conn,
-  __u32 fd_family, fd_number;  // and of a net.netFD.
+  __u32 tls_inner, tls_input, tls_out;  // Of fields of a tls.Conn,
+  __u32 fd_family, fd_number;           // and of a net.netFD.
   __u32 state;
   struct go_site sites[GO_SITES];
   __u64 switches;  // One in GO_SWITCHES_PER_COUNT is counted, at random.

@@ -4,7 +4,12 @@
 #include "go.h"
 #include "plaintext.h"
 
-enum { TLS_APPLICATION_DATA = 23, TLS_LONGEST_RECORD = 1 << 14, MOST_WRAPPERS = 5 };
+enum {
+  TLS_APPLICATION_DATA = 23,
+  TLS_LONGEST_RECORD = 1 << 14,
+  TLS_HEADER_BYTES = 5,
+  MOST_WRAPPERS = 5
+};
 
 // The descriptor under a tls.Conn, or -1. Like a net.TCPConn, each wrapper in between is taken to
 // begin with what it wraps: a net.Conn, which is a table of methods and a pointer, or a pointer.
@@ -30,6 +35,12 @@ static __always_inline void excerpt_record(const struct go_hit* hit, u64 connect
                                            u64 address, u64 bytes) {
   if (bytes == 0 || bytes > TLS_LONGEST_RECORD || !define_thread(hit->task, hit->thread)) return;
   struct plaintext text = {address, bytes, hit->thread->id, .direction = direction};
+  if (direction == IN) {
+    // It is decrypted in place, in a buffer that ends with the last byte read.
+    u64 buffer = connection + hit->process->tls_input;
+    u64 later = user_word(buffer) + user_word(buffer + 8) - address;
+    text.position = later >> 24 ? -1 : -(later + TLS_HEADER_BYTES);
+  }
   excerpt_for_descriptor(&text, descriptor_under(hit->process, connection));
 }
 
