@@ -29,7 +29,7 @@ def score_holders(truth: Truth, graph_of: dict[object, Json]) -> Counter[str]:
     """held_ns: waiting while another thread held the lock. held_right_ns: given to that thread."""
     named: Blame = Counter()
     for request, graph in graph_of.items():
-        for row in graph["blame"]:
+        for row in graph["blame"] + graph.get("followed", []):
             if row["kind"] == "lock" and row.get("holder"):
                 named[request, row["host"], row["holder"]["tid"]] += row["ns"]
     true = _true_blame(truth)

@@ -4,7 +4,7 @@ import socket
 import sys
 
 from lab.suite import middle, proxies, stores
-from lab.suite.incidents import inject, proxied
+from lab.suite.incidents import blocking, in_service, inject, java_trouble, proxied
 from lab.suite.middle import trouble_file
 from lab.suite.run import Run, free_address, port_of
 from lab.suite.services.python_backends import split_address
@@ -54,3 +54,9 @@ def replica_is_slow_to_acknowledge(run: Run) -> None:
 def reply_is_held_back(run: Run) -> None:
     front = proxies.haproxy(run, [middle.python(run, [stores.redis(run)], reply="nagle")])
     inject(run, [front], {"host": "python", "kind": "network"}, front=proxies.FRONT)
+
+
+@blocking
+def jetty_monitor(run: Run) -> None:
+    """Its threads poll and serve by turns, and a newcomer often takes the monitor out of turn."""
+    java_trouble(run, "monitor", in_service("java"), "JettyService")

@@ -115,6 +115,7 @@ class RequestWriter {
       WriteOwner(json_, row.second->first, row.second->second.functions());
       json_.Field("ns", row.first);
     });
+    if (detail != Detail::kBrief && !request_.waits.empty()) WriteOwnWaits();
     if (detail == Detail::kWaterfall) WritePath();
   }
 
@@ -227,6 +228,16 @@ class RequestWriter {
       if (chain.size() == 1) return;
       json_.Objects("behind", std::views::iota(size_t{1}, chain.size()) | std::views::reverse,
                     [&](size_t index) { WriteWait(*chain[index], *chain[index - 1]); });
+    });
+  }
+
+  // The waits whose time the blame has under their causes.
+  void WriteOwnWaits() {
+    std::vector<Step> own = request_.waits;
+    std::erase_if(own, [](const Step& wait) { return wait.behind != kNone || wait.duration == 0; });
+    json_.Objects("followed", own, [&](const Step& wait) {
+      WriteStep(wait);
+      json_.Field("ns", wait.duration);
     });
   }
 

@@ -5,6 +5,7 @@
 
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/path/path.h"
+#include "analysis/slice/path/transfers.h"
 
 namespace stitch::slice {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 constexpr int kMaxSteps = 2048;
 constexpr int kMaxFeeders = 64;
 constexpr Nanos kShortestStop = kMillisecond;
+// From a release to the time when its woken waiter runs, on a busy host.
+constexpr Nanos kLongestHandOver = 50 * kMillisecond;
 
 // Whether the waker's own sleep was for the same thing as `wait`, so that it held nothing yet.
 bool SameQueue(Host& host, const Activity& wait, const Activity& earlier) {
@@ -32,20 +35,31 @@ bool InBackground(Host& host, const Thread& thread) {
          (thread.link.tasked == 0 || process == nullptr || !process->link.has_helpers);
 }
 
-// A newcomer may take a lock as it is being handed on, and wake the next waiter in its turn. The
-// chain of wakers then leads to a thread that held nothing. If `doing` shows that, returns the
-// release by a background thread within `time` that began the convoy.
-const Passage* SkippedRelease(Host& host, const Thread& waker, const Activity& doing,
-                              Interval time) {
-  const bool idle = doing.state == State::kUnborn || doing.state == State::kIdle ||
-                    (doing.state == State::kPoll && !waker.link.replies);
-  const Process* process = idle ? host.processes.Find(waker.info.process) : nullptr;
+// Whether the waker had no request in hand during this span of its own.
+bool WasIdle(Host& host, const Thread& waker, const Activity& doing, Interval span) {
+  if (doing.state == State::kUnborn || doing.state == State::kIdle) return true;
+  if (doing.state != State::kPoll && doing.state != State::kTimer && doing.state != State::kSocket)
+    return false;
+  if (doing.state == State::kPoll && (!waker.link.replies || waker.link.juggles)) return true;
+  if (!waker.link.reads_requests || doing.reason != Reason::kNone) return false;
+  const Reading* input = FindInput(host, waker, span, span.end + kLongestHandOver);
+  const Object* source = input != nullptr ? host.objects.Find(input->socket) : nullptr;
+  return source != nullptr && source->info.accepted;
+}
+
+// A newcomer may take a lock or a pooled connection as it is being handed on, and wake the next
+// waiter in its turn. The chain of wakers then leads to a thread that was idle, in `idle`, and held
+// nothing. Returns the hand-over that it got in the way of, which came before `before`.
+const Passage* SkippedRelease(Host& host, const Thread& waker, Interval idle, Nanos before) {
+  const Process* process = host.processes.Find(waker.info.process);
   if (process == nullptr) return nullptr;
-  for (const Passage& release : process->passages.releases | std::views::reverse) {
-    if (release.time > time.begin && release.time < time.end)
-      return release.waker != waker.id ? &release : nullptr;
-  }
-  return nullptr;
+  const std::vector<Passage>& releases = process->passages.releases;
+  const auto fits = [&](const Passage& release) {
+    return release.time > idle.begin && release.time < before && release.waker != waker.id;
+  };
+  const auto next = std::ranges::lower_bound(releases, idle.end, {}, &Passage::time);
+  if (next != releases.begin() && fits(next[-1])) return &next[-1];
+  return next != releases.end() && fits(*next) ? &*next : nullptr;
 }
 
 }  // namespace
@@ -179,6 +193,9 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
+  // A word of the sleeper's own may stand for a lock or a pool.
+  const bool in_turn = wait.state == State::kWait && (object == nullptr || !object->futex.shared);
+  Nanos before = end;
   int steps = 0;
   for (Id waker = still_locked && wait.other == 0 ? object->futex.acquirer : wait.other;
        end > begin && steps++ < kMaxSteps;) {
@@ -194,10 +211,14 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         waker = doing.other;
         return false;
       }
-      if (const Passage* release =
-              convoy ? SkippedRelease(host_, *holder, doing, {from, to}) : nullptr) {
+      const bool idle = (convoy || (in_turn && holder->link.reads_requests)) &&
+                        to - from >= kShortestEviction &&
+                        WasIdle(host_, *holder, doing, {from, to});
+      const Passage* release = idle ? SkippedRelease(host_, *holder, {begin, to}, before) : nullptr;
+      if (release != nullptr && (convoy || release->time > to - kLongestHandOver)) {
         Add(release->time, to, owner);
-        end = release->time;
+        before = release->time;
+        end = std::min(before, to);
         waker = release->waker;
         return false;
       }

@@ -115,10 +115,14 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
   const Reading* others = nullptr;
   for (const Reading& reading : ReadingsFrom(host, sleep.end)) {
     if (reading.time > std::max(until, sleep.end + kLongestHandOver)) break;
-    if (reading.arrived < sleep.begin || reading.arrived > sleep.end + kOneTurn) continue;
+    if (reading.arrived < sleep.begin) continue;
+    // A thread that does one thing at a time wakes for that alone.
+    if (reading.thread == thread.id && !thread.link.juggles && own == nullptr &&
+        (reading.answer || thread.link.replies) && reading.time <= until) {
+      return &reading;
+    }
+    if (reading.arrived > sleep.end + kOneTurn) continue;
     if (reading.thread == thread.id) {
-      // A thread that waits for an answer wakes for that alone.
-      if (reading.answer && !thread.link.juggles && own == nullptr) return &reading;
       if (reading.time <= until) own = &reading;
     } else if (reading.arrived <= sleep.end && reading.arrived >= sleep.end - kLongestWake) {
       const Thread* reader = host.threads.Find(reading.thread);

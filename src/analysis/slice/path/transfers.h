@@ -11,13 +11,13 @@ namespace stitch::slice {
 inline constexpr Nanos kLongestTrail = 8 * kSecond;
 
 // Before the read's arrivals are consumed.
-[[gnu::always_inline]] inline void NoteRead(Host& host, const Thread& thread, Object& object,
+[[gnu::always_inline]] inline void NoteRead(Host& host, Thread& thread, Object& object,
                                             const Event& read) {
   const auto& arrivals = object.socket.arrivals;
   const Nanos arrived =
       arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
   const bool answer = (std::exchange(object.path.asker, 0) == thread.id) & !object.info.accepted;
-  const bool awaited = (thread.sched.rested == thread.sched.woken) |
+  const bool awaited = std::exchange(thread.sched.unread, false) |
                        (!object.info.accepted & (arrived - object.path.wrote >= kLongWait));
   host.path.readings.emplace_back() = {
       host.now, arrived, thread.id, object.id, read.position + read.value - 1, answer, awaited};

@@ -282,6 +282,7 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
   }
   const bool rested = thread.sched.state >= State::kWait && !thread.sched.timeline.empty() &&
                       host.now - thread.sched.timeline.back().start >= kLongWait;
+  thread.sched.unread |= rested;
   thread.sched.rested = rested ? host.now : thread.sched.rested;
   thread.sched.woken = host.now;
   Become(thread, host.now, {.syscall = SyncOf(thread), .state = State::kWoken});

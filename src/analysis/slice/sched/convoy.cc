@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kPassesInAConvoy = 8;
 constexpr size_t kMaxPassages = 256;
-constexpr size_t kMaxReleases = 8;
+constexpr size_t kMaxReleases = 1024;
 constexpr Nanos kLongSleep = 5 * kMillisecond;
 constexpr Nanos kPoolLasts = 10 * kSecond;
 
@@ -113,10 +113,12 @@ void NotePassage(Host& host, const Thread& waker, Thread& thread) {
     passage.pooled = earlier.pooled;
   }
   recent.push_back(passage);
-  if (IsHelper(waker) && thread.link.serving > 0 &&
-      host.now - thread.sched.retry_since >= kLongSleep) {
+  const bool in_hand =
+      thread.link.serving > 0 || (thread.work.attached && thread.work.resumed == 0);
+  if (in_hand && host.now - thread.sched.retry_since >= kLongSleep) {
     if (passages.releases.size() == kMaxReleases)
-      passages.releases.erase(passages.releases.begin());
+      passages.releases.erase(passages.releases.begin(),
+                              passages.releases.end() - kMaxReleases / 2);
     passages.releases.push_back(passage);
   }
   if (passage.pooled) MarkPooled(thread, host.now);

@@ -18,6 +18,7 @@ struct ThreadSched {
   uint32_t owner_hint = 0;    // The tid in the lock that it waits for.
   uint16_t fork_syscall = 0;  // The call in which it last started a child, or 0.
 
+  bool unread = false;       // It has read nothing since `rested`.
   uint8_t timeout_bits = 0;  // Of its last poll, as in an Activity.
 
   Nanos woken = 0;
@@ -77,7 +78,7 @@ struct Passages {
   // Not every convoy of a pool shows it. This background thread began the last one that did.
   Id pool_holder = 0;
   Nanos pool_shown = 0;
-  // The last few in which a background thread let a request go on after a long sleep.
+  // The latest in which a request went on after a long sleep.
   std::vector<Passage> releases;
 };
 
