@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from lab.cluster import STITCH, Cluster, wait_until
-from tests.processes import free_port, output, running
+from tests.processes import free_port, output, running, start_traced
 from tests.test_stored_formats import ARCHIVES, assert_holds
 
 RELEASE = "f5fd572"
@@ -62,24 +62,6 @@ def await_final(cluster, time_ns):
     wait_until(final, "the windows to become final")
 
 
-def start_tier(stack, program, cluster, tier, *ports):
-    """A server, and a collector that has traced it from before its first connection."""
-    server = stack.enter_context(running(["/usr/bin/python3", "-c", SERVER, *ports], **PIPES))
-    server.stdout.readline()
-    log = cluster.data / f"{tier}.log"
-    flags = (
-        f"--host={tier}-1",
-        f"--tier={tier}",
-        f"--spool={cluster.data}/{tier}",
-        f"--pid={server.pid}",
-    )
-    command = [program, "collect", f"--cluster={cluster.address}", *flags]
-    collector = stack.enter_context(running(command, stderr=stack.enter_context(log.open("w"))))
-    wait_until(lambda: "tracing as" in log.read_text(), f"the collector of {tier}")
-    print(file=server.stdin, flush=True)
-    return collector
-
-
 def test_nothing_is_lost_and_old_results_read_as_before(
     released, tracing_works, tmp_path, monkeypatch
 ):
@@ -91,8 +73,10 @@ def test_nothing_is_lost_and_old_results_read_as_before(
         cluster = stack.enter_context(Cluster(tmp_path / "cluster", nodes=3))
         front, back = free_port(), free_port()
         collectors = [
-            start_tier(stack, released, cluster, "back", back),
-            start_tier(stack, released, cluster, "front", front, back),
+            start_traced(
+                stack, ["/usr/bin/python3", "-c", SERVER, *ports], released, cluster, tier
+            )[1]
+            for tier, ports in (("back", [back]), ("front", [front, back]))
         ]
         replay = [
             released,

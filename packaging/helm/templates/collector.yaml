@@ -39,6 +39,9 @@ spec:
           volumeMounts:
             - {name: spool, mountPath: /spool}
             - {name: certs, mountPath: /certs, readOnly: true}
+            - {name: pod-names, mountPath: /var/log/containers, readOnly: true}
       volumes:
         - {name: spool, hostPath: {path: {{ quote .Values.collector.spoolPath }}, type: DirectoryOrCreate}}
+        # Only the names of the links there are read. The logs that they lead to are not mounted.
+        - {name: pod-names, hostPath: {path: /var/log/containers, type: DirectoryOrCreate}}
         - {name: certs, secret: {secretName: {{ .Release.Name }}-collector, defaultMode: 0400}}
