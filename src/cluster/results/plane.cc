@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "base/core/log.h"
-#include "cluster/results/drafter.h"
-#include "cluster/results/holder.h"
-#include "cluster/results/publisher.h"
-#include "cluster/results/repairer.h"
-#include "cluster/results/sealer.h"
-#include "cluster/results/worker.h"
+#include "cluster/results/driver/drafter.h"
+#include "cluster/results/driver/join_worker.h"
+#include "cluster/results/driver/publisher.h"
+#include "cluster/results/driver/sealer.h"
+#include "cluster/results/store/holder.h"
+#include "cluster/results/store/repairer.h"
 
 namespace stitch {
 
@@ -21,7 +21,7 @@ constexpr Nanos kFreshAge = 1300 * kMillisecond;
 constexpr Nanos kLiveAge = 30 * kSecond;
 // A tenure that is so far behind the provisional results has a backlog.
 constexpr Window kBacklogWindows = 4;
-// While answers age, the chains that join older windows rest between steps. They never stop, since
+// While answers age, the drivers that join older windows rest between steps. They never stop, since
 // the seal frees the disks.
 constexpr Nanos kRest = 1 * kSecond;
 constexpr Nanos kLongestRest = 5 * kSecond;
@@ -45,70 +45,70 @@ class ResultsPlane::Plane {
  public:
   Plane(Loop& loop, Disk& disk, Network& network, ClusterView& view, Budget& budget,
         const NodeOptions& options)
-      : site_{loop,
-              disk,
-              network,
-              view,
-              budget,
-              options,
-              {disk, loop.Random(), SegmentBytes(budget)}} {
+      : context_{loop,
+                 disk,
+                 network,
+                 view,
+                 budget,
+                 options,
+                 {disk, loop.Random(), SegmentBytes(budget)}} {
     Serve(network, kAudit, [this](const auto&, const auto& respond) { Audit(respond); });
   }
 
   void Start() {
-    site_.view.SetHoldsResults(true);
+    context_.view.SetHoldsResults(true);
     Attempt(
-        site_.loop, Loop::Pool::kDisk,
+        context_.loop, Loop::Pool::kDisk,
         [this] {
-          site_.store.Open();
-          site_.topology.Load();
+          context_.store.Open();
+          context_.topology.Load();
         },
         [this](const std::string& error) {
           if (error.empty()) return Run();
           Log("cannot open stored results: {}", error);
-          site_.loop.After(kSecond, [this] { Start(); });
+          context_.loop.After(kSecond, [this] { Start(); });
         });
   }
 
-  bool ready() const { return site_.open; }
+  bool ready() const { return context_.open; }
 
  private:
   void Run() {
     if (!ReadSeal()) return;
-    site_.open = true;
-    site_.view.Watch([this] { Poke(); });
+    context_.open = true;
+    context_.view.Watch([this] { Poke(); });
     holder_.Start();
     repairer_.Survey();
     Tick();
   }
 
   void Tick() {
-    site_.topology.Tick();
+    context_.topology.Tick();
     repairer_.Tick();
     Poke();
-    site_.loop.After(kPokePeriod, [this] { Tick(); });
+    context_.loop.After(kPokePeriod, [this] { Tick(); });
   }
 
   bool ReadSeal() {
-    const pb::Seal& seal = site_.view.seal();
+    const pb::Seal& seal = context_.view.seal();
     try {
-      if (seal.number() > site_.catalogs.sealed.version()) {
-        site_.catalogs.sealed = ParseCatalog(seal.payload());
+      if (seal.number() > context_.catalogs.sealed.version()) {
+        context_.catalogs.sealed = ParseCatalog(seal.payload());
       }
       return true;
     } catch (const Error& error) {
-      site_.options.on_stop(true, error.what());
+      context_.options.on_stop(true, error.what());
       return false;
     }
   }
 
   void Poke() {
     if (!ReadSeal()) return;
-    const Window drafted = EndOf(site_.catalogs.provisional);
-    site_.view.HoldBacklog(AnswersAge() ? drafted - kBacklogWindows : 0);
-    const auto& members = site_.view.state().members();
+    const Window drafted = EndOf(context_.catalogs.provisional);
+    context_.view.HoldBacklog(AnswersAge() ? drafted - kBacklogWindows : 0);
+    const auto& members = context_.view.state().members();
     const auto coordinator = std::ranges::find_if(members, Staying);
-    if (coordinator == members.end() || coordinator->id() != site_.view.self()) {
+    if (coordinator == members.end() || coordinator->id() != context_.view.self()) {
       ReportProgress();
       sealer_.Stop();
       drafter_.Stop();
@@ -120,17 +120,17 @@ class ResultsPlane::Plane {
 
   // Whether live data gets provisional results, and the newest is older than it should be.
   bool AnswersAge() const {
-    const Window drafted = EndOf(site_.catalogs.provisional);
-    const Nanos age = site_.view.Now() - StartOf(drafted);
-    return drafted > EndOf(site_.catalogs.sealed) && age > kFreshAge && age < kLiveAge;
+    const Window drafted = EndOf(context_.catalogs.provisional);
+    const Nanos age = context_.view.Now() - StartOf(drafted);
+    return drafted > EndOf(context_.catalogs.sealed) && age > kFreshAge && age < kLiveAge;
   }
 
-  // Fresh windows go first. The final and the amending chain take turns in the time that is left.
+  // Fresh windows go first. The final and the amending driver take turns in the time that is left.
   void Coordinate() {
-    const Front front = Front::Of(site_.view);
-    const Chains chains = sealer_.Standing();
-    const Leeway leeway = drafter_.Poke(front, chains);
-    const Nanos now = site_.loop.Steady();
+    const Front front = Front::Of(context_.view);
+    const JoinStanding standing = sealer_.Standing();
+    const Leeway leeway = drafter_.Poke(front, standing);
+    const Nanos now = context_.loop.Steady();
     if (sealer_.joining() || drafter_.amending()) {
       rest_until_ = now + std::clamp(kRestsForAStep * (now - idle_at_), kRest, kLongestRest);
     } else {
@@ -138,51 +138,51 @@ class ResultsPlane::Plane {
     }
     const bool turn = !leeway.shared() || !AnswersAge() || now >= rest_until_;
     sealer_.Poke(front, leeway, turn && !(leeway.shared() && drafter_.amending()));
-    if (turn && !sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, chains), leeway);
+    if (turn && !sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, standing), leeway);
   }
 
-  // The final chain will join the windows before this one soon.
-  static Window LeftToTheSeal(const Front& front, const Chains& chains) {
-    if (chains.seal_pending >= kSealStuck) return 0;
+  // The final driver will join the windows before this one soon.
+  static Window LeftToTheSeal(const Front& front, const JoinStanding& standing) {
+    if (standing.seal_pending >= kSealStuck) return 0;
     return front.passed.empty() ? kEndOfTime : front.passed.front();
   }
 
   // The coordinator waits for the slowest stream, so only that one is worth a message.
   void ReportProgress() {
     Window slowest = kEndOfTime;
-    for (const pb::Tenure& tenure : site_.view.state().roster()) {
-      if (tenure.owner() != site_.view.self()) continue;
-      slowest = std::min(slowest, site_.view.ProgressOf(tenure).complete_before);
+    for (const pb::Tenure& tenure : context_.view.state().roster()) {
+      if (tenure.owner() != context_.view.self()) continue;
+      slowest = std::min(slowest, context_.view.ProgressOf(tenure).complete_before);
     }
-    if (std::exchange(reported_, slowest) < slowest) site_.view.ReportProgress();
+    if (std::exchange(reported_, slowest) < slowest) context_.view.ReportProgress();
   }
 
   // The seal is read first, so all that it has settled is in the count.
   void Audit(const Network::Respond& respond) {
-    site_.RequireOpen();
-    const wire::Catalog sealed = ParseCatalog(site_.view.seal().payload());
-    if (sealed.version() < site_.catalogs.sealed.version()) site_.view.Refresh([] {});
-    site_.view.CountAcknowledged([this, sealed, respond](std::optional<IngestTotals> totals) {
+    context_.RequireOpen();
+    const wire::Catalog sealed = ParseCatalog(context_.view.seal().payload());
+    if (sealed.version() < context_.catalogs.sealed.version()) context_.view.Refresh([] {});
+    context_.view.CountAcknowledged([this, sealed, respond](std::optional<IngestTotals> totals) {
       if (!totals) return respond(Failure("some stream's owner cannot be reached just now"));
       wire::AuditReply reply;
       reply.set_acknowledged(totals->acknowledged);
       reply.mutable_lost()->Assign(totals->lost.begin(), totals->lost.end());
       *reply.mutable_sealed() = sealed;
-      reply.set_caught_up(CaughtUp(site_.view, sealed));
+      reply.set_caught_up(CaughtUp(context_.view, sealed));
       respond(Pack(reply));
     });
   }
 
-  Site site_;
-  const Task poke_ = [this] { site_.loop.Post([this] { Poke(); }); };
-  Holder holder_{site_};
-  Worker worker_{site_};
-  Sealer sealer_{site_, poke_};
-  Drafter drafter_{site_, poke_};
-  Publisher publisher_{site_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
-  Repairer repairer_{site_, holder_};
+  Context context_;
+  const Task poke_ = [this] { context_.loop.Post([this] { Poke(); }); };
+  Holder holder_{context_};
+  JoinWorker worker_{context_};
+  Sealer sealer_{context_, poke_};
+  Drafter drafter_{context_, poke_};
+  Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
+  Repairer repairer_{context_, holder_};
   Window reported_ = 0;
-  Nanos idle_at_ = 0;  // When neither the final nor the amending chain was last at work.
+  Nanos idle_at_ = 0;  // When neither the final nor the amending driver was last at work.
   Nanos rest_until_ = 0;
 };
 

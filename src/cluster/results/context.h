@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/control/options.h"
+#include "cluster/control/view.h"
+#include "cluster/results/driver/topology_file.h"
+#include "cluster/results/store/block_store.h"
+#include "cluster/results/store/catalog.h"
+#include "cluster/store/budget.h"
+
+namespace stitch::results {
+
+// What the parts of one node's results plane share. Only `disk` and `store` may be used off the
+// loop.
+struct Context {
+  void RequireOpen() const {
+    if (!open) throw Error("this stitcher is still starting");
+  }
+
+  Loop& loop;
+  Disk& disk;
+  Network& network;
+  ClusterView& view;
+  Budget& budget;
+  const NodeOptions options;
+  BlockStore store;
+  Catalogs catalogs;  // The newest that this node has heard of.
+  TopologyFile topology{loop, disk};
+  bool asked_for_topology = false;  // The other nodes, since this one started.
+  bool open = false;                // The view is valid, and the store has been opened.
+  // Ages are taken from the slowest wall clock of all members, so one fast clock deletes
+  // nothing.
+  Nanos earliest_clock = 0;
+  uint64_t conditions = 0;  // It changes with any node's Holder::Condition.
+  // At this frontier and epoch, no member has had all of the residue since this steady time.
+  std::pair<std::pair<Window, uint64_t>, Nanos> residue_missing;
+};
+
+inline bool Staying(const pb::Member& member) { return member.live() && !member.draining(); }
+
+// The addresses of live members: all, or only those that do not drain. The first of the latter
+// coordinates. Two nodes may both think so for a while, which costs time and nothing else.
+inline std::vector<std::string> LiveAddresses(const pb::ControlState& state, bool staying_only) {
+  std::vector<std::string> addresses;
+  for (const pb::Member& member : state.members()) {
+    if (staying_only ? Staying(member) : member.live()) addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,172 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/results/context.h"
+#include "cluster/results/driver/drafts.h"
+#include "cluster/results/store/inventory.h"
+
+namespace stitch::results {
+
+// How far records can be read for a step.
+struct Goal {
+  Window reach = 0;
+  bool everything = false;  // None follow.
+  bool brief = false;       // Fresh windows are being joined too, and must not wait long.
+};
+
+class JoinDriver;
+
+// What the failures of earlier drivers mean for the next.
+class Setbacks {
+ public:
+  // Takes note if the driver has failed.
+  void Note(const JoinDriver& driver, Nanos steady);
+  // A step has succeeded.
+  void Clear() { failures_ = timeouts_ = 0; }
+
+  bool any() const { return failures_ > 0; }
+  bool Over(Nanos steady) const { return steady >= not_before_; }
+  // How long a node may take for a call. It doubles with each driver that timed out.
+  Nanos patience() const;
+  // Earlier windows are joined without their drafts, since late records contradicted some.
+  Window trust_from() const { return trust_from_; }
+
+ private:
+  int failures_ = 0;  // In a row, like the next.
+  int timeouts_ = 0;
+  Nanos not_before_ = 0;
+  Window trust_from_ = 0;
+  Window distrusted_ = 0;  // How many windows the last contradiction cost.
+};
+
+// Paces one partition on each node through consecutive steps, each of a run of windows:
+//
+//   join:  measure -> (open, and find the residues) -> load -> rounds -> finish
+//   store: while the next step is joined
+//
+// Only commands and heads pass through here. No call is repeated: after a failure the driver is
+// broken, and a new one starts from the seal. Dropping the last reference abandons its work.
+class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
+ public:
+  struct Options {
+    wire::Role role = wire::FINAL;
+    Window first = 0;      // A final driver must start at the seal.
+    Window keep_from = 0;  // Earlier windows only warm the partitions up.
+    Setbacks setbacks;
+    Task changed;  // What the calls below return may have changed.
+  };
+  // Where the partitions stand.
+  struct Position {
+    Window next = 0;
+    // Records before this window have been read, from the tenures up to this revision.
+    Window read_before = 0;
+    uint64_t roster_revision = 0;
+    bool drained = false;  // Nothing is open.
+  };
+  struct Step {
+    Settled settled;
+    Position after;
+    Nanos join_time = 0;
+    Lacks lacks;  // Of a provisional step.
+  };
+
+  JoinDriver(Context& context, Options options);
+
+  bool CanJoin() const;
+  // Joins as much toward `goal` as one step should, which may be nothing yet.
+  void Join(Goal goal);
+  // Returns the oldest step once it is stored for the next seal. Until then, it sees to that.
+  std::optional<Step> Store();
+
+  const Position& position() const { return position_; }
+  // It has no step under way.
+  bool Idle() const { return !joining_ && joined_.empty(); }
+  bool joining() const { return joining_; }
+  // The nodes are at work on a step.
+  bool Working() const { return joining_ && !Empty(plan_.windows); }
+  struct Failure {
+    bool timed_out = false;  // Its steps may just need more time.
+    // The end of the windows among which late records contradicted a draft, or 0.
+    Window contradicted_before = 0;
+  };
+  const std::optional<Failure>& failure() const { return failure_; }
+  // It failed, or should give way to a driver on other nodes.
+  bool Broken();
+
+ private:
+  struct Plan {
+    std::map<std::string, std::vector<TenureId>> sources;  // By their owner's address.
+    std::map<TenureId, Window> complete_before;            // At those owners.
+    std::optional<DraftCatalog> drafts;                    // If some windows have one.
+    DraftReads draft_reads;
+    Lacks lacks;
+    bool brief = false;
+    Position after;
+    WindowRange windows;
+    Nanos began = 0;
+    std::vector<std::string> phases;  // For the log, like the next.
+    Nanos phase_began = began;
+  };
+  struct Joined {
+    enum class State : uint8_t { kWaiting, kStoring, kStored };
+
+    Step step;
+    Parts heads;
+    State state = State::kWaiting;
+  };
+
+  bool ChooseSources(Window reach);
+  void Size(Goal goal, const Replies<wire::MeasureReply>& sizes);
+  void ChooseDrafts(const Replies<wire::MeasureReply>& sizes);
+  // Adds to each owner's request the records that the drafts do not stand for.
+  void AskForRecords(std::map<std::string, wire::LoadRequest>& requests);
+  void Open();
+  void FindResidues();
+  bool LostForGood(const Inventory& inventory);
+  void Load(const std::map<std::string, std::vector<Series>>& residues);
+  // `before` are the replies to the load or round whose letters they read.
+  void Round(bool first, const Replies<wire::RoundReply>& before);
+  void Finish(const Replies<wire::RoundReply>& before);
+  void Learn(const Replies<wire::TopologyReply>& replies);
+  bool provisional() const { return options_.role != wire::FINAL; }
+  void NotePhase(std::string_view name, const std::string& slowest);
+  void LogIfSlow(const Step& step);
+  void Postpone();
+  void Fail(const std::string& error);
+  // A callback that does nothing once the driver is gone.
+  template <typename F>
+  auto IfAlive(F callback);
+  // Calls `next` with the replies, or breaks the driver.
+  template <typename M, typename F>
+  void Command(const M& method, Addressed<typename M::Request> requests, F next);
+
+  Context& context_;
+  const Options options_;
+  const Window lookahead_;
+  const Nanos patience_;
+  const uint64_t era_;
+  uint64_t epoch_;  // The latest seen, and since when.
+  Nanos epoch_since_;
+  std::vector<pb::Member> members_;
+  const std::vector<std::string> addresses_;
+  Position position_;
+  uint64_t round_ = 0;
+  int failed_loads_ = 0;
+  bool begun_ = false;
+  bool joining_ = false;
+  std::optional<Failure> failure_;
+  uint32_t brief_windows_ = 4;          // So many make a step that is over soon.
+  std::vector<Topology::Fact> untold_;  // For the next finish.
+  Nanos asked_at_ = 0;
+  bool outdated_ = false;
+  Nanos not_before_ = 0;
+  Nanos quiet_until_ = 0;
+  Plan plan_;
+  std::deque<Joined> joined_;
+};
+
+}  // namespace stitch::results

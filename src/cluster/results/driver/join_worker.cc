@@ -1,0 +1,388 @@
+#include "cluster/results/driver/join_worker.h"
+
+#include <deque>
+#include <map>
+
+#include "base/core/hash.h"
+#include "cluster/results/driver/drafts.h"
+#include "cluster/results/driver/partition_runner.h"
+
+namespace stitch::results {
+
+// This node's place in a driver.
+struct JoinWorker::Member {
+  PartitionRunner::Mail TakeMail(uint64_t round) {
+    PartitionRunner::Mail taken = std::move(mail[round]);
+    mail.erase(mail.begin(), mail.upper_bound(round));
+    return taken;
+  }
+
+  Series series;
+  std::vector<std::string> addresses;
+  PartitionRunner runner;
+  std::map<uint64_t, PartitionRunner::Mail> mail;            // By round.
+  std::map<uint64_t, std::shared_ptr<WholeRequests>> whole;  // Of drafts, by the load's round.
+  std::deque<PartitionRunner::Output> unstored;
+  size_t memory = 0;
+  Nanos finished_at = 0;
+  // The command that waits for letters. It returns whether it had them all.
+  std::function<bool()> waiting;
+  uint64_t waiting_round = 0;
+};
+
+namespace {
+
+// A provisional partition that has been idle for so long frees its memory.
+constexpr Nanos kIdleLife = 60 * kSecond;
+
+// Puts blocks on the first `copies` of `candidates` that take them.
+class Placing : public std::enable_shared_from_this<Placing> {
+ public:
+  Placing(Network& network, std::vector<std::string> candidates, Letter<wire::PutRequest> request,
+          Nanos timeout, Network::Respond respond)
+      : network_(network),
+        candidates_(std::move(candidates)),
+        request_(std::move(request)),
+        timeout_(timeout),
+        respond_(std::move(respond)) {}
+
+  void Place(size_t copies) {
+    if (copies == 0) reply_.clear_error();
+    if (copies == 0 || copies > candidates_.size()) return respond_(Pack(reply_));
+    const std::vector chosen(candidates_.begin(), candidates_.begin() + copies);
+    candidates_.erase(candidates_.begin(), candidates_.begin() + copies);
+    CallAll(network_, kPut, ToEach(chosen, request_.head, request_.parts), timeout_,
+            [self = shared_from_this()](const Replies<wire::PutReply>& replies) {
+              size_t failed = 0;
+              for (const auto& reply : replies.each) {
+                failed += !reply.head.error().empty();
+                Raise(*self->reply_.mutable_wanted(), reply.head.wanted());
+              }
+              self->reply_.set_error(replies.error);
+              self->Place(failed);
+            });
+  }
+
+ private:
+  Network& network_;
+  std::vector<std::string> candidates_;
+  Letter<wire::PutRequest> request_;
+  Nanos timeout_;
+  Network::Respond respond_;
+  wire::PutReply reply_;
+};
+
+// A hop that waits takes about six times its weight, with its copies in residues. And a residue
+// must fit into one message.
+// What a provisional partition sheds is in its remainders still.
+WaitingLimits WaitingLimitsOf(const Budget& budget, bool provisional) {
+  const size_t room = budget.limit(Budget::kResultMemory) / (provisional ? 16 : 6);
+  return {.in_all = std::clamp<size_t>(room, 4 << 20, 128 << 20)};
+}
+
+// The partition's own node, then the others in a turn that gives each node one second copy.
+std::vector<std::string> Candidates(std::vector<std::string> addresses, const Series& series) {
+  std::ranges::rotate(addresses, addresses.begin() + series.partition);
+  if (addresses.size() > 2) {
+    const size_t turn = Mix(series.era) % (addresses.size() - 1);
+    std::rotate(addresses.begin() + 1, addresses.begin() + 1 + turn, addresses.end());
+  }
+  return addresses;
+}
+
+// Hops stay on the node that has them. One that is leaving has no partition, and picks another's.
+Origin OriginOf(const wire::LoadRequest& request, const std::string& self) {
+  const auto& addresses = request.addresses();
+  if (addresses.empty()) throw Error("a driver has no partition");
+  const auto own = std::ranges::find(addresses, self);
+  const uint64_t lot = own != addresses.end() ? own - addresses.begin() : HashBytes(self);
+  return {static_cast<uint32_t>(lot % addresses.size()), lot};
+}
+
+Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Origin origin,
+                                            const std::vector<TenureWindow>& records,
+                                            BlockStore& store, WholeRequests& whole) {
+  wire::DeliverRequest head;
+  head.set_era(request.era());
+  head.set_round(request.round());
+  auto letters = ToEach({request.addresses().begin(), request.addresses().end()}, head);
+  const auto add = [&](std::vector<Bytes> shares, std::optional<Window> window) {
+    for (size_t i = 0; i < letters.size(); ++i) {
+      if (shares[i].empty()) continue;
+      if (window) letters[i].second.head.add_windows(*window);
+      letters[i].second.parts.push_back(std::move(shares[i]));
+    }
+  };
+
+  std::map<Window, std::vector<Bytes>> by_window;
+  for (const TenureWindow& record : records) by_window[record.window].push_back(record.records);
+  std::map<Window, std::vector<Bytes>> remainders;
+  for (const auto& [series, runs] : FromWire(request.drafts())) {
+    for (const Interval run : runs) {
+      Draft draft = Draft::Read(store, series, AsRange(run));
+      std::ranges::move(draft.whole, std::back_inserter(whole));
+      for (auto& [window, some] : draft.remainders) {
+        std::ranges::move(some, std::back_inserter(remainders[window]));
+        by_window[window];
+      }
+    }
+  }
+  for (const auto& [window, hosts] : by_window) {
+    add(SplitRecords(window, hosts, origin, letters.size(), remainders[window]), window);
+  }
+  for (const wire::Series& series : request.residues()) {
+    const Window window = request.residue_window();
+    const Block block = store.Read(FromWire(series), {window, window + 1}, {});
+    if (Empty(block.windows)) throw Error("a residue is not held here");
+    for (const Entry& entry : block.entries) {
+      origin.lot += letters.size();
+      add(SplitResidue(entry.bytes, origin, letters.size()), {});
+    }
+  }
+  std::erase_if(letters, [](const auto& letter) { return letter.second.parts.empty(); });
+  return letters;
+}
+
+}  // namespace
+
+template <typename Request>
+void JoinWorker::AwaitMail(const Request& request, const Network::Respond& respond,
+                           void (JoinWorker::*next)(const Request&, const Network::Respond&)) {
+  const auto member = Find(request.era());
+  const auto attempt = [=, this, &mail = member->mail] {
+    if (mail[request.round()].size() < request.letters()) return false;
+    (this->*next)(request, respond);
+    return true;
+  };
+  if (attempt()) return;
+  member->waiting = attempt;
+  member->waiting_round = request.round();
+  context_.loop.After(request.timeout_ns(),
+                      [weak = std::weak_ptr(member), round = request.round(), respond] {
+                        const auto member = weak.lock();
+                        if (!member || !member->waiting || member->waiting_round != round) return;
+                        member->waiting = nullptr;
+                        respond(Failure("letters from other partitions did not come"));
+                      });
+}
+
+JoinWorker::JoinWorker(Context& context) : context_(context) {
+  Network& network = context.network;
+  Serve(network, kMeasure, [this](auto request, auto respond) { Measure(request.head, respond); });
+  Serve(network, kOpen, [this](auto request, auto respond) { respond(Pack(Open(request.head))); });
+  Serve(network, kLoad, [this](auto request, auto respond) { Load(request.head, respond); });
+  Serve(network, kRound, [this](auto request, auto respond) {
+    AwaitMail(request.head, respond, &JoinWorker::Round);
+  });
+  Serve(network, kDeliver, [this](auto request, auto respond) {
+    const auto member = Find(request.head.era());
+    member->mail[request.head.round()].push_back(std::move(request));
+    if (member->waiting && member->waiting()) member->waiting = nullptr;
+    respond({});
+  });
+  Serve(network, kFinish, [this](auto request, auto respond) {
+    AwaitMail(request.head, respond, &JoinWorker::Finish);
+  });
+  Serve(network, kStore,
+        [this](auto request, auto respond) { Store(std::move(request), respond); });
+}
+
+void JoinWorker::Measure(const wire::MeasureRequest& request, const Network::Respond& respond) {
+  context_.RequireOpen();
+  const std::vector<TenureId> tenures(request.tenures().begin(), request.tenures().end());
+  wire::MeasureReply reply;
+  for (const TenureId tenure : tenures) {
+    reply.add_complete_before(
+        context_.view.LocalProgress(tenure).value_or(Progress{}).complete_before);
+  }
+  if (request.with_drafts()) {
+    *reply.mutable_drafts() = ToWire(DraftsHeld(context_.store, FromWire(request.windows())));
+  }
+  for (const auto& [window, bytes] :
+       context_.view.RecordBytes(tenures, FromWire(request.windows()), request.most())) {
+    reply.add_windows(window);
+    reply.add_bytes(bytes);
+  }
+  respond(Pack(reply));
+}
+
+wire::TopologyReply JoinWorker::Open(const wire::OpenRequest& request) {
+  context_.RequireOpen();
+  const size_t partitions = request.addresses().size();
+  if (request.index() >= partitions) throw Error("no partition has index {}", request.index());
+  const Series series{request.era(), request.index(), Category::kKept,
+                      request.role() != wire::FINAL};
+  if (!wire::Role_IsValid(request.role())) throw Error("no driver has that role");
+  std::shared_ptr<Member> member(new Member{
+      series,
+      {request.addresses().begin(), request.addresses().end()},
+      PartitionRunner(series, partitions, WaitingLimitsOf(context_.budget, series.provisional))});
+  Replace(request.role(), std::move(member));
+  wire::TopologyReply reply;
+  if (request.ask_topology()) {
+    for (const Topology::Fact fact : context_.topology.snapshot()->All()) reply.add_facts(fact);
+  }
+  return reply;
+}
+
+void JoinWorker::Load(const wire::LoadRequest& request, const Network::Respond& respond) {
+  context_.RequireOpen();
+  if (request.records().empty()) return Scatter(request, {}, respond);
+  struct Reading {
+    wire::LoadRequest request;
+    int left = request.records_size();
+    bool complete = true;
+    std::vector<TenureWindow> records;
+  };
+  const auto reading = std::make_shared<Reading>(request);
+  const auto read = [this, reading, respond](std::optional<std::vector<TenureWindow>> records) {
+    reading->complete &= records.has_value();
+    if (records) std::ranges::move(*records, std::back_inserter(reading->records));
+    if (--reading->left > 0) return;
+    if (!reading->complete) return respond(Failure("its records are not complete"));
+    Scatter(reading->request, std::move(reading->records), respond);
+  };
+  for (const auto& some : request.records()) {
+    context_.view.ReadRecords({some.tenures().begin(), some.tenures().end()},
+                              FromWire(some.windows()), read);
+  }
+}
+
+void JoinWorker::Scatter(const wire::LoadRequest& request, std::vector<TenureWindow> records,
+                         const Network::Respond& respond) {
+  const auto whole = std::make_shared<WholeRequests>();
+  if (!request.drafts().empty()) {
+    const auto member = std::ranges::find_if(
+        members_, [&](const auto& one) { return one && one->series.era == request.era(); });
+    if (member == members_.end()) return respond(Failure("it has no partition of this driver"));
+    (*member)->whole[request.round()] = whole;
+  }
+  const bool from_disk = !request.residues().empty() || !request.drafts().empty();
+  Send(
+      from_disk ? Loop::Pool::kDisk : Loop::Pool::kCompute,
+      {request.addresses().begin(), request.addresses().end()},
+      [this, request, whole, records = std::move(records)](wire::RoundReply&) {
+        return SplitShares(request, OriginOf(request, context_.options.address), records,
+                           context_.store, *whole);
+      },
+      request.timeout_ns(), respond);
+}
+
+void JoinWorker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  const auto loaded = member->whole.find(request.round());
+  const auto whole =
+      loaded == member->whole.end() ? std::make_shared<WholeRequests>() : loaded->second;
+  member->whole.erase(member->whole.begin(), member->whole.upper_bound(request.round()));
+  auto work = [member, request, whole,
+               mail = member->TakeMail(request.round())](wire::RoundReply& reply) mutable {
+    const auto [outbox, asks] =
+        request.has_begin() ? member->runner.Begin(std::move(mail), std::move(*whole),
+                                                   FromWire(request.begin()), request.everything())
+                            : member->runner.Step(std::move(mail));
+    reply.set_asked(asks);
+    wire::DeliverRequest head;
+    head.set_era(request.era());
+    head.set_round(request.round() + 1);
+    head.set_from(member->series.partition);
+    Letters letters;
+    for (size_t i = 0; i < outbox.size(); ++i) {
+      if (!outbox[i].empty()) letters.push_back({member->addresses[i], {head, {outbox[i]}}});
+    }
+    return letters;
+  };
+  Send(Loop::Pool::kCompute, member->addresses, std::move(work), request.timeout_ns(), respond);
+}
+
+void JoinWorker::Send(Loop::Pool pool, std::vector<std::string> addresses,
+                      std::function<Letters(wire::RoundReply&)> write, Nanos timeout,
+                      const Network::Respond& respond) {
+  const auto written = std::make_shared<std::pair<Letters, wire::RoundReply>>();
+  auto work = [written, write = std::move(write)] { written->first = write(written->second); };
+  Attempt(context_.loop, pool, std::move(work),
+          [=, this, addresses = std::move(addresses)](const std::string& error) {
+            if (!error.empty()) return respond(Failure(error));
+            auto& [letters, reply] = *written;
+            for (auto& [address, letter] : letters) {
+              reply.add_sent_to(std::ranges::find(addresses, address) - addresses.begin());
+              context_.network.Tell(address, kDeliver.lane, kDeliver.name,
+                                    Pack(letter.head, std::move(letter.parts)), timeout);
+            }
+            respond(Pack(reply));
+          });
+}
+
+void JoinWorker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  context_.topology.Add({request.facts().data(), static_cast<size_t>(request.facts_size())});
+  const auto result = std::make_shared<std::pair<PartitionRunner::Output, size_t>>();
+  Attempt(
+      context_.loop, Loop::Pool::kCompute,
+      [member, result, topology = context_.topology.snapshot(),
+       mail = member->TakeMail(request.round()), windows = FromWire(request.windows())]() mutable {
+        result->first = member->runner.Finish(std::move(mail), windows, *topology);
+        result->second = member->runner.MemoryBytes();
+      },
+      [this, member, result, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        member->unstored.push_back(std::move(result->first));
+        member->memory = result->second;
+        member->finished_at = context_.loop.Steady();
+        DropIdlePartitions();
+        size_t memory = 0;
+        for (const auto& each : members_) memory += each ? each->memory : 0;
+        context_.budget.Set(Budget::kResultMemory, memory);
+        const PartitionRunner::Output& output = member->unstored.back();
+        wire::TopologyReply reply;
+        reply.mutable_facts()->Assign(output.learned.begin(), output.learned.end());
+        respond(Pack(reply, EncodeBlock(output.heads)));
+      });
+}
+
+void JoinWorker::DropIdlePartitions() {
+  for (const wire::Role role : {wire::FRESH, wire::AMENDING}) {
+    const auto& member = members_[role];
+    if (member && member->finished_at != 0 &&
+        context_.loop.Steady() - member->finished_at > kIdleLife) {
+      Replace(role, nullptr);
+    }
+  }
+}
+
+void JoinWorker::Replace(wire::Role role, std::shared_ptr<Member> member) {
+  std::swap(member, members_[role]);
+  if (member) member->waiting = nullptr;
+  // Freeing a large partition takes a while.
+  context_.loop.Offload(
+      Loop::Pool::kCompute, [old = std::move(member)]() mutable { old.reset(); }, [] {});
+}
+
+void JoinWorker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {
+  const auto member = Find(request.head.era());
+  if (request.head.copies() > member->addresses.size()) throw Error("too few nodes for the copies");
+  if (member->unstored.empty()) throw Error("it has no step to store");
+  PartitionRunner::Output output = std::move(member->unstored.front());
+  member->unstored.pop_front();
+  const auto put = std::make_shared<Letter<wire::PutRequest>>();
+  put->head.set_seal(request.head.seal());
+  Attempt(
+      context_.loop, Loop::Pool::kCompute,
+      [put, output = std::move(output), sums = std::move(request.parts)] {
+        put->parts = EncodeBlocks(output.Blocks(DecodeBlock(sums)));
+      },
+      [this, member, put, head = request.head, respond](const std::string& error) {
+        if (!error.empty()) return respond(Failure(error));
+        std::make_shared<Placing>(context_.network, Candidates(member->addresses, member->series),
+                                  std::move(*put), head.timeout_ns(), respond)
+            ->Place(head.copies());
+      });
+}
+
+std::shared_ptr<JoinWorker::Member> JoinWorker::Find(uint64_t era) const {
+  for (const auto& member : members_) {
+    if (member && member->series.era == era) return member;
+  }
+  throw Error("it has no partition of this driver");
+}
+
+}  // namespace stitch::results

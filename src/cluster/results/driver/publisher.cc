@@ -1,0 +1,43 @@
+#include "cluster/results/driver/publisher.h"
+
+#include "base/core/hash.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kPeriod = 1 * kSecond;
+
+}  // namespace
+
+// A lost call is made good by the next one, or by the meta store.
+void Publisher::Poke() {
+  const Catalogs& catalogs = context_.catalogs;
+  const std::pair versions(catalogs.sealed.version(), catalogs.provisional.version());
+  const auto before = std::exchange(versions_, versions);
+  const Nanos now = context_.loop.Steady();
+  if (before == versions && now < due_) return;
+  due_ = now + kPeriod;
+  wire::PublishRequest request;
+  if (before.first != versions.first || before == versions) {
+    request.set_sealed(SerializeCatalog(catalogs.sealed));
+  }
+  *request.mutable_provisional() = catalogs.provisional;
+  request.set_earliest_clock(earliest_clock_);
+  request.set_conditions(conditions_);
+  CallAll(context_.network, kPublish, ToEach(LiveAddresses(context_.view.state(), false), request),
+          kPeriod, [this](const auto& replies) { Hear(replies); });
+}
+
+void Publisher::Hear(const Replies<wire::PublishReply>& replies) {
+  Nanos earliest = INT64_MAX;
+  conditions_ = 0;
+  for (const auto& [reply, parts] : replies.each) {
+    want_(reply.wanted());
+    earliest = std::min(earliest, reply.now());
+    conditions_ = Mix(conditions_, reply.error().empty() ? reply.condition() : UINT64_MAX);
+  }
+  // A node that did not answer has given the time as 0.
+  earliest_clock_ = replies.each.empty() ? 0 : earliest;
+}
+
+}  // namespace stitch::results

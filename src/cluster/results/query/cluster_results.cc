@@ -1,0 +1,267 @@
+#include "cluster/results/cluster_results.h"
+
+#include <algorithm>
+
+#include "cluster/control/view.h"
+#include "cluster/results/query/gatherer.h"
+#include "cluster/results/store/heads.h"
+
+namespace stitch {
+
+using namespace results;
+
+namespace {
+
+constexpr int kAttempts = 4;
+constexpr Nanos kFindTimeout = 300 * kMillisecond;
+constexpr Nanos kRetryDelay = 20 * kMillisecond;
+// So many of the latest windows are listed even if they have nothing, while they wait for a host.
+constexpr Window kWaitingWindows = 4096;
+
+Extent ExtentOf(const Gatherer& gatherer) {
+  const auto& [sealed, provisional] = gatherer.catalogs();
+  Extent extent{.final_before = EndOf(sealed),
+                .live = std::ranges::any_of(gatherer.home().hosts(), [](const auto& host) {
+                  return host.complete_before() != kEndOfTime;
+                })};
+  extent.draining = gatherer.home().data_before() > extent.final_before ||
+                    (extent.final_before != 0 && !sealed.drained());
+  const Window end = std::max(extent.final_before, EndOf(provisional));
+  Window first = end;
+  if (sealed.data_from() != 0) {
+    first = sealed.data_from() - 1;
+  } else if (provisional.data_from() != 0) {
+    first = std::clamp(provisional.data_from() - 1, extent.final_before, end);
+  }
+  extent.expired = sealed.floors().kept() > first;
+  extent.windows = {std::max(first, sealed.floors().kept()), end};
+  extent.graphs_from = std::max(extent.windows.begin, sealed.floors().graphs());
+  return extent;
+}
+
+std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
+  std::vector<std::string> hosts;
+  for (const auto& host : home.hosts()) {
+    const bool lacking = std::ranges::any_of(host.lacking(), [&](const wire::Range& range) {
+      return range.begin() <= window && window < range.end();
+    });
+    if (lacking || host.complete_before() <= window + kSkewWindows) hosts.push_back(host.name());
+  }
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  return hosts;
+}
+
+std::map<Window, WindowInfo> ReadTotals(const Gatherer& gatherer, WindowRange range, Window span) {
+  const Window final_before = EndOf(gatherer.catalogs().sealed);
+  std::map<Window, WindowInfo> sums;
+  const auto add = [&](Window window, PieceHead head) {
+    const Window first = RoundDown(window, span);
+    if (!sums.empty() && sums.rbegin()->first == first)
+      return void(sums.rbegin()->second.head += head);
+    if (sums.size() == ClusterResults::kMostWindows) {
+      throw UsageError("the range has more than {} windows", sums.size());
+    }
+    const bool final = std::min(first + span, range.end) <= final_before;
+    sums.emplace_hint(sums.end(), first, WindowInfo{first, final, std::move(head)});
+  };
+  gatherer.Read({.reduction = wire::ReadRequest::HEADS, .span = span}, range,
+                [&](const Entry& run) { ForEachHead(run, add); });
+  return sums;
+}
+
+std::vector<WindowInfo> InOrder(std::map<Window, WindowInfo> windows) {
+  std::vector<WindowInfo> list;
+  list.reserve(windows.size());
+  for (auto& [window, info] : windows) list.push_back(std::move(info));
+  return list;
+}
+
+std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range) {
+  const Extent extent = ExtentOf(gatherer);
+  std::map<Window, WindowInfo> windows = ReadTotals(gatherer, range, 1);
+  range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
+  for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
+    at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
+  }
+  range.begin = std::max(range.begin, extent.windows.end - kWaitingWindows);
+  for (Window window = range.begin; window < range.end; ++window) {
+    if (windows.contains(window)) continue;
+    WindowInfo empty{.window = window, .waiting_for = WaitingFor(gatherer.home(), window)};
+    if (!empty.waiting_for.empty()) windows[window] = std::move(empty);
+  }
+  return InOrder(std::move(windows));
+}
+
+std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, Window window,
+                              bool slow_only) {
+  std::vector<Bytes> graphs;
+  const auto keep = [&](const Entry& entry) { graphs.push_back(entry.bytes); };
+  query.fields = kGraphFields;
+  gatherer.Read(query, {window, window + 1}, keep);
+  if (slow_only || (query.reduction == wire::ReadRequest::FIND && !graphs.empty())) return graphs;
+  query.category = Category::kGraphs;
+  gatherer.Read(query, {window, window + 1}, keep);
+  return graphs;
+}
+
+// Adds to the graphs of each window. Windows that follow each other are one read.
+void AddGraphs(const Gatherer& gatherer, Gatherer::Query query, std::span<const Window> windows,
+               std::vector<std::vector<Bytes>>& graphs) {
+  std::vector<WindowRange> runs;
+  std::vector<size_t> firsts;
+  for (size_t i = 0; i < windows.size(); ++i) {
+    if (runs.empty() || runs.back().end != windows[i]) {
+      runs.push_back({windows[i], windows[i]});
+      firsts.push_back(i);
+    }
+    ++runs.back().end;
+  }
+  query.fields = kGraphFields;
+  gatherer.ReadEach(query, runs, [&](size_t run, const Entry& entry) {
+    graphs.at(firsts[run] + (entry.window - runs[run].begin)).push_back(entry.bytes);
+  });
+}
+
+}  // namespace
+
+ClusterResults::ClusterResults(Loop& loop, Network& network, std::string home, Wait wait)
+    : loop_(loop), network_(network), home_(std::move(home)), wait_(std::move(wait)) {}
+
+std::shared_ptr<const Gatherer> ClusterResults::Take(Survey survey, int attempt) {
+  std::unique_lock lock(mutex_);
+  if (survey == Survey::kLatest && latest_) return latest_;
+  const uint64_t number = ++surveys_;
+  const wire::Catalog known = latest_ ? latest_->catalogs().sealed : wire::Catalog();
+  lock.unlock();
+  auto taken = std::make_shared<const Gatherer>(BlockingCalls{loop_, network_, wait_}, home_, known,
+                                                attempt);
+  lock.lock();
+  if (const std::pair rank(taken->catalogs().sealed.version(), number); rank > latest_rank_) {
+    latest_ = taken;
+    latest_rank_ = rank;
+  }
+  return taken;
+}
+
+// Whatever went wrong, the next survey shows it: a dead node is silent, and damage is not held.
+template <typename F>
+auto ClusterResults::Retrying(Survey survey, F answer) {
+  for (int attempt = 0;;) {
+    try {
+      return answer(*Take(survey, attempt));
+    } catch (const UsageError&) {
+      throw;
+    } catch (const Error&) {
+      if (attempt + 1 == kAttempts) throw;
+    }
+    if (std::exchange(survey, Survey::kNew) == Survey::kLatest) continue;
+    BlockingCalls{loop_, network_, wait_}.Sleep(kRetryDelay << (2 * attempt++));
+  }
+}
+
+Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
+
+std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
+  return Retrying(Survey::kLatest,
+                  [&](const Gatherer& gatherer) { return ListWindows(gatherer, range); });
+}
+
+std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return InOrder(ReadTotals(gatherer, range, span));
+  });
+}
+
+Summary ClusterResults::Summarize(WindowRange range) {
+  return std::move(SummarizeEach({&range, 1})[0]);
+}
+
+std::vector<Summary> ClusterResults::SummarizeEach(std::span<const WindowRange> ranges) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::vector<Summary> summaries(ranges.size());
+    gatherer.ReadEach({.reduction = wire::ReadRequest::SUMMARIZE}, ranges,
+                      [&](size_t range, const Entry& entry) {
+                        if (!entry.bytes.empty()) summaries[range].Merge(entry.bytes.view());
+                      });
+    return summaries;
+  });
+}
+
+std::vector<Bytes> ClusterResults::Graphs(Window window, bool slow_only) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return ReadGraphs(gatherer, {}, window, slow_only);
+  });
+}
+
+std::vector<std::vector<Bytes>> ClusterResults::AllGraphs(std::span<const Window> windows) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::vector<std::vector<Bytes>> graphs(windows.size());
+    for (const Category category : {Category::kKept, Category::kGraphs}) {
+      AddGraphs(gatherer, {.category = category}, windows, graphs);
+    }
+    return graphs;
+  });
+}
+
+std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Window> windows,
+                                                           Nanos least) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    std::vector<std::vector<Bytes>> graphs(windows.size());
+    AddGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, windows, graphs);
+    return graphs;
+  });
+}
+
+// The id says which partition has it, but not who holds that. So all nodes are asked, and the first
+// of the two holders to reply ends the wait.
+std::optional<Bytes> ClusterResults::FinalGraph(RequestId id) {
+  const auto addresses = Retrying(
+      Survey::kLatest, [](const Gatherer& gatherer) { return gatherer.home().live_addresses(); });
+  if (addresses.empty()) return std::nullopt;
+  wire::FindRequest request;
+  request.set_window(id.window);
+  request.set_hash(id.hash);
+  const auto ask = [&network = network_, addresses, request](const auto& done) {
+    const auto awaited = std::make_shared<int>(addresses.size());
+    for (const std::string& address : addresses) {
+      CallOne(network, address, kFind, {request}, kFindTimeout,
+              [awaited, done](const Letter<wire::Status>& reply) {
+                if (*awaited == 0) return;
+                *awaited = reply.parts.empty() ? *awaited - 1 : 0;
+                if (*awaited == 0) done(reply.parts);
+              });
+    }
+  };
+  const auto found = BlockingCalls{loop_, network_, wait_}.Await<Parts>(ask);
+  return found.empty() ? std::nullopt : std::optional(found[0]);
+}
+
+std::optional<Bytes> ClusterResults::Graph(RequestId id) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) -> std::optional<Bytes> {
+    // A provisional result may file a request one window later than the final one does.
+    for (const Window window : {id.window, id.window - 1}) {
+      const Gatherer::Query query{.reduction = wire::ReadRequest::FIND, .hash = id.hash};
+      const std::vector<Bytes> found = ReadGraphs(gatherer, query, window, false);
+      if (!found.empty()) return found[0];
+    }
+    return std::nullopt;
+  });
+}
+
+Audit ClusterResults::GetAudit() {
+  return Retrying(Survey::kNew, [&](const Gatherer& gatherer) {
+    const BlockingCalls caller{loop_, network_, wait_};
+    const wire::AuditReply reply =
+        caller.CallAll(kAudit, ToEach({home_}, wire::Status()), 10 * kSecond).each[0].head;
+    if (reply.sealed().version() < gatherer.catalogs().sealed.version()) {
+      throw Error("{} has not seen the latest seal in the meta store", home_);
+    }
+    Audit audit{reply.acknowledged(), LedgerOf(reply.sealed()), {}, reply.caught_up()};
+    std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
+                audit.lost.begin());
+    return audit;
+  });
+}
+
+}  // namespace stitch

@@ -1,0 +1,184 @@
+#include "cluster/results/query/gatherer.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+
+#include "cluster/control/view.h"
+#include "cluster/results/store/rollup.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kFirstSurveyTimeout = 300 * kMillisecond;
+constexpr Nanos kReadTimeout = 5 * kSecond;
+constexpr size_t kReadsAtOnce = 256;
+
+}  // namespace
+
+void BlockingCalls::Sleep(Nanos duration) const {
+  Await<bool>(
+      [&loop = loop, duration](auto done) { loop.After(duration, [done] { done(true); }); });
+}
+
+Gatherer::Gatherer(BlockingCalls caller, const std::string& home, const wire::Catalog& known,
+                   int attempt)
+    : calls_(std::move(caller)), home_address_(home), attempt_(attempt) {
+  wire::SurveyRequest request;
+  request.set_with_hosts(true);
+  request.set_known_seal(known.version());
+  home_ = calls_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout).each[0].head;
+  catalogs_ = {ParseCatalog(home_.sealed()), home_.provisional()};
+  catalogs_.Learn(known, {});
+  const std::vector addresses(home_.live_addresses().begin(), home_.live_addresses().end());
+  inventory_ = calls_.Await<Inventory>(
+      [&network = calls_.network, addresses, attempt, sealed = catalogs_.sealed](auto done) {
+        TakeSurvey(network, addresses, {0, kEndOfTime}, sealed, kFirstSurveyTimeout << attempt,
+                   std::move(done));
+      });
+  if (inventory_.nodes.size() < home_.members()) {
+    // A member that was not heard may know of a later seal.
+    request.set_with_hosts(false);
+    request.set_read_seal(true);
+    const auto again = calls_.CallAll(kSurvey, ToEach({home}, request), kReadTimeout);
+    inventory_.catalogs.Learn(ParseCatalog(again.each[0].head.sealed()), {});
+  }
+  // What any node has called final stays so, whichever is asked next. A step is stored well before
+  // it is sealed, so the survey nearly always shows it; if not, a read fails and the next one will.
+  catalogs_.Learn(inventory_.catalogs.sealed, {});
+}
+
+void Gatherer::Read(const Query& query, WindowRange windows,
+                    const std::function<void(const Entry&)>& visit) const {
+  ReadEach(query, {&windows, 1}, [&](size_t, const Entry& entry) { visit(entry); });
+}
+
+void Gatherer::ReadEach(const Query& query, std::span<const WindowRange> ranges,
+                        const std::function<void(size_t, const Entry&)>& visit) const {
+  std::vector<Item> items;
+  for (size_t range = 0; range < ranges.size(); ++range) {
+    for (const EraSpan& span : catalogs_.Spans(query.category, ranges[range])) {
+      const uint32_t partitions = query.one_partition() ? 1 : span.partitions;
+      for (uint32_t i = 0; i < partitions; ++i) items.push_back({span, i, range});
+    }
+  }
+  for (std::span rest(items); !rest.empty();) {
+    const std::span wave = rest.first(std::min(rest.size(), kReadsAtOnce));
+    rest = rest.subspan(wave.size());
+    ReadAll(query, wave);
+    for (Item& item : wave) {
+      for (const Entry& entry : std::exchange(item.entries, {})) visit(item.range, entry);
+    }
+  }
+}
+
+std::vector<Letter<wire::ReadReply>> Gatherer::Send(const Query& query,
+                                                    Addressed<wire::ReadRequest> requests) const {
+  const bool small =
+      query.reduction == wire::ReadRequest::SUMMARIZE || query.reduction == wire::ReadRequest::FIND;
+  const auto& method = small ? kReadReduced : kRead;
+  return calls_.CallAll(method, std::move(requests), kReadTimeout << attempt_).each;
+}
+
+void Gatherer::ReadAll(const Query& query, std::span<Item> items) const {
+  while (true) {
+    Addressed<wire::ReadRequest> requests;
+    std::vector<Item*> asked;
+    for (Item& item : items) {
+      if (auto next = NextRead(query, item)) {
+        requests.push_back(std::move(*next));
+        asked.push_back(&item);
+      }
+    }
+    if (asked.empty()) return;
+    const auto replies = Send(query, std::move(requests));
+    for (size_t i = 0; i < asked.size(); ++i) {
+      Block block = DecodeBlock(replies[i].parts);
+      asked[i]->span.windows.begin = block.windows.end;
+      std::ranges::move(block.entries, std::back_inserter(asked[i]->entries));
+    }
+  }
+}
+
+std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& item) const {
+  WindowRange& windows = item.span.windows;
+  while (!Empty(windows)) {
+    const auto [series, source] = Choose(query, item);
+    if (source.node == nullptr) {
+      SkipMissing(series, windows);
+    } else if (query.reduction == wire::ReadRequest::SUMMARIZE && source.reach < windows.end &&
+               !series.provisional) {
+      item.entries.push_back(
+          {windows.begin, Field::kSummary, SummarizeSplit(query, series, windows)});
+      windows.begin = windows.end;
+    } else {
+      return RequestFor(query, series, windows.begin, source);
+    }
+  }
+  return std::nullopt;
+}
+
+std::pair<Series, Inventory::Source> Gatherer::Choose(const Query& query, const Item& item) const {
+  const uint32_t choices = query.one_partition() ? item.span.partitions : 1;
+  const auto home = std::ranges::find(inventory_.nodes, home_address_, &Inventory::Node::address);
+  if (query.one_partition() && attempt_ == 0 && home != inventory_.nodes.end()) {
+    for (uint32_t i = 0; i < choices; ++i) {
+      const Series series = item.span.Of(i, query.category);
+      const Window reach = Reach(home->Held(series), item.span.windows.begin);
+      if (reach >= item.span.windows.end) return {series, {&*home, item.span.windows.end}};
+    }
+  }
+  std::pair best(item.span.Of(item.partition, query.category), Inventory::Source());
+  for (uint32_t i = 0; i < choices; ++i) {
+    const Series series = item.span.Of(item.partition + (attempt_ + i) % choices, query.category);
+    const Inventory::Source source = inventory_.Find(series, item.span.windows, attempt_);
+    if (source.reach > best.second.reach) best = {series, source};
+  }
+  return best;
+}
+
+Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,
+                                       const Inventory::Source& source) {
+  wire::ReadRequest request;
+  *request.mutable_series() = ToWire(series);
+  *request.mutable_windows() = ToWire(WindowRange{begin, source.reach});
+  request.set_fields(query.fields);
+  request.set_reduction(query.reduction);
+  request.set_hash(query.hash);
+  request.set_span(query.span);
+  request.set_least_ns(query.least);
+  return {source.node->address, {request}};
+}
+
+// Merging folds light causes, so adding up whatever each holder has would depend on who has what.
+Bytes Gatherer::SummarizeSplit(const Query& query, const Series& series,
+                               WindowRange windows) const {
+  const auto ask = [&](WindowRange span) -> std::optional<Bytes> {
+    const Inventory::Source source = inventory_.Find(series, span, attempt_);
+    if (source.node == nullptr) throw Unknown(span.begin);
+    if (source.reach < span.end) return std::nullopt;
+    const auto replies = Send(query, {RequestFor(query, series, span.begin, source)});
+    return DecodeBlock(replies[0].parts).entries.at(0).bytes;
+  };
+  return SummarizeAcross(ask, windows);
+}
+
+Error Gatherer::Unknown(Window window) const {
+  return Error("the results of {} are unknown: no stitcher that answers holds them all{}",
+               absl::FormatTime(absl::FromUnixNanos(StartOf(window)), absl::UTCTimeZone()),
+               inventory_.silent.empty() ? "" : fmt::format(" ({})", inventory_.silent));
+}
+
+void Gatherer::SkipMissing(const Series& series, WindowRange& windows) const {
+  const bool may_return =
+      !inventory_.silent.empty() || EndOf(inventory_.catalogs.sealed) > windows.begin;
+  if (!series.provisional || (attempt_ == 0 && may_return)) throw Unknown(windows.begin);
+  Window next = windows.end;
+  for (const Inventory::Node& node : inventory_.nodes) {
+    const WindowSet later = node.Held(series) & AsInterval(windows);
+    if (!later.empty()) next = std::min(next, later.begin()->lower());
+  }
+  windows.begin = next;
+}
+
+}  // namespace stitch::results

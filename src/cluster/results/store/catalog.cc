@@ -1,0 +1,187 @@
+#include "cluster/results/store/catalog.h"
+
+#include <algorithm>
+
+#include "analysis/join/piece.h"
+#include "base/core/error.h"
+#include "cluster/results/store/window_set.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr uint32_t kFormat = 2;
+// An era begins when nodes fail, join or leave, and takes about 11 bytes of every seal. These are
+// all that etcd takes in one value: a failure every 25 s for four weeks.
+constexpr int kMaxEras = 100'000;
+
+Window FloorOf(const Catalogs& catalogs, Category category, bool provisional) {
+  const Window sealed_before = EndOf(catalogs.sealed);
+  if (provisional) return sealed_before;
+  if (category == Category::kResidue) return sealed_before - 1;
+  const wire::Floors& floors = catalogs.sealed.floors();
+  return category == Category::kGraphs ? floors.graphs() : floors.kept();
+}
+
+}  // namespace
+
+wire::Range ToWire(WindowRange range) {
+  wire::Range out;
+  out.set_begin(range.begin);
+  out.set_end(range.end);
+  return out;
+}
+
+Series FromWire(const wire::Series& series) {
+  return {series.era(), series.partition(), static_cast<Category>(series.category()),
+          series.provisional()};
+}
+
+wire::Series ToWire(const Series& series) {
+  wire::Series out;
+  out.set_era(series.era);
+  out.set_partition(series.partition);
+  out.set_category(static_cast<uint32_t>(series.category));
+  out.set_provisional(series.provisional);
+  return out;
+}
+
+Holdings FromWire(const WireHoldings& holdings) {
+  Holdings out;
+  for (const wire::Holding& holding : holdings) {
+    WindowSet& held = out[FromWire(holding.series())];
+    for (const wire::Range& run : holding.windows()) held += AsInterval(FromWire(run));
+  }
+  return out;
+}
+
+WireHoldings ToWire(const Holdings& holdings) {
+  WireHoldings out;
+  for (const auto& [series, held] : holdings) {
+    wire::Holding& holding = *out.Add();
+    *holding.mutable_series() = ToWire(series);
+    for (const Interval run : held) *holding.add_windows() = ToWire(AsRange(run));
+  }
+  return out;
+}
+
+bool Raise(wire::Floors& floors, const wire::Floors& other) {
+  const bool rose = other.kept() > floors.kept() || other.graphs() > floors.graphs();
+  floors.set_kept(std::max(floors.kept(), other.kept()));
+  floors.set_graphs(std::max({floors.graphs(), other.graphs(), floors.kept()}));
+  return rose;
+}
+
+wire::Catalog ParseCatalog(std::string_view payload) {
+  wire::Catalog catalog;
+  if (!payload.empty() && (!catalog.ParseFromArray(payload.data(), payload.size()) ||
+                           catalog.format() < 1 || catalog.format() > kFormat)) {
+    throw Error("the seal's catalog has format {}, and this program reads 1 to {}",
+                catalog.format(), kFormat);
+  }
+  const int eras = catalog.era_ids_size();
+  if (catalog.era_partitions_size() != eras || catalog.era_lengths_size() != eras) {
+    throw Error("the seal's catalog is damaged");
+  }
+  Window begin = catalog.eras_begin();
+  for (int i = 0; i < eras; ++i) {
+    wire::Era& era = *catalog.add_eras();
+    era.set_id(catalog.era_ids(i));
+    era.set_partitions(catalog.era_partitions(i));
+    *era.mutable_windows() = ToWire(WindowRange{begin, begin + catalog.era_lengths(i)});
+    begin = era.windows().end();
+  }
+  catalog.clear_eras_begin();
+  catalog.clear_era_ids();
+  catalog.clear_era_partitions();
+  catalog.clear_era_lengths();
+  return catalog;
+}
+
+std::string SerializeCatalog(wire::Catalog catalog) {
+  catalog.set_format(kFormat);
+  if (!catalog.eras().empty()) catalog.set_eras_begin(catalog.eras(0).windows().begin());
+  for (const wire::Era& era : catalog.eras()) {
+    catalog.add_era_ids(era.id());
+    catalog.add_era_partitions(era.partitions());
+    catalog.add_era_lengths(era.windows().end() - era.windows().begin());
+  }
+  catalog.clear_eras();
+  return catalog.SerializeAsString();
+}
+
+Window EndOf(const wire::Catalog& catalog) {
+  return catalog.eras().empty() ? 0 : catalog.eras().rbegin()->windows().end();
+}
+
+Ledger LedgerOf(const wire::Catalog& catalog) {
+  WireReader in(catalog.total());
+  return in.done() ? Ledger{} : PieceHead::Decode(in).ledger;
+}
+
+void Extend(wire::Catalog& catalog, const Settled& step) {
+  auto& eras = *catalog.mutable_eras();
+  if (eras.empty() || eras.rbegin()->id() != step.era) {
+    wire::Era& era = *eras.Add();
+    era.set_id(step.era);
+    era.set_partitions(step.partitions);
+    *era.mutable_windows() = ToWire(step.windows);
+  }
+  eras.rbegin()->mutable_windows()->set_end(step.windows.end);
+  if (catalog.data_from() == 0 && step.first_data) catalog.set_data_from(*step.first_data + 1);
+
+  PieceHead total{.ledger = LedgerOf(catalog)};
+  total.ledger += step.ledger;
+  WireWriter out;
+  total.Encode(out);
+  catalog.set_total(out.Take());
+}
+
+bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
+  auto& eras = *catalog.mutable_eras();
+  const Window crowded =
+      eras.size() > kMaxEras ? eras[eras.size() - kMaxEras].windows().begin() : 0;
+  wire::Floors allowed;
+  allowed.set_kept(std::clamp(wanted.kept(), crowded, EndOf(catalog)));
+  allowed.set_graphs(std::min(wanted.graphs(), EndOf(catalog)));
+  if (!Raise(*catalog.mutable_floors(), allowed)) return false;
+  // The last era stays, for its end and its residue.
+  int gone = 0;
+  while (gone + 1 < eras.size() && eras[gone].windows().end() <= catalog.floors().kept()) ++gone;
+  eras.DeleteSubrange(0, gone);
+  return true;
+}
+
+void Catalogs::Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional) {
+  if (other_sealed.version() > sealed.version()) sealed = other_sealed;
+  if (other_provisional.version() > provisional.version()) provisional = other_provisional;
+}
+
+std::vector<EraSpan> Catalogs::Spans(Category category, WindowRange windows) const {
+  std::vector<EraSpan> spans;
+  for (const bool unsealed : {false, true}) {
+    if (unsealed && category == Category::kResidue) break;
+    windows.begin = std::max(windows.begin, FloorOf(*this, category, unsealed));
+    for (const wire::Era& era : (unsealed ? provisional : sealed).eras()) {
+      const WindowRange part = Overlap(FromWire(era.windows()), windows);
+      if (!Empty(part)) spans.push_back({era.id(), era.partitions(), unsealed, part});
+    }
+  }
+  return spans;
+}
+
+Needs::Needs(const Catalogs& catalogs) : catalogs_(catalogs) {
+  for (const bool provisional : {false, true}) {
+    for (const wire::Era& era : (provisional ? catalogs.provisional : catalogs.sealed).eras()) {
+      eras_.try_emplace(era.id(), FromWire(era.windows())).first->second.end = era.windows().end();
+    }
+  }
+}
+
+WindowRange Needs::Of(const Series& series) const {
+  const auto era = eras_.find(series.era);
+  if (era == eras_.end()) return {};
+  const Window floor = FloorOf(catalogs_, series.category, series.provisional);
+  return {std::max(era->second.begin, floor), era->second.end};
+}
+
+}  // namespace stitch::results

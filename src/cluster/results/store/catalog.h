@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/ledger.h"
+#include "cluster/results/results.pb.h"
+#include "cluster/results/store/block_store.h"
+
+namespace stitch::results {
+
+inline WindowRange FromWire(const wire::Range& range) { return {range.begin(), range.end()}; }
+wire::Range ToWire(WindowRange range);
+Series FromWire(const wire::Series& series);
+wire::Series ToWire(const Series& series);
+
+using WireHoldings = google::protobuf::RepeatedPtrField<wire::Holding>;
+Holdings FromWire(const WireHoldings& holdings);
+WireHoldings ToWire(const Holdings& holdings);
+
+// Raises each floor to at least the other's. Returns whether any rose.
+bool Raise(wire::Floors& floors, const wire::Floors& other);
+
+// Reads a seal's payload. Throws Error for another format.
+wire::Catalog ParseCatalog(std::string_view payload);
+std::string SerializeCatalog(wire::Catalog catalog);
+// One past the last window of the catalog.
+Window EndOf(const wire::Catalog& catalog);
+Ledger LedgerOf(const wire::Catalog& catalog);
+
+// What one step of a driver settled.
+struct Settled {
+  uint64_t era = 0;
+  uint32_t partitions = 0;
+  WindowRange windows;
+  std::optional<Window> first_data;
+  Ledger ledger;
+  wire::Floors wanted;  // By the nodes that stored it.
+};
+
+// Adds a final step, which begins at the catalog's end.
+void Extend(wire::Catalog& catalog, const Settled& step);
+// Raises the floors, but not past the catalog's end, and forgets the eras below them. Returns
+// whether that changed anything.
+bool Expire(wire::Catalog& catalog, const wire::Floors& wanted);
+
+// The part of an era that a range of windows meets.
+struct EraSpan {
+  uint64_t era = 0;
+  uint32_t partitions = 0;
+  bool provisional = false;
+  WindowRange windows;
+
+  Series Of(uint32_t partition, Category category) const {
+    return {era, partition, category, provisional};
+  }
+};
+
+// The two catalogs together: which stored blocks count.
+struct Catalogs {
+  // Takes each of these that is newer.
+  void Learn(const wire::Catalog& other_sealed, const wire::Catalog& other_provisional);
+  // In order. Only what is still kept in `category`; provisional only where nothing is final.
+  std::vector<EraSpan> Spans(Category category, WindowRange windows) const;
+
+  wire::Catalog sealed;
+  wire::Catalog provisional;
+};
+
+// The windows of each series that count. The catalogs must outlive it.
+class Needs {
+ public:
+  explicit Needs(const Catalogs& catalogs);
+
+  WindowRange Of(const Series& series) const;
+
+ private:
+  const Catalogs& catalogs_;
+  absl::flat_hash_map<uint64_t, WindowRange> eras_;
+};
+
+}  // namespace stitch::results

@@ -1,0 +1,248 @@
+#include "cluster/results/store/holder.h"
+
+#include "analysis/join/graphs.h"
+#include "analysis/join/keys.h"
+#include "analysis/join/piece.h"
+#include "base/core/log.h"
+#include "cluster/results/driver/drafts.h"
+#include "cluster/results/driver/schedule.h"
+#include "cluster/results/store/heads.h"
+#include "cluster/results/store/rollup.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
+constexpr Nanos kRefreshWait = 100 * kMillisecond;
+constexpr Nanos kShunAfterFailure = 5 * kSecond;
+
+bool AllFasterThan(Nanos least, const Entry& graphs) {
+  return std::ranges::all_of(join::StoredRequests(graphs.bytes.view()).Outlines(),
+                             [&](const auto& request) { return request.latency < least; });
+}
+
+Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
+  const Series series = FromWire(request.series());
+  const WindowRange windows = FromWire(request.windows());
+  if (request.reduction() == wire::ReadRequest::SUMMARIZE) {
+    const Bytes summary = SummarizeSeries(store, series, windows);
+    return {series, windows, 0, {{windows.begin, Field::kSummary, summary}}};
+  }
+  if (request.reduction() == wire::ReadRequest::HEADS)
+    return ReadHeads(store, series, windows, request.span());
+  Block block = store.Read(series, windows, {.fields = request.fields()});
+  if (Empty(block.windows)) throw Error("window {} is not held here", windows.begin);
+  if (request.reduction() == wire::ReadRequest::FIND) {
+    for (const Entry& entry : std::exchange(block.entries, {})) {
+      if (auto found = FindRequest(entry.bytes.view(), {entry.window, request.hash()})) {
+        block.entries.push_back({entry.window, entry.field, Bytes(std::move(*found))});
+      }
+    }
+  }
+  if (request.reduction() == wire::ReadRequest::SLOW) {
+    std::erase_if(block.entries,
+                  [&](const Entry& entry) { return AllFasterThan(request.least_ns(), entry); });
+  }
+  return block;
+}
+
+}  // namespace
+
+Holder::Holder(Context& context)
+    : context_(context), allowance_(context.budget.limit(Budget::kResultDisk)) {
+  Serve(context.network, kPublish, [this](const auto& request, const auto& respond) {
+    context_.RequireOpen();
+    context_.catalogs.Learn(ParseCatalog(request.head.sealed()), request.head.provisional());
+    if (request.head.earliest_clock() != 0) context_.earliest_clock = request.head.earliest_clock();
+    context_.conditions = request.head.conditions();
+    wire::PublishReply reply;
+    *reply.mutable_wanted() = usage_.wanted;
+    reply.set_now(context_.loop.Wall());
+    reply.set_condition(Condition());
+    respond(Pack(reply));
+  });
+  Serve(context.network, kSurvey, [this](const auto& request, const auto& respond) {
+    request.head.read_seal() ? SurveyAfterRefresh(request.head, respond)
+                             : Survey(request.head, respond);
+  });
+  Serve(context.network, kRead,
+        [this](const auto& request, const auto& respond) { Read(request.head, respond); });
+  Serve(context.network, kFind, [this](const auto& request, const auto& respond) {
+    Find({request.head.window(), request.head.hash()}, respond);
+  });
+  Serve(context.network, kPut, [this](auto request, const auto& respond) {
+    context_.RequireOpen();
+    Put(std::move(request.parts), request.head.seal(), [this, respond](const std::string& error) {
+      wire::PutReply reply;
+      reply.set_error(error);
+      *reply.mutable_wanted() = usage_.wanted;
+      respond(Pack(reply));
+    });
+  });
+}
+
+void Holder::Start() {
+  settled_ = context_.catalogs;
+  scrubber_.Start();
+  Upkeep();
+}
+
+void Holder::Put(Parts parts, uint64_t seal, Finished done) {
+  const auto append = [this, parts = std::move(parts), seal, now = context_.loop.Wall()] {
+    std::vector<Block> blocks = DecodeBlocks(parts);
+    // The later of two clocks, so that one slow clock makes nothing old.
+    for (Block& block : blocks) block.written = std::max(block.written, now);
+    context_.store.Append(blocks, seal);
+  };
+  Change(append, [this, done = std::move(done)](const std::string& error) {
+    if (!error.empty()) {
+      if (!Failing()) Log("cannot store results: {}", error);
+      failing_until_ = context_.loop.Steady() + kShunAfterFailure;
+    }
+    done(error);
+  });
+}
+
+uint64_t Holder::Condition() const {
+  return context_.store.losses() << 3 | (Failing() ? 4 : 0) | (Unwilling() ? 2 : 0) |
+         (scrubber_.verified() ? 1 : 0);
+}
+
+void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const {
+  context_.RequireOpen();
+  wire::Survey survey;
+  Holdings held = context_.store.Held(FromWire(request.windows()));
+  std::erase_if(held, [](const auto& one) { return one.first.category >= Category::kRollup; });
+  *survey.mutable_holdings() = ToWire(held);
+  if (context_.catalogs.sealed.version() > request.known_seal()) {
+    survey.set_sealed(SerializeCatalog(context_.catalogs.sealed));
+  }
+  survey.set_seal(context_.catalogs.sealed.version());
+  survey.set_unwilling(Unwilling());
+  survey.set_members(context_.view.state().members_size());
+  survey.set_unverified(!scrubber_.verified() || Failing());
+  if (request.with_hosts()) {
+    *survey.mutable_provisional() = context_.catalogs.provisional;
+    survey.set_data_before(Front::Of(context_.view).data_before);
+    for (const std::string& address : LiveAddresses(context_.view.state(), false)) {
+      survey.add_live_addresses(address);
+    }
+    const DraftCatalog drafts(context_.catalogs.provisional);
+    for (const pb::Tenure& tenure : context_.view.state().roster()) {
+      const Window complete_before = context_.view.ProgressOf(tenure).complete_before;
+      const WindowSet lacking =
+          drafts.Lacking(tenure.id()) & AsInterval({tenure.first_window(), kEndOfTime});
+      if (complete_before == kEndOfTime && lacking.empty()) continue;
+      wire::Survey::Host& host = *survey.add_hosts();
+      host.set_name(tenure.host());
+      host.set_complete_before(complete_before);
+      for (const Interval run : lacking) *host.add_lacking() = ToWire(AsRange(run));
+    }
+  }
+  respond(Pack(survey));
+}
+
+void Holder::SurveyAfterRefresh(const wire::SurveyRequest& request,
+                                const Network::Respond& respond) {
+  context_.RequireOpen();
+  const Task answer = [this, request, respond, answered = std::make_shared<bool>()] {
+    if (std::exchange(*answered, true)) return;
+    try {
+      context_.catalogs.Learn(ParseCatalog(context_.view.seal().payload()), {});
+      Survey(request, respond);
+    } catch (const Error& error) {
+      respond(Failure(error.what()));
+    }
+  };
+  context_.view.Refresh(answer);
+  context_.loop.After(kRefreshWait, answer);
+}
+
+void Holder::Read(const wire::ReadRequest& request, const Network::Respond& respond) {
+  const auto read = [this, request] {
+    const Block block = Reduce(context_.store, request);
+    wire::ReadReply head;
+    head.set_end(block.windows.end);
+    return Pack(head, EncodeBlock(block));
+  };
+  ReplyFromDisk(read, respond);
+}
+
+void Holder::Find(RequestId id, const Network::Respond& respond) {
+  const WindowRange window{id.window, id.window + 1};
+  std::vector<Series> places;
+  for (const Category category : {Category::kKept, Category::kGraphs}) {
+    for (const EraSpan& span : context_.catalogs.Spans(category, window)) {
+      const size_t partition = join::PartitionOfShard(id.hash % join::kShards, span.partitions);
+      if (!span.provisional) places.push_back(span.Of(partition, category));
+    }
+  }
+  const auto find = [this, id, window, places] {
+    for (const Series& series : places) {
+      for (const Entry& entry :
+           context_.store.Read(series, window, {.fields = kGraphFields}).entries) {
+        if (auto found = FindRequest(entry.bytes.view(), id)) {
+          return Message{.parts = {Bytes(std::move(*found))}};
+        }
+      }
+    }
+    return Message();
+  };
+  ReplyFromDisk(find, respond);
+}
+
+void Holder::ReplyFromDisk(std::function<Message()> read, const Network::Respond& respond) {
+  context_.RequireOpen();
+  const auto reply = std::make_shared<Message>();
+  Attempt(
+      context_.loop, Loop::Pool::kDisk, [read = std::move(read), reply] { *reply = read(); },
+      [reply, respond](const std::string& error) {
+        respond(error.empty() ? std::move(*reply) : Failure(error));
+      });
+}
+
+void Holder::Change(Task work, Finished done) {
+  const auto usage = std::make_shared<std::optional<Usage>>();
+  const auto change = [this, work = std::move(work), usage, catalogs = context_.catalogs,
+                       limit = allowance_.limit(), now = context_.earliest_clock] {
+    work();
+    const std::vector<SegmentInfo> segments = context_.store.Segments();
+    *usage = Usage{.free = context_.disk.FreeBytes(),
+                   .wanted = WantedFloors(segments, catalogs, limit, context_.options, now)};
+    for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
+  };
+  Attempt(context_.loop, Loop::Pool::kDisk, change,
+          [this, usage, done = std::move(done)](const std::string& error) {
+            if (*usage) {
+              usage_ = **usage;
+              allowance_.Observe(usage_.bytes, usage_.free, context_.loop.Steady());
+              context_.budget.Set(Budget::kResultDisk, usage_.bytes);
+            }
+            done(error);
+          });
+}
+
+void Holder::Upkeep() {
+  const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
+                     catalogs = context_.catalogs, limit = allowance_.limit(),
+                     failing = Failing()] {
+    Sweep(context_.store, settled, limit);
+    context_.store.RetryUnread();
+    const Holdings held = context_.store.Held();
+    const Needs needs(catalogs);
+    for (const auto& [series, windows] : held) {
+      if (series.category != Category::kKept || failing) continue;
+      RollUp(context_.store, held, series, needs.Of(series));
+    }
+  };
+  Change(work, [this](const std::string& error) {
+    if (!error.empty()) Log("cannot look after stored results: {}", error);
+    const uint64_t read_errors = context_.store.read_errors();
+    if (std::exchange(read_errors_, read_errors) != read_errors || !error.empty()) {
+      failing_until_ = context_.loop.Steady() + kShunAfterFailure;
+    }
+    context_.loop.After(kUpkeepPeriod, [this] { Upkeep(); });
+  });
+}
+
+}  // namespace stitch::results

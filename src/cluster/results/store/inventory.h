@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cluster/results/calls.h"
+#include "cluster/results/store/block_store.h"
+#include "cluster/results/store/catalog.h"
+
+namespace stitch::results {
+
+// Who holds what, as the nodes that answered a survey said. Nothing records where blocks are, so
+// no record can name a copy that is not there. It shows every copy of what was sealed before the
+// survey began; `catalogs` may be newer than that.
+struct Inventory {
+  struct Node {
+    const WindowSet& Held(const Series& series) const;
+
+    std::string address;
+    Holdings holdings;
+    bool unwilling = false;
+  };
+  struct Source {
+    const Node* node = nullptr;  // None holds it.
+    Window reach = 0;
+  };
+
+  // A node that holds the longest run at the start of `windows`. `turn` chooses among equals.
+  Source Find(const Series& series, WindowRange windows, uint64_t turn) const;
+
+  // Call it once `nodes` is complete, and before Find.
+  void Index();
+  // Of nodes, in order.
+  std::span<const uint32_t> Holders(const Series& series) const;
+
+  std::vector<Node> nodes;
+  std::map<Series, std::vector<uint32_t>> holders;
+  std::string silent;       // Why some node did not answer.
+  bool unverified = false;  // Some node may hold less than it thinks.
+  Catalogs catalogs;        // Of the seal alone.
+};
+
+void TakeSurvey(Network& network, const std::vector<std::string>& addresses, WindowRange windows,
+                const wire::Catalog& known, Nanos timeout, std::function<void(Inventory)> done);
+
+}  // namespace stitch::results

@@ -1,0 +1,119 @@
+#include "cluster/results/store/retention.h"
+
+#include <algorithm>
+
+namespace stitch::results {
+namespace {
+
+// Shares of the limit. The rest is room for the steps that are stored before a floor rises.
+constexpr double kFinalShare = 0.75;
+constexpr double kKeptShare = 0.45;  // A part of the final share.
+// Provisional results may always have the least share. Beyond it they take the place of the oldest
+// graphs, as they would once they are final, and those begin to give way at half of it.
+constexpr double kLeastProvisionalShare = 0.125;
+constexpr double kMostProvisionalShare = 0.4;
+
+constexpr Nanos kRoomPeriod = 120 * kSecond;
+// Deleting below this would free too little to let ingest go on.
+constexpr uint64_t kLeastAllowance = 512 << 20;
+
+using Filter = std::function<bool(const SegmentInfo&)>;
+
+struct Cut {
+  Window floor = 0;
+  uint64_t bytes = 0;  // Of what stays.
+};
+
+// Keeps the latest windows of the chosen segments that fit `room` and were written since `oldest`.
+Cut KeepLatest(std::span<const SegmentInfo> segments, const Filter& chosen, double room,
+               Nanos oldest = 0) {
+  std::vector<SegmentInfo> latest;
+  std::ranges::copy_if(segments, std::back_inserter(latest), chosen);
+  std::ranges::sort(latest, std::greater(), [](const auto& info) { return info.windows.end; });
+  Cut cut;
+  for (const SegmentInfo& info : latest) {
+    if (static_cast<double>(cut.bytes + info.bytes) > room || info.written < oldest) {
+      cut.floor = info.windows.end;
+      break;
+    }
+    cut.bytes += info.bytes;
+  }
+  return cut;
+}
+
+double BytesOf(std::span<const SegmentInfo> segments, bool provisional) {
+  uint64_t bytes = 0;
+  for (const SegmentInfo& info : segments) {
+    if (info.series.provisional == provisional) bytes += info.bytes;
+  }
+  return static_cast<double>(bytes);
+}
+
+bool Counts(const SegmentInfo& info, const Needs& needs) {
+  return !Empty(Overlap(info.windows, needs.Of(info.series)));
+}
+
+}  // namespace
+
+void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady) {
+  if (!period_began_ || steady - *period_began_ >= kRoomPeriod) {
+    room_before_ = std::exchange(room_, 0);
+    period_began_ = steady;
+  }
+  room_ = std::max(room_, used + free);
+}
+
+uint64_t Allowance::limit() const {
+  if (!period_began_) return configured_;
+  // The log needs the rest.
+  const uint64_t share = std::max(room_, room_before_) / 5 * 3;
+  return std::min(configured_, std::max(share, kLeastAllowance));
+}
+
+wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
+                          uint64_t limit, const NodeOptions& options, Nanos now) {
+  const Needs needs(catalogs);
+  const auto on = [&](bool graphs) {
+    return [&needs, graphs](const SegmentInfo& info) {
+      return !info.series.provisional && info.series.category != Category::kResidue &&
+             (info.series.category == Category::kGraphs) == graphs && Counts(info, needs);
+    };
+  };
+  const auto bytes = static_cast<double>(limit);
+  const Cut kept =
+      KeepLatest(segments, on(false), bytes * kKeptShare, now - options.keep_summaries);
+  const double lent = std::clamp(BytesOf(segments, true) / bytes - kLeastProvisionalShare / 2, 0.0,
+                                 kMostProvisionalShare - kLeastProvisionalShare);
+  const Cut graphs =
+      KeepLatest(segments, on(true), bytes * (kFinalShare - lent) - static_cast<double>(kept.bytes),
+                 now - options.keep_graphs);
+  wire::Floors floors;
+  floors.set_kept(kept.floor);
+  floors.set_graphs(graphs.floor);
+  return floors;
+}
+
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit) {
+  const std::vector<SegmentInfo> segments = store.Segments();
+  const auto on = [](bool graphs) {
+    return [graphs](const SegmentInfo& info) {
+      return info.series.provisional && (info.series.category == Category::kGraphs) == graphs;
+    };
+  };
+  const auto bytes = static_cast<double>(limit);
+  const double room =
+      std::clamp(bytes * (kFinalShare + kLeastProvisionalShare) - BytesOf(segments, false),
+                 bytes * kLeastProvisionalShare, bytes * kMostProvisionalShare);
+  const Cut kept = KeepLatest(segments, on(false), room);
+  const Cut graphs = KeepLatest(segments, on(true), room - static_cast<double>(kept.bytes));
+  const Needs needs(catalogs);
+  store.RemoveIf([&](const SegmentInfo& info) {
+    if (!info.series.provisional) {
+      return info.seal <= catalogs.sealed.version() && !Counts(info, needs);
+    }
+    const Window floor = (info.series.category == Category::kGraphs ? graphs : kept).floor;
+    return info.windows.end <= std::max(floor, EndOf(catalogs.sealed));
+  });
+}
+
+}  // namespace stitch::results

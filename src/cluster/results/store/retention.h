@@ -1,0 +1,37 @@
+// What a node deletes, and what it asks the cluster to delete. Final results go only once a seal
+// has raised a floor past them, so all nodes agree on what has expired.
+#pragma once
+
+#include <span>
+
+#include "cluster/control/options.h"
+#include "cluster/results/store/block_store.h"
+#include "cluster/results/store/catalog.h"
+
+namespace stitch::results {
+
+// The bytes that results may take: the configured limit, or less on a file system that is too small
+// for it. Space that others take counts only after minutes, so a passing shortage deletes nothing.
+class Allowance {
+ public:
+  explicit Allowance(uint64_t configured) : configured_(configured) {}
+
+  void Observe(uint64_t used, uint64_t free, Nanos steady);
+  uint64_t limit() const;
+
+ private:
+  uint64_t configured_;
+  std::optional<Nanos> period_began_;
+  uint64_t room_ = 0;         // The most that was ours or free in this period,
+  uint64_t room_before_ = 0;  // and in the one before.
+};
+
+// The floors that would bring these segments within `limit` bytes and the ages of `options`.
+wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
+                          uint64_t limit, const NodeOptions& options, Nanos now);
+
+// Removes what has expired, what failed attempts left, and provisional results that are final or
+// over their share of `limit`.
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit);
+
+}  // namespace stitch::results

@@ -1,0 +1,111 @@
+#include "cluster/results/store/retention.h"
+
+#include <gtest/gtest.h>
+
+#include "base/sim/fake_disk.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr uint64_t kRoomy = 1 << 30;
+constexpr uint64_t kEra = 7;
+constexpr Nanos kHour = 3600 * kSecond;
+
+class RetentionTest : public ::testing::Test {
+ protected:
+  // A window an hour, each in files of its own.
+  RetentionTest() {
+    for (Window window = 0; window < 100; ++window) {
+      Store({kEra, 0, Category::kResidue}, window, 1);
+      Store({kEra, 0, Category::kKept}, window, 1000);
+      Store({kEra, 0, Category::kGraphs}, window, 10'000);
+      Extend(catalogs_.sealed, {kEra, 1, {window, window + 1}});
+      catalogs_.sealed.set_version(window + 1);
+    }
+  }
+
+  void Store(const Series& series, Window window, size_t bytes) {
+    const Block block{series,
+                      {window, window + 1},
+                      window * kHour,
+                      {{window, Field::kHead, Bytes(std::string(bytes, 'x'))}}};
+    store_.Append({&block, 1}, window + 1);
+  }
+  void Retain(uint64_t limit) {
+    Expire(catalogs_.sealed,
+           WantedFloors(store_.Segments(), catalogs_, limit, options_, 100 * kHour));
+    Sweep(store_, catalogs_, limit);
+  }
+  Window FirstHeld(const Series& series) {
+    const WindowSet held = store_.Held()[series];
+    return held.empty() ? -1 : held.begin()->lower();
+  }
+
+  sim::Scheduler scheduler_{1};
+  sim::FakeDisk disk_{scheduler_};
+  BlockStore store_{disk_, 1, 1};
+  Catalogs catalogs_;
+  NodeOptions options_;
+};
+
+TEST_F(RetentionTest, EachShelfHasItsAgeAndTheLastResidueStays) {
+  options_.keep_summaries = 50 * kHour;
+  Retain(kRoomy);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), 94);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kKept}), 50);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kResidue}), 99);
+}
+
+TEST_F(RetentionTest, GraphsGiveWayToSummariesWhenSpaceIsShort) {
+  options_.keep_graphs = 1000 * kHour;
+  Retain(400'000);
+  EXPECT_LT(disk_.UsedBytes(), 400'000);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kKept}), 0);
+  EXPECT_GT(FirstHeld({kEra, 0, Category::kGraphs}), 70);
+  Retain(50'000);
+  EXPECT_LT(disk_.UsedBytes(), 50'000);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kKept}), catalogs_.sealed.floors().kept());
+}
+
+TEST_F(RetentionTest, NothingFinalGoesBeforeASealRaisesTheFloor) {
+  Sweep(store_, catalogs_, 1);
+  EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), 0);
+}
+
+TEST_F(RetentionTest, AnAttemptStaysUntilItsSealNumberIsTakenByAnother) {
+  const Series attempt{kEra + 1};
+  Store(attempt, 100, 1);
+  Sweep(store_, catalogs_, kRoomy);
+  EXPECT_EQ(FirstHeld(attempt), 100);
+  catalogs_.sealed.set_version(101);
+  Sweep(store_, catalogs_, kRoomy);
+  EXPECT_EQ(FirstHeld(attempt), -1);
+}
+
+TEST_F(RetentionTest, ProvisionalResultsGoOnceFinalOrOverTheirShare) {
+  const Series kept{9, 0, Category::kKept, true};
+  for (Window window = 98; window < 120; ++window) {
+    Store(kept, window, 100);
+    Store(kept.On(Category::kGraphs), window, 10'000);
+  }
+  Sweep(store_, catalogs_, 400'000);
+  EXPECT_EQ(FirstHeld(kept), 100);
+  EXPECT_GT(FirstHeld(kept.On(Category::kGraphs)), 110);
+}
+
+TEST(Allowance, FitsASmallFileSystemButIgnoresAPassingShortage) {
+  constexpr uint64_t kGiB = 1 << 30;
+  Allowance allowance(12 * kGiB);
+  allowance.Observe(0, 10 * kGiB, 0);
+  EXPECT_EQ(allowance.limit(), 6 * kGiB);
+  Nanos now = 0;
+  for (; now < 100 * kSecond; now += kSecond) allowance.Observe(5 * kGiB, 0, now);
+  EXPECT_EQ(allowance.limit(), 6 * kGiB);
+  for (; now < 300 * kSecond; now += kSecond) allowance.Observe(5 * kGiB, 0, now);
+  EXPECT_EQ(allowance.limit(), 3 * kGiB);
+  allowance.Observe(kGiB, 100 * kGiB, now);
+  EXPECT_EQ(allowance.limit(), 12 * kGiB);
+}
+
+}  // namespace
+}  // namespace stitch::results

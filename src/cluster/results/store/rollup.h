@@ -1,0 +1,37 @@
+// Summaries of long ranges from a few merged ones. A roll-up of level L covers an aligned run of
+// 8^L windows. It is only a cache: one that is missing is made from the level below, to the same
+// bytes, so an answer does not depend on which holder gives it, or when.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/results/store/block_store.h"
+#include "query/answers/results.h"
+
+namespace stitch::results {
+
+constexpr Window SpanOf(int level) { return level == 0 ? 1 : kSpanFactor * SpanOf(level - 1); }
+
+inline Series AtLevel(const Series& kept, int level) {
+  return level == 0 ? kept : kept.On(Category(static_cast<int>(Category::kRollup) + level - 1));
+}
+
+// The whole spans of `level` in `windows`.
+inline WindowRange Within(WindowRange windows, int level) {
+  return {RoundUp(windows.begin, SpanOf(level)), RoundDown(windows.end, SpanOf(level))};
+}
+
+// The encoded summary of `windows` of a series on Category::kKept, or empty bytes if they have
+// none. Throws Error unless they are all held.
+Bytes SummarizeSeries(BlockStore& store, const Series& kept, WindowRange windows);
+
+// The same bytes, for windows that are spread over several holders. `ask` has one of them summarize
+// some windows, or returns nothing if none holds them all. For a single window it must throw then.
+Bytes SummarizeAcross(const std::function<std::optional<Bytes>(WindowRange)>& ask,
+                      WindowRange windows);
+
+// Stores a bounded amount of the roll-ups that are missing within `windows`, which must be settled.
+void RollUp(BlockStore& store, const Holdings& held, const Series& kept, WindowRange windows);
+
+}  // namespace stitch::results

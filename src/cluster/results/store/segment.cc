@@ -1,0 +1,89 @@
+#include "cluster/results/store/segment.h"
+
+#include "base/core/error.h"
+#include "base/core/hash.h"
+#include "base/core/wire.h"
+
+namespace stitch::results {
+namespace {
+
+constexpr size_t kTrailerBytes = 54;
+
+std::optional<SegmentInfo> ReadTrailer(Disk& disk, const std::string& name, uint64_t offset) {
+  const Bytes bytes = disk.Read(name, offset, kTrailerBytes);
+  if (bytes.size() != kTrailerBytes) return std::nullopt;
+  WireReader in(bytes.view());
+  const auto checksum = in.Fixed<uint64_t>();
+  if (checksum != HashBytes(in.rest())) return std::nullopt;
+  return SegmentInfo{.series = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>(), in.Fixed<Category>(),
+                                in.Fixed<uint8_t>() != 0},
+                     .windows = {in.Fixed<Window>(), in.Fixed<Window>()},
+                     .written = in.Fixed<Nanos>(),
+                     .seal = in.Fixed<uint64_t>()};
+}
+
+// Moves `offset` to the block's first entry.
+Table ReadTable(Disk& disk, const std::string& name, uint64_t& offset) {
+  constexpr size_t kUsualBytes = 256;
+  Bytes bytes = disk.Read(name, offset, kUsualBytes);
+  const size_t size = Table::SizeFrom(bytes.view());
+  if (size > bytes.size()) bytes = disk.Read(name, offset, size);
+  offset += size;
+  return Table::Decode(bytes.view().substr(0, size));
+}
+
+std::optional<SegmentInfo> LastWholeTrailer(Disk& disk, const std::string& name) {
+  std::optional<SegmentInfo> last;
+  try {
+    for (uint64_t offset = 0;; offset += kTrailerBytes) {
+      for (const Table::Row& row : ReadTable(disk, name, offset).rows) offset += row.size;
+      if (auto info = ReadTrailer(disk, name, offset)) last = info;
+    }
+  } catch (const Damage&) {
+    // A torn tail and damage look alike. Either way this node claims less, and others copy to it.
+    return last;
+  }
+}
+
+}  // namespace
+
+Bytes EncodeTrailer(const SegmentInfo& info) {
+  WireWriter body;
+  body.Fixed(info.series.era);
+  body.Fixed(info.series.partition);
+  body.Fixed(info.series.category);
+  body.Fixed<uint8_t>(info.series.provisional);
+  body.Fixed(info.windows.begin);
+  body.Fixed(info.windows.end);
+  body.Fixed(info.written);
+  body.Fixed(info.seal);
+  WireWriter out;
+  out.Fixed(HashBytes(body.view()));
+  out.Raw(body.view());
+  STITCH_CHECK(out.size() == kTrailerBytes);
+  return Bytes(out.Take());
+}
+
+std::optional<SegmentInfo> InspectSegment(Disk& disk, const Disk::Entry& file) {
+  if (file.size < kTrailerBytes) return std::nullopt;
+  std::optional<SegmentInfo> info = ReadTrailer(disk, file.name, file.size - kTrailerBytes);
+  if (!info) info = LastWholeTrailer(disk, file.name);
+  if (info) info->bytes = file.size;
+  return info;
+}
+
+void SegmentIndex::ScanBlock(Disk& disk, const std::string& name, const Series& series) {
+  uint64_t offset = next;
+  const Table table = ReadTable(disk, name, offset);
+  if (table.series != series || table.windows.begin != end) {
+    throw Damage("the block at byte {} is out of place", next);
+  }
+  for (const Table::Row& row : table.rows) {
+    places.push_back({row, offset});
+    offset += row.size;
+  }
+  end = table.windows.end;
+  next = offset + kTrailerBytes;
+}
+
+}  // namespace stitch::results

@@ -1,0 +1,42 @@
+// A segment is a file of consecutive blocks of one series. A trailer after each block says what the
+// file holds so far, so a restart reads only the end of each file.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime/runtime.h"
+#include "cluster/results/store/block.h"
+
+namespace stitch::results {
+
+struct SegmentInfo {
+  Series series;
+  WindowRange windows;
+  Nanos written = 0;   // Of the latest block.
+  uint64_t seal = 0;   // Until this seal, the catalog cannot tell whether the blocks count.
+  uint64_t bytes = 0;  // The size of the file. Not in the trailer.
+};
+
+Bytes EncodeTrailer(const SegmentInfo& info);
+
+// What the file holds, by its last trailer that is whole; nothing if it has none.
+std::optional<SegmentInfo> InspectSegment(Disk& disk, const Disk::Entry& file);
+
+// Where the entries of a segment's first blocks are.
+struct SegmentIndex {
+  struct Place {
+    Table::Row row;
+    uint64_t offset = 0;
+  };
+
+  // Adds the next block. Throws Error if that is damaged, or is not the next of `series`.
+  void ScanBlock(Disk& disk, const std::string& name, const Series& series);
+
+  Window end = 0;     // Of the blocks so far. It starts as the segment's first window.
+  uint64_t next = 0;  // The offset of the next block.
+  std::vector<Place> places;
+};
+
+}  // namespace stitch::results
