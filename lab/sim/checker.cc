@@ -146,7 +146,11 @@ void Checker::CheckEventsAreCountedOnce(const Audit& audit) const {
           acknowledged, audit.acknowledged);
   Require(audit.settled.arrived == sent, "{} events were booked, which are not the {} sent",
           audit.settled.arrived.count, sent.count);
-  Require(audit.lost == audit.settled.lost, "the ledger's losses are not the streams'");
+  // Only the roster knows how a stream ended.
+  LossCounts lost = audit.lost;
+  const uint64_t unclean_ends = std::exchange(lost[static_cast<size_t>(Loss::kUncleanEnd)], 0);
+  Require(unclean_ends <= rig_.dead_collectors, "{} streams ended uncleanly", unclean_ends);
+  Require(lost == audit.settled.lost, "the ledger's losses are not the streams'");
 }
 
 void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) const {

@@ -15,11 +15,12 @@ Nemesis::Nemesis(Rig& rig, Nanos duration)
       world_(rig.world),
       end_(world_.now() + duration),
       mean_gap_(world_.Between(500 * kMillisecond, 4 * kSecond)) {
-  std::vector<Fault> all = {&Nemesis::Kill,         &Nemesis::CutPower, &Nemesis::CutPowerAtWrite,
-                            &Nemesis::CutAllPower,  &Nemesis::Pause,    &Nemesis::Partition,
-                            &Nemesis::Isolate,      &Nemesis::LoseEtcd, &Nemesis::SlowDisk,
-                            &Nemesis::LoseMessages, &Nemesis::FailDisk, &Nemesis::FillDisk,
-                            &Nemesis::HoldHost,     &Nemesis::AddNode,  &Nemesis::SlowLink};
+  std::vector<Fault> all = {
+      &Nemesis::Kill,     &Nemesis::CutPower,     &Nemesis::CutPowerAtWrite, &Nemesis::CutAllPower,
+      &Nemesis::Pause,    &Nemesis::Partition,    &Nemesis::Isolate,         &Nemesis::LoseEtcd,
+      &Nemesis::SlowDisk, &Nemesis::LoseMessages, &Nemesis::FailDisk,        &Nemesis::FillDisk,
+      &Nemesis::HoldHost, &Nemesis::AddNode,      &Nemesis::SlowLink,        &Nemesis::StarveCpu,
+      &Nemesis::FillEtcd, &Nemesis::LoseHost,     &Nemesis::CloneNode};
   if (rig.servers.size() > 1) {
     all.insert(all.end(), {&Nemesis::Wipe, &Nemesis::RollBack, &Nemesis::FlipBit});
   }
@@ -34,7 +35,7 @@ void Nemesis::Strike() {
   world_.After(world_.Between(0, 2 * mean_gap_), [this] {
     if (world_.now() >= end_) return;
     world_.running = "nemesis";
-    (this->*faults_[world_.Random() % faults_.size()])();
+    if (world_.now() >= quiet_until_) (this->*faults_[world_.Random() % faults_.size()])();
     Strike();
   });
 }
@@ -60,7 +61,8 @@ void Nemesis::RestartLater(Rig::Server& server) {
 
 void Nemesis::WhenWhole(const Task& destroy) {
   world_.running = "nemesis";
-  const bool calm = active_ == 0 && !damaged_ && world_.now() >= calm_since_ + kCalm;
+  const bool calm =
+      active_ == 0 && !damaged_ && world_.now() >= std::max(calm_since_ + kCalm, quiet_until_);
   if (calm && world_.now() < end_ && rig_.Whole()) destroy();
 }
 
@@ -195,6 +197,51 @@ void Nemesis::HoldHost() {
   UndoLater([&host] { host.lag = 0; });
 }
 
+void Nemesis::StarveCpu() {
+  sim::Machine& machine = Victim().machine;
+  Log("leaves {} one slow core", machine.address());
+  if (machine.cores == 1) return;
+  const int cores = std::exchange(machine.cores, 1);
+  const Nanos time = std::exchange(machine.compute_time, world_.Between(1, 300) * kMillisecond);
+  UndoLater([&machine, cores, time] {
+    machine.cores = cores;
+    machine.compute_time = time;
+  });
+}
+
+void Nemesis::FillEtcd() {
+  Log("fills etcd");
+  world_.faults.etcd_full = true;
+  UndoLater([this] { world_.faults.etcd_full = false; });
+}
+
+void Nemesis::LoseHost() {
+  // The next of the same name shows that this one is gone.
+  const std::string name = fmt::format("brief-{}", world_.Random() % 3);
+  Log("starts {}, which dies before its first batch", name);
+  rig_.OpenAndDie(name);
+}
+
+// Only while the original can say that it runs: otherwise the copy is an old disk, like any other.
+void Nemesis::CloneNode() {
+  Rig::Server& victim = Victim();
+  if (active_ > 0 || !victim.ready() || victim.draining) return;
+  Log("starts a copy of {}", victim.machine.address());
+  sim::Machine& clone = world_.AddMachine(fmt::format("clone{}", clones_++));
+  NodeOptions options = rig_.options().node;
+  options.address = clone.address();
+  options.on_stop = [&clone](bool, const std::string& message) {
+    Log("stops: {}", message);
+    clone.Kill();
+  };
+  clone.ReplaceDisk(victim.machine.disk());
+  clone.Start([options](sim::Process& process) {
+    return std::make_shared<Stitcher>(process, process.disk(), process, process, options);
+  });
+  quiet_until_ = world_.now() + kSecond;
+  world_.After(kSecond, [&clone] { clone.Kill(); });
+}
+
 void Nemesis::Wipe() {
   WhenWhole([this] {
     Rig::Server& victim = Victim();
@@ -231,7 +278,7 @@ void Nemesis::FlipBit() {
 }
 
 void Nemesis::AddNode() {
-  if (rig_.servers.size() >= 6) return;
+  if (std::ssize(rig_.servers) >= std::max(6, rig_.options().nodes + 2)) return;
   Log("adds {}", rig_.AddServer().machine.address());
   calm_since_ = world_.now();
 }

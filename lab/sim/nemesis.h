@@ -40,6 +40,10 @@ class Nemesis {
   void FailDisk();
   void FillDisk();
   void HoldHost();
+  void StarveCpu();
+  void FillEtcd();
+  void LoseHost();
+  void CloneNode();
   void Wipe();
   void RollBack();
   void FlipBit();
@@ -53,8 +57,10 @@ class Nemesis {
   std::vector<Fault> faults_;
   int active_ = 0;
   Nanos calm_since_ = 0;
-  bool damaged_ = false;  // Perhaps unnoticed, so no other disk may be destroyed.
+  Nanos quiet_until_ = 0;  // No fault begins before.
+  bool damaged_ = false;   // Perhaps unnoticed, so no other disk may be destroyed.
   bool drained_ = false;
+  int clones_ = 0;
 };
 
 }  // namespace stitch::trials

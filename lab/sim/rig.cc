@@ -113,6 +113,24 @@ void Rig::Retire(const Host& host) {
   Administer(kRetireMethod, request.SerializeAsString());
 }
 
+void Rig::OpenAndDie(const std::string& host) {
+  const Server* server = AnyReady();
+  if (server == nullptr) return;
+  ++dead_collectors;
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  pb::OpenRequest::Stream& stream = *request.add_streams();
+  stream.set_stream(world.Random());
+  stream.set_host(host);
+  stream.set_begin(now() - age_);
+  request.mutable_origin()->set_boot(HashBytes(host));
+  request.mutable_origin()->set_run(world.Random());
+  request.mutable_origin()->set_started(world.now());
+  request.mutable_census()->set_taken_at(world.now() + 1);
+  client_.process().Tell(server->machine.address(), Network::Lane::kControl, kOpenMethod,
+                         {request.SerializeAsString()}, 2 * kSecond);
+}
+
 void Rig::Administer(std::string_view method, const std::string& request) {
   const auto again = [=, this] {
     world.After(kSecond / 2, [=, this] { Administer(method, request); });

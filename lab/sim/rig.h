@@ -65,6 +65,8 @@ class Rig {
   // These ask some stitcher, again and again, until the thing is done.
   void Drain(Server& server);
   void Retire(const Host& host);
+  // As a live collector that opens its stream and is never heard of again.
+  void OpenAndDie(const std::string& host);
 
   // Every stitcher says that everything has all its copies, so that a disk can be destroyed.
   bool Whole() const;
@@ -79,6 +81,7 @@ class Rig {
   const Workload& workload;
   std::deque<Server> servers;
   std::deque<Host> hosts;
+  uint64_t dead_collectors = 0;
 
  private:
   sim::Machine& AddMachine(const std::string& address);

@@ -28,7 +28,13 @@ Rig::Options DrawOptions(uint64_t seed) {
   // Little memory makes records spill, and steps short.
   if (dice.Chance(0.3)) options.node.memory = 1 << 20;
   if (dice.Chance(0.3)) options.node.raw_retention = 0;
-  options.prepare = [replay = options.replay](sim::Machine& machine) {
+  if (dice.Chance(0.12))
+    options.nodes = dice.Chance(0.2) ? 32 : static_cast<int>(dice.Between(7, 12));
+  // The longer outlasts any run's faults, so that only hosts that are dead are given up.
+  options.node.silence_limit = (dice.Chance(0.15) ? 2 : 35) * kSecond;
+  const int cores = dice.Chance(0.5) ? 2 : 0;
+  options.prepare = [cores, replay = options.replay](sim::Machine& machine) {
+    machine.cores = cores;
     // Or a replay would be over before the first fault.
     if (replay) machine.compute_time = 100 * kMillisecond;
   };
@@ -36,6 +42,7 @@ Rig::Options DrawOptions(uint64_t seed) {
 }
 
 void RandomFaults(Rig& rig, Checker& checker) {
+  checker.retirement = rig.options().node.silence_limit < rig.options().duration;
   Nemesis nemesis(rig, rig.options().duration + 8 * kSecond);
   while (!nemesis.healed()) checker.Watch(kSecond);
   checker.Conclude();

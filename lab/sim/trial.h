@@ -19,7 +19,7 @@ using Scenario = std::function<void(Rig&, Checker&)>;
 
 Verdict RunTrial(const Rig::Options& options, const Scenario& scenario);
 
-// A cluster of one to five stitchers, live or replayed into, as the seed has it.
+// A cluster of 1 to 32 stitchers, live or replayed into, as the seed has it.
 Rig::Options DrawOptions(uint64_t seed);
 // Random faults for as long as the streams last, and then every check.
 void RandomFaults(Rig& rig, Checker& checker);

@@ -97,7 +97,7 @@ class Admission {
   void Succeed(const pb::OpenRequest& request, Nanos begin, pb::Tenure& tenure) {
     *tenure.mutable_origin() = request.origin();
     for (const pb::Tenure* other : by_boot_[request.origin().boot()]) {
-      const Nanos reached = peers_.AcknowledgedOf(*other).progress();
+      const Nanos reached = peers_.reports().AcknowledgedOf(*other).progress();
       // Both ran while this one could not reach the cluster. What it has of that time is late.
       if (reached > begin && Overlaps(request, *other)) {
         tenure.set_first_window(std::max(tenure.first_window(), WindowOf(reached) + 1));
@@ -105,7 +105,8 @@ class Admission {
     }
     for (pb::Tenure* other : by_host_[tenure.host()]) {
       const Nanos gone_by = GoneBy(request, tenure.host(), *other, peers_.Now());
-      if (other->ending() == pb::NOT_ENDED && gone_by > peers_.AcknowledgedOf(*other).progress()) {
+      if (other->ending() == pb::NOT_ENDED &&
+          gone_by > peers_.reports().AcknowledgedOf(*other).progress()) {
         other->set_gone_by(gone_by);
       }
     }
@@ -283,7 +284,7 @@ void Enroller::Next() {
 }
 
 void Enroller::Finish(Round& round, bool ok) {
-  if (control_.state().roster_revision() != round.roster_revision) peers_.BeatAll();
+  if (control_.state().roster_revision() != round.roster_revision) peers_.Announce();
   for (const Call& call : round.calls) {
     call.respond(Pack(ok ? call.reply : Reply(pb::OpenReply::RETRY, "the meta store is away")));
   }

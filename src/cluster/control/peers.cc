@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 
 #include "base/core/log.h"
 #include "trace/protocol/methods.h"
@@ -12,7 +13,12 @@ namespace {
 
 constexpr std::string_view kBeatMethod = "peer.beat";
 constexpr Nanos kBeatInterval = 200 * kMillisecond;
+constexpr Nanos kMissedBeats = 2 * kBeatInterval;
 constexpr Nanos kSuspicion = kSecond;
+constexpr size_t kWatchers = 3;
+// For what only a takeover needs, and for an overview that lists many late hosts.
+constexpr Nanos kSlowInterval = kSecond;
+constexpr int kLateInEveryBeat = 100;
 // Well past kSuspicion, so that a node that has died is never taken for a broken link.
 constexpr Nanos kDeafness = 2500 * kMillisecond;
 constexpr Nanos kGatherProposals = 10 * kMillisecond;
@@ -24,24 +30,30 @@ constexpr Nanos kClockTolerance = kSecond;
 }  // namespace
 
 Peers::Peers(Loop& loop, Network& network, Control& control, Hooks hooks)
-    : loop_(loop), network_(network), control_(control), hooks_(std::move(hooks)) {
+    : loop_(loop),
+      network_(network),
+      control_(control),
+      hooks_(std::move(hooks)),
+      reports_(control, hooks_.on_progress) {
   control.OnState([this] { FollowState(); });
-  Serve<pb::Beat>(network, kBeatMethod, [this](pb::Beat beat, auto, auto respond) {
-    if (incarnation_ == 0 || control_.stopped()) return respond({});
-    Receive(std::move(beat));
-    respond(OwnBeat());
-  });
+  Serve<pb::Beat>(network, kBeatMethod,
+                  [this](pb::Beat beat, auto, auto respond) { Answer(std::move(beat), respond); });
 }
 
 void Peers::Start(uint64_t incarnation) {
   incarnation_ = incarnation;
-  BeatAll();
+  ticks_ = loop_.Random() >> 1;  // So that the members' slow rounds and probes are spread.
+  pb::Beat beat = OwnBeat(false);
+  beat.set_wants_reports(IsWatcher(control_.self()));
+  BeatAll(beat, [](bool) {});
   Tick();
 }
 
 void Peers::FollowState() {
   const pb::ControlState& state = control_.state();
+  coordinator_ = 0;
   for (const pb::Member& member : state.members()) {
+    if (coordinator_ == 0 && member.live() && !member.draining()) coordinator_ = member.id();
     Peer& peer = peers_[member.id()];
     // A node that has just registered gets the time to be heard.
     if (peer.incarnation != member.incarnation()) {
@@ -50,8 +62,65 @@ void Peers::FollowState() {
     }
   }
   std::erase_if(peers_, [&](const auto& peer) { return !FindById(state.members(), peer.first); });
-  std::erase_if(reports_,
-                [&](const auto& entry) { return !FindById(state.roster(), entry.first); });
+  ChooseWatchers();
+  followed_.clear();
+  owned_.clear();
+  for (const pb::Tenure& tenure : state.roster()) {
+    if (tenure.ending() != pb::NOT_ENDED) continue;
+    followed_[tenure.follower()].push_back(tenure.id());
+    if (tenure.owner() == control_.self()) owned_.push_back(tenure.id());
+  }
+}
+
+bool Peers::AllWatch() const { return peers_.size() <= 2 * kWatchers; }
+
+// The first few that could plan. One that falls silent stays close, and the next is added.
+void Peers::ChooseWatchers() {
+  const auto& members = control_.state().members();
+  // While no member reaches the meta store, none is better placed than another.
+  const bool store_is_there = control_.reachable() && control_.presence() > kDeafness;
+  std::set<NodeId> close;
+  size_t able = 0;
+  watchers_.clear();
+  for (const bool live : {true, false}) {
+    for (const pb::Member& member : members) {
+      const NodeId node = member.id();
+      if (member.live() != live || (able >= kWatchers && !AllWatch() && node != coordinator_))
+        continue;
+      close.insert(node);
+      SetClose(member, true);
+      if (!Hears(node)) continue;
+      watchers_.push_back(node);
+      able += !store_is_there || BeatOf(node).meta_silence() <= kDeafness;
+    }
+  }
+  const bool watching = IsWatcher(control_.self());
+  for (const pb::Member& member : members)
+    SetClose(member, watching || close.contains(member.id()));
+}
+
+void Peers::SetClose(const pb::Member& member, bool close) {
+  Peer& peer = peers_.at(member.id());
+  if (peer.close == close) return;
+  const Nanos since = loop_.Steady() - std::max<Nanos>(SilenceOf(member.id()), 0);
+  peer.unanswered_since = close || Hears(member.id()) ? std::nullopt : std::optional(since);
+  // It was not expected to call until now.
+  if (close && member.live()) peer.heard_at = peer.reached_at = since;
+  peer.close = close;
+}
+
+bool Peers::GetsAllReports(NodeId node) const {
+  return AllWatch() || node == coordinator_ || node == Planner();
+}
+
+bool Peers::IsDue(const pb::Member& member, bool slow_round) const {
+  const NodeId self = control_.self();
+  const Peer& peer = peers_.at(member.id());
+  if (!peer.close) return peer.unanswered_since && (member.live() || slow_round);
+  // The reply is a beat too, so one of each pair is enough.
+  return !IsWatcher(self) || (IsWatcher(member.id()) && member.id() < self) ||
+         ticked_at_ - peer.heard_at >= kMissedBeats ||
+         ticked_at_ - peer.reached_at >= kProbeInterval;
 }
 
 void Peers::Tick() {
@@ -63,21 +132,32 @@ void Peers::Tick() {
     for (auto& [id, peer] : peers_) {
       peer.heard_at = std::min(peer.heard_at + late, ticked_at_);
       peer.reached_at = std::min(peer.reached_at + late, ticked_at_);
+      if (auto& since = peer.unanswered_since) since = std::min(*since + late, ticked_at_);
     }
   }
+  ChooseWatchers();
   MeasureEffort();
-  const Message beat = OwnBeat();
+  const bool slow_round = ++ticks_ % (kSlowInterval / kBeatInterval) == 0;
+  pb::Beat beat = OwnBeat(true);
+  beat.set_wants_reports(GetsAllReports(control_.self()) ||
+                         (slow_round && IsWatcher(control_.self())));
+  const Message full = Pack(beat);
+  beat.clear_has_reports();
+  beat.clear_reports();
+  const Message brief = Pack(beat);
   CompareClocks();
-  for (const pb::Member& member : control_.state().members()) {
-    if (member.id() == control_.self()) continue;
-    const Peer& peer = peers_.at(member.id());
-    const bool calls = peer.beat.number() != 0 && ticked_at_ - peer.heard_at < kSuspicion;
-    const Nanos unreached = ticked_at_ - peer.reached_at;
-    // The reply is a beat too, so one of each pair is enough.
-    if (member.id() > control_.self() || (calls && unreached >= kProbeInterval)) {
-      Exchange(member, beat, [](bool) {});
+  const auto& members = control_.state().members();
+  for (const pb::Member& member : members) {
+    const NodeId node = member.id();
+    if (node == control_.self()) continue;
+    const Peer& peer = peers_.at(node);
+    const bool probed =
+        !peer.close && member.live() && &member == &members[ticks_ % members.size()];
+    if (probed || IsDue(member, slow_round)) {
+      Exchange(member, GetsAllReports(node) || (slow_round && IsWatcher(node)) ? full : brief);
     }
-    if (calls && member.live() && !Hears(member.id()) && address_complaints_.Due(ticked_at_)) {
+    const bool calls = peer.beat.number() != 0 && ticked_at_ - peer.heard_at < kSuspicion;
+    if (calls && member.live() && !Hears(node) && address_complaints_.Due(ticked_at_)) {
       Log("node {} calls this one but cannot be called: check its --advertise and any firewall",
           member.address());
     }
@@ -119,14 +199,25 @@ Nanos Peers::NowOrLater() const {
 
 void Peers::MeasureEffort() {
   double work = 0;
-  for (const pb::Tenure& tenure : control_.state().roster()) {
-    if (tenure.ending() != pb::NOT_ENDED || !Serves(tenure, control_.self())) continue;
-    work += (tenure.owner() == control_.self() ? 1 : kFollowerWork) * ReportOf(tenure.id()).load();
+  for (const TenureId tenure : owned_) work += reports_.Of(tenure).load();
+  for (const TenureId tenure : followed_[control_.self()]) {
+    work += kFollowerWork * reports_.Of(tenure).load();
   }
   meter_.Observe(loop_.Steady(), loop_.CpuPerCore(), work);
 }
 
-void Peers::BeatAll(Control::Done done) {
+void Peers::Announce() {
+  BeatAll(OwnBeat(false), [](bool) {});
+}
+
+void Peers::GatherReports(Control::Done done) {
+  OwnBeat(true);  // Notes this node's own.
+  pb::Beat beat = OwnBeat(false);
+  beat.set_wants_reports(true);
+  BeatAll(beat, std::move(done));
+}
+
+void Peers::BeatAll(const pb::Beat& beat, Control::Done done) {
   struct Round {
     int waiting = 1;
     bool complete = true;
@@ -136,11 +227,11 @@ void Peers::BeatAll(Control::Done done) {
     round->complete &= ok;
     if (--round->waiting == 0) done(round->complete);
   };
-  const Message beat = OwnBeat();
+  const Message message = Pack(beat);
   for (const pb::Member& member : control_.state().members()) {
     if (member.id() == control_.self() || !member.live()) continue;
     ++round->waiting;
-    Exchange(member, beat, answered);
+    Exchange(member, message, answered);
   }
   loop_.Post([answered] { answered(true); });
 }
@@ -149,24 +240,66 @@ void Peers::TellPlanner() {
   if (std::exchange(telling_, true)) return;
   loop_.After(kGatherProposals, [this] {
     telling_ = false;
-    const Message beat = OwnBeat();
+    const Message beat = Pack(OwnBeat(true));
     const pb::Member* planner = FindById(control_.state().members(), Planner());
-    if (planner && planner->id() != control_.self()) Exchange(*planner, beat, [](bool) {});
+    if (planner && planner->id() != control_.self()) Exchange(*planner, beat);
   });
 }
 
 void Peers::Exchange(const pb::Member& member, Message beat, Control::Done done) {
   if (member.address().empty()) return done(false);
+  const auto answered = [this, id = member.id(), incarnation = member.incarnation(),
+                         sent_at = loop_.Steady(),
+                         done = std::move(done)](const std::optional<Message>& message) {
+    std::optional<pb::Beat> reply = Unpack<pb::Beat>(message);
+    const bool reached = reply && reply->node() == id && Receive(std::move(*reply));
+    if (const auto at = peers_.find(id); at != peers_.end()) {
+      Peer& peer = at->second;
+      if (reached) {
+        peer.reached_at = loop_.Steady();
+        peer.unanswered_since.reset();
+      } else if (!peer.close && !peer.unanswered_since && peer.incarnation == incarnation &&
+                 peer.reached_at < sent_at) {
+        peer.unanswered_since = std::max(sent_at, loop_.Steady() - kSuspicion);
+      }
+    }
+    done(reached);
+  };
   network_.Call(member.address(), Network::Lane::kControl, kBeatMethod, std::move(beat), kSuspicion,
-                [this, id = member.id(), done = std::move(done)](std::optional<Message> message) {
-                  std::optional<pb::Beat> reply = Unpack<pb::Beat>(message);
-                  const bool reached = reply && reply->node() == id && Receive(std::move(*reply));
-                  if (reached) peers_.at(id).reached_at = loop_.Steady();
-                  done(reached);
-                });
+                answered);
 }
 
-Message Peers::OwnBeat() {
+void Peers::Answer(pb::Beat beat, const Network::Respond& respond) {
+  if (incarnation_ == 0 || control_.stopped()) return respond({});
+  const NodeId caller = beat.node();
+  const bool with_reports = beat.wants_reports();
+  const bool known = Receive(std::move(beat));
+  pb::Beat reply = OwnBeat(with_reports);
+  if (known && reply.planner() == control_.self() && !GetsAllReports(caller)) Brief(caller, reply);
+  respond(Pack(reply));
+}
+
+void Peers::Brief(NodeId node, pb::Beat& reply) {
+  const Nanos now = loop_.Steady();
+  if (now - overview_at_ >= kBeatInterval / 2) {
+    overview_at_ = now;
+    overview_ = reports_.Summarize();
+    for (const auto& [id, peer] : peers_) {
+      if (peer.beat.disk() != pb::DISK_OK) (*overview_.mutable_disks())[id] = peer.beat.disk();
+    }
+  }
+  Nanos& briefed_at = peers_.at(node).briefed_at;
+  const bool due = now - briefed_at >= kSlowInterval;
+  if (due || overview_.late_size() <= kLateInEveryBeat) *reply.mutable_overview() = overview_;
+  if (!due) return;
+  briefed_at = now;
+  for (const TenureId tenure : followed_[node]) {
+    *reply.add_relayed() = reports_.Of(tenure);
+    reply.mutable_relayed()->rbegin()->set_tenure(tenure);
+  }
+}
+
+pb::Beat Peers::OwnBeat(bool with_reports) {
   pb::Beat beat;
   beat.set_node(control_.self());
   beat.set_incarnation(incarnation_);
@@ -179,13 +312,14 @@ Message Peers::OwnBeat() {
   beat.set_planner(Planner());
   beat.set_wall_clock(loop_.Wall());
   *beat.mutable_effort() = meter_.effort();
+  const Nanos now = WatchedUntil();
   for (const auto& [id, peer] : peers_) {
-    if (SilenceOf(id) >= kDeafness) beat.add_deaf_to(peer.incarnation);
+    if (id != control_.self() && peer.Silence(now) >= kDeafness) beat.add_deaf_to(peer.incarnation);
   }
+  beat.set_has_reports(with_reports);
   hooks_.describe(beat);
-  Message message = Pack(beat);
-  Receive(std::move(beat));
-  return message;
+  Receive(beat);
+  return beat;
 }
 
 bool Peers::Receive(pb::Beat beat) {
@@ -196,50 +330,43 @@ bool Peers::Receive(pb::Beat beat) {
   const auto at = peers_.find(beat.node());
   if (at == peers_.end() || at->second.incarnation != beat.incarnation()) return false;
   Peer& peer = at->second;
+  if (beat.has_reports() && beat.number() > peer.reports_number) {
+    peer.reports_number = beat.number();
+    for (const pb::Report& report : beat.reports()) reports_.Note(report);
+  }
   if (beat.number() <= peer.beat.number()) return true;
   control_.NoteRevision(beat.meta_revision());
-  for (const pb::Report& report : beat.reports()) Note(report);
-  beat.clear_reports();
+  for (const pb::Report& report : beat.relayed()) reports_.Note(report);
+  if (beat.has_overview()) {
+    const auto& disks = beat.overview().disks();
+    for (auto& [id, other] : peers_) {
+      if (!other.close) other.beat.set_disk(disks.contains(id) ? disks.at(id) : pb::DISK_OK);
+    }
+    reports_.Adopt(std::move(*beat.mutable_overview()));
+  }
+  // Clearing would keep their memory.
+  beat.mutable_reports()->DeleteSubrange(0, beat.reports_size());
+  beat.mutable_relayed()->DeleteSubrange(0, beat.relayed_size());
   peer.beat = std::move(beat);
   peer.heard_at = loop_.Steady();
   peer.clock = peer.beat.wall_clock() - peer.heard_at;
   return true;
 }
 
-void Peers::Note(const pb::Report& report) {
-  const pb::Tenure* tenure = FindById(control_.state().roster(), report.tenure());
-  if (!tenure) return;
-  pb::Report& known = reports_[report.tenure()];
-  if (report.epoch() >= known.epoch()) {
-    known.set_epoch(report.epoch());
-    known.set_whole(report.whole());
-    known.set_active(report.active());
-    known.set_ending(report.ending());
-    known.set_silence(report.silence());
-    known.set_slowed(report.slowed());
-    if (report.load() != 0) known.set_load(report.load());
-    proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
-                  (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
-  }
-  // An ending is proposed at exactly its owner's mark.
-  if (report.acknowledged().next_sequence() >= known.acknowledged().next_sequence() ||
-      (report.epoch() == known.epoch() && report.ending() != pb::NOT_ENDED)) {
-    *known.mutable_acknowledged() = report.acknowledged();
-  }
-  known.set_data_before(std::max(known.data_before(), report.data_before()));
-  if (report.complete_before() > known.complete_before()) {
-    known.set_complete_before(report.complete_before());
-    hooks_.on_progress();
-  }
+Nanos Peers::Peer::Silence(Nanos now) const {
+  if (close) return now - std::min(heard_at, reached_at + kProbePatience);
+  return now - unanswered_since.value_or(now);
+}
+
+// Time in which this process stood still does not count, even before the next tick sees it.
+Nanos Peers::WatchedUntil() const {
+  return std::min(loop_.Steady(), ticked_at_ + 2 * kBeatInterval);
 }
 
 Nanos Peers::SilenceOf(NodeId node) const {
   if (node == control_.self()) return 0;
   const auto at = peers_.find(node);
-  if (at == peers_.end()) return kDeafness;
-  const Nanos heard_at = std::min(at->second.heard_at, at->second.reached_at + kProbePatience);
-  // Time in which this process stood still does not count, even before the next tick sees it.
-  return std::min(loop_.Steady(), ticked_at_ + 2 * kBeatInterval) - heard_at;
+  return at == peers_.end() ? kDeafness : at->second.Silence(WatchedUntil());
 }
 
 bool Peers::Hears(NodeId node) const { return SilenceOf(node) < kSuspicion; }
@@ -247,6 +374,7 @@ bool Peers::Hears(NodeId node) const { return SilenceOf(node) < kSuspicion; }
 NodeId Peers::Planner() const {
   NodeId fallback = 0;
   for (const pb::Member& member : control_.state().members()) {
+    if (!peers_.at(member.id()).close && member.id() != control_.self()) continue;
     if (!Hears(member.id()) || BeatOf(member.id()).meta_silence() > kDeafness) continue;
     if (member.live()) return member.id();
     if (fallback == 0) fallback = member.id();
@@ -259,36 +387,10 @@ const pb::Beat& Peers::BeatOf(NodeId node) const {
   return at == peers_.end() ? pb::Beat::default_instance() : at->second.beat;
 }
 
-const pb::Report& Peers::ReportOf(TenureId tenure) const {
-  const auto at = reports_.find(tenure);
-  return at == reports_.end() ? pb::Report::default_instance() : at->second;
-}
-
 Progress Peers::ProgressOf(const pb::Tenure& tenure) const {
-  const pb::Report& report = ReportOf(tenure.id());
-  return {std::max(report.complete_before(), tenure.first_window()), report.data_before()};
-}
-
-const pb::Mark& Peers::AcknowledgedOf(const pb::Tenure& tenure) const {
-  if (tenure.ending() != pb::NOT_ENDED) return tenure.end();
-  const pb::Mark& reported = ReportOf(tenure.id()).acknowledged();
-  return reported.next_sequence() > tenure.start().next_sequence() ? reported : tenure.start();
-}
-
-bool Peers::KnowsEveryMark() const {
-  return std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
-    const pb::Report& report = ReportOf(tenure.id());
-    return tenure.ending() != pb::NOT_ENDED ||
-           (report.active() && report.epoch() == tenure.epoch());
-  });
-}
-
-IngestTotals Peers::Totals() const {
-  IngestTotals totals = DepartedTotals(control_.state());
-  for (const pb::Tenure& tenure : control_.state().roster()) {
-    AddToTotals(tenure, AcknowledgedOf(tenure), totals);
-  }
-  return totals;
+  // The join must go by what the owners have said, and not by a bound.
+  return coordinator_ == control_.self() ? reports_.ProgressOf(tenure)
+                                         : reports_.LeastProgressOf(tenure);
 }
 
 }  // namespace stitch

@@ -1,37 +1,42 @@
-// Heartbeats between every two members. They tell who is alive sooner than a lease could, and carry
-// each owner's reports, so that every node knows every tenure's progress.
+// Heartbeats. They tell who is alive sooner than a lease could, and carry the owners' reports.
+//
+// A few members, the watchers, exchange beats with all. The planner and the member that coordinates
+// the join are among them, and get every report. Two other members meet only in a slow round of
+// probes, which finds a broken link. So an ordinary member's traffic does not grow with the
+// cluster.
 #pragma once
 
 #include <functional>
 #include <map>
-#include <unordered_map>
+#include <vector>
 
 #include "base/core/throttle.h"
-#include "cluster/control/beat.pb.h"
-#include "cluster/control/control.h"
 #include "cluster/control/effort.h"
+#include "cluster/control/reports.h"
 
 namespace stitch {
 
 class Peers {
  public:
   struct Hooks {
-    std::function<void(pb::Beat&)> describe;  // Adds this node's reports, use and counters.
-    Task on_progress;                         // Some tenure has completed a window.
+    // Adds this node's use and counters, and its reports if the beat `has_reports`.
+    std::function<void(pb::Beat&)> describe;
+    Task on_progress;  // Some tenure has completed a window.
   };
 
   Peers(Loop& loop, Network& network, Control& control, Hooks hooks);
 
   void Start(uint64_t incarnation);
 
-  // Exchanges beats with every member now. `done` is told whether all the live ones answered.
-  void BeatAll(Control::Done done = [](bool) {});
+  // Tells every live member now that the state has changed.
+  void Announce();
+  // Asks every live member for its reports. `done` is told whether all answered.
+  void GatherReports(Control::Done done);
   // Brings this node's reports to the planner now.
   void TellPlanner();
-  // Merges a report, of this node's or another's.
-  void Note(const pb::Report& report);
 
-  // False too for a member that calls this one but cannot be called.
+  // False too for a member that calls this one but cannot be called. A member that this one only
+  // probes is heard until a probe fails.
   bool Hears(NodeId node) const;
   // The cluster's clock: this node's, unless that is far from the middle one of those that it
   // hears.
@@ -40,43 +45,60 @@ class Peers {
   Nanos NowOrLater() const;
   // The member that this node would have change the placement; 0 if there is none.
   NodeId Planner() const;
+  // Those that this node takes for watchers and hears, in the order in which they would plan.
+  const std::vector<NodeId>& watchers() const { return watchers_; }
+  bool IsWatcher(NodeId node) const { return std::ranges::count(watchers_, node) > 0; }
+  // Whether every beat to that member carries reports.
+  bool GetsAllReports(NodeId node) const;
   // The member's latest beat, without its reports. It is empty until there is one.
   const pb::Beat& BeatOf(NodeId node) const;
-  // The furthest progress reported, with the rest of the report of the latest epoch.
-  const pb::Report& ReportOf(TenureId tenure) const;
+
+  Reports& reports() { return reports_; }
+  const Reports& reports() const { return reports_; }
+  // As in ClusterView.
   Progress ProgressOf(const pb::Tenure& tenure) const;
-  const pb::Mark& AcknowledgedOf(const pb::Tenure& tenure) const;
-  IngestTotals Totals() const;
-  // Whether each open tenure's present owner has reported how much is acknowledged.
-  bool KnowsEveryMark() const;
-  // Counts the reports that asked for a change of the state.
-  uint64_t proposals() const { return proposals_; }
 
  private:
   struct Peer {
+    Nanos Silence(Nanos now) const;
+
     uint64_t incarnation = 0;
     Nanos heard_at = 0;
     Nanos reached_at = 0;  // When it last answered a call.
+    // It or this node is a watcher, so the two times above are kept fresh.
+    bool close = true;
+    std::optional<Nanos> unanswered_since;  // If it is not close, and probes fail.
     pb::Beat beat;
-    Nanos clock = 0;  // Its wall clock less our steady one.
+    uint64_t reports_number = 0;  // Of its latest beat with reports.
+    Nanos clock = 0;              // Its wall clock less our steady one.
+    Nanos briefed_at = 0;         // When it last got relayed reports from this node.
   };
 
   void Tick();
   void FollowState();
+  void ChooseWatchers();
+  void SetClose(const pb::Member& member, bool close);
+  bool IsDue(const pb::Member& member, bool slow_round) const;
   void MeasureEffort();
   void CompareClocks();
-  Message OwnBeat();
-  void Exchange(const pb::Member& member, Message beat, Control::Done done);
+  pb::Beat OwnBeat(bool with_reports);
+  void Answer(pb::Beat beat, const Network::Respond& respond);
+  void Brief(NodeId node, pb::Beat& reply);
+  void BeatAll(const pb::Beat& beat, Control::Done done);
+  void Exchange(const pb::Member& member, Message beat, Control::Done done = [](bool) {});
   bool Receive(pb::Beat beat);
+  Nanos WatchedUntil() const;
   Nanos SilenceOf(NodeId node) const;
+  bool AllWatch() const;
 
   Loop& loop_;
   Network& network_;
   Control& control_;
   Hooks hooks_;
+  Reports reports_;
   uint64_t incarnation_ = 0;
   uint64_t beats_ = 0;
-  uint64_t proposals_ = 0;
+  uint64_t ticks_ = 0;
   Nanos ticked_at_ = 0;
   std::optional<Nanos> borrowed_clock_;  // Less our steady one, if our wall clock is outvoted.
   Throttle clock_complaints_{60 * kSecond};
@@ -84,7 +106,13 @@ class Peers {
   bool telling_ = false;
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.
-  std::unordered_map<TenureId, pb::Report> reports_;
+  std::vector<NodeId> watchers_;
+  NodeId coordinator_ = 0;
+  // Of the open tenures: those that each member follows, and those that this one owns.
+  std::map<NodeId, std::vector<TenureId>> followed_;
+  std::vector<TenureId> owned_;
+  pb::Overview overview_;  // As this node last made it,
+  Nanos overview_at_ = 0;  // and when.
 };
 
 }  // namespace stitch

@@ -124,13 +124,15 @@ bool Placement::Repair() {
   return moved;
 }
 
-bool Placement::Balance() {
+bool Placement::Balance(const Filter& may_move) {
   int moves = 0;
-  while (moves < kMovesAtOnce && (MoveOne(&Load::owned) || MoveOne(&Load::followed))) ++moves;
+  while (moves < kMovesAtOnce &&
+         (MoveOne(&Load::owned, may_move) || MoveOne(&Load::followed, may_move)))
+    ++moves;
   return moves > 0;
 }
 
-bool Placement::MoveOne(int64_t Load::* role) {
+bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
   const bool owning = role == &Load::owned;
   const NodeId to = Idlest(role);
   const auto& [from, most] = *std::ranges::max_element(
@@ -140,7 +142,7 @@ bool Placement::MoveOne(int64_t Load::* role) {
   const double slowness = (most.slowness + nodes_[to].slowness) / 2;
   pb::Tenure* best = nullptr;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
-    if ((owning ? tenure.owner() : tenure.follower()) != from) continue;
+    if ((owning ? tenure.owner() : tenure.follower()) != from || !may_move(tenure.id())) continue;
     if (tenure.whole_epoch() != tenure.epoch() || (!owning && tenure.owner() == to)) continue;
     // The move must narrow the gap by a good part, or noise in the loads would move it back.
     if (Weight(tenure) == 0 || 3 * slowness * Weight(tenure) > 2 * gap) continue;

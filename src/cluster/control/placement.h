@@ -17,6 +17,7 @@ class Placement {
  public:
   // A tenure's measured load, or 0 if it is unknown.
   using LoadOf = std::function<uint64_t(TenureId)>;
+  using Filter = std::function<bool(TenureId)>;
 
   // Nodes in `failing` are used only if there are too few others. A node that `slowness` leaves out
   // is of average speed.
@@ -31,7 +32,7 @@ class Placement {
   // Moves tenures off the nodes that cannot serve them. These two return whether any moved.
   bool Repair();
   // Moves a few tenures from the busiest nodes to the idlest, if they differ by much.
-  bool Balance();
+  bool Balance(const Filter& may_move = [](TenureId) { return true; });
 
  private:
   struct Load {
@@ -48,7 +49,7 @@ class Placement {
   NodeId Idlest(int64_t Load::* role) const;
   NodeId ChooseOwner(const pb::Tenure& tenure) const;
   NodeId ChooseFollower(const pb::Tenure& tenure, NodeId owner) const;
-  bool MoveOne(int64_t Load::* role);
+  bool MoveOne(int64_t Load::* role, const Filter& may_move);
 
   pb::ControlState& state_;
   LoadOf load_of_;

@@ -9,6 +9,7 @@ constexpr Nanos kTickInterval = 50 * kMillisecond;
 constexpr Nanos kRoundInterval = kSecond;
 // A node that cannot read the state cannot follow a new placement.
 constexpr Nanos kMetaSilenceLimit = 3 * kSecond;
+constexpr Nanos kSilent = 2 * kSecond;
 constexpr int kMostFormer = 1000;
 constexpr Nanos kFormerFor = 24 * 3600 * kSecond;
 
@@ -57,7 +58,7 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
     if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
     if (member.live()) efforts[member.id()] = beat.effort();
   }
-  return {state, failing, [&peers](TenureId tenure) { return peers.ReportOf(tenure).load(); },
+  return {state, failing, [&peers](TenureId tenure) { return peers.reports().Of(tenure).load(); },
           SlownessOf(efforts)};
 }
 
@@ -70,20 +71,20 @@ void Planner::Tick() {
   const bool round = loop_.Steady() >= next_round_;
   std::set<NodeId> living = Living();
   if (!round && living == living_ && version_ == control_.state().version() &&
-      proposals_ == peers_.proposals()) {
+      proposals_ == peers_.reports().proposals()) {
     if (!grown_groups_.empty()) TrimDepartures();
     return;
   }
   if (round) next_round_ = loop_.Steady() + kRoundInterval;
   living_ = std::move(living);
   version_ = control_.state().version();
-  proposals_ = peers_.proposals();
+  proposals_ = peers_.reports().proposals();
   planning_ = true;
   control_.Update([this, round](Control::Edit& edit) { return Chosen() && Plan(edit, round); },
                   [this](bool ok) {
                     planning_ = false;
                     if (!ok) version_ = 0;
-                    if (ok && version_ != control_.state().version()) peers_.BeatAll();
+                    if (ok && version_ != control_.state().version()) peers_.Announce();
                   });
 }
 
@@ -100,11 +101,18 @@ bool Planner::Chosen() const {
 
 std::set<NodeId> Planner::Living() const {
   std::set<NodeId> living = {control_.self()};
-  const auto deaf = [&](NodeId from, NodeId to) {
-    const auto& unheard = peers_.BeatOf(from).deaf_to();
-    return !unheard.empty() &&
-           std::ranges::count(unheard, FindById(control_.state().members(), to)->incarnation()) > 0;
-  };
+  std::map<uint64_t, NodeId> by_incarnation;
+  for (const pb::Member& member : control_.state().members()) {
+    by_incarnation[member.incarnation()] = member.id();
+  }
+  std::map<NodeId, std::vector<NodeId>> cut_off_from;
+  for (const auto& [incarnation, node] : by_incarnation) {
+    for (const uint64_t unheard : peers_.BeatOf(node).deaf_to()) {
+      if (!by_incarnation.contains(unheard)) continue;
+      cut_off_from[node].push_back(by_incarnation[unheard]);
+      cut_off_from[by_incarnation[unheard]].push_back(node);
+    }
+  }
   // Of two nodes with a broken link between them only one can stay, and a live one is preferred.
   for (const bool was_live : {true, false}) {
     for (const pb::Member& member : control_.state().members()) {
@@ -114,7 +122,7 @@ std::set<NodeId> Planner::Living() const {
           (!was_live || control_.presence() > kMetaSilenceLimit)) {
         continue;
       }
-      if (std::ranges::none_of(living, [&](NodeId n) { return deaf(n, node) || deaf(node, n); })) {
+      if (std::ranges::none_of(cut_off_from[node], [&](NodeId n) { return living.contains(n); })) {
         living.insert(node);
       }
     }
@@ -136,7 +144,11 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   changed |= placement.Repair();
   const bool calm = std::ranges::all_of(
       state.roster(), [](const auto& tenure) { return tenure.whole_epoch() == tenure.epoch(); });
-  if (round && calm) changed |= placement.Balance();
+  if (round && calm) {
+    // The timer of a silent host passes only to its follower.
+    changed |=
+        placement.Balance([&](TenureId id) { return peers_.reports().Of(id).silence() < kSilent; });
+  }
   return changed;
 }
 
@@ -154,7 +166,7 @@ bool Planner::MarkLiving(pb::ControlState& state) const {
 bool Planner::AcceptProposals(pb::ControlState& state) const {
   bool changed = false;
   for (pb::Tenure& tenure : *state.mutable_roster()) {
-    const pb::Report& report = peers_.ReportOf(tenure.id());
+    const pb::Report& report = peers_.reports().Of(tenure.id());
     if (report.epoch() != tenure.epoch() || !report.whole()) continue;
     if (tenure.whole_epoch() != tenure.epoch()) {
       MarkWhole(state, tenure);

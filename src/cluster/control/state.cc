@@ -29,6 +29,11 @@ const pb::Member* TrustedMember(const pb::ControlState& state, const pb::Tenure:
                                                                                    : nullptr;
 }
 
+int TrustedCopies(const pb::ControlState& state, const pb::Tenure& tenure) {
+  return std::ranges::count_if(tenure.holders(),
+                               [&](const auto& holder) { return TrustedMember(state, holder); });
+}
+
 std::string EndingName(pb::Ending ending) { return absl::AsciiStrToLower(pb::Ending_Name(ending)); }
 
 LossCounts LostAt(const pb::Mark& mark) { return ToCounts(mark.lost()); }

@@ -48,6 +48,9 @@ bool Involves(const pb::Tenure& tenure, NodeId node);
 // The holder's member if it is live and has run ever since it was whole, or else null.
 const pb::Member* TrustedMember(const pb::ControlState& state, const pb::Tenure::Holder& holder);
 
+// How many such holders it has.
+int TrustedCopies(const pb::ControlState& state, const pb::Tenure& tenure);
+
 // Whether the stream can never have another tenure.
 inline bool EndsForGood(pb::Ending ending) {
   return ending == pb::CLOSED || ending == pb::UNCLEAN_END;

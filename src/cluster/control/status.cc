@@ -22,15 +22,14 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   host.set_state(StateName(tenure));
   host.set_owner(AddressOf(state, tenure.owner()));
   host.set_follower(AddressOf(state, tenure.follower()));
-  host.set_copies(std::ranges::count_if(
-      tenure.holders(), [&](const auto& holder) { return TrustedMember(state, holder); }));
+  host.set_copies(TrustedCopies(state, tenure));
   IngestTotals totals;
-  AddToTotals(tenure, peers.AcknowledgedOf(tenure), totals);
+  AddToTotals(tenure, peers.reports().AcknowledgedOf(tenure), totals);
   host.set_acknowledged(totals.acknowledged);
   host.mutable_lost()->Assign(totals.lost.begin(), totals.lost.end());
   if (tenure.left_at() != 0) return host.set_progress(tenure.end().progress());
 
-  const pb::Report& report = peers.ReportOf(tenure.id());
+  const pb::Report& report = peers.reports().Of(tenure.id());
   const Progress progress = peers.ProgressOf(tenure);
   const bool finished = progress.complete_before == kEndOfTime;
   host.set_progress(StartOf(finished ? progress.data_before : progress.complete_before));
@@ -61,15 +60,13 @@ Nanos FinalBacklog(const Control& control, const Peers& peers) {
 pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Nanos now) {
   const pb::ControlState& state = control.state();
   pb::ClusterStatus status;
-  status.set_answered_by(control.self());
   status.set_now(now);
   status.set_epoch(state.epoch());
   status.set_copies(CopiesOf(state));
-  status.set_meta_store_reachable(control.reachable());
   status.set_meta_store_writable(control.reachable());
   status.set_final_backlog(FinalBacklog(control, peers));
   status.set_final_before(StartOf(control.seal().sealed_before()));
-  const IngestTotals totals = peers.Totals();
+  const IngestTotals totals = peers.reports().Totals();
   status.set_acknowledged(totals.acknowledged);
   status.mutable_lost()->Assign(totals.lost.begin(), totals.lost.end());
 

@@ -72,7 +72,8 @@ class ClusterView {
   virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                         std::function<void(bool moved)> done) = 0;
 
-  // The furthest that any owner has reported, up to 200 ms ago. It never falls.
+  // On the first live member that does not drain: the furthest that any owner has reported, up to
+  // 200 ms ago, which never falls. Elsewhere in a large cluster it may be a window or two less.
   virtual Progress ProgressOf(const pb::Tenure& tenure) const = 0;
   // How far ReadRecords can serve a tenure here. Nothing unless this node owns it. After a change
   // of owner it starts behind ProgressOf, and catches up.

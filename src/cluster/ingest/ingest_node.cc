@@ -1,7 +1,5 @@
 #include "cluster/ingest/ingest_node.h"
 
-#include <ranges>
-
 #include "base/core/error.h"
 #include "cluster/control/identity.h"
 #include "cluster/control/status.h"
@@ -11,10 +9,12 @@
 namespace stitch {
 namespace {
 
-// Watchers look at the whole roster, so they are not called for each stream's progress.
+// Listeners look at the whole roster, so they are not called for each stream's progress.
 constexpr Nanos kGatherChanges = 5 * kMillisecond;
+constexpr Nanos kGatherPerTenure = 4 * kMicrosecond;
 // Longer than a failover. Streams that have no working owner by then are shown as recovering.
 constexpr Nanos kReportPatience = 4 * kSecond;
+constexpr Nanos kStatusTimeout = kSecond;
 constexpr Nanos kReportPoll = 20 * kMillisecond;
 
 }  // namespace
@@ -22,6 +22,7 @@ constexpr Nanos kReportPoll = 20 * kMillisecond;
 IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta, Budget& budget,
                        const NodeOptions& options, Task ready)
     : loop_(loop),
+      network_(network),
       budget_(budget),
       options_(options),
       control_(loop, disk, meta, options),
@@ -33,8 +34,11 @@ IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta
       ingest_(loop, disk, network, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
-  Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto, auto, auto respond) {
-    respond(informed_ ? Pack(Status()) : Message{});
+  Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto request, auto, auto respond) {
+    if (request.forwarded()) {
+      return respond(informed_ && peers_.IsWatcher(self()) ? Pack(Status()) : Message{});
+    }
+    AskStatus([respond](const auto& status) { respond(status ? Pack(*status) : Message{}); });
   });
   // Offloading from a task keeps the job from running before the node's other parts are built.
   loop.Post([this, &disk, ready = std::move(ready)] { Boot(disk, ready); });
@@ -67,7 +71,8 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     peers_.Start(membership_.incarnation());
     planner_.Start();
     enroller_.Start();
-    AwaitReports(loop_.Steady() + kReportPatience);
+    informed_by_ = loop_.Steady() + kReportPatience;
+    AwaitReports();
     ready();
   };
   loop_.Offload(Loop::Pool::kDisk, read_disk, [=, this] {
@@ -77,21 +82,59 @@ void IngestNode::Boot(Disk& disk, Task ready) {
   });
 }
 
-void IngestNode::AwaitReports(Nanos deadline) {
-  informed_ = loop_.Steady() >= deadline || peers_.KnowsEveryMark();
-  if (!informed_) loop_.After(kReportPoll, [=, this] { AwaitReports(deadline); });
+void IngestNode::AwaitReports() {
+  informed_ = loop_.Steady() >= informed_by_ || !peers_.IsWatcher(self()) ||
+              peers_.reports().KnowsEveryMark();
+  if (!informed_) loop_.After(kReportPoll, [this] { AwaitReports(); });
 }
 
 pb::ClusterStatus IngestNode::Status() const {
   pb::ClusterStatus status = DescribeCluster(control_, peers_, Now());
-  // The roster comes first, and then the hosts that have left it.
-  const auto roster = status.hosts() | std::views::take(state().roster_size());
-  const auto lacks_a_copy = [&](const auto& host) { return host.copies() < status.copies(); };
+  AddOwnFacts(status);
+  return status;
+}
+
+void IngestNode::AddOwnFacts(pb::ClusterStatus& status) const {
+  status.set_answered_by(self());
+  status.set_meta_store_reachable(control_.reachable());
+  status.set_meta_store_writable(status.meta_store_writable() && control_.reachable());
+  status.set_final_before(std::max(status.final_before(), StartOf(seal().sealed_before())));
   status.set_silence_limit(options_.silence_limit);
   status.set_results_lost(results_health_.lost);
-  status.set_repairing(results_health_.whole_in != status.epoch() ||
-                       std::ranges::any_of(roster, lacks_a_copy));
-  return status;
+  const auto lacks_a_copy = [&](const pb::Tenure& tenure) {
+    return TrustedCopies(state(), tenure) < CopiesOf(state());
+  };
+  status.set_repairing(results_health_.whole_in != std::max(status.epoch(), state().epoch()) ||
+                       std::ranges::any_of(state().roster(), lacks_a_copy));
+}
+
+void IngestNode::AskStatus(OnStatus done) {
+  if (!informed()) return done(std::nullopt);
+  if (peers_.GetsAllReports(self())) return done(Status());
+  AskWatchers(peers_.watchers(), std::move(done));
+}
+
+void IngestNode::AskWatchers(std::vector<NodeId> watchers, OnStatus done) {
+  // Any other node's count may be behind what the planner has said before.
+  const auto finish = [this, done](pb::ClusterStatus status, bool from_planner) {
+    if (!from_planner) status.set_acknowledged(std::max(status.acknowledged(), acknowledged_));
+    acknowledged_ = status.acknowledged();
+    AddOwnFacts(status);
+    done(std::move(status));
+  };
+  if (watchers.empty() || watchers[0] == self()) {
+    return loop_.Steady() < informed_by_ ? done(std::nullopt) : finish(Status(), false);
+  }
+  pb::StatusRequest request;
+  request.set_forwarded(true);
+  network_.Call(AddressOf(state(), watchers[0]), Network::Lane::kControl, kStatusMethod,
+                Pack(request), kStatusTimeout, [=, this](const std::optional<Message>& message) {
+                  auto status = Unpack<pb::ClusterStatus>(message).value_or(pb::ClusterStatus());
+                  if (status.nodes().empty()) {
+                    return AskWatchers({watchers.begin() + 1, watchers.end()}, done);
+                  }
+                  finish(std::move(status), watchers[0] == peers_.Planner());
+                });
 }
 
 void IngestNode::Describe(pb::Beat& beat) const {
@@ -106,9 +149,9 @@ void IngestNode::Describe(pb::Beat& beat) const {
 
 void IngestNode::Notify() {
   if (!ready_ || std::exchange(notifying_, true)) return;
-  loop_.After(kGatherChanges, [this] {
+  loop_.After(std::max(kGatherChanges, kGatherPerTenure * state().roster_size()), [this] {
     notifying_ = false;
-    if (ready()) std::ranges::for_each(watchers_, &Task::operator());
+    if (ready()) std::ranges::for_each(listeners_, &Task::operator());
   });
 }
 
@@ -119,13 +162,13 @@ void IngestNode::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revisio
 
 void IngestNode::CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) {
   const auto count = [this, done](bool all_answered) {
-    const bool known = peers_.KnowsEveryMark() &&
+    const bool known = peers_.reports().KnowsEveryMark() &&
                        (all_answered || std::ranges::all_of(state().roster(), &pb::Tenure::ending));
-    done(known ? std::optional(peers_.Totals()) : std::nullopt);
+    done(known ? std::optional(peers_.reports().Totals()) : std::nullopt);
   };
   // With the meta store away the roster cannot grow, so the copy here will do.
-  if (!control_.reachable()) return peers_.BeatAll(count);
-  control_.Sync([this, count](bool) { peers_.BeatAll(count); });
+  if (!control_.reachable()) return peers_.GatherReports(count);
+  control_.Sync([this, count](bool) { peers_.GatherReports(count); });
 }
 
 }  // namespace stitch

@@ -21,14 +21,18 @@ class IngestNode : public ClusterView {
   bool ready() const { return ready_ && !control_.stopped(); }
   // Whether it has heard enough since its start for Status not to go back behind earlier answers.
   bool informed() const { return informed_ && !control_.stopped(); }
+  // As this node last heard. In a large cluster only a watcher hears of every host.
   pb::ClusterStatus Status() const;
+  // The same by a watcher's knowledge, if need be. Nothing while there is no informed answer.
+  using OnStatus = std::function<void(std::optional<pb::ClusterStatus>)>;
+  void AskStatus(OnStatus done);
 
   NodeId self() const override { return control_.self(); }
   Nanos Now() const override { return peers_.Now(); }
   Nanos NowOrLater() const override { return peers_.NowOrLater(); }
   const pb::ControlState& state() const override { return control_.state(); }
   const pb::Seal& seal() const override { return control_.seal(); }
-  void Watch(Task changed) override { watchers_.push_back(std::move(changed)); }
+  void Watch(Task changed) override { listeners_.push_back(std::move(changed)); }
   void Refresh(Task done) override {
     control_.Sync([done = std::move(done)](bool) { done(); });
   }
@@ -56,9 +60,12 @@ class IngestNode : public ClusterView {
   void Boot(Disk& disk, Task ready);
   void Describe(pb::Beat& beat) const;
   void Notify();
-  void AwaitReports(Nanos deadline);
+  void AskWatchers(std::vector<NodeId> watchers, OnStatus done);
+  void AddOwnFacts(pb::ClusterStatus& status) const;
+  void AwaitReports();
 
   Loop& loop_;
+  Network& network_;
   Budget& budget_;
   const NodeOptions& options_;
   Control control_;
@@ -67,9 +74,11 @@ class IngestNode : public ClusterView {
   Planner planner_;
   Enroller enroller_;
   IngestPlane ingest_;
-  std::vector<Task> watchers_;
+  std::vector<Task> listeners_;
   bool ready_ = false;
   bool informed_ = false;
+  Nanos informed_by_ = 0;
+  uint64_t acknowledged_ = 0;  // As the planner last said.
   bool notifying_ = false;
   bool holds_results_ = false;
   ResultsHealth results_health_;

@@ -111,6 +111,7 @@ void IngestPlane::Describe(pb::Beat& beat) const {
   beat.set_disk(storage_.level());
   *beat.mutable_counters() = counters_;
   storage_.Count(*beat.mutable_counters());
+  if (!beat.has_reports()) return;
   for (const auto& [id, owner] : owners_) *beat.add_reports() = owner->Report();
 }
 

@@ -49,7 +49,7 @@ Intake::Intake(IngestContext& context, const pb::Tenure& tenure, Copy& copy,
       copy_(copy),
       replicator_(replicator),
       slicing_(slicing),
-      silence_(context.peers.ReportOf(tenure.id()).silence()),
+      silence_(context.peers.reports().Of(tenure.id()).silence()),
       watched_at_(context.loop.Steady()) {}
 
 void Intake::BeginEpoch() { closing_ = pb::NOT_ENDED; }

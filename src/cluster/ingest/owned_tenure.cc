@@ -52,7 +52,7 @@ void OwnedTenure::Advance() {
   replicator_.Advance();
 
   // What an earlier owner acknowledged can be sliced while the follower still catches up.
-  const uint64_t acknowledged = context_.peers.AcknowledgedOf(tenure_).next_sequence();
+  const uint64_t acknowledged = context_.peers.reports().AcknowledgedOf(tenure_).next_sequence();
   const bool ended = tenure_.ending() != pb::NOT_ENDED;
   const uint64_t limit = ended ? acknowledged : std::max(acknowledged, replicator_.committed());
   const uint64_t durable = copy_->durable().next_sequence();
@@ -63,7 +63,7 @@ void OwnedTenure::Advance() {
 
   if (const Window window = slicing_.progress().complete_before; window != reported_window_) {
     reported_window_ = window;
-    context_.peers.Note(Report());
+    context_.peers.reports().Note(Report());
     on_progress_();
   }
   const bool proposing = (replicator_.whole() && tenure_.whole_epoch() != tenure_.epoch()) ||

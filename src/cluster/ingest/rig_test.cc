@@ -215,7 +215,11 @@ void Rig::Tick() {
 
 // Any node may try, with however old a view: the compare-and-swap must sort that out.
 void Rig::TrySeal() {
-  sim::Machine& machine = *nodes_[world.Random() % nodes_.size()];
+  sim::Machine* chosen = nodes_[world.Random() % nodes_.size()];
+  // In a large cluster, only the first live member knows which streams have ended.
+  const auto first = std::ranges::find_if(state_.members(), &pb::Member::live);
+  if (nodes_.size() > 6 && first != state_.members().end()) chosen = world.Find(first->address());
+  sim::Machine& machine = *chosen;
   IngestNode* sealer = IngestOf(machine);
   if (!sealer || sealer->state().roster().empty()) return;
   const pb::ControlState& state = sealer->state();

@@ -18,7 +18,8 @@ class Stitcher {
   ~Stitcher();
 
   bool ready() const;
-  // The whole cluster, as this node last heard. Also served as "query.status".
+  // As this node last heard, which in a large cluster leaves out most hosts' counts. "query.status"
+  // serves the whole.
   pb::ClusterStatus Status() const;
 
  private:

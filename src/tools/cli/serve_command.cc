@@ -1,4 +1,5 @@
 #include <atomic>
+#include <future>
 #include <optional>
 #include <thread>
 
@@ -16,6 +17,8 @@
 #include "query/answers/remote.h"
 #include "tools/cli/http_flags.h"
 #include "tools/launch/ports.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
 
 namespace stitch {
 namespace {
@@ -71,15 +74,19 @@ std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
 }
 
 // A stitcher that has just started knows less than it did before, so its answer waits.
-pb::ClusterStatus StatusOnceReady(SystemLoop& loop, const Stitcher& node) {
-  const Nanos deadline = SteadyClock() + kStartPatience;
-  while (!loop.Get([&] { return node.ready(); })) {
-    if (SteadyClock() > deadline) {
-      throw Error("this stitcher is still starting: it reads its disk, or waits for etcd");
-    }
+pb::ClusterStatus StatusOnceReady(Loop& loop, Network& network, const std::string& self) {
+  for (const Nanos deadline = SteadyClock() + kStartPatience; SteadyClock() < deadline;) {
+    const auto reply = std::make_shared<std::promise<std::optional<Message>>>();
+    loop.Post([&, reply] {
+      network.Call(
+          self, Network::Lane::kControl, kStatusMethod, {}, kStartPatience,
+          [reply](std::optional<Message> message) { reply->set_value(std::move(message)); });
+    });
+    const auto status = Unpack<pb::ClusterStatus>(reply->get_future().get());
+    if (status && !status->nodes().empty()) return *status;
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  return loop.Get([&] { return node.Status(); });
+  throw Error("this stitcher is still starting: it reads its disk, or waits for etcd");
 }
 
 int RunStitcher(Flags flags) {
@@ -120,7 +127,7 @@ int RunStitcher(Flags flags) {
 
   ClusterResults results(*loop, *network, flags.node.address);
   LocalAnswerer answerer(
-      results, [&] { return StatusOnceReady(*loop, *node); },
+      results, [&] { return StatusOnceReady(*loop, *network, flags.node.address); },
       std::max<int>(flags.node.memory / kMemoryPerList, 1));
   std::optional<QueryService> queries;
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });

@@ -1,0 +1,114 @@
+#include "cluster/control/reports.h"
+
+namespace stitch {
+namespace {
+
+// A host that is no further behind the middle one is not late.
+constexpr Window kUsualSpread = 1;
+
+}  // namespace
+
+Reports::Reports(Control& control, Task on_progress)
+    : control_(control), on_progress_(std::move(on_progress)) {
+  control.OnState([this] {
+    for (const pb::Tenure& tenure : control_.log().just_left()) reports_.erase(tenure.id());
+  });
+}
+
+void Reports::Note(const pb::Report& report) {
+  const pb::Tenure* tenure = FindById(control_.state().roster(), report.tenure());
+  if (!tenure) return;
+  pb::Report& known = reports_[report.tenure()];
+  if (report.epoch() >= known.epoch()) {
+    known.set_epoch(report.epoch());
+    known.set_whole(report.whole());
+    known.set_active(report.active());
+    known.set_ending(report.ending());
+    known.set_silence(report.silence());
+    known.set_slowed(report.slowed());
+    if (report.load() != 0) known.set_load(report.load());
+    proposals_ += (report.whole() && tenure->whole_epoch() != report.epoch()) ||
+                  (report.ending() != pb::NOT_ENDED && tenure->ending() == pb::NOT_ENDED);
+  }
+  // An ending is proposed at exactly its owner's mark.
+  if (report.acknowledged().next_sequence() >= known.acknowledged().next_sequence() ||
+      (report.epoch() == known.epoch() && report.ending() != pb::NOT_ENDED)) {
+    *known.mutable_acknowledged() = report.acknowledged();
+  }
+  known.set_data_before(std::max(known.data_before(), report.data_before()));
+  if (report.complete_before() > known.complete_before()) {
+    known.set_complete_before(report.complete_before());
+    on_progress_();
+  }
+}
+
+const pb::Report& Reports::Of(TenureId tenure) const {
+  const auto at = reports_.find(tenure);
+  return at == reports_.end() ? pb::Report::default_instance() : at->second;
+}
+
+Progress Reports::ProgressOf(const pb::Tenure& tenure) const {
+  const pb::Report& report = Of(tenure.id());
+  return {std::max(report.complete_before(), tenure.first_window()), report.data_before()};
+}
+
+const pb::Mark& Reports::AcknowledgedOf(const pb::Tenure& tenure) const {
+  if (tenure.ending() != pb::NOT_ENDED) return tenure.end();
+  const pb::Mark& reported = Of(tenure.id()).acknowledged();
+  return reported.next_sequence() > tenure.start().next_sequence() ? reported : tenure.start();
+}
+
+bool Reports::KnowsEveryMark() const {
+  return std::ranges::all_of(control_.state().roster(), [&](const pb::Tenure& tenure) {
+    const pb::Report& report = Of(tenure.id());
+    return tenure.ending() != pb::NOT_ENDED ||
+           (report.active() && report.epoch() == tenure.epoch());
+  });
+}
+
+IngestTotals Reports::Totals() const {
+  IngestTotals totals = DepartedTotals(control_.state());
+  for (const pb::Tenure& tenure : control_.state().roster()) {
+    AddToTotals(tenure, AcknowledgedOf(tenure), totals);
+  }
+  return totals;
+}
+
+pb::Overview Reports::Summarize() const {
+  const auto& roster = control_.state().roster();
+  std::vector<Window> all;
+  for (const pb::Tenure& tenure : roster) all.push_back(ProgressOf(tenure).complete_before);
+  std::vector<Window> open = all;
+  std::erase(open, kEndOfTime);
+  pb::Overview overview;
+  if (open.empty()) return overview;
+  const auto middle = open.begin() + open.size() / 2;
+  std::ranges::nth_element(open, middle);
+  Window passed = *middle;
+  for (const Window window : open) {
+    if (window >= *middle - kUsualSpread) passed = std::min(passed, window);
+  }
+  overview.set_passed(passed);
+  overview.set_roster_revision(control_.state().roster_revision());
+  for (int i = 0; i < roster.size(); ++i) {
+    if (all[i] >= passed) continue;
+    overview.add_late(roster[i].id());
+    overview.add_late_windows(passed - all[i]);
+  }
+  return overview;
+}
+
+Progress Reports::LeastProgressOf(const pb::Tenure& tenure) const {
+  const Progress reported = ProgressOf(tenure);
+  if (tenure.id() > overview_.roster_revision()) return reported;
+  Window passed = overview_.passed();
+  const int at = std::ranges::lower_bound(overview_.late(), tenure.id()) - overview_.late().begin();
+  if (at < std::min(overview_.late_size(), overview_.late_windows_size()) &&
+      overview_.late(at) == tenure.id()) {
+    passed -= overview_.late_windows(at);
+  }
+  // Any window that it has passed may have records.
+  return passed > reported.complete_before ? Progress{passed, passed} : reported;
+}
+
+}  // namespace stitch
