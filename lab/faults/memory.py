@@ -1,9 +1,10 @@
-"""Measures stitchers' peak memory under the loads that press it. Prints a JSON line per case."""
+"""Presses stitchers' memory, and fails if one's peak passes its limit. A JSON line per case."""
 
 import argparse
 import http.client
 import json
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -34,6 +35,9 @@ CASES = {
     "threads": Case("crowd --hosts=12 --threads=20000 --request=5s --length=20s"),
     "slow": Case("crowd --hosts=60 --threads=2000 --calls=5 --request=20s --length=45s"),
     "very-slow": Case("crowd --hosts=12 --threads=5000 --calls=50 --request=50s --length=110s"),
+    "far-too-small": Case(
+        "crowd --hosts=4 --threads=10000 --request=2s --length=5s", memory_mb=128
+    ),
     "recovery": Case(
         "crowd --hosts=60 --threads=2000 --request=20s --length=45s", nodes=3, kill_after=30
     ),
@@ -79,6 +83,7 @@ def measure(folder: Path, case: Case) -> dict[str, Any]:
         peaks += [node.peak_resident_bytes() for node in cluster.nodes]
     return row | {
         "peak_mb": max(peaks) >> 20,
+        "held": max(peaks) <= case.memory_mb << 20 and audit["balanced"],
         "balanced": audit["balanced"],
         "over_limit_share": round(audit["unmatched"]["over_limit"] / audit["acknowledged"], 3),
     }
@@ -87,6 +92,10 @@ def measure(folder: Path, case: Case) -> dict[str, Any]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="python3 -m lab.faults.memory", description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    held = True
     for name in parser.parse_args().cases:
         with tempfile.TemporaryDirectory(prefix=f"stitch-memory-{name}-") as scratch:
-            print(json.dumps({"case": name} | measure(Path(scratch), CASES[name])), flush=True)
+            row = measure(Path(scratch), CASES[name])
+        print(json.dumps({"case": name} | row), flush=True)
+        held &= row["held"]
+    sys.exit(0 if held else 1)

@@ -1,2 +1,6 @@
 # Whatever links this allocates with tcmalloc, unless a sanitizer has taken malloc's place.
-stitch_library(heap DEPS ext_tcmalloc)
+stitch_library(heap DEPS base ext_tcmalloc)
+# See cap.cc.
+foreach(call _Z20TCMalloc_SystemAllocmPmm _Z21TCMalloc_SystemCommitPvm _Z22TCMalloc_SystemReleasePvm)
+  target_link_options(heap INTERFACE -Wl,--wrap=${call},--undefined=__wrap_${call})
+endforeach()

@@ -1,9 +1,12 @@
 #include "base/heap/heap.h"
 
+#include <fcntl.h>
 #include <gperftools/malloc_extension.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <array>
+#include <cstdlib>
+#include <cstring>
 
 namespace stitch {
 
@@ -16,20 +19,19 @@ void ReturnFreeMemory() {
   MallocExtension::instance()->ReleaseFreeMemory();
 }
 
-void ReturnMemoryAsItIsFreed(bool on) {
-  MallocExtension::instance()->SetNumericProperty("tcmalloc.aggressive_memory_decommit", on);
-}
-
 size_t AllocatedBytes() {
   size_t bytes = 0;
   MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &bytes);
   return bytes;
 }
 
+// It allocates nothing, so that it never waits for the allocator.
 size_t ResidentBytes() {
-  size_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;  // The second number is the resident ones.
-  return pages * getpagesize();
+  static const int kFile = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  if (pread(kFile, text.data(), text.size() - 1, 0) <= 0) return 0;
+  // The second number is the resident pages.
+  return std::strtoull(std::strchr(text.data(), ' '), nullptr, 10) * getpagesize();
 }
 
 }  // namespace stitch

@@ -11,9 +11,6 @@ void LimitThreadCaches(size_t bytes);
 // Gives the pages that hold nothing back to the kernel.
 void ReturnFreeMemory();
 
-// While this is on, no such page waits for that call. It costs a page fault for each one reused.
-void ReturnMemoryAsItIsFreed(bool on);
-
 size_t AllocatedBytes();
 size_t ResidentBytes();  // Of the whole process.
 

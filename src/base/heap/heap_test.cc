@@ -40,12 +40,5 @@ TEST_F(Heap, GivesFreeMemoryBackWhenAsked) {
   EXPECT_FALSE(BlockIsResident());
 }
 
-TEST_F(Heap, CanGiveMemoryBackAsItIsFreed) {
-  ReturnMemoryAsItIsFreed(true);
-  FreeBlock();
-  EXPECT_FALSE(BlockIsResident());
-  ReturnMemoryAsItIsFreed(false);
-}
-
 }  // namespace
 }  // namespace stitch

@@ -27,6 +27,10 @@ struct NodeOptions {
   uint64_t kept_departures = 1 << 16;
   uint32_t newest_format = kNewestFormat;  // Tests raise it, to stand for a later program.
 
+  // Of the whole process, whatever the budgets count: see base/heap/cap.h.
+  std::function<bool()> memory_is_tight = [] { return false; };
+  std::function<uint64_t()> overflow_bytes = [] { return 0; };
+
   // Called once, when the node is a member, has read its disk and serves.
   std::function<void()> on_ready = [] {};
   // The process must end, with this message: the node was drained, or must not go on (`failed`).

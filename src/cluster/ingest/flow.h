@@ -39,7 +39,9 @@ class Flow {
   bool Held(Window complete_before) const { return complete_before < held_before_; }
   // The worse of the owner's and the follower's.
   pb::DiskLevel DiskFor(const pb::Tenure& tenure) const;
-  bool RecordsMustSpill() const { return budget_.used(Budget::kRecordMemory) > RecordLimit(); }
+  bool RecordsMustSpill() const {
+    return budget_.used(Budget::kRecordMemory) > RecordLimit() / (budget_.tight() ? 8 : 1);
+  }
 
  private:
   uint64_t RecordLimit() const;

@@ -143,6 +143,7 @@ void IngestNode::Describe(pb::Beat& beat) const {
   pb::NodeUsage& usage = *beat.mutable_usage();
   usage.set_memory_bytes(budget_.memory_used());
   usage.set_memory_limit(budget_.memory_limit());
+  usage.set_overflow_bytes(options_.overflow_bytes());
   usage.set_disk_bytes(budget_.disk_used());
   usage.set_disk_limit(budget_.disk_limit());
 }

@@ -65,6 +65,8 @@ void IngestPlane::FollowState() {
 
 void IngestPlane::Tick() {
   context_.loop.After(kTickInterval, [this] { Tick(); });
+  context_.budget.set_tight(context_.options.memory_is_tight());
+  queue_.set_one_at_a_time(context_.budget.tight());
   flow_.Tick(context_.loop.Steady());
   uint64_t record_bytes = 0;
   for (const auto& [id, owner] : owners_) {

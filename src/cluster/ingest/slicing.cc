@@ -113,6 +113,7 @@ void Slicing::ChargeSlicer(uint64_t bytes) {
 }
 
 bool Slicing::MustPack() const {
+  if (context_.budget.tight()) return true;
   const uint64_t limit = context_.budget.limit(Budget::kSlicerMemory);
   const uint64_t others = context_.budget.used(Budget::kSlicerMemory) - slicer_bytes_;
   // The margin keeps the same slicers unpacked from one batch to the next.

@@ -20,7 +20,7 @@ void SlicingQueue::Dispatch() {
     awaiting_thread_.pop_front();
   }
   while (!awaiting_memory_.empty() &&
-         (used_ == 0 || used_ + awaiting_memory_.front().bytes <= memory_)) {
+         (used_ == 0 || (!one_at_a_time_ && used_ + awaiting_memory_.front().bytes <= memory_))) {
     Start(std::move(awaiting_memory_.front()));
     awaiting_memory_.pop_front();
   }

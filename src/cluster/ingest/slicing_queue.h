@@ -23,6 +23,8 @@ class SlicingQueue {
   // As Loop::Offload. Jobs that take memory start in order, and one over the limit runs alone. A
   // backlog gets the threads that fresh jobs leave idle, and always one, so that it never starves.
   void Run(Job job);
+  // For jobs that take memory, while the process has none to spare.
+  void set_one_at_a_time(bool on) { one_at_a_time_ = on; }
 
  private:
   void Dispatch();
@@ -31,6 +33,7 @@ class SlicingQueue {
   Loop& loop_;
   const uint64_t memory_;
   const int threads_;
+  bool one_at_a_time_ = false;
   uint64_t used_ = 0;
   // Jobs that run, or wait for memory.
   int fresh_ = 0;

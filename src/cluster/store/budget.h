@@ -31,6 +31,10 @@ class Budget {
   void Set(Account account, uint64_t bytes) { used_[account] = bytes; }
   void Add(Account account, int64_t bytes) { used_[account] += bytes; }
 
+  // Whether the process as a whole is near its limit, so that all who can give memory up should.
+  bool tight() const { return tight_; }
+  void set_tight(bool tight) { tight_ = tight; }
+
   uint64_t memory_limit() const { return memory_; }
   uint64_t disk_limit() const { return disk_; }
   uint64_t memory_used() const { return std::reduce(used_.begin(), used_.begin() + kLogDisk); }
@@ -43,6 +47,7 @@ class Budget {
   uint64_t disk_;
   Amounts limits_;
   Amounts used_{};
+  bool tight_ = false;
 };
 
 }  // namespace stitch

@@ -5,7 +5,7 @@
 
 #include "base/core/error.h"
 #include "base/core/log.h"
-#include "base/core/throttle.h"
+#include "base/heap/cap.h"
 #include "base/heap/heap.h"
 #include "base/program/flags.h"
 #include "base/program/process.h"
@@ -31,8 +31,6 @@ constexpr uint64_t kMemoryPerThread = 128 << 20;
 constexpr uint64_t kMemoryPerList = 512 << 20;
 constexpr size_t kThreadCacheBytes = 8 << 20;
 constexpr Nanos kStartPatience = 5 * kSecond;
-constexpr Nanos kTrimPeriod = 20 * kSecond;
-constexpr Nanos kMemoryCheckPeriod = 100 * kMillisecond;
 
 struct Flags {
   std::filesystem::path data;
@@ -43,25 +41,6 @@ struct Flags {
   Security security;
   NodeOptions node;
 };
-
-// Else the resident memory would stay at that of the worst moment, such as a failover. Near the
-// limit it cannot wait, since as much may be free and resident as is in use.
-void GiveMemoryBackUntilStopped(uint64_t limit) {
-  Throttle routine(kTrimPeriod);
-  Throttle complaints(kTrimPeriod);
-  for (uint64_t kept = 0; !WaitForStop(kMemoryCheckPeriod);) {
-    const bool pressed = ResidentBytes() > std::max(limit / 4 * 3, kept + limit / 16);
-    if (!routine.Due(SteadyClock()) && !pressed) continue;
-    ReturnFreeMemory();
-    kept = ResidentBytes();
-    // Between two checks a busy stitcher can free, and take elsewhere, a third of its limit.
-    ReturnMemoryAsItIsFreed(kept > limit / 2);
-    if (kept > limit && complaints.Due(SteadyClock())) {
-      Log("using {} MB, over its --memory of {} MB: its load needs more, or more stitchers",
-          kept >> 20, limit >> 20);
-    }
-  }
-}
 
 std::unique_ptr<MetaStore> OpenMetaStore(SystemLoop& loop, const Flags& flags) {
   if (flags.etcd.empty()) {
@@ -115,6 +94,9 @@ int RunStitcher(Flags flags) {
   CatchStopSignals();
 
   const auto disk = OpenDisk(flags.data);
+  CapMemory(flags.node.memory, flags.data);
+  flags.node.memory_is_tight = MemoryIsTight;
+  flags.node.overflow_bytes = OverflowBytes;
   const auto loop = StartLoop(flags.node.threads);
   const auto network = OpenNetwork(*loop, flags.security);
   const auto meta = OpenMetaStore(*loop, flags);
@@ -134,7 +116,8 @@ int RunStitcher(Flags flags) {
   const HttpServer http(flags.http, answerer,
                         [&] { return loop->Get([&] { return node->ready(); }); });
   Log("the page is at {}", http.url());
-  GiveMemoryBackUntilStopped(flags.node.memory);
+  while (!WaitForStop(60 * kSecond)) {
+  }
   // A stitcher survives a crash at any instant, so there is nothing to finish; and one that must
   // not go on should not wait for the answers that are under way.
   std::_Exit(exit_code);

@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "lab/sim/trial.h"
+
+namespace stitch::trials {
+namespace {
+
+int SlowedHosts(Rig& rig) {
+  const pb::ClusterStatus status = rig.servers[0].node().Status();
+  return std::ranges::count_if(status.hosts(), &pb::ClusterStatus::Host::slowed);
+}
+
+void SetJobTime(Rig& rig, Nanos time) {
+  for (Rig::Server& server : rig.servers) server.machine.compute_time = time;
+}
+
+TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
+  // The disk is small, or it would take the whole of so light a load.
+  const Rig::Options options{.duration = 90 * kSecond,
+                             .node = {.disk = 2 << 20, .silence_limit = 10 * kSecond},
+                             .prepare = [](sim::Machine& machine) { machine.cores = 1; }};
+  const Verdict verdict = RunTrial(options, [](Rig& rig, Checker& checker) {
+    checker.retention = true;
+    checker.Watch(10 * kSecond);
+    EXPECT_EQ(SlowedHosts(rig), 0);
+
+    SetJobTime(rig, 8 * kSecond);
+    rig.world.RunFor(50 * kSecond);
+    EXPECT_GT(SlowedHosts(rig), 0);
+    EXPECT_TRUE(std::ranges::any_of(rig.hosts, [](const Rig::Host& host) {
+      const ShipCounts counts = host.shipper().counts();
+      return counts.acknowledged < counts.sent / 10 * 9;
+    })) << "batches wait at their collectors";
+
+    SetJobTime(rig, kMillisecond);
+    checker.Watch(25 * kSecond);
+    EXPECT_EQ(SlowedHosts(rig), 0);
+    const Extent extent = rig.Reader(rig.servers[0]).GetExtent();
+    EXPECT_LT(rig.now() - StartOf(extent.final_before), 3 * kSecond);
+    checker.Conclude();  // With no host given up, and every digest that of a calm run.
+  });
+  EXPECT_EQ(verdict.violation, "") << verdict.log;
+}
+
+}  // namespace
+}  // namespace stitch::trials

@@ -1,0 +1,212 @@
+#include "base/heap/cap.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <semaphore>
+#include <thread>
+
+#include "base/core/descriptor.h"
+#include "base/core/log.h"
+#include "base/core/throttle.h"
+#include "base/heap/heap.h"
+
+// tcmalloc's three calls to the kernel's side, which the linker sends here first (--wrap). It makes
+// them under its own lock, so nothing that they reach may allocate.
+void* RealAlloc(size_t size, size_t* actual,
+                size_t alignment) asm("__real__Z20TCMalloc_SystemAllocmPmm");
+void* WrapAlloc(size_t size, size_t* actual,
+                size_t alignment) asm("__wrap__Z20TCMalloc_SystemAllocmPmm");
+void WrapCommit(void* start, size_t size) asm("__wrap__Z21TCMalloc_SystemCommitPvm");
+bool RealRelease(void* start, size_t size) asm("__real__Z22TCMalloc_SystemReleasePvm");
+bool WrapRelease(void* start, size_t size) asm("__wrap__Z22TCMalloc_SystemReleasePvm");
+
+namespace stitch {
+namespace {
+
+constexpr size_t kPage = 8192;  // tcmalloc's.
+// Addresses only. A heap that outgrows them goes on uncounted.
+constexpr size_t kArenaBytes = size_t{1} << 40;
+// The program's own pages and its threads' stacks.
+constexpr uint64_t kBesideTheHeap = 16 << 20;
+constexpr Nanos kTrimPeriod = 20 * kSecond;
+constexpr std::chrono::milliseconds kCalmLook{100};
+constexpr std::chrono::milliseconds kBusyLook{2};
+
+char* MapMemory(void* at, size_t size, int protection) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (at ? MAP_FIXED : 0);
+  void* const mapped = mmap(at, size, protection, flags, -1, 0);
+  return mapped == MAP_FAILED ? nullptr : static_cast<char*>(mapped);
+}
+
+// The addresses that the heap grows into. A page in the file has the same offset there.
+class Arena {
+ public:
+  Arena(uint64_t room, const std::filesystem::path& folder)
+      : room_(room),
+        base_(MapMemory(nullptr, kArenaBytes + kPage, PROT_NONE)),
+        pages_(reinterpret_cast<Place*>(
+            MapMemory(nullptr, kArenaBytes / kPage, PROT_READ | PROT_WRITE))) {
+    if (!base_ || !pages_) throw Error("cannot reserve addresses: {}", std::strerror(errno));
+    base_ += -reinterpret_cast<uintptr_t>(base_) % kPage;
+    const std::filesystem::path path = folder / "overflow";
+    file_ = Descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
+                       fmt::format("create {}", path.string()));
+    unlink(path.c_str());
+  }
+
+  uint64_t room() const { return room_; }
+  uint64_t in_memory() const { return in_memory_; }
+  uint64_t in_file() const { return in_file_; }
+  bool Holds(const void* address) const {
+    return address >= base_ && address < base_ + kArenaBytes;
+  }
+
+  void* Grow(size_t size, size_t alignment) {
+    const size_t from =
+        top_ + -reinterpret_cast<uintptr_t>(base_ + top_) % std::max(alignment, kPage);
+    if (size > kArenaBytes - from || !MapMemory(base_ + from, size, PROT_READ | PROT_WRITE)) {
+      return nullptr;
+    }
+    top_ = from + size;
+    Commit(base_ + from, size);
+    return base_ + from;
+  }
+
+  // The pages hold nothing yet, so they may be mapped anew.
+  void Commit(char* start, size_t size) {
+    const std::lock_guard lock(mutex_);
+    const off_t offset = start - base_;
+    // With its blocks set aside first, a full disk cannot fault a later write.
+    const bool filed = in_memory_ + size > room_ && fallocate(file_.get(), 0, offset, size) == 0 &&
+                       mmap(start, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                            file_.get(), offset) != MAP_FAILED;
+    // Each fault should map a page, and not the megabytes around it.
+    if (filed) madvise(start, size, MADV_RANDOM);
+    if (filed && in_file_ == 0) overflowed.release();
+    Mark(start, size, filed ? Place::kFile : Place::kMemory);
+  }
+
+  bool Release(char* start, size_t size) {
+    const std::lock_guard lock(mutex_);
+    Place* const first = pages_ + (start - base_) / kPage;
+    if (std::find(first, first + size / kPage, Place::kFile) == first + size / kPage) {
+      if (!RealRelease(start, size)) return false;
+    } else {
+      if (!MapMemory(start, size, PROT_READ | PROT_WRITE)) return false;
+      fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start - base_, size);
+    }
+    Mark(start, size, Place::kNowhere);
+    return true;
+  }
+
+  // Hands the file's pages back to the page cache, from where the next touch brings them.
+  void Evict() {
+    const std::lock_guard lock(mutex_);
+    Place* const end = pages_ + top_ / kPage;
+    for (Place* run = pages_; (run = std::find(run, end, Place::kFile)) != end;) {
+      Place* const after =
+          std::find_if(run, end, [](Place place) { return place != Place::kFile; });
+      madvise(base_ + (run - pages_) * kPage, (after - run) * kPage, MADV_DONTNEED);
+      run = after;
+    }
+  }
+
+  std::counting_semaphore<> overflowed{0};
+
+ private:
+  enum class Place : uint8_t { kNowhere, kMemory, kFile };
+
+  void Mark(const char* start, size_t size, Place place) {
+    Place* const first = pages_ + (start - base_) / kPage;
+    Place* const end = first + size / kPage;
+    in_memory_ +=
+        (place == Place::kMemory ? size : 0) - kPage * std::count(first, end, Place::kMemory);
+    in_file_ += (place == Place::kFile ? size : 0) - kPage * std::count(first, end, Place::kFile);
+    std::fill(first, end, place);
+  }
+
+  const uint64_t room_;
+  char* base_;
+  Place* const pages_;
+  Descriptor file_;
+  std::mutex mutex_;  // Or an eviction could empty a page that has just become memory again.
+  std::atomic<size_t> top_ = 0;
+  std::atomic<uint64_t> in_memory_ = 0;
+  std::atomic<uint64_t> in_file_ = 0;
+};
+
+std::atomic<Arena*> the_arena = nullptr;
+
+// Evictions must never wait for the allocator, so they have a thread to themselves.
+[[noreturn]] void KeepResidentUnder(uint64_t most, Arena& arena) {
+  pthread_setname_np(pthread_self(), "stitch-evict");
+  for (;;) {
+    arena.overflowed.acquire();
+    for (std::this_thread::sleep_for(kBusyLook); arena.in_file() > 0;) {
+      if (ResidentBytes() > most) arena.Evict();
+      std::this_thread::sleep_for(kBusyLook);
+    }
+  }
+}
+
+// Else the resident memory would stay at that of the worst moment, and free pages would take the
+// room of those in use.
+[[noreturn]] void KeepReturningMemory(uint64_t limit, const Arena& arena) {
+  pthread_setname_np(pthread_self(), "stitch-trim");
+  Throttle routine(kTrimPeriod);
+  Throttle complaints(kTrimPeriod);
+  for (;; std::this_thread::sleep_for(kCalmLook)) {
+    if (routine.Due(SteadyClock()) || arena.in_memory() + arena.in_file() > arena.room() / 8 * 7) {
+      ReturnFreeMemory();
+    }
+    if (arena.in_memory() > arena.room() && complaints.Due(SteadyClock())) {
+      Log("its disk has no room for what does not fit into --memory, which it may now pass");
+    } else if (arena.in_file() > limit / 16 && complaints.Due(SteadyClock())) {
+      Log("{} MB do not fit into its --memory of {} MB and are on disk, which is slow: its load "
+          "needs more, or more stitchers",
+          arena.in_file() >> 20, limit >> 20);
+    }
+  }
+}
+
+}  // namespace
+
+void CapMemory(uint64_t limit, const std::filesystem::path& folder) {
+  if (__has_feature(address_sanitizer)) return;  // It has its own allocator.
+  // The last quarter is for the file's pages while they are used, and for the kernel's buffers.
+  auto* const arena = new Arena(limit / 4 * 3 - kBesideTheHeap, folder);
+  the_arena = arena;
+  std::thread(KeepResidentUnder, limit / 16 * 13, std::ref(*arena)).detach();
+  std::thread(KeepReturningMemory, limit, std::cref(*arena)).detach();
+}
+
+uint64_t OverflowBytes() { return the_arena ? the_arena.load()->in_file() : 0; }
+
+bool MemoryIsTight() { return the_arena && AllocatedBytes() > the_arena.load()->room() / 8 * 7; }
+
+}  // namespace stitch
+
+void* WrapAlloc(size_t size, size_t* actual, size_t alignment) {
+  stitch::Arena* const arena = stitch::the_arena;
+  const size_t whole_pages = (size + stitch::kPage - 1) / stitch::kPage * stitch::kPage;
+  void* const grown = arena && whole_pages >= size ? arena->Grow(whole_pages, alignment) : nullptr;
+  if (!grown) return RealAlloc(size, actual, alignment);
+  if (actual) *actual = whole_pages;
+  return grown;
+}
+
+// The call that this replaces does nothing.
+void WrapCommit(void* start, size_t size) {
+  stitch::Arena* const arena = stitch::the_arena;
+  if (arena && arena->Holds(start)) arena->Commit(static_cast<char*>(start), size);
+}
+
+bool WrapRelease(void* start, size_t size) {
+  stitch::Arena* const arena = stitch::the_arena;
+  if (!arena || !arena->Holds(start)) return RealRelease(start, size);
+  return arena->Release(static_cast<char*>(start), size);
+}

@@ -1,0 +1,23 @@
+// Holds a process's memory under a limit, whatever it allocates.
+//
+// Budgets keep a stitcher well below its limit by spilling and waiting, but no budget can divide
+// one huge window or one huge slicer. So the heap's pages are counted as the allocator takes them
+// from the kernel, and those beyond the limit are mapped from a file. The kernel can write these
+// out, so a container of that size slows the process down where it would have killed it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace stitch {
+
+// Call it once, early. The file is in `folder` and has no name. Throws Error.
+void CapMemory(uint64_t limit, const std::filesystem::path& folder);
+
+// How much of the heap is in that file now.
+uint64_t OverflowBytes();
+
+// Whether the heap is so near the cap that all who can give memory up should.
+bool MemoryIsTight();
+
+}  // namespace stitch
