@@ -125,6 +125,13 @@ const ObjectInfo* Catalog::FindObject(Id id) const {
   return found == objects_.end() ? nullptr : &found->second.info;
 }
 
+void Catalog::Hold(Id object, int change) {
+  const auto found = objects_.find(object);
+  if (found == objects_.end()) return;
+  found->second.holds += change;
+  found->second.epoch = epoch_;
+}
+
 void Catalog::Label(Id object, std::string label) {
   label.resize(std::min(label.size(), kMaxNameBytes));
   if (const auto found = objects_.find(object); found != objects_.end()) {
@@ -197,7 +204,9 @@ void Catalog::NextEpoch() {
   ++epoch_;
   fresh_ = 0;
   DropOlder(threads_, epoch_, kDefinitionEpochs);
-  DropOlder(objects_, epoch_, kDefinitionEpochs);
+  absl::erase_if(objects_, [&](const auto& item) {
+    return item.second.holds <= 0 && epoch_ - item.second.epoch > kDefinitionEpochs;
+  });
   DropNotes(processes_, epoch_);
   DropNotes(labels_, epoch_);
   DropOlder(cgroups_, epoch_, kDefinitionEpochs);

@@ -31,6 +31,8 @@ class Catalog {
   // Null if there is none. Valid until the next definition or epoch.
   const ThreadInfo* FindThread(Id id) const;
   const ObjectInfo* FindObject(Id id) const;
+  // An object's definition is kept, however old, while its holds add up to more than 0.
+  void Hold(Id object, int change);
   uint32_t epoch() const { return epoch_; }
   void Label(Id object, std::string label);
   bool HasLabel(Id object) const { return labels_.contains(object); }
@@ -65,6 +67,7 @@ class Catalog {
     uint32_t epoch = 0;  // In which the kernel last defined it.
     uint32_t era = 0;    // In which the reader was last told.
     bool on_ruled_port = false;
+    int holds = 0;
   };
   // What is known of a process or a lock beyond its kernel definition. It is kept for longer.
   template <typename Value>

@@ -1,5 +1,6 @@
 #include "trace/collector/extension.h"
 
+#include "trace/collector/calls/calls.h"
 #include "trace/collector/framing/framing.h"
 #include "trace/collector/runtimes/goroutines.h"
 #include "trace/collector/stacks/sampler.h"
@@ -8,6 +9,7 @@ namespace stitch {
 
 Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   Extensions all;
+  all.push_back(CompleteCalls(catalog));
   all.push_back(MakeSampler(catalog));
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   if (!options.kernel_only) all.push_back(FollowGoroutines(catalog));

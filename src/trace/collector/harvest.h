@@ -14,9 +14,9 @@ struct Harvest {
   std::vector<thread_record> threads;
   std::vector<object_record> objects;
   std::vector<site_record> sites;
-  std::span<const Event> events;  // In time order, and all before `progress`.
-  Nanos progress = 0;             // No CPU can still deliver an earlier event.
-  LossCounts lost{};              // Since the last poll.
+  std::span<Event> events;  // In time order, and all before `progress`.
+  Nanos progress = 0;       // No CPU can still deliver an earlier event.
+  LossCounts lost{};        // Since the last poll.
   // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
   Nanos hole_begin = 0;
   Nanos hole_end = 0;

@@ -25,7 +25,7 @@ void InsertionSort(std::span<Event> events) {
 
 // A counting sort into a few buckets per event leaves nearly nothing out of order, and unlike a
 // heap of the CPUs' runs it has no branches that the processor cannot foresee.
-std::span<const Event> Merger::Release(Nanos until) {
+std::span<Event> Merger::Release(Nanos until) {
   if (pending_.empty()) return {};
   Nanos first = pending_[0].time, last = first;
   for (const Event& event : pending_) {

@@ -15,7 +15,7 @@ class Merger {
   std::vector<Event>& pending() { return pending_; }
 
   // Takes out those from before `until`. They are valid until the next call.
-  std::span<const Event> Release(Nanos until);
+  std::span<Event> Release(Nanos until);
 
  private:
   std::vector<Event> pending_;

@@ -122,7 +122,7 @@ void Probe::Load(const CollectorOptions& options) {
     bpf_program__set_autoattach(program, false);
   }
   NextEpoch();
-  const int bits = std::countr_zero(ring_bytes / sizeof(event_record));
+  const int bits = std::countr_zero(ring_bytes / sizeof(ring_slot));
   programs_->rodata->ring_bits = bits;
   const size_t rings = programs_->rodata->rings =
       Must(sysconf(_SC_NPROCESSORS_ONLN), "count the CPUs");
@@ -150,8 +150,7 @@ Probe::Programs Probe::AttachStandIns() const {
   bpf_program* program = nullptr;
   bpf_object__for_each_program(program, copy->obj) bpf_program__set_autoload(program, false);
   const auto& all = copy->progs;
-  for (bpf_program* stand_in :
-       {all.second_enter, all.second_exit, all.third_enter, all.third_exit}) {
+  for (bpf_program* stand_in : {all.second_exit, all.third_exit}) {
     bpf_program__set_autoload(stand_in, true);
   }
   if (bpf_object__load(copy->obj) != 0) {
@@ -256,7 +255,7 @@ uint64_t Probe::SkippedRuns() const {
   return skipped;
 }
 
-// Entries and exits that no program has handled. One that is on its way to a stand-in looks the
+// Exits that no program has handled. One that is on its way to a stand-in looks the
 // same, so we look again. If it is held up for longer it counts as lost, which errs on the safe
 // side.
 uint64_t Probe::NewlyMissedCalls() {
@@ -265,8 +264,7 @@ uint64_t Probe::NewlyMissedCalls() {
   for (int looks = 0; looks < kLooks && missed > missed_calls_; ++looks) {
     int64_t seen = 0;
     for (cpu_state& cpu : events_->states()) seen -= std::atomic_ref(cpu.rescued_calls);
-    seen += Describe(programs_->progs.on_sys_enter).recursion_misses +
-            Describe(programs_->progs.on_sys_exit).recursion_misses;
+    seen += Describe(programs_->progs.on_sys_exit).recursion_misses;
     missed = std::min(missed, seen);
   }
   return std::max<int64_t>(missed - std::exchange(missed_calls_, missed), 0);

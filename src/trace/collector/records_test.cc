@@ -69,7 +69,7 @@ TEST(Records, EnumsMirrorTheEventModel) {
 }
 
 TEST(Records, AnEventRecordIsAnEvent) {
-  EXPECT_EQ(std::bit_cast<Event>(event_record{1, 2, 3, 4, -5, EV_EXIT, OP_WRITE, 6, 7, 8}),
+  EXPECT_EQ(std::bit_cast<Event>(event_record{1, 2, 3, 4, -5, EV_EXIT, OP_WRITE, 6, 9, 7, 8}),
             (Event{1, 2, 3, 4, -5, Type::kExit, Op::kWrite, 6, 7}));
 }
 

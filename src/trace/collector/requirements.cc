@@ -60,9 +60,8 @@ std::vector<Requirement> CheckRequirements() {
        "use a kernel built with CONFIG_DEBUG_INFO_BTF, and mount /sys"},
   };
   if (!kernel.found()) return all;
-  for (const std::string name :
-       {"sys_enter", "sys_exit", "sched_switch", "sched_waking", "sched_process_fork",
-        "sched_process_exec", "task_rename", "tcp_probe"}) {
+  for (const std::string name : {"sys_exit", "sched_switch", "sched_waking", "sched_process_fork",
+                                 "sched_process_exec", "task_rename", "tcp_probe"}) {
     all.push_back({"tracepoint " + name, kernel.HasTracepoint(name), false,
                    "use a kernel built with CONFIG_BPF_EVENTS"});
   }

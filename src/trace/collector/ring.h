@@ -77,9 +77,9 @@ class EventRings {
 
   std::span<cpu_state> states() const { return {states_.as<cpu_state>(), cpus_}; }
 
-  // Appends all events whose slots were taken before the call, with `shift` added to their times.
-  // A ring is read only up to an event that is still being written. Returns the time before which
-  // no more can come: `now`, or that of the last call that read such a ring to its end.
+  // Appends the events of all slots that were taken before the call, with `shift` added to their
+  // times. A ring is read only up to an event that is still being written. Returns the time before
+  // which no more can come: `now`, or that of the last call that read such a ring to its end.
   Nanos Drain(Nanos now, Nanos shift, std::vector<Event>& out);
 
  private:
@@ -88,6 +88,7 @@ class EventRings {
   Mapping events_;
   Mapping states_;
   std::vector<Nanos> emptied_;  // By ring.
+  std::vector<Nanos> floors_;   // By ring: the time of the last event of a thread.
 };
 
 }  // namespace stitch

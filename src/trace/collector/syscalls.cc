@@ -19,6 +19,7 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_vmsplice}, {OP_WRITE, SHAPE_EITHER_WAY});
   set({SYS_sendmmsg}, {OP_WRITE, SHAPE_MESSAGES});
   set({SYS_splice, SYS_copy_file_range}, {OP_WRITE, SHAPE_SPLICE});
+  set({SYS_tee}, {OP_WRITE, SHAPE_TEE});
   set({SYS_sendfile}, {OP_WRITE, SHAPE_SENDFILE});
   for (const int number : {SYS_read, SYS_write, SYS_recvfrom, SYS_sendto})
     rules[number].buffers = BUFFERS_ONE;
@@ -30,7 +31,8 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_accept, SYS_accept4}, {OP_ACCEPT, SHAPE_LISTEN});
   set({SYS_connect}, {OP_CONNECT, SHAPE_FD});
   set({SYS_close}, {OP_CLOSE, SHAPE_FD});
-  set({SYS_socketpair}, {OP_OTHER, SHAPE_PAIR});
+  set({SYS_socketpair}, {OP_OTHER, SHAPE_PAIR, 3});
+  set({SYS_pipe, SYS_pipe2}, {OP_OTHER, SHAPE_PAIR, 0});
   set({SYS_eventfd, SYS_eventfd2}, {OP_OTHER, SHAPE_NEW_FD});
 
   set({SYS_poll}, {OP_POLL, SHAPE_POLL_MILLIS, 2, 1});
@@ -39,10 +41,14 @@ void FillSyscallRules(std::span<syscall_rule, SYSCALL_SLOTS> rules) {
   set({SYS_epoll_wait, SYS_epoll_pwait}, {OP_POLL, SHAPE_POLL_MILLIS, 3, NO_ARGUMENT});
   set({SYS_epoll_pwait2}, {OP_POLL, SHAPE_POLL_POINTER, 3, NO_ARGUMENT});
   set({SYS_rt_sigtimedwait}, {OP_POLL, SHAPE_POLL_POINTER, 2, NO_ARGUMENT});
-  set({SYS_futex_waitv}, {OP_POLL, SHAPE_POLL_POINTER, 3, NO_ARGUMENT});
   set({SYS_pause, SYS_rt_sigsuspend}, {OP_POLL});
 
   set({SYS_futex}, {OP_OTHER, SHAPE_FUTEX});
+  constexpr int kFutexWake = 454, kFutexWait = 455, kFutexRequeue = 456;  // From Linux 6.7.
+  set({kFutexWait}, {OP_FUTEX_WAIT, SHAPE_FUTEX_WORD});
+  set({kFutexWake}, {OP_FUTEX_WAKE, SHAPE_FUTEX_WORD});
+  set({SYS_futex_waitv}, {OP_FUTEX_WAIT, SHAPE_FUTEX_VECTOR});
+  set({kFutexRequeue}, {OP_FUTEX_WAKE, SHAPE_FUTEX_VECTOR});
   set({SYS_flock}, {OP_FILE_LOCK, SHAPE_FLOCK});
   set({SYS_fcntl}, {OP_OTHER, SHAPE_FCNTL});
   set({SYS_nanosleep, SYS_clock_nanosleep}, {OP_SLEEP});

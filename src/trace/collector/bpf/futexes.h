@@ -134,8 +134,36 @@ static __always_inline u32 owner_hint(u64 address, u32 command, u32 expected) {
   return mutex.users != 0 ? mutex.owner : 0;
 }
 
+struct futex_call {
+  u64 address;
+  u32 operation;  // A command, and FUTEX_PRIVATE.
+  u32 value;
+  bool timed;
+};
+
+// The newer calls, as the old one would put them. A wait for several futexes is one for the first.
+static __always_inline struct futex_call futex_call_of(const struct thread* thread,
+                                                       struct pt_regs* regs) {
+  struct futex_call call = {regs->di, regs->si, regs->dx, regs->r10 != 0};
+  if (likely(thread->shape == SHAPE_FUTEX)) return call;
+  struct {
+    u64 value, address, flags;
+  } first = {regs->si, call.address, regs->r10};
+  bool waits = thread->op == OP_FUTEX_WAIT;
+  if (thread->shape == SHAPE_FUTEX_WORD) {
+    call.timed = regs->r8 != 0;
+  } else {
+    bpf_probe_read_user(&first, sizeof(first), (void*)call.address);
+  }
+  call.address = first.address;
+  call.operation = (waits ? FUTEX_WAIT : FUTEX_WAKE) | (first.flags & FUTEX_PRIVATE);
+  if (waits) call.value = first.value;
+  return call;
+}
+
 static __always_inline void begin_futex(struct thread* thread, struct pt_regs* regs,
-                                        struct event_record* event) {
+                                        struct call_notes* notes) {
+  struct futex_call call = futex_call_of(thread, regs);
   const u32 waits = 1 << FUTEX_WAIT | 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAIT_REQUEUE_PI |
                     1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2;
   const u32 wakes = 1 << FUTEX_WAKE | 1 << FUTEX_WAKE_BITSET | 1 << FUTEX_WAKE_OP |
@@ -143,16 +171,17 @@ static __always_inline void begin_futex(struct thread* thread, struct pt_regs* r
                     1 << FUTEX_UNLOCK_PI;
   const u32 bitsets = 1 << FUTEX_WAIT_BITSET | 1 << FUTEX_WAKE_BITSET;
   const u32 inheriting = 1 << FUTEX_LOCK_PI | 1 << FUTEX_LOCK_PI2 | 1 << FUTEX_UNLOCK_PI;
-  u32 command = regs->si & FUTEX_COMMAND_MASK;
+  u32 command = call.operation & FUTEX_COMMAND_MASK;
   u32 bit = command < 32 ? 1 << command : 0;
   if (!(bit & (waits | wakes))) return;
   thread->op = bit & waits ? OP_FUTEX_WAIT : OP_FUTEX_WAKE;
   thread->flags = (bit & bitsets ? FLAG_BITSET : 0) | (bit & inheriting ? FLAG_PI : 0);
-  event->value = bit & inheriting ? command == FUTEX_UNLOCK_PI : regs->dx;
+  notes->entry_value = bit & inheriting ? command == FUTEX_UNLOCK_PI : call.value;
   if (bit & waits) {
-    if (regs->r10) thread->flags |= FLAG_TIMED;
-    event->position = owner_hint(regs->di, command, regs->dx);
-    if (!event->position && regs->di - regs->sp < NEAREST_FRAMES) thread->flags |= FLAG_ON_STACK;
+    if (call.timed) thread->flags |= FLAG_TIMED;
+    notes->entry_position = owner_hint(call.address, command, call.value);
+    if (!notes->entry_position && call.address - regs->sp < NEAREST_FRAMES)
+      thread->flags |= FLAG_ON_STACK;
   }
-  open_futex(thread, regs->di, regs->si & FUTEX_PRIVATE);
+  open_futex(thread, call.address, call.operation & FUTEX_PRIVATE);
 }

@@ -31,7 +31,8 @@ enum {
   TCP_LISTEN = 10,
   TCP_FIN = 1,
   RCV_SHUTDOWN = 1,
-  SOCK_DEAD_BIT = 1
+  SOCK_DEAD_BIT = 1,
+  SOCK_DONE_BIT = 2  // A FIN has come.
 };
 enum { MSG_OOB = 1, MSG_PEEK = 2, MSG_ERRQUEUE = 0x2000 };
 enum { MSG_NOT_CONSUMING = MSG_OOB | MSG_PEEK | MSG_ERRQUEUE };
@@ -50,7 +51,7 @@ enum { TS_COMPAT = 2, VM_MAYSHARE = 0x80, PAGE_SHIFT = 12, ANON_INODE_FS_MAGIC =
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 
 struct pt_regs {
-  unsigned long bp, r10, r9, r8, dx, si, di, orig_ax, ip, sp;
+  unsigned long bp, r10, r9, r8, ax, dx, si, di, orig_ax, ip, sp;
 };
 struct list_head {
   struct list_head* next;
@@ -154,6 +155,12 @@ struct sched_entity {
 struct thread_info {
   u32 status;
 };
+typedef struct {
+  int counter;
+} atomic_t;
+struct signal_struct {
+  atomic_t live;
+};
 struct task_struct {
   struct thread_info thread_info;
   void* stack;
@@ -170,6 +177,7 @@ struct task_struct {
   struct files_struct* files;
   struct css_set* cgroups;
   struct nsproxy* nsproxy;
+  struct signal_struct* signal;
 };
 
 struct in6_addr {
@@ -225,14 +233,14 @@ struct socket_alloc {
 struct inet_sock {
   u16 inet_sport;
 };
+struct inet_connection_sock {
+  void* icsk_ulp_data;
+};
 struct tcp_sock {
-  u32 snd_una, rcv_nxt, write_seq, copied_seq;
-  u64 bytes_acked, bytes_received;
+  u32 snd_una, snd_nxt, rcv_nxt, write_seq, copied_seq;
+  u64 tcp_wstamp_ns, bytes_acked, bytes_received;
   bool is_mptcp;
 };
-typedef struct {
-  int counter;
-} atomic_t;
 typedef struct refcount_struct {
   atomic_t refs;
 } refcount_t;
@@ -277,6 +285,23 @@ extern void* bpf_rdonly_cast(const void* pointer, u32 type) __ksym;
 #define unlikely(condition) __builtin_expect(!!(condition), 0)
 
 #define OFFSET(type, field) bpf_core_field_offset(((struct type*)0)->field)
+
+// What a step of bpf_loop returns. The verifier must see that it is 0 or 1.
+static __always_inline long stop_unless(u64 go_on) {
+  barrier_var(go_on);
+  return go_on == 0;
+}
+
+static __always_inline u64 argument(struct pt_regs* regs, u32 index) {
+  u64 values[8] = {regs->di, regs->si, regs->dx, regs->r10, regs->r8, regs->r9, 1, 1};
+  return values[index & 7];
+}
+
+// The kernel puts -ENOSYS where the result will go. An interrupt leaves no call's number.
+static __always_inline bool is_in_call(const struct pt_regs* regs) {
+  const long no_result_yet = -38;
+  return (long)regs->orig_ax >= 0 && (long)regs->ax == no_result_yet;
+}
 
 static __always_inline bool is_throttled(struct task_struct* task) {
   // From Linux 6.18 a cgroup's quota stops each task on its way out of the kernel.

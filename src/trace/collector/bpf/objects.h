@@ -32,6 +32,7 @@ struct object {
   s32 calls[2];  // In progress, where we count the bytes.
   union {
     u32 arrived;  // A socket: the position of the last arrival.
+    u32 drained;  // A pipe: where a read emptied it, if no write has been counted so far.
     u32 waits;    // A futex.
   };
   u8 kind;
@@ -39,6 +40,7 @@ struct object {
   bool paired;
   bool exact[2];     // `bytes` can be trusted. TCP: `key` can, by the first.
   bool named;        // A file that was locked: its name is sent.
+  u8 rechecks;       // A Unix socket: how often the repair of its counts is still to be checked.
   u32 unseen_calls;  // As of when `exact` was last judged.
 };
 

@@ -33,7 +33,7 @@ struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
   __type(key, u32);
-  __type(value, struct event_record);
+  __type(value, union ring_slot);
 } events SEC(".maps");
 
 struct {
@@ -57,12 +57,14 @@ static __always_inline u32 this_ring(void) {
   return likely(cpu < rings) ? cpu : cpu % rings;
 }
 
-static __noinline void count_loss(bool ring_full) {
+static __noinline void count_losses(bool ring_full, u64 events) {
   struct cpu_state* state = this_cpu();
   if (!state) return;
-  __sync_fetch_and_add(ring_full ? &state->ring_full : &state->table_full, 1);
+  __sync_fetch_and_add(ring_full ? &state->ring_full : &state->table_full, events);
   __sync_val_compare_and_swap(&state->lost_since, 0, bpf_ktime_get_ns());
 }
+
+static __always_inline void count_loss(bool ring_full) { count_losses(ring_full, 1); }
 
 static __always_inline void* reserve(u64 kind, u64 size) {
   u64* start = bpf_ringbuf_reserve(&definitions, sizeof(kind) + size, 0);
@@ -78,31 +80,39 @@ static __always_inline void submit(void* record) {
 
 // Other programs can fill the ring between the test for room and the taking of it, if this one is
 // interrupted or preempted there.
-static __always_inline bool take_slot(struct cpu_state* state, u32 slots, u64* position) {
+static __always_inline bool take_slots(struct cpu_state* state, u32 slots, u32 count,
+                                       u64* position) {
 #pragma unroll
   for (int tries = 0; tries < 3; tries++) {
     u64 head = *position = *(volatile u64*)&state->head;
-    if (unlikely(head - *(volatile u64*)&state->tail >= slots)) continue;
-    if (likely(__sync_val_compare_and_swap(&state->head, head, head + 1) == head)) return true;
+    if (unlikely(head + count - *(volatile u64*)&state->tail > slots)) continue;
+    if (likely(__sync_val_compare_and_swap(&state->head, head, head + count) == head)) return true;
   }
   return false;
 }
 
 // An event whose ids could not be `defined` is lost like one that found no room itself. Returns
 // its time, or 0 if it is lost.
-static __always_inline u64 emit(const struct event_record* event, bool defined) {
+static __always_inline u64 emit_with(const struct event_record* event,
+                                     const struct call_notes* notes, bool defined) {
   u32 cpu = this_ring();
   u32 bits = ring_bits;
   u32 slots = 1 << bits;
   struct cpu_state* state = bpf_map_lookup_elem(&cpus, &cpu);
+  u32 count = notes && (event->marks & MARK_NOTES) ? 2 : 1;
   u64 position;
-  if (unlikely(!state || !defined || !take_slot(state, slots, &position))) {
-    count_loss(true);
+  if (unlikely(!state || !defined || !take_slots(state, slots, count, &position))) {
+    count_losses(true, event->marks & MARK_WITH_ENTRY ? 2 : 1);
     return 0;
   }
   u32 index = cpu << bits | (position & (slots - 1));
   struct event_record* record = bpf_map_lookup_elem(&events, &index);
   if (!record) return 0;
+  if (count == 2) {
+    index = cpu << bits | ((position + 1) & (slots - 1));
+    struct call_notes* next = bpf_map_lookup_elem(&events, &index);
+    if (next) *next = *notes;
+  }
   // Stamped after the slot is taken: a reader that finds a ring empty at some time then knows that
   // nothing earlier can come.
   u64 now = record->time = bpf_ktime_get_ns();
@@ -113,8 +123,13 @@ static __always_inline u64 emit(const struct event_record* event, bool defined) 
   record->type = event->type;
   record->op = event->op;
   record->flags = event->flags;
+  record->marks = event->marks;
   record->syscall = event->syscall;
   barrier();  // x86-64 keeps stores in order.
   record->lap = (position >> bits) + 1;
   return now;
+}
+
+static __always_inline u64 emit(const struct event_record* event, bool defined) {
+  return emit_with(event, 0, defined);
 }

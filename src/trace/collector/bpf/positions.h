@@ -22,7 +22,9 @@ static __always_inline struct object* doubt_counts(struct object* object) {
 // The entry that counts what is written to this one's end, if its counts may need repair.
 static __always_inline struct object* writer_to_align(u64 address, struct object* reader) {
   if (reader->kind == KIND_PIPE) return reader;
-  if (reader->kind != KIND_UNIX || (reader->exact[IN] && !may_lose_count(address))) return 0;
+  if (reader->kind != KIND_UNIX ||
+      (reader->exact[IN] && !reader->rechecks && !may_lose_count(address)))
+    return 0;
   u64 peer = (u64)BPF_CORE_READ((struct unix_sock*)address, peer);
   struct object* writer = find_object(peer, 0);
   return writer && writer->kind == KIND_UNIX && writer->token == socket_inode(peer)
@@ -36,13 +38,21 @@ static __always_inline bool realign(u64 address, struct object* reader, u32 read
   volatile struct object* writer = writer_to_align(address, reader);
   if (!writer) return false;
   u32 written = writer->bytes[OUT];
-  if ((read == written && reader->exact[IN]) || writer->calls[OUT] != 0) return false;
-  // A write by io_uring is counted only when its bytes can have been read.
-  if (reader->kind == KIND_UNIX && reader->exact[IN] && (s32)(read - written) > 0) return false;
+  if (read == written && reader->rechecks) reader->rechecks--;
+  if ((read == written && reader->exact[IN] && writer->exact[OUT]) || writer->calls[OUT] != 0)
+    return false;
+  // A write may be counted only when its bytes have been read.
+  bool ahead = (s32)(read - written) > 0;
+  if (ahead && reader->kind == KIND_UNIX && reader->exact[IN]) return false;
   bool empty = reader->kind == KIND_PIPE ? is_pipe_empty(address)
                                          : READ(sock, address, sk_receive_queue.qlen) == 0;
   if (!empty || writer->calls[OUT] != 0 || writer->bytes[OUT] != written) return false;
-  if ((s32)(read - written) > 0) {
+  if (ahead && reader->exact[IN]) {
+    reader->drained = read;
+    return false;
+  }
+  if (!reader->exact[IN]) reader->rechecks = 8;
+  if (ahead) {
     __sync_fetch_and_add(&writer->bytes[OUT], read - written);
   } else {
     __sync_fetch_and_add(&reader->bytes[IN], written - read);
@@ -58,25 +68,33 @@ static __always_inline void count_bytes(const struct target* target, struct obje
   bool alone = *(volatile s32*)&object->calls[direction] == 1;
   event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
   alone = alone && event->position == target->start;
-  bool sure = alone && object->exact[direction] && !target->late;
+  bool sure = alone && object->exact[direction];
   if (alone && bytes > 0 && direction == IN &&
       realign(target->address, object, event->position + bytes))
     sure = false;
   __sync_fetch_and_add(&object->calls[direction], -1);
   if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
+  event->flags |= FLAG_COUNTED;
 }
 
-// If the socket moved on by just this call's bytes while it ran, no other call can have mixed in.
+// The bytes end where the socket now stands, unless another call has mixed in. That shows here if
+// the entry was seen, and otherwise in user space.
 static __always_inline void place_tcp_bytes(const struct target* target, u32 bytes,
                                             struct event_record* event) {
   event->position = target->start;
-  if (bytes == 0) return;
-  u32 moved = tcp_sequence(target) - target->base - target->start;
-  bool read_fin = target->direction == IN && moved == bytes + 1 &&
-                  (READ(sock, target->address, sk_shutdown) & RCV_SHUTDOWN);
-  if (moved == bytes || read_fin) return;
-  event->position += moved - bytes;
-  event->flags |= FLAG_UNSURE;
+  if (bytes == 0 || (target->base | target->out_base) == 0) return;
+  u64 sk = target->address;
+  u32 end = target->late ? target->start : tcp_sequence(target) - target->base;
+  if (target->direction == IN && unlikely(READ(sock, sk, __sk_common.skc_flags) & SOCK_DONE_BIT) &&
+      end + target->base == READ(tcp_sock, sk, rcv_nxt))
+    end--;  // The FIN was read too.
+  event->position = end - bytes;
+  if (unlikely(READ(inet_connection_sock, sk, icsk_ulp_data))) {
+    event->flags |= FLAG_KERNEL_TLS;
+    return;
+  }
+  event->flags |= FLAG_TCP;
+  if ((s32)(event->position - target->start) > 0) event->flags |= FLAG_UNSURE;
 }
 
 __noinline int close_by_table(struct target* target, u32 bytes, struct event_record* event) {

@@ -45,6 +45,12 @@ enum { OFF_PREEMPTED, OFF_SLEEPING, OFF_DISK, OFF_THROTTLED };
 enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND_OTHER };
 enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_STACK = 16 };
 
+// The kernel tells calls/ a little more than an event holds, and that takes it out again. The exit
+// of a transfer has one of these flags. The `value` of an entry that uses or opens a socket or pipe
+// is its descriptor plus 1. So is the `position` of the exit of a close, whose `object` is
+// whatever has the descriptor by then.
+enum { FLAG_COUNTED = 32, FLAG_TCP = 64, FLAG_KERNEL_TLS = 128 };
+
 // How to read a system call's arguments.
 enum {
   SHAPE_PLAIN,       // They do not matter.
@@ -53,12 +59,15 @@ enum {
   SHAPE_MESSAGES,    // recvmmsg and sendmmsg, which return a count of messages.
   SHAPE_SPLICE,      // From the first to the third.
   SHAPE_SENDFILE,    // From the second to the first.
+  SHAPE_TEE,         // Writes to the second.
   SHAPE_EITHER_WAY,  // Its descriptor is read unless it is open for writing.
   SHAPE_LISTEN,      // The first is a listener: listen and accept.
-  SHAPE_PAIR,        // socketpair.
+  SHAPE_PAIR,        // `argument` points to two new descriptors.
   SHAPE_NEW_FD,      // Returns a new descriptor that has no inode of its own.
   SHAPE_URING,
   SHAPE_FUTEX,
+  SHAPE_FUTEX_WORD,    // futex_wait and futex_wake.
+  SHAPE_FUTEX_VECTOR,  // futex_waitv and futex_requeue.
   SHAPE_FLOCK,
   SHAPE_FCNTL,
   SHAPE_POLL_MILLIS,  // `argument` is a timeout, negative for none.
@@ -97,7 +106,7 @@ struct cpu_state {
   __u64 ring_full;
   __u64 table_full;
   __u64 lost_since;     // The time of the first loss since user space cleared this.
-  __u64 rescued_calls;  // Entries and exits that the first program missed and a stand-in did not.
+  __u64 rescued_calls;  // Exits that the first program missed and a stand-in did not.
   __u64 rescued_arrivals;
   __u64 leader;  // The untraced task that leads the vote of neighbours.h, or 0.
   __u64 leader_born;
@@ -119,7 +128,7 @@ struct shortcut {
   __u64 ever;   // Not 0 once any socket whose shortcut would be here has had an entry.
 };
 
-// Laid out as stitch::Event, with `lap` in its padding.
+// Laid out as stitch::Event, with `marks` and `lap` in its padding.
 struct event_record {
   __u64 time;
   __u32 thread;
@@ -129,8 +138,33 @@ struct event_record {
   __u8 type;
   __u8 op;
   __u8 flags;
+  __u8 marks;
   __u16 syscall;
   __u16 lap;  // Written last: 1 + the number of times that the ring has wrapped.
+};
+
+// No program runs at the entry to a call. If the thread leaves its CPU, wakes another or forks in
+// it, the entry is reported then. Otherwise the exit's record stands for both.
+enum {
+  MARK_WITH_ENTRY = 1,
+  MARK_BEGAN = 2,  // The entry was at `began`,
+  MARK_EARLY = 4,  // or a little before its bytes could be read.
+  MARK_EXCERPT = 8,
+  MARK_NO_EXCERPT = 16,  // One was wanted.
+  MARK_NOTES = 32        // The next slot has call_notes.
+};
+
+// As far as `marks` say. Without these, all are 0.
+struct call_notes {
+  __u32 began;  // The low bits of a time.
+  __s32 entry_value;
+  __u32 entry_position;
+  __u32 excerpt;
+};
+
+union ring_slot {
+  struct event_record event;
+  struct call_notes notes;
 };
 
 // The other records share one ring. Each follows 8 bytes that hold its kind.

@@ -6,9 +6,11 @@
 #include "sockets.h"
 
 enum { TURN_BITS = 16 };
-enum { TURN_ENTER, TURN_EXIT };
 
-// For each task, traced or not, which end of a system call was handled last.
+// The programs at a call's exit, in the order in which they run.
+enum { TURN_FIRST, TURN_SECOND, TURN_THIRD };
+
+// For each task, traced or not, which of them ran last.
 u32 turns[1 << TURN_BITS];
 
 static __always_inline u32* turn_of(struct task_struct* task) {
@@ -16,16 +18,18 @@ static __always_inline u32* turn_of(struct task_struct* task) {
 }
 
 static __always_inline void note_turn(struct task_struct* task, u32 turn) {
-  if (unlikely(standing_in)) *turn_of(task) = task->pid << 1 | turn;
+  if (unlikely(standing_in)) *turn_of(task) = task->pid << 2 | turn;
 }
 
-// If another task's mark is in its place, the event stays lost and counted, and is never doubled.
+// If the last to run was no earlier in the order, that was at another exit. If another task's mark
+// is in its place, the event stays lost and counted, and is never doubled.
 static __always_inline bool take_missed_turn(struct task_struct* task, u32 turn) {
-  if (likely(*turn_of(task) != (task->pid << 1 | !turn))) return false;
+  u32 last = *turn_of(task);
+  note_turn(task, turn);
+  if (likely(last >> 2 != task->pid || (last & 3) < turn)) return false;
   struct cpu_state* state = this_cpu();
   if (!state) return false;
   __sync_fetch_and_add(&state->rescued_calls, 1);
-  note_turn(task, turn);
   return true;
 }
 

@@ -1,4 +1,4 @@
-// Entry to and exit from system calls.
+// System calls. Only their exit has a hook, and the arguments are still in the saved registers.
 #pragma once
 
 #include "futexes.h"
@@ -8,7 +8,13 @@
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
 
-enum { SYS_EXECVE = 59, SYS_RESTART = 219, SYS_EXECVEAT = 322, SYS_IO_URING_ENTER = 426 };
+enum {
+  SYS_SIGRETURN = 15,
+  SYS_EXECVE = 59,
+  SYS_RESTART = 219,
+  SYS_EXECVEAT = 322,
+  SYS_IO_URING_ENTER = 426
+};
 
 // The layouts of struct flock and struct mmsghdr.
 struct user_flock {
@@ -17,11 +23,6 @@ struct user_flock {
   long start;
 };
 enum { MESSAGE_BYTES = 64, MESSAGE_LENGTH_AT = 56 };
-
-static __always_inline u64 argument(struct pt_regs* regs, u32 index) {
-  u64 values[8] = {regs->di, regs->si, regs->dx, regs->r10, regs->r8, regs->r9, 1, 1};
-  return values[index & 7];
-}
 
 // A 32-bit program's calls have other numbers, and are all reported as plain.
 static __always_inline struct syscall_rule rule_for(struct task_struct* task, u64 number) {
@@ -39,15 +40,17 @@ static __always_inline u32 use_of(u8 op) {
 }
 
 // The event is about the socket, if one side is a socket, and otherwise about the side written.
-static __always_inline void begin_transfer(struct thread* thread, u32 from, u32 to) {
+// Returns that side's descriptor.
+static __always_inline u32 begin_transfer(struct thread* thread, u32 from, u32 to) {
   bool reads = socket_of(file_of(from)) != 0;
   thread->op = reads ? OP_READ : OP_WRITE;
   open_target(&thread->target, reads ? from : to, reads ? USE_IN : USE_OUT);
   open_target(&thread->other, reads ? to : from, reads ? USE_OUT : USE_IN);
+  return reads ? from : to;
 }
 
 static __always_inline void begin_record_lock(struct thread* thread, struct pt_regs* regs,
-                                              struct event_record* event) {
+                                              struct call_notes* notes) {
   u32 command = regs->si;
   if (command != F_SETLK && command != F_SETLKW && command != F_OFD_SETLK &&
       command != F_OFD_SETLKW)
@@ -55,7 +58,7 @@ static __always_inline void begin_record_lock(struct thread* thread, struct pt_r
   struct user_flock lock = {};
   bpf_probe_read_user(&lock, sizeof(lock), (void*)regs->dx);
   thread->op = lock.type == F_UNLCK ? OP_FILE_UNLOCK : OP_FILE_LOCK;
-  event->position = lock.start;
+  notes->entry_position = lock.start;
   open_target(&thread->target, regs->di, USE_LOCKED);
 }
 
@@ -73,7 +76,7 @@ static __always_inline u32 highest_bit(u32 bits) {
 }
 
 static __always_inline void begin_poll(struct thread* thread, struct pt_regs* regs,
-                                       struct syscall_rule rule, struct event_record* event) {
+                                       struct syscall_rule rule, struct call_notes* notes) {
   u64 timeout = argument(regs, rule.argument);
   bool millis = rule.shape == SHAPE_POLL_MILLIS;
   if (millis ? (s32)timeout < 0 : timeout == 0) return;
@@ -82,7 +85,7 @@ static __always_inline void begin_poll(struct thread* thread, struct pt_regs* re
     thread->op = OP_SLEEP;
   } else {
     // A loop's timeout differs at every turn. Rounded, it costs next to nothing in a batch.
-    event->value = highest_bit(millis ? timeout : timeout_at(timeout));
+    notes->entry_value = highest_bit(millis ? timeout : timeout_at(timeout));
   }
 }
 
@@ -91,29 +94,36 @@ static __always_inline u64 signature_of(struct pt_regs* regs) {
   return spread(regs->orig_ax) + regs->di;
 }
 
-// Whether the kernel has skipped an exit and the next entry. An exec and the return from a signal
+// Whether the kernel has skipped an exit. An exec and the return from a signal
 // handler replace the registers.
 static __always_inline bool is_another_call(const struct thread* thread, struct pt_regs* regs) {
   return unlikely(thread->signature != signature_of(regs)) && (long)regs->orig_ax >= 0 &&
          regs->orig_ax != SYS_EXECVE && regs->orig_ax != SYS_EXECVEAT;
 }
 
-// Notes the call in `thread`, and fills in the entry's `value` and `position`.
-static __always_inline void begin_call(struct task_struct* task, struct thread* thread,
-                                       struct pt_regs* regs, bool late,
-                                       struct event_record* event) {
+// Notes the call in `thread`, without a look at its arguments.
+static __always_inline struct syscall_rule name_call(struct task_struct* task,
+                                                     struct thread* thread, struct pt_regs* regs) {
   // After a stop or a freeze, a timed wait goes on under another number, with the same arguments.
   u64 number = regs->orig_ax == SYS_RESTART && thread->syscall ? thread->syscall : regs->orig_ax;
+  if (unlikely((long)number < 0)) number = SYS_SIGRETURN;  // It replaces its own number.
   struct syscall_rule rule = rule_for(task, number);
-  thread->in_call = true;
   thread->syscall = number;
-  thread->signature = signature_of(regs);
   thread->shape = rule.shape;
   thread->buffers = rule.buffers;
   thread->op = rule.op;
   thread->flags = 0;
-  thread->target = (struct target){.late = late};
+  thread->target = (struct target){};
   thread->other.id = 0;
+  return rule;
+}
+
+// Notes the call in `thread`, and fills in the entry's value and position.
+static __always_inline void begin_call(struct task_struct* task, struct thread* thread,
+                                       struct pt_regs* regs, bool late, struct call_notes* notes) {
+  struct syscall_rule rule = name_call(task, thread, regs);
+  thread->target.late = thread->other.late = late;
+  u32 fd = regs->di;
   switch (rule.shape) {
     case SHAPE_RECEIVE:
     case SHAPE_MESSAGES:
@@ -124,14 +134,18 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       open_target_quickly(&thread->target, regs->di, use_of(thread->op));
       break;
     case SHAPE_SPLICE:
-      begin_transfer(thread, regs->di, regs->dx);
+      fd = begin_transfer(thread, regs->di, regs->dx);
+      break;
+    case SHAPE_TEE:
+      fd = regs->si;
+      open_target(&thread->target, fd, USE_OUT);
       break;
     case SHAPE_EITHER_WAY:
       if (!(READ(file, file_of(regs->di), f_mode) & FMODE_WRITE)) thread->op = OP_READ;
       open_target(&thread->target, regs->di, use_of(thread->op));
       break;
     case SHAPE_SENDFILE:
-      begin_transfer(thread, regs->si, regs->di);
+      fd = begin_transfer(thread, regs->si, regs->di);
       break;
     case SHAPE_LISTEN:
       if (rule.op == OP_ACCEPT) add_listener(socket_of(file_of(regs->di)));
@@ -140,20 +154,23 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       if (!uring_in_use) uring_in_use = true;
       break;
     case SHAPE_FUTEX:
-      begin_futex(thread, regs, event);
+    case SHAPE_FUTEX_WORD:
+    case SHAPE_FUTEX_VECTOR:
+      begin_futex(thread, regs, notes);
       break;
     case SHAPE_FLOCK:
       thread->op = regs->si & LOCK_UN ? OP_FILE_UNLOCK : OP_FILE_LOCK;
       open_target(&thread->target, regs->di, USE_LOCKED);
       break;
     case SHAPE_FCNTL:
-      begin_record_lock(thread, regs, event);
+      begin_record_lock(thread, regs, notes);
       break;
     case SHAPE_POLL_MILLIS:
     case SHAPE_POLL_POINTER:
-      begin_poll(thread, regs, rule, event);
+      begin_poll(thread, regs, rule, notes);
       break;
   }
+  if (thread->target.moves || thread->op == OP_CONNECT) notes->entry_value = fd + 1;
 }
 
 struct message_sum {
@@ -175,7 +192,7 @@ __noinline u32 message_bytes(u64 messages, u32 count) {
   return sum.bytes;
 }
 
-// Both ends get their key now, while both are surely open.
+// Both ends get their key and exact counts now, while both are surely open and empty.
 static __always_inline void note_pair(struct thread* thread, u64 descriptors) {
   u32 fds[2];
   if (bpf_probe_read_user(fds, sizeof(fds), (void*)descriptors) != 0) return;
@@ -197,7 +214,7 @@ static __always_inline long finish_call(struct thread* thread, struct pt_regs* r
       }
       break;
     case SHAPE_PAIR:
-      note_pair(thread, regs->r10);
+      note_pair(thread, argument(regs, rules[thread->syscall & (SYSCALL_SLOTS - 1)].argument));
       break;
     case SHAPE_NEW_FD:
       forget_object(file_of(result));
@@ -206,34 +223,77 @@ static __always_inline long finish_call(struct thread* thread, struct pt_regs* r
   return thread->op == OP_OTHER ? 0 : result;
 }
 
+// A write's entry must come before whatever its bytes caused. TCP has noted when it sent them.
+static __always_inline void date_entry(const struct target* target, struct event_record* event,
+                                       struct call_notes* notes) {
+  if (!target->moves || target->direction != OUT) return;
+  u64 sk = target->address;
+  if (target->kind != KIND_TCP) {
+    event->marks |= MARK_EARLY;
+  } else if (READ(tcp_sock, sk, snd_nxt) == target->start + target->base) {
+    event->marks |= MARK_BEGAN;
+    notes->began = READ(tcp_sock, sk, tcp_wstamp_ns);
+  }
+}
+
 static __always_inline void emit_call(struct thread* thread, struct event_record* event,
-                                      bool defined) {
+                                      const struct call_notes* notes, bool defined) {
   event->thread = thread->id;
   event->object = thread->target.id;
   event->op = thread->op;
   event->flags |= thread->flags;
   event->syscall = thread->syscall;
-  emit(event, defined);
+  if (notes && (notes->began | notes->entry_value | notes->entry_position | notes->excerpt))
+    event->marks |= MARK_NOTES;
+  emit_with(event, notes, defined);
 }
 
-static __always_inline void enter_call(struct task_struct* task, struct thread* thread,
-                                       struct pt_regs* regs) {
-  struct event_record event = {.type = EV_ENTER};
-  bool defined = define_thread(task, thread);
+// Whether the current thread is in a call whose entry has not been reported. It must be now.
+static __always_inline bool claim_entry(struct thread* thread, struct pt_regs* regs) {
+  if (!is_in_call(regs) || (thread->in_call && !is_another_call(thread, regs))) return false;
   if (unlikely(thread->in_call)) abandon_call(thread);
-  begin_call(task, thread, regs, false, &event);
-  emit_call(thread, &event, defined && (thread->target.id == 0 || thread->target.defined));
+  thread->in_call = true;
+  thread->signature = signature_of(regs);
+  return true;
+}
+
+// Before the current thread leaves its CPU or wakes another.
+__noinline int enter_call(struct thread* thread) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  if (!thread || !claim_entry(thread, regs)) return 0;
+  struct call_notes notes = {};
+  bool defined = define_thread(task, thread);
+  begin_call(task, thread, regs, false, &notes);
+  if (thread->op == OP_CLOSE) thread->target.id = 0;
+  struct event_record event = {
+      .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
+  date_entry(&thread->target, &event, &notes);
+  emit_call(thread, &event, &notes, defined && (thread->target.id == 0 || thread->target.defined));
+  return 0;
+}
+
+// The same for a call whose arguments do not matter.
+static __always_inline void enter_plain_call(struct task_struct* task, struct thread* thread) {
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  if (!claim_entry(thread, regs)) return;
+  name_call(task, thread, regs);
+  struct event_record event = {.type = EV_ENTER};
+  emit_call(thread, &event, 0, define_thread(task, thread));
 }
 
 static __always_inline void exit_call(struct task_struct* task, struct thread* thread,
                                       struct pt_regs* regs, long result) {
   struct event_record event = {.type = EV_EXIT};
+  struct call_notes notes = {};
   bool defined = define_thread(task, thread);
   if (thread->in_call && is_another_call(thread, regs)) abandon_call(thread);
-  // The call began before tracing did, or in the parent. Its arguments are still in the registers.
-  if (unlikely(!thread->in_call)) {
-    struct event_record entry;
-    begin_call(task, thread, regs, true, &entry);
+  if (!thread->in_call) {
+    event.marks = MARK_WITH_ENTRY;
+    begin_call(task, thread, regs, true, &notes);
+    date_entry(&thread->target, &event, &notes);
+  } else if (thread->op == OP_CLOSE) {
+    open_target(&thread->target, regs->di, USE_PLAIN);
   }
   thread->in_call = false;
   bool failed = result < 0 && result > -4096;
@@ -243,11 +303,13 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
     close_by_table(&thread->other, bytes, &event);
     event.position = event.flags = 0;
   }
-  // What was closed may be gone, and its entry has just defined it.
-  if (thread->target.id && thread->op != OP_CLOSE)
+  if (thread->op == OP_CLOSE) {
+    event.position = regs->di + 1;
+  } else if (thread->target.id) {
     defined &= close_target(&thread->target, bytes, &event);
-  emit_call(thread, &event, defined);
-  excerpt_exit(thread, &event);
+  }
+  excerpt_exit(thread, &event, &notes);
+  emit_call(thread, &event, &notes, defined);
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
     note_delays(thread->target.address, thread->target.id, thread->op, regs->di);
 }
@@ -255,24 +317,24 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
 // io_uring moves a socket's bytes with no call of their own, so a call is made up for them.
 static __always_inline void note_uring_transfer(u64 sk, int result, u8 op) {
   struct task_struct* task = bpf_get_current_task_btf();
-  // A thread that is not known yet may be in an ordinary call, whose exit will report the bytes.
-  if (!find_thread(task) && !(task->flags & PF_IO_WORKER) &&
-      ((struct pt_regs*)bpf_task_pt_regs(task))->orig_ax != SYS_IO_URING_ENTER)
-    return;
-  struct thread* thread = result < 0 ? 0 : current_thread(task);
-  if (!thread || (thread->in_call && thread->op != OP_URING)) return;
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  // The exit of an ordinary call will report the bytes.
+  if (result < 0 || (is_in_call(regs) && regs->orig_ax != SYS_IO_URING_ENTER)) return;
+  struct thread* thread = current_thread(task);
+  if (!thread) return;
+  enter_plain_call(task, thread);
   struct target target = {.late = true};
   open_file(&target, READ_ADDRESS(socket, READ(sock, sk, sk_socket), file), use_of(op));
   if (!target.id) return;
   struct event_record event = {.thread = thread->id,
                                .object = target.id,
-                               .type = EV_ENTER,
+                               .value = result,
+                               .type = EV_EXIT,
                                .op = op,
+                               .marks = MARK_WITH_ENTRY,
                                .syscall = SYS_IO_URING_ENTER};
   bool defined = define_thread(task, thread) && target.defined;
-  emit(&event, defined);
   close_by_table(&target, result, &event);
-  event.type = EV_EXIT;
-  event.value = result;
+  if (target.moves && result > 0) event.flags |= FLAG_UNSURE;
   emit(&event, defined);
 }

@@ -9,14 +9,14 @@ struct target {
   u64 within;
   u32 id;
   u32 epoch;  // Until this passes, the table need not be asked again.
-  u32 start;  // The byte position on entry.
+  u32 start;  // The byte position when the call was first seen.
   u32 base;   // TCP: the sequence number of position 0.
   u32 out_base;
   u8 kind;
   u8 direction;
   bool moves;  // The call transfers bytes.
   bool defined;
-  bool late;  // Its entry was not seen.
+  bool late;  // That was at its exit.
 };
 
 struct thread {
@@ -30,7 +30,7 @@ struct thread {
   u64 sampled_sleep;  // The start of a sleep whose user stack is wanted.
   u32 unsampled_sleep;
   u8 sleep_kind;
-  // The system call in progress.
+  // The system call in progress, once its entry has been reported, or else the last one.
   bool in_call;
   u8 shape;
   u8 buffers;

@@ -9,39 +9,26 @@
 // The kernel offers its tracing helpers only to programs under a GPL-compatible licence.
 char LICENSE[] SEC("license") = "Dual BSD/GPL";
 
-static __always_inline int at_call(u64* arguments, u32 turn, bool stand_in) {
+static __always_inline int at_exit(u64* arguments, u32 turn) {
   struct task_struct* task = bpf_get_current_task_btf();
-  if (stand_in && !take_missed_turn(task, turn)) return 0;
-  if (!stand_in) note_turn(task, turn);
+  if (turn != TURN_FIRST && !take_missed_turn(task, turn)) return 0;
+  if (turn == TURN_FIRST) note_turn(task, turn);
   struct thread* thread = current_thread(task);
   if (!thread) return 0;
-  if (turn == TURN_ENTER) {
-    enter_call(task, thread, (struct pt_regs*)arguments[0]);
-  } else {
-    exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
-    if (unlikely(thread->sampled_sleep)) sample_sleeper(thread);
-  }
+  exit_call(task, thread, (struct pt_regs*)arguments[0], arguments[1]);
+  if (unlikely(thread->sampled_sleep)) sample_sleeper(thread);
   return 0;
 }
 
-SEC("tp_btf/sys_enter")
-int on_sys_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, false); }
-
 SEC("tp_btf/sys_exit")
-int on_sys_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, false); }
+int on_sys_exit(u64* arguments) { return at_exit(arguments, TURN_FIRST); }
 
-// These would slow every call, and are loaded only once the kernel has skipped one of those two.
-SEC("?tp_btf/sys_enter")
-int second_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, true); }
+// These would slow every call, and are loaded only once the kernel has skipped that one.
+SEC("?tp_btf/sys_exit")
+int second_exit(u64* arguments) { return at_exit(arguments, TURN_SECOND); }
 
 SEC("?tp_btf/sys_exit")
-int second_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, true); }
-
-SEC("?tp_btf/sys_enter")
-int third_enter(u64* arguments) { return at_call(arguments, TURN_ENTER, true); }
-
-SEC("?tp_btf/sys_exit")
-int third_exit(u64* arguments) { return at_call(arguments, TURN_EXIT, true); }
+int third_exit(u64* arguments) { return at_exit(arguments, TURN_THIRD); }
 
 static __always_inline u8 off_reason(struct task_struct* task, const struct thread* thread,
                                      bool preempted, u32 state) {
@@ -66,8 +53,12 @@ int on_sched_switch(u64* arguments) {
   u64 neighbour = from->pid && !leaving ? address_of(from) : 0;
   if (!from->pid) cpu->leader = cpu->lead = 0;
   if (neighbour || (to->pid && !coming)) vote(cpu, neighbour, scheduler_time(from, to));
+  if (leaving) enter_call(leaving);
   if (leaving && (state & TASK_DEAD)) {
-    emit_for(from, leaving, EV_END);
+    // For calls/, `value` says that no thread of the process is left.
+    struct event_record event = {.thread = leaving->id, .type = EV_END};
+    event.value = from->signal->live.counter == 0;
+    emit(&event, define_thread(from, leaving));
   } else if (leaving) {
     struct event_record event = {.thread = leaving->id, .type = EV_SWITCH_OUT};
     event.flags = off_reason(from, leaving, (u8)arguments[0], state);
@@ -106,7 +97,9 @@ int on_sched_waking(u64* arguments) {
   struct event_record event = {.object = woken->id, .type = EV_WAKE};
   struct task_struct* waker = bpf_get_current_task_btf();
   bool named = is_own_doing(waker, arguments);
-  if (named) event.thread = party_id(waker, find_thread(waker));
+  struct thread* waking = named ? find_thread(waker) : 0;
+  if (waking) enter_call(waking);
+  if (named) event.thread = party_id(waker, waking);
   emit(&event, define_thread(task, woken) && (event.thread || !named));
   return 0;
 }
@@ -128,9 +121,10 @@ SEC("tp_btf/sched_process_fork")
 int on_fork(u64* arguments) {
   struct task_struct* parent_task = (void*)arguments[0];
   struct task_struct* child_task = (void*)arguments[1];
-  note_turn(child_task, TURN_ENTER);
+  note_turn(child_task, TURN_THIRD);
   struct thread* parent = find_thread(parent_task);
   if (!parent) return 0;
+  enter_plain_call(parent_task, parent);
   struct thread* child =
       add_thread(child_task, child_task->tgid == parent_task->tgid ? parent->process : 0);
   if (!child) return 0;

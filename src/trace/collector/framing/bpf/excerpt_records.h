@@ -47,7 +47,7 @@ struct excerpt {
 // An excerpt never wraps, but runs on into this.
 enum { EXCERPT_RING_SLACK = LONGEST_EXCERPT + 64 };
 
-// An EV_FRAME from the kernel stands for a transfer, and never leaves the collector. Its `syscall`
+// An EV_FRAME from the rings stands for a transfer, and never leaves the collector. Its `syscall`
 // is the ring, and its `value` the place of the last excerpt. Its `flags` are these.
 enum {
   EXCERPT_PLAINTEXT = 1,

@@ -56,12 +56,6 @@ struct copying {
   bool copied;
 };
 
-// What a step of bpf_loop returns. The verifier must see that it is 0 or 1.
-static __always_inline long stop_unless(u64 go_on) {
-  barrier_var(go_on);
-  return go_on == 0;
-}
-
 struct walking {
   struct frame_walk* walk;
   u8* ring;
@@ -225,20 +219,15 @@ static __always_inline u32 order_for(u32 socket, u32 shift, u32 bytes) {
   return order == COPY_SHORT && bytes > SHORT_BYTES ? COPY_NOTHING : order;
 }
 
-// `event` has its thread, object, position, op and EXCERPT_PLAINTEXT.
-static __always_inline void copy_transfer(struct copying* copying, struct event_record* event,
+static __always_inline void copy_transfer(struct copying* copying, u32 socket, u32 position,
                                           u32 order, u32 shift) {
   copying->allowance = order == COPY_MOST || order == COPY_UNDECIDED ? MOST_BYTES : HEAD_BYTES;
   if (order == COPY_FRAMES || order == COPY_UNDECIDED) {
-    copy_frames(copying, (u64)event->object << 8 | shift, event->position, !event->flags);
+    copy_frames(copying, (u64)socket << 8 | shift, position, shift < order_shift(true, IN));
   } else if (copy_step(copying)) {
     struct copying* held = copying;
     bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
   }
-  event->type = EV_FRAME;
-  event->syscall = this_ring();
-  event->value = copying->copied ? copying->last : copying->bytes;
-  if (!copying->copied) event->flags |= EXCERPT_NONE;
 }
 
 // Bytes that a TLS library has decrypted, or is about to encrypt.
@@ -257,12 +246,15 @@ __noinline int excerpt_plaintext(const struct plaintext* text) {
   u32 order = order_for(text->socket, shift, text->bytes);
   if (order == COPY_NOTHING) return 0;
   struct copying copying = {.spans = {{text->address, text->bytes}}, .bytes = text->bytes};
+  copy_transfer(&copying, text->socket, 0, order, shift);
   struct event_record event = {.thread = text->thread,
                                .object = text->socket,
                                .position = text->position,
+                               .value = copying.copied ? copying.last : text->bytes,
+                               .type = EV_FRAME,
                                .op = text->direction == IN ? OP_READ : OP_WRITE,
-                               .flags = EXCERPT_PLAINTEXT};
-  copy_transfer(&copying, &event, order, shift);
+                               .flags = EXCERPT_PLAINTEXT | (copying.copied ? 0 : EXCERPT_NONE),
+                               .syscall = this_ring()};
   emit(&event, true);
   return 0;
 }
@@ -270,8 +262,9 @@ __noinline int excerpt_plaintext(const struct plaintext* text) {
 // The part of struct msghdr from its vector on.
 enum { MESSAGE_VECTOR_AT = 16 };
 
-__noinline int excerpt_call(const struct thread* thread, struct event_record* event, u32 order) {
-  if (!thread || !event) return 0;
+__noinline int excerpt_call(const struct thread* thread, struct event_record* event,
+                            struct call_notes* notes, u32 order) {
+  if (!thread || !event || !notes) return 0;
   const struct target* target = &thread->target;
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
   struct copying copying = {.bytes = event->value};
@@ -286,18 +279,20 @@ __noinline int excerpt_call(const struct thread* thread, struct event_record* ev
   }
   if (target->kind == KIND_TCP && target->direction == IN)
     copying.written = READ(tcp_sock, target->address, write_seq) - target->out_base;
-  event->flags = 0;
-  copy_transfer(&copying, event, order, order_shift(false, target->direction & 1));
-  emit(event, true);
+  copy_transfer(&copying, target->id, event->position, order,
+                order_shift(false, target->direction & 1));
+  event->marks |= copying.copied ? MARK_EXCERPT : MARK_NO_EXCERPT;
+  notes->excerpt = copying.last;
   return 0;
 }
 
-// After the event `exit` of a call has been emitted. This overwrites it.
-static __always_inline void excerpt_exit(const struct thread* thread, struct event_record* exit) {
+// The kernel's own TLS puts other bytes on the wire than those of the call.
+static __always_inline void excerpt_exit(const struct thread* thread, struct event_record* exit,
+                                         struct call_notes* notes) {
   const struct target* target = &thread->target;
   if (!excerpt_mask || !target->id || !target->moves || target->kind > KIND_UNIX ||
-      exit->value <= 0)
+      exit->value <= 0 || (exit->flags & FLAG_KERNEL_TLS))
     return;
   u32 order = order_for(target->id, order_shift(false, target->direction & 1), exit->value);
-  if (order != COPY_NOTHING) excerpt_call(thread, exit, order);
+  if (order != COPY_NOTHING) excerpt_call(thread, exit, notes, order);
 }

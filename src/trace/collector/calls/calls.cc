@@ -1,0 +1,75 @@
+#include "trace/collector/calls/calls.h"
+
+#include <sys/syscall.h>
+
+#include "trace/collector/calls/descriptors.h"
+#include "trace/collector/calls/overlaps.h"
+
+namespace stitch {
+namespace {
+
+class Calls : public Extension {
+ public:
+  explicit Calls(Catalog& catalog) : descriptors_(catalog) {}
+
+  void Step(Harvest& harvest) override {
+    const std::span<Event> events = harvest.events;
+    overlaps_.Begin(events);
+    with_closes_.clear();
+    size_t copied = 0;
+    for (size_t index = 0; index < events.size(); ++index) {
+      Event& event = events[index];
+      if (event.type == Type::kEnter) {
+        Enter(event);
+      } else if (event.type == Type::kExit) {
+        Exit(events, index);
+      } else if (event.type == Type::kEnd && std::exchange(event.value, 0) != 0) {
+        with_closes_.insert(with_closes_.end(), &events[std::exchange(copied, index)], &event);
+        CloseAll(event);
+      }
+    }
+    if (with_closes_.empty()) return;
+    with_closes_.insert(with_closes_.end(), events.begin() + copied, events.end());
+    harvest.events = with_closes_;
+  }
+
+ private:
+  void Enter(Event& event) {
+    if (event.op != Op::kRead && event.op != Op::kWrite && event.op != Op::kConnect) return;
+    if (event.value > 0) descriptors_.Use(event.thread, event.value - 1, event.object);
+    event.value = 0;
+  }
+
+  void Exit(std::span<Event> events, size_t index) {
+    Event& event = events[index];
+    if (event.flags >= FLAG_COUNTED) overlaps_.Check(index);
+    if (event.op == Op::kAccept && event.value >= 0)
+      descriptors_.Use(event.thread, event.value, event.object);
+    if (event.op != Op::kClose) return;
+    event.object = descriptors_.Close(event.thread, event.position - 1, event.object);
+    event.position = 0;
+    Event& entry = events[index == 0 ? 0 : index - 1];
+    if (entry.type == Type::kEnter && entry.thread == event.thread) entry.object = event.object;
+  }
+
+  // The kernel closes the descriptors of a process that ends.
+  void CloseAll(const Event& end) {
+    for (const Id object : descriptors_.CloseAll(end.thread)) {
+      for (const Type type : {Type::kEnter, Type::kExit})
+        with_closes_.push_back(
+            {end.time, end.thread, object, 0, 0, type, Op::kClose, 0, SYS_exit_group});
+    }
+  }
+
+  Descriptors descriptors_;
+  Overlaps overlaps_;
+  std::vector<Event> with_closes_;
+};
+
+}  // namespace
+
+std::unique_ptr<Extension> CompleteCalls(Catalog& catalog) {
+  return std::make_unique<Calls>(catalog);
+}
+
+}  // namespace stitch
