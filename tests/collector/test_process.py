@@ -121,7 +121,8 @@ def test_a_pid_namespace_with_another_inside_and_reused_pids(tmp_path, workload)
     )
     trace = Trace(tmp_path / "a")
     workloads = [t for t in trace.threads if t["name"] == "workload" and t["traced"]]
-    assert [t["pid"] for t in workloads] == [500, 500, 500, 502]
+    # A thread of the collector may take a number in between.
+    assert [t["pid"] for t in workloads][:3] == [500] * 3 and 502 <= workloads[3]["pid"] < 510
     assert len({t["process"] for t in workloads}) == 4
     assert 0 not in trace.traced("tid")
     assert trace.traced("name") <= {"sh", "grep", "sleep", "unshare", "workload"}
@@ -309,7 +310,10 @@ def test_only_observing_programs_are_loaded(record):
             f"cat {folder}/*", shell=True, capture_output=True, text=True
         ).stdout.splitlines()
     kinds = {line for line in lines if line.startswith(("prog_type", "link_type"))}
-    assert kinds == {"prog_type:\t26", "link_type:\traw_tracepoint"}  # 26 is BPF_PROG_TYPE_TRACING.
+    # Uprobes, a timer, a raw tracepoint that is only run by hand, and tracepoints.
+    programs = {f"prog_type:\t{number}" for number in (2, 7, 17, 26)}
+    assert "prog_type:\t26" in kinds
+    assert kinds <= programs | {"link_type:\traw_tracepoint", "link_type:\tperf"}
 
 
 def test_no_payload_argument_or_environment_value_is_recorded(tmp_path):

@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import select
+import signal
 import socket
 import struct
 import subprocess
@@ -461,3 +462,48 @@ def test_reused_descriptors_and_addresses_get_new_ids(record, kind):
     for write, read in zip(writes, reads):
         assert write["object"]["kind"] == kind and write["object"]["key"] == read["object"]["key"]
         assert (write["position"], write["flags"]) == (read["position"], read["flags"]) == (0, [])
+
+
+@pytest.mark.parametrize("kind", ["tcp", "unix"])
+def test_a_process_that_ends_closes_what_it_used(record, kind):
+    client, server = tcp_pair()[:2] if kind == "tcp" else socket.socketpair()
+
+    def session():
+        server.recv(1)
+        Task(signal.pause)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    with record() as recorder:
+        child = in_child(session)
+        client.send(b"x")
+        os.waitpid(child, 0)
+    (read,) = [
+        e for e in recorder.trace.find(type="exit", op="read") if e["thread"]["pid"] == child
+    ]
+    (close,) = recorder.trace.find(type="exit", op="close", object=read["object"])
+    assert close["thread"]["pid"] == child
+    assert [e for e in recorder.trace.events if e["thread"] == close["thread"]][-1]["type"] == "end"
+
+
+def test_a_close_is_never_that_of_the_descriptors_next_user(record):
+    """A descriptor is free for another thread well before its close returns."""
+
+    def churn(listener):
+        for _ in range(500):
+            client, server, _ = connect(listener)
+            exchange(client, server)
+            client.close()
+            server.close()
+
+    with record() as recorder:
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
+        for task in [Task(churn, listener) for listener in listeners]:
+            task.result()
+    users = {
+        e["object"]["id"]: e["thread"]
+        for e in recorder.trace.find(type="exit", op="write", value=5)
+    }
+    closes = [e for e in recorder.trace.find(type="exit", op="close") if e["object"]]
+    closes = [e for e in closes if e["object"]["id"] in users]
+    assert all(e["thread"] == users[e["object"]["id"]] for e in closes)
+    assert len(closes) >= 0.99 * len(users) and len(users) >= 1500

@@ -1,6 +1,7 @@
 """Wakes, switches, futexes and file locks, as the kernel side reports them."""
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -15,6 +16,7 @@ from tracing import (
     FUTEX_PRIVATE,
     FUTEX_WAIT,
     FUTEX_WAKE,
+    LIBC,
     SYS_FUTEX,
     Task,
     compile_workload,
@@ -350,3 +352,20 @@ def test_a_poll_has_its_timeout_rounded_down(record):
 def test_a_word_in_the_waiters_own_stack_is_marked(record, workload):
     waits = record("--", workload, "local").finish().find(type="enter", op="futex_wait")
     assert [e["flags"] for e in waits] == [["timed", "on_stack"], ["timed"]]
+
+
+@pytest.mark.parametrize("number", [449, 455], ids=["futex_waitv", "futex_wait"])
+def test_the_newer_futex_calls_have_their_futex(record, number):
+    word = address_of(memory := mmap.mmap(-1, 4096, mmap.MAP_PRIVATE))
+    memory[0], flags, anyone = 2, 2 | FUTEX_PRIVATE, 0xFFFFFFFF
+    vector = (ctypes.c_uint64 * 3)(2, word, flags)
+    first = (ctypes.addressof(vector), 1, 0, 0) if number == 449 else (word, 2, anyone, flags)
+    if LIBC.syscall(number, 0, 0, 0, 0, 0, 0) < 0 and ctypes.get_errno() == errno.ENOSYS:
+        pytest.skip("this kernel does not have the call")
+    with record() as recorder:
+        waiter = Task(LIBC.syscall, number, *map(ctypes.c_size_t, (*first, 0, 0)))
+        wait_blocked(waiter.native_id, number)
+        assert futex(word, FUTEX_WAKE | FUTEX_PRIVATE, 77) == 1
+        waiter.result()
+    (wake,) = recorder.trace.find(type="enter", op="futex_wake", value=77)
+    assert recorder.trace.find(type="enter", op="futex_wait", object=wake["object"], value=2)

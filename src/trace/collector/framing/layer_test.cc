@@ -351,6 +351,10 @@ TEST(Redis, CountsNestedValues) {
   EXPECT_EQ(server.ByteByByte(kOut, "|1\r\n+a\r\n+b\r\n:1\r\n-ERR no\r\n"), "BEBE?");
 }
 
+TEST(Redis, KnowsCommandsThatArePlainLines) {
+  EXPECT_EQ(Server().Reads("INCR a\r\nINCR b\r\n"), "BE BE");
+}
+
 TEST(Redis, ASubscriptionAnswersNothingWhileItLasts) {
   Server server;
   EXPECT_EQ(server.Reads(Command({"subscribe", "a"})), "push");

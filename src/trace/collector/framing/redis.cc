@@ -28,6 +28,17 @@ std::string_view FirstWord(const Transfer& transfer) {
   return !head.empty() && absl::ascii_isalpha(head[0]) ? head.substr(0, head.find('\r')) : "";
 }
 
+// A command may also be a plain line. Memcached's are alike, but never in capitals.
+bool StartsWithCommand(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  const std::string_view word = head.substr(0, head.substr(0, 8).find(' '));
+  return !FirstWord(transfer).empty() ||
+         (!head.empty() && absl::ascii_isupper(head[0]) && transfer.EndsWith("\r\n") &&
+          IsAnyOf(word,
+                  {"GET", "SET", "DEL", "INCR", "DECR", "INCRBY", "MGET", "MSET", "HGET", "HSET",
+                   "LPUSH", "RPUSH", "LPOP", "RPOP", "SADD", "ZADD", "EXISTS", "EXPIRE", "EVAL"}));
+}
+
 bool Subscribes(std::string_view command) {
   return IsAnyOf(command, {"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"});
 }
@@ -87,7 +98,7 @@ class Redis : public OrderedFramer {
   };
 
   bool BeginsRequest(const Transfer& transfer) const override {
-    return !FirstWord(transfer).empty();
+    return StartsWithCommand(transfer);
   }
 
   void Restart() override { request_ = reply_ = {}; }
@@ -194,7 +205,7 @@ class Redis : public OrderedFramer {
 
 std::unique_ptr<Framer> RecogniseRedis(const Transfer& transfer, Side client) {
   const bool redis =
-      transfer.side == client ? !FirstWord(transfer).empty() : Redis::IsPublished(transfer);
+      transfer.side == client ? StartsWithCommand(transfer) : Redis::IsPublished(transfer);
   return redis ? std::make_unique<Redis>(client) : nullptr;
 }
 

@@ -47,7 +47,7 @@ struct copying {
   u32 vector_left;
   u32 offset;
   u32 bytes;
-  u32 allowance;  // Unless `walking`.
+  u32 allowance;  // A walk may go past it.
   u32 written;
   u32 last;  // The place of the last excerpt, if `copied`.
   struct frame_walk walk;
@@ -166,7 +166,9 @@ static __always_inline bool copy_step(struct copying* copying) {
   u32 skip = copying->allowance == 0 && rest > TAIL_BYTES ? rest - TAIL_BYTES : 0;
   if (copying->walking) {
     most = copying->skipped ? AFTER_SKIP_BYTES : WALKED_BYTES;
-    skip = is_inside_data(&copying->walk) ? copying->walk.left : 0;
+    // Another protocol's bytes can pass for a header or two.
+    bool may_skip = copying->walk.trust >= H2_TRUSTED || copying->allowance == 0;
+    skip = may_skip && is_inside_data(&copying->walk) ? copying->walk.left : 0;
   }
   if (skip) {
     if (skip > bytes) skip = bytes;
