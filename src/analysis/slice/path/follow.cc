@@ -13,6 +13,7 @@ constexpr int kMaxNesting = 3;
 constexpr size_t kMaxWaits = 255;
 // A chain is walked span by span so far, and sampled from there on.
 constexpr int kMaxChainSpans = 384;
+constexpr int kStepsPerChain = 64;
 constexpr int kMaxIdleSearch = 128;
 // A shorter sleep is a pause in the work, and a shorter run is no stall of a loop.
 constexpr Nanos kShortestRest = 50 * kMicrosecond;
@@ -40,6 +41,7 @@ bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
 }  // namespace
 
 bool PathFinder::IsLoop(const Thread& thread) const {
+  if (IsTask(thread)) return false;
   const Process* process = host_.processes.Find(thread.info.process);
   return thread.link.juggles || (process != nullptr && Migrates(*process));
 }
@@ -110,7 +112,8 @@ void PathFinder::AddInputWait(Nanos begin, Nanos end, const Activity& activity) 
 // `owner` names a holder. Where that was itself in a long wait, the time goes on to what ended it.
 void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   const bool waits = owner.doing == Kind::kNetwork || owner.doing == Kind::kLock ||
-                     owner.doing == Kind::kWait || owner.doing == Kind::kIpc;
+                     owner.doing == Kind::kWait || owner.doing == Kind::kIpc ||
+ (owner.doing == Kind::kSleep && owner.lock == 0);
   const Thread* holder =
       waits && end > begin && steps_ > 0 ? host_.threads.Find(owner.holder) : nullptr;
   if (holder == nullptr || begin >= visible_until_) return Add(begin, end, owner);
@@ -125,8 +128,11 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
   }
   const bool on_socket = activity.state == State::kSocket || activity.state == State::kPoll;
-  if (activity.state == State::kPoll && IsLoop(*holder)) {
-    owner.doing = Kind::kWait;
+  const bool polled = activity.state == State::kPoll || activity.timeout_bits != 0;
+  if (polled && IsLoop(*holder)) {
+    // A loop that is idle holds no lock, unless a lock's own word says so.
+    if (owner.kind == Kind::kLock && owner.lock == 0) owner.kind = Kind::kWait;
+    if (activity.state == State::kPoll) owner.doing = Kind::kWait;
     return Add(begin, end, owner);
   }
   if (!IsWait(activity.state) || whole.end - whole.begin < kLongWait) return Add(begin, end, owner);
@@ -194,10 +200,31 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   if (wait == 0) return false;
   AddQueued(timeline, woken, to);
   behind_ = wait;
+  steps_ -= kStepsPerChain;
   const Nanos reached = WalkChain(from, woken, to);
   behind_ = 0;
   thread_ = thread.id;
   Add(from, reached, parked);
+  return true;
+}
+
+// Every wake between tasks is recorded, so a task's wait is what led up to its wake, whoever did
+// that. Says whether [begin, end) was explained so.
+bool PathFinder::AddWoken(Nanos begin, Nanos end, const Activity& wait) {
+  if (thread_ < kFirstTaskId || wait.other == 0 || end - begin < kLongWait || steps_ <= 0 ||
+      behind_ != 0 || in_order_) {
+    return false;
+  }
+  const Id task = thread_;
+  const Owner owner = {.actor = task, .holder = wait.other, .kind = Kind::kWait};
+  behind_ = WaitIndex(owner);
+  if (behind_ == 0) return false;
+  steps_ -= kStepsPerChain;
+  thread_ = wait.other;
+  const Nanos reached = WalkChain(begin, end, end);
+  behind_ = 0;
+  thread_ = task;
+  Add(begin, reached, {.actor = task, .kind = Kind::kWait});
   return true;
 }
 

@@ -238,13 +238,16 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
       return AddQueued(begin, end, activity);
     case State::kPoll:
     case State::kSocket:
+      if (AddWoken(begin, end, activity)) return;
       if (activity.other != 0 && activity.reason == Reason::kNone)
         return AddWakers(begin, end, activity);
       if (end - begin >= kLongestWake) return AddInputWait(begin, end, activity);
       owner = {.actor = thread_, .kind = Kind::kRunqueue};
       break;
-    case State::kBlocked:
     case State::kWait:
+      if (AddWoken(begin, end, activity)) return;
+      [[fallthrough]];
+    case State::kBlocked:
     case State::kPipe:
       return AddWakers(begin, end, activity);
     default:

@@ -85,6 +85,7 @@ class PathFinder {
   void AddInputWait(Nanos begin, Nanos end, const Activity& activity);
   void AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper, Interval sleep);
   bool AddParked(const Thread& thread, Nanos from, Nanos to);
+  bool AddWoken(Nanos begin, Nanos end, const Activity& wait);
   Nanos WalkChain(Nanos floor, Nanos end, Nanos acted);
   Nanos SampleChain(const Timeline& timeline, Nanos floor, Nanos end);
   void KeepOrder(Nanos begin, Nanos end);

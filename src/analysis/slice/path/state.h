@@ -14,7 +14,7 @@ struct Reading {
   Id socket = 0;
   uint32_t last = 0;     // The position of its last byte.
   bool answer = false;   // The thread had written to this server, and not yet heard from it.
-  bool awaited = false;  // It came after a long sleep of the thread, or long after that write.
+  bool awaited = false;  // It came after a long sleep of the thread, or long after the last write.
 };
 
 // Bytes that may have ended a long wait of their reader, and whose trail is yet to be filed.

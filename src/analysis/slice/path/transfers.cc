@@ -17,6 +17,7 @@ constexpr Nanos kMostAhead = 2 * kSecond;
 constexpr Nanos kFullLength = 16 * kMillisecond;
 // Writes of a busy thread share the trail of the first, within this part of its length.
 constexpr int kSharedPart = 16;
+constexpr Nanos kLongestShared = 10 * kMillisecond;
 constexpr size_t kWritingsSearched = 16;
 constexpr size_t kMaxReplies = 4096;
 
@@ -90,8 +91,8 @@ void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
   const OpenHop* oldest = process.serving.empty() ? nullptr : host.hops.Find(process.serving[0]);
   if (oldest != nullptr && host.now - oldest->start < kLongWait) return;
   process.seen = process.wrote_late = host.now;
-  const Nanos busy = thread.entered - thread.sched.rested;
-  if (!Extend(path.messages, writing, thread.entered - busy / kSharedPart) &&
+  const Nanos busy = thread.entered - BusySince(thread);
+  if (!Extend(path.messages, writing, thread.entered - std::min(busy / kSharedPart, kLongestShared)) &&
       Spend(host, path.for_messages, kTimePerMessage,
             std::max(busy, thread.entered - object.path.wrote))) {
     path.messages.push_back(writing);

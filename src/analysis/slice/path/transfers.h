@@ -18,9 +18,13 @@ inline constexpr Nanos kLongestTrail = 8 * kSecond;
       arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
   const bool answer = (std::exchange(object.path.asker, 0) == thread.id) & !object.info.accepted;
   const bool awaited = std::exchange(thread.sched.unread, false) |
-                       (!object.info.accepted & (arrived - object.path.wrote >= kLongWait));
+                       (arrived - object.path.wrote >= kLongWait);
   host.path.readings.emplace_back() = {
       host.now, arrived, thread.id, object.id, read.position + read.value - 1, answer, awaited};
+}
+
+inline Nanos BusySince(const Thread& thread) {
+  return IsTask(thread) ? thread.sched.dispatched : thread.sched.rested;
 }
 
 void NoteLateWrite(Host& host, const Thread& thread, const Object& object);
@@ -33,7 +37,7 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
   if (write.value <= 0) return;
   object.path.position = write.position;
   object.path.size = write.value;
-  if (thread.entered - std::min(object.path.wrote, thread.sched.rested) >= kLongWait) {
+  if (thread.entered - std::min(object.path.wrote, BusySince(thread)) >= kLongWait) {
     NoteLateWrite(host, thread, object);
   }
   object.path.wrote = thread.entered;
