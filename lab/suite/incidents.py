@@ -265,7 +265,9 @@ def lock_behind_futures(run: Run) -> None:
     )
 
 
-def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) -> None:
+def _row_lock(
+    run: Run, database: Json, holder_query: str, holder_field: str, pool: int = 16
+) -> None:
     """A session of a batch job updates the most popular accounts and dawdles before it commits."""
     cursor = run.enter_context(connect_database(database).cursor())
     cursor.execute(holder_query)
@@ -278,7 +280,7 @@ def _row_lock(run: Run, database: Json, holder_query: str, holder_field: str) ->
         time.sleep(seconds)
         cursor.execute("commit")
 
-    front = proxies.nginx(run, [middle.python(run, [database | {"pool": 16}])])
+    front = proxies.nginx(run, [middle.python(run, [database | {"pool": pool}])])
     truth = {"host": database["host"], "kind": "lock", "holder": holder}
     inject(run, [front], truth, hold, front=FRONT, zipf=1.3)
 
@@ -292,6 +294,12 @@ def postgres_row_lock(run: Run) -> None:
 def mariadb_row_lock(run: Run) -> None:
     query = "select tid from information_schema.processlist where id = connection_id()"
     _row_lock(run, stores.mariadb(run), query, "tid")
+
+
+@proxied
+def row_lock_fills_a_pool(run: Run) -> None:
+    """Most slow requests never meet the lock. They wait for a connection of those that do."""
+    _row_lock(run, stores.postgres(run), "select pg_backend_pid()", "pid", pool=3)
 
 
 def slow_redis(run: Run, cache: Json, service: str) -> None:

@@ -113,7 +113,7 @@ void PathFinder::AddInputWait(Nanos begin, Nanos end, const Activity& activity) 
 void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   const bool waits = owner.doing == Kind::kNetwork || owner.doing == Kind::kLock ||
                      owner.doing == Kind::kWait || owner.doing == Kind::kIpc ||
- (owner.doing == Kind::kSleep && owner.lock == 0);
+                     (owner.doing == Kind::kSleep && owner.lock == 0);
   const Thread* holder =
       waits && end > begin && steps_ > 0 ? host_.threads.Find(owner.holder) : nullptr;
   if (holder == nullptr || begin >= visible_until_) return Add(begin, end, owner);

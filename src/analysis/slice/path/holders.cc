@@ -194,7 +194,9 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
   // A word of the sleeper's own may stand for a lock or a pool.
-  const bool in_turn = wait.state == State::kWait && (object == nullptr || !object->futex.shared);
+  const Thread* last = host_.threads.Find(wait.other);
+  const bool in_turn = wait.state == State::kWait && (object == nullptr || !object->futex.shared) &&
+                       last != nullptr && last->link.reads_requests;
   Nanos before = end;
   int steps = 0;
   for (Id waker = still_locked && wait.other == 0 ? object->futex.acquirer : wait.other;
@@ -211,8 +213,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         waker = doing.other;
         return false;
       }
-      const bool idle = (convoy || (in_turn && holder->link.reads_requests)) &&
-                        to - from >= kShortestEviction &&
+      const bool idle = (convoy || in_turn) && to - from >= kShortestEviction &&
                         WasIdle(host_, *holder, doing, {from, to});
       const Passage* release = idle ? SkippedRelease(host_, *holder, {begin, to}, before) : nullptr;
       if (release != nullptr && (convoy || release->time > to - kLongestHandOver)) {
@@ -222,6 +223,8 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         waker = release->waker;
         return false;
       }
+      // It held nothing, and who did is not known.
+      if (idle && convoy) return false;
       Owner held = owner;
       held.holder = holder->id == thread_ ? 0 : holder->id;
       held.doing = KindOf(AsHolder(doing, to - from));

@@ -92,7 +92,8 @@ void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
   if (oldest != nullptr && host.now - oldest->start < kLongWait) return;
   process.seen = process.wrote_late = host.now;
   const Nanos busy = thread.entered - BusySince(thread);
-  if (!Extend(path.messages, writing, thread.entered - std::min(busy / kSharedPart, kLongestShared)) &&
+  if (!Extend(path.messages, writing,
+              thread.entered - std::min(busy / kSharedPart, kLongestShared)) &&
       Spend(host, path.for_messages, kTimePerMessage,
             std::max(busy, thread.entered - object.path.wrote))) {
     path.messages.push_back(writing);
