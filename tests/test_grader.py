@@ -6,7 +6,7 @@ from lab.grade.entries import compare_entries
 from lab.grade.graphs import score_graphs
 from lab.grade.holders import score_holders
 from lab.grade.truth import Truth
-from lab.grade.verdict import judge
+from lab.grade.verdict import Grade, judge
 
 INCIDENT = {
     "type": "incident",
@@ -139,7 +139,35 @@ def test_true_verdict_passes():
 
 @pytest.mark.parametrize(
     "change",
-    [{"host": "front"}, {"kind": "queue"}, {"lock": "0x1040"}, {"holder": None}, {"share": 0.85}],
+    [{"host": "front"}, {"kind": "queue"}, {"lock": "0x1040"}, {"holder": None}],
 )
 def test_wrong_verdict_fails(change):
     assert not judge(Truth([INCIDENT]), {"causes": [CAUSE | change, CAUSE]}).right
+
+
+@pytest.mark.parametrize(
+    "change, grade",
+    [({}, Grade.RIGHT), ({"kind": "queue"}, Grade.VAGUE), ({"host": "front"}, Grade.WRONG)],
+)
+def test_a_verdict_in_the_right_place_is_vague(change, grade):
+    assert judge(Truth([INCIDENT]), {"causes": [CAUSE | change]}).grade is grade
+
+
+@pytest.mark.parametrize(
+    "share, direct, fits", [(0.6, 0.6, True), (1, 0.6, True), (1, 1, False), (0.45, 0.45, False)]
+)
+def test_shares_are_held_against_what_the_application_logged(share, direct, fits):
+    """Of a rise of 100, it logged 60 as lost to the incident."""
+    lines = [
+        INCIDENT | {"name": "hold"},
+        {"type": "client", "request": 1, "start_ns": 0, "latency_ns": 10},
+        {"type": "client", "request": 2, "start_ns": 5, "latency_ns": 110},
+        {"type": "delay", "request": 2, "incident": "hold", "ns": 60},
+    ]
+    why = {
+        "causes": [CAUSE | {"share": share, "direct_ns": 100 * direct}],
+        "rise_ns": 100,
+        "baseline": {"from_ns": 0, "to_ns": 5},
+        "range": {"from_ns": 5, "to_ns": 10},
+    }
+    assert judge(Truth(lines), why).right == fits

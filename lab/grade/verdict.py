@@ -1,20 +1,36 @@
 """Checks what `stitch why` says against the incidents that were injected."""
 
 from dataclasses import dataclass
+from enum import Enum
 from statistics import mean
-from typing import Any
+from typing import Any, Optional
 
 from lab.grade.truth import Json, Truth
 
 SHARE_TOLERANCE = 0.10
 
 
+class Grade(Enum):
+    RIGHT = "right"  # The true cause is first, or a calm run has none.
+    VAGUE = "vague"  # The first cause is only in the right place.
+    SILENT = "silent"  # An incident got no cause.
+    WRONG = "wrong"
+
+
 @dataclass(frozen=True)
 class Verdict:
-    named: bool  # The true cause is first, or a calm run has none.
-    right: bool  # And every true cause has its share.
+    grade: Grade
     detail: str
+    shares_fit: bool = True  # With what the applications logged.
     real_rise: bool = False  # A calm run got a culprit, but its clients did see that rise.
+
+    @property
+    def named(self) -> bool:
+        return self.grade is Grade.RIGHT
+
+    @property
+    def right(self) -> bool:
+        return self.named and self.shares_fit
 
 
 def _allows(wanted: Any, got: Any) -> bool:
@@ -22,7 +38,7 @@ def _allows(wanted: Any, got: Any) -> bool:
 
 
 def _differences(incident: Json, cause: Json) -> list[str]:
-    fields = [name for name in ("kind", "tier", "host", "thread") if name in incident]
+    fields = [name for name in ("kind", "tier", "host", "thread", "function") if name in incident]
     wrong = [name for name in fields if not _allows(incident[name], cause.get(name))]
     if "lock" in incident:
         offset = int(cause.get("lock") or "0", 16) - int(incident["lock"], 16)
@@ -33,6 +49,13 @@ def _differences(incident: Json, cause: Json) -> list[str]:
         if not _allows(wanted, holder.get(name)):
             wrong.append(f"holder.{name}")
     return wrong
+
+
+def _in_place(incident: Json, cause: Json) -> bool:
+    """It is on the true host, or names no host and is in the true tier."""
+    if "host" in incident and cause.get("host") is not None:
+        return _allows(incident["host"], cause["host"])
+    return "tier" in incident and _allows(incident["tier"], cause.get("tier"))
 
 
 def _brief(line: Json) -> str:
@@ -52,23 +75,42 @@ def _latency(clients: list[Json]) -> float:
     return float(mean(line["latency_ns"] for line in clients)) if clients else 0
 
 
-def true_share(truth: Truth, incident: Json) -> float:
-    if "share" in incident or len(truth.incidents) == 1:
-        return float(incident.get("share", 1))
-    tail = _tail(truth, incident["from_ns"], incident["to_ns"])
-    rise = _latency(tail) - _latency(_tail(truth, 0, incident["from_ns"]))
+def logged_share(truth: Truth, incident: Json, why: Json) -> Optional[float]:
+    """The part of the rise that the applications logged as lost directly to the incident."""
+    delays = [delay for delay in truth.delays if delay["incident"] == incident["name"]]
+    if not delays:
+        return None
+    tail, calm = (_tail(truth, why[p]["from_ns"], why[p]["to_ns"]) for p in ("range", "baseline"))
+    rise = _latency(tail) - _latency(calm)
+    if rise <= 0:
+        return None
     requests = {line["request"] for line in tail}
-    lost = sum(
-        delay["ns"]
-        for delay in truth.delays
-        if delay["incident"] == incident["name"] and delay["request"] in requests
-    )
-    return float(lost / len(tail) / rise)
+    lost = sum(delay["ns"] for delay in delays if delay["request"] in requests)
+    return min(float(lost / len(tail) / rise), 1)
+
+
+def _share_misses(truth: Truth, incident: Json, why: Json) -> list[str]:
+    fitting = [cause for cause in why["causes"] if not _differences(incident, cause)]
+    fitting = fitting[:1] if "kind" in incident else fitting
+    if not fitting:
+        return [f"lacks {_brief(incident)}"]
+    share = sum(cause["share"] for cause in fitting)
+    if "share" in incident:
+        fits = abs(share - incident["share"]) <= SHARE_TOLERANCE
+        return [] if fits else [f"share {share:.2f}, truly {incident['share']:.2f}"]
+    logged = logged_share(truth, incident, why)
+    if logged is None:
+        return []
+    # The waits that it caused upstream are in no log, so its whole share may be larger.
+    direct = sum(cause["direct_ns"] for cause in fitting) / why["rise_ns"]
+    if direct - SHARE_TOLERANCE <= logged <= share + SHARE_TOLERANCE:
+        return []
+    return [f"share {share:.2f} and direct {direct:.2f}, but {logged:.2f} was logged"]
 
 
 def _judge_calm(truth: Truth, why: Json) -> Verdict:
     if not why["causes"]:
-        return Verdict(True, True, "no culprit")
+        return Verdict(Grade.RIGHT, "no culprit")
     during, before = (
         _latency(_tail(truth, why[name]["from_ns"], why[name]["to_ns"]))
         for name in ("range", "baseline")
@@ -77,7 +119,7 @@ def _judge_calm(truth: Truth, why: Json) -> Verdict:
         f"named {_brief(why['causes'][0])} for a rise of {why['rise_ns'] / 1e6:.2f} ms; "
         f"the clients' p99 went from {before / 1e6:.2f} to {during / 1e6:.2f} ms"
     )
-    return Verdict(False, False, detail, real_rise=during - before > why["rise_ns"] / 2)
+    return Verdict(Grade.WRONG, detail, real_rise=during - before > why["rise_ns"] / 2)
 
 
 def judge(truth: Truth, why: Json) -> Verdict:
@@ -85,19 +127,16 @@ def judge(truth: Truth, why: Json) -> Verdict:
         return _judge_calm(truth, why)
     causes = why["causes"]
     if not causes:
-        return Verdict(False, False, f"no culprit; wanted {_brief(truth.incidents[0])}")
-    shares = [(true_share(truth, incident), incident) for incident in truth.incidents]
-    largest, main = max(shares, key=lambda pair: pair[0])
-    leaders = [incident for share, incident in shares if share >= largest - SHARE_TOLERANCE]
-    if all(_differences(incident, causes[0]) for incident in leaders):
-        wrong = ", ".join(_differences(main, causes[0]))
-        return Verdict(False, False, f"wrong {wrong}: {_brief(causes[0])}; wanted {_brief(main)}")
-    right, details = True, [_brief(causes[0])]
-    for share, incident in shares:
-        fitting = [cause["share"] for cause in causes if not _differences(incident, cause)]
-        got = sum(fitting[:1] if "kind" in incident else fitting)
-        right &= abs(got - share) <= SHARE_TOLERANCE
-        details.append(f"share {got:.2f}, truly {share:.2f}")
-    if not right:
-        details += [f"then {cause['share']:.2f} {_brief(cause)}" for cause in causes[1:3]]
-    return Verdict(True, right, "; ".join(details))
+        return Verdict(Grade.SILENT, f"no culprit; wanted {_brief(truth.incidents[0])}")
+    first = causes[0]
+    if all(_differences(incident, first) for incident in truth.incidents):
+        near = [incident for incident in truth.incidents if _in_place(incident, first)]
+        wanted = (near or truth.incidents)[0]
+        detail = (
+            f"{', '.join(_differences(wanted, first))}: {_brief(first)}; wanted {_brief(wanted)}"
+        )
+        return Verdict(Grade.VAGUE if near else Grade.WRONG, detail)
+    misses = [miss for each in truth.incidents for miss in _share_misses(truth, each, why)]
+    others = [f"then {cause['share']:.2f} {_brief(cause)}" for cause in causes[1:3]]
+    details = [f"{first['share']:.2f} {_brief(first)}", *misses, *(others if misses else [])]
+    return Verdict(Grade.RIGHT, "; ".join(details), shares_fit=not misses)

@@ -3,13 +3,63 @@
 #include <algorithm>
 
 namespace stitch {
+namespace {
 
-void AddBand(const Profile::Band& band, double weight, Amounts& amounts) {
-  for (const auto& row : band.rows) {
-    Amount& amount = amounts[row.owner];
-    amount.ns += weight * static_cast<double>(row.ns);
-    if (weight > 0 && row.example.ns > 0) amount.examples.push_back(row.example);
+constexpr double kLeastNeighbours = 10;
+
+// Takes up to `loss` from the amounts in proportion, and returns what is left of it.
+double Take(double loss, const std::vector<Amount*>& amounts) {
+  double total = 0;
+  for (const Amount* amount : amounts) total += amount->ns;
+  if (total <= 0) return loss;
+  for (Amount* amount : amounts) amount->Scale(std::max(1 - loss / total, 0.0));
+  return std::max(loss - total, 0.0);
+}
+
+}  // namespace
+
+void Amount::Add(const Amount& other, double part) {
+  if (part <= 0) return;
+  ns += other.ns * part;
+  inferred += other.inferred * part;
+  examples.insert(examples.end(), other.examples.begin(), other.examples.end());
+  for (const auto& [owner, time] : other.via) via[owner] += time * part;
+}
+
+void Amount::Scale(double factor) {
+  ns *= factor;
+  inferred *= factor;
+  for (auto& [owner, time] : via) time *= factor;
+}
+
+Typical TypicalAround(const Profile& profile, double percentile) {
+  const auto requests = static_cast<double>(profile.latencies.Count());
+  const double rank = requests * percentile / 100;
+  const double reach = std::max(std::min((requests - rank) / 2, requests / 20), kLeastNeighbours);
+  // Of few requests, the very slowest would outweigh those at the percentile.
+  const double last = std::min(rank + reach, (rank + requests) / 2);
+  Typical typical;
+  double below = 0;
+  double taken = 0;
+  for (const auto& [index, band] : profile.bands) {
+    const auto count = static_cast<double>(band.requests);
+    const double overlap = std::min(below + count, last) - std::max(below, rank - reach);
+    below += count;
+    if (overlap <= 0) continue;
+    taken += overlap;
+    for (const auto& [route, hops] : band.hops) typical.calls[route] += overlap / count * hops;
+    for (const auto& row : band.rows) {
+      Amount& amount = typical.amounts[row.owner];
+      amount.ns += overlap / count * static_cast<double>(row.ns);
+      amount.inferred += overlap / count * static_cast<double>(row.inferred);
+      if (row.example.ns > 0) amount.examples.push_back(row.example);
+    }
   }
+  const double factor =
+      profile.latencies.Percentile(percentile) / std::max(Total(typical.amounts), 1.0);
+  for (auto& [owner, amount] : typical.amounts) amount.Scale(factor);
+  for (auto& [route, calls] : typical.calls) calls /= taken;
+  return typical;
 }
 
 double Total(const Amounts& amounts) {
@@ -24,25 +74,26 @@ double Sum(const Items& items) {
   return sum;
 }
 
-void KeepGains(Amounts& amounts) {
-  struct Sums {
-    double net = 0;
-    double gained = 0;
-  };
-  std::map<Group, Sums> groups;
-  for (const auto& [owner, amount] : amounts) {
-    Sums& sums = groups[GroupOf(owner)];
-    sums.net += amount.ns;
-    sums.gained += std::max(amount.ns, 0.0);
+Amounts Gains(Amounts now, const Amounts& before) {
+  using OnHost = std::pair<Group, std::string_view>;
+  std::map<OnHost, std::vector<Amount*>> on_host;
+  std::map<Group, std::vector<Amount*>> in_group;
+  for (auto& [owner, amount] : now) {
+    on_host[{GroupOf(owner), owner.host}].push_back(&amount);
+    in_group[GroupOf(owner)].push_back(&amount);
   }
-  for (auto at = amounts.begin(); at != amounts.end();) {
-    const Sums& sums = groups[GroupOf(at->first)];
-    if (at->second.ns <= 0 || sums.net <= 0) {
-      at = amounts.erase(at);
-    } else {
-      (at++)->second.ns *= sums.net / sums.gained;
-    }
+  std::map<OnHost, double> losses;
+  for (const auto& [owner, amount] : before) {
+    const auto same = now.find(owner);
+    losses[{GroupOf(owner), owner.host}] +=
+        same == now.end() ? amount.ns : Take(amount.ns, {&same->second});
   }
+  for (const auto& [place, loss] : losses) {
+    const auto& [group, host] = place;
+    Take(Take(loss, on_host[place]), host.empty() ? in_group[group] : on_host[{group, ""}]);
+  }
+  std::erase_if(now, [](const auto& entry) { return entry.second.ns <= 0; });
+  return now;
 }
 
 }  // namespace stitch

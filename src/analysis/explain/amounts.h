@@ -9,7 +9,12 @@
 namespace stitch {
 
 struct Amount {
+  // Adds `part` of each of the other's times.
+  void Add(const Amount& other, double part);
+  void Scale(double factor);
+
   double ns = 0;
+  double inferred = 0;  // The part of `ns` that is reached through a link which is not proven.
   std::vector<Example> examples;
   std::map<Owner, double> via;  // The part of `ns` that was spent in waits which this owner caused.
 };
@@ -19,8 +24,12 @@ using Amounts = std::map<Owner, Amount>;
 using Group = std::pair<std::string_view, Kind>;
 inline Group GroupOf(const Owner& owner) { return {TierOf(owner), owner.kind}; }
 
-// Adds `weight` times the band's rows. Only added time brings examples.
-void AddBand(const Profile::Band& band, double weight, Amounts& amounts);
+// The mean request around a percentile, scaled to take as long as that percentile.
+struct Typical {
+  Amounts amounts;
+  std::map<std::string_view, double> calls;  // By the callee's route.
+};
+Typical TypicalAround(const Profile& profile, double percentile);
 
 double Total(const Amounts& amounts);
 
@@ -28,8 +37,8 @@ double Total(const Amounts& amounts);
 using Items = std::vector<const Amounts::value_type*>;
 double Sum(const Items& items);
 
-// Leaves only owners that gained. What an owner lost is taken from those of its tier and kind that
-// gained, since the same time may be under a thread in one period and under its tier in the other.
-void KeepGains(Amounts& amounts);
+// What each owner gained. The same time may be under a thread in one period and under its host or
+// tier in the other, so a loss is also taken from those. It is never taken from another host.
+Amounts Gains(Amounts now, const Amounts& before);
 
 }  // namespace stitch

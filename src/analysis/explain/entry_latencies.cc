@@ -2,12 +2,54 @@
 
 #include <algorithm>
 
-namespace stitch {
+#include "analysis/explain/summary_tables.h"
 
-EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
+namespace stitch {
+namespace {
+
+using Endpoints = std::vector<EntryLatencies::Endpoint>;
+
+// The first layout had no endpoints or failures, and began with a count that is less than this.
+constexpr uint64_t kSecondLayout = 127;
+
+// Null if there is no room for another.
+EntryLatencies::Endpoint* Find(Endpoints& endpoints, const Route& route, size_t most) {
+  const auto at = std::ranges::lower_bound(endpoints, route.id, {}, &EntryLatencies::Endpoint::id);
+  if (at != endpoints.end() && at->id == route.id) return &*at;
+  if (endpoints.size() >= most) return nullptr;
+  return &*endpoints.insert(at, {{}, route.id, EndpointName(route)});
+}
+
+void EncodeOutcomes(const Outcomes& outcomes, WireWriter& out) {
+  outcomes.histogram.Encode(out);
+  out.Signed(outcomes.slowest);
+  out.Varint(outcomes.failed);
+}
+
+}  // namespace
+
+Outcomes& Outcomes::operator+=(const Outcomes& other) {
   histogram += other.histogram;
   slowest = std::max(slowest, other.slowest);
+  failed += other.failed;
   return *this;
+}
+
+EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
+  Outcomes::operator+=(other);
+  for (const Endpoint& each : other.endpoints) {
+    if (Endpoint* own = Find(endpoints, {each.id, each.name}, kMostEndpointsMerged)) *own += each;
+  }
+  return *this;
+}
+
+void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& route, bool failed) {
+  Entry& own = At(entry);
+  own.Add(latency, failed);
+  if (route.id == 0) return;
+  if (Endpoint* endpoint = Find(own.endpoints, route, kMostEndpointsAdded)) {
+    endpoint->Add(latency, failed);
+  }
 }
 
 EntryLatencies::Entry& EntryLatencies::At(std::string_view entry) {
@@ -24,7 +66,7 @@ EntryLatencies::Entry& EntryLatencies::At(std::string_view entry) {
     At("") += displaced;
     at = find();
   }
-  return *entries_.insert(at, {std::string(entry)});
+  return *entries_.insert(at, {{}, std::string(entry)});
 }
 
 EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
@@ -32,37 +74,52 @@ EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
   return *this;
 }
 
-Histogram EntryLatencies::Of(EntryFilter entry) const {
-  Histogram sum;
-  for (const Entry& each : entries_) {
-    if (!entry || each.name == *entry) sum += each.histogram;
+Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
+  Outcomes sum;
+  for (const Entry& entry : entries_) {
+    if (traffic.entry && entry.name != *traffic.entry) continue;
+    if (!traffic.endpoint) {
+      sum += entry;
+      continue;
+    }
+    for (const Endpoint& endpoint : entry.endpoints) {
+      if (endpoint.name == *traffic.endpoint) sum += endpoint;
+    }
   }
   return sum;
 }
 
-Nanos EntryLatencies::SlowestOf(EntryFilter entry) const {
-  Nanos slowest = 0;
-  for (const Entry& each : entries_) {
-    if (!entry || each.name == *entry) slowest = std::max(slowest, each.slowest);
-  }
-  return slowest;
-}
-
 void EntryLatencies::Encode(WireWriter& out) const {
+  out.Varint(kSecondLayout);
   out.Varint(entries_.size());
   for (const Entry& entry : entries_) {
     out.String(entry.name);
-    entry.histogram.Encode(out);
-    out.Signed(entry.slowest);
+    EncodeOutcomes(entry, out);
+    out.Varint(entry.endpoints.size());
+    for (const Endpoint& endpoint : entry.endpoints) {
+      out.Fixed(endpoint.id);
+      out.String(endpoint.name == EndpointName({endpoint.id}) ? "" : endpoint.name);
+      EncodeOutcomes(endpoint, out);
+    }
   }
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
+  const uint64_t first = in.Varint();
+  const bool second_layout = first == kSecondLayout;
+  const auto outcomes = [&] {
+    return Outcomes{Histogram::Decode(in), in.Signed(), second_layout ? in.Varint() : 0};
+  };
   EntryLatencies decoded;
-  for (size_t left = in.Count(); left > 0; --left) {
+  for (uint64_t left = second_layout ? in.Count() : first; left > 0; --left) {
     Entry& entry = decoded.At(in.String());
-    entry.histogram = Histogram::Decode(in);
-    entry.slowest = in.Signed();
+    static_cast<Outcomes&>(entry) = outcomes();
+    for (size_t more = second_layout ? in.Count() : 0; more > 0; --more) {
+      Endpoint* endpoint =
+          Find(entry.endpoints, {in.Fixed<uint64_t>(), in.String()}, kMostEndpointsMerged);
+      Outcomes read = outcomes();
+      if (endpoint != nullptr) static_cast<Outcomes&>(*endpoint) = std::move(read);
+    }
   }
   return decoded;
 }

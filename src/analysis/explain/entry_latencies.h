@@ -5,36 +5,54 @@
 #include <string_view>
 #include <vector>
 
-#include "analysis/explain/histogram.h"
+#include "analysis/explain/profile.h"
 
 namespace stitch {
 
 // A tier at which requests entered, or nothing for all of them together.
 using EntryFilter = std::optional<std::string_view>;
 
-// Latencies by entry tier, since percentiles of unlike tiers do not mix.
+// How some requests ended.
+struct Outcomes {
+  void Add(Nanos latency, bool has_failed) {
+    histogram.Add(latency);
+    slowest = std::max(slowest, latency);
+    failed += has_failed ? 1 : 0;
+  }
+  Outcomes& operator+=(const Outcomes& other);
+
+  Histogram histogram;
+  Nanos slowest = 0;
+  uint64_t failed = 0;
+};
+
+// Latencies by entry tier and endpoint, since percentiles of unlike requests do not mix.
 class EntryLatencies {
  public:
-  struct Entry {
+  struct Endpoint : Outcomes {
+    uint64_t id = 0;
+    std::string name;  // As EndpointName gives it.
+  };
+  struct Entry : Outcomes {
     Entry& operator+=(const Entry& other);
 
     std::string name;
-    Histogram histogram;
-    Nanos slowest = 0;
+    std::vector<Endpoint> endpoints;  // By id. Some of its requests may be in none.
   };
   // Further ones, by the order of their names, share the empty name. So a sum does not depend on
   // the order of its parts.
   static constexpr size_t kMostNames = 64;
 
-  void Add(std::string_view entry, Nanos latency) {
-    Entry& own = At(entry);
-    own.histogram.Add(latency);
-    own.slowest = std::max(own.slowest, latency);
+  void Add(std::string_view entry, Nanos latency, const Route& route = {}, bool failed = false);
+  void Add(const Request& request) {
+    const Hop& root = request.nodes.front().hop;
+    Add(root.tier, request.latency, root.route, root.status == Status::kFailed);
   }
   EntryLatencies& operator+=(const EntryLatencies& other);
 
-  Histogram Of(EntryFilter entry) const;
-  Nanos SlowestOf(EntryFilter entry) const;
+  Outcomes OutcomesOf(const Traffic& traffic) const;
+  Histogram Of(EntryFilter entry) const { return OutcomesOf({entry}).histogram; }
+  Nanos SlowestOf(EntryFilter entry) const { return OutcomesOf({entry}).slowest; }
   // By name.
   const std::vector<Entry>& entries() const { return entries_; }
 

@@ -2,6 +2,7 @@
 // it then equals, until together they are heavy.
 #include <algorithm>
 
+#include "analysis/explain/frames.h"
 #include "analysis/explain/summary_tables.h"
 
 namespace stitch {
@@ -12,27 +13,37 @@ using Forget = void (*)(Key&);
 
 constexpr size_t kMaxBandRows = 128;
 constexpr size_t kMaxOpenRows = 256;
+constexpr size_t kMaxStacks = 48;
 
 // A lock's waiters are many and its holder is the news, so the waiter goes first.
-constexpr std::array<Forget, 7> kDetails = {[](Key& key) { key.tid = 0; },
-                                            [](Key& key) { key.thread = key.pid = 0; },
-                                            [](Key& key) { key.holder_tid = 0; },
-                                            [](Key& key) { key.holder = key.holder_pid = 0; },
-                                            [](Key& key) { key.lock = 0; },
-                                            [](Key& key) {
-                                              key.label = 0;
-                                              key.syscall = Segment::kNoSyscall;
-                                            },
-                                            [](Key& key) { key.host = 0; }};
+constexpr std::array<Forget, 8> kDetails = {
+    [](Key& key) { key.tid = key.felt.host = 0; },
+    [](Key& key) {
+      key.thread = key.pid = key.inner_pid = 0;
+      key.holder_task = 0;
+    },
+    [](Key& key) { key.holder_tid = key.ahead.host = 0; },
+    [](Key& key) { key.behind.host = 0; },
+    [](Key& key) { key.holder = key.holder_pid = key.holder_inner_pid = key.holder_unit = 0; },
+    [](Key& key) { key.lock = key.unit = 0; },
+    [](Key& key) {
+      key.label = 0;
+      key.syscall = Segment::kNoSyscall;
+      key.ahead = {};
+    },
+    [](Key& key) { key.host = 0; }};
 
 // Names stay, since a cause on every host of a tier has the same ones on each.
 void ForgetHost(Key& key) {
   key.host = key.tid = key.pid = key.holder_tid = key.holder_pid = 0;
-  key.lock = 0;
+  key.inner_pid = key.holder_inner_pid = key.unit = key.holder_unit = 0;
+  key.felt.host = key.behind.host = key.ahead.host = 0;
+  key.lock = key.holder_task = 0;
 }
 
 void Absorb(Row& row, const Row& other) {
   row.ns += other.ns;
+  row.inferred += other.inferred;
   row.example = std::max(row.example, other.example);
 }
 // A wait is reported anew in each window, so only an owner's latest counts.
@@ -44,6 +55,8 @@ void Absorb(OpenRow& row, const OpenRow& other) {
   row.hops += other.hops;
   row.ns += other.ns;
   row.longest = std::max(row.longest, other.longest);
+  for (const uint32_t hash : other.arrived.hashes) row.arrived.Add(hash);
+  for (const uint32_t hash : other.awaited.hashes) row.awaited.Add(hash);
 }
 
 // Replaces `to`, which may be `rows` itself.
@@ -80,7 +93,8 @@ class Scale {
 
  private:
   static bool Waits(const Key& owner) {
-    return owner.kind == Kind::kQueue || owner.kind == Kind::kWait || owner.doing == Kind::kNetwork;
+    return owner.kind == Kind::kQueue || owner.kind == Kind::kWait ||
+           owner.doing == Kind::kNetwork || owner.felt.known();
   }
 
   Nanos total_ = 0;
@@ -119,8 +133,16 @@ std::vector<Row> Fold(const BandTable& band) {
       band.rows, ForgetHost, [&](const Row& row) { return scale.Light(row.owner, host_time(row)); },
       rows);
   rows.insert(rows.end(), plain.begin(), plain.end());
+  const auto light = [&](const Row& row) { return scale.Light(row.owner, row.ns); };
   for (const Forget forget : kDetails) {
-    ForgetIf(rows, forget, [&](const Row& row) { return scale.Light(row.owner, row.ns); }, rows);
+    // Most details are absent from most bands.
+    const auto changes = [&](const Row& row) {
+      if (!light(row)) return false;
+      Key key = row.owner;
+      forget(key);
+      return key != row.owner;
+    };
+    if (std::ranges::any_of(rows, changes)) ForgetIf(rows, forget, light, rows);
   }
   if (rows.size() <= kMaxBandRows) return rows;
   ForgetIf(
@@ -146,6 +168,30 @@ std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits) {
     if (rows.size() > kMaxOpenRows) ForgetIf(rows, forget, light, rows);
   }
   return rows;
+}
+
+Samples Fold(const Samples& samples) {
+  // Each leaves a part of the text, which stays where it is.
+  constexpr std::array<void (*)(SampleKey&), 4> kSteps = {
+      [](SampleKey& key) { key.stack = OwnPart(key.stack); },
+      [](SampleKey& key) { key.place.host = {}; },
+      [](SampleKey& key) { key.stack = FirstFrame(key.stack); },
+      [](SampleKey& key) { key.stack = {}; }};
+  std::array<TimeByKind, 2> totals{};
+  const auto total = [&](const SampleKey& key) -> Nanos& {
+    return totals[key.of_holder][static_cast<size_t>(key.place.kind)];
+  };
+  for (const auto& [key, sampled] : samples) total(key) += sampled.ns;
+  Samples folded = samples;
+  for (const auto forget : kSteps) {
+    if (folded.size() <= kMaxStacks) break;
+    for (const auto& [key, sampled] : std::exchange(folded, {})) {
+      SampleKey kept = key;
+      if (sampled.ns < total(key) / (2 * kHeavyPart)) forget(kept);
+      folded[kept] += sampled;
+    }
+  }
+  return folded;
 }
 
 }  // namespace stitch

@@ -29,7 +29,11 @@ inline std::string_view OwnPart(std::string_view stack) {
   while (stack.starts_with(kForeignFrame)) stack = Callers(stack);
   return stack;
 }
-inline std::string_view OwnFunction(std::string_view stack) { return FirstFrame(OwnPart(stack)); }
+// Empty if there is none, or if it has no symbol, which puts it in brackets.
+inline std::string_view OwnFunction(std::string_view stack) {
+  const std::string_view frame = FirstFrame(OwnPart(stack));
+  return frame.starts_with('[') ? "" : frame;
+}
 
 // As people read them, without the mark of a foreign frame.
 inline std::vector<std::string_view> FrameNames(std::string_view stack) {

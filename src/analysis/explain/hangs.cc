@@ -1,171 +1,239 @@
 #include "analysis/explain/hangs.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
+#include <tuple>
 
 namespace stitch {
 namespace {
 
 constexpr Nanos kLeastHang = kSecond;
-constexpr Nanos kTimesUsual = 5;
+constexpr size_t kMostDepth = 16;
 
-// Open hops are not joined, so the chain is told from the kinds: stuck hops are taken to wait for
-// those of a lower rank, where they can.
-int Rank(const Owner& owner) {
-  switch (owner.kind) {
-    case Kind::kLock:
-      return owner.doing == Kind::kLock || owner.doing == Kind::kNetwork ? 1 : 0;
-    case Kind::kWait:
-    case Kind::kIpc:
-      return 2;
-    case Kind::kQueue:
-      return 3;
-    case Kind::kUnknown:
-      return 4;
-    case Kind::kNetwork:
-    case Kind::kExternal:
-      return 5;
-    default:
-      return 1;
-  }
+// Long polls are always open, so only a wait of a sort that has doubled in number is news.
+using Sort = std::tuple<std::string_view, std::string_view, Kind>;
+Sort SortOf(const Owner& owner) { return {LastTier(owner.route), owner.endpoint, owner.kind}; }
+
+// A wait for a worker, or for a thread that awaits a peer.
+std::optional<Place> PoolOf(const Owner& owner) {
+  if (owner.kind != Kind::kQueue && (owner.kind != Kind::kWait || !IsRemote(owner.doing)))
+    return std::nullopt;
+  return Place{LastTier(owner.route), owner.host, Kind::kQueue};
 }
 
-// Long polls and streams are always open, so a wait of their sort is no news.
-bool IsUsual(const OpenWait& wait, const Period& range, const Period& baseline) {
-  if (wait.owner.kind == Kind::kLock) return false;
-  const auto alike = [&](const Period& period) {
-    uint64_t hops = 0;
-    for (const OpenWait& other : period.profile.open) {
-      const bool same =
-          other.owner.route == wait.owner.route && other.owner.kind == wait.owner.kind;
-      if (same && other.longest >= kLeastHang) hops += other.hops;
-    }
-    return hops;
-  };
-  return alike(range) <= 2 * alike(baseline);
-}
-
-std::vector<OpenWait> StuckWaits(const Period& range, const Period& baseline,
-                                 const Verdict& finished) {
-  int slowest = -1;  // The band of the slowest request that was complete.
-  for (const auto& [index, band] : range.profile.bands) {
-    if (band.requests > band.incomplete) slowest = index;
-  }
-  std::vector<OpenWait> stuck;
-  for (const OpenWait& wait : range.profile.open) {
-    // A wait is told better by finished requests that waited as long, if they name a cause or it
-    // has ended.
-    const bool open = wait.window >= range.windows.end - kOpenWindows;
-    if (((open && finished.causes.empty()) || BandOf(wait.longest) > slowest) &&
-        wait.longest >= std::max(kLeastHang, kTimesUsual * finished.baseline.latency) &&
-        !IsUsual(wait, range, baseline)) {
-      stuck.push_back(wait);
-    }
-  }
-  return stuck;
-}
-
-// Which tiers call which, as finished requests show.
-class CallGraph {
+// The hops that are open at a period's end, and which of them wait for which.
+class OpenHops {
  public:
-  CallGraph(const Period& range, const Period& baseline) {
-    for (const Period* period : {&range, &baseline}) {
-      for (const auto& [index, band] : period->profile.bands) {
-        for (const auto& [route, hops] : band.hops) Add(route);
+  explicit OpenHops(const Period& period) {
+    std::map<std::string_view, Window> latest;
+    for (const OpenWait& wait : period.profile.open) {
+      latest[wait.owner.host] = std::max(latest[wait.owner.host], wait.window);
+    }
+    for (const OpenWait& wait : period.profile.open) {
+      if (wait.window == latest[wait.owner.host] &&
+          wait.window >= period.windows.end - kOpenWindows) {
+        waits_.push_back(&wait);
+      }
+    }
+    for (const OpenWait* caller : waits_) {
+      for (const OpenWait* callee : waits_) {
+        if (caller == callee || !Meet(caller->awaited, callee->arrived)) continue;
+        callees_[caller].push_back(callee);
+        called_.insert(callee);
       }
     }
   }
 
-  bool MayWaitFor(const Owner& wait, const Owner& root) const {
-    const std::string_view from = LastTier(wait.route);
-    const std::string_view to = LastTier(root.route);
-    if (from == to && (wait.host == root.host || wait.host.empty() || root.host.empty()))
-      return true;
-    // A thread that computes or is on disk waits for no other host.
-    if (wait.kind != Kind::kLock && Rank(wait) <= Rank({.kind = Kind::kDisk})) return false;
-    return calls_.contains({from, to}) || !tiers_.contains(from) || !tiers_.contains(to);
+  std::vector<const OpenWait*> Roots() const {
+    std::vector<const OpenWait*> roots;
+    std::ranges::copy_if(waits_, std::back_inserter(roots), [&](const OpenWait* wait) {
+      return !called_.contains(wait) && wait->longest >= kLeastHang;
+    });
+    return roots;
+  }
+
+  // For each pool that is stuck behind workers that are stuck themselves, where their chains end.
+  std::map<Place, std::map<Owner, double>> EndsOfPools() const {
+    std::map<Place, std::map<Owner, double>> ends;
+    for (const OpenWait* wait : waits_) {
+      const std::optional<Place> pool = PoolOf(wait->owner);
+      if (pool && !ends.contains(*pool) && !Next(wait).empty()) ends[*pool] = EndsOf(wait);
+    }
+    return ends;
+  }
+
+  // Where the chains from `root` end, and the part of its hops that each has.
+  std::map<Owner, double> EndsOf(const OpenWait* root) const {
+    std::map<Owner, double> ends;
+    // By the wait that was reached, and the first on the way that was no call.
+    std::map<std::pair<const OpenWait*, Place>, double> front = {{{root, {}}, 1}};
+    for (size_t depth = 0; !front.empty(); ++depth) {
+      for (const auto& [at, part] : std::exchange(front, {})) {
+        const auto& [wait, felt] = at;
+        const std::vector<const OpenWait*> next = Next(wait);
+        // Only a deadlock is so deep.
+        if (next.empty() || depth >= kMostDepth) {
+          Owner owner = wait->owner;
+          if (!owner.label.empty() && IsRemote(owner.kind)) owner.kind = Kind::kUnknown;
+          owner.felt = felt;
+          ends[owner] += part;
+          continue;
+        }
+        double hops = 0;
+        for (const OpenWait* each : next) hops += each->hops;
+        const Place first =
+            felt.known() || IsRemote(wait->owner.kind) ? felt : PlaceOf(wait->owner);
+        for (const OpenWait* each : next) front[{each, first}] += part * each->hops / hops;
+      }
+    }
+    return ends;
   }
 
  private:
-  void Add(std::string_view route) {
-    const std::string_view callee = LastTier(route);
-    tiers_.insert(callee);
-    for (size_t end = route.find(kRouteEnd); end + 1 < route.size() && end != route.npos;
-         end = route.find(kRouteEnd, end + 1)) {
-      calls_.emplace(LastTier(route.substr(0, end + 1)), callee);
-    }
+  static bool Meet(const ConnectionSample& awaited, const ConnectionSample& arrived) {
+    return std::ranges::any_of(awaited.hashes, [&](uint32_t hash) { return arrived.Has(hash); });
   }
 
-  std::set<std::string_view> tiers_;
-  std::set<std::pair<std::string_view, std::string_view>> calls_;  // Direct or not.
+  std::vector<const OpenWait*> Next(const OpenWait* wait) const {
+    if (const auto own = callees_.find(wait); own != callees_.end()) return own->second;
+    const Owner& owner = wait->owner;
+    std::vector<const OpenWait*> next;
+    // Samples of connections may miss each other. Its like that await the same peer stand in.
+    if (!owner.label.empty() && IsRemote(owner.kind)) {
+      for (const OpenWait* other : waits_) {
+        const auto its = callees_.find(other);
+        if (its != callees_.end() && other->owner.label == owner.label) return its->second;
+      }
+    }
+    for (const OpenWait* other : waits_) {
+      if (other != wait && Occupies(other->owner, owner) &&
+          (owner.kind == Kind::kQueue || other->owner.kind == Kind::kLock ||
+           callees_.contains(other))) {
+        next.push_back(other);
+      }
+    }
+    return next;
+  }
+
+  // Whether `other` is a hop of the thread that holds `wait` up, or of the pool that it is queued
+  // for.
+  static bool Occupies(const Owner& other, const Owner& wait) {
+    if (other.host != wait.host || other.route != wait.route || other.kind == Kind::kQueue)
+      return false;
+    if (wait.kind == Kind::kQueue) return other.kind == wait.doing || wait.doing == Kind::kUnknown;
+    return IsSync(wait.kind) && wait.holder_tid != 0 && other.tid == wait.holder_tid &&
+           (other.lock == 0 || other.lock != wait.lock);
+  }
+
+  std::vector<const OpenWait*> waits_;
+  std::map<const OpenWait*, std::vector<const OpenWait*>> callees_;
+  std::set<const OpenWait*> called_;
 };
 
-// `stuck` is in order of rank. A queue or a call is a root only when nothing else is stuck.
-Amounts Roots(const std::vector<OpenWait>& stuck, const CallGraph& graph) {
-  Amounts roots;
-  for (const OpenWait& wait : stuck) {
-    const int rank = Rank(wait.owner);
-    if (rank >= Rank({.kind = Kind::kQueue}) && rank > Rank(stuck[0].owner)) break;
-    const bool follows = std::ranges::any_of(roots, [&](const auto& root) {
-      return Rank(root.first) < rank && graph.MayWaitFor(wait.owner, root.first);
-    });
-    if (!follows) roots[wait.owner].ns += static_cast<double>(wait.ns);
+// The most that were open at once.
+std::map<Sort, uint64_t> UsuallyOpen(const Profile& baseline) {
+  std::map<std::pair<Sort, Window>, uint64_t> by_time;
+  for (const OpenWait& wait : baseline.open) {
+    by_time[{SortOf(wait.owner), wait.window / kOpenWindows}] += wait.hops;
   }
-  return roots;
+  std::map<Sort, uint64_t> most;
+  for (const auto& [key, hops] : by_time) most[key.first] = std::max(most[key.first], hops);
+  return most;
 }
 
-bool Covers(const Owner& cause, const Owner& owner) {
-  return cause.kind == owner.kind && TierOf(cause) == TierOf(owner) &&
-         (cause.host.empty() || cause.host == owner.host) &&
-         (cause.lock == 0 || cause.lock == owner.lock);
+bool Moves(const std::map<std::string_view, Profile::Endpoint>& finished, std::string_view endpoint,
+           Nanos age) {
+  const auto own = finished.find(endpoint);
+  return own != finished.end() && own->second.latencies.CountFrom(Histogram::BucketOf(age / 2)) > 0;
+}
+
+// Requests that were given up in such a queue end before anything wakes them, so no edge leads on.
+void FollowAbandoned(const OpenHops& open, Profile& profile) {
+  const auto queues = open.EndsOfPools();
+  for (auto band = profile.bands.lower_bound(BandOf(kLeastHang / 2)); band != profile.bands.end();
+       ++band) {
+    if (band->second.incomplete == 0) continue;
+    for (const auto& row : std::exchange(band->second.rows, {})) {
+      const auto ends = queues.find(PoolOf(row.owner).value_or(Place()));
+      if (ends == queues.end()) {
+        band->second.rows.push_back(row);
+        continue;
+      }
+      for (const auto& [owner, part] : ends->second) {
+        auto& moved =
+            band->second.rows.emplace_back(owner, static_cast<Nanos>(part * row.ns), row.example);
+        moved.owner.endpoint = row.owner.endpoint;
+      }
+    }
+  }
 }
 
 }  // namespace
 
-std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
-                             const Verdict& finished, const TierHosts& hosts) {
-  std::vector<OpenWait> stuck = StuckWaits(range, baseline, finished);
-  if (stuck.empty()) return {};
-  std::ranges::stable_sort(stuck, {}, [](const OpenWait& wait) { return Rank(wait.owner); });
-  // A backlog that still moves has a cause, which only finished requests show.
-  if (Rank(stuck[0].owner) >= Rank({.kind = Kind::kQueue}) && !finished.causes.empty()) return {};
-  auto entries = range.profile.entries;
-  entries.insert(baseline.profile.entries.begin(), baseline.profile.entries.end());
-  const CallGraph graph(range, baseline);
-  const Amounts roots = Roots(stuck, graph);
-  Amounts others;
-  uint64_t hops = 0;
-  bool lock = false;
-  bool felt = entries.empty();  // Nothing at all has finished.
-  for (const OpenWait& wait : stuck) {
-    const bool is_root = roots.contains(wait.owner);
-    if (!is_root) others[wait.owner].ns += static_cast<double>(wait.ns);
-    hops += wait.hops;
-    lock |= is_root && wait.owner.kind == Kind::kLock;
-    felt |= entries.contains(LastTier(wait.owner.route));
+std::vector<std::pair<std::string_view, Window>> HangStarts(const Period& period) {
+  std::map<Sort, Window> by_sort;
+  std::map<std::string_view, uint64_t> hops;
+  for (const OpenWait* root : OpenHops(period).Roots()) {
+    const Window start = root->window + 1 - WindowOf(root->longest);
+    Window& earliest = by_sort.try_emplace(SortOf(root->owner), start).first->second;
+    earliest = std::min(earliest, start);
+    hops[LastTier(root->owner.route)] += root->hops;
   }
-  // A lock that is held for seconds is always news. Other waits must reach an entry tier, where
-  // someone waits for a reply, and be enough to move the percentile.
-  if (!lock && (!felt || hops < finished.range.requests * (1 - percentile / 100))) return {};
+  std::vector<std::pair<std::string_view, Window>> starts;
+  starts.reserve(by_sort.size());
+  for (const auto& [sort, start] : by_sort) starts.emplace_back(std::get<0>(sort), start);
+  std::ranges::sort(starts, {},
+                    [&](const auto& start) { return std::pair(~hops[start.first], start); });
+  // The endpoints of one hang meet it one after another.
+  const auto one_hang = [](const auto& first, const auto& later) {
+    return first.first == later.first && later.second - first.second <= 2 * kOpenWindows;
+  };
+  starts.erase(std::ranges::unique(starts, one_hang).begin(), starts.end());
+  return starts;
+}
 
-  std::vector<Cause> causes = Narrow(roots, hosts);
-  for (Cause& cause : causes) {
-    cause.share = cause.ns / Total(roots);
-    Amounts behind = others;
-    std::erase_if(behind,
-                  [&](const auto& entry) { return !graph.MayWaitFor(entry.first, cause.owner); });
-    const double all = Total(roots) + Total(behind);
-    // A caller's wait for its callee is not time in the network.
-    std::erase_if(behind, [](const auto& entry) { return entry.first.kind == Kind::kNetwork; });
-    cause.via = Narrow(behind, hosts);
-    for (Cause& via : cause.via) via.share = cause.share * via.ns / all;
-    for (const OpenWait& wait : stuck) {
-      if (!Covers(cause.owner, wait.owner)) continue;
-      cause.open_hops += wait.hops;
-      cause.open_ns = std::max(cause.open_ns, wait.longest);
+Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& range) {
+  const OpenHops open(range);
+  FollowAbandoned(open, range.profile);
+  std::vector<const OpenWait*> roots = open.Roots();
+  std::erase_if(roots, [&](const OpenWait* root) {
+    return !traffic.Has(LastTier(root->owner.route), root->owner.endpoint);
+  });
+  std::map<Sort, uint64_t> usual = UsuallyOpen(baseline.profile);
+  std::map<Sort, uint64_t> now;
+  for (const OpenWait* root : roots) now[SortOf(root->owner)] += root->hops;
+
+  Hang hang;
+  double ages = 0;
+  for (const OpenWait* root : roots) {
+    const Sort sort = SortOf(root->owner);
+    if (now[sort] <= 2 * usual[sort] || root->hops == 0) continue;
+    const Nanos age = root->ns / static_cast<Nanos>(root->hops);
+    std::map<Owner, double> ends = open.EndsOf(root);
+    // A backlog that still moves is told better by those that came through it.
+    if (Moves(range.profile.endpoints, root->owner.endpoint, age)) {
+      std::erase_if(ends, [](const auto& end) { return end.first.kind != Kind::kLock; });
     }
+    double stuck = 0;
+    for (const auto& [owner, part] : ends) stuck += part;
+    const auto requests = static_cast<uint64_t>(
+        std::llround(stuck * root->hops * (1 - 1.0 * usual[sort] / now[sort])));
+    if (requests == 0) continue;
+    range.profile.latencies.Add(age, requests);
+    Profile::Band& band = range.profile.bands[BandOf(age)];
+    band.requests += requests;
+    for (const auto& [owner, part] : ends) {
+      Owner blamed = owner;
+      blamed.endpoint = root->owner.endpoint;
+      band.rows.push_back({blamed, static_cast<Nanos>(part / stuck * requests * age)});
+    }
+    hang.requests += requests;
+    hang.longest = std::max(hang.longest, root->longest);
+    ages += 1.0 * requests * age;
   }
-  return causes;
+  if (hang.requests > 0) hang.mean_age = static_cast<Nanos>(ages / hang.requests);
+  return hang;
 }
 
 }  // namespace stitch

@@ -1,13 +1,24 @@
-// Causes that no finished request shows, because the requests are still waiting.
+// A request that hangs is a slow request of its own entry tier that has not finished yet.
 #pragma once
 
-#include "analysis/explain/verdict.h"
+#include <vector>
+
+#include "analysis/explain/profile.h"
 
 namespace stitch {
 
-// What the range's open hops are stuck on, largest first, with shares that add up to at most 1.
-// Empty if their waits are short, few or usual, or tell no more than the `finished` requests do.
-std::vector<Cause> FindHangs(const Period& range, const Period& baseline, double percentile,
-                             const Verdict& finished, const TierHosts& hosts);
+struct Hang {
+  uint64_t requests = 0;
+  Nanos longest = 0;
+  Nanos mean_age = 0;
+};
+
+// The tiers at which requests hang at the period's end, and since when: the most numerous first.
+// Those in unlike waits may have begun at different times.
+std::vector<std::pair<std::string_view, Window>> HangStarts(const Period& period);
+
+// Adds to the range the requests of `traffic` that hang at its end, beyond those that the baseline
+// had. Each is blamed on the wait that its chain of open hops ends in, as are those that gave up.
+Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& range);
 
 }  // namespace stitch

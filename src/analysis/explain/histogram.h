@@ -22,11 +22,11 @@ class Histogram {
     return bucket < 32 ? bucket : Nanos{16 + bucket % 16} << (bucket / 16 - 1);
   }
 
-  void Add(Nanos latency) {
+  void Add(Nanos latency, uint64_t count = 1) {
     const int bucket = BucketOf(latency);
     if (bucket < first_ || bucket >= end()) Cover(bucket, bucket + 1);
-    ++counts_[bucket - first_];
-    ++total_;
+    counts_[bucket - first_] += count;
+    total_ += count;
   }
   Histogram& operator+=(const Histogram& other);
 

@@ -66,27 +66,17 @@ void DescribeHolder(const Items& items, Owner& owner) {
   // A pool's workers all hold it up, and the busiest of them is no culprit.
   const double part = owner.kind == Kind::kQueue ? kNearlyAll : clear ? kOwnLock : kMost;
   Items held = Adopt(items, &Owner::holder, part, owner);
+  Adopt(held, &Owner::holder_unit, kMost, owner);
   if (!owner.host.empty()) {
-    Adopt(held, &Owner::holder_pid, kMost, owner);
+    const Items process = Adopt(held, &Owner::holder_pid, kMost, owner);
+    Adopt(process, &Owner::holder_inner_pid, kMost, owner);
+    Adopt(held, &Owner::holder_task, kMost, owner);
     Items alone = Adopt(held, &Owner::holder_tid, kMost, owner);
     if (!alone.empty()) held = std::move(alone);
   }
   const Items doing = Adopt(held.empty() ? items : held, &Owner::doing, kMost, owner);
   Adopt(doing.empty() ? items : doing, &Owner::syscall, kMost, owner);
-}
-
-std::vector<RequestId> BestExamples(const Items& items) {
-  std::vector<Example> all;
-  for (const Item item : items) {
-    all.insert(all.end(), item->second.examples.begin(), item->second.examples.end());
-  }
-  std::ranges::sort(all, std::greater());
-  std::vector<RequestId> best;
-  for (const Example& example : all) {
-    if (best.size() == kMaxExamples) break;
-    if (std::ranges::find(best, example.id) == best.end()) best.push_back(example.id);
-  }
-  return best;
+  Adopt(doing.empty() ? items : doing, &Owner::ahead, kMost, owner);
 }
 
 class Narrower {
@@ -99,8 +89,10 @@ class Narrower {
       if (entry.second.ns > 0) groups[GroupOf(entry.first)].push_back(&entry);
     }
     for (auto& [key, items] : groups) {
-      const Owner owner{.route = key.first, .kind = key.second};
-      owner.kind == Kind::kNetwork ? SplitNetwork(items, owner) : SplitHosts(items, owner);
+      Owner owner{.route = key.first, .kind = key.second};
+      const bool in_transit = owner.kind == Kind::kNetwork && IsBetweenTiers(items[0]->first);
+      if (owner.kind == Kind::kNetwork && !in_transit) owner.reason = Reason::kHeldBack;
+      in_transit ? SplitNetwork(items, owner) : SplitHosts(items, owner);
     }
     std::ranges::stable_sort(causes_, std::greater(), &Cause::ns);
     return std::move(causes_);
@@ -178,24 +170,28 @@ class Narrower {
   }
 
   void Emit(const Items& items, Owner owner) {
-    if (owner.kind != Kind::kNetwork) {
+    Adopt(items, &Owner::endpoint, kMost, owner);
+    Adopt(items, &Owner::reason, kOwnLock, owner);
+    if (owner.kind != Kind::kNetwork || !IsBetweenTiers(owner)) {
+      Adopt(items, &Owner::unit, kNearlyAll, owner);
       Adopt(items, &Owner::label, kMost, owner);
       const Items named = Adopt(items, &Owner::thread, kNearlyAll, owner);
       if (!owner.host.empty()) {
         Adopt(items, &Owner::lock, kNearlyAll, owner);
-        Adopt(items, &Owner::pid, kNearlyAll, owner);
+        Adopt(Adopt(items, &Owner::pid, kNearlyAll, owner), &Owner::inner_pid, kMost, owner);
         Adopt(named, &Owner::tid, kNearlyAll, owner);
       }
       DescribeHolder(items, owner);
     }
+    Cause cause{.owner = owner, .ns = Sum(items), .examples = BestExamples(items)};
     Amounts via;
     for (const Item item : items) {
+      cause.inferred += item->second.inferred;
       for (const auto& [wait, ns] : item->second.via) via[wait].ns += ns;
     }
-    causes_.push_back({.owner = owner,
-                       .ns = Sum(items),
-                       .examples = BestExamples(items),
-                       .via = Narrow(via, hosts_)});
+    cause.caused = Total(via);
+    cause.via = Narrow(via, hosts_);
+    causes_.push_back(std::move(cause));
   }
 
   const TierHosts& hosts_;
@@ -203,6 +199,20 @@ class Narrower {
 };
 
 }  // namespace
+
+std::vector<RequestId> BestExamples(const Items& items) {
+  std::vector<Example> all;
+  for (const Item item : items) {
+    all.insert(all.end(), item->second.examples.begin(), item->second.examples.end());
+  }
+  std::ranges::sort(all, std::greater());
+  std::vector<RequestId> best;
+  for (const Example& example : all) {
+    if (best.size() == kMaxExamples) break;
+    if (std::ranges::find(best, example.id) == best.end()) best.push_back(example.id);
+  }
+  return best;
+}
 
 std::vector<Cause> Narrow(const Amounts& amounts, const TierHosts& hosts) {
   return Narrower(hosts).Run(amounts);

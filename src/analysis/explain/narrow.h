@@ -2,22 +2,36 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "analysis/explain/amounts.h"
+#include "analysis/explain/functions.h"
 
 namespace stitch {
 
 struct Cause {
+  struct Calls {  // For each request.
+    double baseline = 0;
+    double range = 0;
+  };
+
   Owner owner;  // What the cause spans is left empty.
   double ns = 0;
+  double caused = 0;    // The part of `ns` that was spent in the waits of `via`,
+  double inferred = 0;  // and the part that is reached through a link which is not proven.
   double share = 0;
   std::vector<RequestId> examples;
   std::vector<Cause> via;
   // For a hang: how many hops are in it, and the longest wait so far.
   uint64_t open_hops = 0;
   Nanos open_ns = 0;
+  // If their number is the cause. The owner is then the caller, its label the callee's tier, and
+  // `via` is where the time of those calls went.
+  std::optional<Calls> calls;
+  Located where;
+  Located holder_where;
 };
 
 // The hosts known in each tier.
@@ -25,5 +39,7 @@ using TierHosts = std::map<std::string_view, std::set<std::string_view>>;
 
 // Largest first. Their times add up to that of `amounts`, none of which may be negative.
 std::vector<Cause> Narrow(const Amounts& amounts, const TierHosts& hosts);
+
+std::vector<RequestId> BestExamples(const Items& items);
 
 }  // namespace stitch

@@ -1,171 +1,141 @@
-// Slow requests come in bursts, so they are not independent trials. The test is a quasi-binomial
-// likelihood ratio on the share of requests over a threshold: it is divided by how much burstier
-// than chance the baseline was, and the range's worst second is left out, because even a calm
-// system has a worst second. One great burst in the baseline would blind that test, so the same is
-// also asked of whole spans of time, in which a burst counts once.
+// Slow requests come in bursts, so the trials are blocks of time and not requests. For a level, the
+// baseline says how often a block reaches it, and the test is the chance of as many such blocks as
+// the range has. That chance is beta-binomial, since the baseline's rate is itself uncertain. The
+// most telling level counts, so one very slow block and many slightly slow ones meet one bar.
 #include "analysis/explain/noise.h"
 
 #include <algorithm>
 #include <cmath>
-#include <span>
-#include <vector>
+#include <numbers>
 
 namespace stitch {
 namespace {
 
-constexpr double kLeastZ = 3.5;
-// With many requests any drift is significant, so a rise must also be large enough to matter.
-constexpr double kLeastFactor = 1.2;
-constexpr Nanos kLeastRise = 200 * kMicrosecond;
-constexpr double kLeastDispersion = 1.5;
-constexpr Window kBurstWindows = kSecond / kWindowLength;
+constexpr double kBar = 8;  // Of surprise, for one look.
 
-// A single stall counts only when it is far outside all that the baseline saw.
-constexpr Nanos kStallRise = 30 * kMillisecond;
-constexpr Nanos kSearchedStallRise = 100 * kMillisecond;
-constexpr double kStallFactor = 4;
+// With many requests any drift is significant, so a rise must also be high enough to matter.
+constexpr double kLeastHeight = 0.2;
+constexpr double kLatencySlack = 1.5 * kMillisecond;
+constexpr double kFailureSlack = 0.01;
+constexpr uint64_t kLeastRequests = 20;
+constexpr double kLeastHarmed = 5;
 
-struct Count {
-  double slow = 0;
-  double all = 0;
+// A baseline cannot show how rare a level is that it never reached. There the chance falls off as
+// from its own spread, or with few blocks from this one, and slowly: any machine has busy moments.
+constexpr double kUsualSpread = 0.15;
+constexpr double kSpreadBlocks = 4;
+constexpr double kTailDegree = 12;
+constexpr size_t kOddBlocks = 3;
+constexpr double kLongestBurst = 5;
+constexpr double kTailBlocks = 10;  // The weight of that guess beside the baseline's blocks.
+constexpr double kNear = 0.8;       // A usual block with this part of a level's height reaches it.
 
-  Count& operator+=(const Count& other) {
-    slow += other.slow;
-    all += other.all;
-    return *this;
+double LogBeta(double a, double b) {
+  int sign = 0;
+  return lgamma_r(a, &sign) + lgamma_r(b, &sign) - lgamma_r(a + b, &sign);
+}
+
+// The log of the chance of `hits` or more, which must be more than expected.
+double LogTail(double hits, double trials, double a, double b) {
+  const double first = LogBeta(hits + a, trials - hits + b) - LogBeta(a, b) -
+                       LogBeta(hits + 1, trials - hits + 1) - std::log(trials + 1);
+  double sum = 1;
+  double term = 1;
+  for (; hits < trials && term > 0.001 * sum; ++hits) {
+    term *= (trials - hits) * (hits + a) / ((hits + 1) * (trials - hits - 1 + b));
+    sum += term;
   }
-  double rate() const { return all > 0 ? slow / all : 0; }
-};
+  return first + std::log(sum);
+}
 
-std::vector<Count> CountBlocks(const Series& series, double threshold) {
-  const int first_slow = Histogram::BucketOf(static_cast<Nanos>(threshold)) + 1;
-  std::vector<Count> counts;
-  counts.reserve(series.blocks.size());
-  for (const auto& [first, block] : series.blocks) {
-    counts.emplace_back(block.CountFrom(first_slow), block.Count());
+// Blocks that are slow together are one trial. This is how many that is, as a slow block sees it.
+double BurstLength(const std::vector<double>& levels, double slow) {
+  double blocks = kSpreadBlocks;  // As if a few had come alone.
+  double pairs = kSpreadBlocks;
+  double run = 0;
+  for (const double level : levels) {
+    run = level > slow ? run + 1 : 0;
+    blocks += run > 0 ? 1 : 0;
+    pairs += std::clamp(2 * run - 1, 0.0, kLongestBurst);
   }
-  return counts;
-}
-
-Count Sum(std::span<const Count> counts) {
-  Count sum;
-  for (const Count& count : counts) sum += count;
-  return sum;
-}
-
-// The mean deviance. Slow spells outlast a block, so runs of blocks are tried as well.
-double Dispersion(const std::vector<Count>& counts) {
-  const Count total = Sum(counts);
-  double most = kLeastDispersion;
-  for (size_t run = 1; counts.size() / run >= 4; run *= 2) {
-    const size_t runs = counts.size() / run;
-    double deviance = 0;
-    for (size_t i = 0; i < runs; ++i) {
-      const Count sum = Sum(std::span(counts).subspan(i * run, run));
-      deviance +=
-          2 * LikelihoodRatio(sum.slow, sum.all, total.slow - sum.slow, total.all - sum.all);
-    }
-    most = std::max(most, deviance / static_cast<double>(runs));
-  }
-  return most;
-}
-
-// A burst may straddle two long blocks, of which it can fill only a second's worth.
-Count WithoutWorstSecond(const Series& series, double threshold) {
-  const std::vector<Count> counts = CountBlocks(series, threshold);
-  const size_t run = std::max<Window>(kBurstWindows / series.block_windows, 2);
-  double worst = 0;
-  for (size_t i = 0; i < counts.size(); ++i) {
-    const Count burst = Sum(std::span(counts).subspan(i, std::min(run, counts.size() - i)));
-    const double one_second = burst.all * kBurstWindows / (1.0 * run * series.block_windows);
-    worst = std::max(worst, std::min(burst.slow, one_second));
-  }
-  return Sum(counts) += {-worst, -worst};
-}
-
-double Z(const Count& range, const Count& baseline, double dispersion) {
-  if (range.rate() <= baseline.rate()) return 0;
-  return std::sqrt(2 * LikelihoodRatio(range.slow, range.all, baseline.slow, baseline.all) /
-                   dispersion);
-}
-
-// Spans of time, not requests: how many had their own percentile over the threshold.
-Count SlowSpans(const Series& series, Window length, double threshold, double percentile) {
-  std::map<Window, Histogram> spans;
-  for (const auto& [first, block] : series.blocks) spans[first / length] += block;
-  Count count;
-  for (const auto& [index, span] : spans)
-    count += {span.Percentile(percentile) > threshold ? 1.0 : 0, 1};
-  return count;
-}
-
-// From the first block whose percentile reaches the threshold to the last.
-Window SlowLength(const Series& series, double threshold, double percentile) {
-  std::vector<Window> slow;
-  for (const auto& [first, block] : series.blocks) {
-    if (block.Percentile(percentile) >= threshold) slow.push_back(first);
-  }
-  return slow.empty() ? 0 : slow.back() + series.block_windows - slow.front();
-}
-
-// A busy moment of the scheduler is neither. Enough are 3 s at 2.7 times the baseline or 5 ms over
-// it, and 2 s at 7.4 times or 10 ms over.
-bool IsLongOrSteep(Window length, Nanos now, Nanos before) {
-  const double seconds = 1.0 * length / kBurstWindows - 1;
-  return seconds * std::log(now / std::max(1.0 * before, 1.0)) >= 2 ||
-         seconds * (now - before) >= 10 * kMillisecond;
-}
-
-bool IsStall(Nanos latency, const Series& baseline, double percentile, bool searched) {
-  Nanos worst = 0;
-  for (const auto& [first, block] : baseline.blocks) {
-    worst = std::max(worst, block.Percentile(percentile));
-  }
-  return latency - worst >= (searched ? kSearchedStallRise : kStallRise) &&
-         latency >= kStallFactor * worst;
+  return pairs / blocks;
 }
 
 }  // namespace
 
-double LikelihoodRatio(double hits, double trials, double other_hits, double other_trials) {
-  const auto fit = [](double k, double n) {
-    return k <= 0 || k >= n ? 0 : k * std::log(k / n) + (n - k) * std::log1p(-k / n);
-  };
-  return std::max(0.0, fit(hits, trials) + fit(other_hits, other_trials) -
-                           fit(hits + other_hits, trials + other_trials));
+double Gauge::Level(const Outcomes& outcomes) const {
+  if (is_latency()) return std::log(outcomes.histogram.Percentile(percentile_) + kLatencySlack);
+  return std::log(outcomes.failed / std::max(1.0 * outcomes.histogram.Count(), 1.0) +
+                  kFailureSlack);
 }
 
-RiseTest TestRise(const Series& range, const Series& baseline, double percentile, bool searched) {
-  if (range.blocks.empty() || baseline.blocks.empty()) return {};
+std::vector<double> Gauge::Levels(TimeBlocks blocks) const {
+  std::vector<double> levels;
+  levels.reserve(blocks.size());
+  for (const TimeBlock& block : blocks) levels.push_back(Level(block.outcomes));
+  return levels;
+}
 
-  const Nanos now = range.Total().Percentile(percentile);
-  const Nanos before = baseline.Total().Percentile(percentile);
-  const double least = std::max<double>(before * kLeastFactor, before + kLeastRise);
-  if (now < least) return {};
-
-  // Whoever chooses a range of a second or two asks about that very burst.
-  const Window length = SlowLength(range, 0, percentile);
-  const double high = std::max(least, std::sqrt(1.0 * before * now));
-  const bool whole =
-      (!searched && length <= 3 * kBurstWindows) || IsStall(now, baseline, percentile, searched);
-  const auto count = [&](double threshold) {
-    return whole ? Sum(CountBlocks(range, threshold)) : WithoutWorstSecond(range, threshold);
+double Gauge::Harmed(const Outcomes& range, const Outcomes& baseline) const {
+  const int slow = Histogram::BucketOf(baseline.histogram.Percentile(percentile_)) + 1;
+  const auto count = [&](const Outcomes& outcomes) {
+    return static_cast<double>(is_latency() ? outcomes.histogram.CountFrom(slow) : outcomes.failed);
   };
-  RiseTest test;
-  // The low threshold sees many requests that are a little slower, the high one few by a lot.
-  for (const double threshold : {least, high}) {
-    const std::vector<Count> usual = CountBlocks(baseline, threshold);
-    const Window span = std::max({range.block_windows, baseline.block_windows, kLeastBlockWindows});
-    test.z = std::max({test.z, Z(count(threshold), Sum(usual), Dispersion(usual)),
-                       Z(SlowSpans(range, span, threshold, percentile),
-                         SlowSpans(baseline, span, threshold, percentile), kLeastDispersion)});
+  return count(range) - count(baseline) * range.histogram.Count() /
+                            std::max(1.0 * baseline.histogram.Count(), 1.0);
+}
+
+double Surprise(std::vector<double> range, const std::vector<double>& in_order) {
+  if (range.empty() || in_order.empty()) return 0;
+  std::vector<double> usual = in_order;
+  std::ranges::sort(range, std::greater());
+  std::ranges::sort(usual, std::greater());
+  const size_t upper = usual.size() / 2;
+  const double middle = usual[upper];
+  // From the upper quartile, or from a high block that is not the one odd burst.
+  const size_t high = std::min(upper / 2, kOddBlocks);
+  const double own_spread =
+      std::max((usual[upper / 2] - middle) / std::numbers::ln2,
+               (usual[high] - middle) / std::log((upper + 1.0) / (high + 0.5)));
+  const double spread =
+      (own_spread * upper + kUsualSpread * kSpreadBlocks) / (upper + kSpreadBlocks);
+  const auto trials = static_cast<double>(range.size());
+  double most = 0;
+  for (size_t hits = 1; hits <= range.size(); hits += 1 + hits / 16) {
+    const double height = range[hits - 1] - middle;
+    if (height < kLeastHeight) break;
+    const auto seen = static_cast<double>(
+        std::ranges::upper_bound(usual, middle + kNear * height, std::greater()) - usual.begin());
+    const double tail =
+        std::pow(1 + height / (std::max(spread, kUsualSpread / 2) * kTailDegree), -kTailDegree) / 2;
+    const double a = std::max(seen + kTailBlocks * tail, (usual.size() + kTailBlocks) * tail);
+    const double b = usual.size() + kTailBlocks - a;
+    if (hits * (a + b) > trials * a) most = std::max(most, -LogTail(hits, trials, a, b));
   }
-  // A short slow part of a long range was as good as searched for.
-  const Window slow = SlowLength(range, high, percentile);
-  const bool lasts = count(least).rate() >= 1 - percentile / 100 &&
-                     ((!searched && 2 * slow > length) || IsLongOrSteep(slow, now, before));
-  test.beyond_noise = test.z >= kLeastZ && (whole || lasts);
+  return most / BurstLength(in_order, middle + std::max((usual[high] - middle) / 2, kLeastHeight));
+}
+
+RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline,
+                  double surprise, double looks) {
+  RiseTest test;
+  if (range.histogram.Count() == 0 || baseline.histogram.Count() == 0) return test;
+  test.height = gauge.Level(range) - gauge.Level(baseline);
+  const double harmed = std::max(gauge.Harmed(range, baseline), 0.0);
+  const bool high = test.height >= kLeastHeight;
+  if (baseline.histogram.Count() < kLeastRequests ||
+      (high ? harmed < kLeastHarmed : range.histogram.Count() < kLeastRequests)) {
+    return test;
+  }
+  test.z = high ? std::sqrt(2 * surprise) : 0;
+  test.weight = std::cbrt(harmed) * std::max(test.height, 0.0);
+  using enum RiseTest::Result;
+  test.result = !high ? kNoRise : surprise < kBar + std::log(looks) ? kWithinNoise : kRise;
   return test;
+}
+
+RiseTest TestRise(const Gauge& gauge, TimeBlocks range, TimeBlocks baseline, double looks) {
+  return TestRise(gauge, SumOf(range), SumOf(baseline),
+                  Surprise(gauge.Levels(range), gauge.Levels(baseline)), looks);
 }
 
 }  // namespace stitch

@@ -13,12 +13,17 @@ std::string_view LastTier(std::string_view route) {
 }
 
 std::string_view TierOf(const Owner& owner) {
-  return IsRemote(owner.kind) ? kKindNames[static_cast<size_t>(owner.kind)] : LastTier(owner.route);
+  return IsBetweenTiers(owner) ? kKindNames[static_cast<size_t>(owner.kind)]
+                               : LastTier(owner.route);
 }
 
 std::string EndpointName(const Route& route) {
   return route.id == 0 || !route.name.empty() ? std::string(route.name)
                                               : fmt::format("{:016x}", route.id);
+}
+
+bool IsCalled(std::string_view endpoint, std::string_view asked) {
+  return endpoint == asked || endpoint == EndpointName({HashBytes(asked)});
 }
 
 uint32_t CalleeOf(const Request& request, const Step& step) {

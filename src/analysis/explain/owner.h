@@ -1,6 +1,7 @@
 // Who a stretch of a request's time is blamed on.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -11,6 +12,18 @@
 
 namespace stitch {
 
+// A kind of time on a host, or with no host in a whole tier. With no tier it is nothing.
+template <typename Name>
+struct BasicPlace {
+  Name tier{};
+  Name host{};
+  Kind kind = Kind::kUnknown;
+
+  bool known() const { return tier != Name{}; }
+  auto operator<=>(const BasicPlace&) const = default;
+};
+using Place = BasicPlace<std::string_view>;
+
 // A field that is 0 or empty is unknown, or stands for many values.
 template <typename Name>
 struct BasicOwner {
@@ -18,7 +31,7 @@ struct BasicOwner {
   Name route{};
   Name host{};
   uint64_t lock = 0;
-  Name label{};  // Of the lock; between tiers, the peer.
+  Name label{};  // Of the lock; for a call, the peer.
   Name thread{};
   uint32_t tid = 0;
   uint32_t pid = 0;
@@ -36,6 +49,12 @@ struct BasicOwner {
   uint32_t holder_inner_pid = 0;
   uint64_t task = 0;
   uint64_t holder_task = 0;
+  // The rest is set only in summaries. For time that stands in place of a wait, `felt` is the
+  // request's own wait, and `behind` the last queue on the way here, or else the last wait.
+  BasicPlace<Name> felt{};
+  BasicPlace<Name> behind{};
+  BasicPlace<Name> ahead{};  // For a lock, where its holder's own wait led.
+  Name endpoint{};
 
   auto operator<=>(const BasicOwner&) const = default;
 };
@@ -46,8 +65,17 @@ inline constexpr char kRouteEnd = '\0';
 // The last tier of a route. A tier's name alone will do as a route.
 std::string_view LastTier(std::string_view route);
 
+// Time on the way between hosts, or in a peer that is not traced. Bytes that a sender's own kernel
+// holds back are not on their way yet.
+constexpr bool IsBetweenTiers(const Owner& owner) {
+  return owner.kind == Kind::kExternal ||
+         (owner.kind == Kind::kNetwork && owner.reason != Reason::kHeldBack);
+}
+
 // The name under which time is shown: its tier's, or "network" or "external" between tiers.
 std::string_view TierOf(const Owner& owner);
+
+inline Place PlaceOf(const Owner& owner) { return {LastTier(owner.route), owner.host, owner.kind}; }
 
 constexpr bool IsSync(Kind kind) { return kind == Kind::kLock || kind == Kind::kWait; }
 constexpr bool IsRemote(Kind kind) { return kind == Kind::kNetwork || kind == Kind::kExternal; }
@@ -59,20 +87,18 @@ inline bool HasHolder(const Owner& owner) {
 // The owner of `segment` when the critical path counts it as `kind`, with no route. `intern` maps
 // a string_view to a Name.
 template <typename Name, typename Intern>
-[[gnu::always_inline]] inline BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment,
-                                                       Kind kind, Intern&& intern) {
-  BasicOwner<Name> owner{.host = intern(hop.host), .kind = kind};
+BasicOwner<Name> OwnerOf(const Hop& hop, const Segment& segment, Kind kind, Intern&& intern) {
+  BasicOwner<Name> owner{.host = intern(hop.host), .kind = kind, .reason = segment.reason};
   if (kind == Kind::kExternal && segment.call != kNone) {
     owner.label = intern(EndpointText(hop.calls[segment.call].server));
   }
-  owner.reason = segment.reason;
   if (segment.call != kNone) return owner;
   if (segment.actor != kNone) {
     const Actor& actor = hop.actors[segment.actor];
     owner.thread = intern(actor.name);
     owner.tid = actor.tid;
     owner.pid = actor.pid;
-    if (!actor.unit.empty()) owner.unit = intern(actor.unit);
+    owner.unit = intern(actor.unit);
     owner.inner_pid = actor.inner_pid;
     owner.task = actor.task;
   }
@@ -85,7 +111,7 @@ template <typename Name, typename Intern>
     owner.holder = intern(holder.name);
     owner.holder_tid = holder.tid;
     owner.holder_pid = holder.pid;
-    if (!holder.unit.empty()) owner.holder_unit = intern(holder.unit);
+    owner.holder_unit = intern(holder.unit);
     owner.holder_inner_pid = holder.inner_pid;
     owner.holder_task = holder.task;
   }
@@ -96,6 +122,8 @@ template <typename Name, typename Intern>
 
 // Its name, or else its id in hex. Empty if it is unknown.
 std::string EndpointName(const Route& route);
+// An id is the hash of a name, so one who knows the name finds an endpoint that has only its id.
+bool IsCalled(std::string_view endpoint, std::string_view asked);
 
 // The node that serves the call which `step` waits for, or kNone.
 uint32_t CalleeOf(const Request& request, const Step& step);

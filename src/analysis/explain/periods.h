@@ -1,36 +1,50 @@
 // Chooses what to compare when a question leaves it open.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
-#include "analysis/explain/profile.h"
+#include "analysis/explain/noise.h"
 
 namespace stitch {
 
-// Latencies by window. Windows with no requests are left out.
-using Timeline = std::map<Window, Histogram>;
-
-struct Periods {
-  WindowRange range;
-  WindowRange baseline;
+struct Rise {
+  WindowRange windows;
+  RiseTest test;  // Against the calm before it.
 };
 
-// The calm stretch before `range`, leaving out the start of a rise that runs into the range, a slow
-// start-up and an earlier incident. Nothing if there are no requests before it.
-std::optional<WindowRange> CalmBefore(const Timeline& timeline, WindowRange range,
-                                      double percentile);
+// The rises of one timeline, and the calm between them.
+class History {
+ public:
+  // `searches` is how many timelines are searched for one answer. The blocks must outlive this.
+  History(TimeBlocks blocks, const Gauge& gauge, double searches = 1);
 
-// The clearest rise beyond noise that ends after `since`, and the calm before it.
-std::optional<Periods> FindRise(const Timeline& timeline, Window since, double percentile);
+  // In order of time. None overlap.
+  const std::vector<Rise>& rises() const { return rises_; }
 
-struct Rise : Periods {
-  bool peak = false;  // It was found for its height alone, so it may be very short.
+  // The last calm stretch before `range`, and before any rise that runs into it. It is as long as
+  // the range or a minute, if it can be. Nothing if no calm precedes the range.
+  std::optional<WindowRange> CalmBefore(WindowRange range) const;
+
+ private:
+  struct Stretch {
+    size_t begin = 0;  // Blocks.
+    size_t end = 0;
+    double score = 0;
+  };
+  enum class Mark : uint8_t { kCalm, kBrief, kApart };
+
+  std::vector<Stretch> Candidates(double calm) const;
+  TimeBlocks CalmUntil(size_t end, Window length) const;
+  RiseTest Test(const Stretch& stretch) const;
+
+  TimeBlocks blocks_;
+  Gauge gauge_;
+  double searches_;
+  std::vector<double> levels_;
+  // A brief rise is no baseline, but does count when the next is tested: bursts may be usual.
+  std::vector<Mark> marks_;
+  std::vector<Rise> rises_;
 };
-
-// That rise, and any others that end after `since` and tower over the minute on either side. None
-// overlap, and the greatest by length and height is first.
-std::vector<Rise> FindRises(const Timeline& timeline, Window since, double percentile);
 
 }  // namespace stitch

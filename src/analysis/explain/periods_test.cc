@@ -5,20 +5,27 @@
 #include <functional>
 #include <random>
 
-#include "analysis/explain/noise.h"
-
 namespace stitch {
 namespace {
 
-// 200 requests a window, around 2 ms. `extra` is added to the first fifth of a window's.
-Timeline Make(Window windows, const std::function<Nanos(Window)>& extra, uint64_t seed = 1) {
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Result = RiseTest::Result;
+
+const Gauge kP99 = Gauge::Latency(99);
+
+// So many requests a window, around 2 ms. `extra` is added to the first fifth of a window's.
+Timeline Make(Window windows, const std::function<Nanos(Window)>& extra, uint64_t seed = 1,
+              int requests = 200) {
   std::mt19937_64 random(seed);
   std::lognormal_distribution<> latency(std::log(2e6), 0.4);
   Timeline timeline;
   for (Window window = 0; window < windows; ++window) {
     const Nanos added = extra(window);
-    for (int i = 0; i < 200; ++i)
-      timeline[window].Add(static_cast<Nanos>(latency(random)) + (i < 40 ? added : 0));
+    Outcomes& outcomes = timeline.emplace_back(WindowRange{window, window + 1}).outcomes;
+    for (int i = 0; i < requests; ++i) {
+      outcomes.Add(static_cast<Nanos>(latency(random)) + (5 * i < requests ? added : 0), false);
+    }
   }
   return timeline;
 }
@@ -27,122 +34,150 @@ auto During(Window begin, Window end, Nanos extra = 40 * kMillisecond) {
   return [=](Window window) { return window >= begin && window < end ? extra : 0; };
 }
 
-auto Is(Window begin, Window end) { return ::testing::FieldsAre(begin, end); }
+// Each rise's first window and end, and those of the calm before it.
+using Found = std::array<Window, 4>;
+std::vector<Found> Rises(const Timeline& timeline) {
+  const History history(timeline, kP99);
+  std::vector<Found> found;
+  for (const auto& [windows, test] : history.rises()) {
+    const WindowRange calm = *history.CalmBefore(windows);
+    found.push_back({windows.begin, windows.end, calm.begin, calm.end});
+  }
+  return found;
+}
 
-TEST(FindRise, FindsAStepWhereverItIs) {
+RiseTest Compare(const Timeline& timeline, Window middle) {
+  return TestRise(kP99, BlocksIn(timeline, {middle, INT64_MAX}), BlocksIn(timeline, {0, middle}),
+                  1);
+}
+
+TEST(History, FindsAStepWhereverItIs) {
   for (const auto [begin, end] : {WindowRange{20, 30}, {34, 40}, {4, 40}}) {
-    const auto rise = FindRise(Make(40, During(begin, end)), 0, 99);
-    ASSERT_TRUE(rise) << begin;
-    EXPECT_THAT(rise->range, Is(begin, end));
-    EXPECT_THAT(rise->baseline, Is(0, begin));
+    EXPECT_THAT(Rises(Make(40, During(begin, end))), ElementsAre(Found{begin, end, 0, begin}));
   }
 }
 
-TEST(FindRise, TakesRecurringBurstsAsOneIncident) {
-  const auto rise = FindRise(
-      Make(120,
-           [](Window window) { return window >= 60 && window % 4 == 0 ? 40 * kMillisecond : 0; }),
-      0, 99);
-  ASSERT_TRUE(rise);
-  EXPECT_THAT(rise->range, Is(60, 117));
-}
-
-TEST(FindRise, KeepsAStartUpOutOfTheBaseline) {
-  const auto rise =
-      FindRise(Make(40,
-                    [](Window window) {
-                      return During(1, 3, 150 * kMillisecond)(window) + During(24, 40)(window);
-                    }),
-               0, 99);
-  ASSERT_TRUE(rise);
-  EXPECT_THAT(rise->range, Is(24, 40));
-  EXPECT_THAT(rise->baseline, Is(3, 24));
-}
-
-TEST(FindRise, KeepsTheFootOfARampOutOfTheBaseline) {
-  const auto rise = FindRise(
-      Make(40, [](Window window) { return std::max<Nanos>(window - 19, 0) * 200 * kMillisecond; }),
-      0, 99);
-  ASSERT_TRUE(rise);
-  EXPECT_THAT(rise->baseline, Is(0, 20));
-}
-
-TEST(FindRise, IgnoresOneHiccupButNotOneStall) {
-  EXPECT_FALSE(FindRise(Make(40, During(20, 22, 30 * kMillisecond)), 0, 99));
-  EXPECT_TRUE(FindRise(Make(40, During(20, 21, 500 * kMillisecond)), 0, 99));
-}
-
-// One window in ten has a burst of 1 to 16 ms.
-Timeline Bursty(Window windows, uint64_t seed) {
-  std::mt19937_64 random(seed);
-  return Make(
-      windows, [&](Window) { return random() % 10 == 0 ? Nanos{1} << (20 + random() % 5) : 0; },
-      seed);
-}
-
-TEST(FindRise, FindsNoneInSteadyBurstyNoise) {
-  int found = 0;
-  for (uint64_t seed = 0; seed < 200; ++seed) found += FindRise(Bursty(120, seed), 0, 99) ? 1 : 0;
-  EXPECT_LE(found, 2);
-}
-
-TEST(FindRises, FindsHalfASecondEvenInALongHistory) {
-  for (const Window windows : {6, 2400}) {
-    const Window at = windows * 2 / 3;
-    const auto rises = FindRises(Make(windows, During(at, at + 1, 10 * kMillisecond)), 0, 99);
-    ASSERT_EQ(rises.size(), 1) << windows;
-    EXPECT_THAT(rises[0].range, Is(at, at + 1));
-    EXPECT_THAT(rises[0].baseline, Is(std::max<Window>(at - 120, 0), at));
-  }
-}
-
-TEST(FindRises, TakesAStartUpForNoRise) {
-  EXPECT_THAT(FindRises(Make(40, During(1, 3)), 0, 99), ::testing::IsEmpty());
-}
-
-TEST(FindRises, PutsALongerRiseBeforeAnOlderAndHigherOne) {
+TEST(History, TakesRecurringBurstsAsOneIncident) {
   const auto extra = [](Window window) {
-    return During(10, 11, 900 * kMillisecond)(window) + During(50, 54, 30 * kMillisecond)(window);
+    return window >= 60 && window % 4 == 0 ? 40 * kMillisecond : 0;
   };
-  const auto rises = FindRises(Make(60, extra), 0, 99);
-  ASSERT_EQ(rises.size(), 2);
-  EXPECT_THAT(rises[0].range, Is(50, 54));
-  EXPECT_THAT(rises[0].baseline, Is(11, 50));
-  EXPECT_THAT(rises[1].range, Is(10, 11));
-  EXPECT_EQ(FindRises(Make(60, extra), 20, 99).size(), 1);
+  EXPECT_THAT(Rises(Make(120, extra)), ElementsAre(Found{60, 117, 0, 60}));
 }
 
-TEST(FindRises, FindsFewInSteadyBurstyNoise) {
-  int found = 0;
-  for (uint64_t seed = 0; seed < 200; ++seed) found += !FindRises(Bursty(120, seed), 0, 99).empty();
-  EXPECT_LE(found, 10) << "in some minutes one or two bursts do tower over the rest";
+TEST(History, KeepsAStartUpOutOfTheBaseline) {
+  const auto extra = [](Window window) {
+    return During(1, 3, 150 * kMillisecond)(window) + During(24, 40)(window);
+  };
+  EXPECT_THAT(Rises(Make(40, extra)), ElementsAre(Found{24, 40, 3, 24}));
+  EXPECT_THAT(Rises(Make(40, During(1, 3))), IsEmpty());
 }
 
-TEST(TestRise, FindsNoneBetweenTwoMinutesOfBurstyNoise) {
-  int found = 0;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
-    const Timeline timeline = Bursty(240, seed);
-    const WindowRange calm = *CalmBefore(timeline, {120, 240}, 99);
-    const Series range{.blocks = {timeline.find(120), timeline.end()}};
-    const Series baseline{.blocks = {timeline.find(calm.begin), timeline.find(calm.end)}};
-    found += TestRise(range, baseline, 99, false).beyond_noise ? 1 : 0;
+TEST(History, KeepsTheFootOfARampOutOfTheBaseline) {
+  const auto extra = [](Window window) {
+    return std::max<Nanos>(window - 19, 0) * 200 * kMillisecond;
+  };
+  EXPECT_THAT(Rises(Make(40, extra)), ElementsAre(Found{20, 40, 0, 20}));
+}
+
+TEST(History, FindsHalfASecondEvenInALongHistory) {
+  for (const Window windows : {30, 2400}) {
+    const Window at = windows * 2 / 3;
+    EXPECT_THAT(Rises(Make(windows, During(at, at + 1, 200 * kMillisecond))),
+                ElementsAre(Found{at, at + 1, std::max<Window>(at - 120, 0), at}));
   }
-  EXPECT_LE(found, 2);
 }
 
-TEST(CalmBefore, GoesBackPastARiseThatRunsIntoTheRange) {
-  EXPECT_THAT(*CalmBefore(Make(600, During(300, 600)), {480, 600}, 99), Is(180, 300));
+TEST(History, TellsOneIncidentFromTheNext) {
+  const auto extra = [](Window window) {
+    return During(50, 90, 900 * kMillisecond)(window) + During(140, 150, 10 * kMillisecond)(window);
+  };
+  EXPECT_THAT(Rises(Make(150, extra)), ElementsAre(Found{50, 90, 0, 50}, Found{140, 150, 90, 140}));
 }
 
-TEST(CalmBefore, LeavesOutAnEarlierIncident) {
-  EXPECT_THAT(*CalmBefore(Make(240, During(20, 40)), {120, 240}, 99), Is(40, 120));
-  EXPECT_FALSE(CalmBefore(Make(240, During(20, 40)), {0, 240}, 99));
+TEST(History, TakesAPauseThatComesEveryQuarterOfAMinuteAsUsual) {
+  const auto pauses = [](Window window) { return window % 30 == 15 ? 200 * kMillisecond : 0; };
+  for (const Found& rise : Rises(Make(360, pauses)))
+    EXPECT_EQ(rise[0], 15) << "only the first is news";
+  const auto both = [&](Window window) {
+    return pauses(window) + During(340, 360, 400 * kMillisecond)(window);
+  };
+  EXPECT_EQ(Rises(Make(360, both)).back()[0], 340);
 }
 
-TEST(TestRise, IsNotBlindedByOneBurstInTheBaseline) {
-  const Series baseline{.blocks = Make(120, During(50, 51))};
-  const Series range{.blocks = Make(120, During(0, 120, 8 * kMillisecond))};
-  EXPECT_TRUE(TestRise(range, baseline, 99, false).beyond_noise);
+TEST(History, GoesBackPastARiseThatRunsIntoTheRange) {
+  const Timeline timeline = Make(600, During(300, 600));
+  EXPECT_THAT(*History(timeline, kP99).CalmBefore({480, 600}), ::testing::FieldsAre(180, 300));
+}
+
+TEST(History, LeavesAnEarlierIncidentOutOfTheBaseline) {
+  const Timeline timeline = Make(240, During(20, 40));
+  EXPECT_THAT(*History(timeline, kP99).CalmBefore({120, 240}), ::testing::FieldsAre(40, 120));
+  EXPECT_FALSE(History(timeline, kP99).CalmBefore({0, 240}));
+}
+
+TEST(History, FindsWhenRequestsBeganToFail) {
+  Timeline timeline = Make(60, During(0, 0));
+  for (TimeBlock& block : timeline)
+    block.outcomes.failed = block.windows.begin < 50 ? block.windows.begin % 3 : 40;
+  const History history(timeline, Gauge::Failures());
+  ASSERT_EQ(history.rises().size(), 1);
+  EXPECT_THAT(history.rises()[0].windows, ::testing::FieldsAre(50, 60));
+}
+
+// Calm traffic of several sorts: steady; sparse; with a burst of 1 to 16 ms in one window of ten;
+// and with such bursts that last up to two seconds.
+Timeline Calm(Window windows, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const uint64_t sort = seed % 4;
+  Nanos burst = 0;
+  Window until = 0;
+  const auto extra = [&](Window window) {
+    if (sort >= 2 && window >= until && random() % (sort == 2 ? 10 : 25) == 0) {
+      burst = Nanos{1} << (20 + random() % 5);
+      until = window + (sort == 2 ? 1 : 1 + static_cast<Window>(random() % 4));
+    }
+    return window < until ? burst : 0;
+  };
+  return Make(windows, extra, seed, sort == 1 ? 3 : 30);
+}
+
+// These two measure the rates that docs/why.md states.
+TEST(Noise, SeldomPassesForARiseInTheLatestMinute) {
+  int alarms = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const std::vector<Found> rises = Rises(Calm(480, seed));
+    alarms += !rises.empty() && rises.back()[1] > 360 ? 1 : 0;
+  }
+  RecordProperty("alarms", alarms);
+  EXPECT_LE(alarms, 12);
+}
+
+TEST(Noise, SeldomPassesForARiseBetweenGivenPeriods) {
+  int alarms = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed)
+    alarms += Compare(Calm(240, seed), 120).is_rise() ? 1 : 0;
+  RecordProperty("alarms", alarms);
+  EXPECT_LE(alarms, 5);
+}
+
+TEST(Noise, DoesNotHideARiseBehindOneBurstInTheBaseline) {
+  const auto extra = [](Window window) {
+    return During(50, 51)(window) + During(120, 240, 8 * kMillisecond)(window);
+  };
+  EXPECT_TRUE(Compare(Make(240, extra), 120).is_rise());
+}
+
+TEST(Noise, DoesNotHideAFewShortBursts) {
+  const auto extra = [](Window window) {
+    return window >= 18 && window % 4 == 0 ? 45 * kMillisecond : 0;
+  };
+  EXPECT_TRUE(Compare(Make(30, extra), 18).is_rise());
+}
+
+TEST(Noise, SaysWhenThereIsTooLittleData) {
+  EXPECT_EQ(Compare(Make(44, During(40, 44), 1, 1), 40).result, Result::kTooLittleData);
+  EXPECT_EQ(Compare(Make(44, During(4, 44), 1, 1), 4).result, Result::kTooLittleData);
+  EXPECT_EQ(Compare(Make(60, During(40, 60), 1, 1), 40).result, Result::kRise);
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
-// What a summary knows about the requests of one entry tier, or of all. Names are views into it.
+// What a summary knows about some of its requests. Names are views into it.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -9,6 +12,18 @@
 #include "analysis/explain/owner.h"
 
 namespace stitch {
+
+// The requests that entered at one tier, or at any, with one endpoint, or with any.
+struct Traffic {
+  std::optional<std::string_view> entry;
+  std::optional<std::string_view> endpoint;
+
+  bool Has(std::string_view its_entry, std::string_view its_endpoint) const {
+    return entry.value_or(its_entry) == its_entry &&
+           (!endpoint || IsCalled(its_endpoint, *endpoint));
+  }
+  auto operator<=>(const Traffic&) const = default;
+};
 
 // A band is four of the histogram's buckets: a quarter of a doubling.
 constexpr int BandOf(Nanos latency) { return Histogram::BucketOf(latency) / 4; }
@@ -26,6 +41,22 @@ struct BasicRow {
   BasicOwner<Name> owner;
   Nanos ns = 0;
   Example example;
+  Nanos inferred = 0;  // The part of `ns` that is reached through a link which is not proven.
+};
+
+// The least few hashes of a set of connections. Two such samples tend to meet if the sets do.
+struct ConnectionSample {
+  static constexpr uint32_t kEmpty = UINT32_MAX;
+
+  void Add(uint32_t hash) {
+    if (hash >= hashes.back() || Has(hash)) return;
+    hashes.back() = hash;
+    std::ranges::sort(hashes);
+  }
+  bool Has(uint32_t hash) const { return hash != kEmpty && std::ranges::count(hashes, hash) > 0; }
+  bool empty() const { return hashes[0] == kEmpty; }
+
+  std::array<uint32_t, 6> hashes = {kEmpty, kEmpty, kEmpty, kEmpty, kEmpty, kEmpty};
 };
 
 // Hops that were still open at the end of `window`, all in one wait.
@@ -34,25 +65,36 @@ struct BasicOpenWait {
   BasicOwner<Name> owner;  // The route holds its own tier alone.
   Window window = 0;
   uint64_t hops = 0;
-  Nanos ns = 0;  // The sum of their waits so far.
+  Nanos ns = 0;  // The sum of their ages.
   Nanos longest = 0;
+  ConnectionSample arrived;  // What they came in on,
+  ConnectionSample awaited;  // and where they await a reply.
 };
 using OpenWait = BasicOpenWait<std::string_view>;
 
 // Hosts report at different times, so a wait from so few windows ago may well be open still.
 inline constexpr Window kOpenWindows = 2 * kSecond / kWindowLength;
 
-// Latencies over time, in blocks of equal length.
-struct Series {
-  Window block_windows = 1;
-  std::map<Window, Histogram> blocks;  // By their first window.
+// Where a thread was seen while requests spent time at `place`.
+struct SampleKey {
+  Place place;
+  bool of_holder = false;
+  Kind doing = Kind::kUnknown;  // If it is the holder's.
+  std::string_view stack;       // Empty for those that were too rare to keep.
 
-  Histogram Total() const {
-    Histogram total;
-    for (const auto& [first, block] : blocks) total += block;
-    return total;
-  }
+  auto operator<=>(const SampleKey&) const = default;
 };
+struct Sampled {
+  Sampled& operator+=(const Sampled& other) {
+    ns += other.ns;
+    segments += other.segments;
+    return *this;
+  }
+
+  Nanos ns = 0;
+  uint64_t segments = 0;
+};
+using Samples = std::map<SampleKey, Sampled>;
 
 struct Profile {
   struct Band {
@@ -61,11 +103,33 @@ struct Profile {
     std::map<std::string_view, uint64_t> hops;     // On the critical path, by route.
     std::vector<BasicRow<std::string_view>> rows;  // They add up to the requests' latencies.
   };
+  struct Endpoint {
+    Histogram latencies;
+    uint64_t failed = 0;
+    // By the tier and host of the deepest hop that failed with them.
+    std::map<std::pair<std::string_view, std::string_view>, uint64_t> failed_at;
+    // On the critical path: by the callee's route, and to untraced peers by the caller's.
+    std::map<std::string_view, uint64_t> calls;
+    std::map<std::string_view, uint64_t> untraced_calls;
+    Samples samples;
+  };
 
   std::map<std::string_view, uint64_t> entries;  // Requests by entry, whichever was asked for.
+  Histogram latencies;
   std::map<int, Band> bands;
-  Series series;
-  std::vector<OpenWait> open;  // Each owner's latest, whatever the entry.
+  std::map<std::string_view, Endpoint> endpoints;  // The empty name has those with none.
+  std::vector<OpenWait> open;                      // Each owner's latest, whatever the traffic.
+};
+
+struct Period {
+  double PerSecond(double count) const {
+    return count * kSecond /
+           StartOf(std::max<Window>(busy > 0 ? busy : windows.end - windows.begin, 1));
+  }
+
+  WindowRange windows;
+  Profile profile;
+  Window busy = 0;  // How many of them lie between its first request and its last, if not all.
 };
 
 }  // namespace stitch

@@ -6,12 +6,12 @@
 
 namespace stitch {
 
-// Adds the blame of requests to bands, reusing its memory.
+// Adds the blame of requests to tables, reusing its memory.
 class RequestAdder {
  public:
   explicit RequestAdder(SummaryTables& tables) : tables_(tables) {}
 
-  void Add(const Request& request, BandTable& band);
+  void Add(const Request& request);
 
  private:
   // A node that the path reaches, or that it waits for.
@@ -19,6 +19,7 @@ class RequestAdder {
     NameId route = 0;  // 0 if it is no such node.
     NameId host = 0;
     uint32_t host_time = 0;            // In `host_times_`.
+    bool inferred = false;             // Some link between it and the root is.
     BandTable::Route* sums = nullptr;  // If it is on the path.
     std::string_view last_name;        // Most steps are one thread's.
     uint64_t last_hash = 0;
@@ -38,20 +39,27 @@ class RequestAdder {
   struct Part {
     uint32_t row = 0;
     Nanos ns = 0;
+    Nanos inferred = 0;
   };
 
+  TrafficTable& TableOf(const Request& request);
   Visit& VisitOf(const Request& request, uint32_t node);
-  void EnterPath(Visit& visit, BandTable& band);
+  void EnterPath(const Request& request, uint32_t node, BandTable& band);
   void AddHeavyStep(const Request& request, const Step& step, const BandTable& band);
   void AddClaim(const Hop& hop, const Step& step, Visit& at, Nanos ns, const BandTable& band);
+  void AddRareClaim(const Request& request, const Step& step, Visit& at, Nanos ns);
   void AddPart(const Request& request, const Claim& claim, BandTable& band);
-  void AddRow(const Hop& hop, const Step& step, const Visit& at, BandTable& band);
+  BasicOwner<NameId> OwnerOfStep(const Request& request, const Step& step, const Visit& at);
+  BasicPlace<NameId> PlaceOfStep(const Request& request, const Step& step);
+  void AddSamples(const Request& request, TrafficTable& table);
+  void AddFailure(const Request& request, TrafficTable& table);
 
   SummaryTables& tables_;
   std::vector<Visit> visits_;
   std::vector<HostTime> host_times_;
   std::vector<Claim> claims_;
   std::vector<Part> parts_;
+  bool sampled_ = false;  // Some hop on this request's path has stacks.
 };
 
 }  // namespace stitch

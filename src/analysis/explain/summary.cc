@@ -9,7 +9,6 @@ namespace stitch {
 namespace {
 
 constexpr size_t kMaxEntries = 64;  // Further ones share the entry with no name.
-constexpr size_t kMaxBlocks = 32;
 constexpr ptrdiff_t kMaxRouteDepth = 8;
 constexpr size_t kMaxUnfoldedRows = 1 << 17;
 
@@ -22,11 +21,45 @@ void FoldIfLarge(SummaryTables& tables) {
   tables.unfolded = 0;
 }
 
+uint32_t HashOf(const Link& link) { return static_cast<uint32_t>(Mix(link.connection) >> 33); }
+
+void ReadTable(const TrafficTable& table, std::string_view endpoint, const Names& names,
+               Profile& profile) {
+  Profile::Endpoint& counts = profile.endpoints[endpoint];
+  profile.latencies += table.latencies;
+  counts.latencies += table.latencies;
+  for (const auto& [place, failed] : table.failed_at) {
+    counts.failed += failed;
+    counts.failed_at[{names[place.first], names[place.second]}] += failed;
+  }
+  for (const auto& [key, sampled] : table.samples) counts.samples[key] += sampled;
+  for (const auto& [index, from] : table.bands) {
+    Profile::Band& band = profile.bands[index];
+    band.requests += from.requests;
+    band.incomplete += from.incomplete;
+    for (const auto& [route, sums] : from.routes) {
+      band.hops[names[route]] += sums.hops;
+      counts.calls[names[route]] += sums.hops;
+      if (sums.untraced_calls > 0) counts.untraced_calls[names[route]] += sums.untraced_calls;
+    }
+    for (const Row& row : Fold(from)) {
+      band.rows.push_back(
+          {Renamed<std::string_view>(row.owner, [&](NameId id) { return names[id]; }), row.ns,
+           row.example, row.inferred});
+      band.rows.back().owner.endpoint = endpoint;
+    }
+  }
+}
+
 }  // namespace
 
-EntryTable& SummaryTables::Entry(std::string_view tier) {
-  if (const auto at = entries.find(tier); at != entries.end()) return at->second;
-  return entries[std::string(entries.size() < kMaxEntries ? tier : "")];
+TrafficTable& SummaryTables::TableOf(std::string_view tier, std::string_view endpoint,
+                                     size_t most_endpoints) {
+  if (const auto at = traffic.find({tier, endpoint}); at != traffic.end()) return at->second;
+  if (!endpoint.empty() && endpoints >= most_endpoints) return TableOf(tier, "", 0);
+  if (endpoint.empty() && traffic.size() - endpoints >= kMaxEntries) tier = "";
+  endpoints += endpoint.empty() ? 0 : 1;
+  return traffic[{names.Keep(tier), names.Keep(endpoint)}];
 }
 
 NameId SummaryTables::Route(NameId parent, std::string_view tier) {
@@ -37,18 +70,6 @@ NameId SummaryTables::Route(NameId parent, std::string_view tier) {
     above.remove_suffix(LastTier(above).size() + 1);
   }
   return routes.emplace_back(names.Intern(std::string(above).append(tier) + kRouteEnd));
-}
-
-void SummaryTables::LimitBlocks(int shift) {
-  const auto too_many = [](const auto& entry) { return entry.second.blocks.size() > kMaxBlocks; };
-  while (block_shift < shift || std::ranges::any_of(entries, too_many)) {
-    ++block_shift;
-    for (auto& [name, entry] : entries) {
-      for (const auto& [first, block] : std::exchange(entry.blocks, {})) {
-        Block(entry, first) += block;
-      }
-    }
-  }
 }
 
 struct Summary::State {
@@ -62,25 +83,32 @@ Summary& Summary::operator=(Summary&&) noexcept = default;
 Summary::~Summary() = default;
 
 void Summary::Add(const Request& request) {
-  SummaryTables& tables = state_->tables;
-  EntryTable& entry = tables.Entry(request.nodes.front().hop.tier);
-  tables.Block(entry, request.id.window).Add(request.latency);
-  if (entry.blocks.size() > kMaxBlocks) tables.LimitBlocks(0);
-  BandTable& band = entry.bands[BandOf(request.latency)];
-  ++band.requests;
-  band.incomplete += request.complete ? 0 : 1;
-  state_->adder.Add(request, band);
-  FoldIfLarge(tables);
+  state_->adder.Add(request);
+  FoldIfLarge(state_->tables);
 }
 
 void Summary::AddOpenHop(Window window, const Hop& hop) {
   if (hop.segments.empty()) return;
   SummaryTables& tables = state_->tables;
+  const auto intern = [&](std::string_view name) { return tables.names.Intern(name); };
   const Segment& wait = hop.segments.back();
-  auto owner = OwnerOf<NameId>(hop, wait, wait.kind,
-                               [&](std::string_view name) { return tables.names.Intern(name); });
-  owner.route = tables.Route(0, hop.tier);
-  tables.open.push_back({owner, window, 1, wait.duration, wait.duration});
+  const Nanos age = std::max(wait.duration, hop.end - hop.start);
+  OpenRow row{OwnerOf<NameId>(hop, wait, wait.kind, intern), window, 1, age, age};
+  row.owner.route = tables.Route(0, hop.tier);
+  row.owner.task = 0;
+  row.owner.endpoint = intern(EndpointName(hop.route));
+  row.arrived.Add(HashOf(hop.link));
+  if (wait.call != kNone) {
+    row.owner.label = intern(EndpointText(hop.calls[wait.call].server));
+    row.awaited.Add(HashOf(hop.calls[wait.call].link));
+    if (wait.actor != kNone) row.owner.tid = hop.actors[wait.actor].tid;  // It may hold a lock.
+  } else if (wait.kind == Kind::kWait || wait.kind == Kind::kUnknown) {
+    // Another of its threads may have made the call.
+    for (const Call& call : hop.calls) {
+      if (!call.answered) row.awaited.Add(HashOf(call.link));
+    }
+  }
+  tables.open.push_back(row);
   ++tables.unfolded;
   FoldIfLarge(tables);
 }
@@ -92,28 +120,17 @@ void Summary::Merge(std::string_view encoded) {
 
 std::string Summary::Encode() const { return EncodeTables(state_->tables); }
 
-Profile Summary::Read(std::optional<std::string_view> entry) const {
+Profile Summary::Read(const Traffic& traffic) const {
   const Names& names = state_->tables.names;
-  const auto named = [&](const BasicOwner<NameId>& owner) {
-    return Renamed<std::string_view>(owner, [&](NameId id) { return names[id]; });
-  };
   Profile profile;
-  profile.series.block_windows = Window{1} << state_->tables.block_shift;
-  for (const auto& [tier, table] : state_->tables.entries) {
-    for (const auto& [index, band] : table.bands) profile.entries[tier] += band.requests;
-    if (entry && *entry != tier) continue;
-    for (const auto& [first, block] : table.blocks) profile.series.blocks[first] += block;
-    for (const auto& [index, from] : table.bands) {
-      Profile::Band& band = profile.bands[index];
-      band.requests += from.requests;
-      band.incomplete += from.incomplete;
-      for (const auto& [route, sums] : from.routes) band.hops[names[route]] += sums.hops;
-      for (const Row& row : Fold(from))
-        band.rows.push_back({named(row.owner), row.ns, row.example});
-    }
+  for (const auto& [key, table] : state_->tables.traffic) {
+    profile.entries[key.first] += table.latencies.Count();
+    if (traffic.Has(key.first, key.second)) ReadTable(table, key.second, names, profile);
   }
   for (const OpenRow& row : Fold(state_->tables.open)) {
-    profile.open.push_back({named(row.owner), row.window, row.hops, row.ns, row.longest});
+    profile.open.push_back(
+        {Renamed<std::string_view>(row.owner, [&](NameId id) { return names[id]; }), row.window,
+         row.hops, row.ns, row.longest, row.arrived, row.awaited});
   }
   return profile;
 }

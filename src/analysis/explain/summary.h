@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,8 +9,8 @@
 
 namespace stitch {
 
-// Mergeable sums of blame by entry tier, latency bucket and cause. Its encoded size is bounded:
-// light causes are folded into coarser ones, so that the sums stay exact.
+// Mergeable sums of blame by entry tier, endpoint, latency bucket and cause. Its encoded size is
+// bounded: light causes are folded into coarser ones, so that the sums stay exact.
 class Summary {
  public:
   Summary();
@@ -27,7 +26,7 @@ class Summary {
 
   std::string Encode() const;
   // Valid until the summary changes.
-  Profile Read(std::optional<std::string_view> entry = {}) const;
+  Profile Read(const Traffic& traffic = {}) const;
 
  private:
   struct State;

@@ -2,7 +2,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
+#include "analysis/explain/frames.h"
 #include "analysis/explain/summary_tables.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
@@ -12,23 +14,46 @@ namespace {
 
 using Key = BasicOwner<NameId>;
 
-constexpr uint8_t kVersion = 1;
-constexpr uint64_t kMaxBlockShift = 40;
+constexpr uint8_t kVersion = 2;
+constexpr uint64_t kWindowBits = 40;
+constexpr uint64_t kInferredSteps = 64;
+constexpr uint64_t kLongestStack = 1 << 24;
+constexpr size_t kMostFailurePlaces = 16;
 
-// The fields of an owner that are often 0, in the order of their bits in the mask.
-constexpr std::array kNameFields = {&Key::route, &Key::host, &Key::label, &Key::thread,
-                                    &Key::holder};
-constexpr std::array kIdFields = {&Key::tid, &Key::pid, &Key::holder_tid, &Key::holder_pid};
-constexpr size_t kOptionalFields = kNameFields.size() + kIdFields.size() + 3;
+// Visits the fields of an owner that are often 0, in the order of their bits in the mask. Version 1
+// had those up to `doing`.
+template <typename K>
+[[gnu::always_inline]] inline void ForEachField(K& key, const auto& name, const auto& number,
+                                                const auto& kind, const auto& syscall) {
+  for (auto* field : {&key.route, &key.host, &key.label, &key.thread, &key.holder}) name(*field);
+  for (auto* field : {&key.tid, &key.pid, &key.holder_tid, &key.holder_pid}) number(*field);
+  number(key.lock);
+  syscall(key.syscall);
+  kind(key.doing);
+  for (auto* field : {&key.unit, &key.holder_unit, &key.endpoint}) name(*field);
+  for (auto* field : {&key.inner_pid, &key.holder_inner_pid}) number(*field);
+  number(key.holder_task);
+  number(key.reason);
+  for (auto* place : {&key.felt, &key.behind, &key.ahead}) {
+    name(place->tier);
+    name(place->host);
+    kind(place->kind);
+  }
+}
+constexpr size_t kOptionalFields = 28;
+
+// So that kUnknown is 0.
+uint64_t Flipped(Kind kind) {
+  return static_cast<uint64_t>(Kind::kUnknown) - static_cast<uint64_t>(kind);
+}
 
 class Encoder {
  public:
   explicit Encoder(const Names& names) : names_(names), numbers_(names.size()) {}
 
   std::string Encode(const SummaryTables& tables) {
-    body_.Varint(tables.block_shift);
-    body_.Varint(tables.entries.size());
-    for (const auto& [tier, entry] : tables.entries) WriteEntry(tier, entry);
+    body_.Varint(tables.traffic.size());
+    for (const auto& [key, table] : tables.traffic) WriteTable(key.first, key.second, table);
     const std::vector<OpenRow> open = Fold(tables.open);
     body_.Varint(open.size());
     for (const OpenRow& row : open) {
@@ -37,12 +62,16 @@ class Encoder {
       body_.Varint(row.hops);
       body_.Varint(row.ns);
       body_.Varint(row.longest);
+      WriteConnections(row.arrived);
+      WriteConnections(row.awaited);
     }
 
     WireWriter out;
     out.Fixed(kVersion);
     out.Varint(used_.size());
     for (const NameId id : used_) out.String(names_[id]);
+    out.Varint(texts_.size());
+    out.Raw(text_bytes_.view());
     out.Varint(examples_.size());
     Window previous = 0;
     for (const RequestId& id : examples_) {
@@ -54,57 +83,103 @@ class Encoder {
   }
 
  private:
-  void WriteEntry(std::string_view tier, const EntryTable& entry) {
+  void WriteTable(std::string_view tier, std::string_view endpoint, const TrafficTable& table) {
     body_.String(tier);
-    body_.Varint(entry.blocks.size());
-    for (const auto& [first, block] : entry.blocks) {
-      body_.Signed(first);
-      block.Encode(body_);
-    }
-    body_.Varint(entry.bands.size());
-    for (const auto& [index, band] : entry.bands) {
+    body_.String(endpoint);
+    table.latencies.Encode(body_);
+    body_.Varint(table.bands.size());
+    for (const auto& [index, band] : table.bands) {
       body_.Varint(index);
       WriteBand(band);
     }
+    WriteFailures(table);
+    const Samples samples = Fold(table.samples);
+    body_.Varint(samples.size());
+    for (const auto& [key, sampled] : samples) WriteSample(key, sampled);
+  }
+
+  void WriteFailures(const TrafficTable& table) {
+    uint64_t total = 0;
+    for (const auto& [place, failed] : table.failed_at) total += failed;
+    std::map<std::pair<NameId, NameId>, uint64_t> folded;
+    for (const auto& [place, failed] : table.failed_at) {
+      folded[{place.first, failed * kMostFailurePlaces < total ? 0 : place.second}] += failed;
+    }
+    body_.Varint(folded.size());
+    for (const auto& [place, failed] : folded) {
+      for (const NameId name : {place.first, place.second}) body_.Varint(Number(name));
+      body_.Varint(failed);
+    }
+  }
+
+  void WriteSample(const SampleKey& key, const Sampled& sampled) {
+    body_.Varint(Number(key.place.tier));
+    body_.Varint(Number(key.place.host));
+    body_.Varint(Flipped(key.place.kind));
+    body_.Varint(key.of_holder ? 1 + Flipped(key.doing) : 0);
+    body_.Varint(sampled.ns);
+    body_.Varint(sampled.segments);
+    for (std::string_view rest = key.stack; !rest.empty(); rest = Callers(rest)) {
+      body_.Varint(1 + Number(FirstFrame(rest)));
+    }
+    body_.Varint(0);
+  }
+
+  void WriteConnections(const ConnectionSample& sample) {
+    const auto end = std::ranges::find(sample.hashes, ConnectionSample::kEmpty);
+    body_.Varint(end - sample.hashes.begin());
+    std::for_each(sample.hashes.begin(), end, [&](uint32_t hash) { body_.Fixed(hash); });
   }
 
   void WriteBand(const BandTable& band) {
     body_.Varint(band.requests);
     body_.Varint(band.incomplete);
     const std::vector<Row> rows = Fold(band);
-    std::map<NameId, uint64_t> hops;
+    std::map<NameId, const BandTable::Route*> routes;
     body_.Varint(rows.size());
     for (const Row& row : rows) {
       WriteOwner(row.owner);
       body_.Varint(row.ns);
       body_.Varint(row.example.ns);
       if (row.example.ns != 0) body_.Varint(Number(row.example.id));
+      body_.Varint(std::llround(1.0 * kInferredSteps * row.inferred / std::max<Nanos>(row.ns, 1)));
       const auto route = band.routes.find(row.owner.route);
-      if (route != band.routes.end()) hops[route->first] = route->second.hops;
+      if (route != band.routes.end()) routes[route->first] = &route->second;
     }
-    body_.Varint(hops.size());
-    for (const auto& [route, count] : hops) {
+    body_.Varint(routes.size());
+    for (const auto& [route, sums] : routes) {
       body_.Varint(Number(route));
-      body_.Varint(count);
+      body_.Varint(sums->hops);
+      body_.Varint(sums->untraced_calls);
     }
   }
 
   void WriteOwner(const Key& owner) {
-    std::array<uint64_t, kOptionalFields> values{};
-    auto* value = values.begin();
-    for (const auto field : kNameFields) *value++ = Number(owner.*field);
-    for (const auto field : kIdFields) *value++ = owner.*field;
-    *value++ = owner.lock;
-    *value++ = static_cast<uint16_t>(owner.syscall + 1);
-    *value = static_cast<uint64_t>(Kind::kUnknown) - static_cast<uint64_t>(owner.doing);
+    std::array<uint64_t, kOptionalFields> values;
+    size_t count = 0;
     uint64_t mask = 0;
-    for (size_t i = 0; i < values.size(); ++i) mask |= uint64_t{values[i] != 0} << i;
+    uint64_t bit = 1;
+    const auto put = [&](uint64_t value) {
+      if (value != 0) {
+        values[count++] = value;
+        mask |= bit;
+      }
+      bit <<= 1;
+    };
+    ForEachField(
+        owner, [&](NameId name) { put(Number(name)); },
+        [&](auto number) { put(static_cast<uint64_t>(number)); },
+        [&](Kind kind) { put(Flipped(kind)); },
+        [&](uint16_t syscall) { put(static_cast<uint16_t>(syscall + 1)); });
     body_.Varint(mask << 4 | static_cast<uint64_t>(owner.kind));
-    for (const uint64_t field : values) {
-      if (field != 0) body_.Varint(field);
-    }
+    for (size_t i = 0; i < count; ++i) body_.Varint(values[i]);
   }
 
+  uint32_t Number(std::string_view text) {
+    const auto [at, added] = texts_.try_emplace(text, texts_.size());
+    if (added) text_bytes_.String(text);
+    return at->second;
+  }
   uint32_t Number(NameId id) {
     if (id != 0 && numbers_[id] == 0) {
       used_.push_back(id);
@@ -124,6 +199,8 @@ class Encoder {
   std::vector<NameId> used_;
   absl::flat_hash_map<uint64_t, uint32_t> example_numbers_;
   std::vector<RequestId> examples_;
+  absl::flat_hash_map<std::string_view, uint32_t> texts_;  // Of samples.
+  WireWriter text_bytes_;
   WireWriter body_;
 };
 
@@ -137,33 +214,71 @@ class Decoder {
   Decoder(std::string_view encoded, SummaryTables& tables) : in_(encoded), tables_(tables) {}
 
   void Merge() {
-    ExpectVersion(in_, kVersion, "a summary");
+    first_version_ = ReadVersion(in_, 1, kVersion, "a summary") == 1;
     for (size_t left = in_.Count(); left > 0; --left) {
       names_.push_back(tables_.names.Intern(in_.String()));
+    }
+    for (size_t left = first_version_ ? 0 : in_.Count(); left > 0; --left) {
+      texts_.push_back(in_.String());
     }
     uint64_t window = 0;
     for (size_t left = in_.Count(); left > 0; --left) {
       window += in_.Signed();
       examples_.push_back({static_cast<Window>(window), in_.Fixed<uint64_t>()});
     }
-    tables_.LimitBlocks(static_cast<int>(Below(in_.Varint(), kMaxBlockShift)));
-    for (size_t left = in_.Count(); left > 0; --left) ReadEntry(tables_.Entry(in_.String()));
-    tables_.LimitBlocks(0);
+    if (first_version_) in_.Varint();  // The length of its blocks.
+    for (size_t left = in_.Count(); left > 0; --left) ReadTable();
     for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) {
-      tables_.open.push_back({ReadOwner(), ReadWindow(), in_.Varint(), ReadTime(), ReadTime()});
+      tables_.open.push_back({ReadOwner(), ReadWindow(), in_.Varint(), ReadTime(), ReadTime(),
+                              ReadConnections(), ReadConnections()});
     }
     if (!in_.done()) throw Error("a summary is damaged: bytes follow its end");
   }
 
  private:
-  void ReadEntry(EntryTable& entry) {
-    for (size_t left = in_.Count(); left > 0; --left) {
-      const Window first = ReadWindow();
-      tables_.Block(entry, first) += Histogram::Decode(in_);
+  void ReadTable() {
+    const std::string_view tier = in_.String();
+    TrafficTable& table =
+        tables_.TableOf(tier, first_version_ ? "" : in_.String(), kMostEndpointsMerged);
+    for (size_t left = first_version_ ? in_.Count() : 1; left > 0; --left) {
+      if (first_version_) ReadWindow();
+      table.latencies += Histogram::Decode(in_);
     }
     for (size_t left = in_.Count(); left > 0; --left) {
-      ReadBand(entry.bands[static_cast<int>(Below(in_.Varint(), BandOf(INT64_MAX) + 1))]);
+      ReadBand(table.bands[static_cast<int>(Below(in_.Varint(), BandOf(INT64_MAX) + 1))]);
     }
+    if (first_version_) return;
+    for (size_t left = in_.Count(); left > 0; --left) {
+      const std::pair<NameId, NameId> place{Name(in_.Varint()), Name(in_.Varint())};
+      table.failed_at[place] += in_.Varint();
+    }
+    for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) ReadSample(table);
+  }
+
+  void ReadSample(TrafficTable& table) {
+    Names& names = tables_.names;
+    SampleKey key{
+        {names.Keep(Text(in_.Varint())), names.Keep(Text(in_.Varint())), ToKind(in_.Varint())}};
+    if (const uint64_t holder = in_.Varint()) {
+      key.of_holder = true;
+      key.doing = ToKind(holder - 1);
+    }
+    const Sampled sampled{ReadTime(), in_.Varint()};
+    stack_.clear();
+    while (const uint64_t frame = in_.Varint()) {
+      stack_.append(Text(frame - 1)) += '\n';
+      Below(stack_.size(), kLongestStack);
+    }
+    key.stack = names.Keep(stack_);
+    table.samples[key] += sampled;
+  }
+
+  ConnectionSample ReadConnections() {
+    ConnectionSample sample;
+    for (size_t left = first_version_ ? 0 : in_.Count(); left > 0; --left) {
+      sample.Add(in_.Fixed<uint32_t>());
+    }
+    return sample;
   }
 
   void ReadBand(BandTable& band) {
@@ -172,11 +287,16 @@ class Decoder {
     for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) {
       Row row{ReadOwner(), ReadTime(), {.ns = ReadTime()}};
       if (row.example.ns != 0) row.example.id = examples_[Below(in_.Varint(), examples_.size())];
+      // Version 1 did not say what was proven.
+      const uint64_t steps =
+          first_version_ ? kInferredSteps : Below(in_.Varint(), kInferredSteps + 1);
+      row.inferred = static_cast<Nanos>(1.0 * row.ns * steps / kInferredSteps);
       band.rows.push_back(row);
     }
     for (size_t left = in_.Count(); left > 0; --left) {
-      const NameId route = Name(in_.Varint());
-      band.routes[route].hops += in_.Varint();
+      BandTable::Route& sums = band.routes[Name(in_.Varint())];
+      sums.hops += in_.Varint();
+      sums.untraced_calls += first_version_ ? 0 : in_.Varint();
     }
   }
 
@@ -185,21 +305,29 @@ class Decoder {
     Key owner{.kind = static_cast<Kind>(Below(mask & 15, kKindNames.size()))};
     mask >>= 4;
     const auto next = [&] { return (std::exchange(mask, mask >> 1) & 1) != 0 ? in_.Varint() : 0; };
-    for (const auto field : kNameFields) owner.*field = Name(next());
-    for (const auto field : kIdFields) owner.*field = next();
-    owner.lock = next();
-    owner.syscall = next() - 1;
-    owner.doing = static_cast<Kind>(kKindNames.size() - 1 - Below(next(), kKindNames.size()));
+    ForEachField(
+        owner, [&](NameId& name) { name = Name(next()); },
+        [&]<typename T>(T& number) { number = static_cast<T>(next()); },
+        [&](Kind& kind) { kind = ToKind(next()); },
+        [&](uint16_t& syscall) { syscall = next() - 1; });
+    Below(static_cast<uint64_t>(owner.reason), kReasonNames.size());
     return owner;
   }
 
+  static Kind ToKind(uint64_t flipped) {
+    return static_cast<Kind>(kKindNames.size() - 1 - Below(flipped, kKindNames.size()));
+  }
+  std::string_view Text(uint64_t number) const { return texts_[Below(number, texts_.size())]; }
   NameId Name(uint64_t number) const { return names_[Below(number, names_.size())]; }
   Nanos ReadTime() { return static_cast<Nanos>(Below(in_.Varint(), uint64_t{1} << 62)); }
-  Window ReadWindow() { return Unzigzag(Below(in_.Varint(), uint64_t{1} << kMaxBlockShift)); }
+  Window ReadWindow() { return Unzigzag(Below(in_.Varint(), uint64_t{1} << kWindowBits)); }
 
   WireReader in_;
   SummaryTables& tables_;
+  bool first_version_ = false;
   std::vector<NameId> names_{0};
+  std::vector<std::string_view> texts_;
+  std::string stack_;
   std::vector<RequestId> examples_;
 };
 

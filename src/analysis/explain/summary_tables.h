@@ -24,6 +24,10 @@ using TimeByKind = std::array<Nanos, kKindNames.size()>;
 // band, however few of all requests it touches.
 inline constexpr Nanos kHeavyPart = 32;
 
+// The endpoints that one piece tells apart, and a sum of pieces. Later ones get the empty name.
+inline constexpr size_t kMostEndpointsAdded = 64;
+inline constexpr size_t kMostEndpointsMerged = 256;
+
 class Names {
  public:
   NameId Intern(std::string_view name) {
@@ -32,6 +36,7 @@ class Names {
     if (added) Add(name);
     return id;
   }
+  std::string_view Keep(std::string_view name) { return (*this)[Intern(name)]; }
   std::string_view operator[](NameId id) const { return names_[id]; }
   size_t size() const { return names_.size(); }
 
@@ -46,34 +51,73 @@ class Names {
 // `owner` with each name passed through `rename`.
 template <typename To, typename From, typename Rename>
 BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
-  return {rename(owner.route),  rename(owner.host), owner.lock,    rename(owner.label),
-          rename(owner.thread), owner.tid,          owner.pid,     rename(owner.holder),
-          owner.holder_tid,     owner.holder_pid,   owner.syscall, owner.kind,
-          owner.doing};
+  const auto place = [&](const BasicPlace<From>& from) {
+    return BasicPlace<To>{rename(from.tier), rename(from.host), from.kind};
+  };
+  return {rename(owner.route),
+          rename(owner.host),
+          owner.lock,
+          rename(owner.label),
+          rename(owner.thread),
+          owner.tid,
+          owner.pid,
+          rename(owner.holder),
+          owner.holder_tid,
+          owner.holder_pid,
+          owner.syscall,
+          owner.kind,
+          owner.doing,
+          owner.reason,
+          rename(owner.unit),
+          rename(owner.holder_unit),
+          owner.inner_pid,
+          owner.holder_inner_pid,
+          owner.task,
+          owner.holder_task,
+          place(owner.felt),
+          place(owner.behind),
+          place(owner.ahead),
+          rename(owner.endpoint)};
 }
 
-// Field by field: hashing the bytes of a key that was just changed stalls on the stores.
-template <typename Name>
-[[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<Name>& key) {
+// Of a few values that are at hand in registers.
+[[gnu::always_inline]] inline uint64_t HashOfFields(auto... fields) {
   constexpr auto kOdd = [] {
-    std::array<uint64_t, 9> factors{};
+    std::array<uint64_t, sizeof...(fields)> factors{};
     for (size_t i = 0; i < factors.size(); ++i) factors[i] = Mix(i) | 1;
     return factors;
   }();
-  const uint64_t kinds =
-      key.syscall | static_cast<uint64_t>(key.kind) << 16 | static_cast<uint64_t>(key.doing) << 24;
-  return Mix(key.route * kOdd[0] + key.host * kOdd[1] + key.lock * kOdd[2] + key.label * kOdd[3] +
-             key.thread * kOdd[4] + key.holder * kOdd[5] + kinds * kOdd[6] +
-             (key.tid + (uint64_t{key.pid} << 32)) * kOdd[7] +
-             (key.holder_tid + (uint64_t{key.holder_pid} << 32)) * kOdd[8]);
+  uint64_t sum = 0;
+  size_t i = 0;
+  ((sum += static_cast<uint64_t>(fields) * kOdd[i++]), ...);
+  return Mix(sum);
+}
+
+constexpr uint64_t Pair(uint32_t low, uint32_t high) { return low | uint64_t{high} << 32; }
+constexpr uint32_t Quad(auto a, auto b, auto c, auto d) {
+  return static_cast<uint32_t>(a) | static_cast<uint32_t>(b) << 8 | static_cast<uint32_t>(c) << 16 |
+         static_cast<uint32_t>(d) << 24;
+}
+
+// Field by field: hashing the bytes of a key that was just changed stalls on the stores. Inner pids
+// follow from the pids, and a summary keeps no waiter's task.
+[[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<NameId>& key) {
+  return HashOfFields(Pair(key.route, key.host), key.lock, Pair(key.label, key.thread),
+                      Pair(key.tid, key.pid), Pair(key.holder, key.endpoint),
+                      Pair(key.holder_tid, key.holder_pid), Pair(key.unit, key.holder_unit),
+                      key.holder_task, Pair(key.felt.tier, key.felt.host),
+                      Pair(key.behind.tier, key.behind.host), Pair(key.ahead.tier, key.ahead.host),
+                      Pair(Quad(key.kind, key.doing, key.reason, key.felt.kind),
+                           Quad(key.behind.kind, key.ahead.kind, key.syscall, 0)));
 }
 
 struct BandTable {
   struct Route {
     uint64_t hops = 0;
+    uint64_t untraced_calls = 0;
     TimeByKind light{};  // Time that was too light in its request to get a row.
   };
-  struct Place {
+  struct Slot {
     uint32_t row = 0;
     uint32_t part = 0;  // Where RequestAdder last summed it.
   };
@@ -82,27 +126,26 @@ struct BandTable {
   uint64_t incomplete = 0;
   std::map<NameId, Route> routes;
   std::vector<Row> rows;
-  HashIndex<Place> rows_by_owner;  // Those that came from requests, and not from other summaries.
+  HashIndex<Slot> rows_by_owner;  // Those that came from requests, and not from other summaries.
 };
 
-struct EntryTable {
+// The requests of one entry tier and endpoint.
+struct TrafficTable {
+  Histogram latencies;
   std::map<int, BandTable> bands;
-  std::map<Window, Histogram> blocks;
+  std::map<std::pair<NameId, NameId>, uint64_t> failed_at;  // By tier and host.
+  Samples samples;                                          // Its names are kept in `names`.
 };
 
 struct SummaryTables {
-  EntryTable& Entry(std::string_view tier);
+  TrafficTable& TableOf(std::string_view tier, std::string_view endpoint, size_t most_endpoints);
   NameId Route(NameId parent, std::string_view tier);
-  // Adds to the block that holds `window`, and is followed by LimitBlocks.
-  Histogram& Block(EntryTable& entry, Window window) const {
-    return entry.blocks[window >> block_shift << block_shift];
-  }
-  // Makes blocks at least 2^shift windows long, and longer until there are few enough.
-  void LimitBlocks(int shift);
 
   Names names;
-  std::map<std::string, EntryTable, std::less<>> entries;
-  int block_shift = 0;
+  // By entry tier and endpoint, which are kept in `names`.
+  std::map<std::pair<std::string_view, std::string_view>, TrafficTable> traffic;
+  size_t endpoints = 0;                   // Of those, how many have one.
+  HashIndex<TrafficTable*> tables_by_id;  // For requests.
   std::vector<OpenRow> open;
   size_t unfolded = 0;  // Rows appended since all were last folded.
   HashIndex<> routes_by_step;
@@ -113,6 +156,8 @@ struct SummaryTables {
 std::vector<Row> Fold(const BandTable& band);
 // A bounded number of open waits, with only the latest of each owner.
 std::vector<OpenRow> Fold(const std::vector<OpenRow>& waits);
+// A bounded number of stacks with the same time in each tier and kind.
+Samples Fold(const Samples& samples);
 
 std::string EncodeTables(const SummaryTables& tables);
 void MergeTables(std::string_view encoded, SummaryTables& tables);

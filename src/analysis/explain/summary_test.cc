@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "analysis/explain/workload_test.h"
 #include "base/core/error.h"
 
@@ -31,7 +33,7 @@ TEST(Summary, SumsStayExactThroughFoldingAndMerging) {
   const Summary merged = workload.Summarize(0, 3, 8);
   for (const Summary* summary : {&std::as_const(whole), &merged}) {
     EXPECT_EQ(ByKind(summary->Read()), expected);
-    EXPECT_EQ(summary->Read().series.Total().Count(), requests);
+    EXPECT_EQ(summary->Read().latencies.Count(), requests);
   }
 }
 
@@ -51,10 +53,10 @@ TEST(Summary, ReadsOneEntryAlone) {
     if (now < kSecond / 10) request.nodes[0].hop.tier = "admin";
   }};
   const Summary summary = workload.Summarize(0, 1);
-  const Profile admin = summary.Read("admin");
+  const Profile admin = summary.Read({"admin"});
   EXPECT_EQ(admin.entries.size(), 2);
-  EXPECT_EQ(admin.series.Total().Count(), admin.entries.at("admin"));
-  EXPECT_TRUE(summary.Read("nothing").bands.empty());
+  EXPECT_EQ(admin.latencies.Count(), admin.entries.at("admin"));
+  EXPECT_TRUE(summary.Read({"nothing"}).bands.empty());
 }
 
 TEST(Summary, TellsTwoUntracedPeersOfOneHopApart) {
@@ -88,13 +90,47 @@ TEST(Summary, KeepsOnlyTheLatestReportOfAnOpenWait) {
   EXPECT_EQ(open[0].longest, StartOf(9));
 }
 
+TEST(Summary, KeepsEndpointsApartAndBounded) {
+  const Workload workload{.rate = 20'000, .trouble = [](Nanos now, Request& request) {
+                            request.nodes[0].hop.route = now % 2 == 0
+                                                             ? Route{1, "GET /"}
+                                                             : Route{static_cast<uint64_t>(now)};
+                          }};
+  const Summary summary = workload.Summarize(0, 3);
+  const Profile all = summary.Read();
+  EXPECT_LE(all.endpoints.size(), 257);
+  EXPECT_NEAR(summary.Read({.endpoint = "GET /"}).latencies.Count(), all.latencies.Count() / 2.0,
+              1000);
+  EXPECT_LT(summary.Encode().size(), 200'000);
+}
+
+TEST(Summary, KeepsTheHeavyStacksOfMany) {
+  std::deque<std::string> stacks;
+  Nanos sampled = 0;
+  const Workload workload{.trouble = [&](Nanos now, Request& request) {
+    const std::string_view function = now % 2 == 0 ? "hash" : "";
+    stacks.push_back(
+        fmt::format("~memcpy{}\n{}{}\nmain\n", now, function, function.empty() ? now : 0));
+    Workload::SpendIn(request, 1, stacks.back(), kMillisecond);
+    sampled += kMillisecond;
+  }};
+  const Summary summary = workload.Summarize(0, 2);
+  const Samples samples = summary.Read().endpoints.at("").samples;
+  std::map<std::string_view, Nanos> time;
+  for (const auto& [key, each] : samples) time[key.stack] += each.ns;
+  EXPECT_LT(samples.size(), 50);
+  EXPECT_NEAR(time["hash0\nmain\n"], sampled / 2.0, sampled / 10.0);
+  for (const auto& [stack, ns] : time) sampled -= ns;
+  EXPECT_EQ(sampled, 0);
+}
+
 TEST(Summary, RefusesDamage) {
   const std::string whole = Workload{.rate = 20, .hold = kSecond / 2}.Summarize(0, 1).Encode();
   for (size_t size = 0; size < whole.size(); ++size) {
     EXPECT_THROW(Summary().Merge(whole.substr(0, size)), Error) << size;
   }
   EXPECT_THROW(Summary().Merge(whole + '\0'), Error);
-  EXPECT_THROW(Summary().Merge('\2' + whole.substr(1)), Error);
+  EXPECT_THROW(Summary().Merge('\3' + whole.substr(1)), Error);
 }
 
 }  // namespace

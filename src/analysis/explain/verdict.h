@@ -1,39 +1,35 @@
-// Why a percentile rose. docs/why.md describes the method.
+// Where the rise of a percentile went. docs/why.md describes the method.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "analysis/explain/counts.h"
+#include "analysis/explain/hangs.h"
 #include "analysis/explain/narrow.h"
-#include "analysis/explain/noise.h"
 
 namespace stitch {
 
-struct Period {
-  WindowRange windows;
-  Profile profile;
-};
-
+// Names are views into the periods' summaries.
 struct Verdict {
   struct Side {
-    uint64_t requests = 0;
+    uint64_t requests = 0;  // That finished.
     uint64_t incomplete = 0;
-    Nanos latency = 0;  // The percentile.
+    double per_second = 0;
+    Nanos latency = 0;  // The percentile. In the range it counts the requests that hang.
   };
 
   Side range;
   Side baseline;
-  // For a hang, the longest wait so far stands for the range's percentile if that is larger.
   Nanos rise = 0;
-  RiseTest test;
+  Hang hang;
   double coverage = 0;        // The part of the time around the percentile that is not `unknown`.
-  std::vector<Cause> causes;  // Largest first. Names are views into the periods' summaries.
+  std::vector<Cause> causes;  // Largest first. Whether the rise is beyond noise is not asked here.
+  std::vector<EndpointCounts> endpoints;
+  std::optional<MixShift> mix;
 };
 
-// `searched`: see TestRise.
-Verdict Explain(const Period& range, const Period& baseline, double percentile, bool searched);
-
-// Whether the verdict on a peak may be no more than a busy moment of the machine, which any calm
-// system has now and then.
-bool IsBlip(const Verdict& verdict, WindowRange peak);
+// Both periods must have been read for `traffic`.
+Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, double percentile);
 
 }  // namespace stitch

@@ -17,23 +17,30 @@ class Why {
         range_(incident.Summarize(seconds, 2 * seconds, partitions)),
         seconds_(seconds) {}
 
-  void Open(std::string_view tier, const Segment& wait, int hops, bool in_baseline = false) {
+  // Hops of tier-0 that came in on the connections from `first` on. If they await a call, each
+  // one's connection is 1000 higher.
+  void Open(std::string_view tier, const Segment& wait, int hops, uint64_t first = 1,
+            bool in_baseline = false) {
     const std::string host = std::string(tier) + "-0";
-    const Hop hop{.host = host,
-                  .tier = tier,
-                  .actors = {{"worker", 100, 10}, {"compactor", 9, 10}},
-                  .locks = {{Workload::kLock}},
-                  .calls = {{}},
-                  .segments = {wait}};
     const Window window = Workload::Windows(0, in_baseline ? seconds_ : 2 * seconds_).end - 1;
-    for (int i = 0; i < hops; ++i) (in_baseline ? baseline_ : range_).AddOpenHop(window, hop);
+    for (uint64_t connection = first; connection < first + hops; ++connection) {
+      const Hop hop{.link = {connection},
+                    .host = host,
+                    .tier = tier,
+                    .actors = {{"worker", 100, 10}, {"compactor", 9, 10}},
+                    .locks = {{Workload::kLock}},
+                    .calls = {{.link = {connection + 1000}}},
+                    .segments = {wait}};
+      (in_baseline ? baseline_ : range_).AddOpenHop(window, hop);
+    }
   }
 
-  std::vector<Cause> Causes() const {
-    return Explain({Workload::Windows(seconds_, 2 * seconds_), range_.Read()},
-                   {Workload::Windows(0, seconds_), baseline_.Read()}, 99, false)
-        .causes;
+  Verdict Ask() const {
+    const Traffic traffic{"gateway"};
+    return Explain(traffic, {Workload::Windows(seconds_, 2 * seconds_), range_.Read(traffic)},
+                   {Workload::Windows(0, seconds_), baseline_.Read(traffic)}, 99);
   }
+  std::vector<Cause> Causes() const { return Ask().causes; }
 
  private:
   Summary baseline_;
@@ -66,6 +73,8 @@ TEST(Why, RanksALockFirstThatFillsThePoolsUpstream) {
   EXPECT_FALSE(cause.examples.empty());
   EXPECT_THAT(cause.via.at(0), Blames(Kind::kQueue, "order", ""));
   EXPECT_GT(cause.via.at(0).share, 0.3);
+  EXPECT_NEAR(cause.caused / cause.ns, cause.via.at(0).share, 0.05);
+  EXPECT_EQ(cause.inferred, 0);
 }
 
 TEST(Why, CountsTheFirstWaitsOnALockThatWasNotYetKnownAsOne) {
@@ -105,6 +114,7 @@ TEST(Why, FollowsALockToTheOneThatItsHolderWaitsFor) {
     };
     if (now % 20 == 0) return wait(33 * kMillisecond, 1, 1, Kind::kSleep);
     wait(30 * kMillisecond, 0, 0, Kind::kLock);
+    Workload::Follow(request, {0, Kind::kLock, 0, kNone, 1, 1, Kind::kSleep});
     wait(3 * kMillisecond, 0, kNone, Kind::kRunqueue);  // The outer lock is being handed on.
   };
   const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
@@ -145,105 +155,104 @@ TEST(Why, KeepsAPauseFromThePeerThatItsBacklogCrowds) {
   EXPECT_GT(why.Causes().at(0).share, 0.9);
 }
 
-TEST(Why, LeadsAQueueToThePauseThatFewRequestsSawDirectly) {
+TEST(Why, LeadsAQueueToThePauseThatItsWorkersWereIn) {
   for (const Kind kind : {Kind::kLock, Kind::kWait}) {
-    int count = 0;
     const auto trouble = [&](Nanos now, Request& request) {
       const Nanos left = 50 * kMillisecond - now % kSecond;
       if (left <= 0) return;
-      const Segment queued{.duration = left, .kind = Kind::kQueue, .doing = Kind::kWait};
-      const Segment direct{
-          .duration = left, .kind = kind, .actor = 0, .holder = 1, .doing = Kind::kCpu};
-      Workload::Spend(request, 1, ++count % 100 == 0 ? direct : queued);
+      Workload::Spend(request, 1, {.duration = left, .kind = Kind::kQueue, .doing = Kind::kWait});
+      Workload::Follow(request, {.kind = kind, .actor = 0, .holder = 1, .doing = Kind::kCpu});
     };
     const Why why({.orders = 1}, {.orders = 1, .workers = 128, .trouble = trouble});
     const Cause cause = why.Causes().at(0);
     EXPECT_THAT(cause, Blames(kind, "order", "order-0"));
     EXPECT_EQ(cause.owner.holder, "compactor");
-    EXPECT_EQ(cause.owner.thread, "") << "the few that saw it are no culprits";
     EXPECT_GT(cause.share, 0.9);
   }
 }
 
-TEST(Why, CountsTheBacklogOfAStalledThreadWithItsStall) {
-  const auto trouble = [](Nanos now, Request& request) {
-    if (now % kSecond > 50 * kMillisecond) return;
-    Workload::Spend(request, 0, {50 * kMillisecond, Kind::kCpu, 0});
-    Workload::Spend(
-        request, 0,
-        {.duration = 9 * kMillisecond, .kind = Kind::kQueue, .holder = 0, .doing = Kind::kWait});
+// For the first `part` of each second.
+auto During(Nanos part, const std::function<void(Request&)>& trouble) {
+  return [=](Nanos now, Request& request) {
+    if (now % kSecond < part) trouble(request);
   };
-  const Why why({}, {.workers = 128, .trouble = trouble});
-  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kCpu, "gateway", "gateway-0"));
+}
+
+TEST(Why, GivesAQueueToNoHostThatItsWorkersDidNotWaitFor) {
+  const auto trouble = [](Nanos now, Request& request) {
+    const bool first_shard = request.nodes[1].hop.host == "order-0";
+    request.nodes[2].hop.host = first_shard ? "ledger-0" : "ledger-1";
+    if (first_shard) {
+      Workload::Spend(
+          request, 1,
+          {100 * kMillisecond, Kind::kQueue, kNone, kNone, kNone, kNone, Kind::kNetwork});
+    } else if (now % 10 == 0) {
+      Workload::Spend(request, 2, {40 * kMillisecond, Kind::kDisk, 0});
+    }
+  };
+  const Why why({}, {.workers = 256, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kQueue, "order", "order-0"));
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
-TEST(Why, LeadsAQueueBehindAWaitingThreadToTheDiskOnItsHost) {
-  int count = 0;
-  const auto trouble = [&](Nanos now, Request& request) {
-    if (now % kSecond > 100 * kMillisecond) return;
-    Workload::Spend(request, 0,
-                    {.duration = 90 * kMillisecond, .kind = Kind::kQueue, .doing = Kind::kWait});
-    if (++count % 10 == 0) Workload::Spend(request, 0, {50 * kMillisecond, Kind::kDisk, 0});
+TEST(Why, GivesAQueueToNoLockThatOneRequestMet) {
+  bool met = false;
+  const auto trouble = [&](Nanos, Request& request) {
+    Workload::Spend(request, 1,
+                    {.duration = 100 * kMillisecond, .kind = Kind::kQueue, .doing = Kind::kWait});
+    if (std::exchange(met, true)) return;
+    Workload::Spend(request, 1, {25 * kMillisecond, Kind::kLock, 0, kNone, 0, 1, Kind::kCpu});
   };
-  const Why why({}, {.workers = 128, .trouble = trouble});
-  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "gateway", "gateway-0"));
-  EXPECT_GT(why.Causes().at(0).share, 0.9);
+  const Why why({.orders = 1}, {.orders = 1, .workers = 256, .trouble = trouble});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kQueue, "order", "order-0"));
+  EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
-TEST(Why, CountsASmallCrowdOnAnotherTierWithTheStallUnlessOneThreadIsBehindIt) {
-  for (const uint32_t holder : {kNone, 1U}) {
-    const auto trouble = [=](Nanos now, Request& request) {
-      if (now % kSecond > 50 * kMillisecond) return;
-      Workload::Spend(request, 2, {50 * kMillisecond, Kind::kDisk, 0});
-      Workload::Spend(request, 0, {5 * kMillisecond, Kind::kLock, 0, kNone, 0, holder, Kind::kCpu});
-    };
-    const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
-    EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "ledger", "ledger-0"));
-    EXPECT_NEAR(why.Causes().at(0).share, holder == kNone ? 1 : 0.91, 0.03);
-  }
-}
-
-TEST(Why, LeavesManySmallWaitsForACpuOutOfAStallThatTheyRivalTogether) {
-  const auto trouble = [](Nanos now, Request& request) {
-    if (now % kSecond > 50 * kMillisecond) return;
+TEST(Why, LeavesWhatRoseNearbyItsOwnShare) {
+  const auto trouble = During(50 * kMillisecond, [](Request& request) {
     Workload::Spend(request, 2, {50 * kMillisecond, Kind::kDisk, 0});
-    for (const uint32_t node : {0, 1}) {
-      Workload::Spend(request, node, {5 * kMillisecond, Kind::kRunqueue, 0});
-      Workload::Spend(request, node,
-                      {5 * kMillisecond, Kind::kLock, 0, kNone, 0, kNone, Kind::kCpu});
-    }
-  };
+    Workload::Spend(request, 2, {12 * kMillisecond, Kind::kRunqueue, 0});
+    Workload::Spend(request, 2, {12 * kMillisecond, Kind::kQueue});
+    Workload::Spend(request, 0, {6 * kMillisecond, Kind::kRunqueue, 0});
+  });
   const Why why({.ledgers = 1}, {.workers = 128, .ledgers = 1, .trouble = trouble});
   EXPECT_THAT(why.Causes().at(0), Blames(Kind::kDisk, "ledger", "ledger-0"));
-  EXPECT_NEAR(why.Causes().at(0).share, 55.0 / 70, 0.015) << "one fits into an eighth of it";
+  EXPECT_NEAR(why.Causes().at(0).share, 0.625, 0.015);
+  EXPECT_EQ(why.Causes().size(), 4);
 }
 
-// Spends `locked` behind a lock on ledger-0, nearly all of it in the queue, and `draining` in that
-// queue on `host` behind workers that do their ordinary work.
+TEST(Why, TakesNothingFromOneShardForALockOfAnotherThatIsAsSlowAsEver) {
+  const auto usual = On("ledger-1", 2, {5 * kMillisecond, Kind::kLock, 0, kNone, 0, 1});
+  const Why why({.workers = 64, .ledgers = 2, .trouble = usual},
+                {.workers = 64, .ledgers = 2, .trouble = [&](Nanos now, Request& request) {
+                   usual(now, request);
+                   if (request.nodes[2].hop.host != "ledger-0") return;
+                   Workload::Spend(request, 2, {20 * kMillisecond, Kind::kLock, 0, kNone, 0, 1});
+                   Workload::Spend(request, 0, {10 * kMillisecond, Kind::kSleep, 0});
+                 }});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kLock, "ledger", "ledger-0"));
+  EXPECT_NEAR(why.Causes().at(0).share / why.Causes().at(1).share, 2, 0.05);
+}
+
+// A queue on ledger-0 whose workers are at a lock for `locked`, and at their ordinary work on
+// `host` for `draining`.
 auto Backlog(Nanos locked, Nanos draining, std::string_view host) {
-  return [=](Nanos now, Request& request) {
-    if (now % kSecond > 100 * kMillisecond) return;
+  return During(100 * kMillisecond, [=](Request& request) {
     if (request.nodes[2].hop.host == host) {
       Workload::Spend(request, 2,
                       {.duration = draining, .kind = Kind::kQueue, .doing = Kind::kCpu});
     }
     if (request.nodes[2].hop.host != "ledger-0") return;
     Workload::Spend(request, 2, {.duration = locked, .kind = Kind::kQueue, .doing = Kind::kLock});
-    Workload::Spend(request, 2,
-                    {.duration = 2 * kMillisecond,
-                     .kind = Kind::kLock,
-                     .actor = 0,
-                     .lock = 0,
-                     .holder = 1,
-                     .doing = Kind::kDisk});
-  };
+    Workload::Spend(request, 2, {2 * kMillisecond, Kind::kLock, 0, kNone, 0, 1, Kind::kDisk});
+  });
 }
 
 TEST(Why, CountsADrainingBacklogWithTheLockThatLeftIt) {
-  const auto trouble = Backlog(30 * kMillisecond, 15 * kMillisecond, "ledger-0");
-  const Why why({}, {.workers = 128, .trouble = trouble});
+  const Why why(
+      {}, {.workers = 128, .trouble = Backlog(30 * kMillisecond, 15 * kMillisecond, "ledger-0")});
   EXPECT_THAT(why.Causes().at(0), Blames(Kind::kLock, "ledger", "ledger-0"));
+  EXPECT_EQ(why.Causes().at(0).owner.holder, "compactor");
   EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
@@ -251,14 +260,52 @@ TEST(Why, KeepsAQueueThatTheLockDoesNotAccountFor) {
   constexpr Nanos kLocked = 30 * kMillisecond;
   for (const Workload& incident :
        {Workload{.workers = 128, .trouble = Backlog(kLocked, kLocked + 2'000'000, "ledger-1")},
-        Workload{.workers = 128, .trouble = Backlog(kLocked, 3 * kLocked, "ledger-0")},
-        Workload{
-            .workers = 128, .rate = 2000, .trouble = Backlog(kLocked, kLocked / 2, "ledger-0")}}) {
+        Workload{.workers = 128, .trouble = Backlog(kLocked, 4 * kLocked, "ledger-0")},
+        Workload{.workers = 128, .rate = 3000, .trouble = Backlog(kLocked, kLocked, "ledger-0")}}) {
     const Why why({}, incident);
     EXPECT_TRUE(std::ranges::any_of(why.Causes(), [](const Cause& cause) {
       return cause.owner.kind == Kind::kQueue && cause.share > 0.2;
     }));
   }
+}
+
+// The order tier's lock is held across a wait for the disk of `peer`.
+auto HolderAwaits(Hop peer) {
+  return During(100 * kMillisecond, [=](Request& request) {
+    Workload::Spend(request, 1, {40 * kMillisecond, Kind::kLock, 0, kNone, 0, 1, Kind::kNetwork});
+    Workload::Follow(request, {.kind = Kind::kDisk}, &peer);
+  });
+}
+
+TEST(Why, NamesTheLockWhoseHolderWaitsForWhatNoRequestDoes) {
+  const Why why(
+      {.orders = 1},
+      {.orders = 1, .workers = 128, .trouble = HolderAwaits({.host = "audit-0", .tier = "audit"})});
+  const Cause cause = why.Causes().at(0);
+  EXPECT_THAT(cause, Blames(Kind::kLock, "order", "order-0"));
+  EXPECT_EQ(cause.owner.ahead, (Place{"audit", "audit-0", Kind::kDisk}));
+}
+
+TEST(Why, LeadsALockOnToTheTierThatIsSlowForItsHolderAndForRequests) {
+  const auto trouble = [](Nanos now, Request& request) {
+    HolderAwaits({.host = "ledger-0", .tier = "ledger"})(now, request);
+    if (now % kSecond < 100 * kMillisecond)
+      Workload::Spend(request, 2, {5 * kMillisecond, Kind::kDisk, 0});
+  };
+  const Why why({.orders = 1, .ledgers = 1},
+                {.orders = 1, .workers = 128, .ledgers = 1, .trouble = trouble});
+  const Cause cause = why.Causes().at(0);
+  EXPECT_THAT(cause, Blames(Kind::kDisk, "ledger", "ledger-0"));
+  EXPECT_THAT(cause.via.at(0), Blames(Kind::kLock, "order", "order-0"));
+  EXPECT_GT(cause.share, 0.95);
+}
+
+TEST(Why, SaysWhenTheWayToACauseIsInferred) {
+  const Why why({}, {.trouble = [](Nanos now, Request& request) {
+                  request.nodes[1].evidence = Evidence::kInferred;
+                  On("ledger-1", 2, {5 * kMillisecond, Kind::kDisk, 0})(now, request);
+                }});
+  EXPECT_NEAR(why.Causes().at(0).inferred / why.Causes().at(0).ns, 1, 0.02);
 }
 
 TEST(Why, FindsOneHostAmongAThousand) {
@@ -332,50 +379,149 @@ TEST(Why, TellsTwoLocksOfOneTierApart) {
                                                       Blames(Kind::kLock, "ledger", "ledger-1")));
 }
 
-TEST(Why, NamesNoCulpritForNoise) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
-    const Workload calm{.workers = 2, .rate = 40.0 * seed, .seed = seed};
-    EXPECT_THAT(Why(calm, calm, 5).Causes(), ::testing::IsEmpty()) << seed;
-  }
-}
+constexpr Segment kStuckOnLock{
+    .duration = 9 * kSecond, .kind = Kind::kLock, .lock = 0, .holder = 1};
+constexpr Segment kStuckOnCall{.duration = 8 * kSecond, .kind = Kind::kNetwork, .call = 0};
 
-TEST(Why, NamesALockThatIsNeverReleased) {
+TEST(Why, FollowsHungRequestsToALockThatIsNeverReleased) {
   Why why({}, {.rate = 1e-6});
-  why.Open("ledger", {.duration = 9 * kSecond, .kind = Kind::kLock, .lock = 0, .holder = 1}, 8);
-  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue}, 500);
-  why.Open("gateway", {.duration = 8 * kSecond, .kind = Kind::kNetwork, .call = 0}, 508);
+  why.Open("gateway", kStuckOnCall, 508);
+  why.Open("order", kStuckOnCall, 8, 1001);
+  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue, .doing = Kind::kNetwork}, 500,
+           1009);
+  why.Open("ledger", kStuckOnLock, 8, 2001);
+  EXPECT_EQ(why.Ask().hang.requests, 508);
   const Cause cause = why.Causes().at(0);
   EXPECT_THAT(cause, Blames(Kind::kLock, "ledger", "ledger-0"));
   EXPECT_EQ(cause.owner.holder, "compactor");
-  EXPECT_EQ(cause.share, 1);
+  EXPECT_GT(cause.share, 0.99);
   EXPECT_EQ(cause.open_hops, 8);
   EXPECT_EQ(cause.open_ns, 9 * kSecond);
   EXPECT_THAT(cause.via.at(0), Blames(Kind::kQueue, "order", "order-0"));
 }
 
-TEST(Why, TellsTwoUnrelatedHangsApart) {
-  // A ledger calls no order host, so it cannot be waiting for that lock.
-  for (const Kind kind : {Kind::kDisk, Kind::kWait}) {
-    Why why({}, {.rate = 1e-6});
-    why.Open("order", {.duration = 9 * kSecond, .kind = Kind::kLock, .lock = 0, .holder = 1}, 6);
-    why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kQueue}, 50);
-    why.Open("ledger", {.duration = 9 * kSecond, .kind = kind}, 2);
-    why.Open("gateway", {.duration = 8 * kSecond, .kind = Kind::kWait}, 58);
-    const std::vector<Cause> causes = why.Causes();
-    ASSERT_THAT(causes, ::testing::ElementsAre(Blames(Kind::kLock, "order", "order-0"),
-                                               Blames(kind, "ledger", "ledger-0")));
-    EXPECT_DOUBLE_EQ(causes[0].share, 0.75);
-    EXPECT_EQ(causes[1].open_hops, 2);
-    EXPECT_THAT(causes[0].via, ::testing::Contains(Blames(Kind::kWait, "gateway", "gateway-0")));
-  }
+TEST(Why, BlamesAHangOnNoStuckHopThatItDoesNotWaitFor) {
+  Why why({}, {.rate = 1e-6});
+  why.Open("gateway", kStuckOnCall, 50);
+  why.Open("order", {.duration = 8 * kSecond, .kind = Kind::kDisk}, 50, 1001);
+  why.Open("ledger", kStuckOnLock, 80, 5001);
+  EXPECT_THAT(why.Causes(), ::testing::ElementsAre(Blames(Kind::kDisk, "order", "order-0")));
+}
+
+TEST(Why, LetsNoStuckLockElsewhereReplaceARise) {
+  Why why({}, {.workers = 128,
+               .trouble = On("order", 1, {50 * kMillisecond, Kind::kNetwork, kNone, 0})});
+  for (const bool in_baseline : {true, false}) why.Open("jobs", kStuckOnLock, 1, 1, in_baseline);
+  EXPECT_EQ(why.Ask().hang.requests, 0);
+  EXPECT_EQ(why.Causes().at(0).owner.kind, Kind::kNetwork);
+  EXPECT_GT(why.Causes().at(0).share, 0.95);
 }
 
 TEST(Why, TakesLongPollsForGranted) {
   Why why({}, {});
   for (const bool in_baseline : {true, false}) {
-    why.Open("gateway", {.duration = 20 * kSecond, .kind = Kind::kWait}, 500, in_baseline);
+    why.Open("gateway", {.duration = 20 * kSecond, .kind = Kind::kWait}, 500, 1, in_baseline);
   }
-  EXPECT_THAT(why.Causes(), ::testing::IsEmpty());
+  EXPECT_EQ(why.Ask().hang.requests, 0);
+  EXPECT_LT(why.Ask().rise, kMillisecond);
+}
+
+// One request in `every` is a report, which always takes 40 ms.
+auto Reports(int every) {
+  return [=](Nanos now, Request& request) {
+    const bool report = now % every == 0;
+    request.nodes[0].hop.route = report ? Route{1, "GET /report"} : Route{2, "GET /balance"};
+    if (report) Workload::Spend(request, 2, {40 * kMillisecond, Kind::kCpu, 0});
+  };
+}
+
+TEST(Why, TellsAnotherMixFromASlowerEndpoint) {
+  const Why why({.workers = 64, .trouble = Reports(499)}, {.workers = 64, .trouble = Reports(19)});
+  const std::optional<MixShift> mix = why.Ask().mix;
+  ASSERT_TRUE(mix && mix->others_as_fast);
+  EXPECT_EQ(mix->endpoint.name, "GET /report");
+  EXPECT_NEAR(mix->endpoint.range.per_second, 1000 / 19.0, 10);
+  EXPECT_EQ(why.Causes().at(0).owner.endpoint, "GET /report");
+
+  const Why slower({.workers = 64, .trouble = Reports(199)},
+                   {.workers = 256, .trouble = [](Nanos now, Request& request) {
+                      Reports(67)(now, request);
+                      Workload::Spend(request, 1, {90 * kMillisecond, Kind::kSleep, 0});
+                    }});
+  EXPECT_FALSE(slower.Ask().mix);
+}
+
+// One request in ten is for /orders, and makes so many calls to the ledger, each of `cpu`.
+auto Orders(int calls, Nanos cpu, bool named = true) {
+  return [=](Nanos now, Request& request) {
+    if (named)
+      request.nodes[0].hop.route = now % 10 == 0 ? Route{1, "GET /orders"} : Route{2, "GET /"};
+    for (int call = 1; now % 10 == 0 && call < calls; ++call) {
+      request.nodes.push_back(request.nodes[2]);
+      Workload::Spend(request, request.nodes.size() - 1, {cpu, Kind::kCpu, 0});
+      Workload::Spend(request, 1, {50 * kMicrosecond, Kind::kCpu, 0});
+      Workload::Spend(request, 1, {100 * kMicrosecond, Kind::kNetwork, kNone, 0});
+    }
+  };
+}
+
+TEST(Why, CountsCallsWhenTheirNumberIsTheCause) {
+  for (const bool named : {true, false}) {
+    const Why why({.workers = 64, .rate = 300, .trouble = Orders(1, 0, named)},
+                  {.workers = 64, .rate = 300, .trouble = Orders(100, 300 * kMicrosecond, named)});
+    const Cause cause = why.Causes().at(0);
+    ASSERT_TRUE(cause.calls);
+    EXPECT_NEAR(cause.calls->baseline, 1, 0.01);
+    EXPECT_NEAR(cause.calls->range, 100, 0.01);
+    EXPECT_EQ(cause.owner.label, "ledger");
+    EXPECT_GT(cause.share, 0.95);
+  }
+}
+
+TEST(Why, BlamesTheCalleeIfEachOfMoreCallsIsFarSlower) {
+  const Why why({.workers = 64, .trouble = Orders(1, 0)},
+                {.workers = 64, .trouble = Orders(3, 20 * kMillisecond)});
+  EXPECT_THAT(why.Causes().at(0), Blames(Kind::kCpu, "ledger", ""));
+  EXPECT_FALSE(why.Causes().at(0).calls);
+}
+
+// Every request spends `dear` in one function, and one in twenty `added` in another. A tenth of
+// that is sampled.
+auto Computes(Nanos dear, Nanos added, bool sampled = true) {
+  return [=](Nanos now, Request& request) {
+    const auto spend = [&](std::string_view stack, Nanos duration) {
+      if (!sampled || now / 20 % 10 != 0)
+        return Workload::Spend(request, 1, {duration, Kind::kCpu, 0});
+      if (duration > 0) Workload::SpendIn(request, 1, stack, duration);
+    };
+    spend("~memcpy\nrender\nserve\n", dear);
+    spend("parse\nserve\n", dear / 4);
+    if (now % 20 == 0) spend("~regexec\nvalidate\nserve\n", added);
+  };
+}
+
+TEST(Why, NamesTheFunctionThatRoseAndNotTheDearest) {
+  const Why why({.workers = 64, .trouble = Computes(4 * kMillisecond, 0)},
+                {.workers = 64, .trouble = Computes(4 * kMillisecond, 25 * kMillisecond)});
+  const Located where = why.Causes().at(0).where;
+  EXPECT_EQ(where.function, "validate");
+  EXPECT_EQ(where.stack, "~regexec\nvalidate\nserve\n");
+  EXPECT_EQ(where.stacks.at(0).stack, "~memcpy\nrender\nserve\n");
+}
+
+TEST(Why, NamesNoFunctionIfAllRoseAlikeOrTheRiseWasNotSampled) {
+  const Workload calm{.workers = 64, .trouble = Computes(4 * kMillisecond, 0)};
+  const auto unsampled = [](Nanos now, Request& request) {
+    Computes(4 * kMillisecond, 0)(now, request);
+    Computes(0, 25 * kMillisecond, false)(now, request);
+  };
+  for (const Workload& incident :
+       {Workload{.workers = 64, .trouble = Computes(12 * kMillisecond, 0)},
+        Workload{.workers = 64, .trouble = unsampled}}) {
+    const Why why(calm, incident);
+    EXPECT_EQ(why.Causes().at(0).owner.kind, Kind::kCpu);
+    EXPECT_EQ(why.Causes().at(0).where.function, "");
+  }
 }
 
 }  // namespace

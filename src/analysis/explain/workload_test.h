@@ -5,8 +5,10 @@
 #include <fmt/core.h>
 
 #include <functional>
+#include <memory>
 #include <queue>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,6 +28,7 @@ struct Workload {
   // How long ledger-0's compactor holds its lock at the start of each period.
   Nanos hold = 0;
   Nanos hold_period = kSecond;
+  bool follows = true;  // A wait for a worker has that worker's own path in its place.
   // Changes a request's hops (gateway, order, ledger) before it waits for anything.
   std::function<void(Nanos now, Request&)> trouble = [](Nanos, Request&) {};
 
@@ -35,14 +38,17 @@ struct Workload {
     const auto exponential = [&](double mean) {
       return static_cast<Nanos>(std::exponential_distribution<>(1 / mean)(random)) + 1;
     };
-    using Pool = std::priority_queue<Nanos, std::vector<Nanos>, std::greater<>>;
-    std::vector<Pool> pools(orders, Pool({}, std::vector<Nanos>(workers)));
+    using Pool = std::priority_queue<Worker, std::vector<Worker>,
+                                     decltype([](const Worker& a, const Worker& b) {
+                                       return a.first > b.first;
+                                     })>;
+    std::vector<Pool> pools(orders, Pool({}, std::vector<Worker>(workers)));
     for (auto now = static_cast<Nanos>(from * kSecond); now < to * kSecond;
          now += exponential(kSecond / rate)) {
       const size_t order = random() % orders;
       const size_t ledger = random() % ledgers;
-      const std::string order_name = fmt::format("order-{}", order);
-      const std::string ledger_name = fmt::format("ledger-{}", ledger);
+      const std::string_view order_name = Name("order", order);
+      const std::string_view ledger_name = Name("ledger", ledger);
       Request request{.start = kStart + now};
       AddHop(request, "gateway-0", "gateway", 11, exponential(100e3));
       AddHop(request, order_name, "order", 20 + random() % workers, 300'000 + exponential(200e3));
@@ -50,8 +56,8 @@ struct Workload {
       trouble(now, request);
 
       Pool& pool = pools[order];
-      const Nanos begin = std::max(now, pool.top());
-      Spend(request, 1, {.duration = begin - now, .kind = Kind::kQueue, .doing = Kind::kNetwork});
+      const Nanos begin = std::max(now, pool.top().first);
+      if (begin > now) Queue(request, begin - now, pool.top().second);
       if (ledger == 0) {
         Spend(request, 2,
               {.duration = hold - begin % hold_period,
@@ -63,8 +69,8 @@ struct Workload {
                .syscall = 75});
       }
       pool.pop();
-      pool.push(now + request.latency);
       request.id = {WindowOf(request.start + request.latency), random()};
+      pool.emplace(now + request.latency, std::make_shared<Request>(request));
       visit(request);
     }
   }
@@ -94,7 +100,56 @@ struct Workload {
     request.latency += segment.duration;
   }
 
+  // CPU time that was sampled.
+  static void SpendIn(Request& request, uint32_t node, std::string_view stack, Nanos duration) {
+    auto& stacks = request.nodes[node].hop.stacks;
+    stacks.push_back(stack);
+    Spend(request, node,
+          {.duration = duration,
+           .kind = Kind::kCpu,
+           .actor = 0,
+           .stack = static_cast<uint32_t>(stacks.size() - 1)});
+  }
+
+  // Makes the last step a wait that was followed to `segment` of `hop`, or of its own hop.
+  static void Follow(Request& request, Segment segment, const Hop* hop = nullptr) {
+    Step& step = request.path.back();
+    request.waits.push_back(step);
+    if (hop != nullptr) {
+      request.nodes.push_back({.hop = *hop, .parent = step.node, .followed = true});
+      step.node = request.nodes.size() - 1;
+    }
+    auto& segments = request.nodes[step.node].hop.segments;
+    step = {step.duration, segment.kind, step.node, static_cast<uint32_t>(segments.size()),
+            static_cast<uint32_t>(request.waits.size() - 1)};
+    segments.push_back(segment);
+  }
+
  private:
+  using Worker = std::pair<Nanos, std::shared_ptr<const Request>>;  // When it is free, and of what.
+
+  static std::string_view Name(std::string_view tier, size_t index) {
+    static std::set<std::string> names;
+    return *names.insert(fmt::format("{}-{}", tier, index)).first;
+  }
+
+  // The worker that comes free has done such work as its last request's throughout.
+  void Queue(Request& request, Nanos wait, const std::shared_ptr<const Request>& last) const {
+    std::vector<Step> work;
+    std::ranges::copy_if(last->path, std::back_inserter(work), [](const Step& step) {
+      return step.behind == kNone && step.node != 0 && step.kind != Kind::kQueue;
+    });
+    double total = 0;
+    for (const Step& step : work) total += step.duration;
+    for (const Step& step : work) {
+      const auto part = static_cast<Nanos>(wait * (step.duration / total));
+      Spend(request, 1, {.duration = part, .kind = Kind::kQueue, .doing = Kind::kNetwork});
+      if (!follows || part == 0 || step.kind == Kind::kNetwork) continue;
+      const Hop& hop = last->nodes[step.node].hop;
+      Follow(request, hop.segments[step.segment], &hop);
+    }
+  }
+
   static void AddHop(Request& request, std::string_view host, std::string_view tier, uint32_t tid,
                      Nanos cpu) {
     const auto index = static_cast<uint32_t>(request.nodes.size());

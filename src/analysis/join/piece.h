@@ -39,6 +39,8 @@ struct Piece {
   // every later result for the window. The other counts only until the window is joined again.
   bool whole = false;
   Bytes remainder;  // What that join must read in place of this one's records.
+
+  Bytes index;  // Of its requests, for MayHold.
 };
 
 // Decodes `slow_graphs` or `other_graphs`. The request is valid during the call. Throws Error.

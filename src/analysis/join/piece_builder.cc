@@ -27,8 +27,9 @@ void PieceBuilder::Add(const Request& request, uint64_t fingerprint) {
   head_.digest += Mix(window_, fingerprint);
   ++head_.requests;
   head_.ledger.in_graphs += request.events;
-  head_.latencies.Add(request.nodes.front().hop.tier, request.latency);
+  head_.latencies.Add(request);
   summary_.Add(request);
+  index_.Add(request);
 }
 
 void PieceBuilder::SetGraphs(Bytes slow, Bytes other) {
@@ -53,7 +54,8 @@ Piece PieceBuilder::Finish() {
           slow_,
           other_,
           false,
-          remainder_ ? remainder_->Finish() : Bytes()};
+          remainder_ ? remainder_->Finish() : Bytes(),
+          Bytes(index_.Finish())};
 }
 
 std::vector<Piece> PieceBuilders::Finish() {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/explain/selector.h"
 #include "analysis/explain/summary.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/piece.h"
@@ -29,6 +30,7 @@ class PieceBuilder {
   Window window_;
   PieceHead head_;
   Summary summary_;
+  RequestIndexWriter index_;
   Bytes slow_;
   Bytes other_;
   std::optional<RemainderWriter> remainder_;

@@ -30,7 +30,7 @@ class FakeResults : public Results {
     workload.Run(from, to, [&](const Request& request) {
       auto& [head, summary] = windows_[request.id.window];
       ++head.requests;
-      head.latencies.Add(request.nodes.front().hop.tier, request.latency);
+      head.latencies.Add(request);
       summary.Add(request);
     });
     extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
@@ -46,13 +46,17 @@ class FakeResults : public Results {
     };
     return Add(batch, from, to);
   }
-  // A hop that waits for a lock all that time.
-  FakeResults& AddHang(double from, double to) {
-    const Segment wait{.duration = static_cast<Nanos>((to - from) * kSecond), .kind = Kind::kLock};
-    extent.windows.end = Workload::Windows(from, to).end;
-    const Window last = extent.windows.end - 1;
-    windows_[last].second.AddOpenHop(last,
-                                     {.host = "ledger-0", .tier = "ledger", .segments = {wait}});
+  // Hops of `tier` that wait for a lock all that time.
+  FakeResults& AddHang(std::string_view tier, int hops, double from, double to) {
+    const WindowRange windows = Workload::Windows(from, to);
+    extent.windows.end = std::max(extent.windows.end, windows.end);
+    for (Window window = windows.begin + 1; window < windows.end; ++window) {
+      const Segment wait{.duration = StartOf(window + 1 - windows.begin), .kind = Kind::kLock};
+      for (int hop = 0; hop < hops; ++hop) {
+        windows_[window].second.AddOpenHop(window,
+                                           {.host = tier, .tier = tier, .segments = {wait}});
+      }
+    }
     return *this;
   }
   Json Why(std::map<std::string, std::string> parameters = {}) {
@@ -113,13 +117,12 @@ TEST(Why, FindsARiseThatIsTooNewToMoveTheMinute) {
   const Json why = FakeResults().Add(kCalm, 0, 100).Add(kLocked, 100, 104).Why();
   EXPECT_EQ(Seconds(why["range"]["from_ns"]), 100);
   EXPECT_EQ(why["causes"][0]["kind"], "lock");
-  EXPECT_THAT(why["note"], HasSubstr("as a whole did not rise"));
+  EXPECT_EQ(Seconds(why["began_ns"]), 100);
 }
 
 TEST(Why, MakesDoWithAShortHistory) {
   FakeResults results;
   results.Add(kCalm, 0, 8).Add(kLocked, 8, 16);
-  EXPECT_THAT(results.Why()["note"], HasSubstr("too little history"));
   for (const Json& why : {results.Why(), results.Why({{"range", "-1m..now"}})}) {
     EXPECT_EQ(why["causes"][0]["kind"], "lock");
     EXPECT_EQ(Seconds(why["baseline"]["to_ns"]), 8);
@@ -144,16 +147,157 @@ TEST(Why, NotesAHostThatHasTooFewRequestsToMoveThePercentile) {
   EXPECT_THAT(why["note"], HasSubstr("on ledger-7 waiting for the disk"));
 }
 
-TEST(Why, PointsToOneBurstAndExplainsItWhenAsked) {
+TEST(Why, PointsToOneBurstThatIsLostInARangeAndExplainsItWhenAsked) {
   FakeResults results;
-  results.Add(kCalm, 0, 12).Add(kBurst, 12, 12.5).Add(kCalm, 12.5, 16);
-  const Json why = results.Why({{"range", "-6s..now"}});
+  results.Add(kCalm, 0, 12).Add(kCalm, 12, 50).Add(kBurst, 50, 50.5).Add(kCalm, 50.5, 80);
+  const Json why = results.Why({{"range", "-65s..now"}});
   EXPECT_EQ(why["causes"], Json::array());
   const std::string note = why["note"];
   const size_t range = note.find("--range ") + 8;
   EXPECT_EQ(
       results.Why({{"range", note.substr(range, note.size() - range - 1)}})["causes"][0]["kind"],
       "lock");
+}
+
+std::string Between(double from, double to) {
+  return fmt::format("{:.2f}..{:.2f}", from + Workload::kStart / 1e9, to + Workload::kStart / 1e9);
+}
+
+TEST(Why, KeepsAdjacentPeriodsApart) {
+  FakeResults results;
+  results.Add(kCalm, 0, 10.2).Add({.rate = 300, .hold = 300 * kMillisecond}, 10.2, 16);
+  const Json why = results.Why({{"range", Between(10.2, 16)}, {"baseline", Between(1, 10.2)}});
+  EXPECT_EQ(why["baseline"]["to_ns"], why["range"]["from_ns"]);
+  EXPECT_LT(why["baseline"]["latency_ns"], 4 * kMillisecond);
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+}
+
+const Workload kQuiet{.ledgers = 1, .rate = 8};
+const Workload kQuietAndLocked{.ledgers = 1, .rate = 8, .hold = 300 * kMillisecond};
+
+TEST(Why, SaysWhenAnIncidentBeganHoweverLongAgo) {
+  for (const double length : {200, 900, 9000}) {
+    FakeResults results;
+    results.Add(kQuiet, 0, 1500).Add(kQuietAndLocked, 1500, 1500 + length);
+    for (const Json& why : {results.Why(), results.Why({{"range", "-1m..now"}})}) {
+      EXPECT_EQ(why["causes"][0]["kind"], "lock") << length;
+      EXPECT_NEAR(Seconds(why["began_ns"]), 1500, 5) << length;
+      EXPECT_LE(Seconds(why["baseline"]["to_ns"]), 1501);
+      EXPECT_THAT(why["verdict"], HasSubstr("; it began at "));
+    }
+  }
+}
+
+TEST(Why, SaysThatAnIncidentHasJustEnded) {
+  for (const double length : {20, 900}) {
+    const double end = 300 + length;
+    const Json why = FakeResults()
+                         .Add(kQuiet, 0, 300)
+                         .Add(kQuietAndLocked, 300, end)
+                         .Add(kQuiet, end, end + 20)
+                         .Why();
+    EXPECT_EQ(why["causes"][0]["kind"], "lock");
+    EXPECT_NEAR(Seconds(why["ended_ns"]), end, 3);
+    EXPECT_THAT(why["verdict"], HasSubstr("; it ended at "));
+  }
+}
+
+TEST(Why, TakesTheBusyHoursOfEachDayForNoIncident) {
+  const Workload night{.ledgers = 1, .rate = 0.1};
+  const Workload day{.ledgers = 1, .rate = 0.4, .hold = 300 * kMillisecond};
+  constexpr double kHour = 3600;
+  FakeResults results;
+  results.Add(night, 0, 8 * kHour)
+      .Add(day, 8 * kHour, 12 * kHour)
+      .Add(kQuietAndLocked, 12 * kHour, 12 * kHour + 200);
+  EXPECT_EQ(results.Why()["state"], "rise");
+  results.Add(night, 12.1 * kHour, 32 * kHour).Add(day, 32 * kHour, 35 * kHour);
+  results.Add(kQuietAndLocked, 35 * kHour, 35 * kHour + 200);
+  EXPECT_EQ(results.Why()["state"], "calm");
+}
+
+TEST(Why, SaysWhenThereIsTooLittleData) {
+  const Workload rare{.ledgers = 1, .rate = 0.5, .hold = kSecond};
+  const Json why =
+      FakeResults().Add(kCalm, 0, 20).Add(rare, 20, 26).Why({{"range", Between(20.5, 26)}});
+  EXPECT_EQ(why["state"], "too_little_data");
+  EXPECT_EQ(why["causes"], Json::array());
+  EXPECT_THAT(why["verdict"], HasSubstr("too few"));
+}
+
+// Four in a hundred requests are statements, which always take 200 ms. Payments are half the rest.
+Workload Shop(Nanos payment, bool failing = false) {
+  return {.workers = 64, .rate = 300, .trouble = [=](Nanos now, Request& request) {
+            Hop& root = request.nodes[0].hop;
+            root.route = now % 25 == 0  ? Route{1, "GET /statement"}
+                         : now % 2 == 0 ? Route{HashBytes("POST /pay")}
+                                        : Route{3, "GET /balance"};
+            if (root.route.id == 1)
+              Workload::Spend(request, 2, {200 * kMillisecond, Kind::kDisk, 0});
+            if (!root.route.name.empty()) return;
+            Workload::Spend(request, 1, {payment, Kind::kSleep, 0});
+            if (failing) root.status = request.nodes[1].hop.status = Status::kFailed;
+          }};
+}
+
+TEST(Why, FindsARiseInOneEndpointWhileAnotherOwnsThePercentile) {
+  FakeResults results;
+  results.Add(Shop(0), 0, 20).Add(Shop(30 * kMillisecond), 20, 26);
+  for (const Json& why : {results.Why(), results.Why({{"endpoint", "POST /pay"}})}) {
+    EXPECT_EQ(why["endpoint"], EndpointName({HashBytes("POST /pay")}));
+    EXPECT_EQ(why["causes"][0]["kind"], "sleep");
+    EXPECT_EQ(why["causes"][0]["endpoint"], why["endpoint"]);
+  }
+  EXPECT_EQ(results.Why({{"endpoint", "GET /balance"}})["state"], "calm");
+  EXPECT_THAT([&] { results.Why({{"endpoint", "GET /"}}); },
+              ::testing::ThrowsMessage<NotFound>(HasSubstr("GET /balance")));
+}
+
+TEST(Why, SaysThatRequestsFailThoughNoneIsSlower) {
+  const Json why = FakeResults().Add(Shop(0), 0, 20).Add(Shop(0, true), 20, 26).Why();
+  EXPECT_EQ(why["state"], "failures");
+  EXPECT_EQ(why["causes"], Json::array());
+  EXPECT_EQ(why["failures"]["range"], 1);
+  EXPECT_THAT(
+      why["verdict"],
+      ContainsRegex("^100% of endpoint .* fail, against none before; the errors begin in order$"));
+}
+
+TEST(Why, PutsALargeRiseAtAMinorEntryBeforeASmallOneAtTheBusiest) {
+  const Workload a_little{.workers = 64, .rate = 4000, .trouble = [](Nanos, Request& request) {
+                            Workload::Spend(request, 1, {2 * kMillisecond, Kind::kSleep, 0});
+                          }};
+  FakeResults results;
+  results.Add({.workers = 64, .rate = 4000}, 0, 15).Add(a_little, 15, 21);
+  const Json why =
+      results.AddBatch(20, kMillisecond, 0, 15).AddBatch(20, 200 * kMillisecond, 15, 20.5).Why();
+  EXPECT_EQ(why["entry"], "batch");
+  EXPECT_EQ(why["others"][0]["entry"], "gateway");
+}
+
+TEST(Why, TakesNoProbeForTheMainTraffic) {
+  FakeResults results;
+  results.Add(kCalm, 0, 30)
+      .Add(kLocked, 30, 40)
+      .AddBatch(2, 0, 0, 30)
+      .AddBatch(2, 300 * kMillisecond, 30, 39);
+  EXPECT_EQ(results.Why()["entry"], "gateway");
+}
+
+TEST(Why, LetsNoLockThatIsAlwaysAwaitedElsewhereReplaceARise) {
+  FakeResults results;
+  results.Add(kCalm, 0, 12).Add(kBurst, 12, 18).AddBatch(3, 2 * kSecond, 0, 16);
+  for (int second = 0; second < 18; second += 3) results.AddHang("batch", 3, second, second + 3);
+  const Json why = results.Why();
+  EXPECT_EQ(why["entry"], "gateway");
+  EXPECT_EQ(why["hung"], 0);
+}
+
+TEST(Why, NamesAHangThatHasOutlastedTheLookBack) {
+  const Json why = FakeResults().Add(kCalm, 0, 30).AddHang("gateway", 3, 30, 900).Why();
+  EXPECT_EQ(why["state"], "hang");
+  EXPECT_EQ(why["causes"][0]["kind"], "lock");
+  EXPECT_EQ(Seconds(why["began_ns"]), 30);
 }
 
 TEST(Why, FindsAShortRiseUnasked) {
@@ -198,7 +342,11 @@ TEST(Why, ExplainsTheGreaterOfTwoRisesAndPointsToTheOther) {
 
 TEST(Why, LetsNoEarlierRiseHideAHang) {
   FakeResults results;
-  results.Add(kBusy, 0, 3).Add(kLocked, 3, 7).Add(kBusy, 7, 20).AddHang(20, 26).extent.live = false;
+  results.Add(kBusy, 0, 3)
+      .Add(kLocked, 3, 7)
+      .Add(kBusy, 7, 20)
+      .AddHang("gateway", 900, 20, 26)
+      .extent.live = false;
   const Json why = results.Why();
   EXPECT_THAT(why["verdict"], HasSubstr("hung for"));
   EXPECT_THAT(why["note"], HasSubstr("another rise"));

@@ -8,16 +8,23 @@
 namespace stitch {
 
 Page AnswerBlame(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "slower_than"}, now);
+  const Parameters parameters(question, {"range", "entry", "endpoint", "slower_than"}, now);
   const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
   const Extent extent = results.GetExtent();
   Page page;
   const Summary summary = results.Summarize(
       Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, page.note));
   std::map<Owner, Nanos> sums;
-  for (const auto& [index, band] : summary.Read(parameters.Text("entry")).bands) {
+  const auto entry = parameters.Text("entry");
+  const auto endpoint = parameters.Text("endpoint");
+  for (const auto& [index, band] : summary.Read({entry, endpoint}).bands) {
     if (index < first_band) continue;
-    for (const auto& row : band.rows) sums[row.owner] += row.ns;
+    for (const auto& row : band.rows) {
+      Owner shown = row.owner;
+      shown.felt = shown.behind = shown.ahead = {};
+      shown.endpoint = {};
+      sums[shown] += row.ns;
+    }
   }
   JsonWriter json(page.lines);
   for (const auto& [owner, ns] : sums) {

@@ -8,6 +8,7 @@
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
+#include "query/answers/selection.h"
 
 namespace stitch {
 namespace {
@@ -17,6 +18,7 @@ constexpr size_t kPageBytes = 4 << 20;
 // each.
 constexpr uint64_t kRequestsAtOnce = 1024;
 constexpr Window kQuietWindowsAtOnce = 256;
+constexpr Window kIndexesAtOnce = 4096;
 constexpr uint64_t kMaxSlowest = 10'000;
 
 std::string LineOf(const Request& request, bool final, Detail detail) {
@@ -48,7 +50,7 @@ void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
   for (auto next = slow.begin(); const WindowInfo& info : windows) {
     if (wanted(info) == 0) continue;
     WindowRequests some(only_some(info) ? std::move(*next++) : std::vector<Bytes>(), filter);
-    if (some.list().size() >= wanted(info)) {
+    if (some.candidates() >= wanted(info)) {
       at_hand.emplace(info.window, std::move(some));
     } else if (in_whole + info.head.requests <= kRequestsAtOnce) {
       in_whole += info.head.requests;
@@ -64,6 +66,28 @@ void ForEachWithRequests(Results& results, std::span<const WindowInfo> windows,
     visit(info, found != at_hand.end()
                     ? std::move(found->second)
                     : WindowRequests(results.Graphs(info.window, false), filter));
+  }
+}
+
+// As ForEachWindow, but passes over those that the indexes rule out. After each long stretch it
+// calls `reached`, which may end the search too.
+void ForEachLikelyWindow(Results& results, WindowRange range, const Selector& selector,
+                         const std::function<bool(WindowInfo&)>& visit,
+                         const std::function<bool(Window)>& reached) {
+  if (selector.empty()) return ForEachWindow(results, range, visit, kQuietWindowsAtOnce);
+  bool more = true;
+  while (more && range.begin < range.end) {
+    const Window end = std::min(range.end, range.begin + kIndexesAtOnce);
+    const std::vector<Window> likely =
+        results.WindowsThatMayHold({std::exchange(range.begin, end), end}, selector.Keys());
+    for (auto first = likely.begin(); more && first != likely.end();) {
+      const auto past = std::upper_bound(first, likely.end(), *first + kQuietWindowsAtOnce);
+      ForEachWindow(results, {*first, *std::prev(past) + 1}, [&](WindowInfo& info) {
+        return more = !std::binary_search(first, past, info.window) || visit(info);
+      });
+      first = past;
+    }
+    more = more && (end == range.end || reached(end));
   }
 }
 
@@ -133,7 +157,11 @@ class Listing {
       unread.push_back(std::move(info));
       return page_.next.empty();
     };
-    ForEachWindow(results_, range, next, kQuietWindowsAtOnce);
+    ForEachLikelyWindow(results_, range, filter_.selector, next, [&](Window window) {
+      read();
+      if (page_.next.empty() && SteadyClock() >= deadline_) EndAt({window, INT64_MIN, 0});
+      return page_.next.empty();
+    });
     if (page_.next.empty()) read();
     return std::move(page_);
   }
@@ -178,7 +206,7 @@ class SlowestSearch {
   Page List(WindowRange range) {
     const Histogram all = Open(range);
     int least = Histogram::BucketOf(filter_.least);
-    while (all.CountFrom(least + 1) >= count_) ++least;
+    while (filter_.selector.empty() && all.CountFrom(least + 1) >= count_) ++least;
     filter_.least = std::max(filter_.least, Histogram::LowerBound(least));
     std::vector<WindowInfo> windows;
     while (!spans_.empty() && -spans_.begin()->first.first >= filter_.least) {
@@ -219,8 +247,17 @@ class SlowestSearch {
   Histogram Open(WindowRange range) {
     Window length = 1;
     while ((range.end - range.begin) / length > kMostParts) length *= kSpanFactor;
+    const bool selects = !filter_.selector.empty();
+    std::vector<Window> likely;
+    if (selects && (range.end - range.begin) <= kIndexesAtOnce) {
+      likely = results_.WindowsThatMayHold(range, filter_.selector.Keys());
+      if (likely.empty()) return {};
+      range = {likely.front(), likely.back() + 1};
+      length = 1;
+    }
     Histogram all;
     for (WindowInfo& total : results_.Totals(range, length)) {
+      if (selects && length == 1 && !std::ranges::binary_search(likely, total.window)) continue;
       const Histogram latencies = total.head.latencies.Of(filter_.entry);
       all += latencies;
       const Nanos slowest = total.head.latencies.SlowestOf(filter_.entry);
@@ -230,7 +267,7 @@ class SlowestSearch {
       total.window = windows.begin;
       spans_.emplace(std::pair(-slowest, windows.begin), Span{windows, std::move(total)});
       // Each span has a request as slow as its key, so those before the last fill the list.
-      if (spans_.size() > unread_) spans_.erase(std::prev(spans_.end()));
+      if (!selects && spans_.size() > unread_) spans_.erase(std::prev(spans_.end()));
     }
     return all;
   }
@@ -264,15 +301,24 @@ class SlowestSearch {
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
                     Nanos page_time) {
   const Parameters parameters(question,
-                              {"range", "slowest", "slower_than", "entry", "brief", "after"}, now);
+                              {"range", "slowest", "slower_than", "entry", "endpoint", "tier",
+                               "host", "client", "trace_id", "failed", "brief", "after"},
+                              now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
   const Detail detail = parameters.Switch("brief") ? Detail::kBrief : Detail::kBlame;
   const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
-                             parameters.Text("entry")};
+                             parameters.Text("entry"), SelectorOf(parameters)};
   const Extent extent = results.GetExtent();
   std::string note;
-  const WindowRange range =
+  WindowRange range =
       Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
+  // The indexes go with the graphs, and without them a search would read all that is left.
+  if (!filter.selector.empty() && !parameters.Text("range") && range.begin < extent.graphs_from) {
+    range.begin = std::min(extent.graphs_from, range.end);
+    AddNote(note,
+            fmt::format("The search begins at {}. Give --range for the slow requests before that.",
+                        TimeText(StartOf(range.begin))));
+  }
   if (range.begin < std::min(range.end, extent.graphs_from)) {
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(extent.graphs_from))));
@@ -282,8 +328,16 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   Page page = slowest ? SlowestSearch(results, filter, detail, *slowest).List(range)
               : after ? listing.After(*after, extent.windows)
                       : listing.First(range);
-  if (filter.entry && !after && page.lines.empty() && page.next.empty()) {
-    AddNote(note, fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
+  if (!after && page.lines.empty() && page.next.empty()) {
+    if (filter.entry) {
+      AddNote(note,
+              fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));
+    } else if (!filter.selector.empty()) {
+      AddNote(note,
+              filter.selector.trace
+                  ? "No request has that trace id. Only collectors with --name-routes send them."
+                  : "No request matches.");
+    }
   }
   page.note = note;
   return page;

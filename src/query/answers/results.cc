@@ -31,6 +31,12 @@ std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges)
   return summaries;
 }
 
+std::vector<Window> Results::WindowsThatMayHold(WindowRange range, std::span<const uint64_t>) {
+  std::vector<Window> windows;
+  for (Window window = range.begin; window < range.end; ++window) windows.push_back(window);
+  return windows;
+}
+
 std::vector<std::vector<Bytes>> Results::AllGraphs(std::span<const Window> windows) {
   return GraphsOfEach(*this, windows, false);
 }

@@ -61,6 +61,8 @@ class Results {
   virtual std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows);
   // The slow ones of each window, perhaps without those that took under `least`.
   virtual std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least);
+  // In order, the windows that have a piece whose index may hold all of `keys`, and perhaps others.
+  virtual std::vector<Window> WindowsThatMayHold(WindowRange range, std::span<const uint64_t> keys);
   virtual std::optional<Bytes> Graph(RequestId id) = 0;
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }

@@ -1,13 +1,20 @@
 #include "query/answers/sentence.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 
+#include "analysis/explain/frames.h"
 #include "query/answers/words.h"
 
 namespace stitch {
 namespace {
+
+constexpr double kSecondCause = 0.25;  // The share from which the sentence names it.
+constexpr double kScattered = 0.35;
+constexpr double kDoubtful = 0.2;
+constexpr double kMoreLoad = 1.5;
 
 // Both in the order of Kind.
 constexpr std::array<std::string_view, kKindNames.size()> kActivities = {
@@ -15,92 +22,294 @@ constexpr std::array<std::string_view, kKindNames.size()> kActivities = {
     "throttled by its CPU quota",   "waiting on a lock",
     "waiting for another thread",   "queued for a worker",
     "waiting for the disk",         "sleeping",
-    "waiting for another process",  "waiting for another tier",
+    "waiting for another process",  "waiting for a peer",
     "waiting for an untraced peer", "with no known cause"};
 constexpr std::array<std::string_view, kKindNames.size()> kHolderRoles = {
     "behind", "taken by", "behind", "held by", "namely", "behind",
     "behind", "behind",   "namely", "behind",  "behind", "behind"};
 
-std::string_view Activity(Kind kind) { return kActivities[static_cast<size_t>(kind)]; }
+std::string_view ReasonText(Reason reason) { return kReasonNames[static_cast<size_t>(reason)]; }
+
+// The kernel puts a thread to sleep in one way for the disk and for much else.
+std::string_view Activity(Kind kind, Reason reason = Reason::kNone) {
+  const bool other = kind == Kind::kDisk || kind == Kind::kUnknown;
+  return other && reason != Reason::kNone ? "held up in the kernel"
+                                          : kActivities[static_cast<size_t>(kind)];
+}
+
+std::string Count(double count) {
+  return count >= 9.95 ? CountText(std::llround(count)) : fmt::format("{:.2g}", count);
+}
+std::string Percent(double part) { return Count(100 * part) + "%"; }
 
 std::string Who(const Owner& owner) {
-  std::string text(TierOf(owner).empty() ? "requests" : TierOf(owner));
+  const std::string_view tier = LastTier(owner.route);
+  std::string text(tier.empty() ? "requests" : tier);
   if (owner.thread == text && owner.tid == 0) {
     text += " threads";
   } else if (!owner.thread.empty()) {
     text += fmt::format(" {} {}", owner.tid != 0 ? "thread" : "threads named", owner.thread);
   }
-  if (!owner.host.empty()) {
-    return fmt::format("{}{} on {}", text, owner.thread.empty() ? " threads" : "", owner.host);
+  if (owner.host.empty()) {
+    return owner.thread.empty() && !tier.empty() ? fmt::format("the {} tier", text) : text;
   }
-  return owner.thread.empty() && !owner.route.empty() ? fmt::format("the {} tier", text) : text;
+  return fmt::format(
+      "{}{} on {}{}", text, owner.thread.empty() ? " threads" : "", owner.host,
+      owner.unit.empty() || owner.unit == tier ? "" : fmt::format(" ({})", owner.unit));
 }
 
 std::string What(const Owner& owner) {
+  if (owner.kind == Kind::kNetwork) return "waiting for their reply to leave";
+  if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
+    return fmt::format("waiting for {}, with no known cause", owner.label);
+  }
+  if (owner.kind == Kind::kWait && !owner.label.empty() && !HasHolder(owner) && owner.lock == 0) {
+    return fmt::format("waiting for input from {}", owner.label);
+  }
   if (owner.kind != Kind::kLock || (owner.lock == 0 && owner.label.empty())) {
-    return std::string(Activity(owner.kind));
+    return std::string(Activity(owner.kind, HasHolder(owner) ? Reason::kNone : owner.reason));
   }
   if (owner.lock == 0) return fmt::format("waiting on lock {}", owner.label);
   return fmt::format("waiting on lock {:#x}{}", owner.lock,
                      owner.label.empty() ? "" : fmt::format(" ({})", owner.label));
 }
 
-std::string Holder(const Owner& owner) {
-  const std::string syscall = SyscallName(owner.syscall);
-  if (!HasHolder(owner)) return syscall.empty() ? "" : fmt::format(" (in {})", syscall);
-  const bool named_call = owner.doing == Kind::kDisk || owner.doing == Kind::kSleep;
-  const std::string doing = named_call && !syscall.empty()  ? "in " + syscall
-                            : owner.doing == Kind::kUnknown ? ""
-                                                            : std::string(Activity(owner.doing));
-  const std::string_view role = kHolderRoles[static_cast<size_t>(owner.kind)];
-  if (owner.holder.empty() && owner.holder_tid == 0) {
-    return fmt::format(", {} threads that were {}", role, doing);
-  }
+std::string HolderName(const Owner& owner) {
+  if (owner.holder_task != 0) return fmt::format("goroutine {}", owner.holder_task);
+  std::string name(owner.holder);
   // Where all threads have one name, only its id tells the holder from the waiters.
-  const bool by_id =
-      owner.holder.empty() || (owner.holder == owner.thread && owner.holder_tid != 0);
-  const std::string name = by_id ? fmt::format("{}{}thread {}", owner.holder,
-                                               owner.holder.empty() ? "" : " ", owner.holder_tid)
-                                 : std::string(owner.holder);
-  const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
-  return fmt::format(", {} {}{}", role, name, obvious ? "" : " (" + doing + ")");
+  if (owner.holder.empty() || (owner.holder == owner.thread && owner.holder_tid != 0)) {
+    name += fmt::format("{}thread {}", name.empty() ? "" : " ", owner.holder_tid);
+    if (owner.holder_inner_pid != 0 && owner.holder_pid == owner.holder_tid) {
+      name += fmt::format(", pid {} in its container", owner.holder_inner_pid);
+    }
+  }
+  if (!owner.holder_unit.empty() && owner.holder_unit != owner.unit) {
+    name += fmt::format(" of {}", owner.holder_unit);
+  }
+  return name;
 }
 
-}  // namespace
-
-std::string Describe(const Owner& owner) {
-  if (owner.kind == Kind::kNetwork) {
-    return owner.host.empty() ? "the network"
-                              : fmt::format("the network to and from {}", owner.host);
+std::string HolderDoing(const Owner& owner) {
+  const std::string syscall = SyscallName(owner.syscall);
+  const bool named_call =
+      owner.doing == Kind::kDisk || owner.doing == Kind::kSleep || owner.doing == Kind::kIpc;
+  std::string doing = named_call && !syscall.empty() ? "in " + syscall
+                      : owner.doing == Kind::kUnknown
+                          ? ""
+                          : std::string(Activity(owner.doing, owner.reason));
+  if (const Place& ahead = owner.ahead; ahead.known() && !IsRemote(ahead.kind)) {
+    doing = fmt::format("waiting for {}{}{}, {}", ahead.tier, ahead.host.empty() ? "" : " on ",
+                        ahead.host, Activity(ahead.kind));
   }
+  return doing;
+}
+
+std::string In(std::string_view function) {
+  return function.empty() ? "" : fmt::format(" in {}", function);
+}
+
+std::string Holder(const Owner& owner, std::string_view function) {
+  if (!HasHolder(owner)) {
+    const std::string syscall = SyscallName(owner.syscall);
+    return syscall.empty() ? "" : fmt::format(" (in {})", syscall);
+  }
+  const std::string doing = HolderDoing(owner);
+  const std::string_view role = kHolderRoles[static_cast<size_t>(owner.kind)];
+  if (owner.holder.empty() && owner.holder_tid == 0) {
+    return fmt::format(", {} threads that were {}{}", role, doing, In(function));
+  }
+  const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
+  return fmt::format(", {} {}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
+                     In(function));
+}
+
+std::string Between(const Owner& owner) {
   if (owner.kind == Kind::kExternal) {
     return fmt::format(
         "{} waiting for {}", owner.host.empty() ? "callers" : owner.host,
         owner.label.empty() ? "untraced peers" : fmt::format("the untraced peer {}", owner.label));
   }
-  return fmt::format("{} {}{}", Who(owner), What(owner), Holder(owner));
+  // Without the socket's evidence, it is only the short gaps between a write and its read.
+  const std::string_view what = owner.reason == Reason::kNone ? "time in transit" : "the network";
+  return owner.host.empty() ? std::string(what)
+                            : fmt::format("{} to and from {}", what, owner.host);
 }
 
-std::string Sentence(const Verdict& verdict, double percentile) {
-  const std::string name = fmt::format("p{}", percentile);
-  const std::string now = DurationText(verdict.range.latency);
-  if (!verdict.causes.empty()) {
-    const Cause& cause = verdict.causes[0];
-    if (cause.open_hops > 0) {
-      return fmt::format("{} {} hung for {} and not finished: {}", CountText(cause.open_hops),
-                         cause.open_hops == 1 ? "request has" : "requests have",
-                         DurationText(cause.open_ns), Describe(cause.owner));
-    }
-    return fmt::format("{} rose {}; {:.0f}% of it is {}", name, DurationText(verdict.rise),
-                       100 * cause.share, Describe(cause.owner));
+bool IsHang(const Verdict& verdict) {
+  return verdict.hang.requests > 0 && !verdict.causes.empty() && verdict.causes[0].open_hops > 0;
+}
+
+std::string FailureText(const Failures& failures) {
+  std::string text =
+      fmt::format("{} of {} fail, against {} before", Percent(failures.range),
+                  failures.endpoint.empty() ? "requests" : EndpointText(failures.endpoint),
+                  failures.baseline == 0 ? "none" : Percent(failures.baseline));
+  if (failures.tier.empty()) return text;
+  return fmt::format("{}; the errors begin in {}{}{}", text, failures.tier,
+                     failures.host.empty() ? "" : " on ", failures.host);
+}
+
+std::string MixText(const MixShift& mix) {
+  const EndpointCounts& endpoint = mix.endpoint;
+  return fmt::format("{}: {} went from {} to {} a second",
+                     mix.others_as_fast ? "no endpoint is slower" : "mostly from another mix",
+                     EndpointText(endpoint.name), Count(endpoint.baseline.per_second),
+                     Count(endpoint.range.per_second));
+}
+
+std::string Shares(const Finding& finding) {
+  const std::vector<Cause>& causes = finding.verdict.causes;
+  if (causes.empty()) return "no cause stands out";
+  const Cause& first = causes[0];
+  std::string text = fmt::format("{}{:.0f}% of it is {}",
+                                 first.share < kScattered ? "it has no one cause, and only " : "",
+                                 100 * first.share, Describe(first));
+  if (!first.owner.endpoint.empty() && !finding.about.traffic.endpoint &&
+      finding.verdict.endpoints.size() > 1) {
+    text += fmt::format(", mostly for {}", EndpointText(first.owner.endpoint));
   }
+  if (causes.size() > 1 && causes[1].share >= kSecondCause) {
+    text += fmt::format("; {:.0f}% is {}", 100 * causes[1].share, Describe(causes[1]));
+  }
+  return text;
+}
+
+std::string Subject(const Finding& finding) {
+  const auto& endpoint = finding.about.traffic.endpoint;
+  return fmt::format("p{}{}", finding.percentile, endpoint ? " of " + EndpointText(*endpoint) : "");
+}
+
+std::string RiseText(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  if (IsHang(verdict))
+    return fmt::format("{}: {}", HangText(verdict.hang), Describe(verdict.causes[0]));
+  std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
+                                 verdict.mix ? MixText(*verdict.mix) : Shares(finding));
+  if (!verdict.mix && verdict.range.per_second >= kMoreLoad * verdict.baseline.per_second) {
+    text += fmt::format("; load rose from {} to {} requests a second",
+                        Count(verdict.baseline.per_second), Count(verdict.range.per_second));
+  }
+  return text;
+}
+
+std::string CalmText(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
   if (verdict.range.requests == 0) return "No request finished in this range";
-  if (verdict.baseline.requests == 0) {
-    return fmt::format("{} is {}, and there is no baseline to compare it with", name, now);
+  const std::string now =
+      fmt::format("{} is {}", Subject(finding), DurationText(verdict.range.latency));
+  if (verdict.baseline.requests == 0) return now + ", and there is no baseline to compare it with";
+  const std::string both =
+      fmt::format("{} against {} in the baseline", now, DurationText(verdict.baseline.latency));
+  switch (finding.about.test.result) {
+    case RiseTest::Result::kTooLittleData:
+      return fmt::format("{}, from {} and {} requests: too few slow ones to tell", both,
+                         CountText(verdict.range.requests), CountText(verdict.baseline.requests));
+    case RiseTest::Result::kWithinNoise:
+      if (finding.about.test.height < std::numbers::ln2) break;
+      return both + ": higher, but too brief or too like earlier moments to tell from noise";
+    default:
+      break;
   }
-  return fmt::format(
-      "{} is {} against {} in the baseline: {}", name, now, DurationText(verdict.baseline.latency),
-      verdict.test.beyond_noise ? "a rise with no cause that stands out" : "no rise beyond noise");
+  return both + ": no rise beyond noise";
+}
+
+std::string When(const Finding& finding) {
+  const Suspicion& about = finding.about;
+  std::string text;
+  if (about.began && *about.began < about.range.begin) {
+    text = fmt::format("; it began at {}, {} {}", TimeText(StartOf(*about.began)),
+                       AgeText(StartOf(about.range.end - *about.began)),
+                       finding.live && !about.ended ? "ago" : "before the range's end");
+  }
+  if (about.ended && finding.live)
+    text += fmt::format("; it ended at {}", TimeText(StartOf(*about.ended)));
+  return text;
+}
+
+}  // namespace
+
+std::string Describe(const Cause& cause) {
+  const Owner& owner = cause.owner;
+  if (cause.calls) {
+    return fmt::format("{} making {} calls to {} a request, was {}", LastTier(owner.route),
+                       Count(cause.calls->range),
+                       owner.label.empty() ? "untraced peers" : owner.label,
+                       Count(cause.calls->baseline));
+  }
+  // Where there is a holder, the waiters' own place is no news.
+  const std::string_view function = HasHolder(owner) ? "" : cause.where.function;
+  std::string text = IsBetweenTiers(owner)
+                         ? Between(owner)
+                         : fmt::format("{} {}{}{}", Who(owner), What(owner), In(function),
+                                       Holder(owner, cause.holder_where.function));
+  if (owner.reason != Reason::kNone)
+    text += fmt::format(", because of {}", ReasonText(owner.reason));
+  return text;
+}
+
+std::string HangText(const Hang& hang) {
+  return fmt::format("{} {} hung for {}{} and not finished", CountText(hang.requests),
+                     hang.requests == 1 ? "request has" : "requests have",
+                     hang.requests == 1 ? "" : "up to ", DurationText(hang.longest));
+}
+
+Evidence EvidenceOf(const Cause& cause) {
+  return cause.inferred > kDoubtful * cause.ns ? Evidence::kInferred : Evidence::kProven;
+}
+
+std::string_view ChangeOf(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  if (verdict.causes.empty()) return "";
+  if (verdict.mix) return "mix";
+  if (verdict.causes[0].calls) return "more_calls";
+  const Owner& first = verdict.causes[0].owner;
+  const bool crowded = first.kind == Kind::kQueue || first.kind == Kind::kRunqueue ||
+                       first.kind == Kind::kThrottled || IsSync(first.kind);
+  return crowded && verdict.range.per_second >= kMoreLoad * verdict.baseline.per_second ? "load"
+                                                                                        : "slower";
+}
+
+std::vector<std::string> Doubts(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  std::vector<std::string> doubts;
+  if (!verdict.causes.empty() && !verdict.mix) {
+    const Cause& first = verdict.causes[0];
+    const Owner& owner = first.owner;
+    if (first.inferred > first.ns / 2)
+      doubts.emplace_back("some links on the way to it are inferred");
+    const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
+    if (waits && !first.calls && owner.reason == Reason::kNone &&
+        (IsRemote(owner.doing) || owner.doing == Kind::kWait || owner.doing == Kind::kUnknown)) {
+      doubts.emplace_back("nothing that ended that wait was seen to be slower");
+    }
+    const auto has_own = [](const StackTime& time) { return !OwnFunction(time.stack).empty(); };
+    if (owner.kind == Kind::kCpu && !first.where.stacks.empty() &&
+        std::ranges::none_of(first.where.stacks, has_own)) {
+      doubts.emplace_back("the program has no symbols for its own functions");
+    }
+    if (verdict.coverage < 1 - kDoubtful && owner.kind != Kind::kUnknown) {
+      doubts.push_back(
+          fmt::format("{:.0f}% of the time is unexplained", 100 * (1 - verdict.coverage)));
+    }
+  }
+  if (finding.lost_events > 0)
+    doubts.push_back(fmt::format("{} events were lost", CountText(finding.lost_events)));
+  return doubts;
+}
+
+std::string Sentence(const Finding& finding) {
+  std::vector<std::string> parts;
+  if (finding.rose()) parts.push_back(RiseText(finding));
+  if (finding.failures) {
+    parts.insert(finding.failures_first ? parts.begin() : parts.end(),
+                 FailureText(*finding.failures));
+  }
+  const std::string text = parts.empty()
+                               ? CalmText(finding)
+                               : fmt::format("{}{}", fmt::join(parts, "; "), When(finding));
+  const std::vector<std::string> doubts = Doubts(finding);
+  return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
 }
 
 }  // namespace stitch

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/explain/selector.h"
 #include "analysis/join/graphs.h"
 
 namespace stitch {
@@ -19,6 +20,7 @@ struct RequestFilter {
 
   Nanos least = 0;
   std::optional<std::string> entry;
+  Selector selector;  // WindowRequests applies it, and Passes does not.
 };
 
 // The requests of one window that pass a filter. None is decoded until it is asked for.
@@ -35,11 +37,14 @@ class WindowRequests {
   WindowRequests(WindowRequests&&) = default;
 
   std::vector<One>& list() { return list_; }
+  // How many passed but for the selector.
+  size_t candidates() const { return candidates_; }
 
  private:
   std::vector<Bytes> graphs_;
   std::list<join::StoredRequests> stored_;
   std::vector<One> list_;
+  size_t candidates_ = 0;
 };
 
 }  // namespace stitch

@@ -15,8 +15,17 @@ constexpr size_t kPageWindows = 4096;
 constexpr uint64_t kMaxColumns = 2000;
 constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
 
-void WriteLatencies(JsonWriter& json, const Histogram& latencies) {
+// An endpoint that was asked for by name may be known only by its id.
+Outcomes OutcomesOf(const EntryLatencies& latencies, const Traffic& traffic) {
+  Outcomes outcomes = latencies.OutcomesOf(traffic);
+  if (!traffic.endpoint || outcomes.histogram.Count() > 0) return outcomes;
+  return latencies.OutcomesOf({traffic.entry, EndpointName({HashBytes(*traffic.endpoint)})});
+}
+
+void WriteLatencies(JsonWriter& json, const Outcomes& outcomes) {
+  const Histogram& latencies = outcomes.histogram;
   json.Field("requests", latencies.Count())
+      .Field("failed", outcomes.failed)
       .Optional("p50_ns", latencies.Percentile(50))
       .Optional("p90_ns", latencies.Percentile(90))
       .Optional("p99_ns", latencies.Percentile(99));
@@ -49,12 +58,12 @@ Window ColumnWidth(WindowRange range, Window columns) {
   return width;
 }
 
-void WriteColumn(JsonWriter& json, const WindowInfo& column, EntryFilter entry) {
-  const Histogram latencies = column.head.latencies.Of(entry);
+void WriteColumn(JsonWriter& json, const WindowInfo& column, const Traffic& traffic) {
+  const Outcomes outcomes = OutcomesOf(column.head.latencies, traffic);
   json.Field("start_ns", StartOf(column.window)).Field("final", column.final);
-  WriteLatencies(json, latencies);
+  WriteLatencies(json, outcomes);
   std::map<int, uint64_t> bands;
-  latencies.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
+  outcomes.histogram.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
   json.Array("cells", bands, [&](const auto& band) {
     const std::array<Nanos, 3> cell = {Histogram::LowerBound(4 * band.first),
                                        Histogram::LowerBound(4 * band.first + 4),
@@ -66,8 +75,9 @@ void WriteColumn(JsonWriter& json, const WindowInfo& column, EntryFilter entry) 
 }  // namespace
 
 Page AnswerWindows(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "after"}, now);
+  const Parameters parameters(question, {"range", "entry", "endpoint", "after"}, now);
   const auto entry = parameters.Text("entry");
+  const auto endpoint = parameters.Text("endpoint");
   const Extent extent = results.GetExtent();
   Page page;
   WindowRange range = parameters.Range("range", extent.windows).value_or(extent.windows);
@@ -84,7 +94,7 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
           .Field("end_ns", StartOf(info.window + 1))
           .Field("final", info.final)
           .Field("digest", fmt::format("{:016x}", info.head.digest));
-      WriteLatencies(json, info.head.latencies.Of(entry));
+      WriteLatencies(json, OutcomesOf(info.head.latencies, {entry, endpoint}));
       json.Field("events", info.head.ledger.arrived.count)
           .Field("lost", LostEvents(info.head.ledger.lost))
           .Values("waiting_for", info.waiting_for);
@@ -109,8 +119,9 @@ Page AnswerExtent(Results& results, const Question& question, Nanos now) {
 }
 
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "columns", "entry"}, now);
+  const Parameters parameters(question, {"range", "columns", "entry", "endpoint"}, now);
   const auto entry = parameters.Text("entry");
+  const auto endpoint = parameters.Text("endpoint");
   const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
   const Extent extent = results.GetExtent();
   std::string note;
@@ -128,12 +139,14 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     WriteExtent(json, range, extent, note);
     json.Field("step_ns", StartOf(step));
     json.Optional("entry", entry.value_or(""));
-    WriteLatencies(json, all.Of(entry));
+    WriteLatencies(json, OutcomesOf(all, {entry, endpoint}));
     json.Objects("entries", all.entries(), [&](const auto& each) {
-      WriteLatencies(json.Field("entry", each.name), each.histogram);
+      WriteLatencies(json.Field("entry", each.name), each);
+      json.Objects("endpoints", each.endpoints,
+                   [&](const auto& its) { WriteLatencies(json.Field("endpoint", its.name), its); });
     });
     json.Objects("columns", columns,
-                 [&](const WindowInfo& column) { WriteColumn(json, column, entry); });
+                 [&](const WindowInfo& column) { WriteColumn(json, column, {entry, endpoint}); });
   });
   return page;
 }

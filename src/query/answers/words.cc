@@ -90,6 +90,20 @@ std::string RangeText(WindowRange range) {
 
 std::string CountText(uint64_t count) { return fmt::format("{}", fmt::group_digits(count)); }
 
+std::string AgeText(Nanos age) {
+  const Nanos seconds = age / kSecond;
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  if (seconds < 7200) return fmt::format("{} min", seconds / 60);
+  return seconds < 172'800 ? fmt::format("{} h", seconds / 3600)
+                           : fmt::format("{} days", seconds / 86'400);
+}
+
+std::string EndpointText(std::string_view endpoint) {
+  uint64_t id = 0;
+  const bool opaque = endpoint.size() == 16 && ParseNumber(endpoint, id, 16);
+  return fmt::format("{}{}", opaque ? "endpoint " : "", endpoint);
+}
+
 std::string SyscallName(uint16_t number) {
   // The x86-64 calls in which a thread commonly waits.
   // clang-format off

@@ -22,6 +22,10 @@ std::string DurationText(Nanos duration);  // "39.8 ms"
 std::string TimeText(Nanos time);          // RFC 3339 in UTC, to the millisecond.
 std::string RangeText(WindowRange range);  // As --range takes it.
 std::string CountText(uint64_t count);     // "1,234,567"
+std::string AgeText(Nanos age);            // "15 min"
+
+// An opaque id is called an endpoint, since it says nothing by itself.
+std::string EndpointText(std::string_view endpoint);
 
 // Empty for Segment::kNoSyscall.
 std::string SyscallName(uint16_t number);

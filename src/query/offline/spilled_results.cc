@@ -2,11 +2,13 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
 
+#include "analysis/explain/selector.h"
 #include "base/core/error.h"
 
 namespace stitch::offline {
@@ -30,6 +32,7 @@ void SpilledResults::Add(const Piece& piece) {
   Write(piece.summary, stored.summaries);
   Write(piece.slow_graphs, stored.slow_graphs);
   Write(piece.other_graphs, stored.other_graphs);
+  Write(piece.index, stored.indexes);
 }
 
 void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCounts& lost) {
@@ -61,6 +64,16 @@ std::vector<Bytes> SpilledResults::Graphs(Window window, bool slow_only) {
   if (slow_only) return graphs;
   for (const Place place : found->second.other_graphs) graphs.push_back(Read(place));
   return graphs;
+}
+
+std::vector<Window> SpilledResults::WindowsThatMayHold(WindowRange range,
+                                                       std::span<const uint64_t> keys) {
+  std::vector<Window> found;
+  const auto may_hold = [&](Place index) { return MayHold(Read(index).view(), keys); };
+  for (const auto& [window, stored] : Within(range)) {
+    if (std::ranges::any_of(stored.indexes, may_hold)) found.push_back(window);
+  }
+  return found;
 }
 
 std::optional<Bytes> SpilledResults::Graph(RequestId id) {

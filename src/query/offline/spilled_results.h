@@ -26,6 +26,8 @@ class SpilledResults : public Results {
   std::vector<WindowInfo> Windows(WindowRange range) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
+  std::vector<Window> WindowsThatMayHold(WindowRange range,
+                                         std::span<const uint64_t> keys) override;
   std::optional<Bytes> Graph(RequestId id) override;
   Audit GetAudit() override { return audit_; }
 
@@ -39,6 +41,7 @@ class SpilledResults : public Results {
     std::vector<Place> summaries;
     std::vector<Place> slow_graphs;
     std::vector<Place> other_graphs;
+    std::vector<Place> indexes;
   };
 
   auto Within(WindowRange range) const {

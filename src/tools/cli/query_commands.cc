@@ -24,6 +24,12 @@ class Printer : public Source {
 
   bool json() const { return json_; }
 
+  void AddPlaces() {
+    AddParameter("endpoint", "NAME", "Only requests for this endpoint, by its name or id");
+    AddParameter("tier", "NAME", "Only requests that pass through this tier");
+    AddParameter("host", "NAME", "Only requests that pass through this host");
+  }
+
   // Returns the last line.
   std::string Print(std::string_view heading = "") {
     std::string last;
@@ -74,6 +80,7 @@ Command::Run DeclareWhy(CLI::App& command) {
   printer->AddParameter("baseline", "A..B", "What to compare with; by default the calm before");
   printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
   printer->AddEntry();
+  printer->AddPlaces();
   auto* watch =
       command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
   command.footer(
@@ -95,9 +102,17 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
   printer->AddEntry();
   printer->AddSlowerThan();
-  command.footer(
-      "Example:\n  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10");
+  printer->AddPlaces();
+  printer->AddParameter("client", "ADDRESS",
+                        "Only requests from this address, with or without its port");
+  printer->AddParameter("trace-id", "ID", "Only requests with this W3C trace id");
+  auto* failed =
+      command.add_flag("--failed")->description("Only requests that ended in a server's error");
+  command.footer(R"(Examples:
+  stitch requests --cluster 127.0.0.1:7400 --range -5m..now --slowest 10
+  stitch requests --cluster 127.0.0.1:7400 --endpoint 'POST /pay' --failed)");
   return [=] {
+    if (failed->as<bool>()) printer->question().parameters["failed"] = "true";
     if (!printer->json()) printer->question().parameters["brief"] = "true";
     return Printing(printer, kRequestsHeading)();
   };

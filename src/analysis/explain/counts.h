@@ -1,0 +1,50 @@
+// Changes in how many: calls for each request, requests of each endpoint, and failures.
+#pragma once
+
+#include <optional>
+
+#include "analysis/explain/narrow.h"
+
+namespace stitch {
+
+struct EndpointCounts {
+  struct Side {
+    uint64_t requests = 0;
+    double per_second = 0;
+    uint64_t failed = 0;
+    Nanos latency = 0;  // The percentile.
+  };
+
+  std::string_view name;
+  Side range;
+  Side baseline;
+};
+
+// The named ones, the busiest first.
+std::vector<EndpointCounts> CountEndpoints(const Period& range, const Period& baseline,
+                                           double percentile);
+
+struct MixShift {
+  EndpointCounts endpoint;  // The slow one of which there is more.
+  bool others_as_fast = false;
+};
+
+// Set if the percentile would have made half of its rise with each endpoint as fast as before.
+std::optional<MixShift> FindMixShift(const Period& range, const Period& baseline,
+                                     double percentile);
+
+struct Failures {
+  std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
+  double range = 0;           // The share of requests that failed.
+  double baseline = 0;
+  std::string_view tier;  // Where most of them began,
+  std::string_view host;  // and if they began on one host.
+};
+
+Failures DescribeFailures(const Period& range, const Period& baseline);
+
+// Takes out of `rise` the time that comes of more calls for each request, each as fast as before.
+std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
+                                   const Typical& typical, const TierHosts& hosts, Amounts& rise);
+
+}  // namespace stitch

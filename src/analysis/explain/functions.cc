@@ -1,0 +1,131 @@
+#include "analysis/explain/functions.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "analysis/explain/frames.h"
+
+namespace stitch {
+namespace {
+
+constexpr double kLeastZ = 3;
+constexpr double kLeastFactor = 1.5;  // Over its own baseline, and over how much the rest rose.
+constexpr double kCallerFactor = 3;   // The same for a function whose callees have the time.
+constexpr double kMost = 0.6;
+constexpr size_t kMostStacks = 40;
+
+struct Times {
+  Times& operator+=(const Times& other) {
+    range += other.range;
+    baseline += other.baseline;
+    variance += other.variance;
+    return *this;
+  }
+  double gain() const { return range - baseline; }
+  bool rose() const { return gain() > 0 && gain() * gain() >= kLeastZ * kLeastZ * variance; }
+
+  double range = 0;
+  double baseline = 0;  // Scaled to the range's requests.
+  double variance = 0;  // Of the gain, since samples come by chance.
+};
+
+bool IsOf(const Owner& cause, bool of_holder, const SampleKey& key) {
+  if (key.place.tier != LastTier(cause.route) ||
+      (!cause.host.empty() && !key.place.host.empty() && key.place.host != cause.host)) {
+    return false;
+  }
+  if (key.of_holder == of_holder && key.place.kind == cause.kind) return true;
+  // Whoever a queue was behind is the cause's own thread.
+  return !of_holder && key.of_holder && key.place.kind == Kind::kQueue && key.doing == cause.kind;
+}
+
+// Endpoint by endpoint, so that another mix makes no function rise.
+std::map<std::string_view, Times> TimesByStack(const Owner& cause, bool of_holder,
+                                               const Period& range, const Period& baseline) {
+  std::map<std::string_view, Times> times;
+  for (const auto& [name, endpoint] : range.profile.endpoints) {
+    const auto usual = baseline.profile.endpoints.find(name);
+    if (usual == baseline.profile.endpoints.end()) continue;
+    const auto add = [&](const Samples& samples, double scale, double Times::* side) {
+      for (const auto& [key, sampled] : samples) {
+        if (!IsOf(cause, of_holder, key)) continue;
+        const double ns = scale * static_cast<double>(sampled.ns);
+        times[key.stack].*side += ns;
+        times[key.stack].variance += ns * ns / std::max(1.0 * sampled.segments, 1.0);
+      }
+    };
+    add(endpoint.samples, 1, &Times::range);
+    add(usual->second.samples,
+        endpoint.latencies.Count() / std::max(1.0 * usual->second.latencies.Count(), 1.0),
+        &Times::baseline);
+  }
+  return times;
+}
+
+bool Has(std::string_view stack, std::string_view function) {
+  for (; !stack.empty(); stack = Callers(stack)) {
+    if (FirstFrame(stack) == function) return true;
+  }
+  return false;
+}
+
+// A slower CPU makes every function dearer, and is none's fault.
+bool StandsOut(const Times& own, const Times& all, double risen, double factor) {
+  const double rest = all.baseline - own.baseline;
+  const double others = rest > 0 ? std::max((all.range - own.range) / rest, 1.0) : 1;
+  return own.rose() && own.gain() >= kMost * risen && 2 * own.gain() >= all.gain() &&
+         own.range >= factor * others * own.baseline;
+}
+
+std::string_view RisenFunction(const std::map<std::string_view, Times>& by_stack) {
+  Times all;
+  std::map<std::string_view, Times> innermost;
+  for (const auto& [stack, times] : by_stack) {
+    all += times;
+    innermost[OwnFunction(stack)] += times;
+  }
+  double risen = 0;
+  for (const auto& [function, times] : innermost) risen += times.rose() ? times.gain() : 0;
+  for (const auto& [function, times] : innermost) {
+    if (StandsOut(times, all, risen, kLeastFactor)) return function;
+  }
+  // Its time may be spread over what it calls. An outermost frame would say nothing, so this takes
+  // only one that has become far dearer than the rest.
+  const auto top = std::ranges::max_element(by_stack, {}, [](const auto& entry) {
+    return entry.first.empty() ? 0 : entry.second.gain();
+  });
+  for (std::string_view rest = OwnPart(top->first); !rest.empty(); rest = OwnPart(Callers(rest))) {
+    Times inclusive;
+    for (const auto& [stack, times] : by_stack) {
+      if (Has(stack, FirstFrame(rest))) inclusive += times;
+    }
+    if (2 * inclusive.baseline < all.baseline && StandsOut(inclusive, all, risen, kCallerFactor)) {
+      return OwnFunction(rest);
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+Located Locate(const Owner& cause, bool of_holder, const Period& range, const Period& baseline) {
+  const std::map<std::string_view, Times> by_stack =
+      TimesByStack(cause, of_holder, range, baseline);
+  if (by_stack.empty()) return {};
+  Located located{RisenFunction(by_stack)};
+  const auto requests = static_cast<double>(range.profile.latencies.Count());
+  double most = 0;
+  for (const auto& [stack, times] : by_stack) {
+    located.stacks.push_back({stack, times.range / requests, times.baseline / requests});
+    if (located.function.empty() || times.gain() <= most || !Has(stack, located.function)) continue;
+    most = times.gain();
+    located.stack = stack;
+  }
+  std::ranges::stable_sort(located.stacks, std::greater(),
+                           [](const StackTime& time) { return time.range + time.baseline; });
+  located.stacks.resize(std::min(located.stacks.size(), kMostStacks));
+  return located;
+}
+
+}  // namespace stitch

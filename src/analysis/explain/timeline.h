@@ -1,0 +1,41 @@
+// How the requests of one traffic fared over time.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "analysis/explain/entry_latencies.h"
+
+namespace stitch {
+
+struct TimeBlock {
+  WindowRange windows;
+  Outcomes outcomes;
+};
+
+// In order, and of one length but for the first and last. Blocks with no requests are left out.
+using Timeline = std::vector<TimeBlock>;
+using TimeBlocks = std::span<const TimeBlock>;
+
+// Those that begin in `range`.
+inline TimeBlocks BlocksIn(TimeBlocks blocks, WindowRange range) {
+  const auto from = [&](Window window) {
+    return std::ranges::lower_bound(blocks, window, {},
+                                    [](const TimeBlock& block) { return block.windows.begin; });
+  };
+  return {from(range.begin), from(std::max(range.begin, range.end))};
+}
+
+inline Outcomes SumOf(TimeBlocks blocks) {
+  Outcomes sum;
+  for (const TimeBlock& block : blocks) sum += block.outcomes;
+  return sum;
+}
+
+// There must be one.
+inline WindowRange WindowsOf(TimeBlocks blocks) {
+  return {blocks.front().windows.begin, blocks.back().windows.end};
+}
+
+}  // namespace stitch

@@ -1,0 +1,28 @@
+// All that `why` has to say. Names are views into the Inquiry that found it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/explain/verdict.h"
+#include "query/answers/watch.h"
+
+namespace stitch {
+
+struct Finding {
+  bool rose() const { return about.test.is_rise() && !about.of_failures; }
+
+  Suspicion about;
+  double percentile = 99;
+  Verdict verdict;  // It has causes only if the percentile rose beyond noise.
+  std::optional<Failures> failures;
+  bool failures_first = false;            // They are the greater news.
+  std::vector<std::string_view> entries;  // Of both periods, the busiest first.
+  std::vector<Suspicion> others;          // Rises at other times or entry tiers.
+  uint64_t lost_events = 0;
+  bool live = false;  // The question was about the present.
+  std::string note;
+};
+
+}  // namespace stitch

@@ -1,0 +1,239 @@
+#include "query/answers/inquiry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "query/answers/question.h"
+#include "query/answers/reading.h"
+#include "query/answers/sentence.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kHangsTried = 6;
+constexpr size_t kMostOthers = 3;
+constexpr size_t kNamesListed = 20;
+constexpr double kTail = 99.9;
+constexpr Window kBriefWindows = 2 * kSecond / kWindowLength;
+constexpr Nanos kGreatRise = 50 * kMillisecond;
+constexpr double kPlainShare = 0.8;
+
+bool Overlap(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }
+
+bool IsSameEvent(const Suspicion& a, const Suspicion& b) {
+  return a.traffic.entry == b.traffic.entry && Overlap(a.range, b.range);
+}
+
+bool IsBrief(const Suspicion& rise) { return rise.range.end - rise.range.begin <= kBriefWindows; }
+
+// Any machine has busy moments, in which a few requests lose a little time in many ways at once,
+// most of all in waits for a CPU. They are true rises, but have no culprit.
+bool IsBlip(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  if (!finding.rose() || !IsBrief(finding.about) || verdict.rise >= kGreatRise) return false;
+  if (verdict.causes.empty()) return true;
+  const Cause& first = verdict.causes[0];
+  return first.share < kPlainShare || first.owner.kind == Kind::kRunqueue ||
+         first.owner.doing == Kind::kRunqueue || first.owner.kind == Kind::kUnknown;
+}
+
+std::vector<std::string_view> BusiestFirst(const std::map<std::string_view, uint64_t>& counts) {
+  std::vector<std::string_view> names;
+  std::ranges::copy(counts | std::views::keys, std::back_inserter(names));
+  std::ranges::sort(names, {}, [&](auto name) { return std::pair(~counts.at(name), name); });
+  return names;
+}
+
+std::string Listed(const std::map<std::string_view, uint64_t>& counts) {
+  return Printable(
+      fmt::to_string(fmt::join(BusiestFirst(counts) | std::views::take(kNamesListed), ", ")));
+}
+
+}  // namespace
+
+Finding Inquiry::Find() {
+  CheckNames();
+  std::vector<Suspicion> rises = watch_.Rises();
+  std::optional<Finding> best;
+  std::string blips;
+  for (size_t tried = 0; !best && !rises.empty(); ++tried) {
+    // Failures have no causes, so a rise in latency at the same time leads.
+    const auto slow = std::ranges::find_if(rises, [&](const Suspicion& rise) {
+      return !rise.of_failures && IsSameEvent(rise, rises[0]);
+    });
+    Suspicion lead = slow == rises.end() ? rises[0] : *slow;
+    lead.rank = rises[0].rank;
+    watch_.Refine(lead);
+    best = Examine(lead, asked_.percentile);
+    if (asked_.range || !IsBlip(*best)) break;
+    if (tried == 0) {
+      blips = fmt::format("There was a blip at --range {}: {}.", RangeText(lead.range),
+                          Sentence(*best));
+    }
+    best.reset();
+    std::erase_if(rises, [&](const Suspicion& rise) {
+      return !rise.of_failures && (IsSameEvent(rise, lead) || tried >= kMostOthers) &&
+             IsBrief(rise);
+    });
+  }
+  const std::vector<Finding> hangs = Hangs();
+  for (const Finding& hang : hangs) {
+    if (hang.rose() && (!best || hang.about.rank > best->about.rank)) best = hang;
+  }
+  Finding finding = best ? std::move(*best) : Examine(watch_.Plain(), asked_.percentile);
+  AddTheRest(rises, finding);
+  if (!blips.empty()) AddNote(finding.note, blips);
+  if (!finding.about.test.is_rise() && blips.empty()) AddHints(hangs, finding);
+  if (!finding.rose()) {
+    finding.verdict.causes.clear();
+    finding.verdict.mix.reset();
+  }
+  return finding;
+}
+
+void Inquiry::CheckNames() const {
+  std::map<std::string_view, uint64_t> entries;
+  std::map<std::string_view, uint64_t> endpoints;
+  const auto& [entry, endpoint] = asked_.traffic;
+  for (const EntryLatencies::Entry& each : watch_.recent().total().entries()) {
+    entries[each.name] = each.histogram.Count();
+    if (entry.value_or(each.name) != each.name) continue;
+    for (const auto& its : each.endpoints) endpoints[its.name] += its.histogram.Count();
+  }
+  if (entries.empty()) return;
+  if (entry && !entries.contains(*entry)) {
+    throw NotFound("no request entered at tier \"{}\"; they entered at: {}", Printable(*entry),
+                   Listed(entries));
+  }
+  if (endpoint && watch_.recent().Traffics(asked_.traffic).empty()) {
+    throw NotFound("no request had the endpoint \"{}\"; {}", Printable(*endpoint),
+                   endpoints.empty() ? "the collectors saw no endpoints"
+                                     : "the busiest are: " + Listed(endpoints));
+  }
+}
+
+// Those that are not at hand yet are fetched together.
+void Inquiry::Fetch(std::initializer_list<WindowRange> ranges) {
+  std::vector<WindowRange> missing;
+  std::ranges::copy_if(ranges, std::back_inserter(missing), [&](WindowRange range) {
+    return !summaries_.contains({range.begin, range.end});
+  });
+  if (missing.empty()) return;
+  std::vector<Summary> fetched = results_.SummarizeEach(missing);
+  for (size_t i = 0; i < missing.size(); ++i) {
+    summaries_.try_emplace({missing[i].begin, missing[i].end}, std::move(fetched[i]));
+  }
+}
+
+Period Inquiry::Read(WindowRange range, const Traffic& traffic) {
+  Fetch({range});
+  return {range, summaries_.at({range.begin, range.end}).Read(traffic),
+          watch_.recent().BusyWindowsIn(range)};
+}
+
+Finding Inquiry::Examine(const Suspicion& suspicion, double percentile) {
+  Fetch({suspicion.range, suspicion.baseline});
+  Period range = Read(suspicion.range, suspicion.traffic);
+  Period baseline = Read(suspicion.baseline, suspicion.traffic);
+  // An old baseline is not among the recent blocks, or only in part.
+  if (suspicion.baseline.begin < watch_.recent().first()) baseline.busy = 0;
+  std::map<std::string_view, uint64_t> entries = range.profile.entries;
+  for (const auto& [name, count] : baseline.profile.entries) entries[name] += count;
+  return {.about = suspicion,
+          .percentile = percentile,
+          .verdict = Explain(suspicion.traffic, std::move(range), baseline, percentile),
+          .entries = BusiestFirst(entries),
+          .lost_events = watch_.recent().LostEventsIn(suspicion.range),
+          .live = extent_.live && !asked_.range,
+          .note = std::string(suspicion.note)};
+}
+
+std::vector<Finding> Inquiry::Hangs() {
+  const WindowRange range = watch_.range();
+  const Period end = Read({std::max(range.begin, range.end - kOpenWindows), range.end}, {""});
+  std::vector<Finding> hangs;
+  for (const auto& [tier, start] : HangStarts(end)) {
+    if (hangs.size() == kHangsTried) break;
+    if (asked_.traffic.entry.value_or(tier) != tier) continue;
+    const std::vector<Traffic> known = watch_.recent().Traffics({tier, asked_.traffic.endpoint});
+    const auto suspicion =
+        watch_.OfHang(known.empty() ? Traffic{tier, asked_.traffic.endpoint} : known[0], start);
+    if (!suspicion) continue;
+    Finding& hang = hangs.emplace_back(Examine(*suspicion, asked_.percentile));
+    const Hang& hung = hang.verdict.hang;
+    if (hung.requests == 0) continue;
+    hang.about.test = watch_.TestHang(*suspicion, hung.requests, hung.mean_age);
+    hang.about.rank = RankOf(hang.about);
+  }
+  return hangs;
+}
+
+void Inquiry::AddTheRest(std::vector<Suspicion> rises, Finding& finding) {
+  const auto failing = std::ranges::find_if(rises, [&](const Suspicion& rise) {
+    return rise.of_failures && IsSameEvent(rise, finding.about);
+  });
+  if (failing != rises.end()) {
+    Fetch({failing->range, failing->baseline});
+    const Traffic traffic{failing->traffic.entry, asked_.traffic.endpoint};
+    finding.failures =
+        DescribeFailures(Read(failing->range, traffic), Read(failing->baseline, traffic));
+    finding.failures_first = failing == rises.begin() && finding.verdict.hang.requests == 0;
+  }
+  for (const Suspicion& rise : rises) {
+    const auto same = [&](const Suspicion& other) { return IsSameEvent(rise, other); };
+    if (finding.others.size() == kMostOthers) break;
+    if (same(finding.about) || std::ranges::any_of(finding.others, same)) continue;
+    finding.others.push_back(rise);
+    AddNote(finding.note,
+            fmt::format("There is another rise at --range {}{}.", RangeText(rise.range),
+                        rise.traffic.entry == finding.about.traffic.entry
+                            ? ""
+                            : fmt::format(" --entry {}", *rise.traffic.entry)));
+  }
+}
+
+// A short incident is lost in a long range, and one host of a thousand has too few of the requests
+// to move p99.
+void Inquiry::AddHints(const std::vector<Finding>& hangs, Finding& finding) {
+  const std::vector<Cause>& causes = finding.verdict.causes;
+  if (finding.about.test.height >= std::numbers::ln2 && !causes.empty()) {
+    AddNote(finding.note, fmt::format("If it is a rise, {:.0f}% of it is {}.",
+                                      100 * causes[0].share, Describe(causes[0])));
+  }
+  const auto hang = std::ranges::find_if(
+      hangs, [](const Finding& each) { return each.verdict.hang.requests > 0; });
+  if (hang != hangs.end()) {
+    AddNote(finding.note,
+            fmt::format("At {}, {}.", *hang->about.traffic.entry, HangText(hang->verdict.hang)));
+  }
+  if (const auto rise = asked_.range ? watch_.RiseWithin(asked_.percentile) : std::nullopt) {
+    AddNote(finding.note,
+            fmt::format("The clearest rise here is at --range {}.", RangeText(rise->range)));
+  } else if (const auto tail =
+                 asked_.percentile < kTail ? watch_.RiseWithin(kTail) : std::nullopt) {
+    AddNote(finding.note, fmt::format("But {}. Ask with --percentile {}.",
+                                      Sentence(Examine(*tail, kTail)), kTail));
+  }
+}
+
+std::vector<std::string> Inquiry::WaitingFor(WindowRange range) {
+  std::set<std::string> hosts;
+  const auto add = [&](const WindowInfo& info) {
+    if (info.window >= range.begin && info.window < range.end) {
+      hosts.insert(info.waiting_for.begin(), info.waiting_for.end());
+    }
+    return true;
+  };
+  if (watch_.recent().span() == 1) {
+    for (const Timelines::Block& block : watch_.recent().blocks()) add(block.info);
+  } else {
+    ForEachWindow(results_, {std::max(range.begin, extent_.final_before), range.end}, add);
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+}  // namespace stitch

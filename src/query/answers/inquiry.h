@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "query/answers/finding.h"
+
+namespace stitch {
+
+// Takes the greatest of what a Watch suspects, and explains it from summaries.
+class Inquiry {
+ public:
+  Inquiry(Results& results, const Extent& extent, const Asked& asked)
+      : results_(results), extent_(extent), asked_(asked), watch_(results, extent, asked) {}
+
+  // Throws NotFound for an entry tier or endpoint that had no requests while others did.
+  Finding Find();
+
+  // The hosts that provisional windows of the range lack.
+  std::vector<std::string> WaitingFor(WindowRange range);
+
+ private:
+  void CheckNames() const;
+  void Fetch(std::initializer_list<WindowRange> ranges);
+  Period Read(WindowRange range, const Traffic& traffic);
+  Finding Examine(const Suspicion& suspicion, double percentile);
+  std::vector<Finding> Hangs();
+  void AddTheRest(std::vector<Suspicion> rises, Finding& finding);
+  void AddHints(const std::vector<Finding>& hangs, Finding& finding);
+
+  Results& results_;
+  Extent extent_;
+  Asked asked_;
+  Watch watch_;
+  std::map<std::pair<Window, Window>, Summary> summaries_;  // By the ends of their ranges.
+};
+
+}  // namespace stitch

@@ -1,0 +1,134 @@
+#include "query/answers/selection.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/core/number.h"
+#include "query/answers/reading.h"
+#include "query/answers/window_requests.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+// Each range gets half of what is left, so the first and most recent gets the most.
+constexpr uint64_t kRequestsRead = 2'000'000;
+constexpr Window kLongestRead = 32768;
+constexpr uint64_t kRequestsAtOnce = 4096;
+
+// "10.0.0.1", "10.0.0.1:80", "::1" or "[::1]:80".
+Endpoint ParseClient(const std::string& text) {
+  std::string address = text;
+  Endpoint client;
+  bool valid = true;
+  const size_t colon = text.rfind(':');
+  if (colon != text.npos && (text.find(':') == colon || text.find("]:") + 1 == colon)) {
+    valid = ParseNumber(std::string_view(text).substr(colon + 1), client.port);
+    address.resize(colon);
+  }
+  if (address.starts_with('[') && address.ends_with(']'))
+    address = address.substr(1, address.size() - 2);
+  if (address.find(':') == address.npos) address = "::ffff:" + address;
+  if (!valid || inet_pton(AF_INET6, address.c_str(), client.address.data()) != 1) {
+    throw UsageError(
+        "client: \"{}\" is not an address such as 10.0.0.1, 10.0.0.1:5000 or [::1]:5000",
+        Printable(text));
+  }
+  return client;
+}
+
+// Also from a whole traceparent header, or in the form of a UUID.
+TraceId ParseTraceId(const std::string& text) {
+  std::string digits = text.size() == 55 && text[2] == '-' ? text.substr(3, 32) : text;
+  std::erase(digits, '-');
+  const std::optional<TraceId> trace = ParseTrace(digits);
+  if (!trace || *trace == TraceId{}) {
+    throw UsageError("trace_id: \"{}\" is not a trace id, which is 32 hex digits", Printable(text));
+  }
+  return *trace;
+}
+
+}  // namespace
+
+Selector SelectorOf(const Parameters& parameters) {
+  Selector selector{parameters.Text("endpoint"), parameters.Text("tier"), parameters.Text("host")};
+  if (const auto client = parameters.Text("client")) selector.client = ParseClient(*client);
+  if (const auto trace = parameters.Text("trace_id")) selector.trace = ParseTraceId(*trace);
+  selector.failed = parameters.Switch("failed");
+  return selector;
+}
+
+std::string SelectedResults::Note() const {
+  if (found_ == 0) return "No request whose graph is kept passed through there.";
+  return stride_ == 1
+             ? ""
+             : fmt::format("Only one window in {} was read, and the counts are of those.", stride_);
+}
+
+void SelectedResults::Make(WindowRange range) {
+  range.begin = std::max({range.begin, extent_.graphs_from, range.end - kLongestRead});
+  const auto is_covered = [&](WindowRange part) {
+    return std::ranges::any_of(covered_, [&](WindowRange each) {
+      return each.begin <= part.begin && part.end <= each.end;
+    });
+  };
+  if (range.begin >= range.end || is_covered(range)) return;
+  std::vector<WindowInfo> unread = all_.Windows(range);
+  std::erase_if(unread,
+                [&](const WindowInfo& info) { return is_covered({info.window, info.window + 1}); });
+  uint64_t requests = 0;
+  for (const WindowInfo& info : unread) requests += info.head.requests;
+  const size_t stride = 1 + requests / (1 + (kRequestsRead - std::min(read_, kRequestsRead)) / 2);
+  if (covered_.empty()) stride_ = stride;
+  covered_.push_back(range);
+
+  const std::vector<Window> likely = all_.WindowsThatMayHold(range, selector_.Keys());
+  std::erase_if(unread, [&](const WindowInfo& info) {
+    return (range.end - 1 - info.window) % stride != 0 ||
+           !std::ranges::binary_search(likely, info.window);
+  });
+  for (auto next = unread.begin(); next != unread.end() && read_ < kRequestsRead;) {
+    std::vector<Window> windows;
+    uint64_t together = 0;
+    for (auto at = next; at != unread.end() && together < kRequestsAtOnce; ++at) {
+      windows.push_back(at->window);
+      together += at->head.requests;
+    }
+    read_ += together;
+    for (std::vector<Bytes>& graphs : all_.AllGraphs(windows))
+      Add(std::move(*next++), std::move(graphs));
+  }
+}
+
+void SelectedResults::Add(WindowInfo info, std::vector<Bytes> graphs) {
+  info.head = {.ledger = info.head.ledger};
+  Summary summary;
+  WindowRequests requests(std::move(graphs), {.selector = selector_});
+  for (const WindowRequests::One& one : requests.list()) {
+    const Request& request = one.Decode();
+    info.head.latencies.Add(request);
+    summary.Add(request);
+  }
+  found_ += info.head.requests = requests.list().size();
+  const Window window = info.window;
+  made_[window] = {std::move(info), summary.Encode()};
+}
+
+std::vector<WindowInfo> SelectedResults::Windows(WindowRange range) {
+  Make(range);
+  std::vector<WindowInfo> infos;
+  for (auto at = made_.lower_bound(range.begin); at != made_.end() && at->first < range.end; ++at) {
+    infos.push_back(at->second.info);
+  }
+  return infos;
+}
+
+Summary SelectedResults::Summarize(WindowRange range) {
+  Summary summary;
+  for (const WindowInfo& info : Windows(range)) summary.Merge(made_[info.window].summary);
+  return summary;
+}
+
+}  // namespace stitch

@@ -1,0 +1,83 @@
+#include "query/answers/timelines.h"
+
+#include <algorithm>
+
+#include "query/answers/reading.h"
+
+namespace stitch {
+namespace {
+
+bool BeginsIn(const Timelines::Block& block, WindowRange range) {
+  return block.windows.begin >= range.begin && block.windows.begin < range.end;
+}
+
+}  // namespace
+
+void Timelines::Read(WindowRange range) {
+  if (range.begin >= range.end) return;
+  const auto add = [&](WindowInfo& info) {
+    total_ += info.head.latencies;
+    const WindowRange windows{std::max(info.window, range.begin),
+                              std::min(info.window + span_, range.end)};
+    blocks_.push_back({windows, std::move(info)});
+    return true;
+  };
+  if (span_ == 1) {
+    ForEachWindow(results_, range, add);
+  } else {
+    std::vector<WindowInfo> totals = results_.Totals(range, span_);
+    std::ranges::for_each(totals, add);
+  }
+  const auto begin = [](const Block& block) { return block.windows.begin; };
+  if (!std::ranges::is_sorted(blocks_, {}, begin)) std::ranges::sort(blocks_, {}, begin);
+}
+
+std::vector<Traffic> Timelines::Traffics(const Traffic& asked) const {
+  std::vector<std::pair<uint64_t, Traffic>> counted;
+  for (const EntryLatencies::Entry& entry : total_.entries()) {
+    if (asked.entry.value_or(entry.name) != entry.name) continue;
+    const uint64_t requests = entry.histogram.Count();
+    if (!asked.endpoint) counted.push_back({requests, {entry.name}});
+    for (const EntryLatencies::Endpoint& endpoint : entry.endpoints) {
+      const uint64_t own = endpoint.histogram.Count();
+      if (asked.endpoint ? IsCalled(endpoint.name, *asked.endpoint) : own < requests) {
+        counted.push_back({own, {entry.name, endpoint.name}});
+      }
+    }
+  }
+  std::ranges::sort(counted, {}, [](const auto& each) {
+    return std::tuple(each.second.endpoint.has_value(), ~each.first, each.second);
+  });
+  std::vector<Traffic> traffics;
+  traffics.reserve(counted.size());
+  for (const auto& [requests, traffic] : counted) traffics.push_back(traffic);
+  return traffics;
+}
+
+Timeline Timelines::Of(const Traffic& traffic) const {
+  Timeline timeline;
+  for (const auto& [windows, info] : blocks_) {
+    Outcomes outcomes = info.head.latencies.OutcomesOf(traffic);
+    if (outcomes.histogram.Count() > 0) timeline.push_back({windows, std::move(outcomes)});
+  }
+  return timeline;
+}
+
+uint64_t Timelines::LostEventsIn(WindowRange range) const {
+  uint64_t lost = 0;
+  for (const Block& block : blocks_) {
+    if (BeginsIn(block, range)) lost += LostEvents(block.info.head.ledger.lost);
+  }
+  return lost;
+}
+
+Window Timelines::BusyWindowsIn(WindowRange range) const {
+  WindowRange busy{range.end, range.begin};
+  for (const Block& block : blocks_) {
+    if (!BeginsIn(block, range) || block.info.head.requests == 0) continue;
+    busy = {std::min(busy.begin, block.windows.begin), block.windows.end};
+  }
+  return std::max<Window>(busy.end - busy.begin, 0);
+}
+
+}  // namespace stitch

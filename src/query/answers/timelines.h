@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "analysis/explain/timeline.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+// The heads of some windows, in blocks of one length, as a timeline for any traffic.
+class Timelines {
+ public:
+  // `span` is the length of a block: a power of kSpanFactor.
+  Timelines(Results& results, Window span) : results_(results), span_(span) {}
+
+  // No block crosses an end of `range`, which must not overlap what was read before.
+  void Read(WindowRange range);
+
+  // Those that `asked` allows: each entry tier, the busiest first, and then each one's endpoints.
+  // The names are valid until the next Read.
+  std::vector<Traffic> Traffics(const Traffic& asked) const;
+  Timeline Of(const Traffic& traffic) const;
+
+  uint64_t LostEventsIn(WindowRange range) const;
+  // From the first block in `range` with any request to the last.
+  Window BusyWindowsIn(WindowRange range) const;
+  Window span() const { return span_; }
+  Window first() const { return blocks_.empty() ? 0 : blocks_.front().windows.begin; }
+  const EntryLatencies& total() const { return total_; }
+
+  struct Block {
+    WindowRange windows;
+    WindowInfo info;
+  };
+  const std::vector<Block>& blocks() const { return blocks_; }
+
+ private:
+  Results& results_;
+  Window span_;
+  std::vector<Block> blocks_;
+  EntryLatencies total_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,322 @@
+#include "query/answers/watch.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace stitch {
+namespace {
+
+constexpr Window kLookBack = 3 * kMinuteWindows;       // Window by window.
+constexpr Window kLongestScan = 120 * kMinuteWindows;  // Of streams that have ended.
+constexpr Window kDay = 1440 * kMinuteWindows;
+constexpr Window kMostBlocks = 512;
+constexpr Window kLeastBaselineBlocks = 16;
+constexpr Window kPastBlocks = 160;  // Of each longer length.
+constexpr Window kLongestSpan = 32768;
+constexpr Window kLull = kMinuteWindows / 12;  // A rise has ended once it has been calm so long.
+
+// Latency drifts with the hour and with each release, so an old rise must have doubled it.
+constexpr double kOldHeight = std::numbers::ln2;
+// How a rise's rank falls: if it is of one endpoint, since its entry tier's rise includes it; if it
+// is over; if it is older than the look-back; and if it is older than an hour.
+constexpr double kOfEndpoint = 0.7;
+constexpr double kOver = 0.3;
+constexpr double kOld = 0.5;
+constexpr double kVeryOld = 0.1;
+
+Window Length(WindowRange range) { return range.end - range.begin; }
+
+Window SpanFor(const Asked& asked) {
+  if (!asked.range) return 1;
+  const Window range = Length(*asked.range);
+  const Window baseline = asked.baseline ? Length(*asked.baseline) : range;
+  Window span = 1;
+  for (; span < kLongestSpan; span *= kSpanFactor) {
+    const bool too_few = std::min(range, baseline) < kLeastBaselineBlocks * kSpanFactor * span;
+    if (std::max(range, baseline) <= span * kMostBlocks * (too_few ? 2 * kSpanFactor : 1)) break;
+  }
+  return span;
+}
+
+}  // namespace
+
+// Length counts for as much again as the harm that comes with it, but only up to ten seconds.
+double RankOf(const Suspicion& suspicion) {
+  const auto length = static_cast<double>(std::max<Window>(Length(suspicion.range), 1));
+  const double counted = std::min<double>(length, 2 * kLull);
+  return suspicion.test.weight * std::cbrt(counted * counted / length) *
+         (suspicion.traffic.endpoint ? kOfEndpoint : 1);
+}
+
+Watch::Watch(Results& results, const Extent& extent, const Asked& asked)
+    : results_(results),
+      extent_(extent),
+      asked_(asked),
+      searching_(!asked.range && !(asked.baseline && extent.live)),
+      range_(asked.range.value_or(
+          WindowRange{std::max(extent.windows.begin,
+                               extent.windows.end - (extent.live ? kMinuteWindows : kLongestScan)),
+                      extent.windows.end})) {
+  Timelines& recent = timelines_.emplace_back(results, SpanFor(asked));
+  horizon_ = range_.begin;
+  if (asked.baseline) {
+    const WindowRange baseline = *asked.baseline;
+    if (!asked.range && baseline.end < range_.end)
+      horizon_ = range_.begin = std::max(range_.begin, baseline.end);
+    recent.Read(
+        {baseline.begin, asked.range ? baseline.end : std::min(baseline.end, range_.begin)});
+  } else if (asked.range || extent.live) {
+    horizon_ = std::max(extent.windows.begin, range_.begin - std::max(kLookBack, Length(range_)));
+  }
+  if (recent.span() == 1) {
+    recent.Read({horizon_, range_.end});
+  } else {
+    recent.Read({horizon_, range_.begin});
+    recent.Read(range_);
+  }
+  if (!searching_ && !asked.baseline && recent.BusyWindowsIn({horizon_, range_.begin}) == 0) {
+    recent.Read({range_.end, std::min(extent.windows.end, range_.end + kMinuteWindows)});
+  }
+  traffics_ = recent.Traffics(asked.traffic);
+}
+
+std::vector<Gauge> Watch::GaugesOf(const Timeline& timeline) const {
+  std::vector<Gauge> gauges = {Gauge::Latency(asked_.percentile)};
+  if (std::ranges::any_of(timeline,
+                          [](const TimeBlock& block) { return block.outcomes.failed > 0; })) {
+    gauges.push_back(Gauge::Failures());
+  }
+  return gauges;
+}
+
+double Watch::Searches() const { return std::max<double>(traffics_.size(), 1); }
+
+std::vector<Suspicion> Watch::Rises() {
+  std::vector<Suspicion> found;
+  for (const Traffic& traffic : traffics_) {
+    const Timeline timeline = recent().Of(traffic);
+    for (const Gauge& gauge : GaugesOf(timeline)) {
+      if (searching_) {
+        Search(traffic, timeline, gauge, found);
+      } else if (const Suspicion compared = Compare(traffic, timeline, gauge);
+                 compared.test.is_rise()) {
+        found.push_back(compared);
+      }
+    }
+  }
+  if (!asked_.baseline) SearchThePast(found);
+  std::ranges::stable_sort(found, std::greater(), &Suspicion::rank);
+  return found;
+}
+
+void Watch::Search(const Traffic& traffic, const Timeline& timeline, const Gauge& gauge,
+                   std::vector<Suspicion>& found) const {
+  const History history(timeline, gauge, Searches());
+  for (const auto& [windows, test] : history.rises()) {
+    if (windows.end <= range_.begin) continue;
+    Suspicion rise{traffic, !gauge.is_latency(), windows, {}, test};
+    rise.rank = RankOf(rise);
+    rise.began = windows.begin;
+    // Sparse traffic may simply not have been heard from.
+    const TimeBlocks after = BlocksIn(timeline, {windows.end, range_.end});
+    if (std::ssize(after) >= kLull / 2 && windows.end + kLull <= range_.end)
+      rise.ended = windows.end;
+    if (extent_.live && searching_) {
+      rise.range.begin = std::max(windows.begin, windows.end - kMinuteWindows);
+      rise.rank *= rise.ended ? kOver : 1;
+    }
+    rise.baseline = asked_.baseline.value_or(*history.CalmBefore(rise.range));
+    if (!extent_.live) rise.note = "The range is the clearest rise.";
+    found.push_back(rise);
+  }
+}
+
+Suspicion Watch::Compare(const Traffic& traffic, const Timeline& timeline,
+                         const Gauge& gauge) const {
+  Suspicion compared{traffic, !gauge.is_latency(), range_, {range_.begin, range_.begin}};
+  if (asked_.baseline) {
+    compared.baseline = *asked_.baseline;
+  } else {
+    const History history(timeline, gauge, Searches());
+    const std::vector<Rise>& rises = history.rises();
+    const auto rise = std::ranges::find_if(rises, [&](const Rise& each) {
+      return each.windows.end > range_.begin && each.windows.begin < range_.end;
+    });
+    if (rise != rises.end()) compared.began = rise->windows.begin;
+    const TimeBlocks before = BlocksIn(timeline, {horizon_, range_.begin});
+    if (searching_ && std::ssize(before) < kMinuteWindows / 6 && !timeline.empty()) {
+      compared.range.begin = timeline[timeline.size() / 2].windows.begin;
+      compared.note = "No stretch stands out, so the range is the later half.";
+    }
+    const TimeBlocks after = BlocksIn(timeline, {range_.end, INT64_MAX});
+    if (const auto calm = history.CalmBefore(compared.range)) {
+      compared.baseline = *calm;
+    } else if (rise != rises.end()) {
+      compared.baseline = *history.CalmBefore(rise->windows);
+      compared.range.begin = compared.baseline.end;
+      compared.note = "Nothing precedes the range, so its own calm start is the baseline.";
+    } else if (!after.empty()) {
+      compared.baseline = WindowsOf(after);
+      compared.note = "Nothing precedes the range, so the baseline follows it.";
+    }
+  }
+  compared.test =
+      TestRise(gauge, BlocksIn(timeline, compared.range), BlocksIn(timeline, compared.baseline),
+               Searches() * (searching_ ? kMinuteWindows : 1));
+  compared.rank = RankOf(compared);
+  return compared;
+}
+
+Suspicion Watch::Plain() const {
+  const Traffic traffic = traffics_.empty() ? asked_.traffic : traffics_.front();
+  return Compare(traffic, recent().Of(traffic), Gauge::Latency(asked_.percentile));
+}
+
+std::optional<Suspicion> Watch::RiseWithin(double percentile) const {
+  std::vector<Suspicion> found;
+  for (const Traffic& traffic : traffics_) {
+    if (traffic.endpoint && !asked_.traffic.endpoint) break;
+    Search(traffic, recent().Of(traffic), Gauge::Latency(percentile), found);
+  }
+  std::erase_if(found, [&](const Suspicion& rise) { return rise.range.begin >= range_.end; });
+  if (found.empty()) return std::nullopt;
+  return std::ranges::max(found, {}, &Suspicion::rank);
+}
+
+Timelines& Watch::ReadMore(WindowRange range, Window span) {
+  Timelines& more = timelines_.emplace_back(results_, span);
+  more.Read({std::max(range.begin, extent_.windows.begin), range.end});
+  return more;
+}
+
+// The whole look-back may be one incident. So ever longer stretches are read in ever longer blocks.
+void Watch::SearchThePast(std::vector<Suspicion>& found) {
+  std::set<std::pair<Traffic, bool>> known;
+  Window reached = horizon_;
+  for (Window span = kSpanFactor; span <= kLongestSpan && reached > extent_.windows.begin;
+       span *= kSpanFactor) {
+    const Window begin = (range_.end / span - kPastBlocks) * span;
+    if (begin >= reached) continue;
+    reached = begin;
+    const Timelines& past = ReadMore({begin, range_.end}, span);
+    for (const Traffic& traffic : traffics_) {
+      const Timeline timeline = past.Of(traffic);
+      for (const Gauge& gauge : GaugesOf(timeline)) {
+        if (known.contains({traffic, gauge.is_latency()})) continue;
+        const std::optional<Suspicion> rise = OldRise(traffic, timeline, gauge);
+        if (!rise) continue;
+        known.emplace(traffic, gauge.is_latency());
+        found.push_back(*rise);
+      }
+    }
+  }
+}
+
+std::optional<Suspicion> Watch::OldRise(const Traffic& traffic, const Timeline& past,
+                                        const Gauge& gauge) {
+  // Nearly always the latest level is nothing new, which is quick to see.
+  const std::vector<double> levels = gauge.Levels(past);
+  if (levels.size() < 2 ||
+      std::max(levels.back(), levels[levels.size() - 2]) < std::ranges::min(levels) + kOldHeight) {
+    return std::nullopt;
+  }
+  const History history(past, gauge, Searches());
+  if (history.rises().empty()) return std::nullopt;
+  const Rise& rise = history.rises().back();
+  if (rise.windows.end <= range_.begin || rise.windows.begin > horizon_ + kLull ||
+      rise.test.height < kOldHeight) {
+    return std::nullopt;
+  }
+  Suspicion old{traffic, !gauge.is_latency(), range_, *history.CalmBefore(rise.windows)};
+  // It may have begun late in the last block.
+  TimeBlocks calm = BlocksIn(past, old.baseline);
+  old.baseline = WindowsOf(calm = calm.first(std::max<size_t>(calm.size() - 1, 1)));
+  const Outcomes now = SumOf(BlocksIn(recent().Of(traffic), range_));
+  old.test = TestRise(gauge, now, SumOf(calm), rise.test.z * rise.test.z / 2, 1);
+  if (!old.test.is_rise() || old.test.height < kOldHeight ||
+      WasSoYesterday(traffic, gauge, gauge.Level(now))) {
+    return std::nullopt;
+  }
+  old.began = rise.windows.begin;
+  old.rank =
+      RankOf(old) * (range_.end - rise.windows.begin > 60 * kMinuteWindows ? kVeryOld : kOld);
+  // For one that has just ended, the recent blocks show when.
+  const Timeline latest = recent().Of(traffic);
+  const double halfway = gauge.Level(now) - old.test.height / 2;
+  const auto slow = std::ranges::find_if(
+      latest.rbegin(), latest.rend(),
+      [&](const TimeBlock& block) { return gauge.Level(block.outcomes) > halfway; });
+  if (slow != latest.rend() && slow - latest.rbegin() >= 2 * kLull) old.ended = slow->windows.end;
+  return old;
+}
+
+// The busy hours of each day are no incident, unless one has lasted since then.
+bool Watch::WasSoYesterday(const Traffic& traffic, const Gauge& gauge, double level) {
+  constexpr Window kSpan = 4096;
+  const Window then = (range_.end - kDay) / kSpan * kSpan;
+  if (then < extent_.windows.begin) return false;
+  const std::vector<double> levels =
+      gauge.Levels(ReadMore({then - kSpan, range_.end / kSpan * kSpan}, kSpan).Of(traffic));
+  if (levels.size() < 3) return false;
+  return std::max({levels[0], levels[1], levels[2]}) > level - kOldHeight &&
+         *std::min_element(levels.begin() + 2, levels.end()) < level - kOldHeight;
+}
+
+void Watch::Refine(Suspicion& suspicion) {
+  if (!suspicion.began || *suspicion.began > horizon_ + kLull) return;
+  const Gauge gauge = suspicion.of_failures ? Gauge::Failures() : Gauge::Latency(asked_.percentile);
+  const double level =
+      gauge.Level(SumOf(BlocksIn(recent().Of(suspicion.traffic), suspicion.range)));
+  const double slow = level - std::max(suspicion.test.height / 2, suspicion.test.height - 1);
+  // The start is between the baseline's end and a block after where it was found.
+  for (Window reach = *suspicion.began - suspicion.baseline.end; reach > 1;) {
+    Window span = 1;
+    while (span * kSpanFactor * kSpanFactor <= reach) span *= kSpanFactor;
+    const Timeline near =
+        ReadMore({*suspicion.began - reach, std::min(*suspicion.began + reach, range_.end)}, span)
+            .Of(suspicion.traffic);
+    const auto first = std::ranges::find_if(
+        near, [&](const TimeBlock& block) { return gauge.Level(block.outcomes) > slow; });
+    if (first == near.end()) break;
+    suspicion.began = first->windows.begin;
+    reach = span;
+  }
+}
+
+std::optional<Suspicion> Watch::OfHang(const Traffic& traffic, Window start) {
+  Suspicion hang{traffic, false, range_, asked_.baseline.value_or(WindowRange{}), {}, 0, start};
+  if (searching_) hang.range.begin = std::max(start, range_.end - kMinuteWindows);
+  if (asked_.baseline) return hang;
+  const Window until = std::min(start, hang.range.begin);
+  const Timeline timeline = (until - kMinuteWindows >= horizon_ || horizon_ <= extent_.windows.begin
+                                 ? recent()
+                                 : ReadMore({until - kLookBack, until}, 1))
+                                .Of(traffic);
+  const auto calm = History(timeline, Gauge::Latency(asked_.percentile), Searches())
+                        .CalmBefore({until, until + Length(hang.range)});
+  if (!calm && !traffics_.empty()) return std::nullopt;
+  hang.baseline = calm.value_or(WindowRange{until, until});
+  return hang;
+}
+
+RiseTest Watch::TestHang(const Suspicion& hang, uint64_t hung, Nanos age) const {
+  const Gauge gauge = Gauge::Latency(asked_.percentile);
+  Timeline usual;
+  for (const Timelines& each : timelines_) {
+    const Timeline whole = each.Of(hang.traffic);
+    const TimeBlocks blocks = BlocksIn(whole, hang.baseline);
+    if (blocks.size() > usual.size()) usual.assign(blocks.begin(), blocks.end());
+  }
+  // Where nothing has ever finished, there is nothing to take a hang for.
+  if (usual.empty() && traffics_.empty()) return {RiseTest::Result::kRise};
+  Outcomes now = SumOf(BlocksIn(recent().Of(hang.traffic), hang.range));
+  now.histogram.Add(age, hung);
+  // As evidence they count in each block that they have lasted, but toward the percentile once.
+  const Window blocks = std::clamp<Window>(WindowOf(age) / recent().span(), 1, kMostBlocks);
+  const double surprise = Surprise(std::vector(blocks, gauge.Level(now)), gauge.Levels(usual));
+  now.histogram.Add(now.histogram.Percentile(asked_.percentile), hung * (blocks - 1));
+  return TestRise(gauge, now, SumOf(usual), surprise, Searches());
+}
+
+}  // namespace stitch

@@ -1,0 +1,83 @@
+// What may be worth explaining, as heads alone show it: a traffic, a range and its baseline.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "analysis/explain/periods.h"
+#include "query/answers/timelines.h"
+
+namespace stitch {
+
+inline constexpr Window kMinuteWindows = 60 * kSecond / kWindowLength;
+
+// A question for `why`. Its periods have results, and do not overlap.
+struct Asked {
+  Traffic traffic;
+  double percentile = 99;
+  std::optional<WindowRange> range;
+  std::optional<WindowRange> baseline;
+};
+
+struct Suspicion {
+  Traffic traffic;
+  bool of_failures = false;
+  WindowRange range;
+  WindowRange baseline;
+  RiseTest test;
+  double rank = 0;  // The test's weight, less for what is over or old.
+  std::optional<Window> began;
+  std::optional<Window> ended;
+  std::string_view note;  // How the periods were chosen, if that needs saying.
+};
+
+// Before any discount for being over or old.
+double RankOf(const Suspicion& suspicion);
+
+// The names in what it returns are valid as long as it is.
+class Watch {
+ public:
+  Watch(Results& results, const Extent& extent, const Asked& asked);
+
+  // The rises that bear on the question, the greatest first.
+  std::vector<Suspicion> Rises();
+  // The comparison for the main traffic, whether or not it rose.
+  Suspicion Plain() const;
+  // The greatest rise of an entry tier's `percentile` that reaches into the question's range.
+  std::optional<Suspicion> RiseWithin(double percentile) const;
+  // For requests that have hung since `start`. Its test is still to be made.
+  std::optional<Suspicion> OfHang(const Traffic& traffic, Window start);
+  // The same, with `hung` requests in each block since it began.
+  RiseTest TestHang(const Suspicion& hang, uint64_t hung, Nanos age) const;
+  // Makes the start of a rise that was found in long blocks as exact as a window.
+  void Refine(Suspicion& suspicion);
+
+  // The question's, or else the latest stretch.
+  WindowRange range() const { return range_; }
+  const Timelines& recent() const { return timelines_.front(); }
+
+ private:
+  std::vector<Gauge> GaugesOf(const Timeline& timeline) const;
+  double Searches() const;
+  Suspicion Compare(const Traffic& traffic, const Timeline& timeline, const Gauge& gauge) const;
+  void Search(const Traffic& traffic, const Timeline& timeline, const Gauge& gauge,
+              std::vector<Suspicion>& found) const;
+  void SearchThePast(std::vector<Suspicion>& found);
+  std::optional<Suspicion> OldRise(const Traffic& traffic, const Timeline& past,
+                                   const Gauge& gauge);
+  bool WasSoYesterday(const Traffic& traffic, const Gauge& gauge, double level);
+  Timelines& ReadMore(WindowRange range, Window span);
+
+  Results& results_;
+  Extent extent_;
+  Asked asked_;
+  bool searching_;  // The range is left open.
+  WindowRange range_;
+  Window horizon_ = 0;               // Where the first of `timelines_` begins.
+  std::deque<Timelines> timelines_;  // The first has the range, and what is just before it.
+  std::vector<Traffic> traffics_;
+};
+
+}  // namespace stitch
