@@ -4,6 +4,7 @@
 
 #include "analysis/slice/framing/lifetime.h"
 #include "analysis/slice/framing/one_way.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
@@ -77,6 +78,7 @@ void Filing::FileClosedHops() {
     if (Hop* trail = builder_.TrailOf(message)) FileTrail(*trail);
   }
   host_.path.messages.clear();
+  Reassign(host_, false);
   FindOneWayMessages(host_);
   const size_t earlier = host_.closed.size();
   host_.hops.ForEach([&](OpenHop& hop) {
@@ -106,12 +108,15 @@ void Filing::FileFirstClosed(size_t count) {
       for (const Ref<OpenCall> call : host_.jobs.Find(child)->calls)
         Prefetch(*host_.calls.Find(call));
     }
-    File(*host_.hops.Find(closed[i].hop));
+    OpenHop& hop = *host_.hops.Find(closed[i].hop);
+    hop.plan.held = hop.plan.pending;
+    if (!hop.plan.held) File(hop);
   }
   closed.erase(closed.begin(), closed.begin() + count);
 }
 
 void Filing::FileEverything(Unmatched reason) {
+  Reassign(host_, true);
   host_.hops.ForEach([&](OpenHop& hop) {
     if (hop.serving && hop.hung_up == 0) hop.flags |= kHopTruncated;
     CloseHop(host_, hop);

@@ -190,7 +190,9 @@ void Tidy(Host& host) {
   host.spans = LimitHistory(timelines);
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {
-    return process.serving.empty() && host.now - process.seen > (crowded ? 0 : 30 * kLapse);
+    const bool plans = !process.link.planning.empty() && !process.link.planning[0].hops.empty();
+    return process.serving.empty() && !plans &&
+           host.now - process.seen > (crowded ? 0 : 30 * kLapse);
   });
 }
 

@@ -6,6 +6,8 @@
 #include "analysis/slice/framing/inbound.h"
 #include "analysis/slice/framing/messages.h"
 #include "analysis/slice/framing/outbound.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/reassign.h"
 
 namespace stitch::slice {
 namespace {
@@ -62,6 +64,7 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
              Overlaps(host, object)) {
     socket.framer = Framer::kPipelined;
   }
+  if (ByMessage(socket)) NoteOverlap(host, thread);
   if (frame.flags & kFrameControl) return;
   if (object.info.accepted) {
     request ? ReadRequestFrame(host, thread, object, frame)

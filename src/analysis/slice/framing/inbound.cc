@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/framing/evidence.h"
 #include "analysis/slice/framing/frames.h"
 #include "analysis/slice/framing/handshake.h"
 #include "analysis/slice/framing/lifetime.h"
@@ -12,6 +13,7 @@
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/handoff.h"
 #include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/timers.h"
 
 namespace stitch::slice {
@@ -51,12 +53,6 @@ void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const
     hop.link.position = socket.handshake_end;
     hop.start = Ahead(event.position, socket.handshake_end) < 0 ? arrived.last : arrived.first;
   }
-}
-
-// The hop's bytes were no request.
-void Discard(Host& host, OpenHop& hop) {
-  hop.end = hop.start;
-  CloseHop(host, hop);
 }
 
 // Whether the read shows that the connection carries a one-way stream, which then ends `hop`.
@@ -116,7 +112,7 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
     if (hop != nullptr) CloseHop(host, *hop);
     hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
     if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
-    if (framed) hop->request = Request::kExpected;
+    if (framed || Pushes(socket)) hop->request = Request::kExpected;
   } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
     return;
   }
@@ -154,8 +150,8 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if (socket.framer != Framer::kTurns) return;
   if (!socket.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
   OpenHop* hop = host.hops.Find(socket.hop);
-  if (hop == nullptr || hop->closed) {
-    // A reply that comes too late still ends a worker's job.
+  if (hop != nullptr && IsPush(host, thread, socket, *hop)) return;
+  if (hop == nullptr || hop->closed) {  // A reply that comes too late still ends a worker's job.
     if (thread.link.replies && !thread.link.reads_requests) {
       CloseSlice(host, thread);
       thread.work.job = {};
@@ -170,7 +166,9 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
   if (!hop->serving && hop->writer != thread.id && socket.framed == 0)
     NoteSecondReply(host, thread, socket, *hop);
   NoteFarewell(socket, *hop);
+  NoteSpurt(host, socket, *hop);
   ClaimForReply(host, thread, *hop);
+  StampReply(host, thread, *hop);
   socket.replied = host.now;
 }
 
@@ -184,7 +182,7 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
       hop->end = std::max(hop->end, thread.sched.dispatched);
       MarkOutput(host, thread, *host.jobs.Find(hop->job));
     }
-    return;
+    return EndIfSubscription(host, socket, *hop, event.value);
   }
   if (event.value <= 0) return;
   if (socket.replied == 0) {
@@ -192,7 +190,8 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
     Unmatch(host, Unmatched::kSetUp, thread.work.events);
     thread.work.before_call = {};
   } else if (hop == nullptr && !MayBeTlsAlert(event.value) && !Multiplexed(host, socket)) {
-    NotePause(host, thread, host.now - socket.replied);
+    NoteUnasked(host, socket);
+    if (!Pushes(socket)) NotePause(host, thread, host.now - socket.replied);
   }
 }
 
@@ -203,7 +202,8 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     if (hop == nullptr || hop->process != thread.info.process) return;
     NoteFarewell(socket, *hop);
     if (!hop->serving || (hop->flags & kHopSetUp)) return CloseHop(host, *hop);
-    if (hop->request < Request::kPartial && IsRemainder(host, socket, *hop))
+    if (hop->request < Request::kPartial &&
+        (IsRemainder(host, socket, *hop) || WasGoodbye(host, socket, *hop)))
       return Discard(host, *hop);
     if (thread.link.replies && !thread.link.reads_requests) {
       // For a pool's worker, closing names the request just as a reply does.

@@ -9,6 +9,7 @@
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/ownership.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/calls.h"
 
@@ -177,6 +178,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   const bool blocked = thread.slept && !(frame.flags & kFrameInTls);
   hop->end = std::max({time, blocked ? thread.sched.dispatched : 0, hop->last_read});
   if (first) hop->replied = hop->end;
+  StampReply(host, thread, *hop);
   hop->streaming = !ends;
   if (ends && !(frame.flags & kFrameInTls)) NoteReply(host, object, *hop, hop->end);
   socket.replied = host.now;

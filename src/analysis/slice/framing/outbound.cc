@@ -8,6 +8,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/ownership.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/tasks/charges.h"
@@ -118,6 +119,7 @@ OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos 
   call.shared = Multiplexed(host, object.socket);
 
   object.socket.calls.push_back(call.self);
+  if (!IsTask(thread)) StampCall(host, thread, call);
   MarkOutput(host, thread, job);
   return call;
 }
@@ -140,12 +142,14 @@ void ContinueCall(Host& host, Thread& thread, OpenCall& last) {
   MarkOutput(host, thread, job);
 }
 
-void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, const OpenCall& call) {
+void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, OpenCall& call) {
   Job& job = *host.jobs.Find(call.job);
   if (call.thread != thread.id && job.edge.rule != Rule::kRuntime) Extend(job, Rule::kOtherThread);
+
   if (!IsTask(thread)) {
     Process& process = host.processes[thread.info.process];
     NoteAnswered(process.link.relays, call.self);
+    StampAnswer(host, thread, process, call);
     if (!ByMessage(socket)) NoteAnswer(host, process, thread, call);
   }
   job.events += std::exchange(socket.events, {});

@@ -27,6 +27,6 @@ OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos 
 // Whether the thread's write is the request for which `last` has only set the connection up.
 bool MayContinueSetUp(Host& host, const Thread& thread, const OpenCall& last);
 void ContinueCall(Host& host, Thread& thread, OpenCall& last);
-void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, const OpenCall& call);
+void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, OpenCall& call);
 
 }  // namespace stitch::slice

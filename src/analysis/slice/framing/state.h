@@ -57,6 +57,8 @@ struct Socket {
   bool listed = false;     // In Host::unread.
   Nanos overlapped = 0;    // When it was last seen to carry several exchanges at once.
   uint8_t unanswered = 0;  // Turns in a row with no answer. A few make it a one-way stream.
+  uint8_t pushes = 0;      // Rises with writes that answer no read, and falls with prompt replies.
+  uint8_t spurts = 0;      // Small writes of the present reply that came after a pause.
   bool turn_over = false;  // `calls` holds one plain call, which has had an answer.
   Tls tls = Tls::kNo;
   Pings pings;

@@ -5,6 +5,7 @@
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/tasks/charges.h"
 
@@ -164,6 +165,7 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
   reader.link.lent = false;
   Process& process = host.processes[hop.process];
   process.seen = host.now;
+  StampRequest(host, reader, process, hop);
   if (process.serving.size() < kMaxServing) process.serving.push_back(hop.self);
 }
 

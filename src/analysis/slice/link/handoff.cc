@@ -5,6 +5,7 @@
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/ownership.h"
+#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/sched/activity.h"
@@ -135,9 +136,12 @@ void FindPeer(Host& host, Object& end) {
 
 void EnterChannelWrite(Host& host, Thread& thread, Object& channel) {
   channel.channel.writer = thread.info.process;
-  const Thread* reader = host.threads.Find(channel.channel.reader);
+  Thread* reader = host.threads.Find(channel.channel.reader);
   if (reader == &thread) return;
-  if (reader != nullptr) NoteNudge(host, thread, *reader);
+  if (reader != nullptr) {
+    NoteNudge(host, thread, *reader);
+    PassOn(thread, *reader);
+  }
   // What reads a log neither replies nor passes anything on.
   const bool carries_work = reader != nullptr && (reader->link.replies || reader->link.posts);
   Job* job = nullptr;
@@ -218,6 +222,7 @@ void HandOffByWake(Host& host, Thread& waker, Thread& thread) {
   // none.
   Futex& futex = host.objects[thread.object].futex;
   futex.feed = false;
+  StampWake(host, waker, thread);
   if (futex.by_helpers && futex.shared) return;
   if (Migrates(host.processes[thread.info.process])) return HintAtRequest(host, waker, thread);
   if (IsHelper(waker)) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/slice/link/habits.h"
+#include "analysis/slice/link/likelihood.h"
 #include "analysis/slice/work/work.h"
 
 namespace stitch::slice {
@@ -15,6 +16,15 @@ namespace stitch::slice {
 struct Input {
   Ref<Job> job;
   uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
+};
+
+// What a thread's next output may follow from: see reassign.h. Inputs are named by their serials.
+struct Prompts {
+  Nanos prodded = 0;  // When another thread last woke it, if it has read and written nothing since.
+  uint32_t taken = 0;      // Its last input.
+  uint32_t inherited = 0;  // What its last waker had in hand.
+  uint32_t in_hand = 0;    // The later of those two, or 0 if it took several at once.
+  uint32_t turn = 0;       // In which it took its last, or 0 if it has acted since.
 };
 
 struct ThreadLink {
@@ -31,6 +41,7 @@ struct ThreadLink {
 
   absl::InlinedVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
   Ref<Job> last_handed_back;
+  Prompts prompts;
   Nanos began = 0;  // As a worker: when it last came to a new job.
   Nanos freed = 0;  // And when it was last seen between two jobs.
 
@@ -75,9 +86,23 @@ struct Relays {
   int score = 0;
 };
 
+// See reassign.h.
+struct Planning {
+  std::vector<Ref<OpenHop>> hops;  // In hand.
+  std::vector<Ref<OpenCall>> calls;
+  std::vector<Endpoint> servers;
+  uint32_t intakes = 0;
+  std::array<uint16_t, kSorts> issued{};
+  // For each sort of output, the inputs of each sort since the last one.
+  std::array<std::array<uint16_t, kSorts>, kSorts> pending{};
+  Experience experience;
+};
+
 struct ProcessLink {
   Habits habits;
   Relays relays;
+  std::vector<Planning> planning;  // One, once it has needed it.
+  Nanos overlapped = 0;            // When it last used a connection with several exchanges at once.
   bool has_helpers = false;
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.

@@ -45,6 +45,36 @@ void EndWait(Host& host, OpenCall& call, Nanos end) {
 void ResumeWait(Host& host, OpenCall& call) {
   if (std::exchange(call.call.end, 0) != 0) ++host.jobs.Find(call.job)->waiting;
   call.call.answered = false;
+  call.plan.answer = {};
+}
+
+Job& SplitJob(Host& host, Job& job, const OpenCall& from) {
+  Job& rest = host.jobs.Add();
+  rest.process = job.process;
+  rest.thread = job.thread;
+  rest.edge = job.edge;
+  rest.last = job.last;
+  const auto first = std::ranges::find(job.calls, from.self);
+  rest.start = first == job.calls.begin() ? job.start : host.calls.Find(first[-1])->call.start;
+  if (first != job.calls.begin()) {
+    const Nanos answered = host.calls.Find(first[-1])->call.end;
+    if (answered != 0 && answered <= from.call.start) rest.start = answered;
+  }
+  for (const Ref<OpenCall> ref : decltype(job.calls)(first, job.calls.end()))
+    MoveCall(host, *host.calls.Find(ref), rest);
+  host.slices -= job.slices.size();
+  for (const Slice& slice : std::exchange(job.slices, {})) {
+    if (slice.start < rest.start)
+      job.slices.push_back(
+          {slice.start, std::min(slice.end, rest.start), slice.thread, slice.aside});
+    if (slice.end > rest.start)
+      rest.slices.push_back(
+          {std::max(slice.start, rest.start), slice.end, slice.thread, slice.aside});
+  }
+  host.slices += job.slices.size() + rest.slices.size();
+  Thread* thread = host.threads.Find(job.thread);
+  if (thread != nullptr && thread->work.job == job.self) thread->work.job = rest.self;
+  return rest;
 }
 
 }  // namespace stitch::slice

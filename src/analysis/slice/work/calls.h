@@ -11,6 +11,10 @@ void RemoveCall(Host& host, OpenCall& call);
 // The call is `job`'s after all.
 void MoveCall(Host& host, OpenCall& call, Job& job);
 
+// A new job for no request, which takes this call, the later ones, and the work since the one
+// before.
+Job& SplitJob(Host& host, Job& job, const OpenCall& from);
+
 // An answer came at `end`, or the caller gave up then.
 void EndWait(Host& host, OpenCall& call, Nanos end);
 // What ended the wait was only a part of the call's set-up.

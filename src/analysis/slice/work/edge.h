@@ -31,6 +31,7 @@ enum class Rule : uint8_t {
   kFork,         // A child was started in the middle of the request.
   kAfterReply,   // The thread had only just replied.
   kDealt,        // Order and count across a whole process.
+  kAssigned,     // The likeliest assignment of all the calls in hand.
 };
 
 struct Edge {

@@ -38,7 +38,7 @@ void CheckInvariants(const Host& host) {
   size_t closed = 0;
   host.hops.ForEach([&](const OpenHop& hop) {
     STITCH_CHECK(host.jobs.Find(hop.job)->hop == hop.self && !(hop.closed && hop.serving));
-    closed += hop.closed;
+    closed += hop.closed && !hop.plan.held;
   });
   STITCH_CHECK(closed == host.closed.size());
   host.processes.ForEach([&](const Process& process) {

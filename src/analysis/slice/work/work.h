@@ -5,6 +5,7 @@
 
 #include "analysis/graph/hop.h"
 #include "analysis/slice/link/job_link.h"
+#include "analysis/slice/link/steps.h"
 #include "analysis/slice/pool.h"
 #include "analysis/slice/work/edge.h"
 
@@ -34,6 +35,7 @@ struct OpenCall {
       false;  // It overlapped another call on its connection, with no frames to part them.
   bool framed = false;  // A frame has told of its request.
   bool set_up = false;  // Frames have told that all its bytes so far only set its connection up.
+  Leg plan;
 };
 
 // A chain of slices and calls that belong together, whichever request they are for. A hop's work is
@@ -96,6 +98,7 @@ struct OpenHop {
   Nanos hung_up = 0;         // When its socket was closed with no reply.
   Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
   Nanos let_go = 0;          // See one_way.h.
+  HopPlan plan;
 };
 
 // Whether a client is owed a reply, as far as the hop's own bytes show.

@@ -1,0 +1,53 @@
+#include <gmock/gmock.h>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+constexpr Nanos kSeconds = kSecond / kUnit;
+
+struct WithNoFrames : testing::Test {
+  std::vector<Nanos> Durations() {
+    std::vector<Nanos> durations;
+    for (const Hop& hop : trace.Slice().hops) durations.push_back((hop.end - hop.start) / kUnit);
+    return durations;
+  }
+
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id client = trace.Inbound();
+};
+
+TEST_F(WithNoFrames, AGoodbyeIsNoRequestHoweverSlowlyTheServerCloses) {
+  trace.At(10).Arrive(client, 5).At(20).Arrive(client, 0).At(30).Read(loop, client, 5);
+  trace.At(40'000).Call(loop, Op::kClose, client).At(kSeconds);
+  EXPECT_THAT(Durations(), testing::IsEmpty());
+}
+
+TEST_F(WithNoFrames, AClientThatWaitedBeforeItLeftMadeARequest) {
+  trace.At(10).Receive(loop, client, 5).At(30'000).Arrive(client, 0);
+  trace.At(40'010).Call(loop, Op::kClose, client).At(kSeconds);
+  EXPECT_THAT(Durations(), testing::ElementsAre(40'000));
+}
+
+TEST_F(WithNoFrames, PushesNeitherLengthenARequestNorAnswerAPong) {
+  trace.At(10).Receive(loop, client).At(30).Write(loop, client);
+  for (Nanos at = 1; at < 200; ++at) {
+    trace.At(at * kSeconds / 20).Poll(loop).Write(loop, client);
+    if (at % 40 == 0) trace.At(at * kSeconds / 20 + 500).Poll(loop).Receive(loop, client, 6);
+  }
+  trace.At(11 * kSeconds).Poll(loop).Receive(loop, client);
+  trace.At(11 * kSeconds + 40).Write(loop, client).At(12 * kSeconds);
+  EXPECT_THAT(Durations(), testing::ElementsAre(20, 40));
+}
+
+TEST_F(WithNoFrames, ASlowDownloadIsOneRequest) {
+  trace.At(10).Receive(loop, client);
+  for (Nanos at = 1; at <= 60; ++at)
+    trace.At(10 + at * 50'000).Poll(loop).Write(loop, client, 1 << 16);
+  EXPECT_THAT(Durations(), testing::ElementsAre(60 * 50'000));
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,51 @@
+// The moments of a request by which calls are assigned to it: see reassign.h.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "trace/event/event.h"
+
+namespace stitch::slice {
+
+// A process's servers are numbered as it first calls them. The last number stands for all the rest.
+inline constexpr size_t kServers = 5;
+// Outputs are of one sort for each server and one for replies. So are inputs, with requests last.
+inline constexpr size_t kSorts = kServers + 1;
+inline constexpr uint8_t kOfClient = kServers;
+
+// A request or an answer was read.
+struct Intake {
+  Nanos time = 0;
+  Id thread = 0;
+  uint32_t serial = 0;  // Among all the process's inputs.
+  // The rank that an output of each sort would have, if outputs followed such inputs in order.
+  std::array<uint16_t, kSorts> due{};
+};
+
+// A call or a reply was written.
+struct Issue {
+  Nanos time = 0;
+  Nanos prompted = 0;  // When another thread woke this one for it, if one did. Otherwise `time`.
+  Id thread = 0;
+  // The serials of the thread's last input, and of the one that a chain of wakes led from. Or 0.
+  std::array<uint32_t, 2> after{};
+  uint16_t rank = 0;  // Among the process's outputs of its sort.
+  uint8_t sort = 0;
+};
+
+struct Leg {
+  Issue call;
+  Intake answer;  // Its time is 0 if there is none yet.
+  uint32_t size = 0;
+};
+
+struct HopPlan {
+  Intake request;
+  Issue reply;
+  uint32_t index = 0;    // Among the hops in hand, at the last tick.
+  bool pending = false;  // Its calls may yet change.
+  bool held = false;     // It would have been filed otherwise.
+};
+
+}  // namespace stitch::slice
