@@ -42,5 +42,31 @@ TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   EXPECT_EQ(verdict.violation, "") << verdict.log;
 }
 
+TEST(Overload, WhileAHostIsLateOldGraphsMakeRoomForTheLogs) {
+  const Rig::Options options{.duration = 200 * kSecond,
+                             .node = {.disk = 1 << 20, .silence_limit = 900 * kSecond}};
+  const Verdict verdict = RunTrial(options, [&](Rig& rig, Checker& checker) {
+    checker.retention = true;
+    checker.Watch(100 * kSecond);
+    rig.hosts[0].lag = 1000 * kSecond;
+    const auto log_bytes = [&](Rig::Server& server) {
+      uint64_t bytes = 0;
+      for (const Disk::Entry& file : server.machine.disk().List()) {
+        if (!file.name.starts_with("result")) bytes += file.size;
+      }
+      return bytes;
+    };
+    uint64_t most = 0;
+    while (SlowedHosts(rig) == 0 && rig.now() < rig.workload.end) {
+      checker.Watch(kSecond);
+      for (Rig::Server& server : rig.servers) most = std::max(most, log_bytes(server));
+    }
+    EXPECT_GT(most, options.node.disk / 3) << "their own share fills at a quarter";
+    rig.hosts[0].lag = 0;
+    checker.Conclude();
+  });
+  EXPECT_EQ(verdict.violation, "") << verdict.log;
+}
+
 }  // namespace
 }  // namespace stitch::trials

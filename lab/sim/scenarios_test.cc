@@ -97,7 +97,7 @@ TEST(Scenario, ALateHostAndAFullDiskDoNotDeadlock) {
     const Rig::Options options{
         .nodes = nodes,
         .duration = 240 * kSecond,
-        .node = {.memory = 1 << 20, .disk = 2 << 20, .silence_limit = 900 * kSecond}};
+        .node = {.memory = 1 << 20, .disk = 1 << 20, .silence_limit = 900 * kSecond}};
     Play(options, [](Rig& rig, Checker& checker) {
       checker.retention = true;
       checker.Watch(8 * kSecond);

@@ -90,7 +90,7 @@ uint64_t Storage::reserve() const {
 
 pb::DiskLevel Storage::level() const {
   if (loop_.Steady() < failing_until_ || batches.write_time() > kHungAfter) return pb::DISK_FAILING;
-  const uint64_t needed = batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes();
+  const uint64_t needed = live_bytes() - std::min(live_bytes(), budget_.disk_lent());
   const uint64_t limit = budget_.limit(Budget::kLogDisk);
   if (needed > limit / 5 * 4 || free_bytes_ < reserve() / 2) return pb::DISK_EXHAUSTED;
   if (needed > limit / 5 * 3 || free_bytes_ < reserve()) return pb::DISK_RESERVE;
@@ -113,6 +113,9 @@ void Storage::Tick() {
   const uint64_t sliced = windows.bytes() + checkpoints.bytes();
   batches.Sweep(raw_retention_, room - std::min(room, sliced));
   budget_.Set(Budget::kLogDisk, sliced + batches.bytes());
+  // Asked for well before the reserve begins, since deleting graphs takes a seal.
+  budget_.set_disk_wanted(live_bytes() -
+                          std::min(live_bytes(), budget_.limit(Budget::kLogDisk) / 5 * 2));
 
   auto free_bytes = std::make_shared<uint64_t>();
   loop_.Offload(

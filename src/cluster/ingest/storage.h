@@ -62,6 +62,9 @@ class Storage {
  private:
   void Tick();
   uint64_t errors() const { return batches.errors() + windows.errors() + checkpoints.errors(); }
+  uint64_t live_bytes() const {
+    return batches.live_bytes() + windows.live_bytes() + checkpoints.live_bytes();
+  }
   uint64_t reserve() const;
 
   Loop& loop_;

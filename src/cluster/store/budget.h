@@ -7,7 +7,8 @@
 namespace stitch {
 
 // Divides a node's memory and disk. Shares are fixed, so that no part can starve the one that would
-// free its space. Each part reports its use and keeps to its limit. For the loop thread only.
+// free its space, but results lend disk to the logs. Each part reports its use and keeps to its
+// limit. For the loop thread only.
 class Budget {
  public:
   enum Account : uint8_t {
@@ -31,6 +32,13 @@ class Budget {
   void Set(Account account, uint64_t bytes) { used_[account] = bytes; }
   void Add(Account account, int64_t bytes) { used_[account] += bytes; }
 
+  // While windows stay open the logs may want more than their share. The results then make room by
+  // dropping their oldest graphs, and lend it as it comes free.
+  uint64_t disk_wanted() const { return disk_wanted_; }
+  void set_disk_wanted(uint64_t bytes) { disk_wanted_ = bytes; }
+  uint64_t disk_lent() const { return disk_lent_; }
+  void set_disk_lent(uint64_t bytes) { disk_lent_ = bytes; }
+
   // Whether the process as a whole is near its limit, so that all who can give memory up should.
   bool tight() const { return tight_; }
   void set_tight(bool tight) { tight_ = tight; }
@@ -47,6 +55,8 @@ class Budget {
   uint64_t disk_;
   Amounts limits_;
   Amounts used_{};
+  uint64_t disk_wanted_ = 0;
+  uint64_t disk_lent_ = 0;
   bool tight_ = false;
 };
 

@@ -204,11 +204,13 @@ void Holder::ReplyFromDisk(std::function<Message()> read, const Network::Respond
 void Holder::Change(Task work, Finished done) {
   const auto usage = std::make_shared<std::optional<Usage>>();
   const auto change = [this, work = std::move(work), usage, catalogs = context_.catalogs,
-                       limit = allowance_.limit(), now = context_.earliest_clock] {
+                       limit = allowance_.limit(), now = context_.earliest_clock,
+                       logs_want = context_.budget.disk_wanted()] {
     work();
     const std::vector<SegmentInfo> segments = context_.store.Segments();
-    *usage = Usage{.free = context_.disk.FreeBytes(),
-                   .wanted = WantedFloors(segments, catalogs, limit, context_.options, now)};
+    *usage =
+        Usage{.free = context_.disk.FreeBytes(),
+              .wanted = WantedFloors(segments, catalogs, limit, context_.options, now, logs_want)};
     for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
   Attempt(context_.loop, Loop::Pool::kDisk, change,
@@ -217,6 +219,8 @@ void Holder::Change(Task work, Finished done) {
               usage_ = **usage;
               allowance_.Observe(usage_.bytes, usage_.free, context_.loop.Steady());
               context_.budget.Set(Budget::kResultDisk, usage_.bytes);
+              context_.budget.set_disk_lent(
+                  LoanToLogs(allowance_.limit(), context_.budget.disk_wanted(), usage_.bytes));
             }
             done(error);
           });
@@ -225,8 +229,8 @@ void Holder::Change(Task work, Finished done) {
 void Holder::Upkeep() {
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
-                     failing = Failing()] {
-    Sweep(context_.store, settled, limit);
+                     loan = context_.budget.disk_lent(), failing = Failing()] {
+    Sweep(context_.store, settled, limit, loan);
     context_.store.RetryUnread();
     const Holdings held = context_.store.Held();
     const Needs needs(catalogs);

@@ -29,7 +29,9 @@ class Holder {
     wire::Floors wanted;
   };
 
-  bool Unwilling() const { return Failing() || usage_.bytes >= allowance_.limit(); }
+  bool Unwilling() const {
+    return Failing() || usage_.bytes + context_.budget.disk_lent() >= allowance_.limit();
+  }
   void Survey(const wire::SurveyRequest& request, const Network::Respond& respond) const;
   void SurveyAfterRefresh(const wire::SurveyRequest& request, const Network::Respond& respond);
   void Read(const wire::ReadRequest& request, const Network::Respond& respond);

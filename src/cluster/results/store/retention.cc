@@ -12,6 +12,7 @@ constexpr double kKeptShare = 0.45;  // A part of the final share.
 // graphs, as they would once they are final, and those begin to give way at half of it.
 constexpr double kLeastProvisionalShare = 0.125;
 constexpr double kMostProvisionalShare = 0.4;
+constexpr double kMostLoanShare = 0.4;
 
 constexpr Nanos kRoomPeriod = 120 * kSecond;
 // Deleting below this would free too little to let ingest go on.
@@ -70,8 +71,15 @@ uint64_t Allowance::limit() const {
   return std::min(configured_, std::max(share, kLeastAllowance));
 }
 
+uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used) {
+  const auto bytes = static_cast<double>(limit);
+  const double free = bytes * (kFinalShare + kLeastProvisionalShare) - static_cast<double>(used);
+  return std::min<uint64_t>(wanted, std::clamp(free, 0.0, bytes * kMostLoanShare));
+}
+
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Nanos now) {
+                          uint64_t limit, const NodeOptions& options, Nanos now,
+                          uint64_t logs_want) {
   const Needs needs(catalogs);
   const auto on = [&](bool graphs) {
     return [&needs, graphs](const SegmentInfo& info) {
@@ -85,7 +93,9 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
   const double lent = std::clamp(BytesOf(segments, true) / bytes - kLeastProvisionalShare / 2, 0.0,
                                  kMostProvisionalShare - kLeastProvisionalShare);
   const Cut graphs =
-      KeepLatest(segments, on(true), bytes * (kFinalShare - lent) - static_cast<double>(kept.bytes),
+      KeepLatest(segments, on(true),
+                 bytes * (kFinalShare - lent) -
+                     static_cast<double>(kept.bytes + LoanToLogs(limit, logs_want, 0)),
                  now - options.keep_graphs);
   wire::Floors floors;
   floors.set_kept(kept.floor);
@@ -93,7 +103,7 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
   return floors;
 }
 
-void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit) {
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {
   const std::vector<SegmentInfo> segments = store.Segments();
   const auto on = [](bool graphs) {
     return [graphs](const SegmentInfo& info) {
@@ -101,9 +111,9 @@ void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit) {
     };
   };
   const auto bytes = static_cast<double>(limit);
-  const double room =
-      std::clamp(bytes * (kFinalShare + kLeastProvisionalShare) - BytesOf(segments, false),
-                 bytes * kLeastProvisionalShare, bytes * kMostProvisionalShare);
+  const double room = std::clamp(bytes * (kFinalShare + kLeastProvisionalShare) -
+                                     BytesOf(segments, false) - static_cast<double>(loan),
+                                 bytes * kLeastProvisionalShare, bytes * kMostProvisionalShare);
   const Cut kept = KeepLatest(segments, on(false), room);
   const Cut graphs = KeepLatest(segments, on(true), room - static_cast<double>(kept.bytes));
   const Needs needs(catalogs);

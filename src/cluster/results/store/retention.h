@@ -26,12 +26,17 @@ class Allowance {
   uint64_t room_before_ = 0;  // and in the one before.
 };
 
-// The floors that would bring these segments within `limit` bytes and the ages of `options`.
+// How much of `limit` the logs may have now, if they want so much and results use so much.
+uint64_t LoanToLogs(uint64_t limit, uint64_t wanted, uint64_t used);
+
+// The floors that would bring these segments within `limit` bytes and the ages of `options`. What
+// the logs want of it is taken from the graphs alone.
 wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs& catalogs,
-                          uint64_t limit, const NodeOptions& options, Nanos now);
+                          uint64_t limit, const NodeOptions& options, Nanos now,
+                          uint64_t logs_want = 0);
 
 // Removes what has expired, what failed attempts left, and provisional results that are final or
 // over their share of `limit`.
-void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit);
+void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);
 
 }  // namespace stitch::results
