@@ -57,6 +57,21 @@ TEST_F(Holders, MuslsConditionVariableAndSemaphoreAreNoLocks) {
   EXPECT_EQ(Spent(hop, Kind::kLock), 4000);
 }
 
+TEST_F(Holders, AWaitThatIsMovedToAMutexHasItsHolder) {
+  const Id condition = trace.Object(ObjectKind::kFutex);
+  trace.Block(waiter, Op::kFutexWait, condition, 2, kFutexOnStack);
+  trace.At(2010).Call(slow, Op::kFutexWake, condition).At(7010).Signal(slow, lock, waiter);
+  const Hop hop = Reply();
+  EXPECT_EQ(Spent(hop, Kind::kLock, "slow"), 5000);
+  EXPECT_EQ(hop.locks[Longest(hop).lock].address, lock * 64);
+}
+
+TEST_F(Holders, AWaitForSeveralFutexesIsEndedThroughAnyOfThem) {
+  trace.Block(waiter, Op::kFutexWait, trace.Object(ObjectKind::kFutex), 0);
+  trace.At(3010).Signal(slow, lock, waiter);
+  EXPECT_EQ(Spent(Reply(), Kind::kWait, "slow"), 3000);
+}
+
 TEST_F(Holders, RepeatedSleepsAreOneWait) {
   trace.Lock(waiter, lock).At(100).Signal(quick, lock, waiter).At(105).Lock(waiter, lock);
   trace.At(300).Signal(slow, lock, waiter);

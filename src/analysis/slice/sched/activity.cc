@@ -215,6 +215,33 @@ void RecordHold(Object& lock, const Thread& holder, Nanos time) {
   if (time - begin >= kLongHold) record(futex.long_holders);
 }
 
+// A wake on another futex than the one that the thread went to sleep on. It waits for several, or
+// the last call on its own futex moved it there, as musl does from a condition variable to its
+// mutex. From then on it has waited for that lock.
+void FollowToFutex(Host& host, const Thread& waker, Thread& thread) {
+  Object* const own = host.objects.Find(thread.object);
+  Object* const lock = host.objects.Find(waker.object);
+  if (own == nullptr || lock == nullptr || !thread.sched.queued) return;
+  own->futex.waiters -= own->futex.waiters > 0;
+  const bool held_for_others = lock->futex.waiters++ > 0;
+  thread.object = lock->id;
+  if (!Asleep(thread.sched.state)) return;
+  const Nanos moved = own->futex.released;
+  thread.sched.wants_lock = moved > thread.entered && !own->futex.counter;
+  if (!thread.sched.wants_lock) {
+    thread.sched.timeline.back().activity = {0, lock->id, thread.syscall, State::kWait};
+    thread.sched.state = State::kWait;
+    return;
+  }
+  Become(thread, std::max(moved, thread.sched.timeline.back().start),
+         {0, lock->id, thread.syscall, State::kMutex});
+  if (held_for_others) return;
+  Timeline& holders = lock->futex.holders;
+  lock->futex.released = holders.empty() ? moved : std::max(moved, holders.back().start);
+  RecordHold(*lock, waker, host.now);
+  lock->futex.released = host.now;
+}
+
 }  // namespace
 
 void NoteRunning(Thread& thread, Nanos time) {
@@ -269,6 +296,9 @@ void SwitchIn(Thread& thread, const Event& event) {
 }
 
 bool Wake(Host& host, Thread* waker, Thread& thread) {
+  if (waker != nullptr && waker->op == Op::kFutexWake && thread.op == Op::kFutexWait &&
+      waker->object != thread.object) [[unlikely]]
+    FollowToFutex(host, *waker, thread);
   const bool caused = waker != nullptr && waker != &thread && Caused(host, *waker, thread);
   if (!Asleep(thread.sched.state) && thread.sched.state != State::kUnknown) {
     if (caused) thread.sched.early_waker = waker->id;
