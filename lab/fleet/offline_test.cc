@@ -169,7 +169,10 @@ TEST_F(OfflineTest, MovesAClockThatIsFarOff) {
 TEST_F(OfflineTest, NamesTheFileAndPlaceOfDamage) {
   const fs::path folder = Record("a");
   fs::copy(folder / "2.stitch", root_ / "whole.stitch");
-  fs::resize_file(folder / "2.stitch", fs::file_size(folder / "2.stitch") * 2 / 3);
+  // A hole in the middle. A file that is only cut short still answers.
+  const uintmax_t size = fs::file_size(folder / "2.stitch");
+  fs::resize_file(folder / "2.stitch", size * 2 / 3);
+  fs::resize_file(folder / "2.stitch", size - 1);
   EXPECT_THAT([&] { StitchRecordings({folder}); },
               ThrowsMessage<Error>(AllOf(HasSubstr("2.stitch"), HasSubstr("byte"))));
   const std::vector<std::string> both = {folder, root_ / "whole.stitch"};
