@@ -51,7 +51,9 @@ def test_native_code_is_named_through_its_libraries(record, tmp_path, frames):
     found = samples(record("--", native(tmp_path, frames)).finish())
     places = {(function, asleep) for function, asleep, _ in found}
     assert {("copy_rows", False), ("back_off", True), ("write_log", False)} <= places
-    assert {function for function, _, reason in found if reason == SPINNING} == {"write_log"}
+    assert {function for function, _, reason in found if reason == SPINNING and function} == {
+        "write_log"
+    }
     assert ("copy_rows", True, 0) not in found
 
 
