@@ -61,12 +61,10 @@ struct LockName {
 struct Link {
   uint64_t connection = 0;  // ObjectInfo::key
   uint32_t position = 0;
+  // The id of an HTTP/2 stream inside TLS, where `position` is only near. If both ends have one,
+  // they meet by that.
+  uint32_t stream = 0;
 };
-
-// Where both ends of a connection know an HTTP/2 stream, they meet under this key.
-constexpr uint64_t StreamKey(uint64_t connection, uint32_t stream) {
-  return stream == 0 || connection == 0 ? connection : connection ^ Mix(stream);
-}
 
 // Bytes [link.position, link.position + size) that a host wrote as a client.
 struct Call {
@@ -79,7 +77,6 @@ struct Call {
   Endpoint server;
   Reason reason = Reason::kNone;  // What the socket showed of delays on the way.
   Nanos transit = 0;              // With a reason: the most time that it accounts for.
-  uint32_t stream = 0;            // The HTTP/2 stream id.
 };
 
 // The bytes that one end of a connection wrote are known by this key. It is neither the other

@@ -42,10 +42,10 @@ constexpr int kDoingShift = 4;
 constexpr uint8_t kNoDetails = static_cast<uint8_t>(Kind::kUnknown) << kDoingShift;
 
 // The most that each part of a hop can take, with every varint at its longest.
-constexpr size_t kMostFixedBytes = 176;
+constexpr size_t kMostFixedBytes = 184;
 constexpr size_t kMostIndexBytes = 5;
 constexpr size_t kMostActorBytes = 20;
-constexpr size_t kMostCallBytes = 76;
+constexpr size_t kMostCallBytes = 84;
 constexpr size_t kMostSegmentBytes = 96;
 
 constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
@@ -243,6 +243,7 @@ uint8_t ExtrasOf(const Hop& hop) {
   out.Fixed(hop.link.connection);
   out.Fixed(hop.link.position);
   out.Fixed(hop.events.checksum);
+  PutStream(hop.link, out);
   char* const ranges = out.BeginString();
   for (const Call& call : hop.calls) CallRange{call.link, call.size, call.answered}.Encode(out);
   for (const Lead& lead : hop.leads) CallRange{.link = lead.link, .lead = true}.Encode(out);

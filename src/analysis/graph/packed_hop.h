@@ -22,14 +22,29 @@ struct CallRange {
   void Encode(auto& out) const {
     out.Fixed(link.connection);
     out.Fixed(link.position);
-    out.Varint(uint64_t{lead} << 32 | std::min<uint32_t>(size, INT32_MAX) << 1 | answered);
+    out.Varint(uint64_t{link.stream} << 33 | uint64_t{lead} << 32 |
+               std::min<uint32_t>(size, INT32_MAX) << 1 | answered);
   }
   [[gnu::always_inline]] static CallRange Decode(WireReader& in) {
-    const Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    Link link{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
     const uint64_t bits = in.Varint();
-    return {link, static_cast<uint32_t>(bits) >> 1, (bits & 1) != 0, bits >> 32 != 0};
+    link.stream = bits >> 33;
+    return {link, static_cast<uint32_t>(bits) >> 1, (bits & 1) != 0, (bits >> 32 & 1) != 0};
   }
 };
+
+// A link's stream goes before the string of its hop's call ranges, as a string too short for one.
+void PutStream(Link link, auto& out) {
+  if (link.stream == 0) return;
+  out.template Fixed<uint8_t>(sizeof link.stream);
+  out.Fixed(link.stream);
+}
+[[gnu::always_inline]] inline std::string_view GetStreamAndRanges(WireReader& in, Link& link) {
+  const std::string_view first = in.String();
+  if (first.size() != sizeof link.stream) return first;
+  link.stream = WireReader(first).Fixed<uint32_t>();
+  return in.String();
+}
 
 // A view of one packed hop and its labels. Whatever reads it throws Error if it is damaged.
 class PackedHop {
@@ -108,7 +123,9 @@ class PackedHop {
  private:
   PackedHop(std::string_view bytes, const Labels& labels) : bytes_(bytes), labels_(&labels) {}
   [[gnu::always_inline]] static Prefix ReadPrefix(WireReader& in) {
-    return {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.Fixed<uint64_t>(), in.String()};
+    Prefix prefix{{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.Fixed<uint64_t>()};
+    prefix.calls = GetStreamAndRanges(in, prefix.link);
+    return prefix;
   }
 
   std::string_view bytes_;

@@ -64,7 +64,8 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   request_.events = {};
   for (const Node& node : request_.nodes) {
     if (!node.open) request_.events += node.hop.events;
-    if (node.open || (node.hop.flags & (kHopTouchesGap | kHopTruncated))) request_.complete = false;
+    if (node.open || (node.hop.flags & (kHopTouchesGap | kHopTruncated | kHopUnsplit)))
+      request_.complete = false;
   }
   // Calls stand in the order of their callers, so each caller is placed before its callees.
   for (Served& served : served_) {

@@ -7,8 +7,8 @@ namespace stitch::join {
 namespace {
 
 bool Before(const Cover& a, const Cover& b) {
-  return std::tie(a.connection, a.first, b.last, a.call, a.lingers) <
-         std::tie(b.connection, b.first, a.last, b.call, b.lingers);
+  return std::tie(a.connection, a.stream, a.first, b.last, a.call, a.lingers) <
+         std::tie(b.connection, b.stream, b.first, a.last, b.call, b.lingers);
 }
 
 size_t SortAndTrim(std::span<Cover> covers) {
@@ -17,7 +17,8 @@ size_t SortAndTrim(std::span<Cover> covers) {
   size_t kept = 1;
   for (Cover cover : covers.subspan(1)) {
     Cover& previous = covers[kept - 1];
-    if (cover.connection == previous.connection && cover.first <= previous.last) {
+    if (cover.connection == previous.connection && cover.stream == previous.stream &&
+        cover.first <= previous.last) {
       if (cover.call == previous.call) previous.call = kAmbiguousCall;
       if (cover.last <= previous.last) continue;
       cover.first = previous.last + 1;
@@ -31,27 +32,40 @@ size_t SortAndTrim(std::span<Cover> covers) {
 
 void AddCovers(const CallRange& range, CallId call, Window window, std::vector<Cover>& covers) {
   if (!WroteBytes(range)) return;
-  const auto [connection, first] = range.link;
+  const auto [connection, first, stream] = range.link;
   const uint32_t last = first + range.size - 1;
   const bool wraps = last < first;
-  covers.emplace_back() = {connection, first,  wraps ? UINT32_MAX : last,
-                           call,       window, !range.answered};
-  if (wraps) covers.emplace_back() = {connection, 0, last, call, window, !range.answered};
+  covers.emplace_back() = {connection,      first,      wraps ? UINT32_MAX : last, call, window,
+                           !range.answered, stream != 0};
+  if (wraps)
+    covers.emplace_back() = {connection, 0, last, call, window, !range.answered, stream != 0};
+  if (stream != 0)
+    covers.push_back({connection, 0, UINT32_MAX, call, window, !range.answered, false, stream});
 }
 
 CoverIndex::CoverIndex(const std::vector<Cover>& covers)
     : buckets_(covers, covers.size() / 2,
-               [](const Cover& cover) { return Mix(cover.connection); }) {
+               [](const Cover& cover) { return Mix(cover.connection + cover.stream); }) {
   buckets_.EditEach(SortAndTrim);
 }
 
 const Cover* CoverIndex::Find(Link link) const {
-  const std::span<const Cover> bucket = buckets_[Mix(link.connection)];
-  const auto found = std::ranges::lower_bound(bucket, OrderOf(link), {}, [](const Cover& cover) {
-    return OrderOf({cover.connection, cover.last});
+  const Cover* cover = FindExactly(link);
+  if (cover != nullptr || link.stream == 0) return cover;
+  cover = FindExactly({link.connection, link.position});
+  return cover != nullptr && !cover->only_streamless ? cover : nullptr;
+}
+
+const Cover* CoverIndex::FindExactly(Link link) const {
+  const std::span<const Cover> bucket = buckets_[Mix(link.connection + link.stream)];
+  const auto order = [](Link of) {
+    return OrderOf(of) | static_cast<unsigned __int128>(of.stream) << 32;
+  };
+  const auto found = std::ranges::lower_bound(bucket, order(link), {}, [&](const Cover& cover) {
+    return order({cover.connection, cover.last, cover.stream});
   });
   const bool covers = found != bucket.end() && found->connection == link.connection &&
-                      found->first <= link.position;
+                      found->stream == link.stream && found->first <= link.position;
   return covers ? &*found : nullptr;
 }
 

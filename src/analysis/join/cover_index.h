@@ -18,6 +18,10 @@ struct Cover {
   CallId call = kAmbiguousCall;
   Window window = 0;
   bool lingers = false;  // Its callee may end long after it.
+  // A call whose link has a stream has one more cover, with that `stream`, for all positions. The
+  // others are then `only_streamless`: for callees whose links have none.
+  bool only_streamless = false;
+  uint32_t stream = 0;
 };
 
 // Appends the call's cover, or two if its positions wrap.
@@ -37,6 +41,7 @@ class CoverIndex {
   size_t MemoryBytes() const { return buckets_.MemoryBytes(); }
 
  private:
+  const Cover* FindExactly(Link link) const;
   Buckets<Cover> buckets_;
 };
 

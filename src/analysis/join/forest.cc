@@ -67,8 +67,9 @@ Tree& Forest::Link(uint32_t request) {
       if (!WroteBytes(call)) continue;
       const uint32_t last = call.link.position + call.size - 1;
       const bool wraps = last < call.link.position;
-      const bool fits = Attach({node, index}, call.link, wraps ? UINT32_MAX : last) &&
-                        (!wraps || Attach({node, index}, {call.link.connection, 0}, last));
+      const bool fits =
+          Attach({node, index}, call.link, wraps ? UINT32_MAX : last) &&
+          (!wraps || Attach({node, index}, {call.link.connection, 0, call.link.stream}, last));
       if (!fits) tree_.lost.push_back({node, index});
     }
   }
@@ -124,15 +125,23 @@ uint32_t Forest::FirstFree(uint32_t index) {
   return index;
 }
 
-// Takes the callees that begin within [first, last]. False if a limit was in the way.
+// Takes the callees that begin within [first, last], or that have its stream. False if a limit was
+// in the way.
 bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
   const int depth = callers_[call.node].depth + 1;
   if (depth > kMaxDepth) return false;
   const auto order = [](const Callee& callee) { return OrderOf(callee.link); };
-  uint32_t index = std::ranges::lower_bound(callees_, OrderOf(first), {}, order) - callees_.begin();
+  const stitch::Link from = {first.connection, first.stream != 0 ? 0 : first.position};
+  uint32_t index = std::ranges::lower_bound(callees_, OrderOf(from), {}, order) - callees_.begin();
   while ((index = FirstFree(index)) < callees_.size()) {
     Callee& callee = callees_[index];
-    if (callee.link.connection != first.connection || callee.link.position > last) break;
+    const bool by_stream = MeetByStream(first, callee.link);
+    if (callee.link.connection != first.connection || (!by_stream && callee.link.position > last))
+      break;
+    if (by_stream ? callee.link.stream != first.stream : callee.link.position < first.position) {
+      ++index;
+      continue;
+    }
     const Member& member = *callee.member;
     bytes_ += member.hop.body().size();
     if (tree_.branches.size() == kMaxTreeHops || bytes_ > kMaxTreeBytes) return false;
@@ -140,6 +149,7 @@ bool Forest::Attach(Tree::CallRef call, stitch::Link first, uint32_t last) {
     if (member.older || member.role == Role::kOpen) tree_.in_one_window = false;
     tree_.branches.emplace_back() = {member.hop, call.node, call.call, member.role == Role::kOpen};
     callers_.emplace_back() = {callee.calls, depth};
+    if (by_stream) break;
   }
   return true;
 }

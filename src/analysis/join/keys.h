@@ -28,6 +28,8 @@ inline unsigned __int128 OrderOf(Link link) {
   return static_cast<unsigned __int128>(link.connection) << 64 | link.position;
 }
 
+inline bool MeetByStream(Link call, Link hop) { return call.stream != 0 && hop.stream != 0; }
+
 // False for a call that only connected, or never got that far.
 inline bool WroteBytes(const CallRange& call) {
   return call.size > 0 && call.link.connection != 0 && !call.lead;

@@ -262,6 +262,12 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   const Shelf* shelf = ShelfOf(window);
   if (shelf == nullptr) return nullptr;
   const std::vector<HeldHop>& open = shelf->open_hops;
+  if (call.link.stream != 0) {
+    auto held = std::ranges::lower_bound(open, OrderOf({call.link.connection}), {}, LinkOrder);
+    for (; held != open.end() && held->key.link.connection == call.link.connection; ++held) {
+      if (held->key.link.stream == call.link.stream) return &*held;
+    }
+  }
   // The second try is for a call whose positions wrap.
   for (const uint32_t from : {call.link.position, uint32_t{0}}) {
     const auto found =
@@ -269,7 +275,7 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
     if (found != open.end() && found->key.link.connection == call.link.connection &&
         found->key.link.position - call.link.position < call.size) {
       const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);
-      return alone ? &*found : nullptr;
+      return alone && !MeetByStream(call.link, found->key.link) ? &*found : nullptr;
     }
   }
   return nullptr;

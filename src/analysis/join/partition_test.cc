@@ -68,6 +68,25 @@ class JoinTest : public ::testing::Test {
   uint64_t extra_rounds_ = 0;      // After the first of each window.
 };
 
+TEST_F(JoinTest, PairsStreamsInsideTlsByIdWhereverTheyLie) {
+  Add(5, HopBuilder("a", {1, 0}).Call({3, 100, 1}, 50));
+  Add(5, HopBuilder("b", {2, 0}).Call({3, 110, 3}, 60));
+  Add(5, HopBuilder("one", {3, 115, 1}).Spend(Kind::kCpu, 50));
+  Add(6, HopBuilder("three", {3, 900, 3}).Spend(Kind::kCpu, 60));
+  Add(5, HopBuilder("five", {3, 105, 5}).Spend(Kind::kCpu, 7));
+  EXPECT_THAT(Settle(), UnorderedElementsAre("5: one.cpu=50", "5: three.cpu=60", "5: five.cpu=7"));
+}
+
+TEST_F(JoinTest, PairsByPositionWhereOnlyOneEndSeesInsideTls) {
+  Add(5, HopBuilder("a", {1, 0}).Call({3, 100, 1}, 50));
+  HopBuilder blind("blind", {3, 105});
+  blind.Spend(Kind::kCpu, 50).hop().flags = kHopUnsplit;
+  Add(5, blind);
+  Add(5, HopBuilder("b", {2, 0}).Call({4, 100}, 60));
+  Add(5, HopBuilder("seeing", {4, 105, 7}).Spend(Kind::kCpu, 60));
+  EXPECT_THAT(Settle(), UnorderedElementsAre("5: blind.cpu=50 incomplete", "5: seeing.cpu=60"));
+}
+
 TEST_F(JoinTest, BlamesThreeTiersWithoutComparingClocks) {
   Add(5, HopBuilder("a", {1, 0}, 7000).Spend(Kind::kCpu, 5).Call({2, 0}, 100).Spend(Kind::kCpu, 3));
   Add(5 + kSkewWindows, HopBuilder("b", {2, 0}, -90).Spend(Kind::kQueue, 10).Call({3, 0}, 70));

@@ -46,14 +46,17 @@ void Put(const Cover& cover, WireWriter& out) {
   out.Fixed(cover.first);
   out.Varint(cover.last - cover.first);
   out.Fixed(cover.call);
-  out.Fixed<uint8_t>(cover.lingers);
+  out.Varint(uint64_t{cover.stream} << 2 | cover.only_streamless << 1 | cover.lingers);
 }
 void Get(WireReader& in, Cover& cover) {
   cover.connection = in.Fixed<uint64_t>();
   cover.first = in.Fixed<uint32_t>();
   cover.last = cover.first + in.Varint();
   cover.call = in.Fixed<CallId>();
-  cover.lingers = in.Fixed<uint8_t>() != 0;
+  const uint64_t bits = in.Varint();
+  cover.lingers = bits & 1;
+  cover.only_streamless = bits & 2;
+  cover.stream = bits >> 2;
 }
 
 void Put(const SpentCall& spent, WireWriter& out) {

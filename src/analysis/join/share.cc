@@ -140,8 +140,10 @@ void Splitter::AddKey(Link link, uint8_t bits, std::string_view calls) {
   to.keys.Varint(tag_.id - std::exchange(to.last_id, tag_.id));
   to.keys.Fixed(link.connection);
   to.keys.Fixed(link.position);
-  to.keys.Fixed<uint8_t>(bits | (calls.empty() ? 0 : HopKey::kHasCalls));
-  if (!calls.empty()) to.keys.String(calls);
+  const bool more = !calls.empty() || link.stream != 0;
+  to.keys.Fixed<uint8_t>(bits | (more ? HopKey::kHasCalls : 0));
+  PutStream(link, to.keys);
+  if (more) to.keys.String(calls);
 }
 
 std::vector<Bytes> Splitter::Finish() {

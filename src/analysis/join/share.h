@@ -43,11 +43,12 @@ struct HopKey {
     id += in.Varint();
     link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
     bits = in.Fixed<uint8_t>();
-    calls = bits & kHasCalls ? in.String() : std::string_view();
+    calls = bits & kHasCalls ? GetStreamAndRanges(in, link) : std::string_view();
   }
 
   void ReadGuard(WireReader& in) {
-    *this = {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}, in.String()};
+    *this = {{in.Fixed<uint64_t>(), in.Fixed<uint32_t>()}};
+    calls = GetStreamAndRanges(in, link);
   }
 
   enum Bit : uint8_t { kOpen = 1, kSetUp = 2, kNearEdge = 4, kHasCalls = 8 };

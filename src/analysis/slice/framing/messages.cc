@@ -71,6 +71,11 @@ OpenHop& BeginRequest(Host& host, Thread& thread, Object& object, const Event& f
   hop->flags &= ~(kHopSetUp | kHopUnsplit);
   hop->request = Request::kPartial;
   hop->stream = frame.value;
+  if ((frame.flags & kFrameInTls) && ByMessage(socket)) {
+    hop->link.stream = frame.value;
+    // With no stream, it meets its call by a position that is only near.
+    if (frame.value == 0) hop->evidence = Evidence::kInferred;
+  }
   socket.handshake_end = 0;
   if (ByMessage(socket) || !opened) hop->request_size = SizeOf(host, frame, socket.read);
   socket.waiting.clear();
@@ -98,7 +103,7 @@ void PlaceCall(Host& host, Object& object, OpenCall* call, const Event& frame) {
   socket.calls.push_back(call->self);
   call->call.link = {object.info.key, position};
   call->call.size = std::max(Ahead(socket.written, position), 1);
-  call->call.stream = frame.value;
+  if (frame.flags & kFrameInTls) call->call.link.stream = frame.value;
   call->call.server = object.info.remote;
   call->set_up = call->shared = false;
 }
