@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kSlowOneIn = 100;
 constexpr size_t kLeastSlow = 4;
 constexpr size_t kTypical = 2;
+// A small piece keeps fewer, or a quiet cluster would keep nearly every request.
+constexpr size_t kFewSlowOneIn = 8;
+constexpr size_t kSmallPiece = 64;
+constexpr Window kSmallTypicalOneIn = 16;
 // Who calls whom shows in a sample.
 constexpr uint32_t kLearnFromFirst = 128;
 constexpr uint32_t kLearnOneIn = 32;
@@ -24,13 +28,16 @@ struct Rank {
   auto operator<=>(const Rank&) const = default;
 };
 
-std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks) {
+std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks, Window window) {
   const auto at = [&](size_t index) { return ranks.begin() + std::min(index, ranks.size()); };
-  const size_t slow = kLeastSlow + ranks.size() / kSlowOneIn;
+  const size_t slow =
+      std::min(kLeastSlow, 1 + ranks.size() / kFewSlowOneIn) + ranks.size() / kSlowOneIn;
+  const size_t typical =
+      ranks.size() >= kSmallPiece || window % kSmallTypicalOneIn == 0 ? kTypical : 0;
   std::ranges::partial_sort(ranks, at(slow), std::greater());
-  std::ranges::partial_sort(at(slow), at(slow + kTypical), ranks.end(), {}, &Rank::hash);
+  std::ranges::partial_sort(at(slow), at(slow + typical), ranks.end(), {}, &Rank::hash);
   std::vector<uint32_t> kept;
-  std::ranges::transform(at(0), at(slow + kTypical), std::back_inserter(kept), &Rank::request);
+  std::ranges::transform(at(0), at(slow + typical), std::back_inserter(kept), &Rank::request);
   std::ranges::sort(kept);
   return kept;
 }
@@ -48,7 +55,7 @@ class Group {
     if (ranks_.empty()) return;
     std::vector<uint32_t> all;
     std::ranges::transform(ranks_, std::back_inserter(all), &Rank::request);
-    const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_));
+    const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_), window);
     std::vector<uint32_t> rest;
     std::ranges::set_difference(all, kept, std::back_inserter(rest));
     piece_->SetGraphs(StoreRequests(kept, window, forest, unserved),

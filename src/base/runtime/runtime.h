@@ -19,7 +19,8 @@ using Task = std::function<void()>;
 class Loop {
  public:
   // kBacklog shares the threads of kCompute, and yields to it: its jobs hold up no other node.
-  enum class Pool : uint8_t { kCompute, kBacklog, kDisk };
+  // kSpare has threads of its own, which the kernel gives mainly the time that others leave.
+  enum class Pool : uint8_t { kCompute, kBacklog, kDisk, kSpare };
 
   virtual ~Loop() = default;
 

@@ -69,7 +69,7 @@ void Process::RunKept() {
 void Process::Offload(Pool pool, Task work, Task done) {
   if (!alive_) return;
   if (pool != Pool::kDisk && machine_.cores > 0) {
-    jobs_[pool == Pool::kBacklog].push_back({std::move(work), std::move(done)});
+    jobs_[pool != Pool::kCompute].push_back({std::move(work), std::move(done)});
     return StartJobs();
   }
   const Nanos half = (pool == Pool::kDisk ? machine_.disk_time : machine_.compute_time) / 2;

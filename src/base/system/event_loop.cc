@@ -13,6 +13,8 @@
 namespace stitch {
 namespace {
 
+// Beside one other busy thread, such a thread gets a seventh of a core.
+constexpr int kSpareNice = 8;
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
 constexpr Nanos kLongestSleep = 60 * kSecond;
@@ -46,6 +48,8 @@ EventLoop::EventLoop(int compute_threads)
     : random_(SeededGenerator()),
       compute_pool_(std::in_place, "stitch-compute", compute_threads),
       disk_pool_(std::in_place, "stitch-disk", kDiskThreads),
+      spare_pool_(std::in_place, "stitch-spare", compute_threads, ThreadPool::kPatience,
+                  kSpareNice),
       thread_([this] { Run(); }) {}
 
 Nanos EventLoop::CpuPerCore() {
@@ -65,7 +69,10 @@ void EventLoop::Offload(Pool pool, Task work, Task done) {
     // `work` goes back too, so that what it holds is destroyed on the loop.
     Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
   };
-  (pool == Pool::kDisk ? disk_pool_ : compute_pool_)->Run(std::move(job), pool == Pool::kBacklog);
+  auto& threads = pool == Pool::kDisk    ? disk_pool_
+                  : pool == Pool::kSpare ? spare_pool_
+                                         : compute_pool_;
+  threads->Run(std::move(job), pool == Pool::kBacklog);
 }
 
 void EventLoop::Await(const Task& task) {
@@ -82,6 +89,7 @@ void EventLoop::Stop() {
   thread_.join();
   compute_pool_.reset();
   disk_pool_.reset();
+  spare_pool_.reset();
 }
 
 void EventLoop::Run() {

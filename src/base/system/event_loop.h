@@ -47,6 +47,7 @@ class EventLoop final : public SystemLoop {
   std::mt19937_64 random_;
   std::optional<ThreadPool> compute_pool_;
   std::optional<ThreadPool> disk_pool_;
+  std::optional<ThreadPool> spare_pool_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

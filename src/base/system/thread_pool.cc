@@ -1,5 +1,9 @@
 #include "base/system/thread_pool.h"
 
+#include <unistd.h>
+
+#include <tuple>
+
 namespace stitch {
 namespace {
 
@@ -36,6 +40,8 @@ void ThreadPool::Run(Task job, bool yields) {
 
 void ThreadPool::Work(Worker& worker) {
   pthread_setname_np(pthread_self(), name_);
+  // On Linux this changes the calling thread alone.
+  if (niceness_ != 0) std::ignore = nice(niceness_);
   std::unique_lock lock(mutex_);
   while (!stopping_ && !worker.ended) {
     lock.unlock();

@@ -16,9 +16,12 @@ namespace stitch {
 // idle for `patience` ends, so that the buffers of one burst do not stay for ever.
 class ThreadPool {
  public:
-  ThreadPool(const char* name, size_t most_threads,
-             std::chrono::nanoseconds patience = std::chrono::seconds(10))
-      : name_(name), most_threads_(most_threads), patience_(patience) {}
+  static constexpr std::chrono::seconds kPatience{10};
+
+  // Its threads add `niceness` to the process's.
+  ThreadPool(const char* name, size_t most_threads, std::chrono::nanoseconds patience = kPatience,
+             int niceness = 0)
+      : name_(name), most_threads_(most_threads), patience_(patience), niceness_(niceness) {}
   // Waits for the jobs that are running, and drops the rest.
   ~ThreadPool();
 
@@ -38,6 +41,7 @@ class ThreadPool {
   const char* const name_;
   const size_t most_threads_;
   const std::chrono::nanoseconds patience_;
+  const int niceness_;
   std::mutex mutex_;
   std::deque<Worker> workers_;
   std::vector<Worker*> idle_;

@@ -96,6 +96,8 @@ class ClusterView {
 
   // A live node that drains stays a member while this is true. It is false at first.
   virtual void SetHoldsResults(bool holds) = 0;
+  // For the status: how long every graph, and how long summaries are expected to be kept.
+  virtual void SetRetention(Nanos graphs, Nanos summaries) = 0;
   virtual void SetResultsHealth(const ResultsHealth& health) = 0;
 };
 

@@ -100,6 +100,8 @@ void IngestNode::AddOwnFacts(pb::ClusterStatus& status) const {
   status.set_meta_store_writable(status.meta_store_writable() && control_.reachable());
   status.set_final_before(std::max(status.final_before(), StartOf(seal().sealed_before())));
   status.set_silence_limit(options_.silence_limit);
+  status.set_keeps_graphs(retention_.first);
+  status.set_keeps_summaries(retention_.second);
   status.set_results_lost(results_health_.lost);
   const auto lacks_a_copy = [&](const pb::Tenure& tenure) {
     return TrustedCopies(state(), tenure) < CopiesOf(state());

@@ -54,6 +54,7 @@ class IngestNode : public ClusterView {
   void CountAcknowledged(std::function<void(std::optional<IngestTotals>)> done) override;
   void HoldBacklog(Window before) override { ingest_.HoldBacklog(before); }
   void SetHoldsResults(bool holds) override { holds_results_ = holds; }
+  void SetRetention(Nanos graphs, Nanos summaries) override { retention_ = {graphs, summaries}; }
   void SetResultsHealth(const ResultsHealth& health) override { results_health_ = health; }
 
  private:
@@ -82,6 +83,7 @@ class IngestNode : public ClusterView {
   bool notifying_ = false;
   bool holds_results_ = false;
   ResultsHealth results_health_;
+  std::pair<Nanos, Nanos> retention_;
 };
 
 }  // namespace stitch

@@ -28,7 +28,7 @@ void SlicingQueue::Dispatch() {
 
 void SlicingQueue::Start(Job job) {
   used_ += job.bytes;
-  loop_.Offload(Loop::Pool::kBacklog, std::move(job.work),
+  loop_.Offload(job.backlog ? Loop::Pool::kSpare : Loop::Pool::kBacklog, std::move(job.work),
                 [this, bytes = job.bytes, backlog = job.backlog, done = std::move(job.done)] {
                   used_ -= bytes;
                   --(backlog ? backlog_ : fresh_);

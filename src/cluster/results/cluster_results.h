@@ -34,6 +34,8 @@ class ClusterResults : public Results {
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows) override;
   std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least) override;
+  std::vector<Window> WindowsThatMayHold(WindowRange range,
+                                         std::span<const uint64_t> keys) override;
   std::optional<Bytes> Graph(RequestId id) override;
   std::optional<Bytes> FinalGraph(RequestId id) override;
   Audit GetAudit() override;

@@ -18,6 +18,13 @@ struct Context {
   void RequireOpen() const {
     if (!open) throw Error("this stitcher is still starting");
   }
+  // Of the newest provisional result, if live data gets any, and else 0.
+  Nanos AgeOfDrafts() const {
+    constexpr Nanos kLive = 30 * kSecond;
+    const Window drafted = EndOf(catalogs.provisional);
+    const Nanos age = view.Now() - StartOf(drafted);
+    return drafted > EndOf(catalogs.sealed) && age < kLive ? age : 0;
+  }
 
   Loop& loop;
   Disk& disk;

@@ -17,15 +17,9 @@ using namespace results;
 namespace {
 
 constexpr Nanos kPokePeriod = 100 * kMillisecond;
-constexpr Nanos kFreshAge = 1300 * kMillisecond;
-constexpr Nanos kLiveAge = 30 * kSecond;
-// A tenure that is so far behind the provisional results has a backlog.
+// Once answers are this old, tenures that are so far behind them are held back.
+constexpr Nanos kHoldAge = 1700 * kMillisecond;
 constexpr Window kBacklogWindows = 4;
-// While answers age, the drivers that join older windows rest between steps. They never stop, since
-// the seal frees the disks.
-constexpr Nanos kRest = 1 * kSecond;
-constexpr Nanos kLongestRest = 5 * kSecond;
-constexpr int kRestsForAStep = 4;
 constexpr Nanos kSealStuck = 2 * kSecond;
 
 // Space is freed by whole segments, so each is a small part of the limit.
@@ -105,7 +99,7 @@ class ResultsPlane::Plane {
   void Poke() {
     if (!ReadSeal()) return;
     const Window drafted = EndOf(context_.catalogs.provisional);
-    context_.view.HoldBacklog(AnswersAge() ? drafted - kBacklogWindows : 0);
+    context_.view.HoldBacklog(context_.AgeOfDrafts() > kHoldAge ? drafted - kBacklogWindows : 0);
     const auto& members = context_.view.state().members();
     const auto coordinator = std::ranges::find_if(members, Staying);
     if (coordinator == members.end() || coordinator->id() != context_.view.self()) {
@@ -118,27 +112,13 @@ class ResultsPlane::Plane {
     Coordinate();
   }
 
-  // Whether live data gets provisional results, and the newest is older than it should be.
-  bool AnswersAge() const {
-    const Window drafted = EndOf(context_.catalogs.provisional);
-    const Nanos age = context_.view.Now() - StartOf(drafted);
-    return drafted > EndOf(context_.catalogs.sealed) && age > kFreshAge && age < kLiveAge;
-  }
-
   // Fresh windows go first. The final and the amending driver take turns in the time that is left.
   void Coordinate() {
     const Front front = Front::Of(context_.view);
     const JoinStanding standing = sealer_.Standing();
     const Leeway leeway = drafter_.Poke(front, standing);
-    const Nanos now = context_.loop.Steady();
-    if (sealer_.joining() || drafter_.amending()) {
-      rest_until_ = now + std::clamp(kRestsForAStep * (now - idle_at_), kRest, kLongestRest);
-    } else {
-      idle_at_ = now;
-    }
-    const bool turn = !leeway.shared() || !AnswersAge() || now >= rest_until_;
-    sealer_.Poke(front, leeway, turn && !(leeway.shared() && drafter_.amending()));
-    if (turn && !sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, standing), leeway);
+    sealer_.Poke(front, leeway, !(leeway.shared() && drafter_.amending()));
+    if (!sealer_.joining()) drafter_.Amend(LeftToTheSeal(front, standing), leeway);
   }
 
   // The final driver will join the windows before this one soon.
@@ -182,8 +162,6 @@ class ResultsPlane::Plane {
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   Repairer repairer_{context_, holder_};
   Window reported_ = 0;
-  Nanos idle_at_ = 0;  // When neither the final nor the amending driver was last at work.
-  Nanos rest_until_ = 0;
 };
 
 ResultsPlane::ResultsPlane(Loop& loop, Disk& disk, Network& network, ClusterView& view,

@@ -109,6 +109,8 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Field("silence_limit_ns", status.silence_limit())
         .Field("repairing", status.repairing())
         .Field("results_lost", status.results_lost())
+        .Optional("keeps_graphs_ns", status.keeps_graphs())
+        .Optional("keeps_summaries_ns", status.keeps_summaries())
         .Optional("final_before_ns", status.final_before())
         .Field("acknowledged", status.acknowledged());
     WriteLost(json, status.lost());

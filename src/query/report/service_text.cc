@@ -10,6 +10,12 @@
 namespace stitch {
 namespace {
 
+std::string SpanText(Nanos span) {
+  const double hours = static_cast<double>(span) / (3600 * kSecond);
+  if (hours >= 48) return fmt::format("{:.0f} days", hours / 24);
+  return hours >= 2 ? fmt::format("{:.0f} hours", hours) : fmt::format("{:.0f} min", hours * 60);
+}
+
 constexpr size_t kHostRows = 30;
 
 uint64_t Total(const Json& counts) {
@@ -135,6 +141,11 @@ std::string StatusText(std::string_view line) {
   facts.Add({"final", sealed.is_null() ? "nothing yet" : "before " + TimeText(sealed)});
   if (!status["waiting_for"].empty())
     facts.Add({"next window", "waits for " + NameList(status["waiting_for"])});
+  if (status["keeps_graphs_ns"].is_number() && status["keeps_summaries_ns"].is_number()) {
+    facts.Add({"history", fmt::format("at this rate, every graph for {} and summaries for {}",
+                                      SpanText(status["keeps_graphs_ns"]),
+                                      SpanText(status["keeps_summaries_ns"]))});
+  }
   facts.Add({"events", CountText(status["acknowledged"]) + " acknowledged"});
   facts.Add({"lost", Reasons(status["lost"])});
   return fmt::format(

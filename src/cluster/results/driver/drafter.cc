@@ -12,8 +12,8 @@ constexpr Window kMostBehind = WindowOf(5 * kSecond);
 constexpr Window kLiveWindows = WindowOf(30 * kSecond);
 constexpr Window kAfterASkip = 2;
 // An amending driver first reads the remainders of so many windows, for the long requests in them.
-constexpr Window kWarmUpWindows = 8;
-constexpr Nanos kBetweenAmendingDrivers = 2 * kSecond;
+constexpr Window kWarmUpWindows = 4;
+constexpr Nanos kBetweenAmendingDrivers = 3 * kSecond;
 constexpr Nanos kSamplePeriod = 250 * kMillisecond;
 constexpr Nanos kPaceSpan = 2 * kSecond;
 
@@ -118,7 +118,7 @@ void Drafter::Amend(Window from, const Leeway& leeway) {
     run = windows.begin();
     Start(amending_, wire::AMENDING, run->lower() - kWarmUpWindows, run->lower());
   }
-  amending_.driver->Join({.reach = run->upper(), .brief = leeway.shared()});
+  amending_.driver->Join({.reach = run->upper(), .yields = leeway.shared()});
 }
 
 }  // namespace stitch::results

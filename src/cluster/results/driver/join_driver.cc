@@ -14,10 +14,15 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
-// Steps beside the fresh driver aim to take so long. On busy nodes most of a small step is waiting
-// at its barriers, so fewer windows would make it no shorter.
-constexpr Nanos kBriefStep = 800 * kMillisecond;
-constexpr uint32_t kLeastBriefWindows = 4;
+// A step that yields waits before each phase while answers are older than this. It does not wait
+// for ever, since the seal frees the disks.
+constexpr Nanos kFreshAge = 1400 * kMillisecond;
+constexpr Nanos kYieldPeriod = 50 * kMillisecond;
+constexpr Nanos kMostYielding = 4 * kSecond;
+// A phase cannot be stopped, so the next step is smaller if this one waited longer. On busy nodes
+// most of a small step is spent at its barriers, so fewer windows would make it no shorter.
+constexpr Nanos kLongYielding = 1 * kSecond;
+constexpr uint32_t kLeastYieldingWindows = 4;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
@@ -30,7 +35,8 @@ constexpr uint32_t kStepWindows = 64;
 constexpr uint64_t kStepBytes = 7 << 20;
 
 // Where the records that fit into one step end.
-Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room, uint32_t most) {
+Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room,
+           const std::function<double(Window)>& weight, uint32_t most) {
   std::map<Window, uint64_t> total;
   for (const auto& [size, parts] : sizes.each) {
     for (int i = 0; i < std::min(size.windows_size(), size.bytes_size()); ++i) {
@@ -38,7 +44,8 @@ Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room
     }
   }
   uint32_t windows = 0;
-  for (const auto& [window, bytes] : total) {
+  for (const auto& [window, all] : total) {
+    const auto bytes = static_cast<uint64_t>(static_cast<double>(all) * weight(window));
     if (bytes > room || ++windows > most) return window;
     room -= bytes;
   }
@@ -138,13 +145,23 @@ void JoinDriver::Command(const M& method, Addressed<typename M::Request> request
           }));
 }
 
+void JoinDriver::Yield(Task next) {
+  if (!plan_.yields || context_.AgeOfDrafts() <= kFreshAge || plan_.yielded >= kMostYielding) {
+    return next();
+  }
+  plan_.yielded += kYieldPeriod;
+  context_.loop.After(kYieldPeriod, [weak = weak_from_this(), next = std::move(next)] {
+    if (const auto self = weak.lock()) self->Yield(next);
+  });
+}
+
 bool JoinDriver::CanJoin() const {
   return !joining_ && joined_.size() < kMostUnsealed && context_.loop.Steady() >= not_before_;
 }
 
 void JoinDriver::Join(Goal goal) {
   STITCH_CHECK(!std::exchange(joining_, true));
-  plan_ = {.brief = goal.brief,
+  plan_ = {.yields = goal.yields,
            .after = {.roster_revision = context_.view.state().roster_revision()},
            .began = context_.loop.Steady()};
   if (!ChooseSources(goal.reach)) return Postpone();
@@ -193,9 +210,11 @@ void JoinDriver::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   NotePhase("measure", sizes.slowest);
   const uint64_t room = std::min({kStepBytes, context_.budget.limit(Budget::kResultMemory) / 24,
                                   context_.budget.limit(Budget::kResultDisk) / 96});
+  if (plan_.drafts) ChooseDrafts(sizes, goal.reach);
   const Window least = std::max(position_.next, options_.keep_from) + 1;
-  Window reach =
-      Fit(sizes, goal.reach, room * addresses_.size(), goal.brief ? brief_windows_ : kStepWindows);
+  Window reach = Fit(sizes, goal.reach, room * addresses_.size(),
+                     std::bind_front(&JoinDriver::ShareToJoin, this),
+                     goal.yields ? yielding_windows_ : kStepWindows);
   reach = std::min(std::max(reach, least + lookahead_), goal.reach);
   for (auto size = sizes.each.begin(); const auto& [address, tenures] : plan_.sources) {
     const auto& passed = size++->head.complete_before();
@@ -211,20 +230,30 @@ void JoinDriver::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   plan_.after.next = plan_.after.drained ? reach : reach - lookahead_;
   plan_.windows = {position_.next, plan_.after.next};
   if (plan_.windows.end < least) return Postpone();
-  if (plan_.drafts) ChooseDrafts(sizes);
-  begun_ ? Load({}) : Open();
+  if (plan_.drafts) ChooseDrafts(sizes, reach);
+  begun_ ? Yield([this] { Load({}); }) : Open();
 }
 
-void JoinDriver::ChooseDrafts(const Replies<wire::MeasureReply>& sizes) {
+void JoinDriver::ChooseDrafts(const Replies<wire::MeasureReply>& sizes, Window reach) {
   std::vector<Holdings> held(addresses_.size());
   for (auto size = sizes.each.begin(); const auto& [address, tenures] : plan_.sources) {
     const size_t index = std::ranges::find(addresses_, address) - addresses_.begin();
     if (index < held.size()) held[index] = FromWire(size->head.drafts());
     ++size;
   }
-  const WindowRange trusted{std::max(position_.read_before, options_.setbacks.trust_from()),
-                            plan_.after.read_before};
+  const WindowRange trusted{std::max(position_.read_before, options_.setbacks.trust_from()), reach};
   plan_.draft_reads = ChooseDraftReaders(plan_.drafts->catalog(), trusted, addresses_, held);
+}
+
+// A draft takes about a third of the bytes of its records. A late host's hops each bring several
+// others back into the join.
+double JoinDriver::ShareToJoin(Window window) const {
+  if (!contains(plan_.draft_reads.windows, window)) return 1;
+  const auto& roster = context_.view.state().roster();
+  const auto late = std::ranges::count_if(roster, [&](const pb::Tenure& tenure) {
+    return contains(plan_.drafts->Lacking(tenure.id()), window);
+  });
+  return std::min(1.0, (1 + 8.0 * static_cast<double>(late) / std::max(roster.size(), 1)) / 3);
 }
 
 void JoinDriver::AskForRecords(std::map<std::string, wire::LoadRequest>& requests) {
@@ -334,7 +363,7 @@ void JoinDriver::Load(const std::map<std::string, std::vector<Series>>& residues
           IfAlive([this](const Replies<wire::RoundReply>& replies) {
             NotePhase("load", replies.slowest);
             failed_loads_ = replies.error.empty() ? 0 : failed_loads_ + 1;
-            if (failed_loads_ == 0) return Round(true, replies);
+            if (failed_loads_ == 0) return Yield([this, replies] { Round(true, replies); });
             failed_loads_ < kMostFailedLoads ? Postpone() : Fail(replies.error);
           }));
 }
@@ -347,6 +376,7 @@ void JoinDriver::Round(bool first, const Replies<wire::RoundReply>& before) {
   if (first) {
     *request.mutable_begin() = ToWire(plan_.windows);
     request.set_everything(plan_.after.drained);
+    request.set_yields(plan_.yields);
     begun_ = true;
     position_ = plan_.after;
   }
@@ -354,7 +384,8 @@ void JoinDriver::Round(bool first, const Replies<wire::RoundReply>& before) {
           [this](const Replies<wire::RoundReply>& replies) {
             NotePhase("round", replies.slowest);
             const auto asked = [](const auto& reply) { return reply.head.asked(); };
-            std::ranges::any_of(replies.each, asked) ? Round(false, replies) : Finish(replies);
+            const bool more = std::ranges::any_of(replies.each, asked);
+            Yield([this, more, replies] { more ? Round(false, replies) : Finish(replies); });
           });
 }
 
@@ -376,11 +407,10 @@ void JoinDriver::Finish(const Replies<wire::RoundReply>& before) {
                         plan_.after,
                         context_.loop.Steady() - plan_.began,
                         std::move(plan_.lacks)};
-        if (plan_.brief) {
-          const Window fit = (plan_.windows.end - plan_.windows.begin) * kBriefStep /
-                             std::max(joined->step.join_time, kMillisecond);
-          brief_windows_ = std::clamp<Window>(fit, kLeastBriefWindows,
-                                              std::min(2 * brief_windows_, kStepWindows));
+        if (plan_.yields) {
+          const auto done = static_cast<uint32_t>(plan_.windows.end - plan_.windows.begin);
+          yielding_windows_ = std::clamp(plan_.yielded > kLongYielding ? done / 2 : done + 2,
+                                         kLeastYieldingWindows, kStepWindows);
         }
         NotePhase("finish", replies.slowest);
         LogIfSlow(joined->step);
@@ -439,7 +469,8 @@ void JoinDriver::NotePhase(std::string_view name, const std::string& slowest) {
 
 void JoinDriver::LogIfSlow(const Step& step) {
   const Nanos now = context_.loop.Steady();
-  if (step.join_time < kWindowLength || now < quiet_until_) return;
+  if (step.join_time < (plan_.yields ? 2 * kMostYielding : kWindowLength) || now < quiet_until_)
+    return;
   quiet_until_ = now + kLogInterval;
   Log("a {} join of {} windows took {} ms; its phases and their slowest nodes: {}",
       provisional() ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,

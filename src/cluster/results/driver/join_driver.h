@@ -15,7 +15,7 @@ namespace stitch::results {
 struct Goal {
   Window reach = 0;
   bool everything = false;  // None follow.
-  bool brief = false;       // Fresh windows are being joined too, and must not wait long.
+  bool yields = false;      // Fresh windows are being joined too, and must not wait long.
 };
 
 class JoinDriver;
@@ -104,7 +104,8 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
     std::optional<DraftCatalog> drafts;                    // If some windows have one.
     DraftReads draft_reads;
     Lacks lacks;
-    bool brief = false;
+    bool yields = false;
+    Nanos yielded = 0;
     Position after;
     WindowRange windows;
     Nanos began = 0;
@@ -121,7 +122,9 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
 
   bool ChooseSources(Window reach);
   void Size(Goal goal, const Replies<wire::MeasureReply>& sizes);
-  void ChooseDrafts(const Replies<wire::MeasureReply>& sizes);
+  void ChooseDrafts(const Replies<wire::MeasureReply>& sizes, Window reach);
+  // About how much memory a window needs in this step, against what it would without a draft.
+  double ShareToJoin(Window window) const;
   // Adds to each owner's request the records that the drafts do not stand for.
   void AskForRecords(std::map<std::string, wire::LoadRequest>& requests);
   void Open();
@@ -137,6 +140,8 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   void LogIfSlow(const Step& step);
   void Postpone();
   void Fail(const std::string& error);
+  // Calls `next` once fresh windows leave time for it.
+  void Yield(Task next);
   // A callback that does nothing once the driver is gone.
   template <typename F>
   auto IfAlive(F callback);
@@ -159,7 +164,7 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   bool begun_ = false;
   bool joining_ = false;
   std::optional<Failure> failure_;
-  uint32_t brief_windows_ = 4;          // So many make a step that is over soon.
+  uint32_t yielding_windows_ = 4;       // Of the next step that yields.
   std::vector<Topology::Fact> untold_;  // For the next finish.
   Nanos asked_at_ = 0;
   bool outdated_ = false;

@@ -25,6 +25,7 @@ struct JoinWorker::Member {
   std::deque<PartitionRunner::Output> unstored;
   size_t memory = 0;
   Nanos finished_at = 0;
+  Loop::Pool pool = Loop::Pool::kCompute;  // For the step that is under way.
   // The command that waits for letters. It returns whether it had them all.
   std::function<bool()> waiting;
   uint64_t waiting_round = 0;
@@ -270,6 +271,8 @@ void JoinWorker::Scatter(const wire::LoadRequest& request, std::vector<TenureWin
 
 void JoinWorker::Round(const wire::RoundRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
+  if (request.has_begin())
+    member->pool = request.yields() ? Loop::Pool::kSpare : Loop::Pool::kCompute;
   const auto loaded = member->whole.find(request.round());
   const auto whole =
       loaded == member->whole.end() ? std::make_shared<WholeRequests>() : loaded->second;
@@ -291,7 +294,7 @@ void JoinWorker::Round(const wire::RoundRequest& request, const Network::Respond
     }
     return letters;
   };
-  Send(Loop::Pool::kCompute, member->addresses, std::move(work), request.timeout_ns(), respond);
+  Send(member->pool, member->addresses, std::move(work), request.timeout_ns(), respond);
 }
 
 void JoinWorker::Send(Loop::Pool pool, std::vector<std::string> addresses,
@@ -317,7 +320,7 @@ void JoinWorker::Finish(const wire::FinishRequest& request, const Network::Respo
   context_.topology.Add({request.facts().data(), static_cast<size_t>(request.facts_size())});
   const auto result = std::make_shared<std::pair<PartitionRunner::Output, size_t>>();
   Attempt(
-      context_.loop, Loop::Pool::kCompute,
+      context_.loop, member->pool,
       [member, result, topology = context_.topology.snapshot(),
        mail = member->TakeMail(request.round()), windows = FromWire(request.windows())]() mutable {
         result->first = member->runner.Finish(std::move(mail), windows, *topology);

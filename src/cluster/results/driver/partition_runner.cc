@@ -15,7 +15,7 @@ Entry HeadEntry(Window window, const PieceHead& head) {
 // A draft has its whole pieces' heads and remainders in the category that a final result's residue
 // has.
 Category CategoryOf(Field field) {
-  if (field == Field::kOtherGraphs) return Category::kGraphs;
+  if (field == Field::kOtherGraphs || field == Field::kIndex) return Category::kGraphs;
   return field == Field::kSummary || field == Field::kSlowGraphs ? Category::kKept
                                                                  : Category::kResidue;
 }
@@ -24,6 +24,7 @@ void AddEntries(const Piece& piece, bool provisional, std::vector<Entry>& entrie
   entries.push_back({piece.window, Field::kSummary, piece.summary});
   entries.push_back({piece.window, Field::kSlowGraphs, piece.slow_graphs});
   entries.push_back({piece.window, Field::kOtherGraphs, piece.other_graphs});
+  entries.push_back({piece.window, Field::kIndex, piece.index});
   if (!provisional) return;
   entries.push_back(HeadEntry(piece.window, piece.head));
   entries.push_back({piece.window, Field::kResidue, piece.remainder});

@@ -24,6 +24,7 @@ void Publisher::Poke() {
   *request.mutable_provisional() = catalogs.provisional;
   request.set_earliest_clock(earliest_clock_);
   request.set_conditions(conditions_);
+  *request.mutable_forecast() = forecast_;
   CallAll(context_.network, kPublish, ToEach(LiveAddresses(context_.view.state(), false), request),
           kPeriod, [this](const auto& replies) { Hear(replies); });
 }
@@ -31,8 +32,14 @@ void Publisher::Poke() {
 void Publisher::Hear(const Replies<wire::PublishReply>& replies) {
   Nanos earliest = INT64_MAX;
   conditions_ = 0;
+  forecast_.Clear();
   for (const auto& [reply, parts] : replies.each) {
     want_(reply.wanted());
+    if (const wire::Forecast& own = reply.forecast(); own.summaries() != 0) {
+      if (forecast_.summaries() == 0) forecast_ = own;
+      forecast_.set_graphs(std::min(forecast_.graphs(), own.graphs()));
+      forecast_.set_summaries(std::min(forecast_.summaries(), own.summaries()));
+    }
     earliest = std::min(earliest, reply.now());
     conditions_ = Mix(conditions_, reply.error().empty() ? reply.condition() : UINT64_MAX);
   }

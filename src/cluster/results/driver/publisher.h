@@ -27,6 +27,7 @@ class Publisher {
   Nanos due_ = 0;
   Nanos earliest_clock_ = 0;
   uint64_t conditions_ = 0;
+  wire::Forecast forecast_;
 };
 
 }  // namespace stitch::results

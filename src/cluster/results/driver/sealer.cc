@@ -72,7 +72,7 @@ void Sealer::Join(const Front& front, const Leeway& leeway) {
   auto goal = FinalGoal(front, from, WindowOf(context_.view.Now()));
   if (!goal) return;
   if (leeway.shared()) {
-    goal = {.reach = std::min(goal->reach, leeway.reach), .brief = true};
+    goal = {.reach = std::min(goal->reach, leeway.reach), .yields = true};
     if (goal->reach - kSkewWindows <= from.next) return;
   }
   if (!driver_) {

@@ -1,6 +1,7 @@
 #include "cluster/results/cluster_results.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/control/view.h"
 #include "cluster/results/query/gatherer.h"
@@ -210,6 +211,25 @@ std::vector<std::vector<Bytes>> ClusterResults::SlowGraphs(std::span<const Windo
     std::vector<std::vector<Bytes>> graphs(windows.size());
     AddGraphs(gatherer, {.reduction = wire::ReadRequest::SLOW, .least = least}, windows, graphs);
     return graphs;
+  });
+}
+
+std::vector<Window> ClusterResults::WindowsThatMayHold(WindowRange range,
+                                                       std::span<const uint64_t> keys) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    // Indexes expire with the graphs, and the slow ones stay.
+    const Extent extent = ExtentOf(gatherer);
+    const WindowRange asked = Overlap(range, extent.windows);
+    std::set<Window> windows;
+    for (Window window = asked.begin; window < std::min(asked.end, extent.graphs_from); ++window) {
+      windows.insert(window);
+    }
+    gatherer.Read({.category = Category::kGraphs,
+                   .fields = Bit(Field::kIndex),
+                   .reduction = wire::ReadRequest::MAY_HOLD,
+                   .keys = keys},
+                  asked, [&](const Entry& entry) { windows.insert(entry.window); });
+    return std::vector(windows.begin(), windows.end());
   });
 }
 

@@ -147,6 +147,7 @@ Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series,
   request.set_hash(query.hash);
   request.set_span(query.span);
   request.set_least_ns(query.least);
+  request.mutable_keys()->Assign(query.keys.begin(), query.keys.end());
   return {source.node->address, {request}};
 }
 

@@ -56,6 +56,7 @@ class Gatherer {
     uint64_t hash = 0;
     Window span = 1;
     Nanos least = 0;
+    std::span<const uint64_t> keys;
 
     // Each partition has the same heads, so any will do.
     bool one_partition() const { return reduction == wire::ReadRequest::HEADS; }

@@ -42,11 +42,19 @@ class Damage : public Error {
   using Error::Error;
 };
 
-enum class Field : uint8_t { kHead, kSummary, kSlowGraphs, kOtherGraphs, kResidue, kHeadRun };
+enum class Field : uint8_t {
+  kHead,
+  kSummary,
+  kSlowGraphs,
+  kOtherGraphs,
+  kResidue,
+  kHeadRun,
+  kIndex
+};
 
 constexpr uint32_t Bit(Field field) { return 1U << static_cast<int>(field); }
 inline constexpr uint32_t kGraphFields = Bit(Field::kSlowGraphs) | Bit(Field::kOtherGraphs);
-inline constexpr uint32_t kAllFields = 2 * Bit(Field::kHeadRun) - 1;
+inline constexpr uint32_t kAllFields = 2 * Bit(Field::kIndex) - 1;
 
 struct Entry {
   Window window = 0;

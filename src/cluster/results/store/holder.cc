@@ -1,5 +1,6 @@
 #include "cluster/results/store/holder.h"
 
+#include "analysis/explain/selector.h"
 #include "analysis/join/graphs.h"
 #include "analysis/join/keys.h"
 #include "analysis/join/piece.h"
@@ -21,6 +22,20 @@ bool AllFasterThan(Nanos least, const Entry& graphs) {
                              [&](const auto& request) { return request.latency < least; });
 }
 
+// Results with no index at all are from before there were any.
+std::vector<Entry> WindowsThatMayHold(const Block& indexes, std::span<const uint64_t> keys) {
+  std::vector<Entry> windows;
+  for (const Entry& index : indexes.entries) {
+    if (!index.bytes.empty() && MayHold(index.bytes.view(), keys))
+      windows.push_back({index.window});
+  }
+  if (!indexes.entries.empty()) return windows;
+  for (Window window = indexes.windows.begin; window < indexes.windows.end; ++window) {
+    windows.push_back({window});
+  }
+  return windows;
+}
+
 Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
   const Series series = FromWire(request.series());
   const WindowRange windows = FromWire(request.windows());
@@ -39,6 +54,10 @@ Block Reduce(BlockStore& store, const wire::ReadRequest& request) {
       }
     }
   }
+  if (request.reduction() == wire::ReadRequest::MAY_HOLD) {
+    block.entries = WindowsThatMayHold(
+        block, {request.keys().data(), static_cast<size_t>(request.keys_size())});
+  }
   if (request.reduction() == wire::ReadRequest::SLOW) {
     std::erase_if(block.entries,
                   [&](const Entry& entry) { return AllFasterThan(request.least_ns(), entry); });
@@ -55,7 +74,11 @@ Holder::Holder(Context& context)
     context_.catalogs.Learn(ParseCatalog(request.head.sealed()), request.head.provisional());
     if (request.head.earliest_clock() != 0) context_.earliest_clock = request.head.earliest_clock();
     context_.conditions = request.head.conditions();
+    context_.view.SetRetention(request.head.forecast().graphs(),
+                               request.head.forecast().summaries());
     wire::PublishReply reply;
+    reply.mutable_forecast()->set_graphs(usage_.forecast.graphs);
+    reply.mutable_forecast()->set_summaries(usage_.forecast.summaries);
     *reply.mutable_wanted() = usage_.wanted;
     reply.set_now(context_.loop.Wall());
     reply.set_condition(Condition());
@@ -210,7 +233,8 @@ void Holder::Change(Task work, Finished done) {
     const std::vector<SegmentInfo> segments = context_.store.Segments();
     *usage =
         Usage{.free = context_.disk.FreeBytes(),
-              .wanted = WantedFloors(segments, catalogs, limit, context_.options, now, logs_want)};
+              .wanted = WantedFloors(segments, catalogs, limit, context_.options, now, logs_want),
+              .forecast = ForecastOf(segments, catalogs, limit, context_.options)};
     for (const SegmentInfo& segment : segments) (*usage)->bytes += segment.bytes;
   };
   Attempt(context_.loop, Loop::Pool::kDisk, change,

@@ -27,6 +27,7 @@ class Holder {
     uint64_t bytes = 0;
     uint64_t free = 0;
     wire::Floors wanted;
+    Forecast forecast;
   };
 
   bool Unwilling() const {

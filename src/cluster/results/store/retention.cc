@@ -7,7 +7,7 @@ namespace {
 
 // Shares of the limit. The rest is room for the steps that are stored before a floor rises.
 constexpr double kFinalShare = 0.75;
-constexpr double kKeptShare = 0.45;  // A part of the final share.
+constexpr double kKeptShare = 0.45;  // Of the final share: this, and what graphs do not need.
 // Provisional results may always have the least share. Beyond it they take the place of the oldest
 // graphs, as they would once they are final, and those begin to give way at half of it.
 constexpr double kLeastProvisionalShare = 0.125;
@@ -54,6 +54,32 @@ bool Counts(const SegmentInfo& info, const Needs& needs) {
   return !Empty(Overlap(info.windows, needs.Of(info.series)));
 }
 
+Filter FinalOf(const Needs& needs, bool graphs) {
+  return [&needs, graphs](const SegmentInfo& info) {
+    return !info.series.provisional && info.series.category != Category::kResidue &&
+           (info.series.category == Category::kGraphs) == graphs && Counts(info, needs);
+  };
+}
+
+// In bytes a nanosecond.
+double RateOf(std::span<const SegmentInfo> segments, const Filter& chosen,
+              const wire::Catalog& sealed) {
+  uint64_t bytes = 0;
+  Window first = EndOf(sealed);
+  for (const SegmentInfo& info : segments) {
+    if (!chosen(info)) continue;
+    bytes += info.bytes;
+    first = std::min(first, std::max(info.windows.begin, sealed.data_from() - 1));
+  }
+  return static_cast<double>(bytes) / static_cast<double>(StartOf(EndOf(sealed) - first) + 1);
+}
+
+double KeptRoom(double graphs_rate, double limit, const NodeOptions& options) {
+  // Files go whole, so graphs outlive their age a little.
+  const double graphs = 1.25 * graphs_rate * static_cast<double>(options.keep_graphs);
+  return std::max(limit * kKeptShare, limit * kFinalShare - graphs);
+}
+
 }  // namespace
 
 void Allowance::Observe(uint64_t used, uint64_t free, Nanos steady) {
@@ -81,15 +107,10 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
                           uint64_t limit, const NodeOptions& options, Nanos now,
                           uint64_t logs_want) {
   const Needs needs(catalogs);
-  const auto on = [&](bool graphs) {
-    return [&needs, graphs](const SegmentInfo& info) {
-      return !info.series.provisional && info.series.category != Category::kResidue &&
-             (info.series.category == Category::kGraphs) == graphs && Counts(info, needs);
-    };
-  };
+  const auto on = std::bind_front(FinalOf, std::cref(needs));
   const auto bytes = static_cast<double>(limit);
-  const Cut kept =
-      KeepLatest(segments, on(false), bytes * kKeptShare, now - options.keep_summaries);
+  const double room = KeptRoom(RateOf(segments, on(true), catalogs.sealed), bytes, options);
+  const Cut kept = KeepLatest(segments, on(false), room, now - options.keep_summaries);
   const double lent = std::clamp(BytesOf(segments, true) / bytes - kLeastProvisionalShare / 2, 0.0,
                                  kMostProvisionalShare - kLeastProvisionalShare);
   const Cut graphs =
@@ -101,6 +122,20 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
   floors.set_kept(kept.floor);
   floors.set_graphs(graphs.floor);
   return floors;
+}
+
+Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
+                    const NodeOptions& options) {
+  const Needs needs(catalogs);
+  const auto lasts = [](double room, double rate, Nanos most) {
+    return room >= rate * static_cast<double>(most) ? most : static_cast<Nanos>(room / rate);
+  };
+  const auto bytes = static_cast<double>(limit);
+  const double graphs = RateOf(segments, FinalOf(needs, true), catalogs.sealed);
+  const double kept = RateOf(segments, FinalOf(needs, false), catalogs.sealed);
+  const Nanos summaries = lasts(KeptRoom(graphs, bytes, options), kept, options.keep_summaries);
+  const double left = bytes * kFinalShare - kept * static_cast<double>(summaries);
+  return {lasts(std::max(left, 0.0), graphs, std::min(options.keep_graphs, summaries)), summaries};
 }
 
 void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan) {

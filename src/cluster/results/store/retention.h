@@ -35,6 +35,14 @@ wire::Floors WantedFloors(std::span<const SegmentInfo> segments, const Catalogs&
                           uint64_t limit, const NodeOptions& options, Nanos now,
                           uint64_t logs_want = 0);
 
+// How long results would be kept if they went on coming at the average rate of those that are.
+struct Forecast {
+  Nanos graphs = 0;
+  Nanos summaries = 0;
+};
+Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
+                    const NodeOptions& options);
+
 // Removes what has expired, what failed attempts left, and provisional results that are final or
 // over their share of `limit`.
 void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);

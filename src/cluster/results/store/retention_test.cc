@@ -48,7 +48,7 @@ class RetentionTest : public ::testing::Test {
   NodeOptions options_;
 };
 
-TEST_F(RetentionTest, EachShelfHasItsAgeAndTheLastResidueStays) {
+TEST_F(RetentionTest, EachCategoryHasItsAgeAndTheLastResidueStays) {
   options_.keep_summaries = 50 * kHour;
   Retain(kRoomy);
   EXPECT_EQ(FirstHeld({kEra, 0, Category::kGraphs}), 94);
@@ -65,6 +65,22 @@ TEST_F(RetentionTest, GraphsGiveWayToSummariesWhenSpaceIsShort) {
   Retain(50'000);
   EXPECT_LT(disk_.UsedBytes(), 50'000);
   EXPECT_EQ(FirstHeld({kEra, 0, Category::kKept}), catalogs_.sealed.floors().kept());
+}
+
+// A window's graphs take 10.1 kB, and the rest 1.1 kB.
+TEST_F(RetentionTest, TheForecastFollowsTheRoomAndTheAges) {
+  options_.keep_graphs = StartOf(1000);
+  options_.keep_summaries = StartOf(10'000);
+  const auto windows = [&](uint64_t limit) {
+    const Forecast forecast = ForecastOf(store_.Segments(), catalogs_, limit, options_);
+    return std::pair(WindowOf(forecast.graphs), WindowOf(forecast.summaries));
+  };
+  EXPECT_EQ(windows(kRoomy), std::pair(Window{1000}, Window{10'000}));
+  EXPECT_NEAR(windows(1'000'000).first, 30, 1);
+  EXPECT_NEAR(windows(1'000'000).second, 400, 10);
+  // Summaries get the room that graphs do not need.
+  options_.keep_graphs = StartOf(1);
+  EXPECT_NEAR(windows(1'000'000).second, 660, 15);
 }
 
 TEST_F(RetentionTest, NothingFinalGoesBeforeASealRaisesTheFloor) {
