@@ -3,9 +3,9 @@
 import socket
 import sys
 
-from lab.suite import middle, proxies, stores
-from lab.suite.incidents import blocking, in_service, inject, java_trouble, proxied
-from lab.suite.middle import trouble_file
+from lab.suite import machine, middle, payments, proxies, stores
+from lab.suite.incidents import blocking, in_go, in_service, inject, java_trouble, proxied
+from lab.suite.middle import http, trouble_file
 from lab.suite.run import Run, free_address, port_of
 from lab.suite.services.python_backends import split_address
 
@@ -60,3 +60,10 @@ def reply_is_held_back(run: Run) -> None:
 def jetty_monitor(run: Run) -> None:
     """Its threads poll and serve by turns, and a newcomer often takes the monitor out of turn."""
     java_trouble(run, "monitor", in_service("java"), "JettyService")
+
+
+@in_go
+def neighbour_takes_a_go_services_cpu(run: Run) -> None:
+    service = middle.go(run, [http(payments.host(run, "ledger-1"))])
+    pid = machine.start_neighbour(run, list(run.threads("go")), trouble_file(run).exists, 0.06)
+    inject(run, [service], {"host": "go", "kind": "runqueue", "holder": {"pid": pid}})

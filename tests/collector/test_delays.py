@@ -1,0 +1,92 @@
+"""What the collector reports of TCP's delays: src/trace/event/socket_delay.h."""
+
+import socket
+import time
+
+from tracing import Task, in_new_network
+
+HELD_BACK, CLOSED_WINDOW, CONGESTED, SENT, ROUND_TRIP, RETRANSMITTED, LISTEN_QUEUE_FULL = range(7)
+MS = 10**6
+
+
+def delays(trace, end=None):
+    events = trace.find(type="socket", **({"object": end} if end else {}))
+    return [(event.get("bits", 0), event) for event in events]
+
+
+def connect(listener):
+    client = socket.create_connection(listener.getsockname())
+    return client, listener.accept()[0]
+
+
+def exchange(client, server, *parts):
+    """Returns when the client had the whole reply."""
+    client.sendall(b"?")
+    server.recv(1)
+    for part in parts:
+        server.sendall(part)
+    client.recv(sum(map(len, parts)), socket.MSG_WAITALL)
+    return time.monotonic_ns()
+
+
+def test_a_reply_that_nagle_or_a_cork_holds_back_is_reported_with_when_it_left(record):
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        client, server = connect(listener)
+        # A new connection acknowledges at once for a while.
+        for _ in range(20):
+            exchange(client, server, b"whole")
+        ends = [exchange(client, server, b"head", b"body")]
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        ends.append(exchange(client, server, b"corked"))
+        client.sendall(b"!")
+        port = client.getsockname()[1]
+    found = delays(recorder.trace, recorder.trace.sockets(port)[1])
+    assert [kind for kind, _ in found] == [HELD_BACK, SENT] * 2
+    for (_, held), (_, sent), least, end in zip(found[::2], found[1::2], (20, 150), ends):
+        left = sent["time"] - sent.get("value", 0) * 1000
+        assert held["time"] + least * MS < left <= end
+
+
+def test_a_peer_that_does_not_read_closes_the_window(record):
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        client, server = connect(listener)
+        server.settimeout(0.3)
+        try:
+            while True:
+                server.send(bytes(1 << 16))
+        except TimeoutError:
+            port = client.getsockname()[1]
+    found = delays(recorder.trace, recorder.trace.sockets(port)[1])
+    assert CLOSED_WINDOW in [kind for kind, _ in found]
+
+
+def test_a_full_listen_queue_and_the_retransmission_that_it_causes_are_reported(record):
+    def overflow():
+        with socket.create_server(("127.0.0.1", 0), backlog=1) as listener:
+            queued = [socket.create_connection(listener.getsockname()) for _ in range(2)]
+            dropped = Task(socket.create_connection, listener.getsockname())
+            time.sleep(0.2)
+            accepted = [listener.accept() for _ in range(3)]
+            return dropped.result().getsockname()[1], queued, accepted
+
+    with record() as recorder:
+        port, *_ = in_new_network(overflow)
+    client, _ = recorder.trace.sockets(port)
+    assert RETRANSMITTED in [kind for kind, _ in delays(recorder.trace, client)]
+    assert LISTEN_QUEUE_FULL in [kind for kind, _ in delays(recorder.trace)]
+
+
+def test_a_server_that_is_often_slow_is_no_slow_network(record):
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        client, server = connect(listener)
+        for _ in range(40):
+            client.sendall(b"?")
+            server.recv(1)
+            time.sleep(0.01)
+            server.sendall(b"!")
+            client.recv(1)
+            exchange(client, server, b"!")
+    assert all(
+        kind == ROUND_TRIP and event["value"] < 10_000 for kind, event in delays(recorder.trace)[1:]
+    )
+    assert len(recorder.trace.find(type="arrive")) >= 160
