@@ -12,7 +12,7 @@ namespace {
 constexpr int kMaxNesting = 3;
 constexpr size_t kMaxWaits = 255;
 // A chain is walked span by span so far, and sampled from there on.
-constexpr int kMaxChainSpans = 384;
+constexpr int kMaxChainSpans = 128;
 constexpr int kStepsPerChain = 64;
 constexpr int kMaxIdleSearch = 128;
 // A shorter sleep is a pause in the work, and a shorter run is no stall of a loop.
@@ -308,6 +308,7 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) 
 // The join takes as much of a trail's end as the wait lasted. So shares are summed only over
 // stretches that are short beside their distance from that end.
 void PathFinder::KeepOrder(Nanos begin, Nanos end) {
+  ++walked_;
   if (!in_order_ || flushed_ - begin < (work_->end - flushed_) / 2 + kLongWait / 2) return;
   Flush();
   flushed_ = end;
@@ -317,7 +318,9 @@ std::vector<Share>& PathFinder::FindTrail(Work& work) {
   Begin(work, true);
   in_order_ = true;
   flushed_ = work.end;
+  walked_ = 0;
   work.start = WalkChain(work.start, work.end, work.end);
+  ChargeForSpans(host_, walked_);
   Flush();
   return shares_;
 }

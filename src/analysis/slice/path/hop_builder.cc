@@ -272,7 +272,7 @@ Hop& HopBuilder::AsTrail(const Writing& reply) {
 Hop* HopBuilder::TrailOf(const Writing& message) {
   const Thread* writer = host_.threads.Find(message.thread);
   if (writer == nullptr) return nullptr;
-  work_ = {.start = message.time - kLongestTrail, .end = message.time, .last_thread = writer->id};
+  work_ = {.start = message.since, .end = message.time, .last_thread = writer->id};
   std::vector<Share>& shares = finder_.FindTrail(work_);
   if (work_.start == work_.end) return nullptr;
   hop_ = {.link = message.link,

@@ -24,6 +24,7 @@ struct Writing {
   Id socket = 0;
   Link link;  // Under its WriterKey.
   uint32_t size = 0;
+  Nanos since = 0;  // Nothing earlier can have led to it.
 };
 
 // A time in which a connection had bytes that were written and not sent.

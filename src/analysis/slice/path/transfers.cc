@@ -4,6 +4,7 @@
 #include <span>
 
 #include "analysis/slice/framing/socket.h"
+#include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 namespace {
@@ -12,12 +13,13 @@ namespace {
 // up a stretch of its host's time, and a host may draw on the time ahead.
 constexpr Nanos kTimePerReply = 2 * kMillisecond;
 constexpr Nanos kTimePerMessage = 4 * kMillisecond;
+constexpr Nanos kTimePerSpan = 40 * kMicrosecond;
 constexpr Nanos kMostAhead = 2 * kSecond;
 // A shorter trail uses up more, and leaves half of the time ahead to those of this length.
 constexpr Nanos kFullLength = 16 * kMillisecond;
 // Writes of a busy thread share the trail of the first, within this part of its length.
 constexpr int kSharedPart = 16;
-constexpr Nanos kLongestShared = 10 * kMillisecond;
+constexpr Nanos kLongestShared = 20 * kMillisecond;
 constexpr size_t kWritingsSearched = 16;
 constexpr size_t kMaxReplies = 4096;
 
@@ -42,6 +44,15 @@ bool Spend(const Host& host, Allowance& allowance, Nanos price, Nanos length) {
 Writing LastWrite(const Object& object, Id thread, Nanos time) {
   const Link link = {WriterKey(object.info.key, object.info.accepted), object.path.position};
   return {time, thread, object.id, link, object.path.size};
+}
+
+// The request that the thread works for, or the oldest that it may work for.
+const OpenHop* RequestOf(Host& host, const Process& process, const Thread& thread) {
+  if (process.serving.empty()) return nullptr;
+  Job* job = host.jobs.Find(thread.work.job);
+  const OpenHop* hop = job != nullptr ? HopOf(host, *job) : nullptr;
+  if (hop != nullptr && hop->serving) return hop;
+  return thread.link.replies || thread.link.posts ? host.hops.Find(process.serving[0]) : nullptr;
 }
 
 // Adds the bytes to a write on the same socket since `since`, if there is one.
@@ -85,20 +96,23 @@ void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
   }
   if (object.info.key == 0) return;
   HostPath& path = host.path;
-  const Writing writing = LastWrite(object, thread.id, thread.entered);
+  Writing writing = LastWrite(object, thread.id, thread.entered);
   Process& process = host.processes[thread.info.process];
-  // What is written for a young request can have kept nobody waiting for long.
-  const OpenHop* oldest = process.serving.empty() ? nullptr : host.hops.Find(process.serving[0]);
-  if (oldest != nullptr && host.now - oldest->start < kLongWait) return;
+  // What is written for a request can have kept nobody waiting for longer than that has lasted.
+  const OpenHop* request = object.info.accepted ? nullptr : RequestOf(host, process, thread);
+  writing.since = request != nullptr ? request->start : writing.time - kLongestTrail;
+  if (writing.time - writing.since < kLongWait) return;
   process.seen = process.wrote_late = host.now;
   const Nanos busy = thread.entered - BusySince(thread);
   if (!Extend(path.messages, writing,
               thread.entered - std::min(busy / kSharedPart, kLongestShared)) &&
       Spend(host, path.for_messages, kTimePerMessage,
-            std::max(busy, thread.entered - object.path.wrote))) {
+            std::min(std::max(busy, writing.time - object.path.wrote), writing.time - writing.since))) {
     path.messages.push_back(writing);
   }
 }
+
+void ChargeForSpans(Host& host, int spans) { host.path.for_messages.spent_until += spans * kTimePerSpan; }
 
 std::optional<Writing> TakeReply(Host& host, const OpenHop& hop) {
   std::vector<Writing>& replies = host.path.replies;
@@ -116,7 +130,8 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
   const Reading* own = nullptr;
   const Reading* others = nullptr;
   for (const Reading& reading : ReadingsFrom(host, sleep.end)) {
-    if (reading.time > std::max(until, sleep.end + kLongestHandOver)) break;
+    if (reading.time > until && (own != nullptr || reading.time > sleep.end + kLongestHandOver))
+      break;
     if (reading.arrived < sleep.begin) continue;
     // A thread that does one thing at a time wakes for that alone.
     if (reading.thread == thread.id && !thread.link.juggles && own == nullptr &&

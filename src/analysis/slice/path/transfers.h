@@ -44,6 +44,9 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
   object.path.asker = thread.id;
 }
 
+// A trail that took long to find leaves room for fewer others.
+void ChargeForSpans(Host& host, int spans);
+
 // The write that ended the hop, if it is to have a trail.
 std::optional<Writing> TakeReply(Host& host, const OpenHop& hop);
 
