@@ -88,7 +88,8 @@ void Blamer::AddTrails(const Tree& tree) {
     trail.Decode(node.hop);
     node.parent = parent;
     node.call = kNone;
-    node.evidence = request_.nodes[parent].hop.leads[lead].evidence;
+    const Lead& edge = request_.nodes[parent].hop.leads[lead];
+    node.evidence = edge.span == 0 ? Evidence::kInferred : edge.evidence;
     node.offset = 0;
     node.open = false;
     node.followed = true;

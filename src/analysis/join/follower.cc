@@ -67,9 +67,13 @@ void Follower::Spend(Step step, Nanos part) {
   }
 }
 
+// That of the lead, or else of the first of its rivals to have one.
 uint32_t Follower::TrailOf(uint32_t node, uint32_t lead) const {
-  for (const Trail& trail : trails_) {
-    if (trail.lead == lead && request_.nodes[trail.node].parent == node) return trail.node;
+  const std::vector<Lead>& leads = request_.nodes[node].hop.leads;
+  for (uint32_t at = lead; at < leads.size() && (at == lead || leads[at].span == 0); ++at) {
+    for (const Trail& trail : trails_) {
+      if (trail.lead == at && request_.nodes[trail.node].parent == node) return trail.node;
+    }
   }
   return kNone;
 }

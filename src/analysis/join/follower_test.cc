@@ -140,6 +140,16 @@ TEST_F(FollowerTest, KeepsTheTrailOfAStallForItsBacklogAndOthersBriefly) {
   EXPECT_EQ(Join(), "late.queue=9 stalled.disk<late.lock=600 ");
 }
 
+TEST_F(FollowerTest, OfALoopsInputsTakesTheOneThatHasATrail) {
+  HopBuilder loop("loop", {1, 0});
+  Await(loop, Kind::kWait, 9 * kMs, {2, 0}, 9 * kMs)
+      .hop()
+      .leads.push_back({{WriterKey(3, true), 0}});
+  writers_[5].AddHop(loop);
+  writers_[5].AddTrail(TrailOf("replica", {3, 0}).Spend(Kind::kDisk, 20 * kMs));
+  EXPECT_EQ(Join(), "replica.disk<loop.wait=9 ");
+}
+
 TEST_F(FollowerTest, EndsATrailThatLeadsToItself) {
   HopBuilder root("a", {1, 0}), loop = TrailOf("b", {2, 0});
   writers_[5].AddHop(Await(root, Kind::kWait, 9 * kMs, {2, 0}, 9 * kMs));

@@ -1,6 +1,7 @@
 // The part of the path that goes on from a wait to whatever ended it.
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "analysis/slice/path/path.h"
 #include "analysis/slice/path/transfers.h"
@@ -13,6 +14,7 @@ constexpr int kMaxNesting = 3;
 constexpr size_t kMaxWaits = 255;
 // A chain is walked span by span so far, and sampled from there on.
 constexpr int kMaxChainSpans = 128;
+constexpr size_t kMaxRivals = 3;
 constexpr int kStepsPerChain = 64;
 constexpr int kMaxIdleSearch = 128;
 // A shorter sleep is a pause in the work, and a shorter run is no stall of a loop.
@@ -66,7 +68,7 @@ uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evide
   const bool apart = in_order_ && leads_.size() < kMaxLeads / 2;
   for (size_t i = apart ? leads_.size() : 0; i < leads_.size(); ++i) {
     Lead& known = leads_[i];
-    if (known.peer != lead.peer) continue;
+    if (known.peer != lead.peer || known.span == 0) continue;
     const bool same =
         known.link.connection == lead.link.connection && known.link.position == lead.link.position;
     if (same) {
@@ -80,6 +82,19 @@ uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evide
   if (leads_.size() == kMaxLeads) return 0;
   leads_.push_back(lead);
   return leads_.size();
+}
+
+// A loop may have taken in several things in one turn. Most of them are young requests, whose
+// writes have no trail, so the join can tell.
+void PathFinder::AddRivals(const Reading& input, Nanos woken) {
+  const size_t most = std::min(leads_.size() + kMaxRivals, kMaxLeads);
+  for (const Reading& rival : EarlierInTurn(host_, input, woken) | std::views::reverse) {
+    if (leads_.empty() || leads_.size() == most) return;
+    const Object* object =
+        rival.thread == input.thread ? host_.objects.Find(rival.socket) : nullptr;
+    if (object == nullptr || object->info.key == 0) continue;
+    leads_.push_back({{WriterKey(object->info.key, !object->info.accepted), rival.last}});
+  }
 }
 
 // `sleep` is the whole of it, and `owner` gets [begin, end).
@@ -201,7 +216,8 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   AddQueued(timeline, woken, to);
   behind_ = wait;
   steps_ -= kStepsPerChain;
-  const Nanos reached = WalkChain(from, woken, to);
+  // The hop's next slice may begin with the wake, before the loop has read anything.
+  const Nanos reached = WalkChain(from, woken, std::min(work_->end, to + kShortestStall));
   behind_ = 0;
   thread_ = thread.id;
   Add(from, reached, parked);
@@ -274,6 +290,7 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
       } else {
         const Evidence evidence = IsLoop(*thread) ? Evidence::kInferred : Evidence::kProven;
         Detail detail = {own, 0, LeadIndex(*input, end - floor, evidence)};
+        if (evidence == Evidence::kInferred && detail.lead == leads_.size()) AddRivals(*input, end);
         if (in_order_) Flush();
         // The wait that was being followed goes on in the trail of the writer.
         const uint8_t behind = std::exchange(behind_, 0);

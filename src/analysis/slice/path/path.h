@@ -91,6 +91,7 @@ class PathFinder {
   void KeepOrder(Nanos begin, Nanos end);
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
+  void AddRivals(const Reading& input, Nanos woken);
   bool IsLoop(const Thread& thread) const;
 
   std::span<const Slice> RecentSlices();
@@ -115,7 +116,7 @@ class PathFinder {
   int nesting_ = 0;               // How many holders' waits are being walked, one within the other.
   Nanos visible_until_ = kNever;  // What such a wait has after this is left out.
   bool in_order_ = false;         // It is a trail.
-  int walked_ = 0;  // Its spans.
+  int walked_ = 0;                // Its spans.
   Nanos flushed_ = 0;
   std::vector<std::pair<Detail, Nanos>> nested_;
   Sums<Detail> details_;

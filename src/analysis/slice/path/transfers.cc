@@ -107,12 +107,15 @@ void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
   if (!Extend(path.messages, writing,
               thread.entered - std::min(busy / kSharedPart, kLongestShared)) &&
       Spend(host, path.for_messages, kTimePerMessage,
-            std::min(std::max(busy, writing.time - object.path.wrote), writing.time - writing.since))) {
+            std::min(std::max(busy, writing.time - object.path.wrote),
+                     writing.time - writing.since))) {
     path.messages.push_back(writing);
   }
 }
 
-void ChargeForSpans(Host& host, int spans) { host.path.for_messages.spent_until += spans * kTimePerSpan; }
+void ChargeForSpans(Host& host, int spans) {
+  host.path.for_messages.spent_until += spans * kTimePerSpan;
+}
 
 std::optional<Writing> TakeReply(Host& host, const OpenHop& hop) {
   std::vector<Writing>& replies = host.path.replies;
@@ -147,6 +150,10 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
     }
   }
   return own != nullptr ? own : others;
+}
+
+std::span<const Reading> EarlierInTurn(const Host& host, const Reading& input, Nanos woken) {
+  return {ReadingsFrom(host, woken).data(), &input};
 }
 
 const Reading* FindAnswer(Host& host, const Call& call) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "analysis/slice/host.h"
 
@@ -52,6 +53,8 @@ std::optional<Writing> TakeReply(Host& host, const OpenHop& hop);
 
 // What `thread` went on with after a sleep that no thread ended, by `until`. Null if nothing.
 const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until);
+// What a loop took in before `input` in the same turn, with what other threads did.
+std::span<const Reading> EarlierInTurn(const Host& host, const Reading& input, Nanos woken);
 const Reading* FindAnswer(Host& host, const Call& call);
 
 // The earliest time that a trail may still need of the thread's history.
