@@ -107,7 +107,7 @@ class _Grader:
             if proven:
                 self.score.fault("wrong_proven", detail)
             return False
-        if first and not optional:
+        if first and not optional and twin["request"] != NO_REQUEST:
             self.score.counts.update(right=1, right_proven=proven)
         return first or optional
 

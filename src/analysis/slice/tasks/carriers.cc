@@ -143,24 +143,39 @@ void Mount(Host& host, Thread& carrier, Thread& task) {
   if (RequestOf(host, task) == nullptr) task.work.marked = host.now;
 }
 
-// Handles are reused, so a new id for one is the end of the task that had it.
-Thread& TaskWithId(Host& host, const Thread& carrier, const Event& step) {
-  Handle& handle = HandleOf(host, carrier.info.process, step.position);
-  const uint64_t number = std::max<uint32_t>(step.value, 1);
-  if (Thread* known = host.threads.Find(handle.task)) {
-    if (known->info.task == number && !known->ended) return *known;
-    ParkIfMounted(host, *known);
-    known->ended = true;
-  }
+// Its id is not yet known.
+Thread& AddTask(Host& host, const Thread& carrier, Handle& handle) {
   do {
     handle.task = kFirstTaskId + host.tasks.started++ % (UINT32_MAX - kFirstTaskId);
   } while (host.threads.Find(handle.task) != nullptr);
   Thread& task = host.threads[handle.task];
   task.info = carrier.info;
   task.info.id = task.id;
-  task.info.task = number;
   task.seen = task.work.marked = host.now;
   return task;
+}
+
+// Handles are reused, so a new id for one is the end of the task that had it.
+Thread& TaskWithId(Host& host, const Thread& carrier, const Event& step) {
+  Handle& handle = HandleOf(host, carrier.info.process, step.position);
+  const uint64_t number = std::max<uint32_t>(step.value, 1);
+  Thread* task = host.threads.Find(handle.task);
+  if (task != nullptr && task->info.task != number && task->info.task != 0) {
+    ParkIfMounted(host, *task);
+    task->ended = true;
+  }
+  if (task == nullptr || task->ended) task = &AddTask(host, carrier, handle);
+  task->info.task = number;
+  return *task;
+}
+
+// One that has been parked since before the stream, or for long, is first met as it is woken.
+Thread& ParkedTask(Host& host, const Thread& carrier, const Event& step) {
+  Handle& handle = HandleOf(host, carrier.info.process, step.position);
+  Thread* task = host.threads.Find(handle.task);
+  if (task == nullptr || task->ended) task = &AddTask(host, carrier, handle);
+  if (task->sched.timeline.empty()) Become(*task, host.last_gap + 1, {.state = State::kWait});
+  return *task;
 }
 
 void Run(Host& host, Thread& carrier, const Event& step) {
@@ -182,8 +197,8 @@ void Start(Host& host, const Thread& carrier, const Thread* parent, const Event&
 }
 
 void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) {
-  Thread* task = host.threads.Find(HandleOf(host, carrier.info.process, step.position).task);
-  if (task == nullptr || task == waker || task->sched.timeline.empty()) return;
+  Thread* task = &ParkedTask(host, carrier, step);
+  if (task == waker) return;
   ParkIfMounted(host, *task);
   if (task->sched.state < State::kDisk) return;
   const auto kind = static_cast<TaskStep>(step.flags);

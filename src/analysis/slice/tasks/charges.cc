@@ -73,18 +73,29 @@ void Serve(Host& host, Thread& task, Object* socket, uint32_t stream) {
   if (hop != nullptr) hop->handler = task.id;
 }
 
-// The stream's first frames may or may not have been written. Later messages change nothing.
-void Claim(Host& host, Thread& task, Object& socket, uint32_t stream) {
-  const bool first = !std::exchange(socket.tasks.claimed, true);
-  if (const Exchange* exchange = FindExchange(socket.socket, stream)) {
-    OpenCall* call = host.calls.Find(exchange->call);
-    if (call != nullptr && (first || HopOf(host, *host.jobs.Find(call->job)) == nullptr))
-      MoveCall(host, *call, OwnJob(host, task));
-    return;
-  }
-  std::vector<StreamClaim>& claims = socket.tasks.claims;
+void Remember(std::vector<StreamClaim>& claims, StreamClaim claim) {
   if (claims.size() == kMaxClaims) claims.erase(claims.begin(), claims.begin() + kMaxClaims / 2);
-  claims.push_back({stream, OwnJob(host, task).self});
+  claims.push_back(claim);
+}
+
+// The stream's first frames may or may not have been written. Later messages change nothing.
+void Claim(Host& host, Object& socket, StreamClaim claim) {
+  const Exchange* exchange = FindExchange(socket.socket, claim.stream);
+  if (exchange == nullptr) return Remember(socket.tasks.claims, claim);
+  OpenCall* call = host.calls.Find(exchange->call);
+  Job* job = host.jobs.Find(claim.job);
+  if (call != nullptr && job != nullptr &&
+      (!socket.tasks.claimed || HopOf(host, *host.jobs.Find(call->job)) == nullptr)) {
+    MoveCall(host, *call, *job);
+  }
+}
+
+void SettleClaims(Host& host, Handle& connection) {
+  Object* socket = host.objects.Find(connection.socket);
+  if (socket == nullptr || connection.early_claims.empty()) return;
+  for (const StreamClaim& claim : connection.early_claims) Claim(host, *socket, claim);
+  connection.early_claims.clear();
+  socket->tasks.claimed = true;
 }
 
 }  // namespace
@@ -156,13 +167,14 @@ void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
       if (task.task.last_read != 0) handle.socket = task.task.last_read;
       SetCharge(host, task, {}, Role::kHandler);
       task.task.only_reads = true;
+      SettleClaims(host, handle);
       break;
     case TaskStep::kServe:
       Serve(host, task, host.objects.Find(handle.socket), event.value);
       break;
     case TaskStep::kCall:
-      if (Object* socket = host.objects.Find(handle.socket))
-        Claim(host, task, *socket, event.value);
+      Remember(handle.early_claims, {static_cast<uint32_t>(event.value), OwnJob(host, task).self});
+      SettleClaims(host, handle);
       break;
     default:
       break;

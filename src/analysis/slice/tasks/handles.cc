@@ -21,7 +21,9 @@ void TidyHandles(Host& host) {
     if (crowded && host.now - handle.seen > kSecond) return true;
     const Thread* task = host.threads.Find(handle.task);
     return (task == nullptr || task->ended) && host.objects.Find(handle.socket) == nullptr &&
-           host.jobs.Find(handle.offer.request) == nullptr;
+           host.jobs.Find(handle.offer.request) == nullptr &&
+           (handle.early_claims.empty() ||
+            host.jobs.Find(handle.early_claims.back().job) == nullptr);
   });
 }
 

@@ -49,6 +49,12 @@ struct Task {
   Id awaited = 0;  // That socket, or else a lock.
 };
 
+// A task has said that a call which another will write is its own.
+struct StreamClaim {
+  uint32_t stream = 0;
+  Ref<Job> job;
+};
+
 // What a handle of event/task.h last stood for.
 struct Handle {
   Id id = 0;
@@ -57,12 +63,7 @@ struct Handle {
   Id task = 0;
   Id socket = 0;
   Charge offer;
-};
-
-// A task has said that a call which another will write is its own.
-struct StreamClaim {
-  uint32_t stream = 0;
-  Ref<Job> job;
+  std::vector<StreamClaim> early_claims;  // Made while `socket` was not known.
 };
 
 struct SocketTasks {

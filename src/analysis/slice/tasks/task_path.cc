@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kMaxDepth = 24;
 constexpr size_t kLookBack = 128;
-// A caller that gives up resets its stream within this time.
+// A caller that gives up resets its stream within this time, or within half of its wait.
 constexpr Nanos kLongestCancel = kMillisecond;
 
 bool IsParked(State state) {
@@ -73,7 +73,8 @@ size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
           (answered == kNone || call.end >= work_->calls[answered].end))
         answered = i;
     } else if (wait.state == State::kSocket || (!ended && call.end >= work_->end) ||
-               (call.start >= begin && call.end - cursor_ < kLongestCancel)) {
+               (call.start >= begin &&
+                call.end - cursor_ < std::max(kLongestCancel, (cursor_ - begin) / 2))) {
       open = i;
     }
   }
@@ -102,6 +103,17 @@ void PathFinder::WalkParked(Nanos begin, const Activity& wait, bool ended, int d
         return WalkTask(other->id, begin, depth + 1);
     }
   }
+  if (const Thread* reader =
+          ended && wait.state == State::kSocket ? host_.threads.Find(wait.other) : nullptr) {
+    // Since the input came, it has been in the hands of its reader.
+    Nanos came = cursor_;
+    reader->sched.timeline.WalkBack(begin, cursor_, [&](Nanos from, Nanos, const Activity& doing) {
+      if (!IsParked(doing.state)) came = from;
+      return came == from;
+    });
+    WalkServant(reader->id, came, depth + 1);
+    thread_ = id;
+  }
   AddOwn(begin, cursor_, ended ? wait : Activity{.state = wait.state});
   cursor_ = begin;
 }
@@ -125,7 +137,9 @@ void PathFinder::WalkServant(Id id, Nanos floor, int depth) {
       continue;
     }
     thread_ = id;
-    AddQueued(begin, cursor_, activity);
+    // A connection that it was to accept had come, so it only lacked a carrier.
+    AddQueued(begin, cursor_,
+              activity.state == State::kIdle ? Activity{.state = State::kWoken} : activity);
     cursor_ = begin;
   }
 }

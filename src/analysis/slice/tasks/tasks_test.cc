@@ -1,0 +1,191 @@
+#include "analysis/slice/trace_test.h"
+#include "trace/event/task.h"
+
+namespace stitch {
+namespace {
+
+using enum TaskStep;
+
+// One carrier, and tasks whose handles are their ids.
+class Tasks : public testing::Test {
+ protected:
+  void Step(TaskStep step, uint32_t handle = 0, int32_t value = 0, Id object = 0) {
+    t.Add({0, carrier, object, handle, value, Type::kTask, Op::kOther, static_cast<uint8_t>(step)});
+  }
+  void Run(Nanos time, int task) {
+    t.At(time);
+    Step(kRun, task, task);
+  }
+  void Start(int task) { Step(kStart, task, task); }
+  void Idle(Nanos time) { t.At(time).Poll(carrier); }
+  void Drain(Id socket) { t.Call(carrier, Op::kRead, socket, -EAGAIN); }
+  void Frame(Id socket, Op op, int32_t stream, uint32_t position) {
+    t.Add({0, carrier, socket, position, stream, Type::kFrame, op, kFrameBegins | kFrameEnds,
+           FrameDetail{Framing::kHttp2}.Pack()});
+  }
+  static const Segment& Heaviest(const Hop& hop, Kind kind) {
+    return *std::ranges::max_element(hop.segments, {}, [&](const Segment& segment) {
+      return segment.kind == kind ? segment.duration : 0;
+    });
+  }
+
+  Trace t;
+  const Id carrier = t.Thread("go");
+  const Id a = t.Inbound(), b = t.Inbound(), x = t.Outbound(), y = t.Outbound();
+};
+
+TEST_F(Tasks, ACallBelongsToTheRequestThatStartedItsTask) {
+  Run(10, 1), t.Receive(carrier, a), t.At(12), Start(3);
+  Run(20, 2), t.Receive(carrier, b), t.At(22), Start(4);
+  Run(30, 4), t.Write(carrier, y), Drain(y);
+  Run(40, 3), t.Write(carrier, x), Drain(x);
+  Idle(45);
+  t.At(1000).Arrive(x), Run(1010, 3), t.Read(carrier, x), Step(kReady, 1);
+  Run(1020, 1), t.At(1500).Write(carrier, a);
+  Idle(1510);
+  t.At(2000).Arrive(y), Run(2010, 4), t.Read(carrier, y), Step(kReady, 2);
+  Run(2020, 2), t.At(2030).Write(carrier, b);
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(Callees(sliced.hops[0]), std::vector<uint64_t>{x});
+  EXPECT_EQ(Callees(sliced.hops[1]), std::vector<uint64_t>{y});
+  EXPECT_EQ(sliced.hops[0].calls[0].evidence, Evidence::kProven);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kNetwork), 960);
+  EXPECT_NEAR(Spent(sliced.hops[0], Kind::kCpu), 490, 10);
+  EXPECT_EQ(Spent(sliced.hops[0], Kind::kUnknown), 0);
+}
+
+TEST_F(Tasks, StreamsGoToWhoeverClaimsThemBeforeOrAfterTheWrite) {
+  constexpr uint32_t kConnection = 99;
+  constexpr int kReader = 8, kWriter = 9;
+  Run(5, kReader), t.Receive(carrier, x);
+  t.Add({0, carrier, x, 0, 0, Type::kFrame, Op::kRead, kFrameControl,
+         FrameDetail{Framing::kHttp2}.Pack()});
+  Step(kReadsFor, kConnection), Drain(x);
+  Run(10, 1), t.Receive(carrier, a);
+  Run(20, 2), t.Receive(carrier, b), Step(kCall, kConnection, 1), Step(kReady, kWriter);
+  Run(30, kWriter), t.Write(carrier, x, 300);
+  for (const int stream : {1, 3, 5}) Frame(x, Op::kWrite, stream, stream / 2 * 100);
+  Run(40, 1), Step(kCall, kConnection, 5);
+  Run(50, 7), Step(kCall, kConnection, 3);  // For no request.
+  Run(100, kReader), t.Receive(carrier, x, 300);
+  for (const int stream : {1, 3, 5}) Frame(x, Op::kRead, stream, 100 + stream / 2 * 100);
+  Step(kReady, 1), Step(kReady, 2);
+  Run(110, 1), t.At(115).Write(carrier, a);
+  Run(120, 2), t.At(125).Write(carrier, b);
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const auto& [hop, stream] : {std::pair(0, 5), std::pair(1, 1)}) {
+    ASSERT_EQ(sliced.hops[hop].calls.size(), 1);
+    EXPECT_EQ(sliced.hops[hop].calls[0].link.position, stream / 2 * 100);
+    EXPECT_EQ(sliced.hops[hop].calls[0].evidence, Evidence::kProven);
+  }
+}
+
+TEST_F(Tasks, AMutexIsHeldByTheTaskThatReleasedItAndNotByThoseThatPassItOn) {
+  const Id mutex = t.Object(ObjectKind::kFutex);
+  Run(1, 7), Idle(2);
+  Run(10, 1), t.Receive(carrier, a), Step(kLockWait, 0, 0, mutex);
+  Run(20, 2), t.Receive(carrier, b), Step(kLockWait, 0, 0, mutex);
+  Idle(30);
+  t.At(50'000), Step(kTimer, 7), Run(50'001, 7), Step(kUnlock, 1);
+  Run(50'010, 1), t.At(50'012), Step(kUnlock, 2), t.Write(carrier, a);
+  Run(50'020, 2), t.At(50'025).Write(carrier, b);
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const Hop& hop : sliced.hops) {
+    const Segment& wait = Heaviest(hop, Kind::kLock);
+    EXPECT_NEAR(wait.duration / kUnit, 50'000, 50);
+    ASSERT_NE(wait.holder, kNone);
+    EXPECT_EQ(hop.actors[wait.holder].task, 7);
+    EXPECT_EQ(wait.doing, Kind::kSleep);
+  }
+}
+
+TEST_F(Tasks, ALockThatWasFreeAfterAllDoesNotNameTheNextWait) {
+  const Id mutex = t.Object(ObjectKind::kFutex);
+  Run(10, 1), t.Receive(carrier, a), Step(kLockWait, 0, 0, mutex);
+  Idle(20);
+  t.At(5000), Step(kTimer, 1), Run(5001, 1), t.At(5005).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kLock), 0);
+  EXPECT_EQ(Spent(sliced.hops.at(0), Kind::kSleep), 4980);
+}
+
+TEST_F(Tasks, AWorkerTakesTheRequestThatWakesItFromRestButNotOneThatFreesAConnection) {
+  constexpr int kWorker = 9, kAtRest = 100, kInPool = 900;
+  Run(10, 1), t.Receive(carrier, a), Step(kReady, kWorker, kAtRest);
+  Run(20, kWorker);
+  Run(30, 2), t.Receive(carrier, b), Step(kReady, kWorker, kInPool), t.Write(carrier, b);
+  Run(40, kWorker), t.Write(carrier, x), t.At(50).Receive(carrier, x), Step(kReady, 1);
+  Run(60, 1), t.At(65).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(Callees(sliced.hops.at(0)), std::vector<uint64_t>{x});
+  EXPECT_EQ(sliced.hops[0].calls[0].evidence, Evidence::kInferred);
+}
+
+TEST_F(Tasks, WaitingForACarrierIsBlamedOnWhatKeptIt) {
+  Run(10, 1), t.Receive(carrier, a);
+  Run(20, 5), Step(kReady, 1);
+  t.At(3020).Off(carrier, Off::kThrottled).At(9020).On(carrier);
+  Run(9020, 1), t.At(9025).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_EQ(Spent(hop, Kind::kThrottled), 6000);
+  EXPECT_EQ(Spent(hop, Kind::kRunqueue), 3000);
+}
+
+TEST_F(Tasks, APauseOfAllTasksIsAGarbageCollection) {
+  Run(10, 1), t.Receive(carrier, a);
+  Run(20, 5), Step(kPause), t.At(8020), Step(kResume);
+  Run(8025, 1), t.At(8030).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  const Segment& pause = Longest(sliced.hops.at(0));
+  EXPECT_EQ(pause.reason, Reason::kGarbageCollection);
+  EXPECT_EQ(pause.duration / kUnit, 8000);
+}
+
+TEST_F(Tasks, OnceStepsEndNothingIsGivenToTheLastTask) {
+  Run(10, 1), t.Receive(carrier, a), Step(kUnwatched);
+  t.At(20).Receive(carrier, b).Write(carrier, x).At(30).Receive(carrier, x).Write(carrier, b);
+  t.At(40).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  EXPECT_TRUE(sliced.hops.at(0).calls.empty());
+  EXPECT_EQ(Callees(sliced.hops.at(1)), std::vector<uint64_t>{x});
+}
+
+// Events may be lost, and a program may do anything. SliceBatches checks the ledger and
+// checkpoints.
+TEST_F(Tasks, StepsInAnyOrderLoseNoEvent) {
+  const Id mutex = t.Object(ObjectKind::kFutex);
+  const std::array carriers = {carrier, t.Thread("second"), t.Thread("third")};
+  const std::array sockets = {a, b, x, y};
+  for (uint64_t i = 0, time = 1; i < 60'000; ++i) {
+    uint64_t bits = Mix(Mix(i));
+    const auto draw = [&](uint64_t count) { return std::exchange(bits, bits / count) % count; };
+    const Id thread = carriers[draw(3)], socket = sockets[draw(4)];
+    const auto handle = static_cast<uint32_t>(draw(6));
+    t.At(static_cast<Nanos>(time += draw(50) == 0 ? 3000 : draw(8)));
+    const uint64_t what = draw(32);
+    const auto step = static_cast<uint8_t>(what < 6 ? 0 : draw(draw(100) == 0 ? 17 : 14));
+    if (what < 20) {
+      const auto value = static_cast<int32_t>(handle + draw(10) / 9);
+      t.Add({0, thread, mutex, handle, value, Type::kTask, Op::kOther, step});
+    } else if (what < 23) {
+      t.Receive(thread, socket);
+    } else if (what < 26) {
+      t.Write(thread, socket);
+    } else if (what < 28) {
+      t.Call(thread, Op::kRead, socket, -EAGAIN);
+    } else if (what < 30) {
+      t.Off(thread, static_cast<Off>(draw(4)));
+    } else {
+      what == 30 ? t.On(thread) : t.Poll(thread);
+    }
+  }
+  const Sliced sliced = t.Slice();
+  EXPECT_GT(sliced.hops.size(), 1000);
+}
+
+}  // namespace
+}  // namespace stitch
