@@ -211,7 +211,7 @@ def go(
     if not program.exists():
         build_go(SERVICES / "go", program, toolchain)
     address = _start(run, host, list(stages), settings, "env", "GOMAXPROCS=4", program)
-    run.await_probes(host)
+    run.await_probes(host, "goroutines of")
     return address
 
 

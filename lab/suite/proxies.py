@@ -99,7 +99,10 @@ def haproxy(
           bind {address} {bind}
           {chr(10).join(options)}
           {servers}\n"""
-    return _start(run, address, config, "/usr/sbin/haproxy", "-db", "-f")
+    _start(run, address, config, "/usr/sbin/haproxy", "-db", "-f")
+    if "ssl" in server + bind:
+        run.await_probes(FRONT, "frames inside TLS")
+    return address
 
 
 def apache_config(run: Run, address: str, modules: str, *lines: str) -> str:

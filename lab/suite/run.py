@@ -130,10 +130,10 @@ class Run(ExitStack):
         log = self.folder / f"{host}.log"
         wait_until(lambda: "tracing as host" in log.read_text(), f"collector of {host}")
 
-    def await_probes(self, host: str) -> None:
-        """A collector places them some tens of milliseconds after a Go program starts."""
+    def await_probes(self, host: str, subject: str) -> None:
+        """A collector places them a moment after a program starts, and logs their subject."""
         log = self.folder / f"{host}.log"
-        wait_until(lambda: "goroutines of" in log.read_text(), f"probes in {host}", 20)
+        wait_until(lambda: subject in log.read_text(), f"probes in {host}", 20)
 
     @staticmethod
     def children(pid: int) -> list[int]:

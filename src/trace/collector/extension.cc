@@ -2,7 +2,7 @@
 
 #include "trace/collector/calls/calls.h"
 #include "trace/collector/framing/framing.h"
-#include "trace/collector/runtimes/goroutines.h"
+#include "trace/collector/runtimes/runtimes.h"
 #include "trace/collector/stacks/sampler.h"
 
 namespace stitch {
@@ -12,7 +12,7 @@ Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   all.push_back(CompleteCalls(catalog));
   all.push_back(MakeSampler(catalog));
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
-  if (!options.kernel_only) all.push_back(FollowGoroutines(catalog));
+  if (!options.kernel_only) all.push_back(ProbeRuntimes(catalog));
   return all;
 }
 

@@ -51,6 +51,21 @@ bool ElfImage::HasSection(std::string_view name) const {
   return false;
 }
 
+ElfImage::Function ElfImage::Exported(std::string_view name) const {
+  GElf_Shdr header{};
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
+    if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_DYNSYM) continue;
+    Elf_Data* data = elf_getdata(section, nullptr);
+    GElf_Sym symbol{};
+    for (int index = 0; gelf_getsym(data, index, &symbol) != nullptr; ++index) {
+      const char* text = elf_strptr(elf_.get(), header.sh_link, symbol.st_name);
+      if (text != nullptr && text == name && symbol.st_shndx != SHN_UNDEF)
+        return {symbol.st_value, From(symbol.st_value).substr(0, symbol.st_size)};
+    }
+  }
+  return {};
+}
+
 const ElfImage::Segment* ElfImage::SegmentOf(uint64_t address) const {
   const auto found = std::ranges::find_if(segments_, [&](const Segment& segment) {
     return address - segment.address < segment.bytes.size();

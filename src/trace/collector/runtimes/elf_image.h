@@ -30,6 +30,12 @@ class ElfImage {
   const std::vector<Segment>& segments() const { return segments_; }
   bool HasSection(std::string_view name) const;
 
+  struct Function {
+    uint64_t address = 0;
+    std::string_view code;  // Empty if there is none.
+  };
+  Function Exported(std::string_view name) const;
+
   // From `address` to the end of its segment.
   std::string_view From(uint64_t address) const;
   uint64_t FileOffset(uint64_t address) const;

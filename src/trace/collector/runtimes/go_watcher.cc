@@ -4,10 +4,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <ctime>
+#include <thread>
 
 #include "base/core/log.h"
-#include "trace/collector/give_way.h"
 #include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
 
@@ -15,33 +14,16 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kCheckPeriod = kSecond;
-constexpr size_t kMaxNewcomers = 1 << 14;
 // A switch of goroutines costs about two probes. A process that does little else, and much of it,
 // would be slowed severalfold, so it goes without them for a while. See journal/goroutines.md.
 constexpr Nanos kLeastWorkPerSwitch = 5 * kMicrosecond;
 constexpr Nanos kRareSwitch = 20 * kMicrosecond;
 constexpr Nanos kRespite = 60 * kSecond;
 
-std::optional<Nanos> CpuTimeOf(uint32_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(static_cast<pid_t>(pid), &clock) != 0 || clock_gettime(clock, &time) != 0)
-    return std::nullopt;
-  return time.tv_sec * kSecond + time.tv_nsec;
-}
-
 }  // namespace
 
 GoWatcher::GoWatcher(trace_bpf& programs)
-    : programs_(programs),
-      table_(bpf_map__fd(programs.maps.go_processes)),
-      worker_([this](const std::stop_token& stop) { Work(stop); }) {}
-
-void GoWatcher::Consider(Id process, uint32_t pid) {
-  const std::lock_guard lock(mutex_);
-  if (newcomers_.size() < kMaxNewcomers) newcomers_.emplace_back(process, pid);
-  asked_.notify_one();
-}
+    : programs_(programs), table_(bpf_map__fd(programs.maps.go_processes)) {}
 
 std::shared_ptr<const GoProgram> GoWatcher::ProgramOf(Id process) {
   const std::lock_guard lock(mutex_);
@@ -49,25 +31,13 @@ std::shared_ptr<const GoProgram> GoWatcher::ProgramOf(Id process) {
   return found != probed_.end() ? found->second : nullptr;
 }
 
-void GoWatcher::Work(const std::stop_token& stop) {
-  GiveWay(100 * kMillisecond);
-  while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    asked_.wait_for(lock, stop, std::chrono::nanoseconds(kCheckPeriod / 4),
-                    [&] { return !newcomers_.empty(); });
-    const auto newcomers = std::exchange(newcomers_, {});
-    lock.unlock();
-    for (const auto& [process, pid] : newcomers) {
-      if (!stop.stop_requested()) Begin(process, pid);
-    }
-    std::vector<uint32_t> gone;
-    for (auto& [pid, watched] : watched_) {
-      if (SteadyClock() - watched.changed >= kCheckPeriod && !Check(pid, watched))
-        gone.push_back(pid);
-    }
-    for (const uint32_t pid : gone) End(pid);
+void GoWatcher::Tend() {
+  std::vector<uint32_t> gone;
+  for (auto& [pid, watched] : watched_) {
+    if (SteadyClock() - watched.changed >= kCheckPeriod && !Check(pid, watched))
+      gone.push_back(pid);
   }
-  while (!watched_.empty()) End(watched_.begin()->first);
+  for (const uint32_t pid : gone) End(pid);
 }
 
 std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
@@ -115,9 +85,8 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
 void GoWatcher::Place(uint32_t pid, Watched& watched) {
   const auto& [program, plan] = *watched.binary;
   const std::filesystem::path path = ProcFolder(pid) / "exe";
-  // Offsets in one program would damage another, so hold on to the file and make sure of it.
   const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "find its program");
-  const std::string held = fmt::format("/proc/self/fd/{}", file.get());
+  const std::filesystem::path held = HeldPath(file);
   if (Read(held) != watched.binary) throw Error("it has changed its program");
   std::vector<Uprobes::Site> of_tls, others;
   for (size_t index = 0; index < plan.site_count; ++index) {
@@ -126,8 +95,8 @@ void GoWatcher::Place(uint32_t pid, Watched& watched) {
         .push_back({program->image().FileOffset(site.address), index});
   }
   const bpf_program* handler = programs_.progs.on_go_probe;
-  if (!watched.tls_probes) watched.tls_probes.emplace(handler, pid, held, of_tls);
-  watched.probes.emplace(handler, pid, held, others);
+  if (!watched.tls_probes) watched.tls_probes.emplace(handler, pid, held, of_tls, removals_);
+  watched.probes.emplace(handler, pid, held, others, removals_);
   {
     const std::lock_guard lock(mutex_);
     probed_[watched.process] = program;
@@ -169,25 +138,12 @@ bool GoWatcher::Check(uint32_t pid, Watched& watched) {
     bpf_map_lookup_elem(table_, &watched.process, &kernel);
   }
   // Only once the stream has said so.
-  if (kernel.state == GO_LEFT) Remove(watched.probes);
+  if (kernel.state == GO_LEFT) watched.probes.reset();
   return true;
 }
 
-// The kernel takes its time over that, but can do many at once.
-void GoWatcher::Remove(std::optional<Uprobes>& probes) {
-  std::erase_if(removals_, [](const std::future<void>& removal) {
-    return removal.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-  });
-  if (!probes) return;
-  removals_.push_back(std::async(
-      std::launch::async, [](Uprobes /*closed*/) {}, *std::exchange(probes, std::nullopt)));
-}
-
 void GoWatcher::End(uint32_t pid) {
-  Watched watched = std::move(watched_.extract(pid).mapped());
-  Remove(watched.probes);
-  Remove(watched.tls_probes);
-  const Id process = watched.process;
+  const Id process = watched_.extract(pid).mapped().process;
   const std::lock_guard lock(mutex_);
   if (probed_.erase(process) != 0) bpf_map_delete_elem(table_, &process);
 }

@@ -2,12 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <condition_variable>
-#include <future>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <thread>
 
 #include "trace/collector/runtimes/go_plan.h"
 #include "trace/collector/runtimes/uprobes.h"
@@ -17,14 +14,15 @@ struct trace_bpf;
 
 namespace stitch {
 
-// Keeps probes in the traced processes that are Go programs. It has a thread of its own, since
-// reading a binary takes longer than the rings last.
+// Keeps probes in the traced processes that are Go programs. Only ProgramOf is for other threads.
 class GoWatcher {
  public:
   explicit GoWatcher(trace_bpf& programs);
 
   // For each traced process, once.
-  void Consider(Id process, uint32_t pid);
+  void Begin(Id process, uint32_t pid);
+  // A few times a second.
+  void Tend();
 
   // Null unless the process has probes.
   std::shared_ptr<const GoProgram> ProgramOf(Id process);
@@ -45,27 +43,21 @@ class GoWatcher {
     uint64_t switches = 0;
   };
 
-  void Work(const std::stop_token& stop);
   std::shared_ptr<const Binary> Read(const std::filesystem::path& path);
-  void Begin(Id process, uint32_t pid);
   void Place(uint32_t pid, Watched& watched);
   bool Check(uint32_t pid, Watched& watched);
-  void Remove(std::optional<Uprobes>& probes);
   void End(uint32_t pid);
 
   trace_bpf& programs_;
   const int table_;  // The kernel's map of processes.
-  std::vector<std::future<void>> removals_;
+  Uprobes::Removals removals_;
   bool was_refused_ = false;
   std::map<uint32_t, Watched> watched_;  // By pid.
   // By device and inode. Processes of one binary share it.
   std::map<std::pair<uint64_t, uint64_t>, std::weak_ptr<const Binary>> binaries_;
 
   std::mutex mutex_;
-  std::condition_variable_any asked_;
-  std::vector<std::pair<Id, uint32_t>> newcomers_;                    // Guarded by mutex_.
   absl::flat_hash_map<Id, std::shared_ptr<const GoProgram>> probed_;  // Guarded by mutex_.
-  std::jthread worker_;
 };
 
 }  // namespace stitch

@@ -5,6 +5,7 @@
 #include <sys/utsname.h>
 
 #include <cstring>
+#include <ctime>
 
 namespace stitch {
 namespace {
@@ -45,7 +46,8 @@ void Uprobes::Prepare(bpf_program* program) {
 }
 
 Uprobes::Uprobes(const bpf_program* program, uint32_t pid, const std::filesystem::path& file,
-                 std::span<const Site> sites) {
+                 std::span<const Site> sites, Removals& removals)
+    : removals_(removals) {
   STITCH_CHECK(pid != 0);  // That would mean every process.
   if (sites.empty()) return;
   if (HasLinksOfMany()) {
@@ -60,8 +62,9 @@ Uprobes::Uprobes(const bpf_program* program, uint32_t pid, const std::filesystem
                            .cookies = cookies.data(),
                            .count = static_cast<uint32_t>(sites.size()),
                            .pid = pid};
-    all_ = Descriptor(static_cast<int>(syscall(SYS_bpf, BPF_LINK_CREATE, &request, sizeof request)),
-                      "place probes");
+    links_.all =
+        Descriptor(static_cast<int>(syscall(SYS_bpf, BPF_LINK_CREATE, &request, sizeof request)),
+                   "place probes");
     return;
   }
   for (const Site& site : sites) {
@@ -72,8 +75,23 @@ Uprobes::Uprobes(const bpf_program* program, uint32_t pid, const std::filesystem
     bpf_link* link = bpf_program__attach_uprobe_opts(program, static_cast<pid_t>(pid), file.c_str(),
                                                      site.offset, &options);
     if (link == nullptr) throw Error("cannot place a probe: {}", std::strerror(errno));
-    each_.emplace_back(link, bpf_link__destroy);
+    links_.each.emplace_back(link, bpf_link__destroy);
   }
+}
+
+Uprobes::~Uprobes() {
+  std::erase_if(removals_, [](const std::future<void>& removal) {
+    return removal.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  removals_.push_back(std::async(std::launch::async, [](Links /*closed*/) {}, std::move(links_)));
+}
+
+std::optional<Nanos> CpuTimeOf(uint32_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(static_cast<pid_t>(pid), &clock) != 0 || clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return time.tv_sec * kSecond + time.tv_nsec;
 }
 
 }  // namespace stitch

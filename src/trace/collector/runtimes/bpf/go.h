@@ -2,12 +2,8 @@
 #pragma once
 
 #include "go_records.h"
+#include "registers.h"
 #include "trace/collector/bpf/threads.h"
-
-// The registers at a probe, as x86-64 Linux has always laid them out.
-struct registers {
-  u64 r15, r14, r13, r12, bp, bx, r11, r10, r9, r8, ax, cx, dx, si, di, orig_ax, ip, cs, flags, sp;
-};
 
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
@@ -24,12 +20,6 @@ struct {
   __type(key, struct object_key);
   __type(value, u64);
 } go_lock_waits SEC(".maps");
-
-static __always_inline u64 user_word(u64 address) {
-  u64 word = 0;
-  bpf_probe_read_user(&word, sizeof(word), (void*)address);
-  return word;
-}
 
 static __always_inline u32 handle_of(u64 address) { return address >> 3; }
 

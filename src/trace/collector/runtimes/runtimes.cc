@@ -1,9 +1,14 @@
-#include "trace/collector/runtimes/goroutines.h"
+#include "trace/collector/runtimes/runtimes.h"
 
 #include <absl/container/flat_hash_set.h>
 
+#include <condition_variable>
+#include <thread>
+
+#include "trace/collector/give_way.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/go_watcher.h"
+#include "trace/collector/runtimes/openssl_watcher.h"
 #include "trace/collector/stacks/frame_names.h"
 #include "trace/collector/stacks/stack_label.h"
 
@@ -29,18 +34,25 @@ std::vector<std::string_view> FunctionsOf(const GoProgram& program, const go_sta
   return names;
 }
 
-class Goroutines : public Extension {
+class Runtimes : public Extension {
  public:
-  explicit Goroutines(Catalog& catalog) : catalog_(catalog) {}
+  explicit Runtimes(Catalog& catalog) : catalog_(catalog) {}
 
-  void Prepare(trace_bpf& programs) override { Uprobes::Prepare(programs.progs.on_go_probe); }
+  void Prepare(trace_bpf& programs) override {
+    Uprobes::Prepare(programs.progs.on_go_probe);
+    Uprobes::Prepare(programs.progs.on_openssl_probe);
+  }
 
-  void Start(trace_bpf& programs) override { watcher_.emplace(programs); }
+  void Start(trace_bpf& programs) override {
+    go_.emplace(programs);
+    openssl_.emplace(programs);
+    worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
+  }
 
   void Take(uint64_t kind, std::span<const std::byte> record) override {
-    if (kind != RECORD_GO_STACK || !watcher_) return;
+    if (kind != RECORD_GO_STACK || !go_) return;
     const auto stack = RecordOf<go_stack_record>(record);
-    const std::shared_ptr<const GoProgram> program = watcher_->ProgramOf(stack.process);
+    const std::shared_ptr<const GoProgram> program = go_->ProgramOf(stack.process);
     if (program == nullptr) return;
     const std::vector<std::string_view> functions = FunctionsOf(*program, stack);
     if (stack.is_lock == 0) return DefineStack(stack.id, functions, MainModuleOf(*program));
@@ -51,14 +63,36 @@ class Goroutines : public Extension {
   void Step(Harvest& harvest) override {
     if (considered_.size() > kMaxRemembered) considered_.clear();
     for (const thread_record& thread : harvest.threads) {
-      if (watcher_ && thread.traced != 0 && thread.pid != 0 &&
-          static_cast<pid_t>(thread.pid) != getpid() && considered_.insert(thread.process).second) {
-        watcher_->Consider(thread.process, thread.pid);
+      if (thread.traced != 0 && thread.pid != 0 && static_cast<pid_t>(thread.pid) != getpid() &&
+          considered_.insert(thread.process).second) {
+        const std::lock_guard lock(mutex_);
+        // An earlier program of the same pid has been replaced.
+        if (newcomers_.size() < kMaxRemembered) newcomers_[thread.pid] = thread.process;
+        asked_.notify_one();
       }
     }
   }
 
  private:
+  // Reading a binary takes longer than the rings last.
+  void Work(const std::stop_token& stop) {
+    GiveWay(100 * kMillisecond);
+    while (!stop.stop_requested()) {
+      std::unique_lock lock(mutex_);
+      asked_.wait_for(lock, stop, std::chrono::milliseconds(100),
+                      [&] { return !newcomers_.empty(); });
+      const auto newcomers = std::exchange(newcomers_, {});
+      lock.unlock();
+      for (const auto& [pid, process] : newcomers) {
+        if (stop.stop_requested()) return;
+        go_->Begin(process, pid);
+        openssl_->Begin(pid);
+      }
+      go_->Tend();
+      openssl_->Tend();
+    }
+  }
+
   void DefineStack(Id id, std::span<const std::string_view> functions, std::string_view module) {
     std::vector<StackFrame> frames;
     for (const std::string_view name : functions)
@@ -68,13 +102,19 @@ class Goroutines : public Extension {
 
   Catalog& catalog_;
   absl::flat_hash_set<Id> considered_;
-  std::optional<GoWatcher> watcher_;
+  std::optional<GoWatcher> go_;
+  std::optional<OpenSslWatcher> openssl_;
+
+  std::mutex mutex_;
+  std::condition_variable_any asked_;
+  std::map<uint32_t, Id> newcomers_;  // By pid. Guarded by mutex_.
+  std::jthread worker_;
 };
 
 }  // namespace
 
-std::unique_ptr<Extension> FollowGoroutines(Catalog& catalog) {
-  return std::make_unique<Goroutines>(catalog);
+std::unique_ptr<Extension> ProbeRuntimes(Catalog& catalog) {
+  return std::make_unique<Runtimes>(catalog);
 }
 
 }  // namespace stitch

@@ -1,0 +1,52 @@
+"""Frames from inside TLS, by probes in OpenSSL. The accuracy tests cover Go's crypto/tls."""
+
+import subprocess
+
+from lab.cluster import wait_until
+from lab.suite.run import free_address, is_listening
+
+STREAMS = 60
+BEGINS, ENDS, LOST = 1, 2, 32
+SECRET = "4111111111111111"
+# It reads late, so the server's socket fills and SSL_write has to be tried again.
+CLIENT = f"""
+    const settings = {{initialWindowSize: 1 << 24}};
+    const options = {{rejectUnauthorized: false, settings}};
+    const session = require("http2").connect(process.argv[1], options);
+    let left = {STREAMS};
+    session.on('connect', () => {{
+      session.setLocalWindowSize(1 << 30);
+      for (let i = 0; i < {STREAMS}; i++) {{
+        session.request({{':path': i % 2 ? '/large' : '/small', card: '{SECRET}'}})
+            .resume().on('end', () => --left || session.close());
+      }}
+      setTimeout(() => {{ for (const end = Date.now() + 200; Date.now() < end;); }}, 5);
+    }});"""
+
+
+def test_nginx_shows_each_stream_once_though_writes_are_tried_again(record, tmp_path):
+    address, pem = free_address(), tmp_path / "key.pem"
+    request = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=lab".split()
+    subprocess.run([*request, "-keyout", pem, "-out", pem], check=True, capture_output=True)
+    (tmp_path / "small").write_text(SECRET)
+    (tmp_path / "large").write_text(SECRET * 20_000)
+    (tmp_path / "nginx.conf").write_text(
+        f"""daemon off; master_process off; pid {tmp_path}/pid; events {{}}
+        http {{ access_log off; server {{
+          listen {address} ssl http2 sndbuf=32k; root {tmp_path};
+          ssl_certificate {pem}; ssl_certificate_key {pem};
+        }} }}"""
+    )
+    with record("--", "/usr/sbin/nginx", "-e", "stderr", "-c", tmp_path / "nginx.conf") as recorder:
+        assert "reading frames inside TLS" in recorder.process.stderr.readline()
+        wait_until(lambda: is_listening(address), "nginx")
+        subprocess.run(["node", "-e", CLIENT, f"https://{address}"], check=True, timeout=60)
+    trace = recorder.trace
+    assert [event for event in trace.find(type="exit", op="write") if event.get("value", 0) < 0]
+    frames = trace.find(type="frame")
+    assert not [frame for frame in frames if frame["bits"] & LOST]
+    for op in "read", "write":
+        for edge in BEGINS, ENDS:
+            streams = [f.get("value") for f in frames if f["op"] == op and f["bits"] & edge]
+            assert sorted(streams) == list(range(1, 2 * STREAMS, 2)), (op, edge)
+    assert SECRET not in str(trace.lines)
