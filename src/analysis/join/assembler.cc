@@ -161,6 +161,7 @@ class Assembler {
     const Link root = request.nodes.front().hop.link;
     out.Fixed(root.connection);
     out.Fixed(root.position);
+    PutStream(root, out);
     out.String(loose_.view());
   }
 

@@ -169,6 +169,7 @@ class ColumnWriter::Encoder {
     PutString(hop.references, kReferences);
     out_[kNoise].Fixed(hop.checksum);
     out_[kShapes].Fixed(hop.bits);
+    PutString(hop.stream, kCounts);
     PutString(hop.counts, kShapes);
     PutString(hop.extras, hop.extras.size() > 1 ? kTexts : kShapes);
     PutString(hop.segments, kShapes);
@@ -316,6 +317,7 @@ class Decoder {
     hop.references = GetString(kReferences);
     hop.checksum = in_[kNoise].Fixed<uint64_t>();
     hop.bits = in_[kShapes].Fixed<uint8_t>();
+    hop.stream = GetString(kCounts);
     hop.counts = GetString(kShapes);
     hop.extras = GetMostlyShort();
     hop.segments = GetString(kShapes);

@@ -125,6 +125,7 @@ bool HopFields::Read(std::string_view hop) {
   references = in.Raw(in.Varint());
   link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
   checksum = in.Fixed<uint64_t>();
+  stream = in.Raw(!in.done() && *in.at() == sizeof link.stream ? 1 + sizeof link.stream : 0);
   ranges.clear();
   Scanner listed(in.Raw(in.Varint()));
   while (!listed.done()) {
@@ -182,8 +183,8 @@ void HopFields::TimeSegments() {
 }
 
 void HopFields::Write(WireWriter& out) const {
-  size_t most = 128 + references.size() + client.size() + counts.size() + extras.size() +
-                segments.size() + 10 * durations.size();
+  size_t most = 128 + stream.size() + references.size() + client.size() + counts.size() +
+                extras.size() + segments.size() + 10 * durations.size();
   for (const Range& range : ranges) most += 42 + range.remark.size() + range.server.size();
   WireCursor to = out.Open(most);
   char* const whole = to.BeginString();
@@ -192,6 +193,7 @@ void HopFields::Write(WireWriter& out) const {
   to.Fixed(link.connection);
   to.Fixed(link.position);
   to.Fixed(checksum);
+  to.Raw(stream);
   char* const listed = to.BeginString();
   for (const Range& range : ranges) {
     to.Fixed(range.link.connection);

@@ -44,6 +44,7 @@ struct HopFields {
   std::string_view references;
   Link link;
   uint64_t checksum = 0;
+  std::string_view stream;  // The link's, with its length, if it has one.
   std::vector<Range> ranges;
   uint8_t bits = 0;
   uint32_t start = 0;

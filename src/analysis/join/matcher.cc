@@ -49,9 +49,9 @@ void Matcher::AddResidue(const Residue& residue) {
 
 std::vector<Root> Matcher::FindRoots(const Run& run) {
   if (frontier_ == INT64_MIN) LoadResidues();
-  for (Shelf& shelf : shelves_) {
-    shelves_by_window_.emplace(shelf.window, &shelf);
-    for (HeldHop& held : shelf.hops) {
+  for (WindowKeys& keys : windows_) {
+    keys_by_window_.emplace(keys.window, &keys);
+    for (HeldHop& held : keys.hops) {
       if (held.fate.undecided()) undecided_.push_back(&held);
     }
   }
@@ -80,7 +80,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
 void Matcher::LoadResidues() {
   callers_.Load(std::exchange(residue_, {}));
   for (auto& [window, buffers] : std::exchange(waiting_, {})) {
-    for (HeldHop& held : Shelve(window, std::move(buffers)).hops) {
+    for (HeldHop& held : AddKeys(window, std::move(buffers)).hops) {
       // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
       const Fate* marked = MarkOf(held);
       held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
@@ -94,38 +94,38 @@ const Fate* Matcher::MarkOf(const HeldHop& held) const {
   return mark == marks_.end() ? nullptr : &mark->second;
 }
 
-Matcher::Shelf& Matcher::Shelve(Window window, std::vector<Bytes> buffers) {
-  Shelf& shelf = shelves_.emplace_back(Shelf{window, std::move(buffers)});
-  std::vector<Share>& shares = shelf.shares;
+Matcher::WindowKeys& Matcher::AddKeys(Window window, std::vector<Bytes> buffers) {
+  WindowKeys& keys = windows_.emplace_back(WindowKeys{window, std::move(buffers)});
+  std::vector<Share>& shares = keys.shares;
   size_t bytes = 0;
-  for (const Bytes& buffer : shelf.buffers) {
+  for (const Bytes& buffer : keys.buffers) {
     bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
     bytes += shares.back().guards.size();
-    shelf.lots.push_back({shares.back().origin, window});
+    keys.lots.push_back({shares.back().origin, window});
   }
-  shelf.hops.reserve(bytes / kLeastKeyBytes);
+  keys.hops.reserve(bytes / kLeastKeyBytes);
   for (size_t i = 0; i < shares.size(); ++i) {
     HopKey key;
     for (WireReader in(shares[i].keys); !in.done();) {
       key.ReadNext(in);
-      (key.open() ? shelf.open_hops : shelf.hops).emplace_back() = {key, &shelf.lots[i]};
+      (key.open() ? keys.open_hops : keys.hops).emplace_back() = {key, &keys.lots[i]};
     }
     for (WireReader in(shares[i].guards); !in.done();) {
       key.ReadGuard(in);
-      shelf.hops.emplace_back() = {key, &shelf.lots[i]};
+      keys.hops.emplace_back() = {key, &keys.lots[i]};
     }
   }
-  std::ranges::sort(shelf.open_hops, {}, LinkOrder);
-  return shelf;
+  std::ranges::sort(keys.open_hops, {}, LinkOrder);
+  return keys;
 }
 
 void Matcher::Read(Window window, std::vector<Bytes> buffers) {
-  Shelf& shelf = Shelve(window, std::move(buffers));
-  shelves_by_window_.emplace(window, &shelf);
+  WindowKeys& keys = AddKeys(window, std::move(buffers));
+  keys_by_window_.emplace(window, &keys);
   std::vector<Cover> covers;
-  covers.reserve(shelf.hops.size());
+  covers.reserve(keys.hops.size());
   std::vector<Probe> probes;
-  for (const Share& share : shelf.shares) {
+  for (const Share& share : keys.shares) {
     for (const uint64_t server : share.servers) servers_.Add({server, window});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     for (WireReader in(share.calls); !in.done();) {
@@ -133,7 +133,7 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
       AddCovers(call, IdOf(call, window), window, covers);
     }
   }
-  FindAliases(shelf, probes);
+  FindAliases(keys, probes);
 
   callers_.Retire(window - 1, {});
   const CoverIndex& calls = callers_.Add(window, covers);
@@ -143,29 +143,29 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
     if (held->key.guard() && held->fate.state != Fate::kPending) throw Contradiction();
     return held->fate.state == Fate::kChild;
   });
-  MatchNewHops(shelf);
-  callers_.Retire(window, shelf.open_hops);
+  MatchNewHops(keys);
+  callers_.Retire(window, keys.open_hops);
 }
 
 // It reads one window alone, so that reading it again after a restart finds the same.
-void Matcher::FindAliases(const Shelf& shelf, const std::vector<Probe>& probes) {
+void Matcher::FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes) {
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> unknown;
   for (const Probe& probe : probes) {
-    if (!servers_.SeenIn({probe.server, shelf.window})) {
+    if (!servers_.SeenIn({probe.server, keys.window})) {
       unknown[probe.connection].push_back(probe.server);
     }
   }
-  for (auto held = shelf.hops.begin(); held != shelf.hops.end() && !unknown.empty(); ++held) {
+  for (auto held = keys.hops.begin(); held != keys.hops.end() && !unknown.empty(); ++held) {
     const auto served = unknown.extract(held->key.link.connection);
     if (served.empty()) continue;
     for (const uint64_t server : served.mapped()) {
-      if (servers_.Add({server, shelf.window})) aliases_.push_back({server, shelf.window});
+      if (servers_.Add({server, keys.window})) aliases_.push_back({server, keys.window});
     }
   }
 }
 
-void Matcher::MatchNewHops(Shelf& shelf) {
-  for (HeldHop& held : shelf.hops) {
+void Matcher::MatchNewHops(WindowKeys& keys) {
+  for (HeldHop& held : keys.hops) {
     const Fate* marked = MarkOf(held);
     held.fate = marked != nullptr ? *marked : callers_.Match(held.key.link);
     if (held.key.guard() && held.fate.state != Fate::kPending) throw Contradiction();
@@ -229,10 +229,10 @@ void Matcher::Shed(Window window, std::vector<Root>& roots) {
 }
 
 CoverIndex Matcher::OpenCalls(Window window) const {
-  const Shelf* shelf = ShelfOf(window);
-  if (shelf == nullptr) return {};
+  const WindowKeys* keys = KeysOf(window);
+  if (keys == nullptr) return {};
   std::vector<Cover> covers;
-  for (const Share& share : shelf->shares) {
+  for (const Share& share : keys->shares) {
     for (WireReader in(share.open_calls); !in.done();) {
       AddCovers(CallRange::Decode(in), kAmbiguousCall, window, covers);
     }
@@ -240,18 +240,18 @@ CoverIndex Matcher::OpenCalls(Window window) const {
   return CoverIndex(covers);
 }
 
-const Matcher::Shelf* Matcher::ShelfOf(Window window) const {
-  const auto found = shelves_by_window_.find(window);
-  return found == shelves_by_window_.end() ? nullptr : found->second;
+const Matcher::WindowKeys* Matcher::KeysOf(Window window) const {
+  const auto found = keys_by_window_.find(window);
+  return found == keys_by_window_.end() ? nullptr : found->second;
 }
 
 Buckets<Matcher::Child> Matcher::Children() {
   std::vector<Child> children;
   size_t hops = 0;
-  for (const Shelf& shelf : shelves_) hops += shelf.hops.size();
+  for (const WindowKeys& keys : windows_) hops += keys.hops.size();
   children.reserve(hops);
-  for (Shelf& shelf : shelves_) {
-    for (HeldHop& held : shelf.hops) {
+  for (WindowKeys& keys : windows_) {
+    for (HeldHop& held : keys.hops) {
       if (held.fate.state == Fate::kChild) children.emplace_back() = {held.fate.parent, &held};
     }
   }
@@ -259,9 +259,9 @@ Buckets<Matcher::Child> Matcher::Children() {
 }
 
 const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const {
-  const Shelf* shelf = ShelfOf(window);
-  if (shelf == nullptr) return nullptr;
-  const std::vector<HeldHop>& open = shelf->open_hops;
+  const WindowKeys* keys = KeysOf(window);
+  if (keys == nullptr) return nullptr;
+  const std::vector<HeldHop>& open = keys->open_hops;
   if (call.link.stream != 0) {
     auto held = std::ranges::lower_bound(open, OrderOf({call.link.connection}), {}, LinkOrder);
     for (; held != open.end() && held->key.link.connection == call.link.connection; ++held) {
@@ -282,11 +282,11 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
 }
 
 void Matcher::CheckUntraced(const Run& run) const {
-  for (const Shelf& shelf : shelves_) {
-    if (!run.Reaches(shelf.window)) continue;
-    for (const Share& share : shelf.shares) {
+  for (const WindowKeys& keys : windows_) {
+    if (!run.Reaches(keys.window)) continue;
+    for (const Share& share : keys.shares) {
       for (WireReader in(share.untraced); !in.done();) {
-        if (servers_.Contains(in.Fixed<uint64_t>(), shelf.window, run.Visible(shelf.window))) {
+        if (servers_.Contains(in.Fixed<uint64_t>(), keys.window, run.Visible(keys.window))) {
           throw Contradiction();
         }
       }
@@ -295,10 +295,10 @@ void Matcher::CheckUntraced(const Run& run) const {
 }
 
 void Matcher::Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const {
-  for (const Shelf& shelf : shelves_) {
-    if (shelf.window != run.Booking(shelf.window)) continue;
-    RemainderWriter& remainder = pieces[shelf.window].remainder();
-    for (const Share& share : shelf.shares) {
+  for (const WindowKeys& keys : windows_) {
+    if (keys.window != run.Booking(keys.window)) continue;
+    RemainderWriter& remainder = pieces[keys.window].remainder();
+    for (const Share& share : keys.shares) {
       remainder.probes.Raw(share.probes);
       remainder.open_calls.Raw(share.open_calls);
     }
@@ -310,43 +310,43 @@ void Matcher::Leave(const Run& run, bool with_servers, PieceBuilders& pieces) co
 }
 
 void Matcher::Close(const Run& run) {
-  for (Shelf& shelf : shelves_) {
-    if (!run.Reaches(shelf.window)) continue;
-    const bool expired = run.Reaches(shelf.window + kHorizonWindows);
-    const size_t gone = std::erase_if(shelf.hops, [&](const HeldHop& held) {
+  for (WindowKeys& keys : windows_) {
+    if (!run.Reaches(keys.window)) continue;
+    const bool expired = run.Reaches(keys.window + kHorizonWindows);
+    const size_t gone = std::erase_if(keys.hops, [&](const HeldHop& held) {
       return expired || held.fate.state == Fate::kSettled;
     });
-    if (gone > 0 || shelf.window >= frontier_) Compact(shelf);
+    if (gone > 0 || keys.window >= frontier_) Compact(keys);
   }
-  std::erase_if(shelves_, [&](const Shelf& shelf) {
-    return run.Reaches(shelf.window) && shelf.hops.empty();
+  std::erase_if(windows_, [&](const WindowKeys& keys) {
+    return run.Reaches(keys.window) && keys.hops.empty();
   });
-  shelves_by_window_.clear();
+  keys_by_window_.clear();
   frontier_ = run.windows.end;
 }
 
 // A few waiting hops must not keep all the bytes of their window alive.
-void Matcher::Compact(Shelf& shelf) {
-  shelf.open_hops = std::vector<HeldHop>();
-  shelf.shares = std::vector<Share>();
+void Matcher::Compact(WindowKeys& keys) {
+  keys.open_hops = std::vector<HeldHop>();
+  keys.shares = std::vector<Share>();
   std::string calls;
-  for (const HeldHop& held : shelf.hops) calls += held.key.calls;
-  shelf.buffers = {Bytes(std::move(calls))};
-  WireReader in(shelf.buffers.front().view());
-  for (HeldHop& held : shelf.hops) held.key.calls = in.Raw(held.key.calls.size());
-  shelf.hops.shrink_to_fit();
+  for (const HeldHop& held : keys.hops) calls += held.key.calls;
+  keys.buffers = {Bytes(std::move(calls))};
+  WireReader in(keys.buffers.front().view());
+  for (HeldHop& held : keys.hops) held.key.calls = in.Raw(held.key.calls.size());
+  keys.hops.shrink_to_fit();
 }
 
 Residue Matcher::Save() const {
   Residue residue;
-  for (const Shelf& shelf : shelves_) {
-    for (const HeldHop& held : shelf.hops) {
+  for (const WindowKeys& keys : windows_) {
+    for (const HeldHop& held : keys.hops) {
       const Fate& fate = held.fate;
       // Reading a later window again repeats whatever its own and later calls decided.
       const bool repeats = fate.state == Fate::kPending ||
                            (fate.state == Fate::kChild && fate.parent_window >= frontier_);
-      if (shelf.window < frontier_ || !repeats) {
-        residue.marks.push_back({held.key.link, shelf.window, fate});
+      if (keys.window < frontier_ || !repeats) {
+        residue.marks.push_back({held.key.link, keys.window, fate});
       }
     }
   }
@@ -355,7 +355,7 @@ Residue Matcher::Save() const {
   return residue;
 }
 
-bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && shelves_.empty(); }
+bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && windows_.empty(); }
 
 size_t Matcher::MemoryBytes() const {
   size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes();
@@ -364,9 +364,9 @@ size_t Matcher::MemoryBytes() const {
   };
   for (const auto& [window, shares] : waiting_) add(shares);
   for (const auto& [window, shares] : unread_) add(shares);
-  for (const Shelf& shelf : shelves_) {
-    add(shelf.buffers);
-    bytes += shelf.hops.capacity() * sizeof(HeldHop);
+  for (const WindowKeys& keys : windows_) {
+    add(keys.buffers);
+    bytes += keys.hops.capacity() * sizeof(HeldHop);
   }
   return bytes;
 }

@@ -68,7 +68,7 @@ class Matcher {
 
  private:
   // The records of one window.
-  struct Shelf {
+  struct WindowKeys {
     Window window = 0;
     std::vector<Bytes> buffers;
     std::vector<Lot> lots;  // One for each share.
@@ -78,16 +78,16 @@ class Matcher {
   };
 
   void LoadResidues();
-  Shelf& Shelve(Window window, std::vector<Bytes> buffers);
+  WindowKeys& AddKeys(Window window, std::vector<Bytes> buffers);
   void Read(Window window, std::vector<Bytes> buffers);
   const Fate* MarkOf(const HeldHop& held) const;
-  void FindAliases(const Shelf& shelf, const std::vector<Probe>& probes);
-  void MatchNewHops(Shelf& shelf);
+  void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
+  void MatchNewHops(WindowKeys& keys);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   void Shed(Window window, std::vector<Root>& roots);
   CoverIndex OpenCalls(Window window) const;
-  const Shelf* ShelfOf(Window window) const;
-  static void Compact(Shelf& shelf);
+  const WindowKeys* KeysOf(Window window) const;
+  static void Compact(WindowKeys& keys);
 
   const WaitingLimits limits_;
   std::map<Window, std::vector<Bytes>> unread_;
@@ -97,10 +97,10 @@ class Matcher {
   absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;
 
   Window frontier_ = INT64_MIN;  // Earlier windows are settled.
-  std::list<Shelf> shelves_;
-  std::map<Window, const Shelf*> shelves_by_window_;  // During a run.
-  std::vector<HeldHop*> undecided_;                   // During a run: pending hops and orphans.
-  std::vector<const HeldHop*> settled_before_;        // During a run: ones that were added again.
+  std::list<WindowKeys> windows_;
+  std::map<Window, const WindowKeys*> keys_by_window_;  // During a run.
+  std::vector<HeldHop*> undecided_;                     // During a run: pending hops and orphans.
+  std::vector<const HeldHop*> settled_before_;          // During a run: ones that were added again.
   Callers callers_;
   TracedServers servers_;
   std::vector<SeenServer> aliases_;

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "analysis/join/assembler.h"
-#include "analysis/join/depot.h"
+#include "analysis/join/lot_store.h"
 #include "analysis/join/matcher.h"
 #include "analysis/join/puller.h"
 #include "base/core/error.h"
@@ -11,14 +11,15 @@
 namespace stitch {
 
 struct Partition::State {
-  // Leaves the share's cargo in the depot and its trails with the others, and returns the rest.
+  // Leaves the share's cargo in the store of lots and its trails with the others, and returns the
+  // rest.
   Bytes Unload(Window window, const Bytes& bytes);
 
   size_t index;
   size_t partitions;
   Window lookahead;
   join::Matcher matcher;
-  join::Depot depot;
+  join::LotStore lots;
   join::Trails trails;
   join::PieceBuilders pieces;
   std::optional<join::Puller> puller;  // During a run.
@@ -33,7 +34,7 @@ Bytes Partition::State::Unload(Window window, const Bytes& bytes) {
   const join::Share share = join::Share::Decode(bytes.view());
   if (share.origin.home >= partitions) throw Error("a share is from a partition that is not there");
   if (!share.trails.empty()) trails.Add(window, Bytes(std::string(share.trails)));
-  if (!share.cargo.empty()) depot.Add(window, share.origin.lot, bytes.Share(share.cargo));
+  if (!share.cargo.empty()) lots.Add(window, share.origin.lot, bytes.Share(share.cargo));
   return bytes.Share(bytes.view().substr(0, bytes.size() - share.cargo.size()));
 }
 
@@ -55,7 +56,7 @@ Partition::Outbox Partition::Begin(WindowRange windows, bool everything) {
   STITCH_CHECK(!state.puller && windows.begin < windows.end);
   const join::Run run{windows, state.lookahead, everything};
   return state.puller
-      .emplace(state.index, state.partitions, run, state.matcher, state.depot, state.trails,
+      .emplace(state.index, state.partitions, run, state.matcher, state.lots, state.trails,
                state.pieces)
       .Begin();
 }
@@ -76,7 +77,7 @@ std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearn
   if (run.provisional()) state.matcher.Leave(run, state.index == 0, state.pieces);
   // These come first, so that the requests are put together in the memory that they free.
   state.matcher.Close(run);
-  state.depot.Close(run, state.pieces);
+  state.lots.Close(run, state.pieces);
   state.trails.Close(run, state.pieces);
   join::TracedServers& servers = state.matcher.servers();
   for (auto& [window, some] : parcels) {
@@ -89,7 +90,7 @@ std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearn
 Bytes Partition::Residue() const {
   STITCH_CHECK(!state_->puller);
   join::Residue residue = state_->matcher.Save();
-  state_->depot.Save(residue);
+  state_->lots.Save(residue);
   state_->trails.Save(residue);
   // Every partition knows the same servers.
   if (state_->index != 0) residue.servers.clear();
@@ -97,12 +98,12 @@ Bytes Partition::Residue() const {
 }
 
 bool Partition::idle() const {
-  return state_->matcher.idle() && state_->depot.idle() && state_->trails.idle();
+  return state_->matcher.idle() && state_->lots.idle() && state_->trails.idle();
 }
 
 size_t Partition::MemoryBytes() const {
-  return state_->matcher.MemoryBytes() + state_->depot.MemoryBytes() +
-         state_->trails.MemoryBytes() + (state_->puller ? state_->puller->MemoryBytes() : 0);
+  return state_->matcher.MemoryBytes() + state_->lots.MemoryBytes() + state_->trails.MemoryBytes() +
+         (state_->puller ? state_->puller->MemoryBytes() : 0);
 }
 
 }  // namespace stitch

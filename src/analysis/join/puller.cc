@@ -13,12 +13,12 @@ constexpr size_t kBatch = 16;
 
 }  // namespace
 
-Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, Depot& depot,
+Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, LotStore& lots,
                Trails& trails, PieceBuilders& pieces)
     : index_(index),
       run_(run),
       matcher_(matcher),
-      depot_(depot),
+      lots_(lots),
       trails_(trails),
       pieces_(pieces),
       outbox_(partitions, MessageWriter(run)) {}
@@ -92,7 +92,7 @@ void Puller::AskForTrails(std::string_view ranges, RootPlace root, Window window
 }
 
 void Puller::Send(const Fetch& fetch, uint32_t home) {
-  home == index_ ? depot_.Take(fetch, pieces_) : outbox_[home].Add(fetch);
+  home == index_ ? lots_.Take(fetch, pieces_) : outbox_[home].Add(fetch);
 }
 
 // A pull costs four cache misses, one after the other. A batch of pulls has them side by side.
@@ -158,16 +158,16 @@ Partition::Outbox Puller::EndRound() {
       Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
     }
   }
-  for (const Fetch& fetch : mail_.fetches) depot_.Take(fetch, pieces_);
+  for (const Fetch& fetch : mail_.fetches) lots_.Take(fetch, pieces_);
   mail_.fetches.clear();
-  depot_.Pack(outbox_.size());
+  lots_.Pack(outbox_.size());
 
   const std::vector<SeenServer> aliases = matcher_.TakeAliases();
   Partition::Outbox outbox;
   for (size_t to = 0; to < outbox_.size(); ++to) {
     parcels_.Clear();
     ParcelWriter writer(run_, parcels_);
-    depot_.Ship(to, writer);
+    lots_.Ship(to, writer);
     trails_.Ship(to, writer);
     writer.End();
     outbox.asks |= outbox_[to].asks();

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "analysis/join/depot.h"
+#include "analysis/join/lot_store.h"
 #include "analysis/join/matcher.h"
 #include "analysis/join/message.h"
 #include "analysis/join/partition.h"
@@ -20,7 +20,7 @@ namespace stitch::join {
 // order. Damaged messages make it throw Error.
 class Puller {
  public:
-  Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, Depot& depot,
+  Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, LotStore& lots,
          Trails& trails, PieceBuilders& pieces);
 
   Partition::Outbox Begin();
@@ -45,7 +45,7 @@ class Puller {
   const uint32_t index_;
   const Run run_;
   Matcher& matcher_;
-  Depot& depot_;
+  LotStore& lots_;
   Trails& trails_;
   PieceBuilders& pieces_;
   Buckets<Matcher::Child> children_;

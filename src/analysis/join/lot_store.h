@@ -17,7 +17,7 @@ namespace stitch::join {
 
 // The lots that one partition is the home of. It keeps each hop until the partition that matched it
 // says where it goes, or until the horizon.
-class Depot {
+class LotStore {
  public:
   // These throw Error.
   void Add(Window window, uint64_t lot, Bytes cargo);
@@ -32,7 +32,7 @@ class Depot {
   // After Close. The residue is valid until the next change.
   void Save(Residue& residue) const;
 
-  bool idle() const { return stocks_.empty(); }
+  bool idle() const { return lots_.empty(); }
   size_t MemoryBytes() const;
 
  private:
@@ -49,7 +49,7 @@ class Depot {
     Window window = 0;
     uint64_t tag = 0;
   };
-  struct Stock {
+  struct StoredLot {
     void Load(Bytes bytes);
     Slot& Find(uint32_t id);
 
@@ -61,13 +61,13 @@ class Depot {
     std::optional<Buckets<Order>> packed;  // By partition.
     bool closed = false;
   };
-  using Stocks = std::map<std::pair<Window, uint64_t>, Stock>;
+  using StoredLots = std::map<std::pair<Window, uint64_t>, StoredLot>;
 
-  static void Leave(const Stock& stock, RemainderWriter& remainder);
-  Stock& StockOf(const Fetch& fetch);
+  static void Leave(const StoredLot& stored, RemainderWriter& remainder);
+  StoredLot& LotOf(const Fetch& fetch);
 
-  Stocks stocks_;
-  Stocks::value_type* latest_ = nullptr;  // Fetches come in runs for one lot.
+  StoredLots lots_;
+  StoredLots::value_type* latest_ = nullptr;  // Fetches come in runs for one lot.
 };
 
 }  // namespace stitch::join

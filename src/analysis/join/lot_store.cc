@@ -1,4 +1,4 @@
-#include "analysis/join/depot.h"
+#include "analysis/join/lot_store.h"
 
 #include <algorithm>
 
@@ -15,7 +15,7 @@ constexpr size_t kHopsAhead = 6;
 
 }  // namespace
 
-void Depot::Stock::Load(Bytes bytes) {
+void LotStore::StoredLot::Load(Bytes bytes) {
   bundles = std::move(bytes);
   reader = {};
   slots = std::vector<Slot>();
@@ -27,7 +27,7 @@ void Depot::Stock::Load(Bytes bytes) {
   });
 }
 
-Depot::Slot& Depot::Stock::Find(uint32_t id) {
+LotStore::Slot& LotStore::StoredLot::Find(uint32_t id) {
   const bool whole = !slots.empty() && slots.back().id == slots.size();
   if (whole && id - 1 < slots.size()) return slots[id - 1];
   const auto found = std::ranges::lower_bound(slots, id, {}, &Slot::id);
@@ -35,8 +35,8 @@ Depot::Slot& Depot::Stock::Find(uint32_t id) {
   return *found;
 }
 
-void Depot::Add(Window window, uint64_t lot, Bytes cargo) {
-  const auto [at, added] = stocks_.try_emplace({window, lot});
+void LotStore::Add(Window window, uint64_t lot, Bytes cargo) {
+  const auto [at, added] = lots_.try_emplace({window, lot});
   if (!added) throw Error("a join partition was given a lot twice");
   WireReader in(cargo.view());
   at->second.ledger = DecodeLedger(in);
@@ -44,19 +44,19 @@ void Depot::Add(Window window, uint64_t lot, Bytes cargo) {
   at->second.orders.reserve(at->second.slots.size());
 }
 
-Depot::Stock& Depot::StockOf(const Fetch& fetch) {
+LotStore::StoredLot& LotStore::LotOf(const Fetch& fetch) {
   const std::pair name(fetch.context.hop_window, fetch.context.lot);
   if (latest_ == nullptr || latest_->first != name) {
-    const auto found = stocks_.find(name);
-    if (found == stocks_.end()) NotHere();
+    const auto found = lots_.find(name);
+    if (found == lots_.end()) NotHere();
     latest_ = &*found;
   }
   return latest_->second;
 }
 
-void Depot::Take(const Fetch& fetch, PieceBuilders& pieces) {
-  Stock& stock = StockOf(fetch);
-  Slot& slot = stock.Find(fetch.hop);
+void LotStore::Take(const Fetch& fetch, PieceBuilders& pieces) {
+  StoredLot& stored = LotOf(fetch);
+  Slot& slot = stored.Find(fetch.hop);
   const Purpose purpose = fetch.context.purpose;
   if (purpose == kDrop || IsBooking(purpose)) {
     slot.taken = true;
@@ -64,34 +64,35 @@ void Depot::Take(const Fetch& fetch, PieceBuilders& pieces) {
     return;
   }
   const Role role = purpose == kRoot ? Role::kRoot : purpose == kOpen ? Role::kOpen : Role::kCallee;
-  stock.orders.emplace_back() = {static_cast<uint32_t>(&slot - stock.slots.data()),
-                                 fetch.root.partition, fetch.context.window,
-                                 TagOf(fetch.root.index, role)};
+  stored.orders.emplace_back() = {static_cast<uint32_t>(&slot - stored.slots.data()),
+                                  fetch.root.partition, fetch.context.window,
+                                  TagOf(fetch.root.index, role)};
 }
 
 // In the order of a lot, each host's labels are sent once, and memory is read front to back.
-void Depot::Pack(size_t partitions) {
-  for (auto& [name, stock] : stocks_) {
-    stock.packed.reset();
-    if (stock.orders.empty()) continue;
-    const Buckets<Order> in_order(stock.orders, stock.slots.size(),
+void LotStore::Pack(size_t partitions) {
+  for (auto& [name, stored] : lots_) {
+    stored.packed.reset();
+    if (stored.orders.empty()) continue;
+    const Buckets<Order> in_order(stored.orders, stored.slots.size(),
                                   [](const Order& order) { return order.slot; });
-    stock.packed.emplace(in_order.items(), partitions, [](const Order& order) { return order.to; });
-    stock.orders.clear();
+    stored.packed.emplace(in_order.items(), partitions,
+                          [](const Order& order) { return order.to; });
+    stored.orders.clear();
   }
 }
 
-void Depot::Ship(size_t to, ParcelWriter& out) {
-  for (auto& [name, stock] : stocks_) {
-    if (!stock.packed) continue;
-    const std::span<Order> orders = (*stock.packed)[to];
+void LotStore::Ship(size_t to, ParcelWriter& out) {
+  for (auto& [name, stored] : lots_) {
+    if (!stored.packed) continue;
+    const std::span<Order> orders = (*stored.packed)[to];
     if (!std::ranges::is_sorted(orders, {}, &Order::window)) {
       std::ranges::sort(orders, {}, [](const Order& order) {
         return std::tuple(order.window, order.slot, order.tag);
       });
     }
     const auto ahead = [&](size_t i) {
-      return &stock.slots[orders[std::min(i, orders.size() - 1)].slot];
+      return &stored.slots[orders[std::min(i, orders.size() - 1)].slot];
     };
     for (size_t i = 0; i < orders.size(); ++i) {
       __builtin_prefetch(ahead(i + 2 * kHopsAhead));
@@ -105,59 +106,59 @@ void Depot::Ship(size_t to, ParcelWriter& out) {
 }
 
 // The root's partition sees to the hops that it has.
-void Depot::Leave(const Stock& stock, RemainderWriter& remainder) {
-  remainder.ledger += stock.ledger;
+void LotStore::Leave(const StoredLot& stored, RemainderWriter& remainder) {
+  remainder.ledger += stored.ledger;
   BundleWriter writer(remainder.bundles);
-  for (const Slot& slot : stock.slots) {
+  for (const Slot& slot : stored.slots) {
     if (slot.open || !slot.at_root) writer.Add(slot.hop, slot.open ? 1 : 0);
   }
   writer.End();
 }
 
-void Depot::Close(const Run& run, PieceBuilders& pieces) {
+void LotStore::Close(const Run& run, PieceBuilders& pieces) {
   latest_ = nullptr;
-  for (auto at = stocks_.begin(); at != stocks_.end() && run.Reaches(at->first.first);) {
+  for (auto at = lots_.begin(); at != lots_.end() && run.Reaches(at->first.first);) {
     const Window window = at->first.first;
-    Stock& stock = at->second;
+    StoredLot& stored = at->second;
     if (run.provisional() && window == run.Booking(window))
-      Leave(stock, pieces[window].remainder());
-    if (stock.ledger != Ledger()) {
-      pieces[run.Booking(window)].ledger() += std::exchange(stock.ledger, {});
+      Leave(stored, pieces[window].remainder());
+    if (stored.ledger != Ledger()) {
+      pieces[run.Booking(window)].ledger() += std::exchange(stored.ledger, {});
     }
     const Window expiry = window + kHorizonWindows;
-    const size_t gone = std::erase_if(stock.slots, [&](const Slot& slot) {
+    const size_t gone = std::erase_if(stored.slots, [&](const Slot& slot) {
       if (slot.open) pieces[run.Booking(window)].AddOpenHop(slot.hop);
       if (slot.open || slot.taken) return true;
       if (run.Reaches(expiry)) pieces[run.Booking(expiry)].Book(slot.hop, Unmatched::kOverLimit);
       return run.Reaches(expiry);
     });
-    if (gone > 0 && !stock.slots.empty()) {
+    if (gone > 0 && !stored.slots.empty()) {
       WireWriter bundles;
       BundleWriter waiting(bundles);
-      for (uint32_t previous = 0; const Slot& slot : stock.slots) {
+      for (uint32_t previous = 0; const Slot& slot : stored.slots) {
         waiting.Add(slot.hop, LotTag::OfClosed(slot.id, std::exchange(previous, slot.id)));
       }
       waiting.End();
-      stock.Load(Bytes(std::string(bundles.view())));
+      stored.Load(Bytes(std::string(bundles.view())));
     }
-    stock.orders.shrink_to_fit();
-    stock.packed.reset();
-    stock.closed = true;
-    at = stock.slots.empty() ? stocks_.erase(at) : std::next(at);
+    stored.orders.shrink_to_fit();
+    stored.packed.reset();
+    stored.closed = true;
+    at = stored.slots.empty() ? lots_.erase(at) : std::next(at);
   }
 }
 
-void Depot::Save(Residue& residue) const {
-  for (const auto& [name, stock] : stocks_) {
-    if (stock.closed) residue.waiting.push_back({stock.bundles.view(), name.first});
+void LotStore::Save(Residue& residue) const {
+  for (const auto& [name, stored] : lots_) {
+    if (stored.closed) residue.waiting.push_back({stored.bundles.view(), name.first});
   }
 }
 
-size_t Depot::MemoryBytes() const {
+size_t LotStore::MemoryBytes() const {
   size_t bytes = 0;
-  for (const auto& [name, stock] : stocks_) {
-    bytes += stock.bundles.size() + stock.reader.MemoryBytes() +
-             stock.slots.capacity() * sizeof(Slot) + stock.orders.capacity() * sizeof(Order);
+  for (const auto& [name, stored] : lots_) {
+    bytes += stored.bundles.size() + stored.reader.MemoryBytes() +
+             stored.slots.capacity() * sizeof(Slot) + stored.orders.capacity() * sizeof(Order);
   }
   return bytes;
 }
