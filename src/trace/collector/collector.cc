@@ -58,6 +58,15 @@ BatchHeader FirstHeader(const std::string& host) {
           .host = host};
 }
 
+std::string Shortfalls(const Harvest& harvest) {
+  std::string text;
+  if (harvest.unseen != 0)
+    text += fmt::format("; the kernel did not report {} switches or wakes", harvest.unseen);
+  if (harvest.uncopied != 0)
+    text += fmt::format("; {} transfers were not framed (see --ring-size)", harvest.uncopied);
+  return text;
+}
+
 }  // namespace
 
 Collector::Collector(const CollectorOptions& options)
@@ -108,7 +117,7 @@ int Collector::Trace(const BatchSink& sink) {
     Step(batcher);
   }
   batcher.Close();
-  Log("{}: {} events, {} lost", host_, batcher.delivered(), batcher.lost());
+  Log("{}: {} events, {} lost{}", host_, batcher.delivered(), batcher.lost(), Shortfalls(harvest_));
   probe_.reset();
   return *exit_code_;
 }
@@ -150,6 +159,14 @@ bool Collector::FollowCgroup() {
 
 void Collector::ReportLoss(const Batcher& batcher) {
   const BatchHeader& header = batcher.header();
+  constexpr Nanos kShortfallPeriod = 600 * kSecond;
+  if (header.progress >= next_shortfall_report_) {
+    const uint64_t shortfalls = harvest_.unseen + harvest_.uncopied;
+    if (std::exchange(shortfalls_reported_, shortfalls) != shortfalls &&
+        next_shortfall_report_ != 0)
+      Log("{} events so far{}", batcher.delivered(), Shortfalls(harvest_));
+    next_shortfall_report_ = header.progress + kShortfallPeriod;
+  }
   const uint64_t lost = batcher.lost();
   if (lost == loss_reported_ || header.progress < next_loss_report_) return;
   Log("{} events lost so far, {} of them to a full ring (see --ring-size)", lost,

@@ -45,6 +45,8 @@ class Collector {
   Nanos epoch_began_ = 0;
   Nanos next_loss_report_ = 0;
   uint64_t loss_reported_ = 0;
+  Nanos next_shortfall_report_ = 0;
+  uint64_t shortfalls_reported_ = 0;
 };
 
 }  // namespace stitch

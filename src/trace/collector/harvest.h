@@ -20,7 +20,10 @@ struct Harvest {
   // If `hole_end` is not 0, some events between these times are missing. It may pass `progress`.
   Nanos hole_begin = 0;
   Nanos hole_end = 0;
-  bool hurry = false;  // The next poll should come sooner.
+  // Since the start. These leave no hole, and only the log tells of them.
+  uint64_t unseen = 0;    // Switches and wakes at which the kernel ran no program.
+  uint64_t uncopied = 0;  // Transfers that found the ring of excerpts full.
+  bool hurry = false;     // The next poll should come sooner.
 };
 
 }  // namespace stitch

@@ -294,12 +294,14 @@ void Probe::CountLosses(Nanos previous_progress, Harvest& harvest) {
       stand_ins_ = std::async(std::launch::async, &Probe::AttachStandIns, this);
     ++std::atomic_ref(programs_->bss->unseen_calls);
   }
+  harvest.uncopied = 0;
   Counters now{.skipped = SkippedRuns(), .missed_transfers = MissedTransfers()};
   Nanos since = calls == 0 && now.skipped == counted_.skipped ? kNever : previous_progress;
   for (cpu_state& cpu : events_->states()) {
     if (const std::atomic_ref first(cpu.lost_since); first != 0) {
       since = std::min<Nanos>(since, first.exchange(0) + clock_shift_);
     }
+    harvest.uncopied += std::atomic_ref(cpu.excerpts_lost);
     now.ring_full += std::atomic_ref(cpu.ring_full);
     now.table_full += std::atomic_ref(cpu.table_full);
   }

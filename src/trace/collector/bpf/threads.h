@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cgroups.h"
+#include "trace/collector/framing/bpf/copying.h"
 
 // The object that a system call in progress acts on.
 struct target {
@@ -41,6 +42,7 @@ struct thread {
   u64 signature;
   struct target target;
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
+  struct copying copying;
 };
 
 // A thread's state is in the seat that its task's address leads to, which takes no helper call to

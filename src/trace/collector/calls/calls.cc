@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "trace/collector/calls/descriptors.h"
+#include "trace/collector/calls/omissions.h"
 #include "trace/collector/calls/overlaps.h"
 
 namespace stitch {
@@ -14,11 +15,13 @@ class Calls : public Extension {
 
   void Step(Harvest& harvest) override {
     const std::span<Event> events = harvest.events;
+    if (harvest.hole_end != 0) omissions_.Forget(harvest.hole_end);
     overlaps_.Begin(events);
     with_closes_.clear();
     size_t copied = 0;
     for (size_t index = 0; index < events.size(); ++index) {
       Event& event = events[index];
+      harvest.unseen += omissions_.Before(event);
       if (event.type == Type::kEnter) {
         Enter(event);
       } else if (event.type == Type::kExit) {
@@ -62,6 +65,7 @@ class Calls : public Extension {
   }
 
   Descriptors descriptors_;
+  Omissions omissions_;
   Overlaps overlaps_;
   std::vector<Event> with_closes_;
 };

@@ -54,8 +54,9 @@ class Http1 : public OrderedFramer {
  public:
   explicit Http1(Side client) : OrderedFramer(Framing::kHttp1, client) {}
 
-  uint32_t Order(Side /*side*/) const override {
-    return pushing() ? COPY_NOTHING : needs_all() ? COPY_MOST : COPY_HEAD;
+  uint32_t Order(Side side) const override {
+    if (pushing()) return COPY_NOTHING;
+    return needs_all() ? COPY_MOST : scattered_[side] ? COPY_HEAD : COPY_FIRST;
   }
 
  private:
@@ -124,6 +125,7 @@ class Http1 : public OrderedFramer {
     const Transfer& transfer = cursor.transfer();
     cursor.Finish();
     if (direction.message.part == Part::kUntilClose) return true;
+    if (!transfer.pieces.empty() && !transfer.has_tail()) return false;
     const bool last = transfer.EndsWith(transfer.size == 5 ? "0\r\n\r\n" : "\n0\r\n\r\n");
     if (last) return End(direction.message, cursor, report);
     return &direction == &reply_ ? !reply_owed() : reply_owed();
@@ -133,11 +135,16 @@ class Http1 : public OrderedFramer {
     Message& message = direction.message;
     if (message.part == Part::kStartLine && !direction.lines.inside())
       message.position = cursor.position();
+    const Transfer& transfer = cursor.transfer();
+    scattered_[transfer.side] |=
+        message.chunked || cursor.position() - transfer.position >= transfer.head().size();
     std::string_view line;
     const Got got = direction.lines.Next(cursor, line);
     if (got == Got::kPart) return true;
     if (got == Got::kHidden) {
-      if (message.part <= Part::kHeaders) return false;
+      // Without the transfer's tail, the end would pass unseen.
+      if (message.part <= Part::kHeaders || (!transfer.pieces.empty() && !transfer.has_tail()))
+        return false;
       direction.lines = {};
       message.part = Part::kHiddenChunks;
       return true;
@@ -239,6 +246,7 @@ class Http1 : public OrderedFramer {
   Direction request_;
   Direction reply_;
   RequestHead head_;
+  std::array<bool, 2> scattered_{};  // Some line was not in the first buffer of its transfer.
 };
 
 }  // namespace

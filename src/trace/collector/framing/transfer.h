@@ -24,6 +24,9 @@ struct Transfer {
   std::string_view head() const {
     return !pieces.empty() && pieces[0].offset == 0 ? pieces[0].bytes : std::string_view();
   }
+  bool has_tail() const {
+    return !pieces.empty() && pieces.back().offset + pieces.back().bytes.size() == size;
+  }
   bool EndsWith(std::string_view tail) const;
 
   Side side = kIn;

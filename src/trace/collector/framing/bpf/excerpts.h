@@ -18,43 +18,17 @@ struct {
   __uint(max_entries, 1);
 } excerpts SEC(".maps");
 
-struct walk_entry {
-  struct frame_walk walk;
-  u32 position;  // Of the next transfer, if none goes unseen.
-};
-
 // By socket, layer and direction.
 struct {
   __uint(type, BPF_MAP_TYPE_LRU_HASH);
   __uint(max_entries, 1 << 15);
   __type(key, u64);
-  __type(value, struct walk_entry);
+  __type(value, struct frame_walk);
 } frame_walks SEC(".maps");
 
-struct user_span {
-  u64 address;
-  u64 bytes;
-};
-
-enum { SPANS_AT_ONCE = 3, WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
+enum { WALKED_BYTES = 2048, AFTER_SKIP_BYTES = 128, CROWDED_BYTES = 512 };
 
 enum { TLS_DATA_RECORD = 23, HTTP_REPLY = 'H' };  // Their first bytes.
-
-// A transfer that is being copied.
-struct copying {
-  struct user_span spans[SPANS_AT_ONCE];  // The first has the byte at `offset`.
-  u64 vector;                             // Of the spans after those.
-  u32 vector_left;
-  u32 offset;
-  u32 bytes;
-  u32 allowance;  // A walk may go past it.
-  u32 written;
-  u32 last;  // The place of the last excerpt, if `copied`.
-  struct frame_walk walk;
-  bool walking;
-  bool skipped;
-  bool copied;
-};
 
 struct walking {
   struct frame_walk* walk;
@@ -85,10 +59,8 @@ static long walk_frame(u32 index, struct walking* walking) {
 }
 
 // Returns false if the bytes from `at` to `end` of the ring are no HTTP/2.
-__noinline int walk_excerpt(struct frame_walk* walk, u32 at, u32 end) {
-  u32 index = this_ring();
-  struct walking walking = {walk, bpf_map_lookup_elem(&excerpts, &index), at, end};
-  if (!walk || !walking.ring) return false;
+static __always_inline bool walk_excerpt(struct frame_walk* walk, u8* ring, u32 at, u32 end) {
+  struct walking walking = {walk, ring, at, end};
   bpf_loop(WALKED_BYTES / H2_HEADER_BYTES + 2, walk_frame, &walking, 0);
   return !walking.failed;
 }
@@ -149,7 +121,7 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
   advance(copying, bytes);
   at += sizeof(*excerpt);
   if (!copying->walking) return true;
-  copying->walking = walk_excerpt(&copying->walk, at, at + bytes);
+  copying->walking = walk_excerpt(&copying->walk, ring, at, at + bytes);
   // A short connection is over before its orders come, so these two are spared here.
   if (!copying->walking && (ring[at] == TLS_DATA_RECORD || ring[at] == HTTP_REPLY))
     copying->allowance = 2 * HEAD_BYTES;
@@ -157,8 +129,8 @@ static __always_inline bool copy_excerpt(struct copying* copying, u64 bytes) {
 }
 
 // Returns whether there is more to do.
-static __always_inline bool copy_step(struct copying* copying) {
-  if (copying->spans[0].bytes == 0 && !next_span(copying)) return false;
+__noinline int copy_further(struct copying* copying) {
+  if (!copying || (copying->spans[0].bytes == 0 && !next_span(copying))) return false;
   u32 rest = copying->bytes - copying->offset;
   u32 bytes = copying->spans[0].bytes < rest ? copying->spans[0].bytes : rest;
   if (bytes == 0) return true;
@@ -181,8 +153,6 @@ static __always_inline bool copy_step(struct copying* copying) {
   return copying->offset < copying->bytes;
 }
 
-__noinline int copy_further(struct copying* copying) { return copying && copy_step(copying); }
-
 static long copy_in_loop(u32 index, struct copying** copying) {
   return stop_unless(copy_further(*copying));
 }
@@ -197,21 +167,23 @@ static __always_inline bool pass_unseen(struct frame_walk* walk, u32 bytes) {
 // A walk that has lost its place tries the start of each transfer.
 __noinline int copy_frames(struct copying* copying, u64 key, u32 position, u32 positioned) {
   if (!copying) return 0;
-  struct walk_entry* entry = bpf_map_lookup_elem(&frame_walks, &key);
-  if (entry) copying->walk = entry->walk;
-  if (entry && positioned && !pass_unseen(&copying->walk, position - entry->position))
-    copying->walk = (struct frame_walk){};
+  struct frame_walk* walk = &copying->walk;
+  struct frame_walk* kept = bpf_map_lookup_elem(&frame_walks, &key);
+  if (kept) *walk = *kept;
+  if (kept && positioned && !pass_unseen(walk, position - kept->position))
+    *walk = (struct frame_walk){};
   copying->walking = true;
   struct copying* held = copying;
   if (copy_further(copying)) bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
-  struct walk_entry next = {copying->walk, position + copying->bytes};
-  if (!copying->walking || !pass_unseen(&next.walk, copying->bytes - copying->offset))
-    next.walk = (struct frame_walk){};
-  if (entry) {
-    *entry = next;
-  } else if (next.walk.trust || next.walk.have) {
-    bpf_map_update_elem(&frame_walks, &key, &next, BPF_ANY);
+  if (!copying->walking || !pass_unseen(walk, copying->bytes - copying->offset))
+    *walk = (struct frame_walk){};
+  walk->position = position + copying->bytes;
+  if (!kept && (walk->trust || walk->have)) {
+    static const struct frame_walk blank;  // Linux 6.1 takes no value from an argument's memory.
+    bpf_map_update_elem(&frame_walks, &key, &blank, BPF_ANY);
+    kept = bpf_map_lookup_elem(&frame_walks, &key);
   }
+  if (kept) *kept = *walk;
   return 0;
 }
 
@@ -221,12 +193,18 @@ static __always_inline u32 order_for(u32 socket, u32 shift, u32 bytes) {
   return order == COPY_SHORT && bytes > SHORT_BYTES ? COPY_NOTHING : order;
 }
 
+static __always_inline struct copying* begin_copying(struct thread* thread, u32 bytes) {
+  __builtin_memset(&thread->copying, 0, sizeof(thread->copying));
+  thread->copying.bytes = bytes;
+  return &thread->copying;
+}
+
 static __always_inline void copy_transfer(struct copying* copying, u32 socket, u32 position,
                                           u32 order, u32 shift) {
   copying->allowance = order == COPY_MOST || order == COPY_UNDECIDED ? MOST_BYTES : HEAD_BYTES;
   if (order == COPY_FRAMES || order == COPY_UNDECIDED) {
     copy_frames(copying, (u64)socket << 8 | shift, position, shift < order_shift(true, IN));
-  } else if (copy_step(copying)) {
+  } else if (copy_further(copying) && order != COPY_FIRST) {
     struct copying* held = copying;
     bpf_loop(MOST_COPY_STEPS, copy_in_loop, &held, 0);
   }
@@ -247,15 +225,18 @@ __noinline int excerpt_plaintext(const struct plaintext* text) {
   u32 shift = order_shift(true, text->direction & 1);
   u32 order = order_for(text->socket, shift, text->bytes);
   if (order == COPY_NOTHING) return 0;
-  struct copying copying = {.spans = {{text->address, text->bytes}}, .bytes = text->bytes};
-  copy_transfer(&copying, text->socket, 0, order, shift);
+  struct thread* thread = find_thread(bpf_get_current_task_btf());
+  if (!thread) return 0;
+  struct copying* copying = begin_copying(thread, text->bytes);
+  copying->spans[0] = (struct user_span){text->address, text->bytes};
+  copy_transfer(copying, text->socket, 0, order, shift);
   struct event_record event = {.thread = text->thread,
                                .object = text->socket,
                                .position = text->position,
-                               .value = copying.copied ? copying.last : text->bytes,
+                               .value = copying->copied ? copying->last : text->bytes,
                                .type = EV_FRAME,
                                .op = text->direction == IN ? OP_READ : OP_WRITE,
-                               .flags = EXCERPT_PLAINTEXT | (copying.copied ? 0 : EXCERPT_NONE),
+                               .flags = EXCERPT_PLAINTEXT | (copying->copied ? 0 : EXCERPT_NONE),
                                .syscall = this_ring()};
   emit(&event, true);
   return 0;
@@ -264,32 +245,32 @@ __noinline int excerpt_plaintext(const struct plaintext* text) {
 // The part of struct msghdr from its vector on.
 enum { MESSAGE_VECTOR_AT = 16 };
 
-__noinline int excerpt_call(const struct thread* thread, struct event_record* event,
+__noinline int excerpt_call(struct thread* thread, struct event_record* event,
                             struct call_notes* notes, u32 order) {
   if (!thread || !event || !notes) return 0;
   const struct target* target = &thread->target;
   struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(bpf_get_current_task_btf());
-  struct copying copying = {.bytes = event->value};
+  struct copying* copying = begin_copying(thread, event->value);
   struct user_span given = {regs->si, regs->dx};
   if (thread->buffers == BUFFERS_MESSAGE)
     bpf_probe_read_user(&given, sizeof(given), (void*)(given.address + MESSAGE_VECTOR_AT));
   if (thread->buffers == BUFFERS_ONE) {
-    copying.spans[0] = given;
+    copying->spans[0] = given;
   } else if (thread->buffers != BUFFERS_NONE) {
-    copying.vector = given.address;
-    copying.vector_left = given.bytes;
+    copying->vector = given.address;
+    copying->vector_left = given.bytes;
   }
   if (target->kind == KIND_TCP && target->direction == IN)
-    copying.written = READ(tcp_sock, target->address, write_seq) - target->out_base;
-  copy_transfer(&copying, target->id, event->position, order,
+    copying->written = READ(tcp_sock, target->address, write_seq) - target->out_base;
+  copy_transfer(copying, target->id, event->position, order,
                 order_shift(false, target->direction & 1));
-  event->marks |= copying.copied ? MARK_EXCERPT : MARK_NO_EXCERPT;
-  notes->excerpt = copying.last;
+  event->marks |= copying->copied ? MARK_EXCERPT : MARK_NO_EXCERPT;
+  notes->excerpt = copying->last;
   return 0;
 }
 
 // The kernel's own TLS puts other bytes on the wire than those of the call.
-static __always_inline void excerpt_exit(const struct thread* thread, struct event_record* exit,
+static __always_inline void excerpt_exit(struct thread* thread, struct event_record* exit,
                                          struct call_notes* notes) {
   const struct target* target = &thread->target;
   if (!excerpt_mask || !target->id || !target->moves || target->kind > KIND_UNIX ||

@@ -29,9 +29,10 @@ struct frame_walk {
   __u32 stream;
   __u8 type;
   __u8 flags;
-  __u8 have;   // Bytes of the next header.
-  __u8 trust;  // Up to H2_TRUSTED.
-  __u32 left;  // Of the payload.
+  __u8 have;       // Bytes of the next header.
+  __u8 trust;      // Up to H2_TRUSTED.
+  __u32 left;      // Of the payload.
+  __u32 position;  // In the kernel: of the next transfer, if none goes unseen.
 };
 
 // How much a header adds to the trust in a walk, or 0 if it cannot be one. Frames of a fixed form

@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include <memory>
+
+#include "trace/collector/bpf/records.h"
+#include "trace/collector/calls/omissions.h"
+#include "trace/collector/calls/overlaps.h"
+
+namespace stitch {
+namespace {
+
+Event Write(Nanos micros, Id thread, uint32_t position, int32_t bytes, uint8_t kind) {
+  return {
+      kSecond + micros * kMicrosecond, thread, 9, position, bytes, Type::kExit, Op::kWrite, kind};
+}
+
+// A letter for each: s for sure and u for unsure.
+std::string Check(std::vector<Event>& events) {
+  const auto overlaps = std::make_unique<Overlaps>();
+  overlaps->Begin(events);
+  for (size_t index = 0; index < events.size(); ++index) overlaps->Check(index);
+  std::string letters;
+  for (const Event& event : events) letters += event.flags == 0 ? 's' : 'u';
+  return letters;
+}
+
+TEST(Overlaps, TcpWritesAreUnsureWhileOneHasNotReturned) {
+  std::vector events = {Write(0, 1, 0, 4, FLAG_TCP),  Write(1, 2, 4, 4, FLAG_TCP),
+                        Write(2, 1, 12, 4, FLAG_TCP), Write(3, 2, 16, 4, FLAG_TCP),
+                        Write(4, 1, 16, 4, FLAG_TCP), Write(5, 1, 20, 4, FLAG_TCP)};
+  EXPECT_EQ(Check(events), "ssuuus");
+}
+
+TEST(Overlaps, BytesThatNoCallMovedAreForgiven) {
+  std::vector events = {Write(0, 1, 0, 4, FLAG_TCP), Write(1, 1, 100, 4, FLAG_TCP),
+                        Write(20'000, 1, 104, 4, FLAG_TCP)};
+  EXPECT_EQ(Check(events), "sus");
+}
+
+TEST(Overlaps, ThePipeWritesThatAnotherThreadMayHavePassedAreUnsure) {
+  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED), Write(500, 1, 4, 4, FLAG_COUNTED),
+                        Write(520, 1, 8, 4, FLAG_COUNTED), Write(522, 2, 12, 4, FLAG_COUNTED),
+                        Write(900, 1, 16, 4, FLAG_COUNTED)};
+  EXPECT_EQ(Check(events), "suuus");
+}
+
+TEST(Overlaps, WritesThroughTheKernelsTlsCoverTheirRecords) {
+  std::vector events = {Write(0, 1, 0, 900, FLAG_TCP), Write(1, 1, 922, 100, FLAG_KERNEL_TLS),
+                        Write(2, 1, 1044, 50, FLAG_KERNEL_TLS)};
+  EXPECT_EQ(Check(events), "sss");
+  EXPECT_EQ(std::pair(events[1].position, events[1].value), std::pair(900U, 122));
+  EXPECT_EQ(std::pair(events[2].position, events[2].value), std::pair(1022U, 72));
+}
+
+int Missing(std::string_view letters) {
+  Omissions omissions;
+  int missing = 0;
+  for (const char letter : letters) {
+    const Type type = letter == 'i'   ? Type::kSwitchIn
+                      : letter == 'w' ? Type::kWake
+                      : letter == 'x' ? Type::kExit
+                                      : Type::kSwitchOut;
+    const Off off = letter == 's' ? Off::kSleeping : Off::kPreempted;
+    missing += omissions.Before({1, 1, 1, 0, 0, type, Op::kOther, static_cast<uint8_t>(off)});
+  }
+  return missing;
+}
+
+// The letters are for a sleep, a preemption, a wake, a switch in and an exit.
+TEST(Omissions, CountsTheSwitchesAndWakesThatMustHaveBeen) {
+  EXPECT_EQ(Missing("piswixpixwsix"), 0);
+  EXPECT_EQ(Missing("pisix"), 1);
+  EXPECT_EQ(Missing("piswx"), 1);
+  EXPECT_EQ(Missing("pisx"), 2);
+}
+
+}  // namespace
+}  // namespace stitch
