@@ -33,3 +33,12 @@ The rounds that had failed passed with the same seeds afterwards, as did 350 fau
   on later code, had no answer older than 2.2 s. The cause is not known. The case now lists the seconds at which answers were stale.
 - The short test once found `audit` differing from `--input`, with the same windows. It had compared as soon as no event was open, which
   is half a second before the last, empty window is sealed and `caught_up` turns true. It now waits for both, and compares as before.
+
+## Separate machines
+
+Four four-core stitchers on VMs of their own took 12 simulated hosts (203 M events) for 170 s. In turn they met: a power
+cut that drops unsynced writes, on one; a partition of one; a power cut on all four; a disk slowed to 20 operations a
+second; a one-way partition; a power cut on the only etcd member; and the destruction of one. Afterwards `audit`, `windows` and `requests`
+from each survivor equalled `--input` byte for byte, and so did all 113,472 sightings of final windows on the way.
+That is one run (913cc6b). [Performance](../docs/performance.md#separate-machines) has the loss of a stitcher under heavy load.
+

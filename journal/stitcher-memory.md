@@ -137,3 +137,20 @@ The hour's soak on tcmalloc failed on a shared machine, with a heap of 33 MB in 
 followed the number of threads: in the last quarter it was 29 MB at 60 threads, 35 at 62 and 40 at 64, and one stitcher fell from 35 to 29 MB as another rose.
 At 61 threads it went from 30 to 33 MB over the hour, which is about the size of the cache of result indexes. That cache fills in an hour, so we take it for the rest,
 without proof. On a machine of its own the soak passed. A run of several hours would settle it.
+
+## A hard cap
+
+In a cgroup of the documented size, 24 hosts of 10,000 threads with 50 calls a request killed a stitcher over and over. Uncapped it peaked at 1,030 MB of 704.
+The budgets held until the slicers gave up all their open requests into one window, and the join of that window took 600 MB by itself.
+
+| Way | Verdict |
+|---|---|
+| More budgets | Every earlier round added some, and the next load found what they missed |
+| tcmalloc's own heap limit | Allocations fail, which is a crash by another name |
+| Large blocks to a file, in `operator new` | Misses small objects, which are most of a slicer |
+| tcmalloc's `SysAllocator`, from a file beyond some size | It sees only growth, so pages that once went to the file would stay there |
+| **Wrapping its three calls for pages** | It sees each page come and go. Only pages beyond the cap are mapped from a file, and only while they are in use |
+
+With that the same load peaked at 593 MB, ended with the same counts, and was never killed in the cgroup. A thread unmaps the file's pages when the resident set nears the
+limit, so they are page cache, like the logs'. Returning every page as it was freed is gone again. The run took 290 s against 176 s, on a machine that was busier too.
+It depends on three symbols of gperftools 2.10; if they change, the link or `Cap` fails.

@@ -79,7 +79,7 @@ def failover(folder: Path, hosts: int) -> Row:
 
 def hold_back(folder: Path, hosts: int, lag: int, seconds: int) -> Row:
     """The late host's last `lag` seconds arrive at once when the load ends."""
-    with Cluster(folder / f"cluster-{lag}") as cluster:
+    with Cluster(folder / f"cluster-{lag}", flags=["--silence-limit=1h"]) as cluster:
         fleet = Fleet(hosts=hosts, seconds=seconds, seed=1)
         load = fleet.stream(cluster, f"--hold-back={lag}")
         end = fleet.start + seconds
@@ -120,7 +120,7 @@ def late_host_full_disk(folder: Path, hosts: int, seconds: int = 40, disk_mb: in
     recordings = folder / "recordings"
     Fleet(hosts=hosts, seconds=seconds, seed=1, start=1767225600).record(recordings)
     late, *others = map(str, sorted(recordings.glob("*.stitch")))
-    with Cluster(folder / "cluster", flags=[f"--disk={disk_mb}M"]) as cluster:
+    with Cluster(folder / "cluster", flags=[f"--disk={disk_mb}M", "--silence-limit=1h"]) as cluster:
 
         def nodes() -> Any:
             return cluster.json("status")["nodes"]

@@ -100,5 +100,25 @@ TEST(Scale, EveryNodeKnowsTheLateHostAndItsTimerOutlivesItsOwner) {
       rig.world.RunUntil([&] { return rig.TenureOf(0).ending() == pb::SILENT; }, 7 * kSecond));
 }
 
+// Takes minutes and gigabytes: run it with --gtest_also_run_disabled_tests.
+TEST(Scale, DISABLED_TenThousandHostsOn128NodesOutliveTheirPlanner) {
+  Rig rig({.nodes = 128, .hosts = 10000, .seconds = 8, .requests_per_second = 1});
+  rig.world.RunFor(2 * kSecond);
+  std::map<std::string, uint64_t> beat_bytes;
+  rig.world.on_call = [&](const auto& from, const auto&, std::string_view method, Message& call) {
+    if (method == "peer.beat") beat_bytes[from] += call.head.size();
+  };
+  rig.world.RunFor(kSecond);
+  rig.world.on_call = nullptr;
+  const uint64_t version = rig.state().version();
+  rig.world.Find(rig.state().members(0).address())->CutPower();
+  const Nanos pause = rig.TimeToResume();
+  EXPECT_LT(pause, 3 * kSecond);
+  fmt::print("a node sends {} bytes of beats a second; failover took {} ms and {} versions\n",
+             beat_bytes[rig.state().members(64).address()], pause / kMillisecond,
+             rig.state().version() - version);
+  EXPECT_TRUE(rig.Finish());
+}
+
 }  // namespace
 }  // namespace stitch
