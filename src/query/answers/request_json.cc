@@ -236,24 +236,25 @@ class RequestWriter {
     std::vector<Step> own = request_.waits;
     std::erase_if(own, [](const Step& wait) { return wait.behind != kNone || wait.duration == 0; });
     json_.Objects("followed", own, [&](const Step& wait) {
-      WriteStep(wait);
+      WriteStep(wait, false);
       json_.Field("ns", wait.duration);
     });
   }
 
-  void WriteStep(const Step& step) {
+  // `open` says that the wait was not followed to a writer, whose host would say more.
+  void WriteStep(const Step& step, bool open = true) {
     const Owner owner = OwnerOfStep(step);
     const Node& node = request_.nodes[step.node];
     WriteOwner(json_, owner, FunctionsOfStep(step));
     json_.Optional("holder_evidence", HolderEvidence(owner, node));
     const uint32_t lead = node.hop.segments[step.segment].lead;
-    if (lead != kNone) Address("awaited", node.hop.leads[lead].peer);
+    if (open && lead != kNone) Address("awaited", node.hop.leads[lead].peer);
   }
 
   // With the edge that leads from the wait to `next`.
   void WriteWait(const Step& wait, const Step& next) {
-    WriteStep(wait);
     const bool written = next.node != wait.node;
+    WriteStep(wait, !written);
     const Segment& segment = request_.nodes[wait.node].hop.segments[wait.segment];
     // A wait with no holder is a loop's, whose wakers were taken to work for this request.
     const Evidence local = segment.holder != kNone ? Evidence::kProven : Evidence::kInferred;

@@ -42,10 +42,13 @@ bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
 
 }  // namespace
 
+bool PathFinder::IsMigrating(const Thread& thread) const {
+  const Process* process = IsTask(thread) ? nullptr : host_.processes.Find(thread.info.process);
+  return process != nullptr && Migrates(*process);
+}
+
 bool PathFinder::IsLoop(const Thread& thread) const {
-  if (IsTask(thread)) return false;
-  const Process* process = host_.processes.Find(thread.info.process);
-  return thread.link.juggles || (process != nullptr && Migrates(*process));
+  return (thread.link.juggles && !IsTask(thread)) || IsMigrating(thread);
 }
 
 // The index, from 1, by which shares refer to a wait. 0 if there are too many.
@@ -192,8 +195,7 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
 bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   if (steps_ <= 0 || to - from < kLongWait || !IsLoop(thread)) return false;
   const Timeline& timeline = thread.sched.timeline;
-  const Process* process = host_.processes.Find(thread.info.process);
-  const bool migrates = process != nullptr && Migrates(*process);
+  const bool migrates = IsMigrating(thread);
   if (!migrates && from < work_->read) return false;
   Nanos woken = 0;
   int spans = 0;
@@ -284,25 +286,40 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
       const Reading* input = FindInput(host_, *thread, {start, end}, acted);
       if (input == nullptr) break;
       // After a call the thread goes on with what it did before. Other input begins new work.
-      const bool call = input->answer && input->thread == thread_ && !IsLoop(*thread);
+      const Object* source = host_.objects.Find(input->socket);
+      const bool call = source != nullptr && !source->info.accepted && input->asked != 0 &&
+                        input->asked < end && input->thread == thread_ && !IsMigrating(*thread);
+      if (call && IsLoop(*thread)) {
+        // So a pooler's queue leads back through the calls that it made on one connection.
+        const Nanos asked = std::max(floor, input->asked);
+        const bool slow = end - asked >= kLongWait;
+        const size_t known = leads_.size();
+        AddOwnWait(asked, end, own, slow ? LeadIndex(*input, end - asked, Evidence::kInferred) : 0);
+        if (leads_.size() > known) AddRivals(*input, end);
+        acted = end = asked;
+        continue;
+      }
       if (call) {
         AddAwaited(begin, end, own, *thread, {start, end});
       } else {
         const Evidence evidence = IsLoop(*thread) ? Evidence::kInferred : Evidence::kProven;
-        Detail detail = {own, 0, LeadIndex(*input, end - floor, evidence)};
-        if (evidence == Evidence::kInferred && detail.lead == leads_.size()) AddRivals(*input, end);
-        if (in_order_) Flush();
-        // The wait that was being followed goes on in the trail of the writer.
-        const uint8_t behind = std::exchange(behind_, 0);
-        if (behind != 0) detail.owner = waits_[behind - 1].owner;
-        AddDetail(floor, end, detail);
-        behind_ = behind;
+        const size_t known = leads_.size();
+        AddOwnWait(floor, end, own, LeadIndex(*input, end - floor, evidence));
+        if (evidence == Evidence::kInferred && leads_.size() > known) AddRivals(*input, end);
         return floor;
       }
     }
     end = begin;
   }
   return end;
+}
+
+// The chain has come to input. The wait that was being followed goes on in the writer's trail.
+void PathFinder::AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead) {
+  if (in_order_ && lead != 0) Flush();
+  const uint8_t behind = std::exchange(behind_, 0);
+  AddDetail(begin, end, {behind != 0 ? waits_[behind - 1].owner : owner, 0, lead});
+  behind_ = behind;
 }
 
 // The rest of a long busy time, back to the thread's last long rest.

@@ -98,6 +98,30 @@ TEST(FollowTest, AQueueLeadsToTheLockThatItsWorkerAwaitedAndOnToTheHoldersCall) 
   EXPECT_EQ(hop.leads[lock.lead].evidence, Evidence::kProven);
 }
 
+TEST(FollowTest, ASessionThatAwaitsItsClientMayHoldALock) {
+  Trace trace;
+  const Id first = trace.Thread("first"), second = trace.Thread("second");
+  const Id session = trace.Thread("session");
+  const Id a = trace.Inbound(), b = trace.Inbound(), own = trace.Inbound();
+  const Id for_first = trace.Object(ObjectKind::kFutex),
+           for_second = trace.Object(ObjectKind::kFutex);
+  trace.Receive(session, own).Write(session, own).Block(session, Op::kPoll);
+  trace.At(10)
+      .Receive(first, a)
+      .Await(first, for_first)
+      .Receive(second, b)
+      .Await(second, for_second);
+  trace.At(30'000)
+      .Arrive(own)
+      .Unblock(session)
+      .Read(session, own)
+      .Signal(session, for_first, first);
+  trace.At(30'010).Signal(first, for_second, second).Write(first, a).Write(second, b);
+  const Sliced sliced = trace.Write(session, own).Slice();
+  EXPECT_EQ(Spent(sliced.hops.at(1), Kind::kLock, "session"), 29'990);
+  EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "session"), 29'990);
+}
+
 TEST(FollowTest, AnUntracedWakerIsNotSaidToHaveBeenRunning) {
   Trace trace;
   const Id server = trace.Thread("server"), stranger = trace.Neighbour("stranger");

@@ -35,16 +35,39 @@ bool InBackground(Host& host, const Thread& thread) {
          (thread.link.tasked == 0 || process == nullptr || !process->link.has_helpers);
 }
 
-// Whether the waker had no request in hand during this span of its own.
-bool WasIdle(Host& host, const Thread& waker, const Activity& doing, Interval span) {
-  if (doing.state == State::kUnborn || doing.state == State::kIdle) return true;
-  if (doing.state != State::kPoll && doing.state != State::kTimer && doing.state != State::kSocket)
-    return false;
-  if (doing.state == State::kPoll && (!waker.link.replies || waker.link.juggles)) return true;
-  if (!waker.link.reads_requests || doing.reason != Reason::kNone) return false;
+// What the waker had in hand during a span of its own.
+enum class Hands : uint8_t {
+  kFull,
+  kEmpty,
+  kSession,  // It awaited its own client, whose transaction may hold a lock between requests.
+};
+
+Hands HandsOf(Host& host, const Thread& waker, const Activity& doing, Interval span) {
+  if (doing.state == State::kUnborn || doing.state == State::kIdle ||
+      (doing.state == State::kPoll && (!waker.link.replies || waker.link.juggles))) {
+    return Hands::kEmpty;
+  }
+  const bool listened = doing.state == State::kPoll || doing.state == State::kTimer ||
+                        (doing.state == State::kSocket && doing.reason == Reason::kNone);
+  if (!listened || !waker.link.reads_requests) return Hands::kFull;
   const Reading* input = FindInput(host, waker, span, span.end + kLongestHandOver);
   const Object* source = input != nullptr ? host.objects.Find(input->socket) : nullptr;
-  return source != nullptr && source->info.accepted;
+  if (source == nullptr || !source->info.accepted) return Hands::kFull;
+  return input->thread == waker.id && input->asked != 0 ? Hands::kSession : Hands::kEmpty;
+}
+
+// Whether the thread that was let through soon had to wait again.
+bool MayHaveLost(Host& host, const Passage& release) {
+  constexpr ptrdiff_t kSpansOfRetry = 12;
+  const Thread* woken = host.threads.Find(release.thread);
+  if (woken == nullptr) return false;
+  const Timeline& timeline = woken->sched.timeline;
+  const ptrdiff_t first = timeline.Before(release.time) + 1;
+  for (ptrdiff_t i = first; i < std::min(first + kSpansOfRetry, std::ssize(timeline)); ++i) {
+    const State state = timeline[i].activity.state;
+    if (state >= State::kWait) return state == State::kWait || state == State::kTimer;
+  }
+  return false;
 }
 
 // A newcomer may take a lock or a pooled connection as it is being handed on, and wake the next
@@ -213,10 +236,14 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
         waker = doing.other;
         return false;
       }
-      const bool idle = (convoy || in_turn) && to - from >= kShortestEviction &&
-                        WasIdle(host_, *holder, doing, {from, to});
-      const Passage* release = idle ? SkippedRelease(host_, *holder, {begin, to}, before) : nullptr;
-      if (release != nullptr && (convoy || release->time > to - kLongestHandOver)) {
+      const Hands hands = (convoy || in_turn) && to - from >= kShortestEviction
+                              ? HandsOf(host_, *holder, doing, {from, to})
+                              : Hands::kFull;
+      const bool idle = hands == Hands::kEmpty;
+      const Passage* release =
+          hands != Hands::kFull ? SkippedRelease(host_, *holder, {begin, to}, before) : nullptr;
+      if (release != nullptr && ((convoy && idle) || release->time > to - kLongestHandOver) &&
+          (idle || MayHaveLost(host_, *release))) {
         Add(release->time, to, owner);
         before = release->time;
         end = std::min(before, to);

@@ -92,6 +92,8 @@ class PathFinder {
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
   void AddRivals(const Reading& input, Nanos woken);
+  void AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead);
+  bool IsMigrating(const Thread& thread) const;
   bool IsLoop(const Thread& thread) const;
 
   std::span<const Slice> RecentSlices();

@@ -10,10 +10,10 @@ namespace stitch::slice {
 struct Reading {
   Nanos time = 0;
   Nanos arrived = 0;
+  Nanos asked = 0;  // When the thread had written to this peer, if it had not heard from it since.
   Id thread = 0;
   Id socket = 0;
   uint32_t last = 0;     // The position of its last byte.
-  bool answer = false;   // The thread had written to this server, and not yet heard from it.
   bool awaited = false;  // It came after a long sleep of the thread, or long after the last write.
 };
 

@@ -138,7 +138,7 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
     if (reading.arrived < sleep.begin) continue;
     // A thread that does one thing at a time wakes for that alone.
     if (reading.thread == thread.id && !thread.link.juggles && own == nullptr &&
-        (reading.answer || thread.link.replies) && reading.time <= until) {
+        (reading.asked != 0 || thread.link.replies) && reading.time <= until) {
       return &reading;
     }
     if (reading.arrived > sleep.end + kOneTurn) continue;

@@ -17,11 +17,12 @@ inline constexpr Nanos kLongestTrail = 8 * kSecond;
   const auto& arrivals = object.socket.arrivals;
   const Nanos arrived =
       arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
-  const bool answer = (std::exchange(object.path.asker, 0) == thread.id) & !object.info.accepted;
+  const bool answer = std::exchange(object.path.asker, 0) == thread.id;
   const bool awaited =
       std::exchange(thread.sched.unread, false) | (arrived - object.path.wrote >= kLongWait);
-  host.path.readings.emplace_back() = {
-      host.now, arrived, thread.id, object.id, read.position + read.value - 1, answer, awaited};
+  host.path.readings.emplace_back() = {host.now,  arrived,   answer ? object.path.wrote : 0,
+                                       thread.id, object.id, read.position + read.value - 1,
+                                       awaited};
 }
 
 inline Nanos BusySince(const Thread& thread) {
