@@ -35,6 +35,8 @@ QUICK = [
     "lost_events",
     "lock_fills_pools_upstream",
     "mariadb_row_lock",
+    "worker_behind_a_list_computes",
+    "reply_is_held_back",
     "clocks_500_ms_apart",
 ]
 
