@@ -24,6 +24,7 @@ interface Holder extends Process {
 interface Owner extends Process {
   tier: string|null;
   reason?: string;
+  leads_to?: {tier: string, host: string|null, kind: string};
   kind: string;
   lock: string|null;
   lock_name?: string;
@@ -58,7 +59,7 @@ interface Cause extends Effect {
   via: Effect[];
   evidence?: string;
   endpoint?: string;
-  calls?: Change;
+  calls?: Change&{tier: string | null};
   stacks?: Stack[];
   holder_stacks?: Stack[];
   open_hops?: number;
@@ -97,6 +98,7 @@ interface OtherRise extends Period {
 
 interface Why {
   state?: string;
+  endpoint?: string|null;
   began_ns?: number|null;
   ended_ns?: number|null;
   doubts?: string[];

@@ -165,7 +165,7 @@ export function latencyView(route) {
     const scope = {range: rangeText(why.range), entry: shown};
     if (scope.range === listed) return;
     const [rows, requests] = why.range.requests === 0 ? [[], []] : await Promise.all([
-      askLines('blame', scope, signal),
+      askLines('blame', {...scope, endpoint: why.endpoint ?? ''}, signal),
       askLines(
           'requests', {...scope, endpoint, tier, host, slowest: String(SLOWEST), brief: 'true'},
           signal),

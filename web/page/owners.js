@@ -82,6 +82,10 @@ export function chain(owner, absent) {
         fact(
             holder?.function ? 'Holder\'s function' : 'Function',
             holder?.function || owner.function),
+    owner.leads_to &&
+        fact(
+            'Which waited for', owner.leads_to.host ?? owner.leads_to.tier,
+            `${owner.leads_to.tier}, ${DOING[owner.leads_to.kind] ?? owner.leads_to.kind}`),
     owner.reason && fact('Reason', owner.reason),
   ];
   return el('div.chain', links);

@@ -114,7 +114,18 @@ export function tierMap(rows, why) {
   const all = survey(rows);
   if (all.tiers.length === 0) return el('p.muted', 'No request ended in the range.');
   const [cause] = why.causes;
-  const route = guiltyRoute(rows, cause);
+  const route = [...guiltyRoute(rows, cause)];
+  // A holder's own call is no part of any of these requests, so no row shows it.
+  const beyond = cause?.leads_to?.tier;
+  const holding = all.tiers.find(tier => tier.name === route[route.length - 1]);
+  if (beyond && holding && !route.includes(beyond)) {
+    const to = all.tiers.find(tier => tier.name === beyond) ??
+        {name: beyond, depth: holding.depth + 1, own: 0, total: 0, x: 0, y: 0};
+    if (!all.tiers.includes(to)) all.tiers.push(to);
+    if (!all.calls.some(call => call.from === holding && call.to === to))
+      all.calls.push({from: holding, to, ns: 0});
+    route.push(beyond);
+  }
   const tiers = all.tiers.sort((a, b) => b.total - a.total)
                     .filter((tier, rank) => rank < MOST_TIERS || route.includes(tier.name));
   const {width, height} = place(tiers);
@@ -128,13 +139,13 @@ export function tierMap(rows, why) {
     drawCall(
         svg, call,
         route.some((name, i) => name === call.from.name && route[i + 1] === call.to.name),
-        mean(call.ns));
+        call.ns ? mean(call.ns) : 'its holder');
   }
   for (const tier of tiers) {
     const role = tier.name === route[route.length - 1] ? 'guilty culprit' :
         route.includes(tier.name)                      ? 'guilty' :
                                                          '';
-    drawTier(svg, tier, role, `${mean(tier.own)} own`);
+    drawTier(svg, tier, role, tier.total ? `${mean(tier.own)} own` : 'waited for');
   }
   const hidden = all.tiers.length - tiers.length;
   return [

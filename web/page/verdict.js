@@ -86,7 +86,7 @@ function causeBody(
   return [
     el('div.chips', evidence && evidenceChip(evidence),
        endpoint && link(changed({endpoint}), 'a', chip('plain', `Mostly in ${endpoint}`)),
-       calls && chip('bad', `Calls: ${callsText(calls)}`)),
+       calls && chip('bad', `Calls${calls.tier ? ` to ${calls.tier}` : ''}: ${callsText(calls)}`)),
     !!open_hops &&
         el('p.banner.warn',
            `Still going on: ${counted(open_hops, 'request')} waiting, ` +

@@ -17,6 +17,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
                     Nanos page_time = 2 * kSecond);
 Page AnswerShow(Results& results, const Question& question, Nanos now);
 Page AnswerBlame(Results& results, const Question& question, Nanos now);
+Page AnswerSamples(Results& results, const Question& question, Nanos now);
 Page AnswerWindows(Results& results, const Question& question, Nanos now);
 Page AnswerExtent(Results& results, const Question& question, Nanos now);
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now);

@@ -10,9 +10,9 @@ namespace stitch {
 
 Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},         {"show", AnswerShow},   {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit}, {"extent", AnswerExtent},
-      {"blame", AnswerBlame}};
+      {"why", AnswerWhy},         {"show", AnswerShow},      {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit},    {"extent", AnswerExtent},
+      {"blame", AnswerBlame},     {"samples", AnswerSamples}};
   const Nanos now = WallClock();
   bookmarks_.Expire(now);
   if (question.name == "requests") {

@@ -98,6 +98,37 @@ class TraceWriter {
   std::map<std::string, size_t> pids_;
 };
 
+void AddFrame(std::string& stack, const char* prefix, const Json& name) {
+  if (name.is_null()) return;
+  std::string text = name;
+  std::ranges::replace(text, ';', ':');
+  stack += (stack.empty() ? "" : ";") + (prefix + text);
+}
+
+// Functions, and the part of a place's time that was seen in them.
+using Frames = std::vector<std::pair<std::string, double>>;
+
+std::string PlaceOf(const Json& tier, const Json& row) {
+  return Json{tier, row["host"], row["kind"]}.dump();
+}
+
+// Where a holder's stacks were sampled they replace the waiters', which only say that they waited.
+std::map<std::string, Frames> SampledFrames(Answerer& answerer, Question question) {
+  question.name = "samples";
+  std::map<std::string, Frames> of_waiters;
+  std::map<std::string, Frames> of_holders;
+  ForEachLine(answerer, question, [&](std::string_view line) {
+    const Json sample = Json::parse(line);
+    std::string stack = sample["of_holder"] ? "[holder]" : "";
+    for (auto name = sample["stack"].rbegin(); name != sample["stack"].rend(); ++name)
+      AddFrame(stack, "", *name);
+    (sample["of_holder"] ? of_holders : of_waiters)[PlaceOf(sample["tier"], sample)].emplace_back(
+        stack, sample["part"]);
+  });
+  of_holders.merge(of_waiters);
+  return of_holders;
+}
+
 }  // namespace
 
 std::string PerfettoTrace(Answerer& answerer, Question question) {
@@ -106,28 +137,34 @@ std::string PerfettoTrace(Answerer& answerer, Question question) {
 }
 
 std::string FoldedStacks(Answerer& answerer, Question question) {
-  question.name = "blame";
+  std::map<std::string, Frames> sampled = SampledFrames(answerer, question);
   std::map<std::string, Nanos> stacks;
-  ForEachLine(answerer, question, [&](std::string_view line) {
-    const Json row = Json::parse(line);
-    std::string stack;
-    const auto frame = [&](const char* prefix, const Json& name) {
-      if (name.is_null()) return;
-      std::string text = name;
-      std::ranges::replace(text, ';', ':');
-      stack += (stack.empty() ? "" : ";") + (prefix + text);
-    };
-    for (const Json& tier : row["route"]) frame("", tier);
-    frame("[", row["kind"].get<std::string>() + "]");
-    frame("", row["host"]);
-    frame("", row.value("peer", Json()));
-    frame("lock ", row.value("lock_name", row["lock"]));
-    frame("holder ", row["holder"].is_null() ? Json() : row["holder"]["thread"]);
-    frame("", row["thread"]);
+  const auto add = [&](std::string stack, Nanos ns) {
     // A number after a space would be read as a second count, which marks a differential graph.
     const size_t last = stack.find_last_not_of("0123456789.");
     if (last + 1 < stack.size() && stack[last] == ' ') stack[last] = '_';
-    stacks[stack] += row["ns"].get<Nanos>();
+    if (ns > 0) stacks[stack] += ns;
+  };
+  question.name = "blame";
+  ForEachLine(answerer, question, [&](std::string_view line) {
+    const Json row = Json::parse(line);
+    std::string stack;
+    for (const Json& tier : row["route"]) AddFrame(stack, "", tier);
+    AddFrame(stack, "[", row["kind"].get<std::string>() + "]");
+    AddFrame(stack, "", row["host"]);
+    // Samples are kept by host and not by thread or lock, so their frames stand beside those.
+    Nanos rest = row["ns"];
+    for (const auto& [frames, part] :
+         sampled[PlaceOf(row["route"].empty() ? Json() : row["route"].back(), row)]) {
+      const Nanos ns = std::min(rest, static_cast<Nanos>(part * row["ns"].get<double>()));
+      add(fmt::format("{};{}", stack, frames), ns);
+      rest -= ns;
+    }
+    AddFrame(stack, "", row.value("peer", Json()));
+    AddFrame(stack, "lock ", row.value("lock_name", row["lock"]));
+    AddFrame(stack, "holder ", row["holder"].is_null() ? Json() : row["holder"]["thread"]);
+    AddFrame(stack, "", row["thread"]);
+    add(stack, rest);
   });
   std::string text;
   for (const auto& [stack, ns] : stacks) text += fmt::format("{} {}\n", stack, ns);

@@ -150,7 +150,8 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
   constexpr std::string_view kTrace = "/trace";
   if (path == "stacks") return {.type = kText, .body = FoldedStacks(answerer_, question)};
   question.name = path;
-  if (path == "requests" || path == "windows" || path == "blame") return List(question);
+  if (path == "requests" || path == "windows" || path == "blame" || path == "samples")
+    return List(question);
   if (path.starts_with(kRequest)) {
     path.remove_prefix(kRequest.size());
     const bool trace = path.ends_with(kTrace);

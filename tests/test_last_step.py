@@ -1,0 +1,112 @@
+"""Functions, endpoints, trace ids and followed waits of real programs, on the page and in exports."""
+
+import base64
+import http.client
+import re
+import signal
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from selenium.webdriver import Keys
+
+from lab.cluster import STITCH, Cluster
+from tests.processes import free_port, output, start_traced
+from tests.test_answers import decode_spans, receiver
+
+TRACE = "4bf92f3577b34da6a3ce929d0e0e4736"
+
+
+def visit(connection, seconds):
+    end = time.monotonic() + seconds
+    for number in range(10**9):
+        connection.request("GET", f"/carts/{number}" if number % 4 else "/offers")
+        connection.getresponse().read()
+        time.sleep(0.002)
+        if time.monotonic() > end:
+            return
+
+
+@pytest.fixture(scope="module")
+def shop(tracing_works, tmp_path_factory):
+    """Five calm seconds and four slow ones. The last request is in a trace, and fails."""
+    folder = tmp_path_factory.mktemp("shop")
+    program = folder / "shop"
+    output(
+        "cc", "-D_GNU_SOURCE", "-O1", "-pthread", Path(__file__).with_name("shop.c"), "-o", program
+    )
+    with Cluster(folder / "cluster", nodes=1) as cluster:
+        with ExitStack() as stack:
+            ports = free_port(), free_port()
+            stock, cart = (
+                start_traced(stack, [program, tier, *own], STITCH, cluster, tier, "--name-routes")
+                for tier, own in (("stock", ports[1:]), ("cart", ports))
+            )
+            connection = http.client.HTTPConnection("127.0.0.1", ports[0])
+            visit(connection, 5)
+            stock[0].send_signal(signal.SIGUSR1)
+            visit(connection, 4)
+            connection.request(
+                "POST", "/checkout", headers={"traceparent": f"00-{TRACE}-00f067aa0ba902b7-01"}
+            )
+            assert connection.getresponse().status == 503
+            time.sleep(0.2)
+            for _, collector in cart, stock:
+                collector.terminate()
+                collector.wait()
+        cluster.settle()
+        yield cluster
+
+
+def test_the_page_follows_a_lock_to_the_other_host(page, shop):
+    page.open(f"http://{shop.nodes[0].http}/#entry=cart")
+    page.see(".cause[open] .chain", "prices.*refresher.*Which waited for.*stock-1")
+    page.see(".tier.culprit .name", "^stock$")
+    page.see(".card", r"^Endpoints.*GET /carts/\*")
+    page.click("Open a request that it slowed")
+    page.see(".followed", "cart-1, waiting on lock prices.*proven.*stock-1, running on a CPU")
+
+
+def test_the_page_shows_the_function_that_rose_in_a_flame_graph(page, shop):
+    page.open(f"http://{shop.nodes[0].http}/#entry=stock&percentile=50")
+    page.see(".cause[open] .chain", "stock-1.*Function.*rebuild_index")
+    frames = page.script("return [...document.querySelectorAll('.frame')].map(e => e.title)")
+    assert any(re.match(r"rebuild_index: .* was 0 ns", frame) for frame in frames)
+    assert any(frame.startswith("list_levels") for frame in frames)
+
+
+def test_the_page_finds_requests(page, shop):
+    def found(**fields):
+        page.open(f"http://{shop.nodes[0].http}/#view=find")
+        for name, value in fields.items():
+            page.find(f"[name={name}]").send_keys(value)
+        page.find("[name=find]").send_keys(Keys.ENTER)
+        page.see("[name=find]")
+        return page
+
+    found(endpoint="GET /offers").see("tbody", r"^(?!.*/carts).*GET /offers")
+    found(tier="stock", host="stock-1").see("tbody", r"^(?!.*/carts).*GET /levels")
+    found(client="192.0.2.1").see(".card", "No request .* matches")
+    found(trace_id=TRACE, client="127.0.0.1").see(".card", "1 found.*failed.*POST /checkout")
+    page.find("tbody a").click()
+    page.see(".card", f"^A request for POST /checkout.*Failed.*trace {TRACE}")
+
+
+def test_spans_land_in_the_applications_own_trace(tools, shop):
+    with receiver() as (url, taken):
+        shop.run("otlp", "--endpoint", url)
+    spans = list(decode_spans(b"".join(body for *_, body in taken)))
+    (ours,) = (span for span in spans if base64.b64decode(span["traceId"]).hex() == TRACE)
+    assert (ours["name"], ours["status"]) == ("POST /checkout", {"code": 2})
+    assert sum("status" in span for span in spans) == 1
+
+
+@pytest.mark.parametrize("flags", [[], ["--slower-than=20ms"]], ids=["all", "slow"])
+def test_the_stack_export_has_the_frames_and_still_all_the_time(shop, flags):
+    lines = shop.run("stacks", "--entry=stock", *flags).splitlines()
+    stacks = {stack: int(ns) for stack, ns in (line.rsplit(" ", 1) for line in lines)}
+    requests = shop.lines("requests", "--entry=stock", *flags)
+    assert flags or sum(stacks.values()) == sum(request["latency_ns"] for request in requests)
+    risen = sum(ns for stack, ns in stacks.items() if "main;list_levels;rebuild_index" in stack)
+    assert risen > 0.5 * sum(ns for stack, ns in stacks.items() if "[cpu]" in stack)
