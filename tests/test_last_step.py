@@ -65,12 +65,16 @@ def test_the_page_follows_a_lock_to_the_other_host(page, shop):
     page.see(".tier.culprit .name", "^stock$")
     page.see(".card", r"^Endpoints.*GET /carts/\*")
     page.click("Open a request that it slowed")
-    page.see(".followed", "cart-1, waiting on lock prices.*proven.*stock-1, running on a CPU")
+    page.see(
+        ".followed", "cart-1, waiting on lock prices.*proven.*refresher.*stock-1, running on a CPU"
+    )
 
 
 def test_the_page_shows_the_function_that_rose_in_a_flame_graph(page, shop):
     page.open(f"http://{shop.nodes[0].http}/#entry=stock&percentile=50")
-    page.see(".cause[open] .chain", "stock-1.*Function.*rebuild_index")
+    page.see(".cause summary", "rebuild_index")
+    page.script("document.querySelectorAll('.cause').forEach(cause => cause.open = true)")
+    page.see(".chain", "stock-1.*Function.*rebuild_index")
     frames = page.script("return [...document.querySelectorAll('.frame')].map(e => e.title)")
     assert any(re.match(r"rebuild_index: .* was 0 ns", frame) for frame in frames)
     assert any(frame.startswith("list_levels") for frame in frames)

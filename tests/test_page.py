@@ -256,3 +256,15 @@ def test_a_range_is_compared_with_the_same_time_yesterday(page, url, recordings,
         page.click("Compare with yesterday")
         page.see(".sides", "Baseline.*2025-12-31 00:00:06 – 00:00:09.*Range")
         page.see("h1", "compactor")
+
+
+def test_a_causes_container_reason_and_calls_are_shown(page, url):
+    # The simulator has none of these, so the browser adds them on arrival.
+    more = {"unit": HOSTILE, "inner_pid": 44, "reason": "memory reclaim"}
+    more["calls"] = {"baseline": 1, "range": 300, "tier": "db"}
+    add = f"""const parse = JSON.parse, more = {json.dumps(more)};
+        JSON.parse = text => parse(text, (key, value) =>
+            key === 'causes' ? value.map(cause => ({{...cause, ...more}})) : value);"""
+    page.open_with(url, add)
+    page.see(".cause[open] .chain", re.escape(HOSTILE) + ", pid 44 inside.*Reason.*memory reclaim")
+    page.see(".cause[open] .chip", "^Calls to db: 300 a request, was 1$")

@@ -71,17 +71,21 @@ export function chain(owner, absent) {
     fact('Tier', owner.tier ?? absent),
     fact('Host', owner.host ?? absent, unitName(owner)),
     peer && fact('Peer', peer),
-    !remote && fact('Thread', owner.thread ?? absent, owner.tid && `tid ${owner.tid}`),
+    !remote &&
+        fact(
+            'Thread', owner.thread ?? absent,
+            [
+              el('div', owner.tid ? `tid ${owner.tid}` : ''),
+              holder && owner.function && `in ${owner.function}`
+            ]),
     named ? fact('Lock', owner.lock_name ?? owner.lock, owner.lock_name && owner.lock) :
             fact('State', doing(owner)),
     holder &&
         fact(
             holderRole(owner), threadName(holder) || absent,
             [el('div', holderDoing(holder)), holder.unit !== owner.unit && unitName(holder)]),
-    (holder?.function || owner.function) &&
-        fact(
-            holder?.function ? 'Holder\'s function' : 'Function',
-            holder?.function || owner.function),
+    holder ? holder.function && fact('Holder\'s function', holder.function) :
+             owner.function && fact('Function', owner.function),
     owner.leads_to &&
         fact(
             'Which waited for', owner.leads_to.host ?? owner.leads_to.tier,

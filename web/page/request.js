@@ -49,12 +49,13 @@ function followed(step) {
       [kindLabel(wait.kind), ' ', el('b', threadName(wait) || wait.tier),
        ` of ${wait.tier} on ${wait.host}, `,
        lockName(wait) ? `waiting on lock ${lockName(wait)}` : doing(wait)];
-  const waits = step.behind.map(
-      wait =>
-          el('li', line(wait),
-             el('div.edge', evidenceChip(wait.evidence),
-                wait.edge === 'write' ? ' ended by bytes written to its socket by' :
-                                        ' ended by a wake from')));
+  const waits = step.behind.map(wait => {
+    const {holder, edge} = wait;
+    const who = holder ? `${holderRole(wait)} ${threadName(holder)}, which` : 'It';
+    const how = edge === 'write' ? 'waited on a socket for bytes written by' :
+                                   'slept until it was woken by';
+    return el('li', line(wait), el('div.edge', evidenceChip(wait.evidence), ` ${who} ${how}:`));
+  });
   return el('ol.followed', waits, el('li', line(step)));
 }
 
@@ -149,7 +150,9 @@ function blame({blame, latency_ns: latency}) {
 function firstStep({path, latency_ns: latency}) {
   const {step, kind} = currentRoute();
   if (path[Number(step) - 1]) return Number(step) - 1;
-  return d3.scan(path.map(one => -one.ns - (one.kind === kind ? latency : 0))) ?? -1;
+  /** @param {Step} one */
+  const fits = (one) => [one, ...one.behind ?? []].some(wait => wait.kind === kind);
+  return d3.scan(path.map(one => -one.ns - (fits(one) ? latency : 0))) ?? -1;
 }
 
 /**

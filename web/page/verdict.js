@@ -21,9 +21,8 @@ function trust(why, map, late) {
     finalChip(why.final),
     !!why.began_ns &&
         chip(
-            why.ended_ns ? 'plain' : 'bad',
-            why.ended_ns ? `From ${clock(why.began_ns)} to ${clock(why.ended_ns)}` :
-                           `Since ${clock(why.began_ns)}`),
+            map.live && !why.ended_ns ? 'bad' : 'plain',
+            `From ${clock(why.began_ns)}${why.ended_ns ? ` to ${clock(why.ended_ns)}` : ''}`),
     awaited.length > 0 &&
         link(changed({view: 'fleet'}), 'a', chip('warn', `Waiting for ${someOf(awaited)}`)),
     requests > 0 &&
@@ -131,7 +130,7 @@ export function endpoints(rows) {
    */
   const both = ({range, baseline}, text) =>
       [range.requests ? text(range) : '–',
-       el('span.muted', ' was ', baseline.requests ? text(baseline) : '–')];
+       baseline.requests > 0 && el('div.muted', `was ${text(baseline)}`)];
   return table(rows, {
     'Endpoint': ({endpoint}) => link(changed({endpoint}), 'a', endpoint),
     '>Latency': row => both(row, side => duration(side.latency_ns)),

@@ -67,6 +67,11 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(status["results_lost"] == true);
   out.Family("final_timestamp_seconds", "Results before this time are final.")
       .Sample(Seconds(status["final_before_ns"]));
+  out.Family("keeps_seconds", "How long the disks will hold results, at the present rate.");
+  for (const std::string what : {"graphs", "summaries"}) {
+    const Json& ns = status["keeps_" + what + "_ns"];
+    if (ns.is_number()) out.Sample("what", what, Seconds(ns));
+  }
   std::map<std::string, double> lags;  // A host may have had several streams.
   std::set<std::string> given_up;
   size_t short_of_copies = 0;
