@@ -1,4 +1,4 @@
-"""Functions, endpoints, trace ids and followed waits of real programs, on the page and in exports."""
+"""Real programs' functions, endpoints, trace ids and followed waits, on the page and exported."""
 
 import base64
 import http.client
