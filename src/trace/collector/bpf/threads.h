@@ -215,7 +215,8 @@ __noinline int number_task(u64 task, struct thread* thread) {
   return 0;
 }
 
-static __noinline bool send_thread(u64 task, struct thread* thread) {
+__noinline int send_thread(u64 task, struct thread* thread) {
+  if (!thread) return false;
   number_task(task, thread);
   u32 cgroups = cgroups_id(READ_ADDRESS(task_struct, task, cgroups));
   if (!cgroups) return false;

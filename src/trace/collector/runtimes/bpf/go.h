@@ -135,10 +135,10 @@ static __always_inline void at_go_queue(const struct registers* regs, const stru
   emit_step(hit, &event, true);
 }
 
-__noinline int name_go_lock(struct go_stack_record* stack, u64 frame, u64 bias) {
-  if (!stack) return false;
-  walk_frames(stack, 1, frame, bias);
-  return send_go_stack(stack);
+__noinline int name_go_lock(u32 lock, u32 process, u64 caller, u64 frame, u64 bias) {
+  struct go_stack_record stack = {lock, process, true, {caller}};
+  walk_frames(&stack, 1, frame, bias);
+  return send_go_stack(&stack);
 }
 
 // sync.runtime_SemacquireMutex(addr) and its like, which only a contended lock gets to.
@@ -151,8 +151,7 @@ static __always_inline void at_go_lock_wait(const struct registers* regs,
   struct object* lock = get_object(regs->ax, process, 1, KIND_FUTEX);
   if (!lock) return;
   if (lock->epoch != epoch) {
-    struct go_stack_record stack = {lock->id, process, true, {user_word(regs->sp) - bias}};
-    name_go_lock(&stack, regs->bp, bias);
+    name_go_lock(lock->id, process, user_word(regs->sp) - bias, regs->bp, bias);
     lock->key = regs->ax;
     struct object_record* record = start_definition(lock);
     if (record) {
