@@ -32,6 +32,8 @@ QUICK = [
     "nginx_python_postgres",
     "haproxy_splice",
     "nginx_node_redis",
+    "go_grpc_tls_in_sequence",
+    "go_mutex",
     "lost_events",
     "lock_fills_pools_upstream",
     "mariadb_row_lock",

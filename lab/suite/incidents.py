@@ -408,6 +408,25 @@ def go_mutex(run: Run) -> None:
 
 
 @in_go
+def go_connections_exhausted(run: Run) -> None:
+    """Queries that wait for a table take all of database/sql's connections."""
+    database = stores.postgres(run) | {"pool": 4}
+    cursor = run.enter_context(connect_database(database).cursor())
+
+    def lock_table() -> None:
+        cursor.execute("begin; lock accounts; select pg_sleep(0.07); commit")
+
+    inject(run, [middle.go(run, [database])], {"host": "postgres"}, lock_table)
+
+
+@in_go
+def go_throttled(run: Run) -> None:
+    service = middle.go(run, [http(payments.host(run, "ledger-1"))], toolchain="current")
+    limit = machine.cpu_limiter(run, run.pid("go"), 10_000)
+    inject(run, [service], {"host": "go", "kind": "throttled"}, limit)
+
+
+@in_go
 def go_read_write_mutex(run: Run) -> None:
     ledger = http(payments.host(run, "ledger-1"))
     service = middle.go(run, [ledger], trouble="rwmutex", toolchain="current")

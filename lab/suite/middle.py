@@ -56,7 +56,8 @@ def _configure(run: Run, host: str, stages: list[list[Json]], settings: Json) ->
 
 def _start(run: Run, host: str, stages: list[list[Json]], settings: Json, *command: object) -> str:
     config = _configure(run, host, stages, settings)
-    return run.serve(host, host.partition("-")[0], config["listen"], *command, json.dumps(config))
+    tier = host.partition("-")[0] if config.get("traced", True) else None
+    return run.serve(host, tier, config["listen"], *command, json.dumps(config))
 
 
 def gunicorn(run: Run, worker_class: str, *stages: list[Json]) -> str:
@@ -211,7 +212,8 @@ def go(
     if not program.exists():
         build_go(SERVICES / "go", program, toolchain)
     address = _start(run, host, list(stages), settings, "env", "GOMAXPROCS=4", program)
-    run.await_probes(host, "goroutines of")
+    if settings.get("traced", True):
+        run.await_probes(host, "goroutines of")
     return address
 
 

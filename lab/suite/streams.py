@@ -5,8 +5,9 @@ import signal
 import threading
 import time
 from typing import Any
+from urllib.request import urlopen
 
-from lab.grade.truth import Json
+from lab.grade.truth import NO_REQUEST, Json
 from lab.suite import middle, payments, proxies, stores, wire
 from lab.suite.middle import http
 from lab.suite.patterns import certificate
@@ -85,6 +86,26 @@ def go_grpc_from_a_pool(run: Run) -> None:
     """Goroutines behind a channel make the calls."""
     callee = _go_grpc(run, [_slow_ledger(run)])
     run.load(middle.go(run, [callee], workers=200, toolchain="current"), rate=RATE)
+
+
+@scenario(Purpose.PATTERN, Shape.GO)
+def go_pool_saturated(run: Run) -> None:
+    """The workers take most jobs from a full channel, with no wake."""
+    callee = _go_grpc(run, [stores.postgres(run)])
+    run.load(middle.go(run, [callee], workers=2), rate=RATE)
+
+
+@in_go
+def go_grpc_older_than_the_collector(run: Run) -> None:
+    """Collectors attach once the connections, with TLS, are in use."""
+    tls, ledger = certificate(run), _slow_ledger(run)
+    callee = _go_grpc(run, [ledger], traced=False, tls=tls)
+    front = middle.go(run, [callee], traced=False, toolchain="current")
+    urlopen(f"http://{front}/pay/{NO_REQUEST}/1/1").close()
+    for host in "back", "go":
+        run.attach(host, host)
+        run.await_probes(host, "goroutines of")
+    run.load(front, rate=RATE)
 
 
 def _http2_calls(run: Run, parallel: bool, toolchain: str) -> None:

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"log"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -20,16 +19,15 @@ var config struct {
 	Workers             int    // Calls are made by so many goroutines behind a channel.
 	Depth               int    // Calls are made this many goroutines further down.
 	Polls               int    // Calls the first back end every so many milliseconds, for no request.
-	Trouble             string // "mutex", "rwmutex" or "gc".
+	Trouble             string // "mutex" or "rwmutex".
 	TroubleFile         string `json:"trouble_file"`
 	TroubleMs           int    `json:"trouble_ms"`
 }
 
 var (
-	rates   sync.RWMutex
-	limits  sync.Mutex
-	chores  = make(chan func(), 1024)
-	ballast []*[2]*int
+	rates  sync.RWMutex
+	limits sync.Mutex
+	chores = make(chan func(), 1024)
 )
 
 func must[T any](value T, err error) T {
@@ -86,11 +84,6 @@ func reloadUnder(lock sync.Locker) {
 }
 
 func makeTrouble() {
-	if config.Trouble == "gc" {
-		for i := 0; i < 3_000_000; i++ {
-			ballast = append(ballast, new([2]*int))
-		}
-	}
 	for range time.Tick(300 * time.Millisecond) {
 		if _, err := os.Stat(config.TroubleFile); err != nil {
 			continue
@@ -100,8 +93,6 @@ func makeTrouble() {
 			reloadUnder(&limits)
 		case "rwmutex":
 			reloadUnder(&rates)
-		case "gc":
-			runtime.GC()
 		}
 	}
 }

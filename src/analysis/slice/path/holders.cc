@@ -232,7 +232,8 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       break;
     }
     holder->sched.timeline.WalkBack(begin, end, [&](Nanos from, Nanos to, const Activity& doing) {
-      if (SameQueue(host_, wait, doing)) {
+      // Before a task began, the way to it led through the one that started it.
+      if (SameQueue(host_, wait, doing) || (doing.state == State::kUnborn && IsTask(*holder))) {
         waker = doing.other;
         return false;
       }

@@ -15,6 +15,8 @@ namespace {
 // A shorter wait for a carrier is not worth explaining.
 constexpr Nanos kShortestQueue = 100 * kMicrosecond;
 constexpr Nanos kShortestNamedHold = kMillisecond;
+constexpr Nanos kJustAfterThrottling = 10 * kMillisecond;
+constexpr size_t kMaxThrottlings = 32;
 constexpr size_t kMaxSpansOfQueue = 16;
 
 void Become(Thread& task, Nanos time, Activity activity) {
@@ -91,12 +93,40 @@ void TakeBackLockWait(Host& host, Thread& task) {
     Become(task, task.sched.timeline.back().start, {.state = State::kWait});
 }
 
-// The task could have run since `ready`. Its carrier had other tasks, or had no CPU itself.
+// The carrier has just got a CPU back.
+void NoteThrottling(Host& host, const Thread& carrier) {
+  std::vector<Throttling>& all = host.processes[carrier.info.process].tasks.throttlings;
+  const Timeline& timeline = carrier.sched.timeline;
+  Nanos begin = timeline[timeline.size() - 1].start;
+  for (; !all.empty() && all.back().end >= begin; all.pop_back())
+    begin = std::min(begin, all.back().begin);
+  if (all.size() == kMaxThrottlings) all.erase(all.begin());
+  all.push_back({begin, host.now});
+}
+
+// The task could have run since `ready`. Its carrier had other tasks or no CPU, or the whole
+// process was stopped.
 void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
   const Activity unexplained = {.state = State::kWoken};
   Become(task, ready, unexplained);
   if (host.now - ready < kShortestQueue) return;
-  absl::InlinedVector<Span, kMaxSpansOfQueue> spans;
+  const ProcessTasks& process = host.processes[task.info.process].tasks;
+  const auto throttled_until = [&](Nanos begin, Nanos end, const Activity& otherwise) {
+    for (const Throttling& stop : process.throttlings) {
+      if (stop.end <= begin || stop.begin >= end) continue;
+      Become(task, stop.begin, {.state = State::kThrottled});
+      Become(task, std::min(stop.end, end), otherwise);
+    }
+  };
+  const Nanos paused = std::max(process.paused, ready);
+  if (process.resumed - paused >= kShortestQueue) {
+    throttled_until(ready, paused, unexplained);
+    Become(task, paused, {.state = State::kStalled});
+    throttled_until(paused, process.resumed, {.state = State::kStalled});
+    NoteSleep(host, task, paused, 0, Reason::kGarbageCollection);
+    ready = process.resumed;
+  }
+  absl::InlinedVector<Span, kMaxSpansOfQueue + 1> spans;
   const Id rival = carrier.carrier.task != task.id ? carrier.carrier.task : 0;
   carrier.sched.timeline.WalkBack(ready, host.now, [&](Nanos begin, Nanos, Activity activity) {
     if (activity.state == State::kRunning) {
@@ -107,22 +137,27 @@ void Queue(Host& host, Thread& task, const Thread& carrier, Nanos ready) {
     spans.push_back({begin, activity});
     return spans.size() < kMaxSpansOfQueue;
   });
-  const ProcessTasks& process = host.processes[task.info.process].tasks;
-  Nanos resumed = 0;
-  if (const Nanos paused = std::max(process.paused, ready);
-      process.resumed - paused >= kShortestQueue) {
-    Become(task, paused, {.state = State::kStalled});
-    NoteSleep(host, task, paused, 0, Reason::kGarbageCollection);
-    resumed = process.resumed;
+  spans.push_back({ready, unexplained});
+  for (size_t i = spans.size(); i-- > 0;) {
+    const auto& [begin, activity] = spans[i];
+    Become(task, begin, activity);
+    if (activity == unexplained)
+      throttled_until(begin, i > 0 ? spans[i - 1].start : host.now, activity);
   }
-  for (const Span& span : spans | std::views::reverse)
-    Become(task, std::max(span.start, resumed), span.activity);
+}
+
+// A connection's arrival is not reported. One that is accepted just as a throttling ends is taken
+// to have waited through it.
+Nanos AcceptableSince(Host& host, const Thread& task) {
+  const std::vector<Throttling>& all = host.processes[task.info.process].tasks.throttlings;
+  return !all.empty() && host.now - all.back().end < kJustAfterThrottling ? all.back().begin
+                                                                          : host.now;
 }
 
 // When a task that no step woke became able to run.
 Nanos ReadySince(Host& host, Thread& task) {
   const Nanos since = task.sched.timeline.back().start;
-  if (task.sched.state == State::kIdle) return host.now;
+  if (task.sched.state == State::kIdle) return AcceptableSince(host, task);
   if (task.sched.state != State::kSocket) return since;  // It was woken then, or preempted.
   const Object* socket = host.objects.Find(task.task.awaited);
   const bool arrived = socket != nullptr && !socket->socket.arrivals.empty();
@@ -214,13 +249,13 @@ void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) 
   Activity& sleep = task->sched.timeline.back().activity;
   sleep.other = waker != nullptr ? waker->id : 0;
   if (kind == TaskStep::kTimer) {
-    task->task.resting_depth = std::min<uint32_t>(task->task.resting_depth, step.value);
+    NoteWaker(host, nullptr, *task, step.value);
     if (sleep.state == State::kWait) sleep.state = State::kSleep;
   } else if (kind == TaskStep::kReady && waker != nullptr && sleep.state == State::kWait) {
     // To wait for a task that only reads for others is to wait for its socket.
     if (waker->task.last_read != 0 && !waker->task.calls && !HandlesRequest(host, *waker))
       sleep.state = State::kSocket;
-    NoteWaker(host, *waker, *task, step.value);
+    NoteWaker(host, waker, *task, step.value);
   }
   task->sched.woken = task->seen = host.now;
   Become(*task, host.now, {.state = State::kWoken});
@@ -278,6 +313,8 @@ void ApplyOnCarrier(Host& host, Thread& carrier, const Event& event, uint64_t ch
                     EventRule rule) {
   Thread* task = TaskOn(host, carrier);
   if (task == nullptr) return rule(host, carrier, event, checksum);
+  if (carrier.sched.state == State::kThrottled && event.type == Type::kSwitchIn)
+    NoteThrottling(host, carrier);
   if (carrier.carrier.mounted) Mirror(carrier, *task);
   const bool blocked =
       event.type == Type::kExit && (event.value == -EAGAIN || event.value == -EINPROGRESS);

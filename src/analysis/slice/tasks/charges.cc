@@ -41,10 +41,14 @@ Job* FindNeglected(Host& host, const Thread& worker) {
     const OpenHop& hop = *host.hops.Find(ref);
     Job& request = *host.jobs.Find(hop.job);
     const Thread* handler = host.threads.Find(hop.handler);
+    if (handler == nullptr || handler->sched.state != State::kWait) continue;
+    const Thread* helper = host.threads.Find(handler->task.helper);
     const auto busy = [&](Ref<Job> child) { return host.jobs.Find(child)->waiting > 0; };
-    if (handler != nullptr && handler->sched.state == State::kWait && request.last < oldest &&
-        std::ranges::none_of(request.children, busy)) {
-      std::tie(best, oldest) = std::pair(&request, request.last);
+    const Nanos parked = handler->sched.timeline[handler->sched.timeline.size() - 1].start;
+    if (parked < oldest && std::ranges::none_of(request.children, busy) &&
+        (helper == nullptr || helper->task.role != Role::kBorrowed ||
+         helper->task.lender != handler->id)) {
+      std::tie(best, oldest) = std::pair(&request, parked);
     }
   }
   return best;
@@ -57,6 +61,7 @@ Job& OwnJob(Host& host, Thread& task) {
     SetCharge(host, task, {neglected != nullptr ? neglected->self : Ref<Job>{}, Rule::kDealt},
               Role::kBorrowed);
     task.task.lender = neglected != nullptr ? host.hops.Find(neglected->hop)->handler : 0;
+    if (Thread* lender = host.threads.Find(task.task.lender)) lender->task.helper = task.id;
   }
   Job* job = host.jobs.Find(task.task.calls);
   if (job == nullptr) {
@@ -65,6 +70,19 @@ Job& OwnJob(Host& host, Thread& task) {
     task.task.calls = job->self;
   }
   return *job;
+}
+
+// A worker whose request was a guess wakes the one that it was really working for.
+void SettleDealt(Host& host, Thread& worker, const Thread& handler) {
+  const OpenHop* hop =
+      worker.task.charge.edge.rule == Rule::kDealt ? ServedBy(host, handler) : nullptr;
+  Job* job = hop != nullptr && worker.task.role == Role::kBorrowed
+                 ? host.jobs.Find(worker.task.calls)
+                 : nullptr;
+  if (job == nullptr || !BeganAfter(host, *job, *hop)) return;
+  Attach(host, *job, host.jobs.Find(hop->job), Rule::kHandBack);
+  worker.work.job = worker.task.charge.request = hop->job;
+  worker.task.lender = handler.id;
 }
 
 void Serve(Host& host, Thread& task, Object* socket, uint32_t stream) {
@@ -131,17 +149,24 @@ void Inherit(Host& host, const Thread& parent, Thread& child) {
 
 // A wake between requests may hand over a job, or only something that they share, such as a pool's
 // connection. A worker waits for its next job further out in its stack than for anything else.
-void NoteWaker(Host& host, Thread& waker, Thread& task, uint32_t depth) {
+void NoteWaker(Host& host, Thread* waker, Thread& task, uint32_t depth) {
   const bool resting = depth <= task.task.resting_depth;
   task.task.resting_depth = std::min(depth, task.task.resting_depth);
-  if (RequestOf(host, waker) == nullptr || waker.task.role == Role::kReturned) return;
-  if (waker.task.charge.request == task.task.charge.request) {
-    if (waker.task.role == Role::kBorrowed && waker.task.lender == task.id)
-      waker.task.role = Role::kReturned;
+  if (waker != nullptr && task.task.role == Role::kHandler) SettleDealt(host, *waker, task);
+  if (waker == nullptr || RequestOf(host, *waker) == nullptr) {
+    // Back at rest it had done with its request, and what it does now is for none.
+    const bool borrowed = task.task.role == Role::kBorrowed || task.task.role == Role::kReturned;
+    if (resting && borrowed) SetCharge(host, task, {}, Role::kNone);
+    return;
+  }
+  if (waker->task.role == Role::kReturned) return;
+  if (waker->task.charge.request == task.task.charge.request) {
+    if (waker->task.role == Role::kBorrowed && waker->task.lender == task.id)
+      waker->task.role = Role::kReturned;
     if (task.task.role == Role::kReturned) task.task.role = Role::kBorrowed;
     return;
   }
-  const OpenHop* hop = ServedBy(host, waker);
+  const OpenHop* hop = ServedBy(host, *waker);
   if (!resting || hop == nullptr || task.task.role == Role::kHandler) return;
   if (task.task.role == Role::kChild && ServedBy(host, task) != nullptr) {
     // It may be a worker that its request happened to start.
@@ -149,8 +174,9 @@ void NoteWaker(Host& host, Thread& waker, Thread& task, uint32_t depth) {
     return;
   }
   if (task.task.born > hop->read) return;
-  SetCharge(host, task, {waker.task.charge.request, Rule::kWake}, Role::kBorrowed);
-  task.task.lender = waker.id;
+  SetCharge(host, task, {waker->task.charge.request, Rule::kWake}, Role::kBorrowed);
+  task.task.lender = waker->id;
+  waker->task.helper = task.id;
 }
 
 void TakeLibraryStep(Host& host, Thread& task, const Event& event) {

@@ -20,8 +20,8 @@ void TakeCharge(Host& host, Thread& task, OpenHop& hop);
 // The task writes the hop's reply.
 void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop);
 void Inherit(Host& host, const Thread& parent, Thread& child);
-// `depth` is how much stack `task` had in use.
-void NoteWaker(Host& host, Thread& waker, Thread& task, uint32_t depth);
+// `waker` is null for a timer. `depth` is how much stack `task` had in use.
+void NoteWaker(Host& host, Thread* waker, Thread& task, uint32_t depth);
 // `event` is a step of one of the libraries.
 void TakeLibraryStep(Host& host, Thread& task, const Event& event);
 

@@ -40,6 +40,7 @@ struct Task {
   Charge charge;
   Role role = Role::kNone;
   Id lender = 0;
+  Id helper = 0;                        // The last of which it was the lender.
   Ref<Job> calls;                       // The job under which it makes them.
   uint32_t resting_depth = UINT32_MAX;  // The least stack with which it has been woken.
   Id last_read = 0;
@@ -71,9 +72,16 @@ struct SocketTasks {
   std::vector<StreamClaim> claims;
 };
 
+// A quota stopped a carrier, and so presumably all that the process had.
+struct Throttling {
+  Nanos begin = 0;
+  Nanos end = 0;
+};
+
 struct ProcessTasks {
-  Nanos paused = 0;   // The last time that the runtime stopped them all,
-  Nanos resumed = 0;  // and let them go on.
+  std::vector<Throttling> throttlings;  // The last few that have ended, in order and apart.
+  Nanos paused = 0;                     // The last time that the runtime stopped them all,
+  Nanos resumed = 0;                    // and let them go on.
 };
 
 struct HostTasks {

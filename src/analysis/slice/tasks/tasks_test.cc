@@ -124,6 +124,16 @@ TEST_F(Tasks, AWorkerTakesTheRequestThatWakesItFromRestButNotOneThatFreesAConnec
   EXPECT_EQ(sliced.hops[0].calls[0].evidence, Evidence::kInferred);
 }
 
+TEST_F(Tasks, AWorkerThatATimerWakesFromRestWorksForNoRequest) {
+  constexpr int kWorker = 9, kAtRest = 100;
+  Run(10, 1), t.Receive(carrier, a), Step(kReady, kWorker, kAtRest);
+  Run(20, kWorker), Idle(25);
+  t.At(30), Step(kTimer, kWorker, kAtRest);
+  Run(40, kWorker), t.Write(carrier, x), t.At(50).Receive(carrier, x);
+  Run(60, 1), t.At(65).Write(carrier, a);
+  EXPECT_TRUE(t.Slice().hops.at(0).calls.empty());
+}
+
 TEST_F(Tasks, WaitingForACarrierIsBlamedOnWhatKeptIt) {
   Run(10, 1), t.Receive(carrier, a);
   Run(20, 5), Step(kReady, 1);
