@@ -33,7 +33,7 @@ Shares of the requests around p99, on recordings of the suite, on a 32-core mach
 ## Cost
 
 The functions that follow waits, as a share of the slicer's CPU by `perf` on `stitch-lab slice`. Reads and writes pay about 1% more, inlined.
-The recordings have about 30,000 events a second, and the allowance is by time, so the share falls on a busier host.
+The recordings have under 40,000 events a second, and the allowance is by time, so the share falls on a busier host.
 
 | Recording | First version | With a call's trail cut at its request's start, 128 spans for 384, and a charge for each span |
 |---|--:|--:|

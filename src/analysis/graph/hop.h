@@ -87,6 +87,7 @@ constexpr uint64_t WriterKey(uint64_t connection, bool by_server) {
 
 // The arrival that ended a long wait. The join follows it to the writer's trail: a Hop that ends
 // with that write, whose `link` and `request_size` are the bytes written, under their WriterKey.
+// One with no span is a rival of the one before it, and is tried if that has no trail.
 struct Lead {
   Link link;       // The last byte that was read, under its WriterKey.
   Nanos span = 0;  // How long that wait was. A segment that is longer sums up others like it.
