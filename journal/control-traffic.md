@@ -36,7 +36,10 @@ So three watchers hear everybody. What the others had used the reports for:
 | `status` | Fetched from the planner |
 
 In simulation the middle node sends the same calls and bytes on 128 nodes as on 16. With 128 processes on one busy machine (`python3 -m lab.bench.scale`),
-an idle one took 1.1% of a core at the median, and the busiest 10%.
+an idle one took 1.1% of a core at the median, and the busiest 10%. Simulated with 10,000 hosts and no join, an ordinary node sent 31 KB of beats a second, and
+the planner's death stopped acknowledgements for 1.2 s and took three versions of the state.
+
+A version still costs each node a pass over the roster, to index it. That shows only when thousands of streams close at once, 45 to a version.
 
 ## The path from socket to slicer
 

@@ -29,6 +29,8 @@ def cost(cluster: Cluster, seconds: float) -> Json:
         "most_cpu": round(max(used), 1),
         "most_mb": max(node.resident_bytes() for node in cluster.nodes) >> 20,
         "changes_of_members": status["epoch"] - epoch,
+        "final_backlog_s": round(status["final_backlog_ns"] / 1e9, 1),
+        "most_lag_s": round(max((h["lag_ns"] or 0 for h in status["hosts"]), default=0) / 1e9, 1),
         "final_age_s": round(
             (status["now_ns"] - (status["final_before_ns"] or status["now_ns"])) / 1e9, 1
         ),

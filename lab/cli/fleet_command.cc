@@ -77,6 +77,7 @@ Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
           std::this_thread::sleep_for(std::chrono::nanoseconds(early));
           behind = std::max(behind, -early);
         }
+        std::vector<std::string> due;
         for (size_t i = 0; i < batches.size(); ++i) {
           if (IsDead(flags, i, elapsed)) {
             unsent += ReadBatchHeader(batches[i]).events;
@@ -87,10 +88,11 @@ Totals Stream(const Flags& flags, std::ostream* truth, nlohmann::json& report) {
           const Nanos late = i + 1 == batches.size() ? FromSeconds(flags.hold_back) : 0;
           // Each collector would send its own backlog, with no wait for the others'.
           for (int sent = 0; sent < kCatchUp && std::ssize(held[i]) * kBatchLength > late; ++sent) {
-            sender.Send(std::move(held[i].front()));
+            due.push_back(std::move(held[i].front()));
             held[i].pop_front();
           }
         }
+        sender.Send(std::move(due));
       });
   for (auto& batches : held) {
     for (std::string& batch : batches) sender.Send(std::move(batch));

@@ -248,6 +248,7 @@ bool Control::refuses_writes() const {
 
 void Control::IndexRoster() {
   by_stream_.clear();
+  by_stream_.reserve(state().roster_size());
   first_window_ = kEndOfTime;
   for (const pb::Tenure& tenure : state().roster()) {
     by_stream_[tenure.stream()] = &tenure;

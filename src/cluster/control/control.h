@@ -5,10 +5,11 @@
 // has gone back stops the node.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <functional>
 #include <map>
-#include <unordered_map>
 #include <vector>
 
 #include "base/runtime/runtime.h"
@@ -106,7 +107,7 @@ class Control {
   int64_t stamp_revision_ = 0;
   int64_t seal_revision_ = 0;
   int64_t answered_revision_ = 0;  // The highest that the store itself has told this run.
-  std::unordered_map<StreamId, const pb::Tenure*> by_stream_;
+  absl::flat_hash_map<StreamId, const pb::Tenure*> by_stream_;
   Window first_window_ = 0;  // The least on the roster.
 
   pb::Identity seen_;

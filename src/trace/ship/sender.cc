@@ -120,8 +120,21 @@ bool Sender::Acknowledged(const BatchHeader& header) {
 }
 
 void Sender::Send(std::string batch) {
-  const QueuedBatch queued = Checked(std::move(batch));
-  impl_->Until([&] { return impl_->shipper().HasRoom(queued) && impl_->shipper().Offer(queued); });
+  std::vector<std::string> one;
+  one.push_back(std::move(batch));
+  Send(std::move(one));
+}
+
+void Sender::Send(std::vector<std::string> batches) {
+  std::deque<QueuedBatch> queue;
+  for (std::string& batch : batches) queue.push_back(Checked(std::move(batch)));
+  Shipper& shipper = impl_->shipper();
+  impl_->Until([&] {
+    while (!queue.empty() && shipper.HasRoom(queue.front()) && shipper.Offer(queue.front())) {
+      queue.pop_front();
+    }
+    return queue.empty();
+  });
 }
 
 bool Sender::Offer(std::string batch) {

@@ -48,6 +48,8 @@ class Sender {
 
   // Hands over an encoded batch, waiting for room. A batch marked `last` closes its stream.
   void Send(std::string batch);
+  // The same for several in turn, with one wait for the Sender's thread in place of one for each.
+  void Send(std::vector<std::string> batches);
 
   // The same, but never waits. With no room it drops the batch and returns false: the caller then
   // sends its definitions again, and goes on numbering as if nothing had happened. The Sender adds
