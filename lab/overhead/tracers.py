@@ -58,6 +58,7 @@ class Stitch(Tracer):
         own = sum(1024 * int(size) for name, size in areas if "bpf-map" not in name)
         infos = [path.read_text() for path in (folder / "fdinfo").iterdir()]
         rings = "map_type:\t27\n|map_type:\t2\nkey_size:\t4\nvalue_size:\t32\n"
+        rings += "|value_size:\t2113600\n"  # Of excerpts, at the default size.
         tables = "".join(
             info for info in infos if "map_type" in info and not re.search(rings, info)
         )

@@ -141,6 +141,9 @@ __noinline int copy_further(struct copying* copying) {
     // Another protocol's bytes can pass for a header or two.
     bool may_skip = copying->walk.trust >= H2_TRUSTED || copying->allowance == 0;
     skip = may_skip && is_inside_data(&copying->walk) ? copying->walk.left : 0;
+    // Its header had a buffer of its own.
+    if (may_skip && copying->walk.type == H2_DATA && copying->walk.left > AFTER_SKIP_BYTES)
+      most = TAIL_BYTES;
   }
   if (skip) {
     if (skip > bytes) skip = bytes;
