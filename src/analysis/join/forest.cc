@@ -173,9 +173,13 @@ void Forest::AttachTrails() {
 void Forest::Copy(std::span<const uint32_t> requests, WireWriter& out) const {
   ColumnWriter writer;
   for (size_t i = 0; i < requests.size(); ++i) {
-    const uint32_t ahead = requests[std::min(i + 2, requests.size() - 1)];
-    roots_[ahead]->hop.Prefetch();
-    for (const Member* member : by_request_[ahead]) member->hop.Prefetch();
+    const auto for_members = [&](size_t ahead, auto visit) {
+      const uint32_t request = requests[std::min(i + ahead, requests.size() - 1)];
+      visit(roots_[request]);
+      for (const Member* member : by_request_[request]) visit(member);
+    };
+    for_members(4, [](const Member* member) { __builtin_prefetch(member); });
+    for_members(2, [](const Member* member) { member->hop.Prefetch(); });
     writer.Add(root(requests[i]), Role::kRoot);
     for (const Member* member : by_request_[requests[i]]) writer.Add(member->hop, member->role);
   }

@@ -21,10 +21,10 @@ uint32_t SizeOfTrail(PackedHop trail) {
 }
 
 void Trails::Add(Window window, Bytes bundles) {
-  if (!bundles.empty()) shelves_[window].bundles.push_back(std::move(bundles));
+  if (!bundles.empty()) windows_[window].bundles.push_back(std::move(bundles));
 }
 
-void Trails::Shelf::Index(Window window) {
+void Trails::WindowTrails::Index(Window window) {
   if (indexed == bundles.size()) return;
   for (; indexed < bundles.size(); ++indexed) {
     reader.Read(bundles[indexed].view(), [&](PackedHop hop, uint64_t) {
@@ -41,8 +41,8 @@ void Trails::Shelf::Index(Window window) {
 
 const PackedHop* Trails::Take(const Pull& pull, const Run& run) {
   const Window window = pull.context.window;
-  for (auto at = shelves_.lower_bound(window - kWindowsKeptOfStall);
-       at != shelves_.end() && at->first <= run.Visible(window); ++at) {
+  for (auto at = windows_.lower_bound(window - kWindowsKeptOfStall);
+       at != windows_.end() && at->first <= run.Visible(window); ++at) {
     at->second.Index(at->first);
     const Trail* trail = FindTrail(std::span<const Trail>(at->second.trails), pull.call.link,
                                    [](const Trail& one) { return one.hop; });
@@ -73,42 +73,42 @@ void Trails::Ship(size_t to, ParcelWriter& out) {
 }
 
 void Trails::Close(const Run& run, PieceBuilders& pieces) {
-  for (auto at = shelves_.begin(); at != shelves_.end() && run.Reaches(at->first);) {
-    auto& [window, shelf] = *at;
+  for (auto at = windows_.begin(); at != windows_.end() && run.Reaches(at->first);) {
+    auto& [window, held] = *at;
     if (run.provisional() && window == run.Booking(window)) {
-      for (const Bytes& some : shelf.bundles) pieces[window].remainder().trails.Raw(some.view());
+      for (const Bytes& some : held.bundles) pieces[window].remainder().trails.Raw(some.view());
     }
-    shelf.Index(window);
+    held.Index(window);
     const size_t gone =
-        std::erase_if(shelf.trails, [&](const Trail& trail) { return run.Reaches(trail.last); });
-    if (shelf.trails.empty()) {
-      at = shelves_.erase(at);
+        std::erase_if(held.trails, [&](const Trail& trail) { return run.Reaches(trail.last); });
+    if (held.trails.empty()) {
+      at = windows_.erase(at);
       continue;
     }
     // A few trails must not keep all the bytes of their window alive.
-    if (gone > 0 || !shelf.closed) {
-      std::ranges::sort(shelf.trails, {}, [](const Trail& one) { return one.hop.bytes().data(); });
+    if (gone > 0 || !held.closed) {
+      std::ranges::sort(held.trails, {}, [](const Trail& one) { return one.hop.bytes().data(); });
       WireWriter out;
       BundleWriter writer(out);
-      for (const Trail& trail : shelf.trails) writer.Add(trail.hop, 0);
+      for (const Trail& trail : held.trails) writer.Add(trail.hop, 0);
       writer.End();
-      shelf = {.bundles = {Bytes(std::string(out.view()))}, .closed = true};
+      held = {.bundles = {Bytes(std::string(out.view()))}, .closed = true};
     }
     ++at;
   }
 }
 
 void Trails::Save(Residue& residue) const {
-  for (const auto& [window, shelf] : shelves_) {
-    if (shelf.closed) residue.trails.push_back({shelf.bundles.front().view(), window});
+  for (const auto& [window, held] : windows_) {
+    if (held.closed) residue.trails.push_back({held.bundles.front().view(), window});
   }
 }
 
 size_t Trails::MemoryBytes() const {
   size_t bytes = 0;
-  for (const auto& [window, shelf] : shelves_) {
-    for (const Bytes& some : shelf.bundles) bytes += some.size();
-    bytes += shelf.reader.MemoryBytes() + shelf.trails.capacity() * sizeof(Trail);
+  for (const auto& [window, held] : windows_) {
+    for (const Bytes& some : held.bundles) bytes += some.size();
+    bytes += held.reader.MemoryBytes() + held.trails.capacity() * sizeof(Trail);
   }
   return bytes;
 }

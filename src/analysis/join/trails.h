@@ -61,7 +61,7 @@ class Trails {
   // Those of the windows that were closed.
   void Save(Residue& residue) const;
 
-  bool idle() const { return shelves_.empty(); }
+  bool idle() const { return windows_.empty(); }
   size_t MemoryBytes() const;
 
  private:
@@ -70,7 +70,7 @@ class Trails {
     PackedHop hop;
     Window last = 0;  // The last window whose requests may have it.
   };
-  struct Shelf {
+  struct WindowTrails {
     void Index(Window window);
 
     std::vector<Bytes> bundles;
@@ -85,7 +85,7 @@ class Trails {
     PackedHop hop;
   };
 
-  std::map<Window, Shelf> shelves_;
+  std::map<Window, WindowTrails> windows_;
   std::vector<Order> orders_;
 };
 

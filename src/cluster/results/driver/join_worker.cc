@@ -74,8 +74,7 @@ class Placing : public std::enable_shared_from_this<Placing> {
 };
 
 // A hop that waits takes about six times its weight, with its copies in residues. And a residue
-// must fit into one message.
-// What a provisional partition sheds is in its remainders still.
+// must fit into one message. What a provisional partition sheds is in its remainders still.
 WaitingLimits WaitingLimitsOf(const Budget& budget, bool provisional) {
   const size_t room = budget.limit(Budget::kResultMemory) / (provisional ? 16 : 6);
   return {.in_all = std::clamp<size_t>(room, 4 << 20, 128 << 20)};

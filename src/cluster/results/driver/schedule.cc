@@ -17,6 +17,8 @@ constexpr Nanos kSlowMetaStore = 250 * kMillisecond;
 constexpr Nanos kBacklog = 900 * kMillisecond;
 constexpr Window kCloseBehind = 3;
 constexpr Nanos kLinger = 2 * kSecond;  // So that a host on the verge does not restart the driver.
+// A replay stalls whenever memory is short, and provisional results would take more of it.
+constexpr Nanos kAfterTightMemory = 30 * kSecond;
 constexpr Nanos kStall = 2 * kSecond;
 constexpr Nanos kPaceSpan = 4 * kSecond;
 static_assert(kSkewWindows * kWindowLength + 2 * kLate < kPaceSpan);
@@ -74,14 +76,18 @@ void Pacer::Observe(const Front& front, const JoinStanding& standing, Nanos stea
   const size_t middle = front.passed.empty() ? 0 : (front.passed.size() - 1) / 2;
   samples_.push_back({steady, passed(0), passed(middle), front.lead, standing.sealed_before});
   while (samples_.size() > 1 && samples_[1].time <= steady - kPaceSpan) samples_.pop_front();
-  if (standing.seal_pending >= kSlowMetaStore || HeldUp() || Backlogged(standing.drafted_before)) {
-    wanted_until_ = steady + kLinger;
-  }
+  if (standing.seal_pending >= kSlowMetaStore || HeldUp()) held_until_ = steady + kLinger;
+  if (standing.memory_tight) tight_until_ = steady + kAfterTightMemory;
+  if (Backlogged(standing.drafted_before)) backlogged_until_ = steady + kLinger;
 }
 
 bool Pacer::Wanted(const Front& front, Window clock) const {
   const bool live = !front.passed.empty() && (front.lead >= clock - kLiveWindows || InRealTime());
-  return !samples_.empty() && samples_.back().time < wanted_until_ && (live || Stalled());
+  if (samples_.empty()) return false;
+  const Nanos now = samples_.back().time;
+  // A replay that only outruns the join has nothing fresh to show.
+  if (live) return now < std::max(held_until_, backlogged_until_);
+  return now < held_until_ && Stalled() && seal_waited_ >= kStall && now >= tight_until_;
 }
 
 Window Pacer::Due(const Front& front, Window from, Window clock) const {

@@ -38,6 +38,7 @@ struct JoinStanding {
   Window drafted_before = 0;
   bool final_working = false;  // It waits for its own join alone, and the last did not fail.
   Nanos seal_pending = 0;      // How long a stored step has waited for the meta store.
+  bool memory_tight = false;
 };
 
 // Decides how far provisional results should go. They are stored and read once more than final
@@ -71,7 +72,9 @@ class Pacer {
 
   std::deque<Sample> samples_;
   Nanos seal_waited_ = 0;  // Since it last moved, less the time spent joining.
-  Nanos wanted_until_ = 0;
+  Nanos held_until_ = 0;
+  Nanos tight_until_ = 0;
+  Nanos backlogged_until_ = 0;
 };
 
 }  // namespace stitch::results

@@ -120,6 +120,14 @@ TEST_F(PacerTest, LeavesAFastReplayToTheFinalChainUntilItStalls) {
   EXPECT_TRUE(Fresh());
 }
 
+TEST_F(PacerTest, LeavesAReplayToAFinalJoinThatIsMerelySlow) {
+  age_ = 3600 * kSecond;
+  speed_ = 0;
+  backlog_ = 100;
+  working_ = true;
+  EXPECT_EQ(Run(10 * kSecond, {0, 0}), 0);
+}
+
 TEST_F(PacerTest, FollowsOldDataThatComesInRealTime) {
   age_ = 3600 * kSecond;
   Run(6 * kSecond, {0, 30 * kSecond});

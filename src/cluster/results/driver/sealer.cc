@@ -32,7 +32,8 @@ JoinStanding Sealer::Standing() const {
   return {.sealed_before = EndOf(context_.catalogs.sealed),
           .drafted_before = EndOf(context_.catalogs.provisional),
           .final_working = driver_ && driver_->Working() && !setbacks_.any() && !proposal_,
-          .seal_pending = proposal_ ? context_.loop.Steady() - proposal_->made_at : 0};
+          .seal_pending = proposal_ ? context_.loop.Steady() - proposal_->made_at : 0,
+          .memory_tight = context_.budget.tight()};
 }
 
 void Sealer::Stop() {

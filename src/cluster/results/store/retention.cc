@@ -14,6 +14,7 @@ constexpr double kLeastProvisionalShare = 0.125;
 constexpr double kMostProvisionalShare = 0.4;
 constexpr double kMostLoanShare = 0.4;
 
+constexpr Nanos kNamedWithin = 15 * kSecond;
 constexpr Nanos kRoomPeriod = 120 * kSecond;
 // Deleting below this would free too little to let ingest go on.
 constexpr uint64_t kLeastAllowance = 512 << 20;
@@ -52,6 +53,17 @@ double BytesOf(std::span<const SegmentInfo> segments, bool provisional) {
 
 bool Counts(const SegmentInfo& info, const Needs& needs) {
   return !Empty(Overlap(info.windows, needs.Of(info.series)));
+}
+
+// A provisional catalog's version is the time at which it was made. It names a block soon after
+// that is written, or never.
+bool Amended(const SegmentInfo& info, const wire::Catalog& provisional) {
+  return static_cast<Nanos>(provisional.version()) - info.written > kNamedWithin &&
+         info.windows.end <= EndOf(provisional) &&
+         std::ranges::none_of(provisional.eras(), [&](const wire::Era& era) {
+           return era.id() == info.series.era &&
+                  !Empty(Overlap(FromWire(era.windows()), info.windows));
+         });
 }
 
 Filter FinalOf(const Needs& needs, bool graphs) {
@@ -157,7 +169,8 @@ void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t
       return info.seal <= catalogs.sealed.version() && !Counts(info, needs);
     }
     const Window floor = (info.series.category == Category::kGraphs ? graphs : kept).floor;
-    return info.windows.end <= std::max(floor, EndOf(catalogs.sealed));
+    return info.windows.end <= std::max(floor, EndOf(catalogs.sealed)) ||
+           Amended(info, catalogs.provisional);
   });
 }
 

@@ -43,8 +43,8 @@ struct Forecast {
 Forecast ForecastOf(std::span<const SegmentInfo> segments, const Catalogs& catalogs, uint64_t limit,
                     const NodeOptions& options);
 
-// Removes what has expired, what failed attempts left, and provisional results that are final or
-// over their share of `limit`.
+// Removes what has expired, what failed attempts left, and provisional results that are final,
+// amended or over their share of `limit`.
 void Sweep(BlockStore& store, const Catalogs& catalogs, uint64_t limit, uint64_t loan = 0);
 
 }  // namespace stitch::results

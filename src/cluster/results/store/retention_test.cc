@@ -98,6 +98,20 @@ TEST_F(RetentionTest, AnAttemptStaysUntilItsSealNumberIsTakenByAnother) {
   EXPECT_EQ(FirstHeld(attempt), -1);
 }
 
+TEST_F(RetentionTest, AProvisionalResultGoesOnceAnotherHasTakenItsPlace) {
+  const Series first{9, 0, Category::kKept, true};
+  const Series amended{10, 0, Category::kKept, true};
+  for (Window window = 100; window < 110; ++window) Store(first, window, 100);
+  for (Window window = 100; window < 105; ++window) Store(amended, window, 100);
+  Extend(catalogs_.provisional, {amended.era, 1, {100, 104}});
+  Extend(catalogs_.provisional, {first.era, 1, {104, 110}});
+  catalogs_.provisional.set_version(104 * kHour + kSecond);
+  Sweep(store_, catalogs_, kRoomy);
+  EXPECT_EQ(FirstHeld(first), 104);
+  // Its last window has just been stored, and may yet be named.
+  EXPECT_EQ(store_.Held()[amended], WindowSet(Interval(100, 105)));
+}
+
 TEST_F(RetentionTest, ProvisionalResultsGoOnceFinalOrOverTheirShare) {
   const Series kept{9, 0, Category::kKept, true};
   for (Window window = 98; window < 120; ++window) {

@@ -1,0 +1,39 @@
+# Stored graphs in columns
+
+Graphs were stored as they came: 2,230 bytes a request for both copies, or 15 TB a day at the target load. The aim was a third. On separate
+machines a byte sent costs about 6 ns at each end, so the second copy was CPU too, and drafts send it twice.
+
+LZ4 on whole bundles had been dropped before: it about halves them for what it saves. Most of a hop's bytes are either said twice, as a call's link and its
+callee's are, or follow from others, as a call's times do from its segments. Only a coder that knows the fields can use that.
+
+Coding the decoded `Hop` would have been simplest, but then every new field needs a second encoder, and a forgotten one is lost in silence. So the
+columns cut up the packed bytes, and a hop that would not come back the same is stored whole. A change of the hop's layout can only make it larger.
+
+`stitch-lab join --partitions 3`, in bytes a hop, with summaries:
+
+| Input | Before | Columns |
+|---|--:|--:|
+| Fleet shape | 104 | 41 |
+| Lean shape | 84 | 28 |
+| nginx and the payments application, overloaded | 99 | 40 |
+
+So the aim is met only on the lean shape. On the fleet shape the bytes are: noise 10.3, durations 9.3, shapes 4.9, steps 4.8, call times 2.9, and 8.3 for the rest.
+Eight bytes of the noise are the checksum of the hop's events. Dropping it from callees would reach the aim, but the deep audit finds each hop by it,
+and that is the only proof that an event is in one graph. We kept it.
+
+Coding is about 28% on top of the join's CPU, and 5% of a stitcher's. On loopback that is a loss. Between machines the 63 bytes that are not sent should be worth more.
+
+## Quiet clusters
+
+Four quiet hosts had seemed to add 20 GB a day. Twenty hosts with 21 requests/s wrote 9.7 GB a day of batches and 1 GB of checkpoints, but those are kept for a minute.
+History grew by 2.2 GB a day, which default disks held for 7 days. Each piece kept six graphs for 28 days, which was all of them. Small pieces now keep one,
+and summaries may have the room that graphs do not need: 1.4 GB a day, and 19 days. The rest is a summary and a head for each partition and window. Fewer partitions
+when quiet, or dropping the finest level with age, would be the next step.
+
+## Eras and repair
+
+Past 1,024 eras the oldest results expired, since the seal lists them. Using one era id again after a restart does not help: a disk that returns must still tell a failed
+attempt's blocks from the right ones, which takes the same list. So the list was packed, to 11 bytes an era, and the limit is now what etcd takes.
+
+Every node used to survey every other each second. Now the coordinator's publish gathers one number from each, which changes with damage or a failing disk,
+and nodes plan when that or the members change.
