@@ -75,9 +75,13 @@ def test_the_page_shows_the_function_that_rose_in_a_flame_graph(page, shop):
     page.see(".cause summary", "rebuild_index")
     page.script("document.querySelectorAll('.cause').forEach(cause => cause.open = true)")
     page.see(".chain", "stock-1.*Function.*rebuild_index")
-    frames = page.script("return [...document.querySelectorAll('.frame')].map(e => e.title)")
-    assert any(re.match(r"rebuild_index: .* was 0 ns", frame) for frame in frames)
-    assert any(frame.startswith("list_levels") for frame in frames)
+    script = """return [...document.querySelectorAll('.frame')]
+        .map(frame => [frame.innerText, frame.style.cssText])"""
+    # The baseline's last window may hold the first slow request, so it need not be wholly new.
+    red = [
+        name for name, style in page.script(script) if re.search(r"--bad\) (3[5-9]|4\d)%", style)
+    ]
+    assert "rebuild_index" in red and "list_levels" in page.texts(".frame")
 
 
 def test_the_page_finds_requests(page, shop):

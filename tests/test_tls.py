@@ -164,6 +164,9 @@ def test_certificates_are_replaced_under_load_and_the_old_keys_are_shut_out(tmp_
             running([STITCH, "why", "--watch", *leaked], stdout=watched, stderr=watched),
             running([STITCH_LAB, "fleet", *load, *sends]),
         ):
+            # A program that starts just as a file is being rewritten finds it empty, and ends.
+            wait_until(lambda: cluster.json("status")["acknowledged"], "the load")
+            wait_until(lambda: "baseline" in (tmp_path / "watch").read_text(), "the reader")
             for step in "step-1", "step-2", "step-3":
                 before = {node: reloads(node) for node in cluster.nodes}
                 shutil.copytree(steps / step, live, dirs_exist_ok=True)
