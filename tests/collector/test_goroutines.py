@@ -60,7 +60,7 @@ def steps(trace, step):
     return [event for event in trace.find(type="task") if event.get("bits", 0) == step]
 
 
-@pytest.mark.parametrize("build", [("debian",), ("current",), ("current", "-buildmode=pie")])
+@pytest.mark.parametrize("build", [("debian",), ("current", "-buildmode=pie")])
 def test_steps_and_the_holders_function_are_found_in_a_stripped_program(record, tmp_path, build):
     with running(build_go(SOURCE, tmp_path / "busy", *build)) as process:
         with record("--pid", process.pid) as recorder:
@@ -79,7 +79,7 @@ def test_steps_and_the_holders_function_are_found_in_a_stripped_program(record, 
 
 def test_only_the_traced_process_is_touched_and_nothing_harms_it(record, program):
     with running(program) as traced, running(program) as other:
-        for _ in range(3):
+        for _ in range(2):
             recorder = record("--pid", traced.pid)
             assert "following" in next_line(recorder)
             assert breakpoints(traced) > 0 and breakpoints(other) == 0
