@@ -69,3 +69,10 @@ In shared builds `SSL_read` is a short wrapper, so its inner call and the jump a
 and return. `SSL_read_ex` has no such jump, and Node.js's build inlines the inner function. Both would
 need a stepped probe, at 12 µs or more, and are left out. A session is tied to the socket that its
 thread uses while inside the library, because HAProxy has a BIO of its own with no descriptor in a known place.
+
+## Node.js and virtual threads
+
+Neither got probes, since inference already does well with frames alone: `node_to_node_http2` is 100%
+exact, `http2_streams` 99.8% and `java_virtual_threads` 99.6%. Probes in nghttp2 would make those links
+proven, but for 14 hits a request. A virtual thread's id can be read at a system call, but no probe
+sees it park or wake, so its timeline would have to be guessed.

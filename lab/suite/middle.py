@@ -39,6 +39,12 @@ def trouble_file(run: Run) -> Path:
     return run.scratch / "trouble"
 
 
+def _current(package: str, program: str) -> str:
+    """The path of a program from conda-forge, where Debian's is too old."""
+    subprocess.run([ROOT / "tools/fetch-current", package], check=True)
+    return str(ROOT / "build/test-tools" / package / "bin" / program)
+
+
 def _configure(run: Run, host: str, stages: list[list[Json]], settings: Json) -> Json:
     truth = run.folder / f"{host}.truth.jsonl"
     append_lines(truth, [])
@@ -142,7 +148,8 @@ def _compile_java(run: Run, main: str) -> list[str]:
 
 def java(run: Run, *stages: list[Json], main: str = "Service", **settings: object) -> str:
     options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC"
-    command = "java", *options, f"-Djava.io.tmpdir={run.scratch}", *_compile_java(run, main)
+    machine = _current("openjdk", "java") if settings.get("virtual") else "java"
+    command = machine, *options, f"-Djava.io.tmpdir={run.scratch}", *_compile_java(run, main)
     return _start(run, "java", list(stages), settings, *command)
 
 
@@ -190,17 +197,11 @@ def php_fpm(run: Run, *stages: list[Json]) -> str:
     return run.serve("php", "php", config["listen"], *command, pool)
 
 
-def _go_compiler(toolchain: str) -> Path:
-    if toolchain == "debian":
-        return Path("/usr/bin/go")
-    subprocess.run([ROOT / "tools/fetch-go"], check=True)
-    return ROOT / "build/test-tools/go/bin/go"
-
-
 def build_go(source: Path, program: Path, toolchain: str = "debian", *options: str) -> Path:
     """A stripped program, by Debian's Go or a `current` one."""
+    compiler = "/usr/bin/go" if toolchain == "debian" else _current("go-nocgo", "go")
     environment = dict(os.environ, GO111MODULE="off", GOPATH="/usr/share/gocode", CGO_ENABLED="0")
-    command = [str(_go_compiler(toolchain)), "build", "-ldflags=-s -w", *options, f"-o={program}"]
+    command = [compiler, "build", "-ldflags=-s -w", *options, f"-o={program}"]
     subprocess.run(command, cwd=source, env=environment, check=True)
     return program
 

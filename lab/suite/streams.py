@@ -127,6 +127,14 @@ def go_http2_tls_in_parallel(run: Run) -> None:
 
 
 @scenario(Purpose.PATTERN, Shape.GO)
+def go_http1_tls(run: Run) -> None:
+    """A request that dials is often given another's connection first."""
+    tls = certificate(run)
+    back = middle.go(run, [_slow_ledger(run)], host="back", tls=tls)
+    run.load(middle.go(run, [http(back, tls=tls, http1=True)], toolchain="current"), rate=RATE)
+
+
+@scenario(Purpose.PATTERN, Shape.GO)
 def go_http_and_sql(run: Run) -> None:
     """Requests often wait for one of the few connections to the database."""
     database = stores.postgres(run) | {"pool": 2, "transaction": True}
@@ -174,6 +182,12 @@ def python_grpc_streams(run: Run) -> None:
 def java_grpc_streams(run: Run) -> None:
     back = middle.java(run, [stores.postgres(run)], main="GrpcService", pause_ms=PAUSE_MS)
     run.load(middle.go(run, [middle.grpc_backend(run, back)]), rate=RATE, seconds=6)
+
+
+@scenario(Purpose.PATTERN, Shape.SCHEDULER)
+def java_virtual_threads(run: Run) -> None:
+    service = middle.java(run, [stores.postgres(run)], virtual=True, pause_ms=PAUSE_MS)
+    run.load(service, rate=RATE, seconds=6)
 
 
 def _load_with_stalls(run: Run, service: str, pid: int) -> None:

@@ -1,6 +1,7 @@
 // A middle tier in Java: the JDK's HTTP server with a pool of `workers`, over PostgreSQL by JDBC.
 // `trouble`: monitor (a report holds the rates' monitor), lock (a ReentrantLock), connections (it
 // takes every pooled connection) or gc (it asks for full collections of a large heap).
+// `virtual`: each request has a virtual thread.
 // `pause_ms`: every other request first sleeps so long.
 
 import com.google.gson.Gson;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -179,7 +181,10 @@ public class Service {
     var service = start(arguments[0]);
     var server = HttpServer.create(service.address(), 4096);
     server.createContext("/", service::answer);
-    server.setExecutor(Executors.newFixedThreadPool(service.config.get("workers").getAsInt()));
+    // By name, since Debian's compiler knows no virtual threads.
+    server.setExecutor(service.config.has("virtual")
+        ? (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null)
+        : Executors.newFixedThreadPool(service.config.get("workers").getAsInt()));
     server.start();
   }
 }

@@ -17,6 +17,7 @@ import (
 type backend struct {
 	Kind, Client, Host, Address string
 	TLS                         string // Any text turns it on. HTTP is then HTTP/2.
+	HTTP1                       bool   // Even over TLS.
 	Pool                        int
 	Transaction                 bool // PostgreSQL: three exchanges for a call.
 	Streaming                   bool // gRPC: three messages each way.
@@ -47,7 +48,7 @@ func (b *backend) open() {
 		}
 	default:
 		b.web = &http.Client{Transport: &http.Transport{
-			MaxIdleConnsPerHost: 256, TLSClientConfig: trusting, ForceAttemptHTTP2: true}}
+			MaxIdleConnsPerHost: 256, TLSClientConfig: trusting, ForceAttemptHTTP2: !b.HTTP1}}
 	}
 }
 

@@ -326,10 +326,14 @@ void ApplyOnCarrier(Host& host, Thread& carrier, const Event& event, uint64_t ch
     task->task.awaited = blocked ? event.object : 0;
     return;
   }
-  if (!carrier.carrier.mounted) return rule(host, carrier, event, checksum);
-  if (event.type == Type::kWake && task->op == Op::kWrite)
+  if (carrier.carrier.mounted && event.type == Type::kWake && task->op == Op::kWrite)
     return rule(host, *task, event, checksum);
   if (IsSchedulers(event)) Park(host, carrier, *task);
+  if (event.op == Op::kFutexWait || event.op == Op::kFutexWake) {
+    // No request's path leads through the scheduler's own futexes, so they need no holders.
+    carrier.work.events += {1, checksum};
+    return;
+  }
   rule(host, carrier, event, checksum);
   if (carrier.carrier.mounted && carrier.carrier.task == task->id) Mirror(carrier, *task);
 }
