@@ -65,10 +65,11 @@ def _brief(line: Json) -> str:
 
 
 def _tail(truth: Truth, from_ns: float, to_ns: float) -> list[Json]:
-    """The clients' requests around the 99th percentile of a period."""
+    """The clients' requests around the 99th percentile of a period, as docs/why.md defines it."""
     inside = [line for line in truth.clients.values() if from_ns <= line["start_ns"] < to_ns]
     inside.sort(key=lambda line: int(line["latency_ns"]))
-    return inside[len(inside) * 985 // 1000 : len(inside) * 995 // 1000 + 1]
+    first = min(len(inside) * 985 // 1000, len(inside) * 99 // 100 - 10)
+    return inside[max(first, 0) : len(inside) * 995 // 1000 + 1]
 
 
 def _latency(clients: list[Json]) -> float:

@@ -17,7 +17,7 @@ from lab.suite.scenario import SCENARIOS
 
 ROOT = Path(__file__).resolve().parents[2]
 
-for _module in "patterns", "incidents", "servers", "streams", "chains":
+for _module in "patterns", "incidents", "servers", "streams", "chains", "messy":
     importlib.import_module(f"lab.suite.{_module}")
 
 

@@ -196,7 +196,8 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
     if (usual == 0 || mean < kMoreCallsOverall * usual || calls < kMoreCalls * std::max(usual, 1.0))
       continue;
     Items items = AsFastAsBefore(site, baseline, *name, typical, calls, rise);
-    if (Sum(items) <= Sum(taken)) continue;
+    if (cause.calls && std::pair(Sum(items), calls) <= std::pair(Sum(taken), cause.calls->range))
+      continue;
     taken = std::move(items);
     cause.owner = {.route = LastTier(site.caller),
                    .label = LastTier(site.callee),
@@ -204,7 +205,8 @@ std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
                    .endpoint = *name};
     cause.calls = {usual, calls};
   }
-  if (taken.empty() || Sum(taken) < kLeastCallsShare * Total(rise)) return std::nullopt;
+  if (!cause.calls) return std::nullopt;
+  if (taken.empty() || Sum(taken) < kLeastCallsShare * Total(rise)) return cause;
   cause.examples = BestExamples(taken);
   Amounts parts;
   for (const auto* item : taken) {

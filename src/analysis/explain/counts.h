@@ -44,6 +44,7 @@ struct Failures {
 Failures DescribeFailures(const Period& range, const Period& baseline);
 
 // Takes out of `rise` the time that comes of more calls for each request, each as fast as before.
+// If they multiplied but are slower too, the cause has no time and `rise` stays.
 std::optional<Cause> TakeMoreCalls(const Period& range, const Period& baseline,
                                    const Typical& typical, const TierHosts& hosts, Amounts& rise);
 

@@ -50,6 +50,15 @@ Owner OccupantOf(const Owner& wait) {
           .endpoint = wait.endpoint};
 }
 
+// A wait for a thread that was on disk is that disk's time.
+Owner PastAGroupCommit(const Owner& wait) {
+  if (wait.kind != Kind::kWait || wait.doing != Kind::kDisk) return wait;
+  Owner disk = OccupantOf(wait);
+  disk.felt = wait.felt.known() ? wait.felt : PlaceOf(wait);
+  disk.behind = wait.behind;
+  return disk;
+}
+
 bool PassesThrough(std::string_view route, std::string_view tier) {
   for (; !route.empty(); route.remove_suffix(LastTier(route).size() + route.ends_with(kRouteEnd))) {
     if (LastTier(route) == tier) return true;
@@ -101,12 +110,10 @@ class Edges {
 
   Amounts Follow(const Amounts& rise) {
     Pools pools;
-    for (const auto& [owner, amount] : rise) {
+    for (const auto& [found, amount] : rise) {
+      const Owner owner = PastAGroupCommit(found);
       if (const std::optional<Stay> stay = StayOf(owner, amount)) {
         pools[PlaceOf(stay->wait)].push_back(*stay);
-      } else if (owner.kind == Kind::kWait && owner.doing == Kind::kDisk) {
-        // A wait for a thread that was on disk, as in a group commit.
-        Give(OccupantOf(owner), FeltOf(owner), amount, 1);
       } else {
         Keep(owner, amount, 1);
       }
@@ -165,6 +172,13 @@ class Edges {
       return Stay{owner, IsUnfollowed(owner) ? std::nullopt : std::optional(OccupantOf(owner)),
                   FeltOf(owner), amount};
     }
+    // A CPU is a pool too, but only the process's own threads are known as requests' work.
+    const bool own = owner.holder_pid != 0 && owner.pid != 0
+                         ? owner.holder_pid == owner.pid
+                         : !owner.holder.empty() && owner.holder == owner.thread;
+    if (owner.kind == Kind::kRunqueue && owner.doing == Kind::kCpu && own) {
+      return Stay{owner, OccupantOf(owner), FeltOf(owner), amount};
+    }
     const Place& pool = owner.behind;
     if (!pool.known() || (pool.kind != Kind::kQueue && pool.kind != Kind::kWait))
       return std::nullopt;
@@ -184,6 +198,12 @@ class Edges {
     const double excess = std::max(now > 0 ? 1 - usual_.PerHop(place) / now : 0,
                                    1 - 2 * usual_.Of(place) / std::max(usual_work, 1.0) / share);
     return excess < kLeastExcess ? 0 : excess;
+  }
+
+  // Contention itself makes code somewhat slower.
+  double ExcessOfComputing(const Place& place) const {
+    const double now = slow_.PerHop(place);
+    return now > kPlainlySlower * usual_.PerHop(place) ? 1 - usual_.PerHop(place) / now : 0;
   }
 
   double LoadRatio(std::string_view tier) const {
@@ -214,7 +234,8 @@ class Edges {
     double extra = 0;
     for (auto& [place, part] : excess) {
       const double time = part;
-      part = Excess(place, time / total, usual_work);
+      part = pool.kind == Kind::kRunqueue ? ExcessOfComputing(place)
+                                          : Excess(place, time / total, usual_work);
       extra += time * part;
     }
     // The rest is a backlog, which slower work and more load both make. What was not followed may

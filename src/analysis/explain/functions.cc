@@ -13,6 +13,7 @@ constexpr double kLeastZ = 3;
 constexpr double kLeastFactor = 1.5;  // Over its own baseline, and over how much the rest rose.
 constexpr double kCallerFactor = 3;   // The same for a function whose callees have the time.
 constexpr double kMost = 0.6;
+constexpr double kNearlyAll = 0.9;
 constexpr size_t kMostStacks = 40;
 
 struct Times {
@@ -107,6 +108,36 @@ std::string_view RisenFunction(const std::map<std::string_view, Times>& by_stack
   return "";
 }
 
+// A helper that others call too says less than the caller which brought the new time. So does the
+// inside of new code, where the baseline's samples have the code around it and none of it.
+std::string_view Responsible(std::string_view stack,
+                             const std::map<std::string_view, Times>& by_stack, const Period& range,
+                             const Period& baseline) {
+  const auto was_seen = [&](std::string_view function) {
+    return std::ranges::any_of(baseline.profile.stacks,
+                               [&](auto each) { return Has(each, function); });
+  };
+  const auto gain = [&](std::string_view function, std::string_view caller) {
+    double sum = 0;
+    for (const auto& [each, times] : by_stack)
+      sum += Has(each, function) && Has(each, caller) ? times.gain() : 0;
+    return sum;
+  };
+  for (;; stack = OwnPart(Callers(stack))) {
+    const std::string_view function = OwnFunction(stack);
+    const std::string_view caller = OwnFunction(Callers(stack));
+    if (caller.empty() || gain(function, caller) < kNearlyAll * gain(function, function))
+      return function;
+    const auto elsewhere = [&](std::string_view each) {
+      return Has(each, function) && !Has(each, caller);
+    };
+    const bool shared = std::ranges::any_of(baseline.profile.stacks, elsewhere) ||
+                        std::ranges::any_of(range.profile.stacks, elsewhere);
+    const std::string_view around = OwnFunction(Callers(OwnPart(Callers(stack))));
+    if (was_seen(caller) || !(shared || (!around.empty() && was_seen(around)))) return function;
+  }
+}
+
 }  // namespace
 
 Located Locate(const Owner& cause, bool of_holder, const Period& range, const Period& baseline) {
@@ -121,6 +152,9 @@ Located Locate(const Owner& cause, bool of_holder, const Period& range, const Pe
     if (located.function.empty() || times.gain() <= most || !Has(stack, located.function)) continue;
     most = times.gain();
     located.stack = stack;
+  }
+  if (!located.function.empty() && located.function == OwnFunction(located.stack)) {
+    located.function = Responsible(OwnPart(located.stack), by_stack, range, baseline);
   }
   std::ranges::stable_sort(located.stacks, std::greater(),
                            [](const StackTime& time) { return time.range + time.baseline; });

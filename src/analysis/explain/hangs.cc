@@ -15,10 +15,13 @@ constexpr size_t kMostDepth = 16;
 using Sort = std::tuple<std::string_view, std::string_view, Kind>;
 Sort SortOf(const Owner& owner) { return {LastTier(owner.route), owner.endpoint, owner.kind}; }
 
-// A wait for a worker, or for a thread that awaits a peer.
+// Nothing has woken it, so nothing says what for. It is most often a connection of a pool.
+bool IsBareWait(const Owner& owner) { return owner.kind == Kind::kWait && !HasHolder(owner); }
+
+// A wait for a worker, a connection, or a thread that awaits a peer.
 std::optional<Place> PoolOf(const Owner& owner) {
-  if (owner.kind != Kind::kQueue && (owner.kind != Kind::kWait || !IsRemote(owner.doing)))
-    return std::nullopt;
+  const bool for_a_caller = owner.kind == Kind::kWait && IsRemote(owner.doing);
+  if (owner.kind != Kind::kQueue && !for_a_caller && !IsBareWait(owner)) return std::nullopt;
   return Place{LastTier(owner.route), owner.host, Kind::kQueue};
 }
 
@@ -122,6 +125,7 @@ class OpenHops {
     if (other.host != wait.host || other.route != wait.route || other.kind == Kind::kQueue)
       return false;
     if (wait.kind == Kind::kQueue) return other.kind == wait.doing || wait.doing == Kind::kUnknown;
+    if (IsBareWait(wait)) return other.kind != Kind::kLock;
     return IsSync(wait.kind) && wait.holder_tid != 0 && other.tid == wait.holder_tid &&
            (other.lock == 0 || other.lock != wait.lock);
   }
@@ -153,10 +157,10 @@ void FollowAbandoned(const OpenHops& open, Profile& profile) {
   const auto queues = open.EndsOfPools();
   for (auto band = profile.bands.lower_bound(BandOf(kLeastHang / 2)); band != profile.bands.end();
        ++band) {
-    if (band->second.incomplete == 0) continue;
     for (const auto& row : std::exchange(band->second.rows, {})) {
       const auto ends = queues.find(PoolOf(row.owner).value_or(Place()));
-      if (ends == queues.end()) {
+      const bool has_edge = row.owner.doing != Kind::kUnknown && !IsRemote(row.owner.doing);
+      if (ends == queues.end() || has_edge) {
         band->second.rows.push_back(row);
         continue;
       }
@@ -164,6 +168,7 @@ void FollowAbandoned(const OpenHops& open, Profile& profile) {
         auto& moved =
             band->second.rows.emplace_back(owner, static_cast<Nanos>(part * row.ns), row.example);
         moved.owner.endpoint = row.owner.endpoint;
+        moved.inferred = row.owner.kind == Kind::kWait ? moved.ns : 0;
       }
     }
   }
@@ -224,9 +229,10 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     Profile::Band& band = range.profile.bands[BandOf(age)];
     band.requests += requests;
     for (const auto& [owner, part] : ends) {
+      const auto ns = static_cast<Nanos>(part / stuck * requests * age);
       Owner blamed = owner;
       blamed.endpoint = root->owner.endpoint;
-      band.rows.push_back({blamed, static_cast<Nanos>(part / stuck * requests * age)});
+      band.rows.push_back({blamed, ns, {}, owner.felt.kind == Kind::kWait ? ns : 0});
     }
     hang.requests += requests;
     hang.longest = std::max(hang.longest, root->longest);

@@ -32,6 +32,7 @@ struct Cause {
   std::optional<Calls> calls;
   Located where;
   Located holder_where;
+  Located ahead_where;  // At the owner's `ahead`.
 };
 
 // The hosts known in each tier.

@@ -11,7 +11,8 @@
 namespace stitch {
 namespace {
 
-constexpr double kBar = 8;  // Of surprise, for one look.
+constexpr double kBar = 8;         // Of surprise, for one look.
+constexpr double kLeastLooks = 5;  // Even a range that was given is tried at several levels.
 
 // With many requests any drift is significant, so a rise must also be high enough to matter.
 constexpr double kLeastHeight = 0.2;
@@ -110,9 +111,12 @@ double Surprise(std::vector<double> range, const std::vector<double>& in_order) 
         std::pow(1 + height / (std::max(spread, kUsualSpread / 2) * kTailDegree), -kTailDegree) / 2;
     const double a = std::max(seen + kTailBlocks * tail, (usual.size() + kTailBlocks) * tail);
     const double b = usual.size() + kTailBlocks - a;
-    if (hits * (a + b) > trials * a) most = std::max(most, -LogTail(hits, trials, a, b));
+    if (hits * (a + b) <= trials * a) continue;
+    const double surprise = -LogTail(hits, trials, a, b);
+    if (surprise > most)
+      most = std::max(most, surprise / BurstLength(in_order, middle + height / 2));
   }
-  return most / BurstLength(in_order, middle + std::max((usual[high] - middle) / 2, kLeastHeight));
+  return most;
 }
 
 RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& baseline,
@@ -129,7 +133,9 @@ RiseTest TestRise(const Gauge& gauge, const Outcomes& range, const Outcomes& bas
   test.z = high ? std::sqrt(2 * surprise) : 0;
   test.weight = std::cbrt(harmed) * std::max(test.height, 0.0);
   using enum RiseTest::Result;
-  test.result = !high ? kNoRise : surprise < kBar + std::log(looks) ? kWithinNoise : kRise;
+  test.result = !high                                                      ? kNoRise
+                : surprise < kBar + std::log(std::max(looks, kLeastLooks)) ? kWithinNoise
+                                                                           : kRise;
   return test;
 }
 

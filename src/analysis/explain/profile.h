@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -118,7 +119,8 @@ struct Profile {
   Histogram latencies;
   std::map<int, Band> bands;
   std::map<std::string_view, Endpoint> endpoints;  // The empty name has those with none.
-  std::vector<OpenWait> open;                      // Each owner's latest, whatever the traffic.
+  std::set<std::string_view> stacks;  // Every one that was sampled, whatever the traffic.
+  std::vector<OpenWait> open;         // Each owner's latest, whatever the traffic.
 };
 
 struct Period {

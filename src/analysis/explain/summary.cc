@@ -125,6 +125,7 @@ Profile Summary::Read(const Traffic& traffic) const {
   Profile profile;
   for (const auto& [key, table] : state_->tables.traffic) {
     profile.entries[key.first] += table.latencies.Count();
+    for (const auto& [sample, time] : table.samples) profile.stacks.insert(sample.stack);
     if (traffic.Has(key.first, key.second)) ReadTable(table, key.second, names, profile);
   }
   for (const OpenRow& row : Fold(state_->tables.open)) {

@@ -51,6 +51,26 @@ void ShareOut(std::vector<Cause>& causes, double gains, Nanos rise) {
   }
 }
 
+// Samples of the threads that had the CPU may show them in the very function that rose.
+void JoinWaitsForItsCpu(std::vector<Cause>& causes) {
+  for (size_t index = 0; index < causes.size(); ++index) {
+    const Cause wait = causes[index];
+    const auto work = std::ranges::find_if(causes, [&](const Cause& cause) {
+      return cause.owner.kind == Kind::kCpu && cause.owner.route == wait.owner.route &&
+             (cause.owner.host.empty() || cause.owner.host == wait.owner.host) &&
+             !cause.where.function.empty() && cause.where.function == wait.holder_where.function;
+    });
+    if (wait.owner.kind != Kind::kRunqueue || work == causes.end()) continue;
+    work->ns += wait.ns;
+    work->caused += wait.ns;
+    work->inferred += wait.inferred;
+    work->share = std::min(work->share + wait.share, 1.0);
+    work->via.push_back({.owner = wait.owner, .ns = wait.ns, .share = wait.share});
+    causes.erase(causes.begin() + static_cast<ptrdiff_t>(index--));
+  }
+  std::ranges::stable_sort(causes, std::greater(), &Cause::ns);
+}
+
 void CountOpenHops(const Period& range, Cause& cause) {
   const Owner& own = cause.owner;
   for (const OpenWait& wait : range.profile.open) {
@@ -91,7 +111,11 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   const TierHosts hosts = HostsOf(range, baseline);
   const std::optional<Cause> calls = TakeMoreCalls(range, baseline, typical, hosts, rise);
   verdict.causes = Narrow(rise, hosts);
-  if (calls) verdict.causes.push_back(*calls);
+  if (calls && calls->ns > 0) {
+    verdict.causes.push_back(*calls);
+  } else {
+    verdict.more_calls = calls;
+  }
   ShareOut(verdict.causes, gains, verdict.rise);
   for (Cause& cause : verdict.causes) {
     if (cause.calls) continue;
@@ -99,7 +123,12 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
     // A queued request has no thread yet.
     if (cause.owner.kind != Kind::kQueue) cause.where = Locate(cause.owner, false, range, baseline);
     if (HasHolder(cause.owner)) cause.holder_where = Locate(cause.owner, true, range, baseline);
+    if (const Place& ahead = cause.owner.ahead; ahead.known()) {
+      cause.ahead_where = Locate({.route = ahead.tier, .host = ahead.host, .kind = ahead.kind},
+                                 false, range, baseline);
+    }
   }
+  JoinWaitsForItsCpu(verdict.causes);
   return verdict;
 }
 

@@ -27,6 +27,7 @@ struct Verdict {
   std::vector<Cause> causes;  // Largest first. Whether the rise is beyond noise is not asked here.
   std::vector<EndpointCounts> endpoints;
   std::optional<MixShift> mix;
+  std::optional<Cause> more_calls;  // Calls that multiplied, but do not account for the time.
 };
 
 // Both periods must have been read for `traffic`.

@@ -400,6 +400,16 @@ TEST(Why, FollowsHungRequestsToALockThatIsNeverReleased) {
   EXPECT_THAT(cause.via.at(0), Blames(Kind::kQueue, "order", "order-0"));
 }
 
+TEST(Why, InfersThatAHungWaitIsForTheConnectionsOfHungCalls) {
+  Why why({}, {.rate = 1e-6});
+  why.Open("gateway", kStuckOnCall, 8);
+  why.Open("gateway", {.duration = 8 * kSecond, .kind = Kind::kWait}, 90, 9);
+  why.Open("ledger", kStuckOnLock, 8, 1001);
+  const Cause cause = why.Causes().at(0);
+  EXPECT_THAT(cause, Blames(Kind::kLock, "ledger", "ledger-0"));
+  EXPECT_GT(cause.inferred, cause.ns / 2);
+}
+
 TEST(Why, BlamesAHangOnNoStuckHopThatItDoesNotWaitFor) {
   Why why({}, {.rate = 1e-6});
   why.Open("gateway", kStuckOnCall, 50);
@@ -483,6 +493,7 @@ TEST(Why, BlamesTheCalleeIfEachOfMoreCallsIsFarSlower) {
                 {.workers = 64, .trouble = Orders(3, 20 * kMillisecond)});
   EXPECT_THAT(why.Causes().at(0), Blames(Kind::kCpu, "ledger", ""));
   EXPECT_FALSE(why.Causes().at(0).calls);
+  EXPECT_NEAR(why.Ask().more_calls->calls->range, 3, 0.01);
 }
 
 // Every request spends `dear` in one function, and one in twenty `added` in another. A tenth of
@@ -507,6 +518,31 @@ TEST(Why, NamesTheFunctionThatRoseAndNotTheDearest) {
   EXPECT_EQ(where.function, "validate");
   EXPECT_EQ(where.stack, "~regexec\nvalidate\nserve\n");
   EXPECT_EQ(where.stacks.at(0).stack, "~memcpy\nrender\nserve\n");
+}
+
+TEST(Why, NamesTheNewCallerOfAHelperThatWasAlwaysDear) {
+  const auto calls = [](bool validates) {
+    return [=](Nanos now, Request& request) {
+      Workload::SpendIn(request, 1, "hash\nsign\nserve\n", kMillisecond);
+      if (validates && now % 4 == 0)
+        Workload::SpendIn(request, 1, "hash\nvalidate\nserve\n", 20 * kMillisecond);
+    };
+  };
+  const Why why({.workers = 64, .trouble = calls(false)}, {.workers = 64, .trouble = calls(true)});
+  EXPECT_EQ(why.Causes().at(0).where.function, "validate");
+}
+
+TEST(Why, LeadsAWaitForACpuToItsOwnProcessOnlyIfThatComputesMore) {
+  for (const Nanos computed : {Nanos{0}, 20 * kMillisecond}) {
+    const Why why({}, {.workers = 128, .trouble = [=](Nanos, Request& request) {
+                         Workload::Spend(request, 1, {computed, Kind::kCpu, 0});
+                         Workload::Spend(
+                             request, 1,
+                             {40 * kMillisecond, Kind::kRunqueue, 0, kNone, kNone, 1, Kind::kCpu});
+                       }});
+    EXPECT_EQ(why.Causes().at(0).owner.kind, computed > 0 ? Kind::kCpu : Kind::kRunqueue);
+    EXPECT_GT(why.Causes().at(0).share, 0.9);
+  }
 }
 
 TEST(Why, NamesNoFunctionIfAllRoseAlikeOrTheRiseWasNotSampled) {

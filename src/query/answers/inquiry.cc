@@ -19,6 +19,7 @@ constexpr size_t kMostOthers = 3;
 constexpr size_t kNamesListed = 20;
 constexpr double kTail = 99.9;
 constexpr Window kBriefWindows = 2 * kSecond / kWindowLength;
+constexpr Window kLateWindows = 5 * kSecond / kWindowLength;
 constexpr Nanos kGreatRise = 50 * kMillisecond;
 constexpr double kPlainShare = 0.8;
 
@@ -80,17 +81,23 @@ Finding Inquiry::Find() {
              IsBrief(rise);
     });
   }
+  if (!best) best = Examine(watch_.Plain(), asked_.percentile);
   const std::vector<Finding> hangs = Hangs();
   for (const Finding& hang : hangs) {
-    if (hang.rose() && (!best || hang.about.rank > best->about.rank)) best = hang;
+    if (hang.rose() && (!best->about.test.is_rise() || hang.about.rank > best->about.rank))
+      best = hang;
   }
-  Finding finding = best ? std::move(*best) : Examine(watch_.Plain(), asked_.percentile);
+  Finding finding = std::move(*best);
   AddTheRest(rises, finding);
+  const WindowRange range = finding.about.range;
+  finding.late_hosts =
+      WaitingFor({range.begin, std::min(range.end, extent_.windows.end - kLateWindows)}).size();
   if (!blips.empty()) AddNote(finding.note, blips);
   if (!finding.about.test.is_rise() && blips.empty()) AddHints(hangs, finding);
   if (!finding.rose()) {
     finding.verdict.causes.clear();
     finding.verdict.mix.reset();
+    finding.verdict.more_calls.reset();
   }
   return finding;
 }
@@ -136,7 +143,7 @@ Period Inquiry::Read(WindowRange range, const Traffic& traffic) {
 }
 
 Finding Inquiry::Examine(const Suspicion& suspicion, double percentile) {
-  Fetch({suspicion.range, suspicion.baseline});
+  Fetch({suspicion.range, suspicion.baseline, End()});
   Period range = Read(suspicion.range, suspicion.traffic);
   Period baseline = Read(suspicion.baseline, suspicion.traffic);
   // An old baseline is not among the recent blocks, or only in part.
@@ -152,9 +159,13 @@ Finding Inquiry::Examine(const Suspicion& suspicion, double percentile) {
           .note = std::string(suspicion.note)};
 }
 
-std::vector<Finding> Inquiry::Hangs() {
+WindowRange Inquiry::End() const {
   const WindowRange range = watch_.range();
-  const Period end = Read({std::max(range.begin, range.end - kOpenWindows), range.end}, {""});
+  return {std::max(range.begin, range.end - kOpenWindows), range.end};
+}
+
+std::vector<Finding> Inquiry::Hangs() {
+  const Period end = Read(End(), {""});
   std::vector<Finding> hangs;
   for (const auto& [tier, start] : HangStarts(end)) {
     if (hangs.size() == kHangsTried) break;

@@ -23,6 +23,7 @@ class Inquiry {
   void Fetch(std::initializer_list<WindowRange> ranges);
   Period Read(WindowRange range, const Traffic& traffic);
   Finding Examine(const Suspicion& suspicion, double percentile);
+  WindowRange End() const;  // Where a hang would show.
   std::vector<Finding> Hangs();
   void AddTheRest(std::vector<Suspicion> rises, Finding& finding);
   void AddHints(const std::vector<Finding>& hangs, Finding& finding);

@@ -30,11 +30,15 @@ constexpr std::array<std::string_view, kKindNames.size()> kHolderRoles = {
 
 std::string_view ReasonText(Reason reason) { return kReasonNames[static_cast<size_t>(reason)]; }
 
-// The kernel puts a thread to sleep in one way for the disk and for much else.
+bool IsInKernel(Reason reason) {
+  return reason >= Reason::kMemoryReclaim && reason <= Reason::kKernelLock;
+}
+
+// The kernel puts a thread to sleep in the same ways for much else than a disk or another thread.
 std::string_view Activity(Kind kind, Reason reason = Reason::kNone) {
-  const bool other = kind == Kind::kDisk || kind == Kind::kUnknown;
-  return other && reason != Reason::kNone ? "held up in the kernel"
-                                          : kActivities[static_cast<size_t>(kind)];
+  const bool asleep = kind == Kind::kDisk || kind == Kind::kWait || kind == Kind::kUnknown;
+  return asleep && IsInKernel(reason) ? "held up in the kernel"
+                                      : kActivities[static_cast<size_t>(kind)];
 }
 
 std::string Count(double count) {
@@ -90,38 +94,47 @@ std::string HolderName(const Owner& owner) {
   return name;
 }
 
-std::string HolderDoing(const Owner& owner) {
+std::string In(const Located& where) {
+  if (where.function.empty()) return "";
+  const std::string_view innermost = OwnFunction(where.stack);
+  return innermost.empty() || innermost == where.function
+             ? fmt::format(" in {}", where.function)
+             : fmt::format(" in {} (which calls {})", where.function, innermost);
+}
+
+std::string HolderDoing(const Cause& cause) {
+  const Owner& owner = cause.owner;
   const std::string syscall = SyscallName(owner.syscall);
-  const bool named_call =
-      owner.doing == Kind::kDisk || owner.doing == Kind::kSleep || owner.doing == Kind::kIpc;
+  const bool named_call = owner.doing == Kind::kDisk || owner.doing == Kind::kSleep ||
+                          owner.doing == Kind::kIpc ||
+                          (owner.doing != Kind::kCpu && IsInKernel(owner.reason));
   std::string doing = named_call && !syscall.empty() ? "in " + syscall
                       : owner.doing == Kind::kUnknown
                           ? ""
                           : std::string(Activity(owner.doing, owner.reason));
   if (const Place& ahead = owner.ahead; ahead.known() && !IsRemote(ahead.kind)) {
     doing = fmt::format("waiting for {}{}{}, {}", ahead.tier, ahead.host.empty() ? "" : " on ",
-                        ahead.host, Activity(ahead.kind));
+                        ahead.host, Activity(ahead.kind)) +
+            In(cause.ahead_where);
   }
   return doing;
 }
 
-std::string In(std::string_view function) {
-  return function.empty() ? "" : fmt::format(" in {}", function);
-}
-
-std::string Holder(const Owner& owner, std::string_view function) {
+std::string Holder(const Cause& cause) {
+  const Owner& owner = cause.owner;
+  const Located& where = cause.holder_where;
   if (!HasHolder(owner)) {
     const std::string syscall = SyscallName(owner.syscall);
     return syscall.empty() ? "" : fmt::format(" (in {})", syscall);
   }
-  const std::string doing = HolderDoing(owner);
+  const std::string doing = HolderDoing(cause);
   const std::string_view role = kHolderRoles[static_cast<size_t>(owner.kind)];
   if (owner.holder.empty() && owner.holder_tid == 0) {
-    return fmt::format(", {} threads that were {}{}", role, doing, In(function));
+    return fmt::format(", {} threads that were {}{}", role, doing, In(where));
   }
   const bool obvious = doing.empty() || owner.kind == Kind::kRunqueue;
   return fmt::format(", {} {}{}{}", role, HolderName(owner), obvious ? "" : " (" + doing + ")",
-                     In(function));
+                     In(where));
 }
 
 std::string Between(const Owner& owner) {
@@ -150,12 +163,17 @@ std::string FailureText(const Failures& failures) {
                      failures.host.empty() ? "" : " on ", failures.host);
 }
 
-std::string MixText(const MixShift& mix) {
+std::string MixText(const Verdict& verdict) {
+  const MixShift& mix = *verdict.mix;
   const EndpointCounts& endpoint = mix.endpoint;
-  return fmt::format("{}: {} went from {} to {} a second",
-                     mix.others_as_fast ? "no endpoint is slower" : "mostly from another mix",
-                     EndpointText(endpoint.name), Count(endpoint.baseline.per_second),
-                     Count(endpoint.range.per_second));
+  std::string text =
+      fmt::format("{}: {} went from {} to {} a second",
+                  mix.others_as_fast ? "no endpoint is slower" : "mostly from another mix",
+                  EndpointText(endpoint.name), Count(endpoint.baseline.per_second),
+                  Count(endpoint.range.per_second));
+  if (verdict.causes.empty()) return text;
+  return fmt::format("{}, and {:.0f}% of its time is {}", text, 100 * verdict.causes[0].share,
+                     Describe(verdict.causes[0]));
 }
 
 std::string Shares(const Finding& finding) {
@@ -185,7 +203,8 @@ std::string RiseText(const Finding& finding) {
   if (IsHang(verdict))
     return fmt::format("{}: {}", HangText(verdict.hang), Describe(verdict.causes[0]));
   std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
-                                 verdict.mix ? MixText(*verdict.mix) : Shares(finding));
+                                 verdict.mix ? MixText(verdict) : Shares(finding));
+  if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
   if (!verdict.mix && verdict.range.per_second >= kMoreLoad * verdict.baseline.per_second) {
     text += fmt::format("; load rose from {} to {} requests a second",
                         Count(verdict.baseline.per_second), Count(verdict.range.per_second));
@@ -238,13 +257,13 @@ std::string Describe(const Cause& cause) {
                        Count(cause.calls->baseline));
   }
   // Where there is a holder, the waiters' own place is no news.
-  const std::string_view function = HasHolder(owner) ? "" : cause.where.function;
-  std::string text = IsBetweenTiers(owner)
-                         ? Between(owner)
-                         : fmt::format("{} {}{}{}", Who(owner), What(owner), In(function),
-                                       Holder(owner, cause.holder_where.function));
-  if (owner.reason != Reason::kNone)
-    text += fmt::format(", because of {}", ReasonText(owner.reason));
+  const std::string own_place = HasHolder(owner) ? "" : In(cause.where);
+  std::string text = IsBetweenTiers(owner) ? Between(owner)
+                                           : fmt::format("{} {}{}{}", Who(owner), What(owner),
+                                                         own_place, Holder(cause));
+  if (owner.reason == Reason::kNone) return text;
+  text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : "because of ",
+                      ReasonText(owner.reason));
   return text;
 }
 
@@ -292,6 +311,10 @@ std::vector<std::string> Doubts(const Finding& finding) {
       doubts.push_back(
           fmt::format("{:.0f}% of the time is unexplained", 100 * (1 - verdict.coverage)));
     }
+  }
+  if (finding.late_hosts > 0) {
+    doubts.push_back(fmt::format("{} {} late", CountText(finding.late_hosts),
+                                 finding.late_hosts == 1 ? "host is" : "hosts are"));
   }
   if (finding.lost_events > 0)
     doubts.push_back(fmt::format("{} events were lost", CountText(finding.lost_events)));

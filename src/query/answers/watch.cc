@@ -21,7 +21,7 @@ constexpr double kOldHeight = std::numbers::ln2;
 // How a rise's rank falls: if it is of one endpoint, since its entry tier's rise includes it; if it
 // is over; if it is older than the look-back; and if it is older than an hour.
 constexpr double kOfEndpoint = 0.7;
-constexpr double kOver = 0.3;
+constexpr double kOver = 0.15;
 constexpr double kOld = 0.5;
 constexpr double kVeryOld = 0.1;
 

@@ -74,13 +74,7 @@ void WriteStacks(JsonWriter& json, const char* stack, const char* stacks, const 
   });
 }
 
-void WriteCause(JsonWriter& json, const Cause& cause) {
-  WriteShare(json, cause);
-  const int64_t caused = std::llround(std::min(cause.caused, cause.ns));
-  json.Field("direct_ns", std::llround(cause.ns) - caused)
-      .Field("caused_ns", caused)
-      .Field("evidence", EvidenceOf(cause) == Evidence::kProven ? "proven" : "inferred")
-      .IfAny("endpoint", cause.owner.endpoint);
+void WriteCalls(JsonWriter& json, const Cause& cause) {
   if (cause.calls) {
     json.Object("calls", [&] {
       json.Field("baseline", Rounded(cause.calls->baseline))
@@ -88,11 +82,23 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
           .Optional("tier", cause.owner.label);
     });
   }
+}
+
+void WriteCause(JsonWriter& json, const Cause& cause) {
+  WriteShare(json, cause);
+  const int64_t caused = std::llround(std::min(cause.caused, cause.ns));
+  json.Field("direct_ns", std::llround(cause.ns) - caused)
+      .Field("caused_ns", caused)
+      .Field("evidence", EvidenceOf(cause) == Evidence::kProven ? "proven" : "inferred")
+      .IfAny("endpoint", cause.owner.endpoint);
+  WriteCalls(json, cause);
   if (const Place& ahead = cause.owner.ahead; ahead.known()) {
     json.Object("leads_to", [&] {
       json.Field("tier", ahead.tier)
           .Optional("host", ahead.host)
-          .Field("kind", kKindNames[static_cast<size_t>(ahead.kind)]);
+          .Field("kind", kKindNames[static_cast<size_t>(ahead.kind)])
+          .IfAny("function", cause.ahead_where.function);
+      WriteStacks(json, "stack", "stacks", cause.ahead_where);
     });
   }
   WriteStacks(json, "stack", "stacks", cause.where);
@@ -103,6 +109,7 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
 }
 
 void WriteCounts(JsonWriter& json, const Finding& finding) {
+  if (const std::optional<Cause>& more = finding.verdict.more_calls) WriteCalls(json, *more);
   if (const std::optional<Failures>& failures = finding.failures) {
     json.Object("failures", [&] {
       json.Optional("endpoint", failures->endpoint)
@@ -167,6 +174,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
 
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
 bool IsFinal(const Suspicion& about, const Extent& extent) {
+  if (about.range.end < std::min(extent.windows.begin, extent.final_before)) return true;
   const Window end = std::max(about.range.end, about.baseline.end);
   const bool growing = extent.live || extent.draining;
   return about.range.begin < about.range.end && end <= extent.final_before &&
@@ -200,6 +208,9 @@ Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   // The extent moves on, so a final answer may not quote it.
   if (finding.verdict.range.requests == 0 && !final && extent.windows.begin < extent.windows.end) {
     AddNote(note, fmt::format("There are results for {}.", RangeText(extent.windows)));
+  } else if (final && finding.about.range.end < extent.windows.begin) {
+    AddNote(note,
+            fmt::format("There are results from {} on.", TimeText(StartOf(extent.windows.begin))));
   }
   Page page;
   JsonWriter json(page.lines);
