@@ -7,6 +7,7 @@
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/upkeep.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -16,6 +17,7 @@ namespace {
 constexpr Nanos kSettlingTime = 2 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
+constexpr size_t kPartsOfALargeHop = 1024;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
 constexpr size_t kBytesPerPart = 10;
 constexpr size_t kMaxParts = 1 << 22;
@@ -113,6 +115,45 @@ void Filing::FileFirstClosed(size_t count) {
     if (!hop.plan.held) File(hop);
   }
   closed.erase(closed.begin(), closed.begin() + count);
+}
+
+void Filing::Shed() {
+  constexpr size_t kEighthsKept = 7;
+  Reassign(host_, true);
+  host_.hops.ForEach([&](OpenHop& hop) {
+    const bool quiet = !hop.streaming && host_.now - std::max(hop.end, hop.hung_up) > kSettlingTime;
+    if (quiet && (!hop.serving || hop.hung_up != 0)) CloseHop(host_, hop);
+  });
+  FileFirstClosed(host_.closed.size());
+  if (!Overflowing(host_, kEighthsKept)) return;
+  std::vector<Job*> tree;
+  // The lightest and oldest trees come first, and those of requests before the others.
+  std::vector<std::tuple<bool, size_t, Nanos, Ref<Job>>> roots;
+  host_.jobs.ForEach([&](Job& root) {
+    if (root.parent) return;
+    CollectTree(host_, root, tree);
+    size_t parts = 0;
+    for (const Job* job : tree) parts += 1 + job->calls.size() + job->slices.size();
+    roots.emplace_back(!root.hop, parts / kPartsOfALargeHop, root.start, root.self);
+  });
+  std::ranges::sort(roots);
+  for (; !roots.empty() && Overflowing(host_, kEighthsKept); roots.pop_back()) {
+    Job& root = *host_.jobs.Find(std::get<Ref<Job>>(roots.back()));
+    OpenHop* hop = host_.hops.Find(root.hop);
+    if (hop != nullptr) {
+      hop->flags |= kHopTruncated;
+      const bool shows_nothing = hop->serving && root.children.empty();
+      CloseHop(host_, *hop);
+      host_.closed.clear();
+      if (!shows_nothing) {
+        File(*hop);
+        continue;
+      }
+      host_.hops.Remove(*hop);
+    }
+    Tally events = RemoveJob(host_, root);
+    Unmatch(host_, Unmatched::kOverLimit, events);
+  }
 }
 
 void Filing::FileEverything(Unmatched reason) {

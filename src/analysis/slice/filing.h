@@ -27,6 +27,10 @@ class Filing {
   void FileSettledHops();
   // Files the hops that are closed, or that have been quiet for long enough.
   void FileClosedHops();
+  // Makes room for more work, giving up what matters least: first the wait for more of replies,
+  // then
+  // work for no known request, then the largest requests and the newest. The oldest stay.
+  void Shed();
   // Closes and files every hop, and leaves no work behind.
   void FileEverything(Unmatched reason);
 

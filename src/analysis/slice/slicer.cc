@@ -113,7 +113,7 @@ void Slicer::State::Consume(const MarkedBatch& batch, std::vector<SlicedWindow>&
     serial = slice::Apply(host, some, &batch.runs[i], serial);
     i += some.size();
     filing.FileSettledHops();
-    if (slice::Overflowing(host)) filing.FileEverything(Unmatched::kOverLimit);
+    if (slice::Overflowing(host)) filing.Shed();
   }
   for (const auto& [thread, run] : batch.tails) {
     is_late(header.progress) ? BookLate(run.events(), serial) : TakeRun(thread, run, serial);

@@ -110,6 +110,26 @@ TEST(Slicer, RefusesADamagedCheckpoint) {
   EXPECT_THROW(Slicer::Restore(checkpoint), Error);
 }
 
+TEST(Slicer, AtTheLimitOfOpenWorkTheOldestRequestsStayWhole) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id patient = trace.Inbound();
+  trace.At(1).Receive(loop, patient);
+  for (int connection = 0; connection < 7; ++connection) {
+    const Id flood = trace.Inbound();
+    for (int stream = 1; stream < 20'000; stream += 2) {
+      trace.At(10 + connection * 40'000 + stream * 2).Receive(loop, flood);
+      trace.Frame(loop, Framing::kHttp2, kFrameBegins | kFrameEnds, 0, stream);
+    }
+  }
+  const Sliced sliced = trace.At(300'001).Write(loop, patient).Slice();
+  const Hop& first = sliced.hops.at(0);
+  EXPECT_EQ(std::tuple(first.link.connection, first.flags, first.end - first.start),
+            std::tuple(patient, 0, 300'000 * kUnit));
+  EXPECT_GT(sliced.hops.size(), 55'000);
+  EXPECT_GT(sliced.Count(Unmatched::kOverLimit), 0);
+}
+
 TEST(Slicer, NonsenseBalancesAndRestores) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);

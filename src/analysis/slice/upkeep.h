@@ -6,11 +6,13 @@
 
 namespace stitch::slice {
 
-// Whether so much work is open that all of it must be cut short.
-inline bool Overflowing(const Host& host) {
-  constexpr size_t kMaxJobsAndCalls = 1 << 16;
-  constexpr size_t kMaxSlices = 1 << 18;
-  return host.jobs.size() + host.calls.size() > kMaxJobsAndCalls || host.slices > kMaxSlices;
+inline constexpr size_t kMaxJobsAndCalls = 1 << 16;
+inline constexpr size_t kMaxSlices = 1 << 18;
+
+// Whether the open work passes so many eighths of a limit.
+inline bool Overflowing(const Host& host, size_t eighths = 8) {
+  return host.jobs.size() + host.calls.size() > kMaxJobsAndCalls / 8 * eighths ||
+         host.slices > kMaxSlices / 8 * eighths;
 }
 
 // Forgets history, work and ids that no open or future hop can need.
