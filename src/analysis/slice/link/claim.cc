@@ -4,7 +4,7 @@
 
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
-#include "analysis/slice/link/migrating.h"
+
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/tasks/charges.h"
@@ -178,10 +178,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   process.link.last_writer = thread.id;
   if (Migrates(process)) {
-    if (hop.serving) {
-      TradeCalls(host, thread, process, hop);
-      NoteRelay(host, thread, process, hop);
-    }
+    if (hop.serving) NoteRelay(host, thread, process, hop);
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);
   }

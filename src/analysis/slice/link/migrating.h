@@ -1,6 +1,6 @@
 // A process with a scheduler of its own, such as Go's, moves a request between threads with no
-// event. Its threads then say little, so calls are dealt to requests by order, count and size. Its
-// hops are flagged, and none of this is proven.
+// event. Its threads then say little, so calls are dealt to requests by order and count, until
+// reassign.h settles them. Its hops are flagged, and none of this is proven.
 #pragma once
 
 #include "analysis/slice/host.h"
@@ -12,8 +12,5 @@ void NoteAnswer(Host& host, Process& process, const Thread& thread, const OpenCa
 
 // A new job for the call that the thread now begins, or null if no request is open.
 Job* DealCall(Host& host, Thread& thread, Process& process);
-
-// The hop is being answered. Trades its calls that cannot be its own for other requests' that can.
-void TradeCalls(Host& host, Thread& thread, Process& process, OpenHop& hop);
 
 }  // namespace stitch::slice
