@@ -19,7 +19,8 @@ Trace SteadyTrace() {
 }
 
 // Well-formed batches of events that make little sense together.
-std::vector<std::string> Nonsense(uint64_t seed, int batches, int events, Id ids) {
+std::vector<std::string> Nonsense(uint64_t seed, int batches, int events, Id ids,
+                                  bool frames = false) {
   std::mt19937_64 random(seed);
   const auto id = [&] { return static_cast<Id>(random() % ids); };
   std::vector<std::string> encoded;
@@ -44,6 +45,15 @@ std::vector<std::string> Nonsense(uint64_t seed, int batches, int events, Id ids
         event.op = static_cast<Op>(random() % 2 == 0 ? 1 + random() % 2 : random() % 18);
       }
       if (event.type <= Type::kSwitchOut) event.flags = random() % 4;
+      if (frames && random() % 2 == 0) {
+        event.type = Type::kFrame;
+        event.op = random() % 2 == 0 ? Op::kRead : Op::kWrite;
+        event.flags = random() % 16 == 0 ? random() % 256 : random() % 4;
+        const auto framing =
+            static_cast<Framing>(random() % 64 == 0 ? random() % 6 : 1 + event.object % 5);
+        event.syscall = FrameDetail{framing}.Pack();
+        event.value = framing == Framing::kHttp2 ? static_cast<int32_t>(random() % 16) : 0;
+      }
       batch.events.push_back(event);
     }
     header.progress = batch.header.progress = time;
@@ -135,6 +145,13 @@ TEST(Slicer, NonsenseBalancesAndRestores) {
     SCOPED_TRACE(seed);
     const Sliced sliced = SliceBatches(Nonsense(seed, 12, 2000, 12 + seed * 2));
     EXPECT_FALSE(sliced.hops.empty());
+  }
+}
+
+TEST(Slicer, NonsenseFramesBalanceAndRestore) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_FALSE(SliceBatches(Nonsense(seed, 12, 2000, 12 + seed, true)).hops.empty());
   }
 }
 
