@@ -36,7 +36,10 @@ had called, and wait only if that one is late. But clocks that differ make calle
 
 A guess must not reach a final result, so each whole request leaves a guard, which goes through the matcher as a hop would. Guarding every key would be
 a second match. A call whose callee read it from first byte to last can hold no other hop, so only roots and the other calls are guarded. A touched guard
-ends the era, and the windows are joined from their records. That happens in the first seconds of a cluster with far clocks, and we have not seen it otherwise.
+ends the era, and the windows are joined from their records. We saw that while nothing had been learned yet, in the first seconds of a cluster.
+
+`stitch-lab join --late` then let each host of 136 real recordings be late in turn. Of 559 trials, 558 gave the same digest and one touched a guard, behind HTTP/2 inside TLS. None showed more requests
+than the final result. With no host late, the median recording had 91% of its requests whole. Saturated pools had as few as 1%, since nearly every request there follows a wait.
 
 ## Fresh first
 

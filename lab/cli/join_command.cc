@@ -6,6 +6,7 @@
 #include "analysis/graph/host_window.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/local_join.h"
+#include "analysis/join/remainder.h"
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
 #include "base/program/program.h"
@@ -20,6 +21,7 @@ struct Flags {
   size_t partitions = 8;
   Window lookahead = kSkewWindows;
   int repeats = 5;
+  bool late = false;
 };
 
 using Records = std::map<Window, std::vector<Bytes>>;
@@ -73,7 +75,69 @@ Cost Join(const Records& records, const Flags& flags) {
   return cost;
 }
 
+// Joins without `late` and then with it, as a cluster does that knows who calls whom.
+nlohmann::ordered_json JoinLate(const Records& punctual, const Records& late, const Flags& flags) {
+  Records all = punctual;
+  for (const auto& [window, some] : late) std::ranges::copy(some, std::back_inserter(all[window]));
+  if (all.empty()) return {};
+  const WindowRange windows{all.begin()->first, all.rbegin()->first + 1};
+  Topology topology;
+  Records remainders;
+  const auto join = [&](const Records& records, Window lookahead) {
+    LocalJoin pass(flags.partitions, lookahead);
+    for (const auto& [window, ignored] : all) {
+      const auto own = records.find(window);
+      pass.AddRecords(window, own == records.end() ? std::vector<Bytes>() : own->second,
+                      remainders[window]);
+    }
+    return pass.Settle(windows, lookahead > 0, &topology);
+  };
+  PieceHead once;
+  for (const Piece& piece : join(all, kSkewWindows)) once += piece.head;
+  PieceHead twice;
+  uint64_t shown = 0;
+  for (const Piece& piece : join(punctual, 0)) {
+    shown += piece.head.requests;
+    if (piece.whole) twice += piece.head;
+    if (!piece.remainder.empty()) remainders[piece.window].push_back(piece.remainder);
+  }
+  nlohmann::ordered_json report = {
+      {"requests", once.requests}, {"shown", shown}, {"whole", twice.requests}};
+  try {
+    for (const Piece& piece : join(late, kSkewWindows)) twice += piece.head;
+    report["final"] = twice.digest == once.digest ? "same" : "different";
+  } catch (const Contradiction&) {
+    report["final"] = "joined again";
+  }
+  return report;
+}
+
+// One line for each recording, and a last one for none.
+int RunLate(const Flags& flags) {
+  std::vector<Records> hosts;
+  const auto paths = DistinctRecordings(flags.paths);
+  hosts.reserve(paths.size() + 1);
+  for (const auto& path : paths) hosts.push_back(Slice({path}));
+  hosts.emplace_back();
+  bool same = true;
+  for (size_t late = 0; late < hosts.size(); ++late) {
+    Records punctual;
+    for (size_t host = 0; host < hosts.size(); ++host) {
+      if (host == late) continue;
+      for (const auto& [window, some] : hosts[host]) {
+        std::ranges::copy(some, std::back_inserter(punctual[window]));
+      }
+    }
+    nlohmann::ordered_json report = JoinLate(punctual, hosts[late], flags);
+    same &= report["final"] != "different";
+    if (late < paths.size()) report["late"] = paths[late];
+    fmt::print("{}\n", report.dump());
+  }
+  return same ? 0 : 1;
+}
+
 int Run(const Flags& flags) {
+  if (flags.late) return RunLate(flags);
   const Records records = Slice(flags.paths);
   double hops = 0;
   double bytes = 0;
@@ -109,6 +173,8 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--lookahead", flags->lookahead, "0 for provisional results")
       ->check(CLI::Range(Window{0}, kSkewWindows));
   command.add_option("--repeats", flags->repeats, "The fastest counts")->check(CLI::PositiveNumber);
+  command.add_flag("--late", flags->late,
+                   "Instead, let each host be late in turn, and compare the results");
   return [flags] { return Run(*flags); };
 }
 
