@@ -180,3 +180,38 @@ three alternating runs of seven rounds each, on payments:
 
 Neither difference is clear of the noise. The median rises by 6 to 11% too, so the cost is in every request, where no scheduling can take it out:
 about 90 events of 450 ns or so in the kernel are 40 µs of 780. The long slice stays, since it costs one call and a crowded CPU is the case that it is for, but it has no measured gain.
+
+## The first release, in whole runs
+
+`make overhead OVERHEAD="--rounds 9"` runs each workload untraced, traced and under `perf record` in
+shuffled rounds; `--beside perf,neighbour,PATH` adds another build to them. CPU per event is the
+tracer's own, plus all that the workload and its load generator use beyond their untraced cost. These
+are medians with 90% intervals, from an idle 32-vCPU AMD EPYC VM (913cc6b). No event was lost.
+
+| | nginx and memcached, saturated | nginx with a constant reply, saturated | Payments at a fixed rate |
+|---|--:|--:|--:|
+| Events a second | 1,390,000 | 434,000 | 304,000 |
+| Bytes per event | 1.4 | 1.0 | 1.7 |
+| CPU per event, ns | 286 (272 to 352) | 509 (5 to 723) | 807 (486 to 1,203) |
+| Of that in the collector's process | 78 | 100 | 173 |
+| CPU per event of `perf record`, ns | 1,542 (1,355 to 1,695) | 2,188 (1,011 to 2,657) | 2,479 (2,304 to 2,735) |
+| Ours over perf's, by round | 0.18 (0.17 to 0.21) | 0.19 (0.12 to 0.44) | 0.35 (0.29 to 0.44) |
+| Throughput, traced | -5% (-11 to -1) | -2% (-8 to +6) | |
+| Throughput under `perf record` | -35% (-40 to -32) | -38% (-39 to -18) | |
+| Throughput as an untraced neighbour | -8% (-12 to -5) | -6% (-17 to +1) | |
+| p99, traced | | | +14% (+1 to +38) |
+| p99 under `perf record` | | | +18% (+8 to +31) |
+| p99 as an untraced neighbour | | | +7% (+1 to +20) |
+| Memory without rings, MB | 61 | 56 | 58 |
+
+| Target | Result |
+|---|---|
+| 250 ns of CPU per event | **Missed** on all three |
+| A quarter of perf's cost | Met on nginx, **missed** on payments |
+| 64 MB plus the rings | Met |
+| 2% on p99 | **Missed** |
+| 15% of saturated nginx's throughput | Met |
+
+Such VMs differ by more than the intervals show: on another, nearly the same collector cost nginx 580 to 650 ns an event, 0.25 to 0.31 of
+perf's, and 12 to 13% of its throughput.
+The payments column includes reading three large binaries' symbols once in each two-second round.

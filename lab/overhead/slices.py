@@ -9,7 +9,6 @@ import os
 import random
 import re
 import shlex
-import signal
 import subprocess
 import tempfile
 import time
@@ -24,7 +23,6 @@ from lab.overhead.tracers import cpu_ns, family
 from lab.overhead.workloads import Workload, nginx, payments
 
 SETTLING = 0.05  # Seconds after a switch.
-LONG_ENOUGH = 3600
 
 
 @dataclass
@@ -87,7 +85,7 @@ def take(name: str, servers: Sequence[int], tracer: Sequence[int], seconds: floa
 
 
 def add_latencies(slices: Sequence[Slice], truth: Path) -> None:
-    lines = [json.loads(line) for line in truth.read_text().splitlines()[:-1]]
+    lines = [json.loads(line) for line in truth.read_text().splitlines()]
     calls = sorted((c["start_ns"], c["latency_ns"]) for c in lines if c["type"] == "client")
     for one in slices:
         first, last = (bisect.bisect(calls, (edge,)) for edge in (one.begin, one.end))
@@ -108,17 +106,17 @@ def run(workload: Workload, options: argparse.Namespace, scratch: Path) -> list[
         logs = [] if workload.load[0] == "wrk" else [f"--truth={scratch}"]
         load = subprocess.Popen([*workload.load, *logs], stdout=subprocess.DEVNULL)
         stack.callback(load.kill)
+        end = time.monotonic() + options.seconds
         time.sleep(1)
         servers = family(workload.root)
-        slices = [take("none", servers, [], options.seconds)]
-        for _ in range(options.rounds):
+        slices = [take("none", servers, [], options.slice)]
+        while time.monotonic() < end:
             for name in random.sample(list(collectors), len(collectors)):
                 with collectors[name].tracing():
                     own = [collectors[name].process.pid]
-                    slices.append(take(name, servers, own, options.seconds))
-                slices.append(take("none", servers, [], options.seconds))
-        time.sleep(1)  # For the load's log.
-        load.send_signal(signal.SIGINT)
+                    slices.append(take(name, servers, own, options.slice))
+                slices.append(take("none", servers, [], options.slice))
+        load.wait()
     if logs:
         add_latencies(slices, scratch / "load.truth.jsonl")
     return slices
@@ -147,8 +145,8 @@ def report(slices: Sequence[Slice]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m lab.overhead.slices", description=__doc__)
     parser.add_argument("collectors", nargs="*", default=[STITCH], help="a build, and its flags")
-    parser.add_argument("--rounds", type=int, default=60)
-    parser.add_argument("--seconds", type=float, default=0.15, help="of each slice")
+    parser.add_argument("--seconds", type=int, default=120, help="of each workload")
+    parser.add_argument("--slice", type=float, default=0.12, help="in seconds")
     parser.add_argument("--neighbour", action="store_true", help="also trace only an idle process")
     parser.add_argument("--only", default="", help="a pattern for the workloads' names")
     options = parser.parse_args()
@@ -156,10 +154,11 @@ def main() -> None:
         scratch, source = Path(folder), Path(__file__).with_name("switch.c")
         build = ["clang-19", "-O2", "-shared", "-fPIC", str(source), "-o", f"{scratch}/switch.so"]
         subprocess.run(build, check=True)
+        seconds = options.seconds + 1 + len(options.collectors) * 2  # The last round runs over.
         workloads = {
-            "nginx with a constant reply, saturated": nginx(scratch, LONG_ENOUGH, "/constant", 1),
-            "nginx and memcached, saturated": nginx(scratch, LONG_ENOUGH, "/cached", 1),
-            "payments at a fixed rate": payments(scratch, LONG_ENOUGH, 3550),
+            "nginx with a constant reply, saturated": nginx(scratch, seconds, "/constant", 1),
+            "nginx and memcached, saturated": nginx(scratch, seconds, "/cached", 1),
+            "payments at a fixed rate": payments(scratch, seconds, 3550),
         }
         for title, starting in workloads.items():
             if re.search(options.only, title):

@@ -86,20 +86,23 @@ Routes::Place* Routes::Follow(Place& place, std::string_view word) {
     return next.requests >= kSteadyRequests &&
            next.requests * 2 * kMostWordsInOnePlace >= place.requests;
   };
+  // A scanner's guesses also fill a place, but are a small part of its requests.
+  const auto is_crowded = [&] { return place.turned_away * 10 >= place.requests; };
   auto found = place.words.find(absl::string_view(word.data(), word.size()));
   if (found == place.words.end()) {
     if (place.words.size() >= kMostWordsInOnePlace || words_ >= kMostWords) {
-      place.crowded = true;
       // Now and then, room is made for a word that is new and frequent.
       if (++place.turned_away % 1024 == 0)
-        DropWords(place, [&](const Place& next) { return !is_steady(next); });
+        DropWords(place, [&](const Place& next) {
+          return is_crowded() ? !is_steady(next) : next.requests < 2;
+        });
       return nullptr;
     }
     ++words_;
     found = place.words.emplace(word, std::make_unique<Place>()).first;
   }
   Place& next = *found->second;
-  if (!place.crowded || is_steady(next)) return &next;
+  if (!is_crowded() || is_steady(next)) return &next;
   ++next.requests;
   return nullptr;
 }
@@ -117,6 +120,7 @@ void Routes::DropWords(Place& place, Test test) {
 
 void Routes::Age(Place& place) {
   place.requests /= 2;
+  place.turned_away /= 2;
   for (auto& [word, next] : place.words) Age(*next);
   if (place.variable) Age(*place.variable);
   DropWords(place, [](const Place& next) { return next.requests == 0; });

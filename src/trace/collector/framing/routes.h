@@ -9,8 +9,9 @@
 
 namespace stitch::framing {
 
-// A part of a path is variable if it does not look like a word, or if so many words have been seen
-// in its place that they must be data. There, only words with a steady share of the requests stay.
+// A part of a path is variable if it does not look like a word, or if so many requests bring
+// further words in its place that they must be data. There, only words with a steady share of the
+// requests stay.
 class Routes {
  public:
   static constexpr size_t kMostWords = 8192;
@@ -30,8 +31,7 @@ class Routes {
     absl::flat_hash_map<std::string, std::unique_ptr<Place>> words;
     std::unique_ptr<Place> variable;
     uint64_t requests = 0;
-    uint32_t turned_away = 0;
-    bool crowded = false;
+    uint64_t turned_away = 0;  // Those of them whose word found no room.
   };
 
   // Null if the word counts as variable.

@@ -47,6 +47,16 @@ TEST(Routes, AMillionWordsAreOneRoute) {
   EXPECT_LT(routes.words(), 300);
 }
 
+TEST(Routes, ARareRouteKeepsItsNameBesideAScanner) {
+  Routes routes;
+  for (int guess = 1; guess < 5000; ++guess) {
+    for (int count = 0; count < 20; ++count) routes.Name("GET", "/pay", false);
+    if (guess % 100 == 1) routes.Name("GET", "/statement", false);
+    routes.Name("GET", "/" + Letters(guess), false);
+  }
+  EXPECT_EQ(routes.Name("GET", "/statement", false), "GET /statement");
+}
+
 TEST(Routes, ANewRouteGetsItsNameAmongJunk) {
   Routes routes;
   for (int junk = 1; junk < 100'000; ++junk) {
