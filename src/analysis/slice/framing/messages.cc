@@ -67,6 +67,11 @@ OpenHop& BeginRequest(Host& host, Thread& thread, Object& object, const Event& f
   } else if (ByMessage(socket) || (hop->flags & kHopSetUp)) {
     if (hop->link.position != position) hop->start = ArrivalOf(socket, frame);
     hop->link.position = position;
+  } else if (const int32_t skipped = Ahead(position, hop->link.position);
+             (frame.flags & kFrameInTls) && skipped > 0 && Ahead(socket.read, position) > 0) {
+    // The same read had the end of the handshake, which another request may have made.
+    hop->link.position = position;
+    hop->request_size = socket.read - position;
   }
   hop->flags &= ~(kHopSetUp | kHopUnsplit);
   hop->request = Request::kPartial;

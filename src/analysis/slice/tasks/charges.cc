@@ -124,10 +124,20 @@ void TakeCharge(Host& host, Thread& task, OpenHop& hop) {
   if (!own && task.task.only_reads) return;
   const OpenHop* earlier = ServedBy(host, task);
   if (own && earlier != nullptr && earlier->socket == hop.socket && earlier->stream == 0) return;
+  const Job* last = own && task.task.role == Role::kChild ? RequestOf(host, task) : nullptr;
+  const OpenHop* before = last != nullptr ? host.hops.Find(last->hop) : nullptr;
+  Thread* parent = before != nullptr && before->socket == hop.socket
+                       ? host.threads.Find(before->handler)
+                       : nullptr;
   task.task.charge = {hop.job, own ? Rule::kRuntime : Rule::kWake};
   task.task.calls = {};
   task.task.role = Role::kHandler;
   if (own) hop.handler = task.id;
+  // A task that watched the connection for the last request's handler has read the next one for it.
+  if (parent != nullptr && parent->task.charge.request == last->self) {
+    SetCharge(host, *parent, task.task.charge, Role::kHandler);
+    hop.handler = parent->id;
+  }
 }
 
 void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
@@ -151,14 +161,18 @@ void Inherit(Host& host, const Thread& parent, Thread& child) {
 // connection. A worker waits for its next job further out in its stack than for anything else.
 void NoteWaker(Host& host, Thread* waker, Thread& task, uint32_t depth) {
   const bool resting = depth <= task.task.resting_depth;
-  task.task.resting_depth = std::min(depth, task.task.resting_depth);
+  const bool borrowed = task.task.role == Role::kBorrowed || task.task.role == Role::kReturned;
   if (waker != nullptr && task.task.role == Role::kHandler) SettleDealt(host, *waker, task);
   if (waker == nullptr || RequestOf(host, *waker) == nullptr) {
-    // Back at rest it had done with its request, and what it does now is for none.
-    const bool borrowed = task.task.role == Role::kBorrowed || task.task.role == Role::kReturned;
-    if (resting && borrowed) SetCharge(host, task, {}, Role::kNone);
+    if (!borrowed) {
+      task.task.resting_depth = std::min(depth, task.task.resting_depth);
+    } else if (depth == task.task.resting_depth) {
+      // What it does now is for no request. At another depth, the runtime may have interrupted it.
+      SetCharge(host, task, {}, Role::kNone);
+    }
     return;
   }
+  task.task.resting_depth = std::min(depth, task.task.resting_depth);
   if (waker->task.role == Role::kReturned) return;
   if (waker->task.charge.request == task.task.charge.request) {
     if (waker->task.role == Role::kBorrowed && waker->task.lender == task.id)

@@ -55,6 +55,15 @@ TEST_F(Tasks, ACallBelongsToTheRequestThatStartedItsTask) {
   EXPECT_EQ(Spent(sliced.hops[0], Kind::kUnknown), 0);
 }
 
+TEST_F(Tasks, ARequestThatAWatcherReadsIsItsHandlersNext) {
+  Run(10, 1), t.Receive(carrier, a), Start(2), t.At(15).Write(carrier, a);
+  Run(20, 2), t.Receive(carrier, a), Step(kReady, 1);
+  Run(30, 1), t.Write(carrier, x), t.At(40).Receive(carrier, x).At(45).Write(carrier, a);
+  const Sliced sliced = t.Slice();
+  EXPECT_TRUE(sliced.hops.at(0).calls.empty());
+  EXPECT_EQ(Callees(sliced.hops.at(1)), std::vector<uint64_t>{x});
+}
+
 TEST_F(Tasks, StreamsGoToWhoeverClaimsThemBeforeOrAfterTheWrite) {
   constexpr uint32_t kConnection = 99;
   constexpr int kReader = 8, kWriter = 9;
