@@ -48,6 +48,7 @@ goroutine, and the scheduler never touches a connection.
 | Tasks that are first met at a wake | `go_grpc_from_a_pool` | 93.6% to 99.9% |
 | The handler that a worker wakes settles whose job it had | `go_pool_saturated` | 76% to 99.7% |
 | Throttling noted for the process, not the one carrier | `go_throttled` | `wait` first, to `throttled` first |
+| A request that net/http's background reader takes goes to the handler, and a hop begins past the handshake | `go_http1_tls` | 96.5% to 100% |
 | Probes in OpenSSL | `haproxy_to_http2_tls` | 23% to 99.8% |
 
 Temporal's server, built by Go 1.26 with grpc-go 1.79, gave 515 served streams and 505 calls with no

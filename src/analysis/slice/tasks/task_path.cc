@@ -68,6 +68,8 @@ size_t PathFinder::AwaitedCall(Nanos begin, const Activity& wait, bool ended) {
     const Call& call = work_->calls[i];
     if (call.end <= begin) continue;
     const bool own = work_->call_threads[i] == thread_;
+    // A connection that was dialled for the request may be left for another.
+    if (call.size == 0 && !own && ended) continue;
     if (call.end <= cursor_) {
       if (wait.state == State::kSocket && (own || wait.other != 0) &&
           (answered == kNone || call.end >= work_->calls[answered].end))
