@@ -45,8 +45,7 @@ void Filing::Stamp(Hop& hop) const {
 }
 
 void Filing::File(OpenHop& open) {
-  const std::optional<Writing> reply =
-      open.end - open.start >= kLongWait ? TakeReply(host_, open) : std::nullopt;
+  const std::optional<Writing> reply = TakeReply(host_, open);
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;
   parts_ += 8 + hop->calls.size() * 4 + hop->segments.size();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/path/transfers.h"
 #include "trace/event/socket_delay.h"
 
 namespace stitch::slice {
@@ -91,6 +92,7 @@ void EndUnsent(Host& host, Object& object, Nanos time) {
   if (reason == Reason::kNone || time - since < kShortestDelay) return;
   if (unsent.size() == kMaxUnsent) unsent.erase(unsent.begin(), unsent.begin() + kMaxUnsent / 2);
   unsent.push_back({object.info.key, object.info.accepted, since, time, reason});
+  NoteLateSend(host, object, time);
 }
 
 void ForgetDelays(Host& host, Nanos horizon) {

@@ -154,6 +154,9 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
     return Add(begin, end, owner);
   }
   if (!IsWait(activity.state) || whole.end - whole.begin < kLongWait) return Add(begin, end, owner);
+  // A thread that ends another's read of a connection has only called it off.
+  if (activity.state == State::kSocket && activity.other != 0 && !IsTask(*holder))
+    return Add(begin, end, owner);
   if (on_socket && activity.other == 0) {
     return AddAwaited(begin, end, owner, *holder, whole);
   }

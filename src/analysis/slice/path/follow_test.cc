@@ -146,6 +146,8 @@ TEST(DelayTest, AReplyEndsWhenItsLastByteLeaves) {
   EXPECT_EQ(hop.end - hop.start, 200'040 * kUnit);
   EXPECT_EQ(Spent(hop, Kind::kNetwork), 200'000);
   EXPECT_EQ(hop.segments.back().reason, Reason::kHeldBack);
+  // A caller may wait for the rest of a reply after its call has ended.
+  EXPECT_EQ(TrailsOf(sliced).at(0).segments.back().reason, Reason::kHeldBack);
 }
 
 TEST(DelayTest, AHolderThatIsBlockedInAWriteAwaitsNoTier) {

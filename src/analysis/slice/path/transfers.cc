@@ -86,6 +86,19 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
   }
 }
 
+void NoteLateSend(Host& host, const Object& object, Nanos sent) {
+  const OpenHop* hop = object.info.accepted ? host.hops.Find(object.socket.hop) : nullptr;
+  if (hop == nullptr || hop->serving || hop->end - hop->start >= kLongWait ||
+      sent - hop->start < kLongWait) {
+    return;
+  }
+  HostPath& path = host.path;
+  if (path.replies.size() < kMaxReplies &&
+      Spend(host, path.for_replies, kTimePerReply, sent - hop->start)) {
+    path.replies.push_back(LastWrite(object, hop->writer, hop->end));
+  }
+}
+
 void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
   if (object.info.accepted) {
     // There the frames say whose reply it is.
@@ -118,6 +131,7 @@ void ChargeForSpans(Host& host, int spans) {
 }
 
 std::optional<Writing> TakeReply(Host& host, const OpenHop& hop) {
+  if (hop.end - hop.start < kLongWait && host.path.unsent.empty()) return std::nullopt;
   std::vector<Writing>& replies = host.path.replies;
   const auto found = std::ranges::find_if(replies, [&](const Writing& reply) {
     return reply.socket == hop.socket && reply.time >= hop.start && reply.time <= hop.end &&

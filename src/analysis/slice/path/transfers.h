@@ -32,6 +32,8 @@ inline Nanos BusySince(const Thread& thread) {
 void NoteLateWrite(Host& host, const Thread& thread, const Object& object);
 // The socket's last write was a part of the hop's reply.
 void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time);
+// The same, for one that was quick to be written and has only left at `sent`.
+void NoteLateSend(Host& host, const Object& object, Nanos sent);
 
 // After the write has been given to its hop or call.
 [[gnu::always_inline]] inline void NoteWrite(Host& host, const Thread& thread, Object& object,
