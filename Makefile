@@ -49,8 +49,9 @@ sanitize: build-asan/build.ninja
 	ninja -C build-asan -j$(JOBS)
 	ctest --test-dir build-asan -j$(JOBS) --output-on-failure
 
+# Many of these start clusters and traced servers, so a file gets eight cores.
 e2e: all
-	/usr/bin/python3 -m pytest -rs tests
+	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests
 
 lint: build/build.ninja
 	ninja -C build -j$(JOBS)
