@@ -325,11 +325,15 @@ uint32_t HopBuilder::ActorIndex(Id thread) {
 }
 
 uint32_t HopBuilder::FindActor(Id thread) {
-  const auto found = std::ranges::find(actors_, thread);
-  if (found != actors_.end()) return found - actors_.begin();
+  const size_t slot = thread % actor_hints_.size();
+  const size_t hint = actor_hints_[slot];
+  if (hint < actors_.size() && actors_[hint] % actor_hints_.size() == slot) {
+    const auto found = std::ranges::find(actors_, thread);
+    if (found != actors_.end()) return found - actors_.begin();
+  }
   const Thread* known = host_.threads.Find(thread);
   if (known == nullptr) return kNone;
-  actor_hints_[thread % actor_hints_.size()] = actors_.size();
+  actor_hints_[slot] = actors_.size();
   actors_.push_back(thread);
   hop_.actors.emplace_back() = {known->info.name,      known->info.tid,  known->info.pid,
                                 known->info.inner_pid, known->info.unit, known->info.task};

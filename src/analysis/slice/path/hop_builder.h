@@ -51,7 +51,8 @@ class HopBuilder {
   std::vector<Job*> tree_;
   std::vector<Made> calls_;
   std::vector<Id> actors_;
-  std::array<uint16_t, 256> actor_hints_{};  // Where in `actors_` an id may be.
+  // For the ids with each remainder, where in `actors_` the last of them is, if any is.
+  std::array<uint16_t, 4096> actor_hints_{};
   std::vector<Id> locks_;
   std::vector<Id> stacks_;
   Sums<Owner> sums_;

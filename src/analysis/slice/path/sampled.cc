@@ -28,19 +28,16 @@ void SampledTime::Index(std::span<const Sample> samples) {
   });
 }
 
-void SampledTime::NoteSamples(Nanos begin, Nanos end, Owner owner) {
-  // In a queue, the actor is the thread that was busy with something else.
-  if (owner.holder != owner.actor) NoteThread(begin, end, owner, false);
-  if (owner.holder != 0) NoteThread(begin, end, owner, true);
-}
-
-void SampledTime::NoteThread(Nanos begin, Nanos end, const Owner& owner, bool of_holder) {
+void SampledTime::NoteThread(Nanos begin, Nanos end, Owner owner, bool of_holder) {
   const Id thread = of_holder ? owner.holder : owner.actor;
   const Kind kind = of_holder ? owner.doing : owner.kind;
-  if (kind == Kind::kRunqueue || kind == Kind::kThrottled || kind == Kind::kUnknown) return;
+
   auto sample =
       std::ranges::lower_bound(samples_, std::pair(thread, begin), {},
                                [](const Sample& one) { return std::pair(one.thread, one.end); });
+  lulls_[of_holder] = {
+      thread, sample != samples_.begin() && sample[-1].thread == thread ? sample[-1].end : 0,
+      sample != samples_.end() && sample->thread == thread ? sample->begin : INT64_MAX};
   for (; sample != samples_.end() && sample->thread == thread && sample->begin < end; ++sample) {
     const bool ran = sample->begin == sample->end;
     if (ran != (kind == Kind::kCpu)) continue;

@@ -1,0 +1,59 @@
+# Assigning calls together
+
+## The problem
+
+With streams told apart, a third of the graphs of `java_grpc_monitor` were still wrong, and 73% of `java_grpc_streams`. The first guess gives
+each call to the oldest request that is owed one. One wrong guess shifts every later one, and a reply mends only a pair.
+
+## The design
+
+Each tick, all the calls of a process's requests in hand are dealt again at least cost. The cost of a request is the negated
+log-likelihood of its steps, learnt from that process's settled requests. Each round takes a call, or a tail of calls, from every
+request and solves one sparse assignment. Costs are integers, so every node gets the same answer.
+
+A convex cost of delay was rejected on paper: it keeps order, but gives a call to a request that has slept for 130 ms rather than to
+the one just read. A concave cost reverses every burst. So delay has a histogram, and order is a sign of its own: an output's
+rank, less the rank that was due after that input.
+
+## Steps
+
+Exact graphs on the same recordings.
+
+| | `lock_behind_grpc` | `python_grpc_streams` | `java_grpc_monitor` | `lock_behind_jdk_client` |
+|---|--:|--:|--:|--:|
+| First guesses | 87.2 | 85.7 | 68.3 | 57.2 |
+| Delay, order, same thread | 85.6 | 96.9 | 81.2 | 63.5 |
+| Chains of wakes; a miss counted against rivals; wider offers in bursts | 98.5 | 95.6 | **0.0** | **1.0** |
+| Signs centred on zero; no learning from a request with a stray call inside it; order at half weight | 99.1 | 98.0 | 89.5 | 70.4 |
+| A penalty of 8 bits for a stray call, 4 rivals | 99.2 | 98.0 | 89.9 | 67.8 |
+
+The third row is the danger of learning from one's own answers. Untrained signs made any call cost 18 bits more than none, so all
+calls went to nobody, and that became the habit. Full weight for order costs 1 to 4 points, and none costs `http2_streams` 9.
+
+Two more rules were tried and dropped. Keeping a dispatcher's wake over a later one gained 2 points on `java_grpc_monitor` and lost 9 on
+`lock_behind_jdk_client_futures`. Ignoring a wake that carries a spent input gained nothing.
+
+## Not for every process
+
+Turned on everywhere, it took `node_timers` from 92.3 to 99.9%, but `futures` from 99.6 to 54% and `python_fan_out` from 53 to 36%. Several calls at
+once from helpers are better served by the rules that follow wakes. Turned on wherever requests make about one call, it gained 1 to 3 points in four
+scenarios and lost up to 3 in others, HAProxy among them. So it runs only with streams, pipelines or a scheduler of the process's own.
+
+## What is left
+
+`java_grpc_streams` stays at 78%. Its handlers start 1 to 2 ms after the read, with requests 1.25 ms apart, and one write holds
+several replies. Most errors fall in its first 2 s, while the JVM compiles; later about 3% are wrong. Timing has no more to give there.
+
+## What each rule earns
+
+Each was turned off in turn on 39 recordings with frames. Changes under 0.15 points are left out.
+
+| Rule | Without it | Kept |
+|---|---|---|
+| The assignment | `java_grpc_streams` 78 to 27, and the table above; `lock_behind_jdk_client_futures` gains 5 | yes |
+| `Swap`, the check from the reply | `pool_hands_back_saturated` 100 to 25, `node_thread_pool` 99.8 to 82 | yes |
+| `SettleHelpers` | `python_fan_out` 99.6 to 3.7 | yes |
+| `NoteRelay` | `lock_behind_netty_client` 80 to 53, `netty_with_a_pool` 98 to 84 | yes |
+| `TradeCalls` | At most 0.7, either way | **deleted** |
+| `HintAtRequest`, `AdoptErrand` | At most 0.5, either way | yes: they decide whose time a worker's is, which exact graphs do not grade |
+| `Likeness`, `DropTimersCall`, `CheckOrderOfStarts`, `GuessOwner`, `ConfirmEarlierTasks` | Nothing, or `node_timers` gains 0.3 | yes, until they are scored on the whole suite: the set lacked several of their scenarios, and sizes mean nothing in the lab |
