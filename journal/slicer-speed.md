@@ -62,3 +62,20 @@ every closed hop's work is prefetched, and idle threads are visited at every fou
 
 Skipping every idle thread changed them, since loose events were then settled later. Fetching an event's object ahead again showed nothing beyond the noise.
 The slicer is under a third of a stitcher's CPU, so no change to it alone can give 10 M events per CPU-second on real recordings.
+
+## With frames, stacks and followed waits
+
+`stitch-lab slice` took 160 to 260 ns an event on six small recordings of real servers, and 81 on the simulated real fleet, at a load of about 50. The machine has no
+counters of instructions, so the figures below are shares of `perf` samples on those six.
+
+| Part | Share |
+|---|--:|
+| The path, its samples, and packing the hop | 48% |
+| Decoding | 11% |
+| Upkeep, with its walk of all hops | 3% |
+| Making, moving and freeing jobs | 2 to 3% |
+
+So neither a short way with no job nor an upkeep with no walk can gain more than 3%, and they were not built. Remembering the time between two of a thread's samples took the
+search for them from 9.3% to 2.0%, with the same digest. What is left is mostly the walk through other threads' spans behind queues and locks: an overloaded
+Python, with hundreds of threads at its interpreter's lock, costs 600 ns an event. Where streams overlap, assigning calls is about a quarter of the time. Offering a call to 4
+neighbours in place of 8 lost 3.6 points on `java_grpc_streams`.
