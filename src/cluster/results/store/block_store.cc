@@ -167,6 +167,7 @@ std::optional<BlockStore::Segment> BlockStore::Locate(const Series& series, Wind
 bool BlockStore::ReadSegment(const Segment& segment, Window end, const ReadOptions& options,
                              size_t& bytes, Block& block) {
   const auto index = IndexOf(segment);
+  const SegmentReader read = ReaderOf(segment);
   end = std::min({end, index->end, segment.info.windows.end});
   auto place = std::ranges::lower_bound(index->places, block.windows.end, {},
                                         [](const auto& found) { return found.row.window; });
@@ -179,7 +180,7 @@ bool BlockStore::ReadSegment(const Segment& segment, Window end, const ReadOptio
       return false;
     }
     try {
-      Bytes content = disk_.Read(segment.name, place->offset, row.size);
+      Bytes content = read(place->offset, row.size);
       Verify(row, content);
       bytes += content.size();
       block.entries.push_back({row.window, row.field, std::move(content)});
@@ -191,6 +192,87 @@ bool BlockStore::ReadSegment(const Segment& segment, Window end, const ReadOptio
   }
   block.windows.end = std::max(block.windows.end, end);
   return true;
+}
+
+SegmentReader BlockStore::ReaderOf(const Segment& segment) {
+  if (!segment.name.ends_with(kCompressedSuffix)) {
+    return [this, &segment](uint64_t offset, size_t size) {
+      return disk_.Read(segment.name, offset, size);
+    };
+  }
+  return [this, &segment, all = Bytes()](uint64_t offset, size_t size) mutable {
+    if (all.empty()) all = Decompressed(segment);
+    // A copy, so that one entry does not keep its whole segment in memory.
+    return Bytes(std::string(all.view().substr(std::min<uint64_t>(offset, all.size()), size)));
+  };
+}
+
+Bytes BlockStore::Decompressed(const Segment& segment) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found =
+        std::ranges::find(decompressed_, segment.name, &std::pair<std::string, Bytes>::first);
+    if (found != decompressed_.end()) {
+      decompressed_.splice(decompressed_.begin(), decompressed_, found);
+      return found->second;
+    }
+  }
+  Bytes all = DecompressSegment(disk_.Read(segment.name, 0, segment.info.bytes).view());
+  const std::lock_guard lock(mutex_);
+  decompressed_.emplace_front(segment.name, all);
+  size_t bytes = 0;
+  decompressed_.remove_if(
+      [&](const auto& cached) { return (bytes += cached.second.size()) > kMostCompressedBytes; });
+  return all;
+}
+
+BlockStore::SegmentPtr BlockStore::ReserveToCompress(Nanos written_before) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [series, row] : rows_) {
+    if (series.provisional ||
+        (series.category != Category::kKept && series.category < Category::kRollup))
+      continue;
+    for (const auto& [begin, segment] : row.segments) {
+      const SegmentInfo& info = segment->info;
+      const bool full = segment->room == 0 || info.bytes >= segment_bytes_;
+      if (full && !segment->writing && segment->unusable.empty() && info.written < written_before &&
+          info.bytes >= Disk::kBlockBytes && info.bytes <= kMostCompressedBytes &&
+          !segment->name.ends_with(kCompressedSuffix)) {
+        segment->writing = true;
+        return segment;
+      }
+    }
+  }
+  return nullptr;
+}
+
+void BlockStore::CompressOne(Nanos written_before) {
+  if (replaced_) disk_.Remove(*std::exchange(replaced_, std::nullopt));
+  const SegmentPtr segment = ReserveToCompress(written_before);
+  if (!segment) return;
+  std::unique_lock lock(mutex_);
+  const std::string name =
+      fmt::format("{}{:016x}{}", NamePrefix(segment->info.series), next_name_++, kCompressedSuffix);
+  lock.unlock();
+  std::vector<Bytes> parts;
+  try {
+    parts =
+        CompressSegment(disk_.Read(segment->name, 0, segment->info.bytes).view(), segment->info);
+    disk_.Append(name, parts);
+    disk_.Sync(name);
+    disk_.SyncFolder();
+  } catch (const Error&) {
+    lock.lock();
+    segment->writing = false;
+    lock.unlock();
+    disk_.Remove(name);
+    throw;
+  }
+  lock.lock();
+  replaced_ = std::exchange(segment->name, name);
+  segment->info.bytes = parts[0].size() + parts[1].size();
+  segment->room = 0;
+  segment->writing = false;
 }
 
 std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) {
@@ -205,9 +287,8 @@ std::shared_ptr<const SegmentIndex> BlockStore::IndexOf(const Segment& segment) 
     }
   }
   try {
-    while (index.end < segment.info.windows.end) {
-      index.ScanBlock(disk_, segment.name, segment.info.series);
-    }
+    const SegmentReader read = ReaderOf(segment);
+    while (index.end < segment.info.windows.end) index.ScanBlock(read, segment.info.series);
   } catch (const Error& error) {
     MarkUnusable(segment, {index.end, segment.info.windows.end}, error);
   }

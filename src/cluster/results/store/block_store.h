@@ -42,6 +42,10 @@ class BlockStore {
   // Windows that turn out to be damaged are no longer held.
   Block Read(const Series& series, WindowRange windows, const ReadOptions& options);
   void RemoveIf(const std::function<bool(const SegmentInfo&)>& unwanted);
+  // Compresses one full, small file of what is kept for long, if one was written before that time.
+  // A quiet cluster's pieces are too small to compress alone, and say much the same in each window.
+  // One thread at a time may call it.
+  void CompressOne(Nanos written_before);
 
   // These do not touch the disk.
   Holdings Held() const;
@@ -83,6 +87,9 @@ class BlockStore {
   // Adds to `block`, and returns false once `bytes` passes the limit.
   bool ReadSegment(const Segment& segment, Window end, const ReadOptions& options, size_t& bytes,
                    Block& block);
+  SegmentReader ReaderOf(const Segment& segment);
+  Bytes Decompressed(const Segment& segment);
+  SegmentPtr ReserveToCompress(Nanos written_before);
   std::shared_ptr<const SegmentIndex> IndexOf(const Segment& segment);
   void MarkUnusable(const Segment& segment, WindowRange windows, const Error& error);
   static void Recount(Row& row);
@@ -90,12 +97,15 @@ class BlockStore {
   Disk& disk_;
   const uint64_t segment_bytes_;
   std::vector<Disk::Entry> unread_;
+  // A file that was compressed. It stays until the next, for those who are reading it.
+  std::optional<std::string> replaced_;
   std::atomic<uint64_t> read_errors_ = 0;
   std::atomic<uint64_t> losses_ = 0;
   mutable std::mutex mutex_;  // Never held while the disk works.
   uint64_t next_name_;
   std::map<Series, Row> rows_;
   std::list<std::pair<std::string, std::shared_ptr<const SegmentIndex>>> indexes_;  // Latest first.
+  std::list<std::pair<std::string, Bytes>> decompressed_;                           // Likewise.
 };
 
 }  // namespace stitch::results

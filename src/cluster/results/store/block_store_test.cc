@@ -63,6 +63,36 @@ TEST_F(BlockStoreTest, ReadsChosenFieldsAcrossSegmentsAfterAPowerCut) {
   EXPECT_EQ(block.entries.back().bytes.view(), "head 99");
 }
 
+TEST_F(BlockStoreTest, FullFilesAreCompressedAndSurviveAPowerCutAtAnyStep) {
+  for (Window window = 0; window < 100; ++window) Append({window, window + 1});
+  const uint64_t plain = disk_.UsedBytes();
+  store_->CompressOne(0);
+  EXPECT_EQ(disk_.UsedBytes(), plain);
+  for (int step = 0; step < 20; ++step) {
+    store_->CompressOne(1);
+    EXPECT_EQ(Readable(100), Set(0, 100));
+    sim::FakeDisk cut = disk_;
+    cut.LosePower();
+    BlockStore restarted(cut, 1, 4096);
+    restarted.Open();
+    EXPECT_EQ(restarted.Read(kSeries, {0, 100}, {}).entries.size(), 200);
+  }
+  EXPECT_LT(disk_.UsedBytes(), plain / 2);
+  Append({100, 101});
+  EXPECT_EQ(Readable(101), Set(0, 101));
+}
+
+TEST_F(BlockStoreTest, DamageToACompressedFileIsNeverAWrongAnswer) {
+  for (Window window = 0; window < 100; ++window) Append({window, window + 1});
+  for (int step = 0; step < 20; ++step) store_->CompressOne(1);
+  for (int flips = 0; flips < 10; ++flips) disk_.FlipBit("result-kept");
+  Reopen(disk_);
+  const WindowSet readable = Readable(100);
+  EXPECT_NE(readable, Set(0, 100));
+  EXPECT_EQ(Held(), readable);
+  EXPECT_EQ(store_->read_errors(), 0);
+}
+
 TEST_F(BlockStoreTest, APageEndsAtAMultipleOfTheStride) {
   Append({0, 40});
   const Block page = store_->Read(kSeries, {0, 40}, {.bytes = 1000, .stride = 8});

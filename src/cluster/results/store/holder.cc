@@ -14,6 +14,7 @@ namespace stitch::results {
 namespace {
 
 constexpr Nanos kUpkeepPeriod = 500 * kMillisecond;
+constexpr Nanos kCompressAfter = 20 * kSecond;
 constexpr Nanos kRefreshWait = 100 * kMillisecond;
 constexpr Nanos kShunAfterFailure = 5 * kSecond;
 
@@ -253,9 +254,11 @@ void Holder::Change(Task work, Finished done) {
 void Holder::Upkeep() {
   const auto work = [this, settled = std::exchange(settled_, context_.catalogs),
                      catalogs = context_.catalogs, limit = allowance_.limit(),
-                     loan = context_.budget.disk_lent(), failing = Failing()] {
+                     loan = context_.budget.disk_lent(), failing = Failing(),
+                     now = context_.loop.Wall()] {
     Sweep(context_.store, settled, limit, loan);
     context_.store.RetryUnread();
+    if (!failing) context_.store.CompressOne(now - kCompressAfter);
     const Holdings held = context_.store.Held();
     const Needs needs(catalogs);
     for (const auto& [series, windows] : held) {

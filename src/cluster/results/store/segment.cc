@@ -1,5 +1,6 @@
 #include "cluster/results/store/segment.h"
 
+#include "base/core/compress.h"
 #include "base/core/error.h"
 #include "base/core/hash.h"
 #include "base/core/wire.h"
@@ -23,20 +24,21 @@ std::optional<SegmentInfo> ReadTrailer(Disk& disk, const std::string& name, uint
 }
 
 // Moves `offset` to the block's first entry.
-Table ReadTable(Disk& disk, const std::string& name, uint64_t& offset) {
+Table ReadTable(const SegmentReader& read, uint64_t& offset) {
   constexpr size_t kUsualBytes = 256;
-  Bytes bytes = disk.Read(name, offset, kUsualBytes);
+  Bytes bytes = read(offset, kUsualBytes);
   const size_t size = Table::SizeFrom(bytes.view());
-  if (size > bytes.size()) bytes = disk.Read(name, offset, size);
+  if (size > bytes.size()) bytes = read(offset, size);
   offset += size;
   return Table::Decode(bytes.view().substr(0, size));
 }
 
 std::optional<SegmentInfo> LastWholeTrailer(Disk& disk, const std::string& name) {
   std::optional<SegmentInfo> last;
+  const SegmentReader read = std::bind_front(&Disk::Read, &disk, name);
   try {
     for (uint64_t offset = 0;; offset += kTrailerBytes) {
-      for (const Table::Row& row : ReadTable(disk, name, offset).rows) offset += row.size;
+      for (const Table::Row& row : ReadTable(read, offset).rows) offset += row.size;
       if (auto info = ReadTrailer(disk, name, offset)) last = info;
     }
   } catch (const Damage&) {
@@ -72,9 +74,24 @@ std::optional<SegmentInfo> InspectSegment(Disk& disk, const Disk::Entry& file) {
   return info;
 }
 
-void SegmentIndex::ScanBlock(Disk& disk, const std::string& name, const Series& series) {
+std::vector<Bytes> CompressSegment(std::string_view segment, const SegmentInfo& info) {
+  return {Bytes(Compress(segment, 3)), EncodeTrailer(info)};
+}
+
+Bytes DecompressSegment(std::string_view file) {
+  std::string segment;
+  try {
+    file.remove_suffix(std::min(file.size(), kTrailerBytes));
+    Decompress(file, kMostCompressedBytes, segment);
+  } catch (const Error& error) {
+    throw Damage("{}", error.what());
+  }
+  return Bytes(std::move(segment));
+}
+
+void SegmentIndex::ScanBlock(const SegmentReader& read, const Series& series) {
   uint64_t offset = next;
-  const Table table = ReadTable(disk, name, offset);
+  const Table table = ReadTable(read, offset);
   if (table.series != series || table.windows.begin != end) {
     throw Damage("the block at byte {} is out of place", next);
   }
