@@ -162,6 +162,10 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     Call& call = hop_.calls.emplace_back(made->call);
     call.end = end;
     if (made->set_up) call.size = 0;
+    // The calls must stay in the order of their starts.
+    const bool alone =
+        hop_.calls.size() == calls_.size() || calls_[hop_.calls.size()].open->call.start >= end;
+    if (alone && MayIncludeSetUp(call)) LeaveOutSetUp(host_, call);
     if (!forced || (hop_.flags & (kHopTouchesGap | kHopUnsplit)))
       call.evidence = Evidence::kInferred;
     work_.call_threads.push_back(made->thread);

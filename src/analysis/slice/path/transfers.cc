@@ -4,6 +4,7 @@
 #include <span>
 
 #include "analysis/slice/framing/socket.h"
+#include "analysis/slice/path/delays.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -179,6 +180,24 @@ const Reading* FindAnswer(Host& host, const Call& call) {
     }
   }
   return nullptr;
+}
+
+void LeaveOutSetUp(Host& host, Call& call) {
+  const Reading* answer = call.answered ? FindAnswer(host, call) : nullptr;
+  if (answer == nullptr || answer->asked <= call.start || answer->asked > call.end) return;
+  const Reading* set_up = nullptr;
+  for (const Reading& reading : ReadingsFrom(host, call.start)) {
+    if (reading.time > answer->asked) break;
+    if (reading.socket == answer->socket) set_up = &reading;
+  }
+  if (set_up == nullptr) return;
+  Call judged = call;
+  AddEvidence(host, judged);
+  // A round trip is never longer than the one that the call itself took.
+  const bool far = judged.reason == Reason::kRoundTrip &&
+                   2 * judged.transit >= call.end - call.start &&
+                   judged.transit <= 8 * (call.end - answer->asked);
+  if (judged.reason != Reason::kRetransmission && !far) call.start = answer->asked;
 }
 
 Nanos TrailHorizon(Host& host, const Thread& thread) {

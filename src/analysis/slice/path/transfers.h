@@ -60,6 +60,15 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
 std::span<const Reading> EarlierInTurn(const Host& host, const Reading& input, Nanos woken);
 const Reading* FindAnswer(Host& host, const Call& call);
 
+// A connection's first call includes its handshake or login, which the callee does not. Where that
+// took long, and not because of the network, the call is made to begin at its own write. The waits
+// before it are then followed like any other.
+void LeaveOutSetUp(Host& host, Call& call);
+inline bool MayIncludeSetUp(const Call& call) {
+  constexpr uint32_t kMostSetUpBytes = 8192;
+  return call.link.position - 1 < kMostSetUpBytes && call.end - call.start >= kLongWait;
+}
+
 // The earliest time that a trail may still need of the thread's history.
 Nanos TrailHorizon(Host& host, const Thread& thread);
 void ForgetTransfers(Host& host, Nanos horizon);
