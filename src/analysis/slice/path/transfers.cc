@@ -101,19 +101,23 @@ void NoteLateSend(Host& host, const Object& object, Nanos sent) {
 }
 
 void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
+  const OpenHop* request = nullptr;
   if (object.info.accepted) {
     // There the frames say whose reply it is.
     if (ByMessage(object.socket)) return;
     const OpenHop* hop = host.hops.Find(object.socket.hop);
-    if (hop != nullptr && !hop->closed && hop->writer == thread.id)
-      return NoteReply(host, object, *hop, thread.entered);
+    if (hop != nullptr && !hop->closed && hop->writer == thread.id) {
+      // A set-up may never be filed.
+      if (!(hop->flags & kHopSetUp)) return NoteReply(host, object, *hop, thread.entered);
+      request = hop;
+    }
   }
   if (object.info.key == 0) return;
   HostPath& path = host.path;
   Writing writing = LastWrite(object, thread.id, thread.entered);
   Process& process = host.processes[thread.info.process];
   // What is written for a request can have kept nobody waiting for longer than that has lasted.
-  const OpenHop* request = object.info.accepted ? nullptr : RequestOf(host, process, thread);
+  if (!object.info.accepted) request = RequestOf(host, process, thread);
   writing.since = request != nullptr ? request->start : writing.time - kLongestTrail;
   if (writing.time - writing.since < kLongWait) return;
   process.seen = process.wrote_late = host.now;
