@@ -21,26 +21,33 @@ CALL = re.compile(rb"GET /commit/(\d+)/(\d+)/")
 Packets = list[tuple[int, bytes]]  # Each with its time.
 
 
-def _frames(packets: Packets, port: int) -> Iterator[tuple[int, int, int, bytes]]:
-    """The time, client's port, stream and payload of each frame, in either direction."""
-    expected: dict[tuple[int, int], int] = {}
-    unread: defaultdict[tuple[int, int], bytes] = defaultdict(bytes)
+def _ways(packets: Packets) -> dict[tuple[int, int], Packets]:
+    """Each byte from each port to each, once and in order, however the segments came."""
+    ways: defaultdict[tuple[int, int], dict[int, tuple[int, bytes]]] = defaultdict(dict)
+    first: dict[tuple[int, int], int] = {}
     for when, packet in packets:
         segment = packet[(packet[0] & 15) * 4 :]
         source, target, sequence = struct.unpack_from("!HHI", segment)
-        way, payload = (source, target), segment[(segment[12] >> 4) * 4 :]
-        if not payload or expected.get(way, sequence) != sequence:
-            continue
-        data = unread[way] + payload[PREFACE_BYTES * (target == port and way not in expected) :]
-        expected[way] = (sequence + len(payload)) % 2**32
-        while len(data) >= (size := FRAME_HEADER_BYTES + int.from_bytes(data[:3], "big")):
-            yield when, source + target - port, int.from_bytes(data[5:9], "big"), data[9:size]
-            data = data[size:]
-        unread[way] = data
+        offset = (sequence - first.setdefault((source, target), sequence)) % 2**32
+        for place, byte in enumerate(segment[(segment[12] >> 4) * 4 :], offset):
+            ways[source, target].setdefault(place, (when, bytes([byte])))
+    return {way: [found[place] for place in sorted(found)] for way, found in ways.items()}
+
+
+def _frames(packets: Packets, port: int) -> Iterator[tuple[int, int, int, bytes]]:
+    """The time, client's port, stream and payload of each frame, in either direction."""
+    for (source, target), timed in _ways(packets).items():
+        data, at = b"".join(byte for _, byte in timed), PREFACE_BYTES * (target == port)
+        while (end := at + FRAME_HEADER_BYTES + int.from_bytes(data[at : at + 3], "big")) <= len(
+            data
+        ):
+            stream = int.from_bytes(data[at + 5 : at + FRAME_HEADER_BYTES], "big")
+            yield timed[at][0], source + target - port, stream, data[at + FRAME_HEADER_BYTES : end]
+            at = end
 
 
 def _lines(packets: Packets, port: int, proxy: Optional[str]) -> Iterator[Json]:
-    frames = list(_frames(packets, port))
+    frames = sorted(_frames(packets, port))
     ends = {(client, stream): when for when, client, stream, _ in frames}
     for when, client, stream, payload in frames:
         if not (call := CALL.search(payload)):

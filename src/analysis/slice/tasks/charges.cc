@@ -151,6 +151,8 @@ void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
 }
 
 void Inherit(Host& host, const Thread& parent, Thread& child) {
+  child.task.read_before =
+      parent.task.last_read != 0 ? parent.task.last_read : parent.task.read_before;
   if (RequestOf(host, parent) == nullptr) return;
   child.task.charge = parent.task.charge;
   child.task.role = Role::kChild;
@@ -204,7 +206,8 @@ void TakeLibraryStep(Host& host, Thread& task, const Event& event) {
       SetCharge(host, task, std::exchange(handle.offer, {}), Role::kHandler);
       break;
     case TaskStep::kReadsFor:
-      if (task.task.last_read != 0) handle.socket = task.task.last_read;
+      if (const Id read = task.task.last_read != 0 ? task.task.last_read : task.task.read_before)
+        handle.socket = read;
       SetCharge(host, task, {}, Role::kHandler);
       task.task.only_reads = true;
       SettleClaims(host, handle);

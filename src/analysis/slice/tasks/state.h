@@ -44,6 +44,7 @@ struct Task {
   Ref<Job> calls;                       // The job under which it makes them.
   uint32_t resting_depth = UINT32_MAX;  // The least stack with which it has been woken.
   Id last_read = 0;
+  Id read_before = 0;       // By the tasks that led to it, whose buffer it may have been given.
   bool only_reads = false;  // Its library tells who serves the streams that it reads.
   // What it will wait for, if it parks before it does anything else.
   bool awaits_io = false;

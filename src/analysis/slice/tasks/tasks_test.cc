@@ -91,6 +91,17 @@ TEST_F(Tasks, StreamsGoToWhoeverClaimsThemBeforeOrAfterTheWrite) {
   }
 }
 
+TEST_F(Tasks, AStreamThatCameWithThePrefaceIsServedFromTheBuffer) {
+  constexpr uint32_t kConnection = 99;
+  Run(10, 1), t.Receive(carrier, a), Frame(a, Op::kRead, 1, 0), Start(2);
+  Run(20, 2), Step(kReadsFor, kConnection), Start(3);
+  Run(30, 3), Step(kServe, kConnection, 1), t.Write(carrier, x), t.At(40).Receive(carrier, x);
+  t.At(50).Write(carrier, a), Frame(a, Op::kWrite, 1, 0);
+  const Sliced sliced = t.Slice();
+  ASSERT_EQ(Callees(sliced.hops.at(0)), std::vector<uint64_t>{x});
+  EXPECT_EQ(sliced.hops[0].calls[0].evidence, Evidence::kProven);
+}
+
 TEST_F(Tasks, AMutexIsHeldByTheTaskThatReleasedItAndNotByThoseThatPassItOn) {
   const Id mutex = t.Object(ObjectKind::kFutex);
   Run(1, 7), Idle(2);
