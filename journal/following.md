@@ -56,3 +56,6 @@ that follows, so the event comes late and says how long ago. A tail-loss probe i
   passed over only if the waiter that was woken just before it had to wait again.
 - That a chain always goes on with the waker. After a call the thread goes on with its own earlier work, or a worker's trail would end at its last `BLPOP`.
 - That a timer's wait is the last poll. Other input cuts it into many, so earlier polls count too while their timeouts could have been for that timer.
+- That a gap with no evidence would be rare. A PostgreSQL login made 68% of a request with a connection of its own `unknown`, where it had passed for the network. A slow
+  set-up is now a wait of its own, followed to the server, and 0.2% is `unknown`.
+- That any wake ends a wait for the waker. At shutdown a main thread called off its workers' reads, and was blamed for a lock on another host.

@@ -122,6 +122,20 @@ TEST(FollowTest, ASessionThatAwaitsItsClientMayHoldALock) {
   EXPECT_EQ(Spent(sliced.hops.at(2), Kind::kLock, "session"), 29'990);
 }
 
+TEST(FollowTest, AQueueBehindManyWritesNamesThem) {
+  Trace trace;
+  const Id loop = trace.Thread("loop"), client = trace.Inbound(), subscriber = trace.Inbound();
+  trace.At(10).Arrive(client);
+  for (Nanos at = 20; at < 9'000; at += 20) {
+    trace.At(at).Enter(loop, Op::kWrite, subscriber).At(at + 15).Exit(loop, 100);
+  }
+  trace.At(9'100).Off(loop, Off::kPreempted).At(9'110).On(loop).Read(loop, client);
+  const Sliced sliced = trace.Write(loop, client).Slice();
+  const Segment& queue = Longest(sliced.hops.at(0));
+  EXPECT_EQ(std::tuple(queue.kind, queue.doing, queue.syscall),
+            std::tuple(Kind::kQueue, Kind::kCpu, static_cast<uint16_t>(Op::kWrite)));
+}
+
 TEST(FollowTest, AnUntracedWakerIsNotSaidToHaveBeenRunning) {
   Trace trace;
   const Id server = trace.Thread("server"), stranger = trace.Neighbour("stranger");

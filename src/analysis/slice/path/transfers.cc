@@ -5,6 +5,7 @@
 
 #include "analysis/slice/framing/socket.h"
 #include "analysis/slice/path/delays.h"
+#include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -100,7 +101,8 @@ void NoteLateSend(Host& host, const Object& object, Nanos sent) {
   }
 }
 
-void NoteLateWrite(Host& host, const Thread& thread, const Object& object) {
+void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
+  NoteBusyWrite(thread, host.now);
   const OpenHop* request = nullptr;
   if (object.info.accepted) {
     // There the frames say whose reply it is.

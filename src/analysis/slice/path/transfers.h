@@ -29,14 +29,14 @@ inline Nanos BusySince(const Thread& thread) {
   return IsTask(thread) ? thread.sched.dispatched : thread.sched.rested;
 }
 
-void NoteLateWrite(Host& host, const Thread& thread, const Object& object);
+void NoteLateWrite(Host& host, Thread& thread, const Object& object);
 // The socket's last write was a part of the hop's reply.
 void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time);
 // The same, for one that was quick to be written and has only left at `sent`.
 void NoteLateSend(Host& host, const Object& object, Nanos sent);
 
 // After the write has been given to its hop or call.
-[[gnu::always_inline]] inline void NoteWrite(Host& host, const Thread& thread, Object& object,
+[[gnu::always_inline]] inline void NoteWrite(Host& host, Thread& thread, Object& object,
                                              const Event& write) {
   if (write.value <= 0) return;
   object.path.position = write.position;

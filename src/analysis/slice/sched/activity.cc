@@ -260,6 +260,17 @@ void NoteBirth(Thread& child, Thread& parent, Nanos time) {
   Become(child, time, {.state = State::kWoken});
 }
 
+void NoteBusyWrite(Thread& thread, Nanos time) {
+  constexpr Nanos kLeastWriting = 500 * kMicrosecond;
+  ThreadSched& sched = thread.sched;
+  if (sched.state != State::kRunning || sched.timeline.empty()) return;
+  auto& [start, run] = sched.timeline.back();
+  if (std::exchange(sched.writing_run, start) != start) sched.writing = 0;
+  sched.writing += time - std::max(thread.entered, start);
+  run.writing = sched.writing >= kLeastWriting && 3 * sched.writing >= time - start;
+  run.syscall = run.writing ? thread.syscall : Segment::kNoSyscall;
+}
+
 void SwitchOut(Host& host, Thread& thread, const Event& event) {
   switch (static_cast<Off>(event.flags)) {
     case Off::kSleeping:

@@ -14,6 +14,9 @@ inline void NotePoll(Thread& thread, const Event& entry) {
       entry.flags & kTimed ? 1 + std::bit_width(static_cast<uint32_t>(entry.value)) : 0;
 }
 
+// The thread has just returned from a write to a connection, perhaps one of very many.
+void NoteBusyWrite(Thread& thread, Nanos time);
+
 void SwitchOut(Host& host, Thread& thread, const Event& event);
 void SwitchIn(Thread& thread, const Event& event);
 

@@ -22,6 +22,8 @@ struct ThreadSched {
   uint8_t timeout_bits = 0;  // Of its last poll, as in an Activity.
 
   Nanos woken = 0;
+  Nanos writing = 0;  // The time in writes to connections, of the run that began at `writing_run`.
+  Nanos writing_run = 0;
   Nanos rested = 0;      // When it was last woken from a long wait for input or work.
   Nanos dispatched = 0;  // When it last got a CPU after a sleep.
   Id retry = 0;          // The futex of its last sleep, if that may not have got what it wanted.

@@ -41,6 +41,7 @@ struct Activity {
   State state = State::kUnknown;
   Reason reason = Reason::kNone;  // It is blocked in a write to a connection.
   uint8_t timeout_bits = 0;       // A poll: 1 + the bits of its timeout in ms, or 0 for none.
+  bool writing = false;           // A long run, much of it in writes to connections by `syscall`.
 
   auto operator<=>(const Activity&) const = default;
   uint64_t Hash() const {
@@ -92,7 +93,8 @@ inline Kind KindOf(State state) {
 inline State AsHolder(const Activity& activity, Nanos length) {
   const bool awake = activity.state == State::kRunning ||
                      (activity.state == State::kWoken && length < kMillisecond);
-  return awake && activity.syscall != Segment::kNoSyscall ? State::kDisk : activity.state;
+  return awake && !activity.writing && activity.syscall != Segment::kNoSyscall ? State::kDisk
+                                                                               : activity.state;
 }
 
 class Timeline {
