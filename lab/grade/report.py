@@ -56,7 +56,8 @@ class Report:
         return ", ".join(parts if self.balanced else [*parts, "AUDIT DOES NOT BALANCE"])
 
     def verdict_line(self) -> str:
-        return f"{'right' if self.verdict.right else 'WRONG'}: {self.verdict.detail}"
+        grade = self.verdict.grade.value if self.verdict.shares_fit else "share"
+        return f"{grade if self.verdict.right else grade.upper()}: {self.verdict.detail}"
 
 
 def grade(truth: Truth, source: Source, *why_flags: str) -> Report:

@@ -44,6 +44,8 @@ def _differences(incident: Json, cause: Json) -> list[str]:
         offset = int(cause.get("lock") or "0", 16) - int(incident["lock"], 16)
         if not 0 <= offset < incident.get("lock_bytes", 1):
             wrong.append("lock")
+    if "calls_to" in incident and cause.get("calls", {}).get("tier") != incident["calls_to"]:
+        wrong.append("calls_to")
     holder = cause.get("holder") or {}
     for name, wanted in incident.get("holder", {}).items():
         if not _allows(wanted, holder.get(name)):

@@ -370,7 +370,11 @@ def listen_queue_overflows(run: Run) -> None:
 def many_more_queries(run: Run) -> None:
     slow = dict(work_us=1000)
     back = http(payments.host(run, "ledger-1", options=slow))
-    inject(run, [middle.python(run, [back], trouble="chatter")], {"host": "ledger-1"})
+    inject(
+        run,
+        [middle.python(run, [back], trouble="chatter")],
+        {"tier": "python", "calls_to": "ledger"},
+    )
 
 
 @proxied

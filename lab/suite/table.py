@@ -105,6 +105,8 @@ def _incident_row(what: str, results: Results) -> Row:
     verdicts = [r.verdict for s, r in results if s.purpose is Purpose.INCIDENT]
     right, named = sum(v.right for v in verdicts), sum(v.named for v in verdicts)
     measured = f"{right} of {len(verdicts)}; ranked first in {named}"
+    others = Counter(verdict.grade.value for verdict in verdicts if not verdict.named)
+    measured += "".join(f"; {grade} in {count}" for grade, count in sorted(others.items()))
     return _at_least(what, 95, right, len(verdicts), measured)
 
 

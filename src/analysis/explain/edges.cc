@@ -332,8 +332,10 @@ class Edges {
       return lock.holder_tid != 0 ? row->owner.tid == lock.holder_tid
                                   : lock.holder == lock.thread && row->owner.thread == lock.holder;
     });
-    return serves && (place.kind != Kind::kDisk || usual_.Of(place) > 0) ? std::optional(place)
-                                                                         : std::nullopt;
+    return serves && (place.kind != Kind::kDisk || usual_.Of(place) > 0 ||
+                      lock.reason != Reason::kNone)
+               ? std::optional(place)
+               : std::nullopt;
   }
 
   void PassLocks() {

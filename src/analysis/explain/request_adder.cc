@@ -6,8 +6,13 @@ namespace stitch {
 namespace {
 
 constexpr size_t kHostsCompared = 32;
+constexpr size_t kFirstRows = 16;
 
 size_t Index(Kind kind) { return static_cast<size_t>(kind); }
+
+bool IsSameView(std::string_view a, std::string_view b) {
+  return a.data() == b.data() && a.size() == b.size();
+}
 
 // A request that queued for seconds and then spent 20 ms on a slow disk holds the root cause in
 // those 20 ms. So each kind is weighed without the kinds of wait that it may be the cause of.
@@ -96,7 +101,8 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t inde
   if (visit.route != 0) return visit;
   const Node& node = request.nodes[index];
   const Visit* parent = index == 0 ? nullptr : &VisitOf(request, node.parent);
-  visit.route = tables_.Route(parent != nullptr ? parent->route : 0, node.hop.tier);
+  visit.route_number = tables_.Route(parent != nullptr ? parent->route : 0, node.hop.tier);
+  visit.route = tables_.routes[visit.route_number];
   visit.host = tables_.names.Intern(node.hop.host);
   visit.inferred = (node.hop.flags & kHopUnsplit) != 0 ||
                    (parent != nullptr && (parent->inferred || node.evidence != Evidence::kProven));
@@ -105,7 +111,10 @@ RequestAdder::Visit& RequestAdder::VisitOf(const Request& request, uint32_t inde
 
 void RequestAdder::EnterPath(const Request& request, uint32_t node, BandTable& band) {
   Visit& visit = VisitOf(request, node);
-  visit.sums = &band.routes[visit.route];
+  auto& known = band.routes_by_number;
+  if (visit.route_number >= known.size()) known.resize(tables_.routes.size());
+  if (known[visit.route_number] == nullptr) known[visit.route_number] = &band.routes[visit.route];
+  visit.sums = known[visit.route_number];
   ++visit.sums->hops;
   sampled_ |= !request.nodes[node].hop.stacks.empty();
   const auto recent = host_times_.end() - std::min(host_times_.size(), kHostsCompared);
@@ -132,7 +141,7 @@ void RequestAdder::EnterPath(const Request& request, uint32_t node, BandTable& b
   } else {
     if (segment.actor != kNone) {
       const Actor& actor = hop.actors[segment.actor];
-      if (actor.name.data() != at.last_name.data() || actor.name.size() != at.last_name.size()) {
+      if (!IsSameView(actor.name, at.last_name)) {
         at.last_hash = HashBytes(at.last_name = actor.name);
       }
       who = at.last_hash + Pair(actor.tid, actor.pid);
@@ -146,8 +155,13 @@ void RequestAdder::EnterPath(const Request& request, uint32_t node, BandTable& b
       who = HashBytes(holder.name, HashOfFields(who, Pair(holder.tid, holder.pid), holder.task));
     }
   }
-  const Claim& claim = claims_.emplace_back() = {HashOfFields(place, kinds, who), ns, &step, &at};
-  band.rows_by_owner.Prefetch(claim.owner);
+  const uint64_t owner = HashOfFields(place, kinds, who);
+  if (!claims_.empty() && claims_.back().owner == owner && claims_.back().at == &at) {
+    claims_.back().ns += ns;
+    return;
+  }
+  claims_.emplace_back() = {owner, ns, &step, &at};
+  band.rows_by_owner.Prefetch(owner);
 }
 
 void RequestAdder::AddRareClaim(const Request& request, const Step& step, Visit& at, Nanos ns) {
@@ -158,7 +172,8 @@ void RequestAdder::AddPart(const Request& request, const Claim& claim, BandTable
   const auto [slot, added] =
       band.rows_by_owner.Find(claim.owner, {static_cast<uint32_t>(band.rows.size())});
   if (added) {
-    band.rows.push_back({OwnerOfStep(request, *claim.step, *claim.at)});
+    if (band.rows.empty()) band.rows.reserve(kFirstRows);
+    band.rows.emplace_back().owner = OwnerOfStep(request, *claim.step, *claim.at);
     ++tables_.unfolded;
   }
   if (slot.part >= parts_.size() || parts_[slot.part].row != slot.row) {
@@ -177,9 +192,14 @@ BasicPlace<NameId> RequestAdder::PlaceOfStep(const Request& request, const Step&
 
 BasicOwner<NameId> RequestAdder::OwnerOfStep(const Request& request, const Step& last,
                                              const Visit& at) {
-  const auto intern = [&](std::string_view name) { return tables_.names.Intern(name); };
   const Step& step = *Answerable(request, last);
   const Hop& hop = request.nodes[step.node].hop;
+  const auto intern = [&](std::string_view name) -> NameId {
+    if (name.empty()) return 0;
+    if (IsSameView(name, hop.host)) return at.host;
+    return tables_.names.Intern(name,
+                                IsSameView(name, at.last_name) ? at.last_hash : HashBytes(name));
+  };
   const Segment& segment = hop.segments[step.segment];
   auto owner = OwnerOf<NameId>(hop, segment, step.kind, intern);
   owner.route = at.route;

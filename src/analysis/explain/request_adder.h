@@ -17,6 +17,7 @@ class RequestAdder {
   // A node that the path reaches, or that it waits for.
   struct Visit {
     NameId route = 0;  // 0 if it is no such node.
+    uint32_t route_number = 0;
     NameId host = 0;
     uint32_t host_time = 0;            // In `host_times_`.
     bool inferred = false;             // Some link between it and the root is.

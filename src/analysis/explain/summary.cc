@@ -62,14 +62,15 @@ TrafficTable& SummaryTables::TableOf(std::string_view tier, std::string_view end
   return traffic[{names.Keep(tier), names.Keep(endpoint)}];
 }
 
-NameId SummaryTables::Route(NameId parent, std::string_view tier) {
+uint32_t SummaryTables::Route(NameId parent, std::string_view tier) {
   const auto [index, added] = routes_by_step.Find(HashBytes(tier) + Mix(parent), routes.size());
-  if (!added) return routes[index];
+  if (!added) return index;
   std::string_view above = names[parent];
   if (std::ranges::count(above, kRouteEnd) >= kMaxRouteDepth) {
     above.remove_suffix(LastTier(above).size() + 1);
   }
-  return routes.emplace_back(names.Intern(std::string(above).append(tier) + kRouteEnd));
+  routes.push_back(names.Intern(std::string(above).append(tier) + kRouteEnd));
+  return index;
 }
 
 struct Summary::State {
@@ -94,7 +95,7 @@ void Summary::AddOpenHop(Window window, const Hop& hop) {
   const Segment& wait = hop.segments.back();
   const Nanos age = std::max(wait.duration, hop.end - hop.start);
   OpenRow row{OwnerOf<NameId>(hop, wait, wait.kind, intern), window, 1, age, age};
-  row.owner.route = tables.Route(0, hop.tier);
+  row.owner.route = tables.routes[tables.Route(0, hop.tier)];
   row.owner.task = 0;
   row.owner.endpoint = intern(EndpointName(hop.route));
   row.arrived.Add(HashOf(hop.link));

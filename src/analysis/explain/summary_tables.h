@@ -30,9 +30,9 @@ inline constexpr size_t kMostEndpointsMerged = 256;
 
 class Names {
  public:
-  NameId Intern(std::string_view name) {
-    if (name.empty()) return 0;
-    const auto [id, added] = ids_.Find(HashBytes(name), names_.size());
+  NameId Intern(std::string_view name) { return name.empty() ? 0 : Intern(name, HashBytes(name)); }
+  NameId Intern(std::string_view name, uint64_t hash) {
+    const auto [id, added] = ids_.Find(hash, names_.size());
     if (added) Add(name);
     return id;
   }
@@ -125,6 +125,7 @@ struct BandTable {
   uint64_t requests = 0;
   uint64_t incomplete = 0;
   std::map<NameId, Route> routes;
+  std::vector<Route*> routes_by_number;  // Those that requests took. See SummaryTables::Route.
   std::vector<Row> rows;
   HashIndex<Slot> rows_by_owner;  // Those that came from requests, and not from other summaries.
 };
@@ -139,7 +140,8 @@ struct TrafficTable {
 
 struct SummaryTables {
   TrafficTable& TableOf(std::string_view tier, std::string_view endpoint, size_t most_endpoints);
-  NameId Route(NameId parent, std::string_view tier);
+  // The index in `routes` of the one that leads on from `parent` to `tier`.
+  uint32_t Route(NameId parent, std::string_view tier);
 
   Names names;
   // By entry tier and endpoint, which are kept in `names`.

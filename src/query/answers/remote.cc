@@ -120,20 +120,36 @@ class ClusterAnswerer : public Answerer {
 }  // namespace
 
 // Shared with the handler, which the network keeps for longer than the service lives.
+// Questions that read many graphs have threads of their own, so that they hold up no verdict.
 struct QueryService::State {
-  std::atomic<size_t> waiting = 0;
-  boost::asio::thread_pool threads{kThreads};
+  struct Lane {
+    std::atomic<size_t> waiting = 0;
+    boost::asio::thread_pool threads{kThreads};
+  };
+
+  Lane& LaneOf(const std::string& head) {
+    pb::AskRequest request;
+    const auto selects = [](const auto& parameter) {
+      return parameter.name() == "host" || parameter.name() == "tier";
+    };
+    return lanes[request.ParseFromString(head) &&
+                 (request.name() == "requests" ||
+                  std::ranges::any_of(request.parameters(), selects))];
+  }
+
+  std::array<Lane, 2> lanes;
 };
 
 QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer)
     : state_(std::make_shared<State>()) {
   network.Handle(kAskMethod, [state = state_, &loop, &answerer](Message request, auto respond) {
-    if (state->waiting >= kMaxWaiting) {
+    State::Lane& lane = state->LaneOf(request.head);
+    if (lane.waiting >= kMaxWaiting) {
       return respond(Refusal(pb::AskReply::UNAVAILABLE, "too many questions are waiting"));
     }
-    ++state->waiting;
-    boost::asio::post(state->threads, [&waiting = state->waiting, &loop, &answerer,
-                                       head = std::move(request.head), respond]() mutable {
+    ++lane.waiting;
+    boost::asio::post(lane.threads, [&waiting = lane.waiting, &loop, &answerer,
+                                     head = std::move(request.head), respond]() mutable {
       loop.Post([respond = std::move(respond), reply = Reply(answerer, head)] { respond(reply); });
       --waiting;
     });
@@ -141,8 +157,10 @@ QueryService::QueryService(Loop& loop, Network& network, Answerer& answerer)
 }
 
 QueryService::~QueryService() {
-  state_->threads.stop();
-  state_->threads.join();
+  for (State::Lane& lane : state_->lanes) {
+    lane.threads.stop();
+    lane.threads.join();
+  }
 }
 
 std::unique_ptr<Answerer> AskCluster(const ClusterAccess& cluster) {

@@ -19,6 +19,7 @@ constexpr size_t kPageBytes = 4 << 20;
 constexpr uint64_t kRequestsAtOnce = 1024;
 constexpr Window kQuietWindowsAtOnce = 256;
 constexpr Window kIndexesAtOnce = 4096;
+constexpr Nanos kTraceSearch = 5 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
 
 std::string LineOf(const Request& request, bool final, Detail detail) {
@@ -296,6 +297,28 @@ class SlowestSearch {
   std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
 };
 
+// Of the latest window that has any, since a request is mostly looked up soon after it was made.
+RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
+  const Extent extent = results.GetExtent();
+  const RequestFilter filter{.selector = {.trace = trace}};
+  const Nanos deadline = SteadyClock() + kTraceSearch;
+  Window end = extent.windows.end;
+  for (; end > extent.graphs_from && SteadyClock() < deadline; end -= kQuietWindowsAtOnce) {
+    const WindowRange part{std::max(end - kQuietWindowsAtOnce, extent.graphs_from), end};
+    const std::vector<Window> likely = results.WindowsThatMayHold(part, filter.selector.Keys());
+    for (auto window = likely.rbegin(); window != likely.rend() && SteadyClock() < deadline;
+         ++window) {
+      WindowRequests found(results.Graphs(*window, false), filter);
+      if (!found.list().empty())
+        return std::ranges::max(found.list(), {}, &RequestOutline::latency).id;
+    }
+  }
+  throw NotFound(
+      "no request since {} has the trace id {}; collectors send them with --name-routes, and "
+      "`requests --trace-id` searches any range",
+      TimeText(StartOf(std::max(end, extent.graphs_from))), TraceText(trace));
+}
+
 }  // namespace
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
@@ -345,7 +368,9 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
 
 Page AnswerShow(Results& results, const Question& question, Nanos now) {
   Page page;
-  WithRequest(results, Parameters(question, {"id"}, now).Id(),
+  const Parameters parameters(question, {"id"}, now);
+  const std::optional<TraceId> trace = ParseTrace(parameters.Text("id").value_or(""));
+  WithRequest(results, trace ? SlowestWithTrace(results, *trace) : parameters.Id(),
               [&](const Request& request, bool final) {
                 page.lines = LineOf(request, final, Detail::kWaterfall);
               });

@@ -14,7 +14,7 @@ namespace stitch {
 namespace {
 
 // Each range gets half of what is left, so the first and most recent gets the most.
-constexpr uint64_t kRequestsRead = 2'000'000;
+constexpr uint64_t kRequestsRead = 500'000;
 constexpr Window kLongestRead = 32768;
 constexpr uint64_t kRequestsAtOnce = 4096;
 

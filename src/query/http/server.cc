@@ -33,6 +33,13 @@ constexpr size_t kAnswerThreads = 4;
 constexpr auto kIdle = std::chrono::seconds(30);
 constexpr size_t kSmallAnswerBytes = 64 << 10;
 
+// Whether the question may read many stored graphs.
+bool IsLong(std::string_view target) {
+  const std::string_view path = target.substr(0, target.find('?'));
+  return path == "/api/v1/requests" || target.find("host=") != target.npos ||
+         target.find("tier=") != target.npos;
+}
+
 // One connection's part of the answers that wait for their readers. A list keeps the room of its
 // largest page to its end, since a later page cannot be refused.
 class Unsent {
@@ -138,7 +145,7 @@ class HttpServer::Listener {
   ~Listener() {
     io_.stop();
     thread_.join();
-    for (asio::thread_pool* pool : {&answers_, &scrapes_, &probes_}) {
+    for (asio::thread_pool* pool : {&answers_, &lists_, &scrapes_, &probes_}) {
       pool->stop();
       pool->join();
     }
@@ -199,12 +206,14 @@ class HttpServer::Listener {
         reply = ErrorReply(503, "too many questions are under way: try again");
       question && !reply ? spare.Leave() : spare.Renew();
       if (!reply) {
-        // Slow questions must not make the node look unready or unscraped.
-        asio::thread_pool& pool = question                                 ? answers_
+        // Slow questions must not make the node look unready or unscraped, or hold up a verdict.
+        const bool is_long = question && IsLong(request.target);
+        asio::thread_pool& pool = is_long                                  ? lists_
+                                  : question                               ? answers_
                                   : request.target.starts_with("/metrics") ? scrapes_
                                                                            : probes_;
         reply = co_await On(pool, [this, request] { return routes_.Answer(request); });
-        if (&pool == &answers_ && !Fits(*reply)) reply = Refuse();
+        if (question && !Fits(*reply)) reply = Refuse();
       }
       Unsent unsent(unsent_);
       unsent.Hold(*reply);
@@ -243,7 +252,7 @@ class HttpServer::Listener {
         co_await asio::async_write(stream, http::make_chunk(body), use_awaitable);
       }
       if (!reply.more) break;
-      reply = co_await On(answers_, std::move(reply.more));
+      reply = co_await On(lists_, std::move(reply.more));
       unsent.Hold(reply);
     }
     if (chunked) co_await asio::async_write(stream, http::make_chunk_last(), use_awaitable);
@@ -281,6 +290,7 @@ class HttpServer::Listener {
   asio::io_context io_;
   // After `io_`: their waiting jobs hold connections, which must end first.
   asio::thread_pool answers_{kAnswerThreads};
+  asio::thread_pool lists_{kAnswerThreads};
   asio::thread_pool scrapes_{2};
   asio::thread_pool probes_{1};
   tcp::acceptor acceptor_{io_};
