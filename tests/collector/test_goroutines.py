@@ -11,7 +11,7 @@ from lab.suite.middle import build_go
 
 SOURCE = Path(__file__).with_name("goroutines")
 BREAKPOINT = 0xCC
-RUN, START, LOCK_WAIT, UNLOCK, PAUSE = 0, 1, 5, 6, 12
+RUN, START, TIMER, LOCK_WAIT, UNLOCK, PAUSE = 0, 1, 4, 5, 6, 12
 
 
 @pytest.fixture(scope="module")
@@ -70,6 +70,8 @@ def test_steps_and_the_holders_function_are_found_in_a_stripped_program(record, 
     started, ran = ({event["value"] for event in steps(trace, step)} for step in (START, RUN))
     assert len(started) >= 400 and len(started - ran) <= 8
     assert steps(trace, PAUSE)
+    sleeps = [event["object"]["label"] for event in steps(trace, TIMER)]
+    assert sum(label.startswith("~time.Sleep\nmain.addUnderLock\n") for label in sleeps) >= 400
     locks = {event["object"]["label"] for event in steps(trace, LOCK_WAIT)}
     assert locks == {"in main.addUnderLock"}
     # The garbage collector may stop a waiter as it parks, and wake it from the runtime's frames.

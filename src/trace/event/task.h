@@ -15,7 +15,7 @@ enum class TaskStep : uint8_t {
   kStart,      // The task starts the one with this handle, and with the id `value`.
   kSpawn,      // The scheduler itself does.
   kReady,      // The task wakes the one with this handle, which has `value` bytes of stack in use.
-  kTimer,      // The scheduler itself does.
+  kTimer,      // The scheduler itself does. `object` is the stack of the one that it wakes.
   kLockWait,   // The task is about to wait for the lock `object`.
   kUnlock,     // As kReady, by releasing that lock. `object` is the task's stack.
   kOffer,      // The task leaves this message for another to send.

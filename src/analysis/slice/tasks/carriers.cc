@@ -14,7 +14,7 @@ namespace {
 
 // A shorter wait for a carrier is not worth explaining.
 constexpr Nanos kShortestQueue = 100 * kMicrosecond;
-constexpr Nanos kShortestNamedHold = kMillisecond;
+constexpr Nanos kShortestNamedWait = kMillisecond;
 constexpr Nanos kJustAfterThrottling = 10 * kMillisecond;
 constexpr size_t kMaxThrottlings = 32;
 constexpr size_t kMaxSpansOfQueue = 16;
@@ -239,7 +239,7 @@ void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) 
   const auto kind = static_cast<TaskStep>(step.flags);
   if (kind == TaskStep::kUnlock && waker != nullptr && task->op == Op::kFutexWait) {
     const Nanos held = host.objects[task->object].futex.released;
-    if (host.now - held >= kShortestNamedHold)
+    if (host.now - held >= kShortestNamedWait)
       NoteSleep(host, *waker, held, step.object, Reason::kNone);
     EnterFutexWake(host, *waker, FutexCall(host, *waker, Op::kFutexWake, task->object));
     waker->op = Op::kOther;
@@ -251,6 +251,9 @@ void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) 
   if (kind == TaskStep::kTimer) {
     NoteWaker(host, nullptr, *task, step.value);
     if (sleep.state == State::kWait) sleep.state = State::kSleep;
+    const Nanos since = task->sched.timeline.back().start;
+    if (step.object != 0 && host.now - since >= kShortestNamedWait)
+      NoteSleep(host, *task, since, step.object, Reason::kNone);
   } else if (kind == TaskStep::kReady && waker != nullptr && sleep.state == State::kWait) {
     // To wait for a task that only reads for others is to wait for its socket.
     if (waker->task.last_read != 0 && !waker->task.calls && !HandlesRequest(host, *waker))

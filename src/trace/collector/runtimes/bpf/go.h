@@ -126,11 +126,14 @@ static __always_inline void at_go_queue(const struct registers* regs, const stru
     event.value = user_word(goroutine + go->goid);
   } else if (current && waits_for_lock(hit, goroutine)) {
     event.flags = STEP_UNLOCK;
-    event.object = define_go_stack(hit->thread->process, user_word(current + go->saved_bp),
-                                   regs->ip - hit->site->address);
+    goroutine = current;
   } else {
     event.flags = current ? STEP_READY : STEP_TIMER;
     event.value = user_word(goroutine + go->stack_top) - user_word(goroutine + go->saved_sp);
+  }
+  if (event.flags == STEP_UNLOCK || event.flags == STEP_TIMER) {
+    event.object = define_go_stack(hit->thread->process, user_word(goroutine + go->saved_bp),
+                                   regs->ip - hit->site->address);
   }
   emit_step(hit, &event, true);
 }
