@@ -13,8 +13,8 @@
 namespace stitch {
 namespace {
 
-// Beside one other busy thread, such a thread gets a seventh of a core.
-constexpr int kSpareNice = 8;
+// Beside one other busy thread, such a thread gets a quarter of a core.
+constexpr int kSpareNice = 5;
 // Disk jobs mostly sleep in a sync, so their number does not follow the cores.
 constexpr int kDiskThreads = 8;
 constexpr Nanos kLongestSleep = 60 * kSecond;

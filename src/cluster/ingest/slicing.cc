@@ -20,7 +20,7 @@ constexpr Nanos kStoreRetry = 200 * kMillisecond;
 // A job's records are counted against the budget only when it ends.
 constexpr uint64_t kJobBatches = 16;
 // A backlog that must yield to fresh data gets one job so often, and so still shrinks.
-constexpr Nanos kHeldJobPeriod = 1200 * kMillisecond;
+constexpr Nanos kHeldJobPeriod = 1000 * kMillisecond;
 // A slicer that is restored takes about so many times the size of its checkpoint.
 constexpr uint64_t kUnpackingFactor = 16;
 

@@ -8,9 +8,9 @@ namespace stitch::results {
 namespace {
 
 // A fresh driver that is further behind than this skips ahead, and leaves the gap to the others.
-constexpr Window kMostBehind = WindowOf(5 * kSecond);
+constexpr Window kMostBehind = WindowOf(3 * kSecond);
 constexpr Window kLiveWindows = WindowOf(30 * kSecond);
-constexpr Window kAfterASkip = 2;
+constexpr Window kAfterASkip = 1;
 // An amending driver first reads the remainders of so many windows, for the long requests in them.
 constexpr Window kWarmUpWindows = 4;
 constexpr Nanos kBetweenAmendingDrivers = 3 * kSecond;

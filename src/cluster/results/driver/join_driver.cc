@@ -14,15 +14,15 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
-// A step that yields waits before each phase while answers are older than this. It does not wait
-// for ever, since the seal frees the disks.
-constexpr Nanos kFreshAge = 1400 * kMillisecond;
+// A step that yields waits before each phase while answers are older than this. But they may be old
+// for other reasons, and the backlog must shrink, so it waits for only a part of its windows' time.
+constexpr Nanos kFreshAge = 2200 * kMillisecond;
 constexpr Nanos kYieldPeriod = 50 * kMillisecond;
-constexpr Nanos kMostYielding = 4 * kSecond;
-// A phase cannot be stopped, so the next step is smaller if this one waited longer. On busy nodes
-// most of a small step is spent at its barriers, so fewer windows would make it no shorter.
-constexpr Nanos kLongYielding = 1 * kSecond;
-constexpr uint32_t kLeastYieldingWindows = 4;
+constexpr Nanos kYieldingForAWindow = kWindowLength / 5;
+// On busy nodes most of a small step is spent at its barriers, so a backlog needs large ones. But a
+// phase cannot be stopped, so they grow only while answers stay fresh.
+constexpr uint32_t kLeastYieldingWindows = 8;
+constexpr uint32_t kMoreYieldingWindows = 2;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 2;
 constexpr Nanos kPostponement = 50 * kMillisecond;
@@ -33,6 +33,9 @@ constexpr Nanos kLostAfter = 30 * kSecond;
 constexpr uint32_t kStepWindows = 64;
 // and about this many bytes of them for each node.
 constexpr uint64_t kStepBytes = 7 << 20;
+// Live data that is behind must gain on time, and has fewer, larger windows to spread barriers
+// over.
+constexpr uint64_t kCatchingUpBytes = 20 << 20;
 
 // Where the records that fit into one step end.
 Window Fit(const Replies<wire::MeasureReply>& sizes, Window reach, uint64_t room,
@@ -146,7 +149,8 @@ void JoinDriver::Command(const M& method, Addressed<typename M::Request> request
 }
 
 void JoinDriver::Yield(Task next) {
-  if (!plan_.yields || context_.AgeOfDrafts() <= kFreshAge || plan_.yielded >= kMostYielding) {
+  if (!plan_.yields || context_.AgeOfDrafts() <= kFreshAge ||
+      plan_.yielded >= kYieldingForAWindow * (plan_.windows.end - plan_.windows.begin)) {
     return next();
   }
   plan_.yielded += kYieldPeriod;
@@ -208,7 +212,8 @@ bool JoinDriver::ChooseSources(Window reach) {
 void JoinDriver::Size(Goal goal, const Replies<wire::MeasureReply>& sizes) {
   if (!sizes.error.empty()) return Postpone();
   NotePhase("measure", sizes.slowest);
-  const uint64_t room = std::min({kStepBytes, context_.budget.limit(Budget::kResultMemory) / 24,
+  const uint64_t room = std::min({goal.yields || provisional() ? kCatchingUpBytes : kStepBytes,
+                                  context_.budget.limit(Budget::kResultMemory) / 24,
                                   context_.budget.limit(Budget::kResultDisk) / 96});
   if (plan_.drafts) ChooseDrafts(sizes, goal.reach);
   const Window least = std::max(position_.next, options_.keep_from) + 1;
@@ -409,7 +414,7 @@ void JoinDriver::Finish(const Replies<wire::RoundReply>& before) {
                         std::move(plan_.lacks)};
         if (plan_.yields) {
           const auto done = static_cast<uint32_t>(plan_.windows.end - plan_.windows.begin);
-          yielding_windows_ = std::clamp(plan_.yielded > kLongYielding ? done / 2 : done + 2,
+          yielding_windows_ = std::clamp(plan_.yielded > 0 ? done / 2 : done + kMoreYieldingWindows,
                                          kLeastYieldingWindows, kStepWindows);
         }
         NotePhase("finish", replies.slowest);
@@ -469,8 +474,7 @@ void JoinDriver::NotePhase(std::string_view name, const std::string& slowest) {
 
 void JoinDriver::LogIfSlow(const Step& step) {
   const Nanos now = context_.loop.Steady();
-  if (step.join_time < (plan_.yields ? 2 * kMostYielding : kWindowLength) || now < quiet_until_)
-    return;
+  if (step.join_time < (plan_.yields ? kPatience : kWindowLength) || now < quiet_until_) return;
   quiet_until_ = now + kLogInterval;
   Log("a {} join of {} windows took {} ms; its phases and their slowest nodes: {}",
       provisional() ? "provisional" : "final", plan_.windows.end - plan_.windows.begin,
