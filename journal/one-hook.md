@@ -54,7 +54,11 @@ loss is missed. The payments' p99 was set by the crowd, and showed nothing for a
 - Slots of 48 bytes, to hold both ends of a call, made a ring hold too few for a loop of cheap calls.
   A call now takes a second slot of 32 only if it needs one.
 - I let a pipe's writer catch up whenever the reader had counted more. With four writers that
-  shifted sure positions by one write. After catching up, writes are now unsure until the pipe is empty.
+  shifted sure positions by one write, in one run of four. Counts that differ on an empty pipe now make
+  it unsure, and are repaired only if they still differ a second later.
+- Comparing only exits missed a write that was passed in the instant before its preemption. Entries
+  now count too. A Unix socket takes 15 to 45 µs from its bytes to the exit on a crowded machine, so
+  it gets 50 µs, and 2 ms once two threads have met on it.
 - Starting takes about twice as long, since three programs now verify the code for a call's entry. I
   blamed a loop of 500 turns, and bounding it changed nothing: the work is spread evenly.
 

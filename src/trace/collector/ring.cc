@@ -26,7 +26,7 @@ void Expand(const event_record& record, const call_notes& notes, Event event, Na
   const uint8_t marks = record.marks;
   const Nanos entered = std::clamp(floor, event.time - LeadOf(record, notes), event.time);
   if ((marks & MARK_WITH_ENTRY) != 0) {
-    constexpr uint8_t kOfExit = kPositionUnsure | FLAG_COUNTED | FLAG_TCP | FLAG_KERNEL_TLS;
+    constexpr uint8_t kOfExit = kPositionUnsure | FLAG_COUNTED | FLAG_SOCKET | FLAG_KERNEL_TLS;
     out.push_back({entered, event.thread, event.op == Op::kAccept ? 0 : event.object,
                    notes.entry_position, notes.entry_value, Type::kEnter, event.op,
                    static_cast<uint8_t>(event.flags & ~kOfExit), event.syscall});

@@ -166,18 +166,6 @@ static __always_inline bool open_known_file(struct target* target, u64 file) {
   return true;
 }
 
-// A read can be counted before the write that it took. If the pipe has bytes again at the next
-// write's count, it took those of another, which is not traced or has yet to be counted.
-static __always_inline void skip_unseen_writes(u64 pipe, struct object* object) {
-  u32 drained = object->drained;
-  if (likely(drained == 0)) return;
-  object->drained = 0;
-  s32 unseen = drained - object->bytes[OUT];
-  if (unseen <= 0 || object->calls[OUT] != 0 || is_pipe_empty(pipe)) return;
-  __sync_fetch_and_add(&object->bytes[OUT], unseen);
-  object->exact[OUT] = false;
-}
-
 __noinline int open_file(struct target* target, u64 file, u32 use) {
   if (!target || !file) return 0;
   struct object* object = file_object(file, target);
@@ -201,7 +189,6 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
     target->start = object->key ? tcp_sequence(target) - target->base : 0;
     leave_tcp_shortcut(target->address, object);
   } else {
-    if (use == USE_OUT && object->kind == KIND_PIPE) skip_unseen_writes(target->address, object);
     __sync_fetch_and_add(&object->calls[use == USE_OUT], 1);
     target->start = object->bytes[use == USE_OUT];
   }

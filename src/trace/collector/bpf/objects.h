@@ -32,7 +32,7 @@ struct object {
   s32 calls[2];  // In progress, where we count the bytes.
   union {
     u32 arrived;  // A socket: the position of the last arrival.
-    u32 drained;  // A pipe: where a read emptied it, if no write has been counted so far.
+    u32 doubted;  // A pipe: the epoch since which its counts have differed when it was empty.
     u32 waits;    // A futex.
   };
   u8 kind;

@@ -39,17 +39,19 @@ static __always_inline bool realign(u64 address, struct object* reader, u32 read
   if (!writer) return false;
   u32 written = writer->bytes[OUT];
   if (read == written && reader->rechecks) reader->rechecks--;
-  if ((read == written && reader->exact[IN] && writer->exact[OUT]) || writer->calls[OUT] != 0)
-    return false;
+  if (read == written && reader->kind == KIND_PIPE) reader->doubted = 0;
+  if ((read == written && reader->exact[IN]) || writer->calls[OUT] != 0) return false;
   // A write may be counted only when its bytes have been read.
   bool ahead = (s32)(read - written) > 0;
   if (ahead && reader->kind == KIND_UNIX && reader->exact[IN]) return false;
   bool empty = reader->kind == KIND_PIPE ? is_pipe_empty(address)
                                          : READ(sock, address, sk_receive_queue.qlen) == 0;
   if (!empty || writer->calls[OUT] != 0 || writer->bytes[OUT] != written) return false;
-  if (ahead && reader->exact[IN]) {
-    reader->drained = read;
-    return false;
+  // Mostly some call has moved its bytes and is about to count them. So wait and see.
+  if (reader->kind == KIND_PIPE && reader->exact[IN]) {
+    if (!reader->doubted) reader->doubted = epoch;
+    if (epoch - reader->doubted < 2) return false;
+    reader->doubted = 0;
   }
   if (!reader->exact[IN]) reader->rechecks = 8;
   if (ahead) {
@@ -72,9 +74,10 @@ static __always_inline void count_bytes(const struct target* target, struct obje
   if (alone && bytes > 0 && direction == IN &&
       realign(target->address, object, event->position + bytes))
     sure = false;
+  if (object->kind == KIND_PIPE && object->doubted) sure = false;
   __sync_fetch_and_add(&object->calls[direction], -1);
   if (!sure && bytes > 0) event->flags |= FLAG_UNSURE;
-  event->flags |= FLAG_COUNTED;
+  event->flags |= FLAG_COUNTED | (object->kind == KIND_UNIX ? FLAG_SOCKET : 0);
 }
 
 // The bytes end where the socket now stands, unless another call has mixed in. That shows here if
@@ -93,7 +96,7 @@ static __always_inline void place_tcp_bytes(const struct target* target, u32 byt
     event->flags |= FLAG_KERNEL_TLS;
     return;
   }
-  event->flags |= FLAG_TCP;
+  event->flags |= FLAG_SOCKET;
   if ((s32)(event->position - target->start) > 0) event->flags |= FLAG_UNSURE;
 }
 

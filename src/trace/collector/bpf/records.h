@@ -46,10 +46,10 @@ enum { KIND_TCP, KIND_UNIX, KIND_PIPE, KIND_EVENTFD, KIND_FUTEX, KIND_FILE, KIND
 enum { FLAG_UNSURE = 1, FLAG_BITSET = 2, FLAG_PI = 4, FLAG_TIMED = 8, FLAG_ON_STACK = 16 };
 
 // The kernel tells calls/ a little more than an event holds, and that takes it out again. The exit
-// of a transfer has one of these flags. The `value` of an entry that uses or opens a socket or pipe
-// is its descriptor plus 1. So is the `position` of the exit of a close, whose `object` is
+// of a transfer has some of these flags. The `value` of an entry that uses or opens a socket or
+// pipe is its descriptor plus 1. So is the `position` of the exit of a close, whose `object` is
 // whatever has the descriptor by then.
-enum { FLAG_COUNTED = 32, FLAG_TCP = 64, FLAG_KERNEL_TLS = 128 };
+enum { FLAG_COUNTED = 32, FLAG_SOCKET = 64, FLAG_KERNEL_TLS = 128 };
 
 // How to read a system call's arguments.
 enum {

@@ -23,7 +23,7 @@ class Calls : public Extension {
       Event& event = events[index];
       harvest.unseen += omissions_.Before(event);
       if (event.type == Type::kEnter) {
-        Enter(event);
+        Enter(event, index);
       } else if (event.type == Type::kExit) {
         Exit(events, index);
       } else if (event.type == Type::kEnd && std::exchange(event.value, 0) != 0) {
@@ -37,10 +37,11 @@ class Calls : public Extension {
   }
 
  private:
-  void Enter(Event& event) {
+  void Enter(Event& event, size_t index) {
     if (event.op != Op::kRead && event.op != Op::kWrite && event.op != Op::kConnect) return;
     if (event.value > 0) descriptors_.Use(event.thread, event.value - 1, event.object);
     event.value = 0;
+    overlaps_.Enter(index);
   }
 
   void Exit(std::span<Event> events, size_t index) {

@@ -14,38 +14,55 @@ Event Write(Nanos micros, Id thread, uint32_t position, int32_t bytes, uint8_t k
       kSecond + micros * kMicrosecond, thread, 9, position, bytes, Type::kExit, Op::kWrite, kind};
 }
 
-// A letter for each: s for sure and u for unsure.
+Event Entry(Nanos micros, Id thread) {
+  return {kSecond + micros * kMicrosecond, thread, 9, 0, 0, Type::kEnter, Op::kWrite};
+}
+
+// A letter for each exit: s for sure and u for unsure.
 std::string Check(std::vector<Event>& events) {
   const auto overlaps = std::make_unique<Overlaps>();
   overlaps->Begin(events);
-  for (size_t index = 0; index < events.size(); ++index) overlaps->Check(index);
+  for (size_t index = 0; index < events.size(); ++index) {
+    events[index].type == Type::kEnter ? overlaps->Enter(index) : overlaps->Check(index);
+  }
   std::string letters;
-  for (const Event& event : events) letters += event.flags == 0 ? 's' : 'u';
+  for (const Event& event : events) {
+    if (event.type == Type::kExit) letters += event.flags == 0 ? 's' : 'u';
+  }
   return letters;
 }
 
 TEST(Overlaps, TcpWritesAreUnsureWhileOneHasNotReturned) {
-  std::vector events = {Write(0, 1, 0, 4, FLAG_TCP),  Write(1, 2, 4, 4, FLAG_TCP),
-                        Write(2, 1, 12, 4, FLAG_TCP), Write(3, 2, 16, 4, FLAG_TCP),
-                        Write(4, 1, 16, 4, FLAG_TCP), Write(5, 1, 20, 4, FLAG_TCP)};
+  std::vector events = {Write(0, 1, 0, 4, FLAG_SOCKET),  Write(1, 2, 4, 4, FLAG_SOCKET),
+                        Write(2, 1, 12, 4, FLAG_SOCKET), Write(3, 2, 16, 4, FLAG_SOCKET),
+                        Write(4, 1, 16, 4, FLAG_SOCKET), Write(5, 1, 20, 4, FLAG_SOCKET)};
   EXPECT_EQ(Check(events), "ssuuus");
 }
 
 TEST(Overlaps, BytesThatNoCallMovedAreForgiven) {
-  std::vector events = {Write(0, 1, 0, 4, FLAG_TCP), Write(1, 1, 100, 4, FLAG_TCP),
-                        Write(20'000, 1, 104, 4, FLAG_TCP)};
+  std::vector events = {Write(0, 1, 0, 4, FLAG_SOCKET), Write(1, 1, 100, 4, FLAG_SOCKET),
+                        Write(20'000, 1, 104, 4, FLAG_SOCKET)};
   EXPECT_EQ(Check(events), "sus");
 }
 
 TEST(Overlaps, ThePipeWritesThatAnotherThreadMayHavePassedAreUnsure) {
-  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED), Write(500, 1, 4, 4, FLAG_COUNTED),
-                        Write(520, 1, 8, 4, FLAG_COUNTED), Write(522, 2, 12, 4, FLAG_COUNTED),
-                        Write(900, 1, 16, 4, FLAG_COUNTED)};
+  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED),
+                        Write(500, 1, 4, 4, FLAG_COUNTED),
+                        Write(520, 1, 8, 4, FLAG_COUNTED),
+                        Write(522, 2, 12, 4, FLAG_COUNTED),
+                        Entry(20'000, 1),
+                        Write(20'003, 1, 16, 4, FLAG_COUNTED)};
   EXPECT_EQ(Check(events), "suuus");
 }
 
+TEST(Overlaps, AWriteMayBePassedJustBeforeItIsPreempted) {
+  std::vector events = {Write(0, 2, 0, 4, FLAG_COUNTED), Entry(2, 1),
+                        Write(50'000, 1, 4, 4, FLAG_COUNTED)};
+  EXPECT_EQ(Check(events), "uu");
+}
+
 TEST(Overlaps, WritesThroughTheKernelsTlsCoverTheirRecords) {
-  std::vector events = {Write(0, 1, 0, 900, FLAG_TCP), Write(1, 1, 922, 100, FLAG_KERNEL_TLS),
+  std::vector events = {Write(0, 1, 0, 900, FLAG_SOCKET), Write(1, 1, 922, 100, FLAG_KERNEL_TLS),
                         Write(2, 1, 1044, 50, FLAG_KERNEL_TLS)};
   EXPECT_EQ(Check(events), "sss");
   EXPECT_EQ(std::pair(events[1].position, events[1].value), std::pair(900U, 122));

@@ -15,21 +15,26 @@ class Overlaps {
   // Before the checks of these events, in which it may also flag earlier ones.
   void Begin(std::span<Event> events);
 
-  // For an exit with FLAG_COUNTED, FLAG_TCP or FLAG_KERNEL_TLS, which it clears.
+  // For an exit with FLAG_COUNTED, FLAG_SOCKET or FLAG_KERNEL_TLS, which it clears.
   void Check(size_t index);
 
+  // For the entry to a transfer, whose bytes may have moved just before it was seen.
+  void Enter(size_t index);
+
  private:
-  // The last transfer in one direction of an object.
+  // The last transfer, or entry to one, in one direction of an object.
   struct Last {
     Id object = 0;
     Id thread = 0;
     Nanos time = 0;
-    Nanos doubted = 0;     // When a transfer last gave cause for doubt.
-    uint32_t end = 0;      // TCP: where the socket stood,
-    uint32_t counted = 0;  // and where the exits so far would have it.
-    uint64_t serial = 0;   // Of the event, from 1.
+    Nanos doubted = 0;         // When a transfer last gave cause for doubt.
+    uint32_t end = 0;          // TCP: where the socket stood,
+    uint32_t counted = 0;      // and where the exits so far would have it.
+    Nanos longest_return = 0;  // From a call's bytes to its exit. 0 for TCP.
+    uint64_t serial = 0;       // Of the event, from 1.
   };
 
+  Last& LastOf(const Event& event);
   static void CheckTcp(Event& event, Last& last);
   void CheckCounted(size_t index, Last& last);
 
