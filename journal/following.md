@@ -42,6 +42,8 @@ The recordings have under 40,000 events a second, and the allowance is by time, 
 | `haproxy_busy` | over 5% | 2.8% |
 | `pool_saturated` | over 17% | 9.9% |
 
+Following handshakes and naming a busy thread's writes then added about one point to each.
+
 ## Evidence for the network
 
 The smoothed round-trip time is no evidence: an acknowledgement rides on the reply, so it measures the server. The kernel's minimum lasts five minutes, and
