@@ -144,13 +144,14 @@ def test_an_interrupted_replay_holds_up_no_window(tmp_path, recordings):
         assert 0 < cluster.settle()["acknowledged"] < events
 
 
-def test_replay_sends_nothing_if_a_recording_is_cut_off(tmp_path, recordings):
+def test_replay_sends_nothing_if_a_recording_is_damaged(tmp_path, recordings):
     good, whole = sorted(recordings[0].glob("*.stitch"))[:2]
-    cut = tmp_path / "cut.stitch"
-    cut.write_bytes(whole.read_bytes()[:-9])
+    damaged = tmp_path / "damaged.stitch"
+    content = whole.read_bytes()
+    damaged.write_bytes(content[:-9] + bytes(byte ^ 1 for byte in content[-9:]))
     with Cluster(tmp_path / "cluster", 1) as cluster:
-        with pytest.raises(RuntimeError, match=r"cut\.stitch, byte \d+"):
-            cluster.run("replay", "--speed=max", str(good), str(cut))
+        with pytest.raises(RuntimeError, match=r"damaged\.stitch, byte \d+"):
+            cluster.run("replay", "--speed=max", str(good), str(damaged))
         assert cluster.json("status")["hosts"] == []
 
 

@@ -209,8 +209,8 @@ Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   if (finding.verdict.range.requests == 0 && !final && extent.windows.begin < extent.windows.end) {
     AddNote(note, fmt::format("There are results for {}.", RangeText(extent.windows)));
   } else if (final && finding.about.range.end < extent.windows.begin) {
-    AddNote(note,
-            fmt::format("There are results from {} on.", TimeText(StartOf(extent.windows.begin))));
+    AddNote(note, fmt::format("There are results from {0} on: ask with --range {0}..now.",
+                              TimeText(StartOf(extent.windows.begin))));
   }
   Page page;
   JsonWriter json(page.lines);
