@@ -47,3 +47,5 @@ Reading ever longer blocks from the roll-ups costs 160 heads a level. Two things
 
 By total time lost, a slight rise of the busiest entry beats everything. By height alone, a health check that went from 0.2 to 60 ms beats the users' requests. The cube root of the harmed requests, times the height on the log scale, orders both
 cases rightly; the square root and the logarithm each came out close in one.
+
+In ten calm minutes on a shared machine, one answer in 59 was about the health checks of a ledger, which had gone from under 1 ms to 3 ms. That was true and of no use, so a small entry tier must now rise fourfold.

@@ -282,6 +282,11 @@ TEST(Why, TakesNoProbeForTheMainTraffic) {
       .AddBatch(2, 0, 0, 30)
       .AddBatch(2, 300 * kMillisecond, 30, 39);
   EXPECT_EQ(results.Why()["entry"], "gateway");
+
+  FakeResults calm;
+  calm.Add(kCalm, 0, 60).AddBatch(4, 0, 0, 30).AddBatch(4, 5 * kMillisecond, 30, 59);
+  EXPECT_EQ(calm.Why()["state"], "calm");
+  EXPECT_EQ(calm.Why({{"entry", "batch"}})["state"], "rise");
 }
 
 TEST(Why, LetsNoLockThatIsAlwaysAwaitedElsewhereReplaceARise) {

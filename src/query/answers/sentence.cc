@@ -112,6 +112,8 @@ std::string HolderDoing(const Cause& cause) {
                       : owner.doing == Kind::kUnknown
                           ? ""
                           : std::string(Activity(owner.doing, owner.reason));
+  if (owner.doing == Kind::kCpu && owner.kind == Kind::kQueue && !syscall.empty())
+    doing += ", in " + syscall;
   if (const Place& ahead = owner.ahead; ahead.known() && !IsRemote(ahead.kind)) {
     doing = fmt::format("waiting for {}{}{}, {}", ahead.tier, ahead.host.empty() ? "" : " on ",
                         ahead.host, Activity(ahead.kind)) +

@@ -18,6 +18,10 @@ constexpr Window kLull = kMinuteWindows / 12;  // A rise has ended once it has b
 
 // Latency drifts with the hour and with each release, so an old rise must have doubled it.
 constexpr double kOldHeight = std::numbers::ln2;
+// Probes and scrapes are quick and few, so any busy moment doubles them. An entry tier with so
+// small a part of the requests must rise fourfold, unless it is asked for.
+constexpr double kMinorEntry = 0.05;
+constexpr double kMinorHeight = 2 * std::numbers::ln2;
 // How a rise's rank falls: if it is of one endpoint, since its entry tier's rise includes it; if it
 // is over; if it is older than the look-back; and if it is older than an hour.
 constexpr double kOfEndpoint = 0.7;
@@ -106,6 +110,13 @@ std::vector<Suspicion> Watch::Rises() {
     }
   }
   if (!asked_.baseline) SearchThePast(found);
+  if (!asked_.traffic.entry && !asked_.traffic.endpoint) {
+    const EntryLatencies& total = recent().total();
+    const double minor = kMinorEntry * total.Of({}).Count();
+    std::erase_if(found, [&](const Suspicion& rise) {
+      return rise.test.height < kMinorHeight && total.Of(rise.traffic.entry).Count() < minor;
+    });
+  }
   std::ranges::stable_sort(found, std::greater(), &Suspicion::rank);
   return found;
 }
