@@ -59,6 +59,10 @@ loss is missed. The payments' p99 was set by the crowd, and showed nothing for a
 - Comparing only exits missed a write that was passed in the instant before its preemption. Entries
   now count too. A Unix socket takes 15 to 45 µs from its bytes to the exit on a crowded machine, so
   it gets 50 µs, and 2 ms once two threads have met on it.
+- 3 µs was not always early enough: about one write in 5,000 to a busy loop's pipe was reported after
+  its read. `pool_hands_back_saturated` fell to 83% and 90% in two runs of seven, and the one that I
+  kept had three such writes. Such an entry is now moved. After that one run of six had 95%, and
+  the others 99.8% or more, as had all seven with two hooks. So this was not the whole cause.
 - Starting takes about twice as long, since three programs now verify the code for a call's entry. I
   blamed a loop of 500 turns, and bounding it changed nothing: the work is spread evenly.
 

@@ -5,6 +5,7 @@
 #include "trace/collector/calls/descriptors.h"
 #include "trace/collector/calls/omissions.h"
 #include "trace/collector/calls/overlaps.h"
+#include "trace/collector/calls/overtaken.h"
 
 namespace stitch {
 namespace {
@@ -16,6 +17,7 @@ class Calls : public Extension {
   void Step(Harvest& harvest) override {
     const std::span<Event> events = harvest.events;
     if (harvest.hole_end != 0) omissions_.Forget(harvest.hole_end);
+    overtaken_.Mend(events);
     overlaps_.Begin(events);
     with_closes_.clear();
     size_t copied = 0;
@@ -68,6 +70,7 @@ class Calls : public Extension {
   Descriptors descriptors_;
   Omissions omissions_;
   Overlaps overlaps_;
+  Overtaken overtaken_;
   std::vector<Event> with_closes_;
 };
 

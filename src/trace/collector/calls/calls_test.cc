@@ -5,6 +5,7 @@
 #include "trace/collector/bpf/records.h"
 #include "trace/collector/calls/omissions.h"
 #include "trace/collector/calls/overlaps.h"
+#include "trace/collector/calls/overtaken.h"
 
 namespace stitch {
 namespace {
@@ -67,6 +68,18 @@ TEST(Overlaps, WritesThroughTheKernelsTlsCoverTheirRecords) {
   EXPECT_EQ(Check(events), "sss");
   EXPECT_EQ(std::pair(events[1].position, events[1].value), std::pair(900U, 122));
   EXPECT_EQ(std::pair(events[2].position, events[2].value), std::pair(1022U, 72));
+}
+
+TEST(Overtaken, AWriteIsEnteredBeforeItsBytesAreRead) {
+  const auto read = [](Nanos micros, uint32_t position) {
+    Event event = Write(micros, 2, position, 4, FLAG_COUNTED);
+    event.op = Op::kRead;
+    return event;
+  };
+  const Event exit = Write(43, 1, 4, 4, FLAG_COUNTED);
+  std::vector events = {read(0, 0), read(10, 4), Entry(40, 1), exit};
+  Overtaken().Mend(events);
+  EXPECT_EQ(events, (std::vector{read(0, 0), Entry(10, 1), read(10, 4), exit}));
 }
 
 int Missing(std::string_view letters) {
