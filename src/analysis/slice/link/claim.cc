@@ -63,9 +63,15 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
     Job* answer = FindAnswer(host, thread, hop);
     if (answer != nullptr && !answer->hop) return answer;
     // Work that a pool handed back is replied to in order, and may wait over several rounds.
-    Job* handed_back =
-        FindInput(host, thread, thread.link.inbox != 0 ? 0 : thread.link.round,
-                  [&](Job& job) { return job.link.worker != 0 && (own(job) || free(job)); });
+    const auto handed_back_since = [&](Nanos since) {
+      return FindInput(host, thread, thread.link.inbox != 0 ? 0 : thread.link.round, [&](Job& job) {
+        return job.link.worker != 0 && job.link.finished >= since && (own(job) || free(job));
+      });
+    };
+    // But a loop does not sleep with a result in hand. One that is left over would otherwise go to
+    // the next reply, and so on for as long as the pool has a queue.
+    Job* handed_back = handed_back_since(thread.link.dozed);
+    if (handed_back == nullptr) handed_back = handed_back_since(0);
     if (handed_back != nullptr || answer != nullptr)
       return handed_back != nullptr ? handed_back : answer;
   }

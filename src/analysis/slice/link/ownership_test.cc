@@ -162,6 +162,20 @@ TEST_F(TwoRequests, AWorkerHandsItsRepliesBack) {
   EXPECT_EQ(sliced.hops[1].workers, 2);
 }
 
+TEST_F(TwoRequests, AResultThatIsSeenAfterItsReplyDoesNotGoToTheNext) {
+  const Id done = trace.Object(ObjectKind::kEventFd);
+  trace.Read(front, done, 8).Await(worker, queue);
+  trace.At(10).Receive(front, a).Signal(front, queue, worker);
+  trace.At(20).Receive(front, b).Poll(front);
+  trace.At(30).Write(worker, for_a).At(50).Receive(worker, for_a).At(52).Write(front, a);
+  trace.At(55).Write(worker, done, 8).At(60).Write(worker, for_b);
+  trace.At(65).Poll(front).Read(front, done, 8).Block(front, Op::kPoll);
+  trace.At(90).Receive(worker, for_b).At(95).Write(worker, done, 8);
+  trace.At(100).Unblock(front).Read(front, done, 8).Write(front, b);
+  sliced = trace.Slice();
+  EXPECT_EQ(Callees(sliced.hops.at(1)), std::vector<uint64_t>{for_b});
+}
+
 TEST_F(TwoRequests, ALoopThatReadsABatchForwardsItInOrder) {
   trace.At(10).Poll(front).Receive(front, a).At(12).Receive(front, b);
   trace.At(14).Write(front, for_a).At(16).Write(front, for_b).Block(front, Op::kPoll);

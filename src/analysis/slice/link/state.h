@@ -34,6 +34,7 @@ struct ThreadLink {
   bool timed_out = false;          // Its last poll did, and it has taken in nothing since.
   Nanos polled = 0;                // When its last poll ended.
   Nanos idled = 0;                 // And the last poll in which it slept.
+  Nanos dozed = 0;                 // When that began.
   Nanos undivided_until = kNever;  // See timers.h.
   Id drained = 0;                  // What it last found empty, if it has read no request since.
   Nanos answered = 0;              // When the latest of its requests that have a reply was read.

@@ -19,7 +19,10 @@ inline void NoteTimeout(Thread& thread, const Event& event) {
 // `event` is the exit from a poll.
 inline void NoteReady(Thread& thread, const Event& event) {
   thread.link.polled = event.time;
-  if (thread.slept) thread.link.idled = event.time;
+  if (thread.slept) {
+    thread.link.idled = event.time;
+    thread.link.dozed = thread.entered;
+  }
   if (event.value != 1) thread.link.undivided_until = 0;
 }
 
