@@ -39,6 +39,21 @@ Turned on everywhere, it took `node_timers` from 92.3 to 99.9%, but `futures` fr
 once from helpers are better served by the rules that follow wakes. Turned on wherever requests make about one call, it gained 1 to 3 points in four
 scenarios and lost up to 3 in others, HAProxy among them. So it runs only with streams, pipelines or a scheduler of the process's own.
 
+## A backlog hides order
+
+An overloaded Uvicorn, taken for a process that moves its requests, fell from 88.5% with first guesses to 51.6%. Its loop reads requests
+long before it acts on them, and a rank that counts from the last output cannot see past that. Leaving out the times of wakes, or the interpreter
+lock's wakes, gave 53%. So where there are no streams, a call earns a bonus for staying with the request that order dealt it to.
+
+| Bonus | `lock_behind_uvicorn` | `lock_behind_jdk_client` | `lock_behind_jdk_client_futures` | `lock_behind_a_clients_loop` |
+|---|--:|--:|--:|--:|
+| First guesses alone | 88.5 | 57.2 | 69.8 | 86.5 |
+| None | 51.6 | 68.5 | 65.1 | 90.6 |
+| 3 bits | 70.2 | 67.0 | 65.4 | 89.6 |
+| **8 bits** | 87.4 | 58.8 | 69.4 | 87.5 |
+
+Eight bits give up most of the gain in these processes, but no scenario is then much worse than its first guesses. A rank that lasts through a backlog is untried.
+
 ## What is left
 
 `java_grpc_streams` stays at 78%. Its handlers start 1 to 2 ms after the read, with requests 1.25 ms apart, and one write holds
@@ -56,4 +71,8 @@ Each was turned off in turn on 39 recordings with frames. Changes under 0.15 poi
 | `NoteRelay` | `lock_behind_netty_client` 80 to 53, `netty_with_a_pool` 98 to 84 | yes |
 | `TradeCalls` | At most 0.7, either way | **deleted** |
 | `HintAtRequest`, `AdoptErrand` | At most 0.5, either way | yes: they decide whose time a worker's is, which exact graphs do not grade |
-| `Likeness`, `DropTimersCall`, `CheckOrderOfStarts`, `GuessOwner`, `ConfirmEarlierTasks` | Nothing, or `node_timers` gains 0.3 | yes, until they are scored on the whole suite: the set lacked several of their scenarios, and sizes mean nothing in the lab |
+| `CheckOrderOfStarts` | At least twice the wrong links in five of eight hand-back runs, and fewer in one | yes |
+| `Likeness`, `DropTimersCall`, `GuessOwner`, `ConfirmEarlierTasks` | Nothing, or `node_timers` gains 0.3 | yes, until they are scored on the whole suite: the set lacked several of their scenarios, and sizes mean nothing in the lab |
+
+`pool_hands_back_saturated` fell to 93 and 96% in two runs: one result was left over, and each later reply took the one before its own. A loop does not sleep
+with a result in hand, so newer results now come first. The run at 93% then had 99.85%.

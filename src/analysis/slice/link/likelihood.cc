@@ -19,6 +19,9 @@ constexpr uint32_t kRivals = 4;
 // A request that loses its call costs more than one that gains a timer's.
 constexpr Cost kStrayPenalty = 8 * kBit;
 
+// Ranks lose sight of order behind a backlog, where the first guess still has it.
+constexpr Cost kInLineBonus = 8 * kBit;
+
 enum After : uint8_t { kAfterRequest, kAfterAnswer, kAfterCall };
 
 // Straight between powers of two, which is within a tenth of a bit.
@@ -244,6 +247,9 @@ Cost Likelihood::Of(const Course& course, std::span<const Leg* const> legs) cons
           if (step.named[i] >= 0) cost += costs.named[i][step.named[i]];
         }
       });
+  for (const Leg* leg : legs) {
+    if (leg->next_in_line != 0 && leg->next_in_line == course.request.serial) cost -= kInLineBonus;
+  }
   cost += patience_[after][BucketOf(course.until - since)];
   if (!legs.empty()) cost += costs_.same_growth[GrowthOf(course, *legs[0]) == growth_];
   return cost;

@@ -240,6 +240,9 @@ void StampCall(Host& host, Thread& thread, OpenCall& call) {
   if (planning.calls.size() == kMaxInHand) return;
   StampIssue(thread, planning, SortOf(planning, call.call.server), call.call.start, call.plan.call);
   planning.calls.push_back(call.self);
+  const OpenHop* guess = HopOf(host, *host.jobs.Find(call.job));
+  if (guess != nullptr && process.link.overlapped == 0)
+    call.plan.next_in_line = guess->plan.request.serial;
 }
 
 void StampAnswer(Host& host, Thread& thread, Process& process, OpenCall& call) {

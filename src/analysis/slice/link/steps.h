@@ -38,6 +38,7 @@ struct Leg {
   Issue call;
   Intake answer;  // Its time is 0 if there is none yet.
   uint32_t size = 0;
+  uint32_t next_in_line = 0;  // The serial of the request that it was dealt to by order, or 0.
 };
 
 struct HopPlan {
