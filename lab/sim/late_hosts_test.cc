@@ -181,6 +181,20 @@ TEST(LateHosts, AStitcherThatDiesTakesNoProvisionalResultWithIt) {
   }
 }
 
+// Its answers are older than those for which a backlog waits, and waiting cannot help that.
+TEST(LateHosts, ABacklogDrainsThoughEveryHostIsAlwaysALittleLate) {
+  Play({.seed = kPlainSeed, .duration = 100 * kSecond}, [](Rig& rig, Observer& observer) {
+    Lag(rig, "", 3 * kSecond);
+    rig.hosts.back().lag = kForEver;
+    observer.Watch(30 * kSecond);
+    rig.hosts.back().lag = 3 * kSecond;
+    for (Rig::Server& server : rig.servers) server.machine.compute_time = 60 * kMillisecond;
+    observer.Watch(55 * kSecond);
+    EXPECT_LT(rig.now() - StartOf(observer.Reader().GetExtent().final_before), 7 * kSecond);
+    Lag(rig, "", 0);
+  });
+}
+
 // With etcd away nothing is late, and until the incident no request is long. So the seal has only
 // the edges of windows left to join.
 TEST(LateHosts, WhatIsWholeIsJoinedOnce) {

@@ -66,7 +66,7 @@ Partition::Outbox Partition::Step(std::span<const Bytes> inbox) {
   return state_->puller->Step(inbox);
 }
 
-std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearner* learner) {
+Partition::Assembly Partition::Close(std::span<const Bytes> inbox) {
   State& state = *state_;
   STITCH_CHECK(state.puller);
   const join::Run run = state.puller->run();
@@ -79,12 +79,16 @@ std::vector<Piece> Partition::Finish(std::span<const Bytes> inbox, TopologyLearn
   state.matcher.Close(run);
   state.lots.Close(run, state.pieces);
   state.trails.Close(run, state.pieces);
-  join::TracedServers& servers = state.matcher.servers();
-  for (auto& [window, some] : parcels) {
-    join::AssembleRequests(std::move(some), run, servers, learner, state.pieces);
-  }
-  servers.Forget(run.windows.end);
-  return state.pieces.Finish();
+  auto pieces = std::make_shared<join::PieceBuilders>(std::exchange(state.pieces, {}));
+  Assembly assembly = [run, parcels = std::move(parcels), servers = state.matcher.servers(),
+                       pieces = std::move(pieces)](TopologyLearner* learner) mutable {
+    for (auto& [window, some] : parcels) {
+      join::AssembleRequests(std::move(some), run, servers, learner, *pieces);
+    }
+    return pieces->Finish();
+  };
+  state.matcher.servers().Forget(run.windows.end);
+  return assembly;
 }
 
 Bytes Partition::Residue() const {

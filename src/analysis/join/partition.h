@@ -7,6 +7,7 @@
 //   3. Deliver that round's messages to Finish.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -39,6 +40,10 @@ class Partition {
     bool asks = false;  // A partition that reads its message will have more to send.
   };
 
+  // Puts a run's requests together, once, and needs nothing more of the partition. It gives the
+  // pieces of each window that has anything, in order, but not the whole pieces of earlier joins.
+  using Assembly = std::function<std::vector<Piece>(TopologyLearner* learner)>;
+
   // `lookahead` is kSkewWindows for final results, and 0 for provisional ones.
   Partition(size_t index, size_t partitions, Window lookahead, WaitingLimits waiting = {});
   ~Partition();
@@ -52,11 +57,14 @@ class Partition {
   // `everything` says that no records follow those added, so nothing may stay open.
   Outbox Begin(WindowRange windows, bool everything);
   Outbox Step(std::span<const Bytes> inbox);
-  // The pieces of each window of the run that has anything, in order. They lack the whole pieces
-  // whose remainders were read. If those do not hold, one of these three throws Contradiction.
-  std::vector<Piece> Finish(std::span<const Bytes> inbox, TopologyLearner* learner = nullptr);
+  // If the whole pieces whose remainders were read do not hold, one of these three throws
+  // Contradiction.
+  Assembly Close(std::span<const Bytes> inbox);
+  std::vector<Piece> Finish(std::span<const Bytes> inbox, TopologyLearner* learner = nullptr) {
+    return Close(inbox)(learner);
+  }
 
-  // After Finish: what is unsettled from the finished windows, and what was claimed from later
+  // After Close: what is unsettled from the finished windows, and what was claimed from later
   // ones. New partitions that get every residue, and the records of the later windows, go on as
   // these would.
   Bytes Residue() const;

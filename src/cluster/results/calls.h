@@ -30,6 +30,7 @@ inline constexpr Method<wire::OpenRequest, wire::TopologyReply> kOpen{"peer.resu
 inline constexpr Method<wire::LoadRequest, wire::RoundReply> kLoad{"peer.results.load"};
 inline constexpr Method<wire::RoundRequest, wire::RoundReply> kRound{"peer.results.round"};
 inline constexpr Method<wire::DeliverRequest, wire::Status> kDeliver{"peer.results.deliver", kBulk};
+inline constexpr Method<wire::CloseRequest, wire::Status> kClose{"peer.results.close"};
 inline constexpr Method<wire::FinishRequest, wire::TopologyReply> kFinish{"peer.results.finish"};
 inline constexpr Method<wire::StoreRequest, wire::PutReply> kStore{"peer.results.store"};
 

@@ -24,7 +24,7 @@ constexpr Nanos kYieldingForAWindow = kWindowLength / 5;
 constexpr uint32_t kLeastYieldingWindows = 8;
 constexpr uint32_t kMoreYieldingWindows = 2;
 constexpr int kMostFailedLoads = 3;
-constexpr size_t kMostUnsealed = 2;
+constexpr size_t kMostUnsealed = 3;
 constexpr Nanos kPostponement = 50 * kMillisecond;
 constexpr Nanos kProbation = 20 * kSecond;
 constexpr Nanos kLogInterval = 5 * kSecond;
@@ -140,10 +140,11 @@ auto JoinDriver::IfAlive(F callback) {
 
 template <typename M, typename F>
 void JoinDriver::Command(const M& method, Addressed<typename M::Request> requests, F next) {
-  asked_at_ = context_.loop.Steady();
   // Long enough for the node to make calls of its own, and try another holder.
   CallAll(context_.network, method, std::move(requests), 3 * patience_,
-          IfAlive([this, next = std::move(next)](const Replies<typename M::Reply>& replies) {
+          IfAlive([this, next = std::move(next),
+                   asked_at = context_.loop.Steady()](const Replies<typename M::Reply>& replies) {
+            if (!replies.error.empty()) asked_at_ = asked_at;
             replies.error.empty() ? next(replies) : Fail(replies.error);
           }));
 }
@@ -160,7 +161,13 @@ void JoinDriver::Yield(Task next) {
 }
 
 bool JoinDriver::CanJoin() const {
-  return !joining_ && joined_.size() < kMostUnsealed && context_.loop.Steady() >= not_before_;
+  const bool tight = context_.budget.tight();
+  return !joining_ && joined_.size() < kMostUnsealed - (tight ? 1 : 0) &&
+         Assembling() <= (tight ? 0 : 1) && context_.loop.Steady() >= not_before_;
+}
+
+size_t JoinDriver::Assembling() const {
+  return std::ranges::count(joined_, Joined::State::kAssembling, &Joined::state);
 }
 
 void JoinDriver::Join(Goal goal) {
@@ -390,13 +397,13 @@ void JoinDriver::Round(bool first, const Replies<wire::RoundReply>& before) {
             NotePhase("round", replies.slowest);
             const auto asked = [](const auto& reply) { return reply.head.asked(); };
             const bool more = std::ranges::any_of(replies.each, asked);
-            Yield([this, more, replies] { more ? Round(false, replies) : Finish(replies); });
+            Yield([this, more, replies] { more ? Round(false, replies) : Close(replies); });
           });
 }
 
-void JoinDriver::Finish(const Replies<wire::RoundReply>& before) {
+void JoinDriver::Close(const Replies<wire::RoundReply>& before) {
   const WindowRange kept{std::max(plan_.windows.begin, options_.keep_from), plan_.windows.end};
-  wire::FinishRequest request;
+  wire::CloseRequest request;
   request.set_era(era_);
   request.set_round(++round_);
   request.set_timeout_ns(patience_);
@@ -404,37 +411,49 @@ void JoinDriver::Finish(const Replies<wire::RoundReply>& before) {
   request.mutable_facts()->Assign(untold_.begin(), untold_.end());
   untold_.clear();
   Command(
-      kFinish, Announcing(ToEach(addresses_, request), before),
-      [this, kept](const Replies<wire::TopologyReply>& replies) {
-        Learn(replies);
-        const auto joined = std::make_shared<Joined>();
-        joined->step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
-                        plan_.after,
-                        context_.loop.Steady() - plan_.began,
-                        std::move(plan_.lacks)};
+      kClose, Announcing(ToEach(addresses_, request), before), [this, kept](const auto& replies) {
+        Joined& joined = joined_.emplace_back();
+        joined.step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                       plan_.after,
+                       context_.loop.Steady() - plan_.began,
+                       std::move(plan_.lacks)};
         if (plan_.yields) {
           const auto done = static_cast<uint32_t>(plan_.windows.end - plan_.windows.begin);
           yielding_windows_ = std::clamp(plan_.yielded > 0 ? done / 2 : done + kMoreYieldingWindows,
                                          kLeastYieldingWindows, kStepWindows);
         }
-        NotePhase("finish", replies.slowest);
-        LogIfSlow(joined->step);
-        // One block that is dated too early would expire all results before it.
-        const Nanos now = std::max(context_.view.NowOrLater(), StartOf(kept.end));
-        Attempt(
-            context_.loop, Loop::Pool::kCompute,
-            [joined, replies, now] { joined->heads = AddUp(replies, now, joined->step.settled); },
-            IfAlive([this, joined](const std::string& error) {
-              if (!error.empty()) return Fail(error);
-              joined_.push_back(*joined);
-              joining_ = false;
-              options_.changed();
-            }));
+        NotePhase("close", replies.slowest);
+        LogIfSlow(joined.step);
+        Finish(joined);
+        joining_ = false;
+        options_.changed();
       });
 }
 
+void JoinDriver::Finish(Joined& joined) {
+  wire::FinishRequest request;
+  request.set_era(era_);
+  request.set_round(round_);
+  Command(kFinish, ToEach(addresses_, request), [this, &joined](const auto& replies) {
+    Learn(replies);
+    // One block that is dated too early would expire all results before it.
+    const Nanos now =
+        std::max(context_.view.NowOrLater(), StartOf(joined.step.settled.windows.end));
+    const auto sums = std::make_shared<std::pair<Parts, Settled>>(Parts(), joined.step.settled);
+    Attempt(
+        context_.loop, Loop::Pool::kCompute,
+        [sums, replies, now] { sums->first = AddUp(replies, now, sums->second); },
+        IfAlive([this, &joined, sums](const std::string& error) {
+          if (!error.empty()) return Fail(error);
+          std::tie(joined.heads, joined.step.settled) = std::move(*sums);
+          joined.state = Joined::State::kWaiting;
+          options_.changed();
+        }));
+  });
+}
+
 std::optional<JoinDriver::Step> JoinDriver::Store() {
-  if (joined_.empty()) return std::nullopt;
+  if (joined_.empty() || joined_.front().state == Joined::State::kAssembling) return std::nullopt;
   Joined& oldest = joined_.front();
   if (oldest.state == Joined::State::kStored) {
     Step step = std::move(oldest.step);

@@ -45,8 +45,8 @@ class Setbacks {
 
 // Paces one partition on each node through consecutive steps, each of a run of windows:
 //
-//   join:  measure -> (open, and find the residues) -> load -> rounds -> finish
-//   store: while the next step is joined
+//   join:  measure -> (open, and find the residues) -> load -> rounds -> close
+//   then, while the next step is joined:  finish -> store
 //
 // Only commands and heads pass through here. No call is repeated: after a failure the driver is
 // broken, and a new one starts from the seal. Dropping the last reference abandons its work.
@@ -87,7 +87,7 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   bool Idle() const { return !joining_ && joined_.empty(); }
   bool joining() const { return joining_; }
   // The nodes are at work on a step.
-  bool Working() const { return joining_ && !Empty(plan_.windows); }
+  bool Working() const { return (joining_ && !Empty(plan_.windows)) || Assembling() > 0; }
   struct Failure {
     bool timed_out = false;  // Its steps may just need more time.
     // The end of the windows among which late records contradicted a draft, or 0.
@@ -113,11 +113,11 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
     Nanos phase_began = began;
   };
   struct Joined {
-    enum class State : uint8_t { kWaiting, kStoring, kStored };
+    enum class State : uint8_t { kAssembling, kWaiting, kStoring, kStored };
 
     Step step;
     Parts heads;
-    State state = State::kWaiting;
+    State state = State::kAssembling;
   };
 
   bool ChooseSources(Window reach);
@@ -133,7 +133,9 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   void Load(const std::map<std::string, std::vector<Series>>& residues);
   // `before` are the replies to the load or round whose letters they read.
   void Round(bool first, const Replies<wire::RoundReply>& before);
-  void Finish(const Replies<wire::RoundReply>& before);
+  void Close(const Replies<wire::RoundReply>& before);
+  void Finish(Joined& joined);
+  size_t Assembling() const;
   void Learn(const Replies<wire::TopologyReply>& replies);
   bool provisional() const { return options_.role != wire::FINAL; }
   void NotePhase(std::string_view name, const std::string& slowest);
@@ -165,7 +167,7 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   bool joining_ = false;
   std::optional<Failure> failure_;
   uint32_t yielding_windows_ = 8;       // Of the next step that yields.
-  std::vector<Topology::Fact> untold_;  // For the next finish.
+  std::vector<Topology::Fact> untold_;  // For the next close.
   Nanos asked_at_ = 0;
   bool outdated_ = false;
   Nanos not_before_ = 0;

@@ -1,6 +1,5 @@
 #include "cluster/results/driver/join_worker.h"
 
-#include <deque>
 #include <map>
 
 #include "base/core/hash.h"
@@ -11,6 +10,13 @@ namespace stitch::results {
 
 // This node's place in a driver.
 struct JoinWorker::Member {
+  // One that is closed.
+  struct Step {
+    PartitionRunner::Output output;
+    std::optional<Message> reply;  // To "finish", once the output is there.
+    Network::Respond respond;      // If that call came first.
+  };
+
   PartitionRunner::Mail TakeMail(uint64_t round) {
     PartitionRunner::Mail taken = std::move(mail[round]);
     mail.erase(mail.begin(), mail.upper_bound(round));
@@ -22,7 +28,7 @@ struct JoinWorker::Member {
   PartitionRunner runner;
   std::map<uint64_t, PartitionRunner::Mail> mail;            // By round.
   std::map<uint64_t, std::shared_ptr<WholeRequests>> whole;  // Of drafts, by the load's round.
-  std::deque<PartitionRunner::Output> unstored;
+  std::map<uint64_t, std::shared_ptr<Step>> unstored;        // By the round that closed it.
   size_t memory = 0;
   Nanos finished_at = 0;
   Loop::Pool pool = Loop::Pool::kCompute;  // For the step that is under way.
@@ -180,9 +186,10 @@ JoinWorker::JoinWorker(Context& context) : context_(context) {
     if (member->waiting && member->waiting()) member->waiting = nullptr;
     respond({});
   });
-  Serve(network, kFinish, [this](auto request, auto respond) {
-    AwaitMail(request.head, respond, &JoinWorker::Finish);
+  Serve(network, kClose, [this](auto request, auto respond) {
+    AwaitMail(request.head, respond, &JoinWorker::Close);
   });
+  Serve(network, kFinish, [this](auto request, auto respond) { Finish(request.head, respond); });
   Serve(network, kStore,
         [this](auto request, auto respond) { Store(std::move(request), respond); });
 }
@@ -314,31 +321,57 @@ void JoinWorker::Send(Loop::Pool pool, std::vector<std::string> addresses,
           });
 }
 
-void JoinWorker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
+void JoinWorker::Close(const wire::CloseRequest& request, const Network::Respond& respond) {
   const auto member = Find(request.era());
   context_.topology.Add({request.facts().data(), static_cast<size_t>(request.facts_size())});
-  const auto result = std::make_shared<std::pair<PartitionRunner::Output, size_t>>();
+  struct Closed {
+    std::function<PartitionRunner::Output(const Topology&)> assemble;
+    size_t memory = 0;
+  };
+  const auto closed = std::make_shared<Closed>();
   Attempt(
       context_.loop, member->pool,
-      [member, result, topology = context_.topology.snapshot(),
-       mail = member->TakeMail(request.round()), windows = FromWire(request.windows())]() mutable {
-        result->first = member->runner.Finish(std::move(mail), windows, *topology);
-        result->second = member->runner.MemoryBytes();
+      [member, closed, mail = member->TakeMail(request.round()),
+       windows = FromWire(request.windows())]() mutable {
+        closed->assemble = member->runner.Close(std::move(mail), windows);
+        closed->memory = member->runner.MemoryBytes();
       },
-      [this, member, result, respond](const std::string& error) {
+      [this, member, closed, round = request.round(), respond](const std::string& error) {
         if (!error.empty()) return respond(Failure(error));
-        member->unstored.push_back(std::move(result->first));
-        member->memory = result->second;
+        member->memory = closed->memory;
         member->finished_at = context_.loop.Steady();
         DropIdlePartitions();
         size_t memory = 0;
         for (const auto& each : members_) memory += each ? each->memory : 0;
         context_.budget.Set(Budget::kResultMemory, memory);
-        const PartitionRunner::Output& output = member->unstored.back();
-        wire::TopologyReply reply;
-        reply.mutable_facts()->Assign(output.learned.begin(), output.learned.end());
-        respond(Pack(reply, EncodeBlock(output.heads)));
+        Assemble(member, round, std::move(closed->assemble));
+        respond({});
       });
+}
+
+void JoinWorker::Assemble(const std::shared_ptr<Member>& member, uint64_t round,
+                          std::function<PartitionRunner::Output(const Topology&)> assemble) {
+  const auto step = member->unstored[round] = std::make_shared<Member::Step>();
+  Attempt(
+      context_.loop, member->pool,
+      [step, assemble = std::move(assemble), topology = context_.topology.snapshot()]() mutable {
+        step->output = std::exchange(assemble, nullptr)(*topology);
+      },
+      [step](const std::string& error) {
+        wire::TopologyReply reply;
+        reply.mutable_facts()->Assign(step->output.learned.begin(), step->output.learned.end());
+        step->reply = error.empty() ? Pack(reply, EncodeBlock(step->output.heads)) : Failure(error);
+        if (step->respond) step->respond(*step->reply);
+      });
+}
+
+void JoinWorker::Finish(const wire::FinishRequest& request, const Network::Respond& respond) {
+  const auto member = Find(request.era());
+  const auto found = member->unstored.find(request.round());
+  if (found == member->unstored.end()) throw Error("it has not closed that step");
+  Member::Step& step = *found->second;
+  if (step.reply) return respond(*step.reply);
+  step.respond = respond;
 }
 
 void JoinWorker::DropIdlePartitions() {
@@ -362,9 +395,10 @@ void JoinWorker::Replace(wire::Role role, std::shared_ptr<Member> member) {
 void JoinWorker::Store(Letter<wire::StoreRequest> request, const Network::Respond& respond) {
   const auto member = Find(request.head.era());
   if (request.head.copies() > member->addresses.size()) throw Error("too few nodes for the copies");
-  if (member->unstored.empty()) throw Error("it has no step to store");
-  PartitionRunner::Output output = std::move(member->unstored.front());
-  member->unstored.pop_front();
+  const auto oldest = member->unstored.begin();
+  if (oldest == member->unstored.end() || !oldest->second->reply)
+    throw Error("it has no step to store");
+  PartitionRunner::Output output = std::move(member->unstored.extract(oldest).mapped()->output);
   const auto put = std::make_shared<Letter<wire::PutRequest>>();
   put->head.set_seal(request.head.seal());
   Attempt(

@@ -5,6 +5,7 @@
 
 #include "cluster/results/calls.h"
 #include "cluster/results/context.h"
+#include "cluster/results/driver/partition_runner.h"
 
 namespace stitch::results {
 
@@ -32,6 +33,9 @@ class JoinWorker {
   template <typename Request>
   void AwaitMail(const Request& request, const Network::Respond& respond,
                  void (JoinWorker::*next)(const Request&, const Network::Respond&));
+  void Close(const wire::CloseRequest& request, const Network::Respond& respond);
+  void Assemble(const std::shared_ptr<Member>& member, uint64_t round,
+                std::function<PartitionRunner::Output(const Topology&)> assemble);
   void Finish(const wire::FinishRequest& request, const Network::Respond& respond);
   void Store(Letter<wire::StoreRequest> request, const Network::Respond& respond);
   void DropIdlePartitions();

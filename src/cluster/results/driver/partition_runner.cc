@@ -30,6 +30,34 @@ void AddEntries(const Piece& piece, bool provisional, std::vector<Entry>& entrie
   entries.push_back({piece.window, Field::kResidue, piece.remainder});
 }
 
+PartitionRunner::Output OutputOf(const Series& series, WindowRange windows,
+                                 const WholeRequests& whole, std::vector<Piece> pieces) {
+  PartitionRunner::Output output{.heads = {series, windows}};
+  std::map<Window, PieceHead> heads;
+  for (const Entry& entry : whole) {
+    if (entry.field == Field::kHead) heads[entry.window] += HeadOf(entry);
+    if (series.provisional || CategoryOf(entry.field) != Category::kResidue) {
+      output.entries.push_back(entry);
+    }
+  }
+  std::map<Window, Piece> last;
+  for (Piece& piece : pieces) {
+    if (piece.window < windows.begin) continue;
+    heads[piece.window] += piece.head;
+    if (piece.whole) {
+      AddEntries(piece, series.provisional, output.entries);
+    } else {
+      last[piece.window] = std::move(piece);
+    }
+  }
+  for (const auto& [window, head] : heads) {
+    last[window].window = window;
+    AddEntries(last[window], series.provisional, output.entries);
+    output.heads.entries.push_back(HeadEntry(window, head));
+  }
+  return output;
+}
+
 }  // namespace
 
 // Of each window's entries with one field, all but the last belong to whole pieces.
@@ -89,42 +117,26 @@ std::vector<Bytes> PartitionRunner::Inbox(Mail mail) const {
   return inbox;
 }
 
-PartitionRunner::Output PartitionRunner::Finish(Mail mail, WindowRange windows,
-                                                const Topology& topology) {
-  TopologyLearner learner(topology);
-  std::vector<Piece> pieces = partition_.Finish(Inbox(std::move(mail)), &learner);
-  Output output{.heads = {series_, windows}, .learned = learner.Finish()};
-  std::map<Window, PieceHead> heads;
+std::function<PartitionRunner::Output(const Topology&)> PartitionRunner::Close(
+    Mail mail, WindowRange windows) {
+  Partition::Assembly assembly = partition_.Close(Inbox(std::move(mail)));
+  WholeRequests whole;
   std::erase_if(whole_, [&](const Entry& entry) {
-    if (entry.window < windows.begin || entry.window >= windows.end) {
-      return entry.window < windows.begin;
-    }
-    if (entry.field == Field::kHead) heads[entry.window] += HeadOf(entry);
-    if (series_.provisional || CategoryOf(entry.field) != Category::kResidue) {
-      output.entries.push_back(entry);
-    }
-    return true;
+    if (entry.window >= windows.begin && entry.window < windows.end) whole.push_back(entry);
+    return entry.window < windows.end;
   });
-  std::erase_if(pieces, [&](const Piece& piece) { return piece.window < windows.begin; });
-  std::map<Window, Piece> last;
-  for (Piece& piece : pieces) {
-    heads[piece.window] += piece.head;
-    if (piece.whole) {
-      AddEntries(piece, series_.provisional, output.entries);
-    } else {
-      last[piece.window] = std::move(piece);
-    }
-  }
-  for (const auto& [window, head] : heads) {
-    last[window].window = window;
-    AddEntries(last[window], series_.provisional, output.entries);
-    output.heads.entries.push_back(HeadEntry(window, head));
-  }
-  if (!series_.provisional) {
-    output.entries.push_back({windows.end - 1, Field::kResidue, partition_.Residue()});
-    std::erase_if(output.entries, [](const Entry& entry) { return entry.bytes.empty(); });
-  }
-  return output;
+  return
+      [assembly = std::move(assembly), whole = std::move(whole), series = series_, windows,
+       residue = series_.provisional ? Bytes() : partition_.Residue()](const Topology& topology) {
+        TopologyLearner learner(topology);
+        Output output = OutputOf(series, windows, whole, assembly(&learner));
+        output.learned = learner.Finish();
+        if (!series.provisional) {
+          output.entries.push_back({windows.end - 1, Field::kResidue, residue});
+          std::erase_if(output.entries, [](const Entry& entry) { return entry.bytes.empty(); });
+        }
+        return output;
+      };
 }
 
 std::vector<Block> PartitionRunner::Output::Blocks(const Block& sums) const {

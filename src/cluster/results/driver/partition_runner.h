@@ -43,8 +43,9 @@ class PartitionRunner {
 
   Partition::Outbox Begin(Mail mail, WholeRequests whole, WindowRange windows, bool everything);
   Partition::Outbox Step(Mail mail);
-  // Ends the step, and drops its pieces of earlier windows than these.
-  Output Finish(Mail mail, WindowRange windows, const Topology& topology);
+  // Ends the step, and drops its pieces of earlier windows than these. The rest of the work is in
+  // the function that it returns, which may run beside the next step.
+  std::function<Output(const Topology&)> Close(Mail mail, WindowRange windows);
 
   size_t MemoryBytes() const { return partition_.MemoryBytes(); }
 

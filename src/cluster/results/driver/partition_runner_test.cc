@@ -16,7 +16,7 @@ TEST(PartitionRunner, TakesRecordsAndStoresABlockInEachCategory) {
 
   PartitionRunner runner({.era = 7}, 1);
   runner.Begin({letter}, {}, {0, 4}, true);
-  const PartitionRunner::Output output = runner.Finish({}, {0, 4}, {});
+  const PartitionRunner::Output output = runner.Close({}, {0, 4})({});
   const Block& heads = output.heads;
   ASSERT_EQ(heads.entries.size(), 1);
   const Block summed = SumHeads(std::vector{heads, heads});
