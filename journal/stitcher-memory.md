@@ -154,3 +154,19 @@ The budgets held until the slicers gave up all their open requests into one wind
 With that the same load peaked at 593 MB, ended with the same counts, and was never killed in the cgroup. A thread unmaps the file's pages when the resident set nears the
 limit, so they are page cache, like the logs'. Returning every page as it was freed is gone again. The run took 290 s against 176 s, on a machine that was busier too.
 It depends on three symbols of gperftools 2.10; if they change, the link or `Cap` fails.
+
+Once there was a place for what does not fit, the limit on hops that wait for slow callers went from a sixteenth of `--memory` to a quarter. `slow` had shed 15% of
+its events and `very-slow` 5%; both now shed none, at peaks of 429 and 422 MB of 512. The limit of 128 MiB stays, since a residue must fit into one message.
+
+## The slow rise, by allocation site
+
+One stitcher took six light hosts and the soak's questions for 25 minutes, linked with gperftools' heap profiler, with a profile every two minutes.
+
+| Site | After 2 minutes | After 22 |
+|---|--:|--:|
+| `BlockStore::IndexOf` | 65 KB | 564 KB, in a straight line |
+| Slicers and their threads' buffers | 4 to 9 MB, with no trend | The same |
+
+The other sites that were higher late than early held messages and answers that were under way. So the earlier guess was right: the steady rise is the cache of result indexes, at 25 KB a minute for each
+partition held, until its limit of 2.5 MB. The swings of several MB that failed the soak are compute threads coming and going with their buffers. Open files also rise, two for each
+stored file, until the disk is full.

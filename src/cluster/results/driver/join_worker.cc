@@ -82,7 +82,9 @@ class Placing : public std::enable_shared_from_this<Placing> {
 // A hop that waits takes about six times its weight, with its copies in residues. And a residue
 // must fit into one message. What a provisional partition sheds is in its remainders still.
 WaitingLimits WaitingLimitsOf(const Budget& budget, bool provisional) {
-  const size_t room = budget.limit(Budget::kResultMemory) / (provisional ? 16 : 6);
+  // A final one would lose requests, so it may take more than fits: the rest overflows to disk.
+  const size_t room =
+      provisional ? budget.limit(Budget::kResultMemory) / 16 : budget.memory_limit() / 4;
   return {.in_all = std::clamp<size_t>(room, 4 << 20, 128 << 20)};
 }
 
