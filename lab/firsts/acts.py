@@ -30,7 +30,7 @@ def limit_cpu(estate: Estate) -> None:
     before = int(usage.read_text())
     time.sleep(1)
     micros_a_period = (int(usage.read_text()) - before) // 10_000
-    quota = max(1000, micros_a_period * 5 // 4)
+    quota = max(1000, micros_a_period * 21 // 20)
     (estate.cgroup("catalog-1") / "cpu.cfs_quota_us").write_text(str(quota))
 
 
@@ -39,7 +39,7 @@ def back_up_beside_redis(estate: Estate) -> None:
     for pid in estate.pids("sessions-1"):
         os.sched_setaffinity(pid, {core})
     for _ in range(6):
-        estate.run("sessions-1", f"taskset -c {core} nice -n -8 gzip </dev/urandom >/dev/null")
+        estate.run("sessions-1", f"taskset -c {core} nice -n -12 gzip </dev/urandom >/dev/null")
 
 
 def drop_packets(_: Estate) -> None:

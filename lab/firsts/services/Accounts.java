@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.util.ArrayList;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -21,7 +21,7 @@ public class Accounts {
   static volatile String incident = "";
   static final Object keys = new Object();
   static final BlockingQueue<Connection> pool = new ArrayBlockingQueue<>(3);
-  static final List<int[]> profiles = new ArrayList<>();
+  static final List<int[]> profiles = new LinkedList<>();
 
   static void every(String name, int millis, Work work) {
     new Thread(() -> {
@@ -75,7 +75,7 @@ public class Accounts {
   }
 
   public static void main(String[] arguments) throws Exception {
-    for (int n = 0; n < 7_000_000; n++) profiles.add(new int[2]);
+    for (int n = 0; n < 4_000_000; n++) profiles.add(new int[2]);
     while (pool.remainingCapacity() > 0) {
       pool.add(DriverManager.getConnection("jdbc:postgresql://127.0.1.10/postgres?user=shop"));
     }
