@@ -61,8 +61,9 @@ loss is missed. The payments' p99 was set by the crowd, and showed nothing for a
   it gets 50 µs, and 2 ms once two threads have met on it.
 - 3 µs was not always early enough: about one write in 5,000 to a busy loop's pipe was reported after
   its read. `pool_hands_back_saturated` fell to 83% and 90% in two runs of seven, and the one that I
-  kept had three such writes. Such an entry is now moved. After that one run of six had 95%, and
-  the others 99.8% or more, as had all seven with two hooks. So this was not the whole cause.
+  kept had three such writes. Such an entry is now moved. My first version missed a write that
+  had also woken its reader, and one run of six had 95%. With that mended, twelve runs had 99.77% or
+  more, and no write after its read.
 - Starting takes about twice as long, since three programs now verify the code for a call's entry. I
   blamed a loop of 500 turns, and bounding it changed nothing: the work is spread evenly.
 

@@ -77,9 +77,10 @@ TEST(Overtaken, AWriteIsEnteredBeforeItsBytesAreRead) {
     return event;
   };
   const Event exit = Write(43, 1, 4, 4, FLAG_COUNTED);
-  std::vector events = {read(0, 0), read(10, 4), Entry(40, 1), exit};
+  const Event wake = {.time = exit.time, .thread = 1, .object = 2, .type = Type::kWake};
+  std::vector events = {read(0, 0), read(10, 4), Entry(40, 1), wake, exit};
   Overtaken().Mend(events);
-  EXPECT_EQ(events, (std::vector{read(0, 0), Entry(10, 1), read(10, 4), exit}));
+  EXPECT_EQ(events, (std::vector{read(0, 0), Entry(10, 1), read(10, 4), wake, exit}));
 }
 
 int Missing(std::string_view letters) {

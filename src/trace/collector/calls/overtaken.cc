@@ -17,7 +17,9 @@ bool IsPast(uint32_t end, const Event& write) {
 void MoveEntry(std::span<Event> events) {
   const Event& write = events.back();
   const auto is_own = [&](const Event& event) { return event.thread == write.thread; };
-  const auto entry = std::find_if(events.rbegin() + 1, events.rend(), is_own);
+  const auto entry = std::find_if(events.rbegin() + 1, events.rend(), [&](const Event& event) {
+    return is_own(event) && (event.type == Type::kEnter || event.type == Type::kExit);
+  });
   if (entry == events.rend() || entry->type != Type::kEnter) return;
   const auto after_own = std::find_if(entry + 1, events.rend(), is_own).base();
   const auto moved = entry.base() - 1;
