@@ -27,8 +27,10 @@ Coding is about 28% on top of the join's CPU, and 5% of a stitcher's. On loopbac
 
 Four quiet hosts had seemed to add 20 GB a day. Twenty hosts with 21 requests/s wrote 9.7 GB a day of batches and 1 GB of checkpoints, but those are kept for a minute.
 History grew by 2.2 GB a day, which default disks held for 7 days. Each piece kept six graphs for 28 days, which was all of them. Small pieces now keep one,
-and summaries may have the room that graphs do not need: 1.4 GB a day, and 19 days. The rest is a summary and a head for each partition and window. Fewer partitions
-when quiet, or dropping the finest level with age, would be the next step.
+and summaries may have the room that graphs do not need: 1.4 GB a day, and 19 days. Richer summaries took that back to 1.7 GB.
+
+The rest is a summary and a head for each partition and window, each too small to compress. Fewer partitions when quiet would have put all history on two disks, and dropping the finest level with age
+would have made roll-ups into data that needs copies. But the windows say much the same, so a full file is now compressed whole. An hour of those hosts, replayed, comes to 0.9 GB a day, and `status` gives the full 28 days.
 
 ## Eras and repair
 

@@ -62,6 +62,14 @@ slow to react on real cores, so there are both.
 
 The first of these versions also ran on 20 separate machines with 600 hosts. No false request showed, but answers reached 4.9 s at p99 and the seal did not catch up.
 
+The last one passed here by luck, and failed on a quiet machine and on 16 separate ones, where the seal fell behind at 0.8 s a second while a quarter of the CPU was idle. There answers are 1.6 s old
+even when calm, which was above the age at which steps waited. So each waited its full 4 s, took that as a reason to shrink, and did 2 s of windows in 5.5 s. We had assumed that old answers
+are the backlog's fault. Now a step waits for at most a fifth of its windows' time, only above 2.2 s, and covers at least eight windows.
+
+That run showed a second limit. A step took 500 to 600 ms for one window and 900 to 1,200 ms for two, since every phase waits for the slowest node and two fifths of it is one thread putting requests
+together. So after a power cut the fresh join stayed 7 s behind for 20 s. Putting together needs nothing more of the partition, and now runs beside the next step. The fresh join also takes larger steps,
+and skips ahead after 3 s instead of 5.
+
 Amending at first left every replaced draft on disk until the seal. Five groups of hosts that returned one after another grew results from 0.2 to 1.1 GB in a minute.
 
 ## Waiting hops and memory
