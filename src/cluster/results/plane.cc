@@ -18,7 +18,7 @@ namespace {
 
 constexpr Nanos kPokePeriod = 100 * kMillisecond;
 // Once answers are this old, tenures that are so far behind them are held back.
-constexpr Nanos kHoldAge = 2400 * kMillisecond;
+constexpr Nanos kHoldAge = 2000 * kMillisecond;
 constexpr Window kBacklogWindows = 4;
 constexpr Nanos kSealStuck = 2 * kSecond;
 

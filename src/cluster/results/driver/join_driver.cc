@@ -14,14 +14,16 @@ namespace {
 constexpr Nanos kPatience = 3 * kSecond;
 constexpr int kMostDoublings = 4;
 constexpr Nanos kRetryDelay = 50 * kMillisecond;
-// A step that yields waits before each phase while answers are older than this. But they may be old
-// for other reasons, and the backlog must shrink, so it waits for only a part of its windows' time.
-constexpr Nanos kFreshAge = 2200 * kMillisecond;
+// A step that yields waits before each phase while answers are old. But they may be so for other
+// reasons, and the backlog must shrink. So in all it waits for only a part of its windows' time,
+// which rises from nothing at the first age to the most at the second.
+constexpr Nanos kFreshAge = 1400 * kMillisecond;
+constexpr Nanos kStaleAge = 2600 * kMillisecond;
+constexpr Nanos kMostYieldingForAWindow = kWindowLength * 2 / 5;
 constexpr Nanos kYieldPeriod = 50 * kMillisecond;
-constexpr Nanos kYieldingForAWindow = kWindowLength / 5;
 // On busy nodes most of a small step is spent at its barriers, so a backlog needs large ones. But a
 // phase cannot be stopped, so they grow only while answers stay fresh.
-constexpr uint32_t kLeastYieldingWindows = 8;
+constexpr uint32_t kLeastYieldingWindows = 6;
 constexpr uint32_t kMoreYieldingWindows = 2;
 constexpr int kMostFailedLoads = 3;
 constexpr size_t kMostUnsealed = 3;
@@ -150,8 +152,11 @@ void JoinDriver::Command(const M& method, Addressed<typename M::Request> request
 }
 
 void JoinDriver::Yield(Task next) {
-  if (!plan_.yields || context_.AgeOfDrafts() <= kFreshAge ||
-      plan_.yielded >= kYieldingForAWindow * (plan_.windows.end - plan_.windows.begin)) {
+  const Nanos excess = std::clamp(context_.AgeOfDrafts(), kFreshAge, kStaleAge) - kFreshAge;
+  const Nanos for_a_window = kMostYieldingForAWindow * excess / (kStaleAge - kFreshAge);
+  if (!plan_.yields ||
+      plan_.yielded >=
+          for_a_window * std::min<Window>(plan_.windows.end - plan_.windows.begin, kStepWindows)) {
     return next();
   }
   plan_.yielded += kYieldPeriod;
@@ -162,8 +167,9 @@ void JoinDriver::Yield(Task next) {
 
 bool JoinDriver::CanJoin() const {
   const bool tight = context_.budget.tight();
+  const bool one_job = tight || (plan_.yields && plan_.yielded > 0);
   return !joining_ && joined_.size() < kMostUnsealed - (tight ? 1 : 0) &&
-         Assembling() <= (tight ? 0 : 1) && context_.loop.Steady() >= not_before_;
+         Assembling() <= (one_job ? 0 : 1) && context_.loop.Steady() >= not_before_;
 }
 
 size_t JoinDriver::Assembling() const {
@@ -410,24 +416,25 @@ void JoinDriver::Close(const Replies<wire::RoundReply>& before) {
   *request.mutable_windows() = ToWire(kept);
   request.mutable_facts()->Assign(untold_.begin(), untold_.end());
   untold_.clear();
-  Command(
-      kClose, Announcing(ToEach(addresses_, request), before), [this, kept](const auto& replies) {
-        Joined& joined = joined_.emplace_back();
-        joined.step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
-                       plan_.after,
-                       context_.loop.Steady() - plan_.began,
-                       std::move(plan_.lacks)};
-        if (plan_.yields) {
-          const auto done = static_cast<uint32_t>(plan_.windows.end - plan_.windows.begin);
-          yielding_windows_ = std::clamp(plan_.yielded > 0 ? done / 2 : done + kMoreYieldingWindows,
-                                         kLeastYieldingWindows, kStepWindows);
-        }
-        NotePhase("close", replies.slowest);
-        LogIfSlow(joined.step);
-        Finish(joined);
-        joining_ = false;
-        options_.changed();
-      });
+  Command(kClose, Announcing(ToEach(addresses_, request), before),
+          [this, kept](const auto& replies) {
+            Joined& joined = joined_.emplace_back();
+            joined.step = {{era_, static_cast<uint32_t>(addresses_.size()), kept},
+                           plan_.after,
+                           context_.loop.Steady() - plan_.began,
+                           std::move(plan_.lacks)};
+            if (plan_.yields) {
+              const auto done = static_cast<uint32_t>(plan_.windows.end - plan_.windows.begin);
+              yielding_windows_ = std::clamp(
+                  plan_.yielded > done * kYieldPeriod ? done / 2 : done + kMoreYieldingWindows,
+                  kLeastYieldingWindows, kStepWindows);
+            }
+            NotePhase("close", replies.slowest);
+            LogIfSlow(joined.step);
+            Finish(joined);
+            joining_ = false;
+            options_.changed();
+          });
 }
 
 void JoinDriver::Finish(Joined& joined) {

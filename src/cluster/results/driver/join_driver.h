@@ -166,7 +166,7 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
   bool begun_ = false;
   bool joining_ = false;
   std::optional<Failure> failure_;
-  uint32_t yielding_windows_ = 8;       // Of the next step that yields.
+  uint32_t yielding_windows_ = 6;       // Of the next step that yields.
   std::vector<Topology::Fact> untold_;  // For the next close.
   Nanos asked_at_ = 0;
   bool outdated_ = false;
