@@ -41,6 +41,9 @@ ends the era, and the windows are joined from their records. We saw that while n
 `stitch-lab join --late` then let each host of 136 real recordings be late in turn. Of 559 trials, 558 gave the same digest and one touched a guard, behind HTTP/2 inside TLS. None showed more requests
 than the final result. With no host late, the median recording had 91% of its requests whole. Saturated pools had as few as 1%, since nearly every request there follows a wait.
 
+An outside check found two faults. A root in a window's last 20 ms used to wait for the next window, in case its caller was there, and so 4% of provisional requests had another id than their final one.
+What is known of callers does that job now, and the wait is gone. And callees that waited for an open caller became requests when that caller's host fell late. A root from an earlier window is now never shown.
+
 ## Fresh first
 
 The rehearsal: four stitchers under a CPU quota that the load fills to 70%, 48 lean hosts, and six of them cut off for 30 s. The machine
@@ -64,7 +67,7 @@ The first of these versions also ran on 20 separate machines with 600 hosts. No 
 
 The last one passed here by luck, and failed on a quiet machine and on 16 separate ones, where the seal fell behind at 0.8 s a second while a quarter of the CPU was idle. There answers are 1.6 s old
 even when calm, which was above the age at which steps waited. So each waited its full 4 s, took that as a reason to shrink, and did 2 s of windows in 5.5 s. We had assumed that old answers
-are the backlog's fault. Now a step waits for at most a fifth of its windows' time, only above 2.2 s, and covers at least eight windows.
+are the backlog's fault. Now a step covers at least six windows, and waits for a part of their time that rises with the age, up to two fifths. Side by side in the rehearsal, that gave an oldest answer of 2.2 s, and a fixed fifth above 2.2 s gave 3.0 s. Both drained in 20 s.
 
 That run showed a second limit. A step took 500 to 600 ms for one window and 900 to 1,200 ms for two, since every phase waits for the slowest node and two fifths of it is one thread putting requests
 together. So after a power cut the fresh join stayed 7 s behind for 20 s. Putting together needs nothing more of the partition, and now runs beside the next step. The fresh join also takes larger steps,

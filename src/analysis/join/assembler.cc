@@ -102,7 +102,9 @@ class Assembler {
     if (learner_ != nullptr && (index < kLearnFromFirst || index % kLearnOneIn == 0)) {
       learner_->Add(request, !run_.provisional());
     }
-    if (known_ != nullptr && known_->ExpectsCaller(request.nodes.front().hop)) {
+    // A root from an earlier window waited for an open caller, whose host may just be late now.
+    if (known_ != nullptr &&
+        (forest_.RootIsOlder(index) || known_->ExpectsCaller(request.nodes.front().hop))) {
       return left_.push_back(index);
     }
     for (const PackedHop hop : tree.left_out) piece_.Book(hop, Unmatched::kOverLimit);

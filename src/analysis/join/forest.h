@@ -32,6 +32,7 @@ class Forest {
 
   uint32_t size() const { return roots_.size(); }
   PackedHop root(uint32_t request) const { return roots_[request]->hop; }
+  bool RootIsOlder(uint32_t request) const { return roots_[request]->older; }
   // With its window, the request's id. It ends in the root's shard, which says where it is stored.
   static uint64_t HashOf(const PackedHop::Prefix& root);
 

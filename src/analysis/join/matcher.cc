@@ -186,8 +186,6 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
     } else if (held->fate.state == Fate::kPending) {
       // One that waits until the horizon is booked by its home.
       if (open_calls.Find(held->key.link)) return held->window() + kHorizonWindows <= window;
-      const bool edge = held->window() == window && held->key.near_edge();
-      if (edge && run.lookahead == 0 && !flush) return false;
       purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;

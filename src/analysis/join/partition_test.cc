@@ -256,14 +256,12 @@ TEST_F(JoinTest, LinkIsInferredIfEitherEndIs) {
   EXPECT_EQ(requests_[0].nodes[3].evidence, Evidence::kProven);
 }
 
-TEST_F(JoinTest, ProvisionalResultWaitsOneWindowAtTheEdge) {
+TEST_F(JoinTest, ProvisionalResultFilesARequestWhereTheFinalOneDoes) {
   const Nanos edge = StartOf(3) - kMillisecond;
   Add(2, HopBuilder("a", {1, 0}, edge).Call({2, 0}, 10));
-  Add(3, HopBuilder("b", {2, 0}).Spend(Kind::kCpu, 10));
-  Add(2, HopBuilder("d", {4, 0}, edge).Spend(Kind::kDisk, 10));
-  Add(3, HopBuilder("c", {3, 0}, StartOf(3)).Call({4, 0}, 10));
+  Add(2, HopBuilder("b", {2, 0}, edge).Spend(Kind::kCpu, 10));
   Add(2, HopBuilder("e", {5, 0}, StartOf(2)).Spend(Kind::kCpu, 1));
-  EXPECT_THAT(Settle(0), UnorderedElementsAre("2: e.cpu=1", "3: b.cpu=10", "3: d.disk=10"));
+  EXPECT_THAT(Settle(0), UnorderedElementsAre("2: e.cpu=1", "2: b.cpu=10"));
 }
 
 TEST_F(JoinTest, CycleIsBookedAtTheHorizon) {

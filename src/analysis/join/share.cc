@@ -15,14 +15,6 @@ namespace {
 
 constexpr uint8_t kVersion = 3;
 
-// With no lookahead, clocks may differ by this much before a hop near a window's end is decided
-// without its peer.
-constexpr Nanos kProvisionalSkew = 20 * kMillisecond;
-
-bool EndsNearEdge(const PackedHop::Outline& hop, Window window) {
-  return hop.cluster_start > StartOf(window + 1) - kProvisionalSkew - hop.duration;
-}
-
 // A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
 // large as it.
 uint8_t WeightBits(PackedHop hop, size_t calls) {
@@ -108,8 +100,7 @@ void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
     if (tag_.open) return AddOpenHop(hop);
     const PackedHop::Outline outline = hop.outline();
     const uint8_t bits = WeightBits(hop, AddCalls(outline.calls, with_calls)) |
-                         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0) |
-                         (EndsNearEdge(outline, window_) ? HopKey::kNearEdge : 0);
+                         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0);
     AddKey(outline.link, bits, outline.calls);
   });
 }

@@ -31,8 +31,6 @@ struct HopKey {
 
   bool open() const { return bits & kOpen; }
   bool set_up() const { return bits & kSetUp; }
-  // It ends so late in its window that a peer with another clock may be in the next.
-  bool near_edge() const { return bits & kNearEdge; }
   // It stands for a whole request, and `calls` are those that might yet get a callee.
   bool guard() const { return id == 0; }
   // About the bytes that it keeps waiting, if it waits.
@@ -51,7 +49,7 @@ struct HopKey {
     calls = GetStreamAndRanges(in, link);
   }
 
-  enum Bit : uint8_t { kOpen = 1, kSetUp = 2, kNearEdge = 4, kHasCalls = 8 };
+  enum Bit : uint8_t { kOpen = 1, kSetUp = 2, kHasCalls = 8 };
   static constexpr int kWeightShift = 4;
   static constexpr size_t kLeastWeight = 128;
 };
