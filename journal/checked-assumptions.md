@@ -176,3 +176,7 @@ Read in gperftools 2.10, which is Debian's, and libbpf 1.1.0, where Debian has 1
 | Loading a second copy of the programs does not write its initial values over the shared variables | libbpf `src/libbpf.c`, `bpf_object__create_maps`: a map that has a descriptor is neither made nor filled |
 | A stand-in runs after the program that it stands in for | `kernel/tracepoint.c`, `func_add`: a probe goes after those of its own priority |
 | A slice of 20 or 100 ms is taken as given, and the niceness stays | `kernel/sched/syscalls.c`, `__setscheduler_params`: it clamps to 0.1 to 100 ms, and we pass back the niceness that we read |
+
+## Perfetto loads our traces
+
+Perfetto 58.2's `trace_processor_shell` loaded 36 traces of nine workloads with every slice and arrow and no error. Debian 12 lacks it, so the tests do not run it.

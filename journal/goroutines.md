@@ -77,3 +77,20 @@ Neither got probes, since inference already does well with frames alone: `node_t
 exact, `http2_streams` 99.8% and `java_virtual_threads` 99.6%. Probes in nghttp2 would make those links
 proven, but for 14 hits a request. A virtual thread's id can be read at a system call, but no probe
 sees it park or wake, so its timeline would have to be guessed.
+
+## Where the probes are
+
+All probes sit on jumps, calls or pushes, which the kernel emulates, and none is a return probe. Other processes of the same program are left alone.
+Clients that write on the caller's goroutine, as the drivers of database/sql do, need no probe.
+
+| Probe | Is hit |
+|---|---|
+| Scheduler | When a goroutine is started or woken, and when it runs |
+| Locks | Only when a lock is contended |
+| net/http's client | Twice for a call |
+| gRPC's client | For each message sent, and each block of headers received |
+| HTTP/2 and gRPC servers | Twice for a stream |
+
+A process that switches goroutines more than 50,000 times a second, with under 10 µs of CPU time for
+each, would be slowed by a third or more. After a second it loses all probes but those for TLS, for a
+minute.

@@ -36,3 +36,8 @@ says it in words. It gives no time for the wake.
 
 Neither Debian 12 nor conda-forge has it. We built `trace_processor_shell` from its source (reported as v58.2) and loaded 36 traces, the two slowest
 and two random requests of nine workloads. Each had all its slices and flows, no slice nested deeper than its hop, and no error in `stats`. Its web UI was not tried.
+
+## Names stay text
+
+Traced names only ever become text nodes, and the page's security policy makes the browser refuse any string as markup. Hosts are named as late only
+when the cluster could take their events, so that a dead stitcher is not blamed on them.

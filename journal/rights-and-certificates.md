@@ -29,3 +29,7 @@ not in the middle of a question, and questions have a limit of their own, past w
 
 A flipped bit in a batch's length can point past the end of the file, which looks like a cut and would drop every later batch in silence. The reader
 tells them apart by looking for a whole batch, by its checksum, at the start of what is left.
+
+## The `Host` header on loopback
+
+With no token, the API takes only `localhost` or an IP address as its `Host`. Otherwise a web site could reach it by pointing its own name at 127.0.0.1.

@@ -75,3 +75,12 @@ gave 10.9 M events per CPU-second (10.8 to 11.4) and it 12.3 M (12.2 to 12.7). A
 A simulation that replaced every stitcher once left a collector that knew only dead ones. The likely cause was that a refresh
 of the list which met a dead node waited another ten seconds. It now tries another at once, and an owner that a redirect
 names is remembered. The failing run itself was not repeated.
+
+## Sharing a call, and the first batches
+
+Batches that complete no window wait up to 250 ms for the next, so that they share a call. That delays no
+answer.
+
+A stitcher answers a question about the time with the cluster's clock as it last knew it, so a wrong one stays outvoted if the others go down.
+Batches made before the first measurement get that measurement. A new collector puts a spool's old streams on the roster together with its own, so that
+it never lets the seal pass them.

@@ -65,3 +65,9 @@ there, which matched the scope in the instant that it was cleared after the self
 
 Three seeds recorded at a load of 21 to 97 had 116 of 126 verdicts right. They were then used to fix
 `why`, so the published figures come from three more, recorded afterwards.
+
+## How the sample application names its hops
+
+A request is `GET /VERB/REQUEST/HOP/ACCOUNT`. A hop's number is 16 times its parent's, plus its place among the parent's calls. Each request and call has
+padding of its own length. The hops of proxies and databases are logged by their callers, since those servers' logs have only milliseconds, and
+`lab/suite/wire.py` reads stream ids from the loopback device for servers that cannot log them.
