@@ -136,6 +136,38 @@ def paged(history):
     return of_kind(history, "list")[-1]
 
 
+def preview(history, question, rows):
+    entry = [entry for entry in of_kind(history, question) if entry["last"]][0]
+    history.append(entry | {"last": False, "answer": [row | {"final": False} for row in rows]})
+
+
+def preview_in_another_window(history):
+    row = last(history, "requests")[0]
+    preview(history, "requests", [row | {"id": "0" * 8 + row["id"][8:]}])
+
+
+def die(history, ago):
+    """A host dies for good, so many seconds before the last status, which says `silent`."""
+    entry = [entry for entry in of_kind(history, "status") if entry["last"]][-1]
+    history[:] = [other for other in history if other["kind"] != "status"]
+    died = entry["answer"]["final_before_ns"] - 1
+    row = {"host": "gone", "stream": "1", "state": "silent", "acknowledged": 0, "lost": {}}
+    history.append(
+        entry | {"time": died + ago * SECOND, "answer": entry["answer"] | {"hosts": [row]}}
+    )
+    note(history, "ended", host="gone", state="silent", killed=True, time=died)
+
+
+def forget_the_dead(history):
+    die(history, 20)
+    last(history, "status")["hosts"] = []
+
+
+def upgrade(history, after):
+    note(history, "before_upgrade", results={"requests": [{"id": "1", "events": 2}]})
+    note(history, "after_upgrade", results={"requests": after})
+
+
 NO_EVENTS = {"error": "no raw events of that host are kept", "summary": {}, "runs": []}
 DOCTORS = [
     ("recovers", lambda h: h.append({"kind": "exit", "who": "node-0", "code": -6, "said": ""})),
@@ -179,7 +211,7 @@ DOCTORS = [
     ("short_cuts_agree", lambda h: add(last(h, "blame"), "ns")),
     ("counters_never_fall", lambda h: note(h, "metrics", answer={"events_acknowledged_total": 1})),
     ("goes_on", lambda h: note(h, "progress", fault="uncallable", shown=False)),
-    ("memory_is_bounded", lambda h: note(h, "memory", peak=2 * h[0]["memory"] + 1)),
+    ("memory_is_bounded", lambda h: note(h, "memory", peak=h[0]["memory"] + 1)),
     ("streams_end_for_cause", lambda h: show_host(h, "silent")),
     ("streams_end_for_cause", lambda h: show_host(h, "copies_lost", cause="retired")),
     ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="unclean_end")),
@@ -197,6 +229,26 @@ DOCTORS = [
     ("lists_agree", lambda h: add(paged(h)["answer"], "lines")),
     ("lists_agree", lambda h: paged(h)["answer"].update(digest="0")),
     ("lists_agree", lambda h: paged(h)["answer"].update(error="a bad bookmark")),
+    (
+        "previews_invent_nothing",
+        lambda h: preview(h, "requests", [last(h, "requests")[0] | {"id": "0"}]),
+    ),
+    ("previews_invent_nothing", lambda h: preview(h, "requests", last(h, "requests")[:1] * 2)),
+    (
+        "previews_fit_their_windows",
+        lambda h: preview(h, "windows", [last(h, "windows")[0] | {"requests": 10**6}]),
+    ),
+    ("dead_hosts_are_timed_apart", lambda h: note(h, "given_up", host="gone", died=0)),
+    ("dead_hosts_are_timed_apart", lambda h: die(h, 10)),
+    ("previews_fit_their_windows", preview_in_another_window),
+    ("dead_hosts_are_timed_apart", forget_the_dead),
+    ("streams_end_for_cause", lambda h: show_host(h, "silent", cause="replaced")),
+    ("loss_is_counted", lambda h: note(h, "ended", host="gone", state="replaced")),
+    ("doubles_are_refused", lambda h: note(h, "double", host="double", code=0)),
+    ("doubles_are_refused", lambda h: note(h, "double", host="gateway-1", code=1)),
+    ("old_results_stay", lambda h: upgrade(h, [])),
+    ("old_results_stay", lambda h: upgrade(h, [{"id": "1"}])),
+    ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 3}])),
 ]
 
 
@@ -215,6 +267,9 @@ def test_a_doctored_history_fails(history, check, doctor):
         ("deep_audit_agrees", refuse_after_the_end),
         ("streams_end_for_cause", lambda h: show_host(h, "retiring", cause="retired")),
         ("shedding_is_counted", lambda h: shed(h, "over_limit")),
+        ("previews_invent_nothing", lambda h: preview(h, "requests", last(h, "requests")[:9])),
+        ("dead_hosts_are_timed_apart", lambda h: die(h, 20)),
+        ("old_results_stay", lambda h: upgrade(h, [{"id": "1", "events": 2, "endpoint": "/"}])),
     ],
 )
 def test_what_the_manual_allows_passes(history, check, doctor):

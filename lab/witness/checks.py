@@ -5,7 +5,10 @@ from collections.abc import Callable, Iterator
 from itertools import cycle, pairwise
 from typing import Any
 
+from lab.witness.churn import dead_hosts_are_timed_apart, doubles_are_refused
 from lab.witness.history import DISK_FAULTS, SECOND, WINDOW, Entry, at, last_of, of_kind
+from lab.witness.previews import previews_fit_their_windows, previews_invent_nothing
+from lab.witness.upgrade import old_results_stay
 from lab.witness.views import lists_agree, short_cuts_agree
 
 Found = Iterator[str]
@@ -16,12 +19,16 @@ RUN_UP = 10 * SECOND  # A deep audit starts from a checkpoint before its range.
 BETWEEN_OTHERS = (
     "no_acks",
     "late_host",
+    "late_tier",
     "wrong_clock",
     "hoard",
     "kill_replay",
     "retire",
     "silence",
     "kill_collector",
+    "replace",
+    "double",
+    "deaths",
 )
 
 
@@ -50,7 +57,7 @@ def goes_on(history: list[Entry]) -> Found:
 
 def memory_is_bounded(history: list[Entry]) -> Found:
     for entry in of_kind(history, "memory"):
-        if entry["peak"] > 1.1 * history[0]["memory"]:
+        if entry["peak"] > history[0]["memory"]:
             yield f"{at(entry)} has peaked at {entry['peak'] >> 20} MB"
 
 
@@ -148,7 +155,7 @@ def deep_audit_agrees(history: list[Entry]) -> Found:
     if events < totals["acknowledged"]:
         yield f"the deep audit saw {events} of {totals['acknowledged']} events"
     # Late events are settled when they come, which can be long after their range.
-    dropped = {end["host"] for end in of_kind(history, "ended") if end["state"] != "unclean_end"}
+    dropped = {e["host"] for e in of_kind(history, "ended") if e["state"] in ("retired", "silent")}
     for entry in audits:
         theirs = sum(entry["open_by_host"].get(host, 0) for host in dropped)
         if (count := entry["summary"]["open"]) > min(theirs, totals["unmatched"]["late"]):
@@ -275,8 +282,9 @@ def blame_adds_up(history: list[Entry]) -> Found:
 def loss_is_counted(history: list[Entry]) -> Found:
     collectors = of_kind(history, "collector")
     lost = sum(entry["lost"] for entry in collectors)
-    kills = sum(entry["state"] == "unclean_end" for entry in of_kind(history, "ended"))
-    for entry in last_of(history, "audit")[:1] if kills else ():
+    ends = of_kind(history, "ended")
+    kills = sum(entry["state"] in ("unclean_end", "replaced") for entry in ends)
+    for entry in last_of(history, "audit")[:1] if of_kind(history, "killed_stream") else ():
         # Killed collectors' losses are known only to the cluster.
         lost = max(lost, sum(entry["answer"]["lost"].values()) - kills)
     for entry in last_of(history, "audit") + last_of(history, "status"):
@@ -293,8 +301,9 @@ def loss_is_counted(history: list[Entry]) -> Found:
 
 def equals_a_clean_run(history: list[Entry]) -> Found:
     """Real collectors leave no recording, so with them only the fleet's requests are compared."""
-    real = {entry["host"] for entry in of_kind(history, "collector")}
-    for clean in of_kind(history, "clean") if not history[0]["sheds"] else ():
+    real = {entry["host"] for entry in of_kind(history, "collector") + of_kind(history, "ended")}
+    shed = any(entry["answer"]["unmatched"]["over_limit"] for entry in last_of(history, "audit"))
+    for clean in of_kind(history, "clean") if not (history[0]["sheds"] and shed) else ():
         expected = Counter(row["hash"] for row in clean["requests"])
         for entry in of_kind(history, "requests"):
             got = Counter(
@@ -363,6 +372,11 @@ CHECKS: list[Callable[[list[Entry]], Found]] = [
     memory_is_bounded,
     short_cuts_agree,
     lists_agree,
+    previews_invent_nothing,
+    previews_fit_their_windows,
+    dead_hosts_are_timed_apart,
+    doubles_are_refused,
+    old_results_stay,
 ]
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lab.cluster import STITCH
 from lab.witness import hosts, progress
-from lab.witness.history import DISK_FAULTS
+from lab.witness.history import DISK_FAULTS, SECOND
 from lab.witness.lists import hoarding
 from lab.witness.plans import Round
 from lab.witness.readers import ask, get
@@ -28,6 +28,7 @@ class Faults:
     ) -> None:
         """`senders` are the load's, and then the real collectors. The load begins at `start`."""
         self._disks = plan.disks
+        self._opening = plan.opening
         self._watched = progress.PASSED if plan.watched else ()
         self._rig = rig
         self._dice = random.Random(seed)
@@ -63,11 +64,15 @@ class Faults:
             "retire": lambda _: hosts.retired(rig, senders[1]),
             "silence": lambda _: hosts.silent(rig, senders[1]),
             "kill_collector": lambda _: hosts.collector_killed(rig, senders[2]),
+            "late_tier": lambda _: self._late_tier(senders, start),
+            "replace": lambda _: hosts.replaced(rig, senders[2]),
+            "double": lambda _: hosts.doubled(rig, senders[1]),
+            "deaths": lambda _: hosts.dying(rig),
         }
 
     def run(self, until: int) -> None:
         """Deals from a shuffled deck, so that a long run meets every kind."""
-        deck: list[list[str]] = []
+        deck = [kinds.split("+") for kinds in reversed(self._opening)]
         while time.time_ns() < until:
             deck = deck or self._shuffle()
             self._inflict(deck.pop())
@@ -205,6 +210,16 @@ class Faults:
             yield
             if all(process.child.poll() is None for process in needed):
                 self._rig.history.add("frozen", who=needed[0].name, since=since)
+
+    @contextlib.contextmanager
+    def _late_tier(self, senders: Sequence[Process], start: int) -> Iterator[None]:
+        """One that calls another, once the cluster has seen that it does."""
+        tier = self._dice.choice(["gateway", "order"])
+        progress.await_seal(self._rig, start + 2 * SECOND)
+        with self._late(*(sender for sender in senders if tier in sender.name)):
+            self._rig.wait(2)
+            yield
+            self._rig.wait(4)  # For previews by those that were down.
 
     @contextlib.contextmanager
     def _wrong_clock(self, node: Process) -> Iterator[None]:

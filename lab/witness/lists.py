@@ -3,12 +3,10 @@
 import contextlib
 import http.client
 import random
-import re
 import threading
 import zlib
 from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 from urllib.parse import urlencode
 
 from lab.witness import wire
@@ -68,8 +66,6 @@ def hoarding(rig: Rig, node: Process, start: int) -> Iterator[None]:
     streams = [_Stream(rig, node.name, (start, end), 0) for _ in range(HOARDERS)]
     rig.wait(5)  # For the answers to pile up.
     yield
-    if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{node.child.pid}/status").read_text()):
-        rig.history.add("memory", node=node.name, peak=int(peak[1]) << 10)
     for stream in streams[2:]:
         stream.connection.close()
     for stream in streams[:2]:

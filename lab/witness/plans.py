@@ -21,11 +21,18 @@ class Round:
     slow_node: bool = field(default=False, repr=False)  # The first stitcher gets one core.
     file_systems: tuple[str, ...] = field(default=(), repr=False)  # One for each stitcher.
     fleet_flags: tuple[str, ...] = field(default=(), repr=False)
-    crowd: bool = field(default=False, repr=False)  # `stitch-lab crowd` makes the load.
+    crowd: tuple[str, ...] = field(default=(), repr=False)  # For `stitch-lab crowd`, as the load.
+    opening: tuple[str, ...] = field(default=(), repr=False)  # Faults that come first, in order.
+    apart: bool = field(default=False, repr=False)  # Each host has a replay of its own.
+    upgrade: bool = field(default=False, repr=False)  # It begins on an earlier release.
     watched: bool = field(default=False, repr=False)  # Whether it must go on during faults.
     fake_clocks: bool = field(default=False, repr=False)
-    # If set, --memory meets the sizing rule, and is checked; so are silent connections.
-    memory: int = field(default=0, repr=False)
+    silent_callers: bool = field(default=False, repr=False)  # Whether they are tried.
+
+    @property
+    def memory(self) -> int:
+        (flag,) = (flag for flag in self.flags if flag.startswith("--memory="))
+        return int(flag.removeprefix("--memory=").removesuffix("M")) << 20
 
 
 ROOMY = ("--memory=256M", "--keep-events=1h")
@@ -63,7 +70,7 @@ ROUNDS = {
         rate=8_000,
         faults=("hoard", "hoard+kill", "kill_replay", "kill_replay+kill") * 3,
         fleet_flags=("--shape=lean", "--incident-from=0.5", "--incident-to=0.508"),
-        memory=544 << 20,
+        silent_callers=True,
     ),
     # Its recordings have old dates, so only the clocks can date its results.
     "crowd": Round(
@@ -71,7 +78,7 @@ ROUNDS = {
         ("--memory=64M", "--keep-events=1h"),
         hosts=6,
         rate=0,
-        crowd=True,
+        crowd=("--threads=1000", "--calls=30", "--request=40s"),
         faults=("wrong_clock", "wrong_clock+kill") * 3,
         fake_clocks=True,
     ),
@@ -99,4 +106,38 @@ ROUNDS = {
         + ("silence",) * 3,
         watched=True,
     ),
+    "churn": Round(
+        3,
+        (*ROOMY, f"--silence-limit={SILENCE_LIMIT}s"),
+        hosts=4,
+        rate=8_000,
+        hold_back=1,
+        spools=("64M", "32M"),
+        disks=1,
+        opening=("replace", "double", "deaths+kill", "replace+kill_all", "double+kill_all"),
+        faults=("replace", "replace+kill", "replace+etcd_pause", "double+kill", "deaths") * 4,
+        watched=True,
+    ),
+    # The fleet holds back only a callee. Here callers are late too.
+    "previews": Round(
+        3,
+        ROOMY,
+        hosts=6,
+        rate=30_000,
+        apart=True,
+        opening=("late_tier", "late_host", "late_tier+kill", "late_tier+kill_all"),
+        faults=("late_host", "late_tier", "late_host+kill", "late_tier+kill", "late_tier+pause")
+        * 4,
+    ),
+    # The slicers of these hosts alone need more than the stitchers have.
+    "cap": Round(
+        3,
+        ("--memory=64M", "--keep-events=1h"),
+        hosts=3,
+        rate=0,
+        crowd=("--threads=10000", "--request=30s"),
+        opening=("kill", "hoard", "kill_two"),
+        faults=("hoard", "hoard+kill") * 2,
+    ),
+    "upgrade": Round(3, ROOMY, hosts=6, rate=15_000, spools=("64M",), disks=1, upgrade=True),
 }

@@ -15,9 +15,19 @@ PASSED = (
     "wrong_clock",
     "retire",
     "silence",
+    "replace",
+    "double",
     "etcd_pause",
 )
 PATIENCE = 60 * SECOND
+
+
+def await_seal(rig: Rig, end: int) -> None:
+    def passed() -> bool:
+        status = ask(rig, "node-0", "status")
+        return bool(status) and (status["final_before_ns"] or 0) >= end
+
+    rig.wait_for(f"the seal to reach {end}", passed)
 
 
 def watch(rig: Rig, fault: str, node: str) -> None:

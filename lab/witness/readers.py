@@ -16,6 +16,7 @@ from lab.witness.rig import Rig
 
 _ROW = ("start_ns", "final", "digest", "requests", "events", "lost")
 _HOST = ("host", "stream", "state", "acknowledged", "lost")
+_NODE = ("live", "disk_full", "overflow_bytes")
 
 
 def span(begin: int, end: int) -> str:
@@ -53,7 +54,7 @@ def shorten(question: str, lines: list[Entry]) -> Any:
         return [{key: line[key] for key in _ROW} for line in lines]
     if question == "status":
         hosts = [{key: host[key] for key in _HOST} for host in lines[0]["hosts"]]
-        nodes = [{key: node[key] for key in ("live", "disk_full")} for node in lines[0]["nodes"]]
+        nodes = [{key: node.get(key) for key in _NODE} for node in lines[0]["nodes"]]
         return lines[0] | {"hosts": hosts, "nodes": nodes}
     return lines[0]
 

@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 import signal
 import ssl
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -17,6 +19,7 @@ from lab.witness.relay import CLIENT, Links
 
 Value = TypeVar("Value")
 PATIENCE = 90  # Seconds that a mended cluster gets for each step.
+TRAFFIC = ("--", sys.executable, str(Path(__file__).with_name("traffic.py")))
 
 
 class Process:
@@ -29,6 +32,7 @@ class Process:
         self.log = folder / f"{name}.log"
         self.output = folder / f"{name}.out"
         self.wanted = False
+        self.peak = 0  # The most memory that it has had resident, in any of its lives.
 
     def start(self, *flags: str) -> None:
         command = ["setpriv", "--pdeathsig=KILL", *self.command, *flags]
@@ -42,7 +46,15 @@ class Process:
         if self.child.poll() is None:
             os.killpg(self.child.pid, number)
 
+    def measure(self) -> None:
+        """Reads the kernel's high-water mark, which misses no peak of a process that still runs."""
+        with contextlib.suppress(OSError):
+            status = Path(f"/proc/{self.child.pid}/status").read_text()
+            if self.child.poll() is None and (mark := re.search(r"VmHWM:\s*(\d+) kB", status)):
+                self.peak = max(self.peak, int(mark[1]) << 10)
+
     def kill(self) -> None:
+        self.measure()
         self.wanted = False
         self.signal(signal.SIGKILL)
         self.child.wait()
@@ -75,7 +87,7 @@ class Rig:
         self.etcd: list[Process] = []
         self.nodes: list[Process] = []
         self.clients: list[Process] = []
-        self.killed_streams: set[str] = set()
+        self.killed_streams: dict[str, str] = {}  # With their hosts.
         self.http: dict[str, int] = {}
         self.ports: dict[str, int] = {}  # The stitchers' own, behind the relays.
         self.address = self._addresses(range(17100, 17100 + nodes))
@@ -155,10 +167,18 @@ class Rig:
         self.clients.append(process)
         return process
 
+    def collector(self, host: str, *flags: str, program: str = STITCH) -> Process:
+        """Its spool is its `data`."""
+        command = [program, "collect", f"--cluster={self.address}", f"--host={host}"]
+        command += ["--ring-size=256K", f"--spool={self.folder / host}"]
+        return self.client(host, [*command, *flags])
+
     def wait(self, seconds: float) -> None:
         """Meanwhile restarts, and records, any member that ends by itself."""
         for _ in range(round(seconds * 10)):
             time.sleep(0.1)
+            for node in self.nodes:
+                node.measure()
             for member in self.nodes + self.etcd:
                 if member.wanted and (code := member.child.poll()) is not None:
                     said = member.log.read_text(errors="replace").splitlines()[-1:]
@@ -178,3 +198,5 @@ class Rig:
         for process in self.clients + self.nodes + self.etcd:
             if process.wanted:
                 process.kill()
+        for node in self.nodes:
+            self.history.add("memory", node=node.name, peak=node.peak)

@@ -8,34 +8,38 @@ import re
 import select
 import socket
 import subprocess
-import sys
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
-from lab.cluster import STITCH, STITCH_LAB
+from lab.cluster import BIN, STITCH
+from lab.witness import upgrade
 from lab.witness.disks import keep_mounts_private
 from lab.witness.faults import Faults
 from lab.witness.history import SECOND, Entry, History
 from lab.witness.lists import keep_listing, page_through
 from lab.witness.plans import ROUNDS, Round
 from lab.witness.readers import ask, keep_reading, scrape, shorten, span
-from lab.witness.rig import Process, Rig
+from lab.witness.rig import TRAFFIC, Process, Rig
 
 CROWD_START = 1_767_225_600 * SECOND  # The date of all its recordings.
 
 
-def run(name: str, seed: int, seconds: int, folder: Path) -> None:
-    """Writes `folder`/history.jsonl. It needs a process of its own."""
+def run(name: str, seed: int, seconds: int, folder: Path, released: Path | None) -> None:
+    """Writes `folder`/history.jsonl. It needs a process of its own.
+
+    `released` has the programs of the release that an upgrade starts from.
+    """
     folder.mkdir(parents=True)
     plan = ROUNDS[name]
     history = History(folder / "history.jsonl")
-    history.add(
-        "round", name=name, seed=seed, expires=plan.expires, sheds=plan.crowd, memory=plan.memory
-    )
+    facts = {"expires": plan.expires, "sheds": bool(plan.crowd), "memory": plan.memory}
+    history.add("round", name=name, seed=seed, **facts)
+    programs = released if released and plan.upgrade else BIN
     if plan.file_systems:
         keep_mounts_private()
     rig = Rig(folder, history, plan.nodes, list(plan.flags), plan.tls, plan.file_systems)
@@ -43,9 +47,10 @@ def run(name: str, seed: int, seconds: int, folder: Path) -> None:
         rig.nodes[0].command[:0] = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
     if plan.fake_clocks:
         rig.fake_clocks()
+    upgrade.install(rig, str(programs / "stitch"))
     try:
         rig.start()
-        _Run(rig, plan, seed, seconds).play()
+        _Run(rig, plan, seed, seconds, programs).play()
     except TimeoutError as error:
         history.add("stuck", what=str(error))
     finally:
@@ -72,8 +77,10 @@ def _ended(connection: socket.socket) -> bool:
 
 
 class _Run:
-    def __init__(self, rig: Rig, plan: Round, seed: int, seconds: int) -> None:
+    def __init__(self, rig: Rig, plan: Round, seed: int, seconds: int, programs: Path) -> None:
+        """`programs` make and send the load."""
         self.rig, self.plan, self.seed = rig, plan, seed
+        self.stitch, self.lab = str(programs / "stitch"), str(programs / "stitch-lab")
         self.cluster = f"--cluster={rig.address}"
         self.recordings = rig.folder / "recordings"
         self.rig.wait_for("a first start", self.all_joined)
@@ -83,30 +90,35 @@ class _Run:
         self.listed_host = "crowd-0" if plan.crowd else "gateway-1"
         self.seconds = seconds
         self.end = self.start + seconds * SECOND
-        self.fleet = [STITCH_LAB, "fleet", f"--seed={seed}", f"--seconds={seconds}", "--threads=1"]
+        self.before_upgrade = (self.start, self.start + seconds // 4 * SECOND)
+        self.fleet = [self.lab, "fleet", f"--seed={seed}", f"--seconds={seconds}", "--threads=1"]
         self.fleet += [f"--hosts={plan.hosts}", f"--rate={plan.rate}"]
         self.fleet += [f"--start={self.start // SECOND}", *plan.fleet_flags]
 
     def play(self) -> None:
-        sender = self.send_live() if self.plan.hold_back else self.send_recordings()
+        senders = [self.send_live()] if self.plan.hold_back else self.send_recordings()
         collectors = [self.collect(size) for size in self.plan.spools]
         hosts = self.plan.hosts + len(collectors)
         self.rig.wait_for("every host to be on the roster", lambda: self.roster() == hosts)
+        if self.plan.upgrade:
+            upgrade.perform(self.rig, self.before_upgrade)
         with self.reading():
             seed = f"{self.seed} {self.plan}"
-            senders = [sender, *collectors]
-            Faults(self.rig, seed, senders, self.plan, self.start).run(self.end + self.behind)
-            self.finish_sender(sender)
+            faults = Faults(self.rig, seed, senders + collectors, self.plan, self.start)
+            faults.run(self.end + self.behind)
+            self.finish_senders(senders)
             for collector in collectors:
                 self.finish_collector(collector)
             self.rig.wait_for("every event to be settled", self.settled)
         self.ask_last()
         self.ask_recordings()
+        if self.plan.upgrade:
+            upgrade.ask_again(self.rig, self.before_upgrade)
         if not self.plan.expires:
             self.deep_audit([collector.name for collector in collectors])
         if self.rig.killed_streams:
-            self.count_killed(collectors[-1].name)
-        if self.plan.memory:
+            self.count_killed()
+        if self.plan.silent_callers:
             self.call_silently()
 
     @contextlib.contextmanager
@@ -143,26 +155,21 @@ class _Run:
         self.rig.history.add("made", **json.loads(subprocess.check_output(self.fleet + flags)))
 
     def record_crowd(self) -> None:
-        command = [
-            STITCH_LAB,
-            "crowd",
-            f"--hosts={self.plan.hosts}",
-            "--threads=1000",
-            "--calls=30",
-        ]
-        command += ["--request=40s", f"--length={self.seconds}s", f"--output={self.recordings}"]
+        command = [self.lab, "crowd", f"--hosts={self.plan.hosts}", *self.plan.crowd]
+        command += [f"--length={self.seconds}s", f"--output={self.recordings}"]
         subprocess.run(command, check=True)
         (audit,) = _lines(STITCH, "audit", f"--input={self.recordings}")
         self.rig.history.add("made", events=audit["acknowledged"], start_ns=self.start)
 
-    def send_recordings(self) -> Process:
+    def send_recordings(self) -> list[Process]:
         if self.plan.crowd:
             self.record_crowd()
         else:
             self.record()
         self.rig.history.add("pace", delay=time.time_ns() - self.start, until=self.end)
-        command = [STITCH, "replay", self.cluster, "--json", str(self.recordings)]
-        return self.rig.client("sender", command + self.rig.role("collector"))
+        command = [self.stitch, "replay", self.cluster, "--json", *self.rig.role("collector")]
+        paths = sorted(self.recordings.glob("*.stitch")) if self.plan.apart else [self.recordings]
+        return [self.rig.client(f"sender-{path.stem}", [*command, str(path)]) for path in paths]
 
     def send_live(self) -> Process:
         delay = self.plan.hold_back * SECOND
@@ -173,16 +180,18 @@ class _Run:
         return sender
 
     def collect(self, size: str) -> Process:
-        host = f"real-{size}"
-        command = [STITCH, "collect", self.cluster, f"--host={host}", "--ring-size=256K"]
-        command += [f"--spool={self.rig.folder / host}", f"--spool-size={size}", "--"]
-        command += [sys.executable, str(Path(__file__).with_name("traffic.py"))]
-        return self.rig.client(host, command)
+        flags = f"--spool-size={size}", *TRAFFIC
+        return self.rig.collector(f"real-{size}", *flags, program=self.stitch)
 
-    def finish_sender(self, sender: Process) -> None:
-        self.rig.wait_for("the sender to end", lambda: sender.child.poll() is not None)
-        report = json.loads(sender.output.read_text() or "{}")
-        self.rig.history.add("sender", code=sender.child.returncode, report=report)
+    def finish_senders(self, senders: list[Process]) -> None:
+        for sender in senders:
+            self.rig.wait_for(f"{sender.name} to end", lambda: sender.child.poll() is not None)
+        reports = [json.loads(sender.output.read_text() or "{}") for sender in senders]
+        self.rig.history.add(
+            "sender",
+            code=max((sender.child.returncode for sender in senders), key=abs),
+            report={"acknowledged": sum(report.get("acknowledged", 0) for report in reports)},
+        )
 
     def finish_collector(self, collector: Process) -> None:
         assert collector.child.stdin
@@ -223,12 +232,16 @@ class _Run:
         begins = range(windows[0]["start_ns"], windows[-1]["start_ns"] + 1, step)
         return {begin: f"--range={span(begin, begin + step)}" for begin in begins}
 
-    def count_killed(self, host: str) -> None:
+    def count_killed(self) -> None:
         """A killed collector reports nothing, so its events are counted in the raw batches."""
         events: Counter[str] = Counter()
-        for period in self.audit_ranges().values():
+        hosts = set(self.rig.killed_streams.values())
+        for period, host in product(self.audit_ranges().values(), hosts):
             command = [STITCH, "deep-audit", self.cluster, period, f"--host={host}", "--list"]
-            for run in _lines(*command)[:-1]:
+            done = subprocess.run([*command, "--json"], capture_output=True, text=True)
+            if done.returncode and "no raw events of that host" not in done.stderr:
+                self.rig.history.add("stuck", what=f"a deep audit of {host}: {done.stderr}")
+            for run in map(json.loads, done.stdout.splitlines()[:-1]):
                 events[run["stream"]] = max(events[run["stream"]], run["first"] + run["count"])
         for stream in self.rig.killed_streams:
             self.rig.history.add("killed_stream", stream=stream, events=events[stream])
