@@ -16,6 +16,7 @@ json Describe(const Options& options, const Host& ledger) {
     return options.start + static_cast<Nanos>(part * static_cast<double>(options.duration));
   };
   json line{{"type", "incident"},
+            {"share", 1},  // Nothing else changes in a simulated fleet.
             {"from_ns", at(options.incident_from)},
             {"to_ns", at(options.incident_to)}};
   if (options.incident == Incident::kStall) {

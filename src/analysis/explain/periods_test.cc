@@ -80,9 +80,9 @@ TEST(History, KeepsTheFootOfARampOutOfTheBaseline) {
 }
 
 TEST(History, FindsHalfASecondEvenInALongHistory) {
-  for (const Window windows : {30, 2400}) {
+  for (const Window windows : {6, 30, 2400}) {
     const Window at = windows * 2 / 3;
-    EXPECT_THAT(Rises(Make(windows, During(at, at + 1, 200 * kMillisecond))),
+    EXPECT_THAT(Rises(Make(windows, During(at, at + 1, 50 * kMillisecond))),
                 ElementsAre(Found{at, at + 1, std::max<Window>(at - 120, 0), at}));
   }
 }
