@@ -1,4 +1,4 @@
-// A damaged recording gives some of its true batches, and then an error.
+// A damaged recording gives some of its true batches, and then an error or an unclean end.
 #include <sys/mman.h>
 
 #include "base/core/error.h"
@@ -21,7 +21,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::ofstream(kPath) << bytes;
   try {
     RecordingReader reader(kPath);
-    for (const std::string& batch : batches) STITCH_CHECK(reader.Next().value().view() == batch);
+    for (const std::string& batch : batches) {
+      const Bytes read = reader.Next().value();
+      if (read.view() == batch) continue;
+      const BatchHeader& header = reader.header();
+      STITCH_CHECK(header.last && header.events == 0 &&
+                   header.lost[static_cast<size_t>(Loss::kUncleanEnd)] != 0);
+      break;
+    }
     STITCH_CHECK(!reader.Next());
   } catch (const Error& error) {
     STITCH_CHECK(std::string_view(error.what()).starts_with(kPath));
