@@ -88,7 +88,9 @@ void HeaderDecoder::Note(std::string_view name, std::string_view value) {
   if (name == ":method") fields_.request.method = value.substr(0, LineReader::kLongest);
   if (name == ":path") fields_.request.target = value.substr(0, LineReader::kLongest);
   if (name == ":status") fields_.status = SmallNumber(value, 3).value_or(0);
-  if (name == "grpc-status" || (name.empty() && !fields_.grpc_status))
+  // gRPC sends its status only with HTTP's 200. Beside another, a small number is some other field.
+  const bool may_be_grpc = fields_.status == 0 || fields_.status == 200;
+  if (name == "grpc-status" || (name.empty() && may_be_grpc && !fields_.grpc_status))
     fields_.grpc_status = SmallNumber(value, 2);
   if (value.size() == kTraceparentBytes &&
       (name == "traceparent" || (name.empty() && value.starts_with("00-"))))

@@ -219,6 +219,15 @@ TEST(Http2, ALateStartLearnsWhatIsSentInFull) {
   EXPECT_EQ(late.report.heads[0].target, "/a.B/C");
 }
 
+TEST(Http2, ANumberUnderAnUnknownNameDoesNotOverruleHttpsStatus) {
+  Server late;
+  late.Reads(Call(91) + Call(93) + Call(95));
+  // Such as a proxy's count of milliseconds, after a 204 and after a 500.
+  EXPECT_EQ(late.Writes(Frame(1, 5, 93, "\x89\x7f\x05\00214") + Frame(6, 0, 0, "pingping")),
+            "BE93");
+  EXPECT_EQ(late.Writes(Frame(1, 5, 95, "\x8e\x7f\x06\0010")), "BE95!");
+}
+
 TEST(Http2, PayloadThatLooksLikeAHeaderIsNotReported) {
   Server late;
   EXPECT_EQ(late.Reads(Frame(1, 5, 0x34313131, "\x82") + "4111 1111 1111"), "");
