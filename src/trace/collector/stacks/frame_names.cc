@@ -1,11 +1,14 @@
 #include "trace/collector/stacks/frame_names.h"
 
-#include <cxxabi.h>
-
 #include <algorithm>
 #include <array>
 #include <initializer_list>
-#include <memory>
+#include <stdexcept>
+
+// libstdc++'s demangler, in the form that hands over its output as it goes and allocates nothing.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __gcclibcxx_demangle_callback(const char*, void (*)(const char*, size_t, void*),
+                                             void*);
 
 namespace stitch {
 namespace {
@@ -64,15 +67,46 @@ std::string BareName(std::string_view signature) {
   return name.substr(name.rfind(' ') + 1);
 }
 
+// A script is known by a URL, which may have a query, or be the source itself.
+std::string_view ScriptName(std::string_view place) {
+  if (place.starts_with(" data:")) return "data:";
+  place = place.substr(0, place.find_first_of("?#"));
+  return place.substr(place.rfind('/') + 1);
+}
+
+// A symbol can refer to its own earlier parts, so one of 300 bytes can stand for terabytes. Such a
+// one, like any that is not understood, gives nothing.
+std::string Demangled(const std::string& symbol) {
+  constexpr size_t kLongest = 1 << 16;
+  // The search for a pack of parameters writes nothing, so it cannot be stopped.
+  constexpr int kMostReferencesWithPack = 40;
+  if (ContainsAny(symbol, {"Dp", "sp", "sZ", "sP"})) {
+    int references = 0;
+    for (size_t at = 0; (at = symbol.find_first_of("ST", at)) != symbol.npos;) {
+      at = symbol.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ", at);
+      references += at != symbol.npos && symbol[at] == '_';
+    }
+    if (references > kMostReferencesWithPack) return "";
+  }
+  const auto append = [](const char* text, size_t size, void* name) {
+    if (static_cast<std::string*>(name)->append(text, size).size() > kLongest)
+      throw std::length_error("symbol");
+  };
+  try {
+    std::string name;
+    return __gcclibcxx_demangle_callback(symbol.c_str(), append, &name) == 0 ? name : "";
+  } catch (const std::length_error&) {
+    return "";
+  }
+}
+
 }  // namespace
 
 std::string Readable(const std::string& symbol) {
   if (!symbol.starts_with("_Z")) return symbol.substr(0, symbol.find_first_of(".@"));
   std::string mangled = symbol.substr(0, std::min(symbol.find('@'), symbol.find(".llvm.")));
-  const std::unique_ptr<char, void (*)(void*)> plain(
-      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), free);
-  if (!plain) return mangled;
-  std::string name = plain.get();
+  std::string name = Demangled(mangled);
+  if (name.empty()) return mangled;
   if (TidyRust(name)) return name;
   ReplaceAll(name, "(anonymous namespace)::", "");
   return BareName(name);
@@ -128,7 +162,7 @@ CompiledName NameOfCompiled(std::string_view entry) {
   }
   entry.remove_prefix(std::min(entry.find_first_not_of(":*~^+", kind.size()), entry.size()));
   const std::string_view name = entry.substr(0, entry.find(' '));
-  return {std::string(name.empty() ? entry.substr(entry.rfind('/') + 1) : name),
+  return {std::string(name.empty() ? ScriptName(entry) : name),
           !ContainsAny(entry, {" node:", "/node_modules/"})};
 }
 

@@ -18,6 +18,17 @@ TEST(FrameNames, SymbolsReadAsTheirAuthorsWroteThem) {
   EXPECT_FALSE(IsStandard("shop::Sum"));
 }
 
+TEST(FrameNames, ASymbolThatDoublesWithEachTypeIsLeftAsItIs) {
+  // Each parameter is a pair of the one before.
+  std::string symbol = "_Z5price1A1BIS_S_E";
+  for (const char last : std::string_view("123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"))
+    symbol += std::string("S0_IS") + last + "_S" + last + "_E";
+  EXPECT_EQ(Readable(symbol), symbol);
+  symbol.insert(symbol.find("1A"), "Dp1CI");
+  EXPECT_EQ(Readable(symbol + "E"), symbol + "E");
+  EXPECT_EQ(Readable("_ZNK4shop4Cart4TextB5cxx11Ev"), "shop::Cart::Text");
+}
+
 TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
   const auto read = [](std::string_view entry) {
     const auto [name, own] = NameOfCompiled(entry);
@@ -29,6 +40,9 @@ TEST(FrameNames, PublishedMapsTellTheApplicationFromItsLibraries) {
   EXPECT_EQ(read("int java.lang.String.hashCode()"), "~java.lang.String.hashCode");
   EXPECT_EQ(read("JS:*render /srv/app.js:3:1"), "render");
   EXPECT_EQ(read("JS:~emit node:events:467:44"), "~emit");
+  EXPECT_EQ(read("JS:* /srv/app.js:3:1"), "app.js:3:1");
+  EXPECT_EQ(read("JS:* file:///srv/rule.mjs?key=a/4111:3:1"), "rule.mjs");
+  EXPECT_EQ(read("JS:* data:text/javascript,pay(4111):1:1"), "data:");
   EXPECT_EQ(read("RegExp:4111111111111111"), "~RegExp");
   EXPECT_EQ(read("RegExp.> src: '4111111111111111' flags: ''"), "~RegExp.>");
 }
