@@ -1,6 +1,7 @@
 """Probes in Go programs: where they go, what they report, and that they do no harm."""
 
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -91,6 +92,30 @@ def test_only_the_traced_process_is_touched_and_nothing_harms_it(record, program
             recorder.process.wait()
             wait_until(lambda: breakpoints(traced) == 0, "the probes to go", 20)
             goes_on(traced)
+
+
+def test_a_program_that_is_written_anew_in_place_gets_its_own_probes(record, program, tmp_path):
+    """As when a service is stopped, copied over and started again."""
+    service = tmp_path / "service"
+    (tmp_path / "main.go").write_bytes((SOURCE / "main.go").read_bytes())
+    (tmp_path / "more.go").write_text('package main\nimport _ "net/http/pprof"')
+    versions = program, build_go(tmp_path, tmp_path / "next")
+    script = f'for v in "$@"; do cp $v {service}; head -1 | {service} churn; echo $?; done'
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(
+        ["sh", "-c", f"read go; {script}", "sh", *versions * 2], **pipes
+    ) as shell:
+        with record("--pid", shell.pid) as recorder:
+            shell.stdin.write(b"\n")
+            for _ in range(4):
+                shell.stdin.flush()
+                assert "following the goroutines of service" in next_line(recorder)
+                time.sleep(0.2)
+                shell.stdin.write(b"\n")
+                shell.stdin.flush()
+                assert shell.stdout.readline().strip().isdigit()
+                assert shell.stdout.readline() == b"0\n"
+    assert len({event["thread"]["pid"] for event in steps(recorder.trace, START)}) == 4
 
 
 def test_kernel_only_places_no_probe(record, program):

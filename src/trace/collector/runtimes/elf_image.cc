@@ -7,27 +7,53 @@
 
 namespace stitch {
 
+bool HasModestTables(Elf* file) {
+  constexpr size_t kMostSegments = 64;
+  constexpr uint64_t kMostBytes = 256 << 20;
+  size_t segments = 0, names = 0;
+  if (elf_getphdrnum(file, &segments) != 0 || segments > kMostSegments ||
+      elf_getshdrstrndx(file, &names) != 0)
+    return false;
+  uint64_t bytes = 0;
+  GElf_Shdr header{};
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(file, section)) != nullptr;) {
+    if (gelf_getshdr(section, &header) == nullptr) return false;
+    const bool is_table = header.sh_type == SHT_SYMTAB || header.sh_type == SHT_DYNSYM ||
+                          header.sh_type == SHT_RELA || elf_ndxscn(section) == names;
+    if (is_table) bytes += std::min(header.sh_size, kMostBytes);
+    if (bytes >= kMostBytes) return false;
+    // No linker compresses these, and they would be unpacked at whatever size they claim.
+    if ((is_table || header.sh_type == SHT_STRTAB) && (header.sh_flags & SHF_COMPRESSED) != 0)
+      return false;
+    if (header.sh_type == SHT_STRTAB && header.sh_size >= 2 * kMostBytes) return false;
+  }
+  return true;
+}
+
 ElfImage::ElfImage(const std::filesystem::path& path)
     : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()),
+      mapped_(std::make_unique<MappedFile>(file_)),
       elf_(nullptr, elf_end) {
   elf_version(EV_CURRENT);
-  elf_.reset(elf_begin(file_.get(), ELF_C_READ_MMAP, nullptr));
+  elf_.reset(elf_begin(file_.get(), ELF_C_READ, nullptr));
   GElf_Ehdr header{};
   if (gelf_getehdr(elf_.get(), &header) == nullptr || header.e_machine != EM_X86_64) return;
-  size_t size = 0;
-  const char* start = elf_rawfile(elf_.get(), &size);
-  const std::string_view file(start, size);
+  if (!HasModestTables(elf_.get())) return;
+  const std::string_view file = mapped_->bytes();
   GElf_Phdr part{};
   for (int index = 0; gelf_getphdr(elf_.get(), index, &part) != nullptr; ++index) {
-    if (part.p_type != PT_LOAD || part.p_offset > size) continue;
+    if (part.p_type != PT_LOAD || part.p_offset > file.size()) continue;
     segments_.push_back({part.p_vaddr, part.p_offset, file.substr(part.p_offset, part.p_filesz),
                          (part.p_flags & PF_W) != 0});
   }
 }
 
 void ElfImage::ReadRelocations() {
+  // A handle of their own, since libelf keeps what it has read until that is closed.
+  const std::unique_ptr<Elf, int (*)(Elf*)> file(elf_begin(file_.get(), ELF_C_READ, nullptr),
+                                                 elf_end);
   GElf_Shdr header{};
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(file.get(), section)) != nullptr;) {
     if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_RELA) continue;
     Elf_Data* data = elf_getdata(section, nullptr);
     GElf_Rela entry{};
@@ -52,6 +78,7 @@ bool ElfImage::HasSection(std::string_view name) const {
 }
 
 ElfImage::Function ElfImage::Exported(std::string_view name) const {
+  if (segments_.empty()) return {};
   GElf_Shdr header{};
   for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
     if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_DYNSYM) continue;

@@ -8,10 +8,15 @@
 #include <vector>
 
 #include "base/core/descriptor.h"
+#include "trace/collector/runtimes/mapped_file.h"
 
 struct Elf;
 
 namespace stitch {
+
+// Whether the file has few segments, and its tables of symbols and relocations are small enough to
+// read whole. A header can claim any size, and a sparse file makes good the claim at no cost.
+bool HasModestTables(Elf* file);
 
 // An x86-64 program or library as it would be in memory, by the addresses that it was linked for.
 // The file may be anything: what lies outside it reads as empty, or as zero.
@@ -55,6 +60,7 @@ class ElfImage {
   const Segment* SegmentOf(uint64_t address) const;
 
   Descriptor file_;
+  std::unique_ptr<const MappedFile> mapped_;
   std::unique_ptr<Elf, int (*)(Elf*)> elf_;
   std::vector<Segment> segments_;
   std::vector<std::pair<uint64_t, uint64_t>> pointers_;  // Left 0 in the file. By address.

@@ -40,15 +40,36 @@ void GoWatcher::Tend() {
   for (const uint32_t pid : gone) End(pid);
 }
 
-std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
+std::optional<GoWatcher::FileId> GoWatcher::IdOf(const std::filesystem::path& path) {
   struct stat file{};
-  Must(stat(path.c_str(), &file), "find its program");
+  if (stat(path.c_str(), &file) != 0) return std::nullopt;
+  return FileId(file.st_dev, file.st_ino);
+}
+
+// Only a running process keeps its file from being written anew, as by `cp` during a restart. The
+// old program's plan would put breakpoints inside the new one's instructions.
+void GoWatcher::EndEarlierRuns(const FileId& file) {
+  std::vector<uint32_t> gone;
+  for (const auto& [pid, watched] : watched_) {
+    if (watched.binary == nullptr || watched.binary->file != file) continue;
+    if (IdOf(ProcFolder(pid) / "exe") == file) break;
+    gone.push_back(pid);
+  }
+  for (const uint32_t pid : gone) End(pid);
+}
+
+std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
+  const std::optional<FileId> file = IdOf(path);
+  if (!file) throw Error("cannot find its program");
+  EndEarlierRuns(*file);
   std::erase_if(binaries_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const Binary>& known = binaries_[{file.st_dev, file.st_ino}];
+  std::weak_ptr<const Binary>& known = binaries_[*file];
   if (auto binary = known.lock()) return binary;
   const std::shared_ptr<const GoProgram> program = GoProgram::Open(path);
   if (program == nullptr) return nullptr;
-  auto binary = std::make_shared<const Binary>(Binary{program, PlanProbes(*program)});
+  auto binary = std::make_shared<const Binary>(Binary{program, PlanProbes(*program), *file});
+  // While a probe is in a file, the kernel keeps the instruction that was first in its place.
+  removals_.clear();
   known = binary;
   return binary;
 }
@@ -83,11 +104,11 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
 }
 
 void GoWatcher::Place(uint32_t pid, Watched& watched) {
-  const auto& [program, plan] = *watched.binary;
+  const auto& [program, plan, id] = *watched.binary;
   const std::filesystem::path path = ProcFolder(pid) / "exe";
   const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "find its program");
   const std::filesystem::path held = HeldPath(file);
-  if (Read(held) != watched.binary) throw Error("it has changed its program");
+  if (IdOf(held) != id) throw Error("it has changed its program");
   std::vector<Uprobes::Site> of_tls, others;
   for (size_t index = 0; index < plan.site_count; ++index) {
     const go_site& site = plan.settings.sites[index];

@@ -28,9 +28,12 @@ class GoWatcher {
   std::shared_ptr<const GoProgram> ProgramOf(Id process);
 
  private:
+  using FileId = std::pair<uint64_t, uint64_t>;  // Its device and inode.
+
   struct Binary {
     std::shared_ptr<const GoProgram> program;
     GoPlan plan;
+    FileId file;
   };
   struct Watched {
     Id process = 0;
@@ -43,6 +46,8 @@ class GoWatcher {
     uint64_t switches = 0;
   };
 
+  static std::optional<FileId> IdOf(const std::filesystem::path& path);
+  void EndEarlierRuns(const FileId& file);
   std::shared_ptr<const Binary> Read(const std::filesystem::path& path);
   void Place(uint32_t pid, Watched& watched);
   bool Check(uint32_t pid, Watched& watched);
@@ -53,8 +58,8 @@ class GoWatcher {
   Uprobes::Removals removals_;
   bool was_refused_ = false;
   std::map<uint32_t, Watched> watched_;  // By pid.
-  // By device and inode. Processes of one binary share it.
-  std::map<std::pair<uint64_t, uint64_t>, std::weak_ptr<const Binary>> binaries_;
+  // Processes of one binary share it.
+  std::map<FileId, std::weak_ptr<const Binary>> binaries_;
 
   std::mutex mutex_;
   absl::flat_hash_map<Id, std::shared_ptr<const GoProgram>> probed_;  // Guarded by mutex_.

@@ -65,7 +65,7 @@ void OpenSslWatcher::Look(uint32_t pid, Watched& watched) {
       throw Error("more than {} processes use it", kMaxProbed);
     const std::string path = (folder / "root").string() + name;
     const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "find it");
-    if (!std::filesystem::is_regular_file(HeldPath(file))) return;
+    if (std::error_code stale; !std::filesystem::is_regular_file(HeldPath(file), stale)) return;
     watched.probes.emplace(programs_.progs.on_openssl_probe, pid, HeldPath(file),
                            PlanOpenSslProbes(ElfImage(HeldPath(file))), removals_);
     LogOnce(fmt::format("reading frames inside TLS from {}", name));

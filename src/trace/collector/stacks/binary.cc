@@ -49,13 +49,15 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   file_.emplace(fd, "");
   // Read, not mapped: a mapped file that is cut short would kill us.
   elf_ = elf_begin(fd, ELF_C_READ, nullptr);
-  ReadSegments();
-  if (segments_.empty()) {
+  if (HasModestTables(elf_)) ReadSegments();
+  Dwfl_Module* module = segments_.empty()
+                            ? nullptr
+                            : dwfl_report_module(session_.get(), "", segments_.front().address,
+                                                 segments_.back().address + segments_.back().size);
+  if (module == nullptr) {
     elf_end(std::exchange(elf_, nullptr));
     return;
   }
-  Dwfl_Module* module = dwfl_report_module(session_.get(), "", segments_.front().address,
-                                           segments_.back().address + segments_.back().size);
   dwfl_report_end(session_.get(), nullptr, nullptr);
   void** given = nullptr;
   dwfl_module_info(module, &given, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
@@ -64,7 +66,6 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   Dwarf_Addr bias = 0;
   unwind_tables_ = dwfl_module_eh_cfi(module, &bias);
   own_ = own_ && !IsRuntime(*symbols_);
-  // These are mapped, which is safe for a program: the kernel lets nobody cut it short as it runs.
   if (path.filename() == "exe") ReadGoTables(path);
 }
 

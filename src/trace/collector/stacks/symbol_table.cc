@@ -80,6 +80,7 @@ std::optional<SymbolTable::Match> SymbolTable::Find(const std::vector<Symbol>& s
              0) {
     return std::nullopt;
   }
+  if (name == nullptr) return std::nullopt;
   return Match{name, address - found.start};
 }
 
