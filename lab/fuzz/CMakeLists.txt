@@ -18,3 +18,18 @@ foreach(source ${fuzzers})
   endif()
   target_link_libraries(${name} fuzz collector ship slice store)
 endforeach()
+
+# The sound files that the fuzzer of binaries damages.
+target_compile_definitions(binary_fuzzer PRIVATE STITCH_SAMPLES="${CMAKE_CURRENT_BINARY_DIR}")
+if(STITCH_SANITIZE)
+  set(library ${CMAKE_CURRENT_SOURCE_DIR}/sample_library.c)
+  set(go ${CMAKE_SOURCE_DIR}/tests/collector/goroutines/main.go)
+  add_custom_command(
+    OUTPUT library stripped go
+    COMMAND ${CMAKE_C_COMPILER} -O2 -shared -fPIC ${library} -o library
+    COMMAND strip library -o stripped
+    COMMAND env CGO_ENABLED=0 go build "-ldflags=-s -w" -o go ${go}
+    DEPENDS ${library} ${go} VERBATIM)
+  add_custom_target(fuzz_samples DEPENDS library stripped go)
+  add_dependencies(binary_fuzzer fuzz_samples)
+endif()
