@@ -19,3 +19,13 @@ estimate is now the midpoint of the two directions' medians.
 
 `lab/fleet/offline_test.cc` sets one host 0.5 s and 5 s ahead and a day behind. The move is within 10 ms of the truth each time, and the
 graphs are the same.
+
+## Offsets and translated addresses
+
+The offset comes from the median time between a write and the arrival of its last
+byte, taken in both directions so that the network's delay cancels. `replay` makes the same moves. Closer clocks are left as recorded.
+
+Behind address translation, the caller knows a traced server by another address. That address counts as traced too, for
+60 s after a connection to it was seen from both ends in one window. Each host offers one connection to each of the first
+16 servers that it calls in a window. A server that no traced host has answered for in that time cannot be told from an
+untraced one, translated or not.

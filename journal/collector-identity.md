@@ -137,3 +137,31 @@ compares a task's executable with the collector's own by inode, which it notes d
 It checks again at exec, since the service manager that forks a stitcher is itself traced. In the
 same trial afterwards, p99 was 2 ms before the incident and 78 ms in it. This change has not been
 loaded on 6.1.
+
+## What the events mean
+
+- **An entry** has no hook of its own. Its time is when the call first left the CPU, woke a thread or
+  sent on TCP. A call that did none of these looks instant.
+- **A close** names a socket or pipe that the process has used. A process that ends closes them all.
+- **Ids** are given in the kernel, at the event, and never reused. A stream that has used four
+  billion is closed, and the collector exits with 1 to be started again.
+- **A TCP connection's key** is the sequence numbers of its two first bytes. It is equal at both
+  ends through address translation, and for connections older than the collector.
+- **A Unix connection's key** comes from the client's inode number and the machine's boot id.
+- **Byte positions** are read from TCP's own counters, and counted for pipes and Unix sockets. A
+  position is flagged `unsure` if calls may have overlapped in one direction, for io_uring, and for
+  a pipe or Unix socket that is older than the collector or than the last `recursion`, until it has
+  run empty with both ends traced by this one.
+- **A waker** is named only if it is in a system call of its own. A wake by an interrupt, a soft
+  interrupt or a kernel thread has none, and that includes TCP on loopback.
+- **A switch out** is `preempted` (with the thread that took the CPU), `throttled` by a cgroup's
+  quota, `disk`, or `sleeping`.
+  Before Linux 6.18, a thread that is woken in a throttled cgroup gets one too.
+- **A switch in** names the thread that had the CPU. If that one is not traced, it names the untraced
+  thread that had most of the CPU lately: a lead counts for up to 16 ms, and ends when the CPU idles.
+- **A futex** is its process and address, or in shared memory its file and offset. It gets a label
+  some milliseconds after its first wait: its symbol (`ledger_mutex`), or else the function that
+  waited (`in Ledger::Commit`). Labels come from the binaries' own symbol tables.
+
+A thread that is older than the collector is traced from its next exit from a system call. Definitions, gap markers and batch headers are not events.
+An arrival that the kernel does not report is not counted, since the read that follows tells the same. To find a futex's call site the collector unwinds 1 KiB of the waiter's stack.

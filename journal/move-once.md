@@ -74,3 +74,25 @@ connection that was served in the last 60 s would be 50 M keys if each request h
 together would make a run of windows differ from single steps. So each host window offers one connection for each of 16 servers that it
 called, and the partition that also sees a hop on it in that window tells all the others. That is a function of one window's records, and
 so survives any restart.
+
+## The rounds of a window
+
+A hop stays on the stitcher that sliced it until its request takes it. Only keys travel before that.
+
+| Round | From | To | What |
+|---|---|---|---|
+| Load | The slicer's stitcher | Each connection's partition | The key of each hop, and the byte range of each call |
+| Pull, once for each level | The partition that matched a hop | Those of its calls' connections | Which request wants their callees |
+| Fetch, with the pulls | The same | The hop's stitcher | Where to send it |
+| Parcel, a round later | The hop's stitcher | The root's partition | The hop |
+| Lead, with the pulls | The partition that matched a hop | That of each [trail](../docs/following.md) that it names | Which request wants a copy. The trail's own leads follow |
+
+`stitch-lab join PATH` times the join alone on one thread, and prints its CPU time and the bytes that it moves and stores for each hop.
+With `--late` it lets each host be late in turn, and says how many requests were whole and whether the final result is the same.
+A window of three tiers takes four rounds of messages after the load, however many partitions there are. Cost rises with
+partitions, since each gets a host's labels for fewer hops, and steeply once a partition has only a few hundred hops a window.
+
+Connections are hashed to 1,024 shards, and in each the hops that an open caller called directly may weigh 2 MiB: 16,384 small hops on one
+connection. A hop weighs its bytes, and as much again for each call that it made, rounded up to a power of two.
+Those of one stitcher may weigh a quarter of its `--memory`, up to 128 MiB: about a million small hops at the default. Past either limit
+the newest are `over_limit`, and past the second the results differ from those of `--input`.

@@ -56,3 +56,21 @@ A backlog after a late host, at that full load and 76 MB/s, sealed at this multi
 Overlapping was expected to give about 6. It gave nothing there, because the link was the limit and not the barriers. It
 stays because it takes the syncs out of the time that a step may use. At 50 MB/s the last version reaches 2.8, and at
 35 MB/s 1.3: batches alone take 20 MB/s of each link. Five times real time at full load needs faster links or more nodes.
+
+## What a provisional result shows
+
+A provisional result reads no later window, and may lack hosts. It sorts what it finds:
+
+| Found | Shown | Joined again |
+|---|---|---|
+| A *whole* request: all its hops closed in this window, no callee is missing, and it followed no wait | Yes | No |
+| Any other request | Yes, with `unknown` time where a callee is missing | Yes |
+| A hop with no caller, though one was open or its client has called that tier and port from a traced host | No: it waits | Yes |
+
+The cluster learns who calls whom from the requests that it joins, and remembers it for one to two hours. So a real request that comes
+from a traced caller's address is shown only once it is final. And if a whole tier is late from the cluster's very first second,
+its callees look like requests until it arrives.
+
+Each whole request leaves a *guard*: its root's first byte, and its calls that could still get a callee. If late records touch one, the log says
+`seemed whole`, and those windows are joined from the start. So final results are those of `--input`. The one exception is a late
+second collector on processes that another collector traced.

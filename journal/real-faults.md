@@ -42,3 +42,42 @@ second; a one-way partition; a power cut on the only etcd member; and the destru
 from each survivor equalled `--input` byte for byte, and so did all 113,472 sightings of final windows on the way.
 That is one run (913cc6b). [Performance](../docs/performance.md#separate-machines) has the loss of a stitcher under heavy load.
 
+## The first release's runs
+
+One run each, over loopback on a busy 32-vCPU AMD EPYC VM.
+
+| To a stitcher or an etcd member | To a stitcher | To several |
+|---|---|---|
+| Kill it, also again during its recovery | Flip bits in its files | Kill two stitchers, or all |
+| Stop it cleanly, or pause it | Drain it, and add it anew | Kill all of etcd, or everything |
+| Wipe its disk, or roll that back | | Pause all of etcd, and kill a stitcher |
+| Fill its disk (a tmpfs, in every second round) | | |
+
+| `FAULTS` | Faults | Events | Final windows | Failed rounds |
+|---|--:|--:|--:|--:|
+| `--seed 941 --faults 300` | 348 | 645 M | 1,800 | 0 of 15 |
+
+Hosts send 300,000 events/s each; there are 18 unless the table says otherwise.
+
+| Case | Target | Measured |
+|---|---|---|
+| `failover`, on four stitchers, each killed in turn | Acknowledgements in 3 s, fresh answers in 5 s | 1.2 to 1.4 s, and 1.4 to 1.5 s |
+| The same, each frozen | The same | 1.4 s, and 1.4 to 1.5 s |
+| `late-30s`: one host 30 s behind | Memory within 10% of a run with no lag | 182 MB against 174 over three stitchers: +5% |
+| | Others' answers fresh, nothing final early | Newest answer 1.3 s old at p99; none early |
+| | The backlog seals at five times real time | 46 times |
+| `late-10m`, 9 hosts: one is 10 minutes behind | The same three | 141 MB against 138; 1.4 s and none early; 106 times |
+| `late-full-disk`: a silent host, and others refused for lack of disk | No deadlock | It keeps answering. 12 s after the host returns all is sealed and balanced, and no disk is full |
+| `overload`: three times capacity, then every stitcher restarts | No crash, memory within the limit | A peak of 139 MB, of 512 |
+| | Produced = acknowledged + spooled + lost | 327,720,519 = 107,784,514 + 35,651,332 + 184,284,673, and `audit` agrees |
+| | At capacity, the answers of `--input` | The same audit, windows and last 10 s of requests; older ones expire on its small disk |
+| `collector`: frozen, then killed | No error or stall in the application | None: round trips at p99 take 0.10 ms untraced, 0.08 frozen and 0.08 killed |
+
+- The failover load is 5.4 M events/s, which is well below what those stitchers can take.
+- The memory compared is the peak while the host is behind. Sealing the backlog runs at full speed, and then takes
+  about 120 MB a stitcher, within `--memory`.
+- For `overload` the stitchers share one core and have 400 MB of disk each, and each host has a spool of 4 MB.
+
+Checksums
+would stop random bytes at the door, so an input describes sound data and then the damage to do to it. The slicer's
+target checks that every event is booked once, and that a checkpoint changes nothing.

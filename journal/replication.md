@@ -80,3 +80,35 @@ clock a month ahead, a new address, and a copy of the folder started beside the 
   the median uses that. A late beat can only make the median slow, which is the safe side.
 - **A wrong `--advertise` on the lowest id.** Only the lower of a pair called, and a reply counted as a beat, so that node was never called and never missed.
   The simulator's one-way blocks could not show it, as they also stop replies. Calling both ways would double the beats; a call back every 2 s adds a tenth.
+
+## The tests of each promise and trap
+
+`Trap` tests are in `src/cluster/ingest`, and `Scenario`, `RandomFaults` and `PlantedBugs` in `lab/sim`. `test_` names are in `tests/`, where
+`test_faults.py` checks all five [promises](../docs/promises.md) on real processes.
+
+1. traps 1 to 10 below; `RandomFaults.LoseNothingAndChangeNoRecord`; `MetaStore.EveryNodeStopsIfItHasGoneBack`; `PlantedBugs.ADuplicateThatIsCountedIsCaught`.
+2. `RandomFaults.BreakNoPromise`; `DeepAuditTest`; `Slicer.NonsenseBalancesAndRestores`; `test_a_drained_node_leaves_and_the_deep_audit_matches_the_recordings`.
+3. traps 11 to 13; `PlantedBugs.AnEarlySealIsCaught`; `Scenario.ALateHostIsNamedAndHoldsUpOnlyTheSeal`; `Scenario.WithoutEtcdAnswersStayFreshAndProvisional`.
+4. trap 15; `JoinTest.BlamesThreeTiersWithoutComparingClocks`; `test_tiers_must_add_up`.
+5. trap 14; `Overload`; `Cap`; `python3 -m lab.faults.memory`; `Ingest.AReplayFarLargerThanMemoryAndDiskRunsAtFullSpeed`; `Shipping.AFullSpoolBecomesACountedGap`; `test_a_frozen_collector_counts_what_it_loses`.
+
+Ways in which other systems have broken such promises. `build/test/ingest_test --gtest_filter='Trap7.*'` runs one.
+
+| | Trap | Here | Test |
+|---|---|---|---|
+| 1 | Acknowledging from the page cache | Files and new folder entries are synced on two nodes first | `Trap1` |
+| 2 | Retrying a failed sync | That segment is never written again, and is rewritten at the next start | `Trap2` |
+| 3 | A batch's identity changes or repeats | A random stream id and a sequence number; the same bytes each time | `Trap3`, `Shipping.ACloneOfTheSpoolLeavesTheOriginalAlone` |
+| 4 | Forgetting duplicates | High marks are kept in etcd | `Trap4` |
+| 5 | Taking a timeout for "not stored" | A batch that was sent is kept until its outcome is known | `Trap5`, `Shipping.AFullSpoolBecomesACountedGap` |
+| 6 | An empty disk under an old name | Disks have ids, and no restarted one is trusted alone | `Trap6` |
+| 7 | Taking damage for a torn tail | Both only make a copy short, and the longer copy wins | `Trap7`, `RecordLogTest` |
+| 8 | A lease as a lock | There are no leases. Every write and recovery read checks an epoch | `Trap8` |
+| 9 | Counting replies from replaced nodes | A new pair acknowledges only once etcd records that it is whole | `Trap9` |
+| 10 | Saving position and results apart | A checkpoint holds its position, and the rest is replay | `Trap10`, `PowerCuts` |
+| 11 | Reading silence as progress | Only a batch moves a stream | `Trap11`, `test_an_idle_host_sends_progress` |
+| 12 | A dead or new host, and "every host" | The roster is in etcd, and the seal checks it | `Trap12` |
+| 13 | Progress that outruns data | Only acknowledged batches are sliced, and a fast clock is refused | `Trap13`, `FinalGoal.NeverPassesTheClock` |
+| 14 | Buffering a lag in memory | Records spill, and a reserve is kept for the late host | `Trap14` |
+| 15 | A sum that is true by construction | Blame is graded against the applications' own truth | `test_planted_wrong_join_fails` |
+| 16 | Trusting the simulator alone | Real processes are harmed too, and bugs are planted | `Trap16`, `PlantedBugs`, `tests/test_faults.py` |

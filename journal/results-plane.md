@@ -43,3 +43,29 @@ in a crash loop still has that effect. Moving old eras out of the seal into a st
   that was also less busy.
 - **That large steps were what doubles a small node's memory while a backlog drains.** Steps of 5 MB in place of 12 took
   the peak from about 137 to 117 MB, against 63 without a lag, so they were left at 12.
+
+## Pace, copies and reads
+
+Every live stitcher runs one partition of the [join](../docs/join.md). The first of them also paces the steps and moves the
+seal; no hop or graph passes through it. In a healthy cluster a window is final about a second after its end.
+
+Backlogs are sliced and joined on threads of low priority. They also pause while the newest answer is
+getting old, but never so long that a backlog grows.
+
+Nothing records which stitcher has which results. Each one says what it holds when asked, and the seal says what must
+exist. If no stitcher that answers holds a part of a final window, the question fails with `unknown`. It never gets a smaller answer.
+
+| Event | What happens |
+|---|---|
+| A stitcher dies or is wiped | The others copy what it held, using at most half of a link |
+| It returns | Its old copies count again. The surplus goes when it expires |
+| It drains | It stays until all that it holds has two copies elsewhere |
+| Its disk is full or fails | New results go to the next stitcher in turn |
+| A checksum fails | That window is read from the other copy, and copied back |
+| It restarts | It reads all its results once, using at most half of its disk's time, and afterwards 256 KB a second |
+
+Any stitcher answers. It asks the others what they hold, reads one copy of each partition, and merges in a fixed
+order, so a final answer is the same bytes on every stitcher. Summaries and the windows' heads are rolled up over 4 s, 32 s,
+4 min, 34 min and 4.5 h, so fifteen minutes take a few dozen reads on each. [Performance](../docs/performance.md) has the times.
+
+The first question about results that are over an hour old also reads the tables of their files, up to 1,024 small reads a file.

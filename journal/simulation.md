@@ -42,3 +42,28 @@ So bugs were also planted in the source, one at a time, against 150 seeds:
 | No check for a duplicate batch | Nothing: the check of event numbers refuses the batch too. With both gone the run aborts |
 
 Random faults are weak where a fault needs a quiet cluster first, so flipped bits rest mostly on scripted cases.
+
+## What each seed draws and checks
+
+Each seed draws one to seven kinds, and they overlap. It also draws two cores, little memory, a short silence limit, no kept events, or a fast replay of
+year-old streams. A stitcher that ends itself over a fault that was put into its disk is started again after a second, as a
+service manager would. Any other such end fails the seed.
+
+| Promise | Check |
+|---|---|
+| Counted once | Collectors, the log and the ledger all count the events that were made, and the ledger's sum of their identities is right |
+| One owner | Graphs and unmatched sets add up to the same set. The stored graphs are those that the heads count, each once |
+| Final never changes | Stitchers are asked throughout the run. No window is final before each host has sent it, and every final digest equals the clean run's. At the end all stitchers give the same summary, byte for byte |
+| Blame adds up | For every stored request |
+| Limits | No disk passes `--disk`, and the ledger's losses are the streams' |
+| Status | No stitcher says that results are lost, or ends itself without cause |
+| Recovery | Within 120 s of the last fault, everything is acknowledged and sealed |
+
+`PowerCuts` cuts all power before each write of a short run in turn. `Scenario` scripts what must hold during a fault:
+fresh answers after a death, with a late host and without etcd; a late host with full disks; a retired host that
+returns; a rolled-back etcd; replacing every stitcher; and the loss of both copies.
+
+`Overload` starves the stitchers of CPU and disk. In `src/cluster/ingest`, `Scale` runs up to 128 stitchers and 10,000 hosts with a model in place of the join.
+
+`PlantedBugs` shows that the checks can fail. From outside the product it skips the syncs of batches, graphs or
+residues, drops a residue, takes silence for progress, and has a batch counted twice.

@@ -170,3 +170,33 @@ One stitcher took six light hosts and the soak's questions for 25 minutes, linke
 The other sites that were higher late than early held messages and answers that were under way. So the earlier guess was right: the steady rise is the cache of result indexes, at 25 KB a minute for each
 partition held, until its limit of 2.5 MB. The swings of several MB that failed the soak are compute threads coming and going with their buffers. Open files also rise, two for each
 stored file, until the disk is full.
+
+## How the cap is divided, and the peaks under it
+
+| Of `--memory` | For | When it is short |
+|---|---|---|
+| 1/16 | Batches on their way | Collectors get less credit |
+| 1/8 | Sliced records of open windows | Streams far ahead of the seal are held near real time, and then records go to disk |
+| 1/4 | Slicers: about 1 MB a host, and 80 MB for one with 20,000 busy threads | Those beyond it are packed between batches. That makes slicing at least 2.5 times as dear |
+| 1/8 | Packed slicers while they work | They take turns |
+| 3/8 | The [join](../docs/join.md), provisional results and queries | Lists of requests take turns, one for each 512 MB |
+| 1/16 | Large HTTP answers that wait for their readers | Further ones get 503 |
+
+Some things cannot be divided, such as one window of the join. So when the heap nears three quarters of the limit, all slicers are
+packed, and beyond that its new pages go to a temporary file in the data folder. That is slow, and is not counted in `--disk`. The
+stitcher logs it, and `status --json` shows it as `overflow_bytes`. The cap can fail only if that disk is full, or is a tmpfs.
+
+`python3 -m lab.faults.memory` fails if a peak passes the limit. One run each, on a busy 32-vCPU AMD EPYC VM:
+
+| Case | Load | Stitchers, `--memory` | Peak, MB |
+|---|---|---|--:|
+| `least` | 9 hosts at full speed | 3, 64M | 54 |
+| `far-too-small` | 4 hosts of 10,000 threads | 1, 128M | 109 |
+| `threads` | 12 hosts of 20,000 threads, each with a lock and two connections | 1, 512M | 413 |
+| `slow` | 60 hosts of 2,000 threads; 20 s requests of 5 calls | 1, 512M | 429 |
+| `very-slow` | 12 hosts of 5,000 threads; 50 s requests of 50 calls | 1, 512M | 422 |
+| `recovery`, `hosts` | 60 such hosts, or 1,000 quiet ones; one stitcher is killed and returns | 3, 512M | 351, 201 |
+| `backlog`, `lists`, `slowest` | Small requests at full speed; then 100 slow readers of all, or of the slowest | 3, 512M | 201, 206, 268 |
+
+`python3 -m lab.bench.soak` runs a live fleet and questions for an hour, and fails if memory or open files keep rising. Open files level
+off once the disk is full, and a cache of 2.5 MB fills in the first hours.
