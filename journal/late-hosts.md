@@ -88,3 +88,9 @@ The same load showed drafts being made of a replay that was merely slow, which t
 A draft needs no later window, so making one for every window should answer 500 ms sooner. With 12 live hosts (`lab.bench --cases live`, one run each, at a load of 55)
 the median from a request's end to an answer fell from 1.17 to 0.76 s. But the p99 did not (1.47 and 1.67 s), CPU rose by 9%, the summaries and slow graphs doubled, and
 every answer about the present became provisional. So drafts are still made only when final results are late, and the aim of 1 s at p99 is missed.
+
+## What is still missed
+
+Under a quota the join needs about a fifth of the CPU free, since each barrier waits for the busiest node and unused quota is lost. With one of five stitchers killed at 70%, so that the rest
+were near 90%, answers reached 16 s and finals 39 s in the 90 s that we watched. A run with a lock incident, a kill, a cut and dying hosts did no better: the quota was set from calm
+traffic, and the incident alone filled most of the rest. With no quota, the same load took the same CPU with a dead host as without. So the next step is fewer barriers, and not cheaper drafts.
