@@ -23,6 +23,9 @@ and that is the only proof that an event is in one graph. We kept it.
 
 Coding is about 28% on top of the join's CPU, and 5% of a stitcher's. On loopback that is a loss. Between machines the 63 bytes that are not sent should be worth more.
 
+The low bytes of durations never compressed, and are no longer tried. The allocator's thread caches went from 8 to 32 MB at the default memory: in two pairs of live runs the allocator's
+share of the profile fell from 2.8 and 3.6% to 1.8 and 1.9%.
+
 ## Quiet clusters
 
 Four quiet hosts had seemed to add 20 GB a day. Twenty hosts with 21 requests/s wrote 9.7 GB a day of batches and 1 GB of checkpoints, but those are kept for a minute.

@@ -132,7 +132,7 @@ class ColumnWriter::Encoder {
     for (size_t index = 0; index < kColumns; ++index) {
       const std::string_view plain = columns_[index].view();
       std::string packed;
-      if (index != kNoise && plain.size() >= kLeastCompressedBytes) {
+      if (index != kNoise && index != kLowTimes && plain.size() >= kLeastCompressedBytes) {
         packed = index <= kTexts ? Compress(plain) : CompressNoise(plain);
       }
       const bool gains = !packed.empty() && packed.size() < plain.size();

@@ -29,7 +29,9 @@ constexpr uint64_t kLeastDisk = 8 << 20;
 constexpr uint64_t kMemoryPerThread = 128 << 20;
 // A list of requests holds a window's graphs and up to some tens of megabytes of text.
 constexpr uint64_t kMemoryPerList = 512 << 20;
-constexpr size_t kThreadCacheBytes = 8 << 20;
+// With the least, threads trade blocks so often that it costs about 1% of the CPU.
+constexpr size_t kLeastThreadCacheBytes = 8 << 20;
+constexpr size_t kMostThreadCacheBytes = 32 << 20;
 constexpr Nanos kStartPatience = 5 * kSecond;
 
 struct Flags {
@@ -89,7 +91,8 @@ int RunStitcher(Flags flags) {
     RequestStop();
   };
   flags.node.threads = std::clamp<int>(flags.node.memory / kMemoryPerThread, 1, UsableCores());
-  LimitThreadCaches(kThreadCacheBytes);
+  LimitThreadCaches(
+      std::clamp<size_t>(flags.node.memory / 64, kLeastThreadCacheBytes, kMostThreadCacheBytes));
   RaiseOpenFileLimit();
   CatchStopSignals();
 
