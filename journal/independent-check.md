@@ -121,3 +121,47 @@ the first, so the checker asked about a simulated host in a range where it had n
 | If also no verdict was printed, and the range begins after the last recorded window (b6db870) | Those three fail again. Kept |
 
 The histories of 931 and 932 had been deleted by then, and 933 met no such range. So only a doctored history shows that the kept form excuses it.
+
+On commit 913cc6b, with ten rounds, the three runs were:
+
+| Seed | Faults | Answers | Events | Violations as run | With the checks of 49b5877 |
+|---|--:|--:|--:|--:|--:|
+| 931 | 295 | 73,520 | 255 M | 1 | 0 |
+| 932 | 289 | 71,661 | 255 M | 1 | 0 |
+| 933 | 282 | 72,072 | 254 M | 0 | 0 |
+
+Stitchers with `--memory 64M` used up to 141 MB in those runs, which nothing forbade then.
+
+## After the join, the roster and memory were rewritten
+
+Seed 1601 passed on b542a34 as the checker stood. But it never compared a provisional answer with anything, and allowed memory 10% over, in one round with
+plenty. Its late host was always a callee, and no host died for good. Four rounds and five checks were added. The check on previews, tried on the histories that had just
+passed, failed every one of the eight.
+
+| Finding | Outcome |
+|---|---|
+| A root that ended in a window's last 20 ms was previewed in the next window, under an id that never became final | Mended in 6f01991. The same seed then passed |
+| After a kill and a short split, `crowd` previewed 750 callees of open requests as requests | Mended in the same commit. That round has shown no provisional request since |
+| After the upgrade from 0.1.0, 585 requests differed from `--input`, to the end of the run. Nearly all had lost a lock's address, and none of those sealed before had | The conversion of checkpoints skipped what slicers had learnt about futexes. Open |
+| With `--memory 64M` and the overflow file in use, resident sets peaked at 84 to 101 MB. In samples, at most 43 MB was anonymous | Open |
+| With the first of these mended, a new cluster's first window was previewed with 117 requests where 114 were made. No host was late | Nothing has been learnt yet about who calls whom, and the wait at a window's edge had covered that. Open |
+| A final verdict about a range before any results quoted the oldest result's time, which moved | The same mistake as under "The repeat on the last commit". Open |
+
+No event was lost or counted twice, and no final answer changed. Four hosts that died 3 s apart held up the seal for 20.2 s after the last death, with a limit of 20.
+
+The rounds themselves needed care:
+
+- When the limit on waiting hops was raised, `crowd` shed nothing and still passed. A run that sheds nothing must now equal `--input`.
+  With 2,500 threads a host in place of 1,000, each window's join took about 4 s from the overflow file. Only 29 of 130 s were sealed when the checker gave up, and nothing had been shed yet.
+  The round keeps its 1,000, so none sheds.
+- `cap` first had requests of 10 s. Listing and auditing 360,000 of them on starved stitchers had not ended after nine minutes. With 30 s it overflows about as much.
+
+### Tests that changed with the code
+
+Each removed or changed assertion since 0.1.0 was read, and the doubtful ones were run with their old values.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `History.FindsHalfASecondEvenInALongHistory` | A rise of 10 ms became one of 200, and the shortest history went | 25 ms is no longer found, and 50 is. It now has 50, and that history again |
+| The grader of verdicts | A sole incident need no longer have 90% of the rise, so the benchmarks checked no share | The fleet's truth now gives a share of 1 |
+| `Why.KeepsAQueueThatTheLockDoesNotAccountFor` | Two of three workloads were eased | The old ones fail, by the new rule that a quarter of a pool's wait brings its backlog with it |

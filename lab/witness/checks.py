@@ -56,6 +56,8 @@ def goes_on(history: list[Entry]) -> Found:
 
 
 def memory_is_bounded(history: list[Entry]) -> Found:
+    if not any(entry["peak"] for entry in of_kind(history, "memory")):
+        yield "no stitcher's memory was measured"
     for entry in of_kind(history, "memory"):
         if entry["peak"] > history[0]["memory"]:
             yield f"{at(entry)} has peaked at {entry['peak'] >> 20} MB"
