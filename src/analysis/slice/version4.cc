@@ -53,11 +53,20 @@ struct Thread {
   Tally events;
   Nanos entered;
   Id object;
-  Skip<5> of_the_call;
+  Id early_waker;
+  uint32_t owner_hint;
+  uint16_t fork_syscall;
+  bool wants_lock, queued;
   bool slept;
   Tally before_call;
-  Nanos woken;
-  Skip<10> of_locks;
+  Nanos woken, dispatched;
+  Id retry;
+  Nanos retry_since;
+  Id last_counter, relay;
+  Nanos relayed;
+  Id relayer;
+  bool pooled;
+  std::array<Id, 2> let_through;
   std::vector<Span> timeline;
   Ref job;
   Nanos marked;
@@ -65,14 +74,17 @@ struct Thread {
   Nanos resumed;
   Tally idle_events;
   std::vector<Input> inputs;
-  Skip<9> of_polls;
+  Skip<8> of_polls;
+  Id inbox;
   std::vector<Ref> tasks;
-  Skip<5> as_a_worker;
+  Skip<4> as_a_worker;
+  Nanos tasked;
   uint32_t serving;
   bool reads_requests, loops, juggles;
-  Skip<19> of_timers;
-  bool replies;
-  Skip<4> roles;
+  bool has_timer;
+  Endpoint timer_peer;
+  bool own_timer, replies, piped, posts;
+  Skip<2> of_the_job;
   bool ended;
   Id info_id, process;
   uint32_t tid, pid;
@@ -82,6 +94,18 @@ struct Thread {
 struct Arrival {
   Nanos time;
   uint32_t end;
+};
+struct Futex {
+  std::vector<Span> holders, long_holders;
+  Nanos released, left;
+  uint32_t waiters;
+  Id acquirer, sleeper, last_woken;
+  Nanos last_wake;
+  int passes;
+  bool missed;
+  Id twin;
+  bool shared, counter, may_be_rwlock, relay, by_owners, by_helpers, feed;
+  uint8_t offset;
 };
 struct Object {
   Id id, user;
@@ -99,29 +123,43 @@ struct Object {
   uint32_t read, arrived, written;
   bool has_read, listed;
   Nanos overlapped;
-  Skip<2> of_turns;
+  uint8_t unanswered;
+  bool turn_over;
   uint8_t tls;
-  Skip<6> of_handshakes;
+  bool ping_read, ping_written, pings_ruled_out;
+  Skip<3> of_handshakes;
   Ref hop;
   std::vector<Ref> waiting;
   Nanos replied;
   std::vector<Ref> calls;
-  std::vector<Span> holders, long_holders;
-  Skip<18> futex;
+  Futex futex;
   std::vector<Skip<6>> messages;
-  Skip<3> channel;
-  Id peer;
+  uint32_t channel_written;
+  Id reader, writer, peer;
+};
+struct Passage {
+  Nanos time, convoy;
+  Id thread, waker;
+  bool after_call, pooled;
+
+  operator slice::Passage() const { return {time, convoy, thread, waker, after_call, pooled}; }
 };
 struct Process {
   Id id;
   Nanos seen;
   std::vector<Ref> serving;
-  Skip<8 * 20 + 4 * 2 + 2 * 2 + 8 * 4> habits;
-  std::vector<Skip<6>> passages;
-  Skip<2> pool;
-  std::vector<Skip<6>> releases;
-  Skip<8 * 2 + 3> relays;
-  Skip<7> rest;
+  std::array<uint64_t, 8 * 20 + 4 * 2 + 2 * 2 + 8 * 4> habits;
+  std::vector<Passage> passages;
+  Id pool_holder;
+  Nanos pool_shown;
+  std::vector<Passage> releases;
+  Skip<8 * 2 + 1> last_answered;
+  Nanos relay_shown;
+  int relay_score;
+  bool has_helpers, uses_uring;
+  int moves;
+  Id last_writer;
+  Nanos abandoned, quiet_time, oldest_read;
 };
 struct Hop {
   Ref self, job;
@@ -244,6 +282,58 @@ void CopySpans(const std::vector<old::Span>& spans, Timeline& timeline) {
   }
 }
 
+void CopyFutex(const old::Futex& from, Futex& futex) {
+  CopySpans(from.holders, futex.holders);
+  CopySpans(from.long_holders, futex.long_holders);
+  futex.released = from.released;
+  futex.left = from.left;
+  futex.waiters = from.waiters;
+  futex.acquirer = from.acquirer;
+  futex.sleeper = from.sleeper;
+  futex.last_woken = from.last_woken;
+  futex.last_wake = from.last_wake;
+  futex.passes = from.passes;
+  futex.missed = from.missed;
+  futex.twin = from.twin;
+  futex.shared = from.shared;
+  futex.counter = from.counter;
+  futex.may_be_rwlock = from.may_be_rwlock;
+  futex.relay = from.relay;
+  futex.by_owners = from.by_owners;
+  futex.by_helpers = from.by_helpers;
+  futex.feed = from.feed;
+  futex.offset = from.offset;
+}
+
+void CopySched(const old::Thread& from, ThreadSched& sched) {
+  sched.state = old::kStates.at(from.state);
+  sched.wants_lock = from.wants_lock;
+  sched.queued = from.queued;
+  sched.early_waker = from.early_waker;
+  sched.owner_hint = from.owner_hint;
+  sched.fork_syscall = from.fork_syscall;
+  sched.woken = from.woken;
+  sched.dispatched = from.dispatched;
+  sched.retry = from.retry;
+  sched.retry_since = from.retry_since;
+  sched.last_counter = from.last_counter;
+  sched.relay = from.relay;
+  sched.relayed = from.relayed;
+  sched.relayer = from.relayer;
+  sched.pooled = from.pooled;
+  sched.let_through = from.let_through;
+  CopySpans(from.timeline, sched.timeline);
+}
+
+// Habits still have the layout of version 4. If that changes, copy them by name.
+void CopyHabits(const old::Process& from, Habits& habits) {
+  WireWriter out;
+  for (const uint64_t number : from.habits) out.Varint(number);
+  WireReader in(out.view());
+  Archive<WireReader>{in}(habits);
+  STITCH_CHECK(in.done());
+}
+
 class Migration {
  public:
   Migration(const old::Host& from, Host& host)
@@ -260,10 +350,7 @@ class Migration {
     calls_.ForEach([&](const old::Call& from, OpenCall& call) { Copy(from, call); });
     for (const old::Thread& from : from_.threads) Copy(from, host_.threads[from.id]);
     for (const old::Object& from : from_.objects) Copy(from, host_.objects[from.id]);
-    for (const old::Process& from : from_.processes) {
-      host_.processes[from.id].seen = from.seen;
-      hops_.Copy(from.serving, host_.processes[from.id].serving);
-    }
+    for (const old::Process& from : from_.processes) Copy(from, host_.processes[from.id]);
     for (const old::Closed& closed : from_.closed)
       host_.closed.push_back({closed.time, hops_(closed.hop)});
     host_.unread = from_.unread;
@@ -337,9 +424,7 @@ class Migration {
     thread.ended = from.ended;
     thread.info = {from.info_id, from.process, from.tid, from.pid,
                    from.traced,  from.name,    from.tier};
-    thread.sched.state = old::kStates.at(from.state);
-    thread.sched.woken = from.woken;
-    CopySpans(from.timeline, thread.sched.timeline);
+    CopySched(from, thread.sched);
     thread.work = {.events = from.events,
                    .before_call = from.before_call,
                    .job = jobs_(from.job),
@@ -352,6 +437,13 @@ class Migration {
     thread.link.loops = from.loops;
     thread.link.juggles = from.juggles;
     thread.link.replies = from.replies;
+    thread.link.inbox = from.inbox;
+    thread.link.tasked = from.tasked;
+    thread.link.has_timer = from.has_timer;
+    thread.link.timer_peer = from.timer_peer;
+    thread.link.own_timer = from.own_timer;
+    thread.link.piped = from.piped;
+    thread.link.posts = from.posts;
     for (const old::Input& input : from.inputs) {
       Job* job = host_.jobs.Find(jobs_(input.job));
       if (job != nullptr && from_.jobs.slots[input.job.slot].entry.ticket == input.ticket)
@@ -375,13 +467,37 @@ class Migration {
     socket.listed = from.listed;
     socket.overlapped = from.overlapped;
     socket.tls = std::array{Tls::kNo, Tls::kPossible, Tls::kYes}.at(from.tls);
+    socket.unanswered = from.unanswered;
+    socket.turn_over = from.turn_over;
+    socket.pings = {from.ping_read, from.ping_written, from.pings_ruled_out};
     socket.hop = hops_(from.hop);
     socket.replied = from.replied;
     hops_.Copy(from.waiting, socket.waiting);
     calls_.Copy(from.calls, socket.calls);
-    CopySpans(from.holders, object.futex.holders);
-    CopySpans(from.long_holders, object.futex.long_holders);
+    CopyFutex(from.futex, object.futex);
+    object.channel.written = from.channel_written;
+    object.channel.reader = from.reader;
+    object.channel.writer = from.writer;
     object.channel.peer = from.peer;
+  }
+
+  void Copy(const old::Process& from, Process& process) {
+    process.seen = from.seen;
+    hops_.Copy(from.serving, process.serving);
+    process.oldest_read = from.oldest_read;
+    process.quiet_time = from.quiet_time;
+    process.passages = {.recent = {from.passages.begin(), from.passages.end()},
+                        .pool_holder = from.pool_holder,
+                        .pool_shown = from.pool_shown,
+                        .releases = {from.releases.begin(), from.releases.end()}};
+    CopyHabits(from, process.link.habits);
+    process.link.relays.shown = from.relay_shown;
+    process.link.relays.score = from.relay_score;
+    process.link.has_helpers = from.has_helpers;
+    process.link.uses_uring = from.uses_uring;
+    process.link.moves = from.moves;
+    process.link.last_writer = from.last_writer;
+    process.link.abandoned = from.abandoned;
   }
 
   const old::Host& from_;

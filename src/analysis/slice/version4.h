@@ -24,7 +24,8 @@ struct Version4Rest {
 };
 
 // Fills an empty host with every event that was not yet booked, and with the open requests, their
-// calls and their threads' histories. Habits are learnt anew, and no link made before is proven.
+// calls and their threads' histories, and with what was learnt of locks, threads and processes.
+// No link made before is proven.
 Version4Rest ReadVersion4(WireReader& in, Host& host);
 
 }  // namespace stitch::slice
