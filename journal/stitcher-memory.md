@@ -158,6 +158,13 @@ It depends on three symbols of gperftools 2.10; if they change, the link or `Cap
 Once there was a place for what does not fit, the limit on hops that wait for slow callers went from a sixteenth of `--memory` to a quarter. `slow` had shed 15% of
 its events and `very-slow` 5%; both now shed none, at peaks of 429 and 422 MB of 512. The limit of 128 MiB stays, since a residue must fit into one message.
 
+## Where the cap is missed
+
+Three stitchers with `--memory 64M` and 3 hosts of 10,000 threads peaked at 75 to 91 MB by `VmHWM`; a later run gave 77, 79 and 80, with 72 MB in the file.
+Samples showed at most 43 MB anonymous and 21 to 28 MB of files: the program's text and the overflow file. The thread that unmaps that file looks every 2 ms,
+and nothing makes the threads that touch it wait. A lower threshold or a shorter period would only narrow that race, so neither was tried. A bound needs the
+faulting thread to wait, as it does in a memory cgroup. This load has not been run in one. The promise stands, and is marked as missed.
+
 ## The slow rise, by allocation site
 
 One stitcher took six light hosts and the soak's questions for 25 minutes, linked with gperftools' heap profiler, with a profile every two minutes.
@@ -184,7 +191,7 @@ stored file, until the disk is full.
 
 Some things cannot be divided, such as one window of the join. So when the heap nears three quarters of the limit, all slicers are
 packed, and beyond that its new pages go to a temporary file in the data folder. That is slow, and is not counted in `--disk`. The
-stitcher logs it, and `status --json` shows it as `overflow_bytes`. The cap can fail only if that disk is full, or is a tmpfs.
+stitcher logs it, and `status --json` shows it as `overflow_bytes`. The cap fails if that disk is full or is a tmpfs, and [when the file is used heavily](#where-the-cap-is-missed).
 
 `python3 -m lab.faults.memory` fails if a peak passes the limit. One run each, on a busy 32-vCPU AMD EPYC VM:
 
