@@ -15,6 +15,9 @@ function label(name, value) {
 
 /** @param {string} sentence */
 export function withLinks(sentence) {
+  const [before, after] = sentence.split('ask without --range');
+  if (before !== undefined && after !== undefined)
+    return [before, link(changed({range: '', baseline: ''}), 'a', 'clear the range'), after];
   const parts = [];
   let done = 0;
   for (const {0: whole, 1: name = 'range', 2: given, 3: bare, index = 0} of sentence.matchAll(

@@ -264,7 +264,9 @@ std::string Describe(const Cause& cause) {
                                            : fmt::format("{} {}{}{}", Who(owner), What(owner),
                                                          own_place, Holder(cause));
   if (owner.reason == Reason::kNone) return text;
-  text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : "because of ",
+  // A young process is a circumstance, which may or may not be why it was slow.
+  const char* link = owner.reason == Reason::kJustStarted ? "in " : "because of ";
+  text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : link,
                       ReasonText(owner.reason));
   return text;
 }

@@ -208,9 +208,8 @@ Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   // The extent moves on, so a final answer may not quote it.
   if (finding.verdict.range.requests == 0 && !final && extent.windows.begin < extent.windows.end) {
     AddNote(note, fmt::format("There are results for {}.", RangeText(extent.windows)));
-  } else if (final && finding.about.range.end < extent.windows.begin) {
-    AddNote(note, fmt::format("There are results from {0} on: ask with --range {0}..now.",
-                              TimeText(StartOf(extent.windows.begin))));
+  } else if (final && finding.verdict.range.requests == 0) {
+    AddNote(note, "For the latest results, ask without --range.");
   }
   Page page;
   JsonWriter json(page.lines);
