@@ -1,6 +1,8 @@
 #include "analysis/slice/link/planner.h"
 
 #include <algorithm>
+#include <bitset>
+#include <ranges>
 
 namespace stitch::slice {
 namespace {
@@ -49,13 +51,21 @@ void Planner::Improve(const Likelihood& likelihood, std::span<const Course> cour
                       legs[i].call.time <= courses[owner].until;
     (fits ? plans_[owner] : strays_).push_back(&legs[i]);
   }
+  // A cut that changed nothing would again change nothing, until another has.
+  std::bitset<2 * kMaxCuts> futile;
+  const auto deal = [&](size_t number, Cut cut) {
+    if (futile[number]) return false;
+    const bool changed = Deal(cut);
+    changed ? futile.reset() : futile.set(number);
+    return changed;
+  };
   for (size_t round = 0; round < kMaxRounds; ++round) {
-    bool changed = Deal({kMaxLegs, 1});
+    bool changed = deal(0, {kMaxLegs, 1});
     const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
     if (most <= 1 && strays_.empty()) break;
     for (size_t from = 0; from + 1 < std::min<size_t>(most, kMaxCuts); ++from) {
-      changed |= Deal({from, 1});
-      changed |= Deal({from, kMaxLegs});
+      changed |= deal(2 * from + 1, {from, 1});
+      changed |= deal(2 * from + 2, {from, kMaxLegs});
     }
     if (!changed) break;
   }
@@ -99,6 +109,12 @@ void Planner::ListMoments() {
   for (auto* moments : {&inputs_, &outputs_})
     std::ranges::sort(*moments, {},
                       [](const Moment& one) { return std::pair(one.time, one.course); });
+  Nanos latest = 0;
+  for (Moment& input : inputs_)
+    input.bound = latest = std::max(latest, courses_[input.course].until);
+  Nanos earliest = INT64_MAX;
+  for (Moment& output : std::views::reverse(outputs_))
+    output.bound = earliest = std::min(earliest, courses_[output.course].request.time);
 }
 
 void Planner::Offer(const Block& block, uint32_t index) {
@@ -127,6 +143,7 @@ void Planner::OfferBlock(const Block& block) {
   Nearest inputs(nearest);
   for (size_t back = 0; back < std::min(before, kReach); ++back) {
     const Moment& input = inputs_[before - 1 - back];
+    if (input.bound < call.time) break;
     if (courses_[input.course].until < call.time) continue;
     if (inputs.Take(input.time) || Follows(*input.intake, call)) Offer(block, input.course);
   }
@@ -137,6 +154,7 @@ void Planner::OfferBlock(const Block& block) {
   Nearest outputs(nearest);
   for (size_t i = after; i < std::min(outputs_.size(), after + kReach); ++i) {
     const Moment& output = outputs_[i];
+    if (output.bound > call.time) break;
     if (courses_[output.course].request.time > call.time) continue;
     if (outputs.Take(output.time) || Follows(last.answer, *output.issue))
       Offer(block, output.course);

@@ -39,6 +39,9 @@ class Planner {
     uint32_t course = 0;
     const Intake* intake = nullptr;
     const Issue* issue = nullptr;
+    // Of the inputs up to this one, the latest end of a course. Of the outputs from this one on,
+    // the earliest start.
+    Nanos bound = 0;
   };
 
   bool Deal(Cut cut);
