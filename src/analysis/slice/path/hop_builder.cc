@@ -323,9 +323,9 @@ void HopBuilder::KeepHeaviestHolders(std::vector<Share>& shares) {
 }
 
 uint32_t HopBuilder::ActorIndex(Id thread) {
+  if (thread == 0) return kNone;
   const uint32_t hint = actor_hints_[thread % actor_hints_.size()];
-  if (hint < actors_.size() && actors_[hint] == thread) return hint;
-  return thread == 0 ? kNone : FindActor(thread);
+  return hint < actors_.size() && actors_[hint] == thread ? hint : FindActor(thread);
 }
 
 uint32_t HopBuilder::FindActor(Id thread) {
@@ -344,8 +344,7 @@ uint32_t HopBuilder::FindActor(Id thread) {
   return actors_.size() - 1;
 }
 
-uint32_t HopBuilder::StackIndex(Id object) {
-  if (object == 0) return kNone;
+uint32_t HopBuilder::FindStack(Id object) {
   const auto found = std::ranges::find(stacks_, object);
   if (found != stacks_.end()) return found - stacks_.begin();
   const Object* known = host_.objects.Find(object);
@@ -356,8 +355,7 @@ uint32_t HopBuilder::StackIndex(Id object) {
   return stacks_.size() - 1;
 }
 
-uint32_t HopBuilder::LockIndex(Id object) {
-  if (object == 0) return kNone;
+uint32_t HopBuilder::FindLock(Id object) {
   const auto found = std::ranges::find(locks_, object);
   if (found != locks_.end()) return found - locks_.begin();
   const Object* known = host_.objects.Find(object);

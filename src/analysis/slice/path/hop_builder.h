@@ -41,8 +41,10 @@ class HopBuilder {
   void KeepHeaviestHolders(std::vector<Share>& shares);
   uint32_t ActorIndex(Id thread);
   uint32_t FindActor(Id thread);
-  uint32_t LockIndex(Id object);
-  uint32_t StackIndex(Id object);
+  uint32_t LockIndex(Id object) { return object == 0 ? kNone : FindLock(object); }
+  uint32_t FindLock(Id object);
+  uint32_t StackIndex(Id object) { return object == 0 ? kNone : FindStack(object); }
+  uint32_t FindStack(Id object);
 
   Host& host_;
   PathFinder finder_;

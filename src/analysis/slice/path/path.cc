@@ -79,7 +79,11 @@ void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
     if (MayAwaitCall(activity.state)) {
       if (FollowHelper(begin, activity) || TakeCall(begin, activity)) return false;
     }
-    AddOwn(begin, end, activity);
+    if (activity.state == State::kRunning) {
+      Add(begin, end, {.actor = thread_, .syscall = activity.syscall, .kind = Kind::kCpu});
+    } else {
+      AddOwn(begin, end, activity);
+    }
     cursor_ = begin;
     return true;
   });

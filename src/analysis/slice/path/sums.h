@@ -21,7 +21,7 @@ class Sums {
 
   Sums() { entries_.reserve(slots_.size() / 2 + 1); }
 
-  void Add(Owner owner, Nanos duration) { Of(owner) += duration; }
+  [[gnu::always_inline]] void Add(Owner owner, Nanos duration) { Of(owner) += duration; }
 
   // Valid until the next Drain.
   [[gnu::always_inline]] Nanos& Of(Owner owner) {

@@ -32,8 +32,9 @@ void Samples::Add(const Event& event, Id thread) {
 }
 
 std::span<const Sample> Samples::Between(Nanos begin, Nanos end) const {
+  if (samples_.empty() || samples_.back().end < begin) return {};
   const auto first = std::ranges::lower_bound(samples_, begin, {}, &Sample::end);
-  if (first == samples_.end() || first->end > end) return {};
+  if (first->end > end) return {};
   return {first, std::ranges::upper_bound(first, samples_.end(), end, {}, &Sample::end)};
 }
 

@@ -121,9 +121,9 @@ class Timeline {
     for (ptrdiff_t step = 1; spans_[high].start < time; step *= 2) {
       low = std::exchange(high, std::min(high + step, size - 1));
     }
-    while (high - low > 1) {
-      const ptrdiff_t middle = (low + high) / 2;
-      (spans_[middle].start < time ? low : high) = middle;
+    for (ptrdiff_t left = high - low; left > 1; left -= left / 2) {
+      const ptrdiff_t middle = low + left / 2;
+      low = __builtin_unpredictable(spans_[middle].start < time) ? middle : low;
     }
     return last_found_ = low;
   }
