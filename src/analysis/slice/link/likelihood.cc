@@ -52,7 +52,7 @@ struct Step {
 // Goes through a course in the order of time. Returns what an open one is waiting after, and since
 // when.
 template <typename Next, typename Visit>
-std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> legs, Next next,
+[[gnu::always_inline]] std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> legs, Next next,
                              Visit visit) {
   After after = kAfterRequest;
   const Intake* input = &course.request;
@@ -60,7 +60,7 @@ std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> l
   size_t calls = 0;
   uint32_t out = 0;  // A bit for each leg.
   const auto stage = [&] { return std::min<size_t>(calls, 7) * 2 + (out != 0); };
-  const auto take_answers = [&](Nanos until) {
+  const auto take_answers = [&](Nanos until) __attribute__((always_inline)) {
     for (uint32_t left = out; left != 0; left &= left - 1) {
       const Intake& answer = legs[std::countr_zero(left)]->answer;
       if (answer.time == 0 || answer.time > until) continue;
@@ -70,7 +70,7 @@ std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> l
       after = kAfterAnswer;
     }
   };
-  const auto issue = [&](const Issue& issued) {
+  const auto issue = [&](const Issue& issued) __attribute__((always_inline)) {
     take_answers(issued.time);
     next(stage(), issued.sort);
     Step step = {size_t{after} * 2 + (issued.sort == kOfClient)};
@@ -236,7 +236,7 @@ Cost Likelihood::Of(const Course& course, std::span<const Leg* const> legs) cons
   Cost cost = 0;
   const auto [after, since] = Walk(
       course, legs, [&](size_t stage, size_t step) { cost += costs_.next[stage][step]; },
-      [&](const Step& step) {
+      [&](const Step& step) __attribute__((always_inline)) {
         const auto& costs = costs_.transitions[step.transition];
         // Of orders that are equally unusual, the nearest to first in, first out wins.
         const int slip = std::min(std::abs(step.slip), kFarthestSlip);
