@@ -79,3 +79,25 @@ So neither a short way with no job nor an upkeep with no walk can gain more than
 search for them from 9.3% to 2.0%, with the same digest. What is left is mostly the walk through other threads' spans behind queues and locks: an overloaded
 Python, with hundreds of threads at its interpreter's lock, costs 600 ns an event. Where streams overlap, assigning calls is about a quarter of the time. Offering a call to 4
 neighbours in place of 8 lost 3.6 points on `java_grpc_streams`.
+
+## Assigning calls, and inlining
+
+Frames, stacks, followed waits and the assignment of calls had made a stitcher 25 to 35% slower for each real event than f5fd572. We expected the loss in what every transfer
+records for long waits, but no function of `path/transfers.cc` has 1% of the samples. On the nginx workload of `lab.bench` the assignment had 19%. The rest of the profile is flat.
+
+Runs on different CPUs varied by 70%. So the builds ran at the same time on one CPU (`taskset`), where they meet the same noise; two copies of one build then differed by 0.5% at most.
+Each figure is one such run of `stitch-lab slice`, against the row above. Every digest stayed the same.
+
+| Change | nginx | redis | Simulated real fleet |
+|---|--:|--:|--:|
+| The search for requests near a call stops once all that remain had ended, or not begun | -5.0% | -2.7% | -1.8% |
+| A cut that changed nothing is not dealt again until another has | -1.8% | +1.0% | +0.6% |
+| No branch in a timeline's search, no switch for a running span, no call for an absent lock or stack (measured together) | -2.3% | -1.7% | +0.7% |
+| The walk of a course is inlined into the sum of its cost | -2.4% | -1.1% | -1.3% |
+| `-O3` and an inlining threshold of 1000, for the slicer alone | -1.6% | -1.6% | -2.1% |
+
+The first two rows ran on a busier machine, and their figures for redis and the fleet are probably noise. In one last run, all five together took nginx from 90.9 to 84.4 ns an event, redis from 71.3 to 68.5,
+the fleet from 64.7 to 61.1 and grpc from 159.7 to 155.7. That is a small part of what was lost.
+
+Three more were measured together, moved nothing by more than 2% either way, and were dropped: counting a hop's actors once for all its packed segments, inlining the making of
+segments, and fetching threads ahead in the upkeep. ThinLTO was not measured, since the machine's `llvm-ar` 14 cannot read what clang 19 writes.
