@@ -52,8 +52,9 @@ struct Step {
 // Goes through a course in the order of time. Returns what an open one is waiting after, and since
 // when.
 template <typename Next, typename Visit>
-[[gnu::always_inline]] std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> legs, Next next,
-                             Visit visit) {
+[[gnu::always_inline]] std::pair<After, Nanos> Walk(const Course& course,
+                                                    std::span<const Leg* const> legs, Next next,
+                                                    Visit visit) {
   After after = kAfterRequest;
   const Intake* input = &course.request;
   const Issue* output = nullptr;
