@@ -142,10 +142,10 @@ passed, failed every one of the eight.
 |---|---|
 | A root that ended in a window's last 20 ms was previewed in the next window, under an id that never became final | Mended in 6f01991. The same seed then passed |
 | After a kill and a short split, `crowd` previewed 750 callees of open requests as requests | Mended in the same commit. That round has shown no provisional request since |
-| After the upgrade from 0.1.0, 585 requests differed from `--input`, to the end of the run. Nearly all had lost a lock's address, and none of those sealed before had | The conversion of checkpoints skipped what slicers had learnt about futexes. Open |
+| After the upgrade from 0.1.0, 585 requests differed from `--input`, to the end of the run. Nearly all had lost a lock's address, and none of those sealed before had | The conversion of checkpoints skipped what slicers had learnt about futexes. Mended in 62c6d60; the same seed then passed, with 90 s of load |
 | With `--memory 64M` and the overflow file in use, resident sets peaked at 84 to 101 MB. In samples, at most 43 MB was anonymous | Open |
 | With the first of these mended, a new cluster's first window was previewed with 117 requests where 114 were made. No host was late | Nothing has been learnt yet about who calls whom, and the wait at a window's edge had covered that. Open |
-| A final verdict about a range before any results quoted the oldest result's time, which moved | The same mistake as under "The repeat on the last commit". Open |
+| A final verdict about a range before any results quoted the oldest result's time, which moved | The same mistake as under "The repeat on the last commit". Mended in ae7c209; the same seed then passed, with 90 s of load |
 
 No event was lost or counted twice, and no final answer changed. Four hosts that died 3 s apart held up the seal for 20.2 s after the last death, with a limit of 20.
 
