@@ -29,6 +29,11 @@ void Validate(const BatchHeader& header) {
   }
 }
 
+// The version is the seed, so that damage cannot pass one version off as the other.
+uint64_t Checksum(uint8_t version, std::string_view fields, std::string_view body) {
+  return HashBytes(body, HashBytes(fields, version == kOldestVersion ? 0 : version));
+}
+
 std::string Assemble(const BatchHeader& header, uint8_t version, std::string_view body) {
   Validate(header);
   WireWriter fields;
@@ -46,7 +51,7 @@ std::string Assemble(const BatchHeader& header, uint8_t version, std::string_vie
   WireWriter out;
   out.Raw(kBatchMagic);
   out.Fixed(version);
-  out.Fixed(HashBytes(body, HashBytes(fields.view())));
+  out.Fixed(Checksum(version, fields.view(), body));
   out.String(fields.view());
   out.Raw(body);
   if (out.size() > kMaxBatchBytes) throw Error("the batch is over {} bytes", kMaxBatchBytes);
@@ -61,7 +66,7 @@ std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   header.version = ReadVersion(in, kOldestVersion, kBatchVersion, "the batch");
   const auto checksum = in.Fixed<uint64_t>();
   WireReader fields(in.String());
-  if (checksum != HashBytes(in.rest(), HashBytes(fields.rest()))) {
+  if (checksum != Checksum(header.version, fields.rest(), in.rest())) {
     throw Error("the batch is damaged: its checksum is wrong");
   }
   const auto ticks = [&] {

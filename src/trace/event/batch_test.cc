@@ -147,9 +147,11 @@ TEST(Batch, ChecksumsOfNeighbouringRunsDiffer) {
 TEST(Batch, AnyDamageIsRefused) {
   const std::string bytes = EncodeBatch(RandomBatch(1, 50, 5));
   for (size_t at = 0; at < bytes.size(); ++at) {
-    std::string flipped = bytes;
-    flipped[at] ^= 0x10;
-    EXPECT_THROW(ReadBatchHeader(flipped), Error) << at;
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string flipped = bytes;
+      flipped[at] ^= static_cast<char>(1 << bit);
+      EXPECT_THROW(ReadBatchHeader(flipped), Error) << at;
+    }
     EXPECT_THROW(ReadBatchHeader(bytes.substr(0, at)), Error) << at;
   }
 }
