@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/graph/fields.h"
 #include "analysis/join/keys.h"
 
 namespace stitch {
@@ -27,6 +28,12 @@ class Service {
 }  // namespace
 
 bool Topology::ExpectsCaller(const Hop& hop) const {
+  // With nothing learned yet, a hop that ends with its window may have a caller in the next.
+  constexpr Nanos kEdge = 20 * kMillisecond;
+  if (recent_.empty() && older_.empty()) {
+    const Nanos end = WrappingSum(hop.end, hop.clock_offset);
+    return end % kWindowLength >= kWindowLength - kEdge;
+  }
   const Service service(hop);
   return Has(service.Called()) && (!Has(service.Entered()) || Has(service.CalledByClient()));
 }
