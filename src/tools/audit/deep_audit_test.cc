@@ -151,7 +151,7 @@ std::string WithMalformedQuietEvents(std::string batch) {
   constexpr size_t kChecksumAt = 4;
   batch.pop_back();
   WireReader in(std::string_view(batch).substr(kChecksumAt + sizeof(uint64_t)));
-  const uint64_t seed = HashBytes(in.String());
+  const uint64_t seed = HashBytes(in.String(), kBatchVersion);
   const uint64_t checksum = HashBytes(in.rest(), seed);
   std::memcpy(batch.data() + kChecksumAt, &checksum, sizeof checksum);
   return batch;
