@@ -40,7 +40,7 @@ Four four-core stitchers on VMs of their own took 12 simulated hosts (203 M even
 cut that drops unsynced writes, on one; a partition of one; a power cut on all four; a disk slowed to 20 operations a
 second; a one-way partition; a power cut on the only etcd member; and the destruction of one. Afterwards `audit`, `windows` and `requests`
 from each survivor equalled `--input` byte for byte, and so did all 113,472 sightings of final windows on the way.
-That is one run (913cc6b). [Performance](../docs/performance.md#separate-machines) has the loss of a stitcher under heavy load.
+That is one run (913cc6b). [Its figures](first-release-performance.md#separate-machines) has the loss of a stitcher under heavy load.
 
 ## The first release's runs
 

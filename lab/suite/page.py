@@ -2,7 +2,6 @@
 
 import os
 import re
-import subprocess
 import textwrap
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -63,12 +62,9 @@ def _verdicts(results: Results) -> str:
 
 
 def update_page(path: Path, results: Results, seeds: list[int]) -> None:
-    commit = subprocess.check_output(
-        ["git", "rev-parse", "--short", "HEAD"], cwd=path.parent, text=True
-    )
     parts = [
         f"That is {len(results)} runs of {len(totals_by_scenario(results))} scenarios, with seeds "
-        f"{', '.join(map(str, seeds))}, at commit {commit.strip()}, on {os.cpu_count()} CPUs.",
+        f"{', '.join(map(str, seeds))}, on {os.cpu_count()} CPUs.",
         "## Targets",
         format_table(target_rows(results)),
         "## Graphs",
