@@ -215,3 +215,9 @@ are medians with 90% intervals, from an idle 32-vCPU AMD EPYC VM (913cc6b). No e
 Such VMs differ by more than the intervals show: on another, nearly the same collector cost nginx 580 to 650 ns an event, 0.25 to 0.31 of
 perf's, and 12 to 13% of its throughput.
 The payments column includes reading three large binaries' symbols once in each two-second round.
+
+## Version 0.2.0 on a quiet machine
+
+On the crowded machine, saturated nginx seemed to pay 12% more CPU by default and 7.5% with `--kernel-only`, against 8.8% for 0.1.0. We hoped that was noise. On an idle 8-core VM (fce34c8) the figures are
+23.6%, 14.9% and 14.3%. So the crowd had hidden half of the cost. Dropping the entry hook shows only for an untraced neighbour, whose loss is 0.74 of the old one. For a traced server, what
+this version adds besides framing (the hook on `tcp_probe`, the samples' timer, the bookkeeping of sleeps) seems to use up that gain; those were not timed apart. Reading HTTP/1 then adds nine points.

@@ -165,3 +165,12 @@ Each removed or changed assertion since 0.1.0 was read, and the doubtful ones we
 | `History.FindsHalfASecondEvenInALongHistory` | A rise of 10 ms became one of 200, and the shortest history went | 25 ms is no longer found, and 50 is. It now has 50, and that history again |
 | The grader of verdicts | A sole incident need no longer have 90% of the rise, so the benchmarks checked no share | The fleet's truth now gives a share of 1 |
 | `Why.KeepsAQueueThatTheLockDoesNotAccountFor` | Two of three workloads were eased | The old ones fail, by the new rule that a quarter of a pool's wait brings its backlog with it |
+
+### The repeat on the last code of 0.2.0
+
+Seed 1602 at fce34c8, one round on each of 14 idle machines of eight cores. `replay`, `one_disk`, `live`, `overload`, `tls`, `lists`, `clocks`, `hosts`, `churn`, `previews` and `upgrade` passed.
+`crowd` failed `memory_is_bounded`, as expected. We had allowed too little time for `cap` and `power`, which were stopped before their verdicts. So the mend for a new cluster's first window
+(hold back a root in a window's last 20 ms while nothing is known of who calls whom) has a unit test, and the round that found it has not confirmed it.
+
+The grader of graphs was changed too. A server logs a hop as it replies, so the calls of a hop that hangs had no true parent, and counted as wrong proven links. They are now left unjudged. The checker
+pointed out that this also excuses a true root that is put under a hung hop; that is still so.
