@@ -49,9 +49,12 @@ sanitize: build-asan/build.ninja
 	ninja -C build-asan -j$(JOBS)
 	ctest --test-dir build-asan -j$(JOBS) --output-on-failure
 
-# Many of these start clusters and traced servers, so a file gets eight cores.
+# Many of these start clusters and traced servers, so a file gets eight cores. The scenarios of
+# accuracy share out all the cores among themselves, and so run alone.
 e2e: all
-	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests
+	/usr/bin/python3 -m pytest -rs tests/test_accuracy.py
+	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests \
+		--ignore tests/test_accuracy.py
 
 lint: build/build.ninja
 	ninja -C build -j$(JOBS)

@@ -38,3 +38,9 @@ Poisson's law leaves about one in 30,000.
 A simulation repeats exactly, but any change to the product deals its dice anew. Playing the scripted scenarios with
 40 other seeds (`STITCH_SEED`) showed a collector that was left knowing only drained stitchers in 2 of them. The
 fuzzers do not repeat even with `-seed`, unless addresses are not randomised. They get long runs outside CI instead.
+
+## Test files side by side
+
+To keep the gate short, 0.2.0 ran four test files at once. `server_speaks_first` then failed once in two runs, with 98.7% of graphs exact: MariaDB took 25 to 58 ms to get to a client's goodbye, and past 10 ms a message with
+no reply counts as a hop. The scenarios already divide all cores among themselves, so we had probably starved them. Eight seeds on their own were all exact. That file now runs alone, as it did before.
+The weakness is real on a starved host, and stands in the manual's limits. A framer for MySQL's protocol would remove it.
