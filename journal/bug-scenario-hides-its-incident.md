@@ -9,3 +9,5 @@ Found by the suite, which counted it as a miss of `why`.
 **Cost.** None.
 
 **Test.** The scenario, in `make suite`.
+
+**An independent check** ran both forms and agreed. By the clients' own log, the old one had a median of 215 ms before the incident and 218 ms in it, and p99 went from 275 to 281 ms. No right answer could have passed it. The new one keeps the grader, the lock and the streams (35 at once, against 32), and gave the lock 100%. It was still marked as expected to fail, so a miss would have gone unseen: `test_a_lock_behind_http2_is_named` now has no mark.

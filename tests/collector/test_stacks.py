@@ -1,5 +1,6 @@
 """Samples of stacks, and the names that people know a process by."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -33,12 +34,12 @@ int main(void) {
 SPINNING = 8
 
 
-def samples(trace, inside=None, outside=None):
+def samples(trace, inside=None, leave_out=lambda frames: False):
     """Counts of (innermost own function, whether asleep, reason), of stacks with that frame."""
     found = Counter()
     for event in trace.find(type="sample"):
         frames = event["object"]["label"].splitlines() if event["object"] else []
-        if (inside and inside not in frames) or outside in frames:
+        if (inside and inside not in frames) or leave_out(frames):
             continue
         own = next((frame for frame in frames if not frame.startswith("~")), None)
         found[own, event["op"] == "sleep", event["bits"]] += 1
@@ -264,6 +265,12 @@ func Copy(data []byte) {
 """
 
 
+def is_gos_monitor(frames):
+    """It may wake in step with the samples. The program's work on such a stack is a fault."""
+    works = any(re.search("^[^~]|memmove|sha256", frame) for frame in frames)
+    return "~runtime.mstart" in frames and not works
+
+
 @pytest.mark.parametrize("toolchain", ["debian", "current"])
 def test_stripped_go_is_named_through_leaves_and_inlined_calls(record, tmp_path, toolchain):
     source = tmp_path / "shop"
@@ -273,8 +280,7 @@ def test_stripped_go_is_named_through_leaves_and_inlined_calls(record, tmp_path,
     (source / "cart/cart.go").write_text(CART)
     command = [go_compiler(toolchain), "build", "-ldflags=-s -w", "-o", "shop"]
     subprocess.run(command, cwd=source, check=True)
-    # The runtime's monitor thread may wake in step with the samples.
-    found = samples(record("--", source / "shop").finish(), outside="~runtime.mstart")
+    found = samples(record("--", source / "shop").finish(), leave_out=is_gos_monitor)
     on_cpu = Counter()
     for (function, asleep, _), count in found.items():
         on_cpu[function] += 0 if asleep else count

@@ -29,7 +29,6 @@ def test_graphs_are_exact(name, tmp_path):
 @pytest.mark.parametrize(
     "name",
     [
-        "lock_behind_http2",
         "pages_come_from_disk",
         "puma_workers_linger",
         "go_throttled",
@@ -39,6 +38,11 @@ def test_graphs_are_exact(name, tmp_path):
 def test_cause_is_named(name, tmp_path):
     verdict = Job(name, SEED, tmp_path / name).run().verdict
     expect(verdict.right, verdict.detail)
+
+
+def test_a_lock_behind_http2_is_named(tmp_path):
+    verdict = Job("lock_behind_http2", SEED, tmp_path / "run").run().verdict
+    assert verdict.right, verdict.detail
 
 
 @known_bug("p99 is off the clients' in some runs, if each connection has a new process")
