@@ -409,5 +409,19 @@ TEST(Scenario, ThirtyTwoStitchersAgreeWithOne) {
        [](Rig&, Checker& checker) { checker.Conclude(); });
 }
 
+TEST(Extent, IsDesertedByTheLastCollectorButNotByAReplay) {
+  const NodeOptions node{.silence_limit = 20 * kSecond};
+  Play({.duration = 3 * kSecond, .replay = true, .node = node}, [](Rig& rig, Checker& checker) {
+    const auto deserted = [&] { return rig.Reader(*rig.AnyReady()).GetExtent().deserted; };
+    checker.Conclude();
+    EXPECT_FALSE(deserted());
+    rig.OpenAndDie("last");
+    rig.world.RunFor(2 * kSecond);
+    EXPECT_FALSE(deserted());
+    rig.world.RunFor(40 * kSecond);
+    EXPECT_TRUE(deserted());
+  });
+}
+
 }  // namespace
 }  // namespace stitch::trials

@@ -12,6 +12,9 @@
 
 namespace stitch {
 
+// A window tells of at most so many open hops for each endpoint, and of as many unread requests.
+inline constexpr size_t kMostOpenHops = 512;
+
 // A connection that a host called on, and the address by which it knew the other end.
 struct Dialled {
   uint64_t connection = 0;

@@ -219,6 +219,7 @@ class Admission {
     pb::Departure past = past_.at(stream.stream());
     if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
     state_.set_roster_revision(state_.roster_revision() + 1);
+    state_.set_collected(!request.refuse_sealed());
     pb::Tenure& tenure = *state_.add_roster();
     tenure.set_id(state_.roster_revision());
     tenure.set_stream(stream.stream());

@@ -476,6 +476,32 @@ TEST(Why, NamesAHungEndpointWithFewOfTheRequests) {
   }
 }
 
+TEST(Why, NamesSeveralHungRequestsThatMoveNoPercentile) {
+  const auto why = [](const Route& route, int hung, double length, Nanos slowest = 0) {
+    FakeResults results;
+    results.Add(Calls(route, 300), 0, 20 + length);
+    if (slowest > 0) results.Add(Calls(route, 0.5, slowest), 0, 15 + length);
+    return results.AddHang("gateway", hung, 20, 20 + length, route).Why();
+  };
+  for (const Route& route : {kRead, Route()}) {
+    for (const double length : {15, 300}) {
+      const Json hang = why(route, 8, length);
+      EXPECT_EQ(hang["state"], "hang") << length;
+      EXPECT_THAT(hang["verdict"], ContainsRegex("^8 requests have hung .* waiting on a lock"));
+    }
+    EXPECT_EQ(why(route, 2, 15)["state"], "calm");
+    EXPECT_EQ(why(route, 8, 15, 3 * kSecond)["state"], "calm") << "some always take seconds";
+  }
+}
+
+TEST(Why, SaysThatMoreMayHangThanHostsTellOf) {
+  const auto verdict = [](int hung) {
+    return FakeResults().Add(kCalm, 0, 30).AddHang("gateway", hung, 30, 35).Why()["verdict"];
+  };
+  EXPECT_THAT(verdict(511), ContainsRegex("^511 requests have hung"));
+  EXPECT_THAT(verdict(512), ContainsRegex("^at least 512 requests have hung"));
+}
+
 TEST(Why, NamesAQuietEndpointThatHangs) {
   FakeResults results;
   results.Add(Calls(kPay, 0.6), 0, 20).Add(Calls(kRead, 150), 0, 40);
@@ -640,6 +666,16 @@ TEST(Why, TellsAnOutageFromALateHost) {
   EXPECT_FALSE(why.contains("stopped"));
 }
 
+TEST(Why, CallsNoEntryTierDownOfWhichItSeesOnlyAPart) {
+  FakeResults results;
+  results.Add(kCalm, 0, 40).extent.windows.end += 30 * kSecond / kWindowLength;
+  results.extent.graphs_from = results.extent.windows.end;
+  EXPECT_THAT(results.Why({{"tier", "ledger"}})["verdict"],
+              ContainsRegex("^No request through ledger has .* at gateway .* one of them is down"));
+  EXPECT_THAT(results.Why({{"tier", "gateway"}})["verdict"],
+              ContainsRegex("^No request has .* at gateway .* it is down"));
+}
+
 TEST(Why, CallsThePresentNotCalmFromOldResults) {
   FakeResults results;
   const Nanos now = StartOf(results.Add(kCalm, 0, 40).extent.windows.end) + 30 * kSecond;
@@ -652,6 +688,21 @@ TEST(Why, CallsThePresentNotCalmFromOldResults) {
     EXPECT_TRUE(present.contains("unheard_since_ns"));
   }
   EXPECT_EQ(why({{"range", "-50s..-35s"}})["state"], "calm");
+}
+
+TEST(Why, CallsThePresentNotCalmOnceEveryCollectorIsGone) {
+  FakeResults results;
+  const Nanos end = StartOf(results.Add(kCalm, 0, 40).extent.windows.end);
+  const auto why = [&](Nanos later, std::map<std::string, std::string> parameters = {}) {
+    return Json::parse(AnswerWhy(results, {"why", std::move(parameters)}, end + later).lines);
+  };
+  results.extent.live = false;
+  EXPECT_EQ(why(30 * kSecond)["state"], "calm") << "as after a replay";
+  results.extent.deserted = true;
+  EXPECT_EQ(why(kSecond)["state"], "calm");
+  EXPECT_EQ(why(30 * kSecond)["state"], "too_little_data");
+  EXPECT_THAT(why(30 * kSecond)["verdict"], HasSubstr("(but there is no result since "));
+  EXPECT_EQ(why(30 * kSecond, {{"range", "-50s..now"}})["state"], "calm");
 }
 
 TEST(Why, TakesNoJobsEndAndNoNewProxyForAnOutage) {

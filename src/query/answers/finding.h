@@ -31,7 +31,7 @@ struct Finding {
   std::optional<Silence> silence;         // Unless its requests hang.
   std::vector<Silence> other_outages;
   std::optional<Window> unseen_since;  // Its entry tier has been silent, and a host there late.
-  std::string_view host;               // If only requests that pass through there were asked about.
+  std::string_view through;            // The host or tier, if only its requests were asked about.
   std::optional<Window> stale_since;   // The end of the results, if hosts should have gone on.
   std::optional<Window> lost_before;   // The results of a possible calm are lost.
   uint64_t lost_events = 0;

@@ -20,6 +20,8 @@ namespace {
 constexpr std::array<size_t, 2> kHangsTried = {64, 6};  // Of tiers, and of endpoints.
 constexpr size_t kMostOthers = 3;  // Beyond these, each further entry tier has one.
 constexpr size_t kNamesListed = 20;
+constexpr uint64_t kSeveralHung = 5;
+constexpr Nanos kPlainHang = 5 * kSecond;
 constexpr double kTail = 99.9;
 constexpr Window kBriefWindows = 2 * kSecond / kWindowLength;
 constexpr Window kGoneWindows = 10 * kSecond / kWindowLength;  // A cause may pause for less.
@@ -54,7 +56,7 @@ bool IsBlip(const Finding& finding) {
 // Of two findings that count a tier's hung requests, one may have only long polls at its
 // percentile.
 bool GoesBefore(const Finding& hang, const Finding& other) {
-  if (!other.about.test.is_rise()) return true;
+  if (!other.about.test.is_rise() || (other.live && other.about.ended)) return true;
   if (other.verdict.hang.requests > 0 && other.about.traffic.entry == hang.about.traffic.entry &&
       other.verdict.explains_hang() != hang.verdict.explains_hang())
     return hang.verdict.explains_hang();
@@ -410,7 +412,24 @@ std::vector<Finding> Inquiry::Hangs() {
     hang.about.rank = RankOf(hang.about);
     hang.about.of_hang = true;
   }
+  if (std::ranges::none_of(hangs, &Finding::rose)) {
+    if (const auto few = std::ranges::find_if(hangs, std::bind_front(&Inquiry::IsPlainHang, this));
+        few != hangs.end()) {
+      *few = Examine(few->about, 100);
+      few->about.test = {RiseTest::Result::kRise};
+      few->about.rank = RankOf(few->about);
+    }
+  }
   return hangs;
+}
+
+// Too few of even their endpoint's requests hang to move its percentile, but they are several, and
+// nothing usual takes nearly as long.
+bool Inquiry::IsPlainHang(const Finding& finding) {
+  const Hang& hang = finding.verdict.hang;
+  if (hang.requests < kSeveralHung || hang.mean_age < kPlainHang) return false;
+  const Histogram usual = Read(finding.about.baseline, finding.about.traffic).profile.latencies;
+  return usual.Count() >= kLeastRequests && hang.mean_age >= kFarLonger * usual.Percentile(100);
 }
 
 // No request has entered at this tier, but its callers' tier has fallen silent, and may only be

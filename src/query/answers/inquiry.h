@@ -31,6 +31,7 @@ class Inquiry {
   WindowRange End() const;                // Where a hang would show.
   std::vector<HangStart> OpenAtTheEnd();  // Those that the question allows.
   std::vector<Finding> Hangs();
+  bool IsPlainHang(const Finding& finding);
   std::optional<Finding> HangOfCallees(const Traffic& traffic, Window start);
   void AddTheRest(std::vector<Suspicion> rises, const std::vector<Finding>& hangs,
                   Finding& finding);

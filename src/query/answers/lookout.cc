@@ -21,9 +21,8 @@ constexpr double kMissedRequests = 50;  // That would have come in a silence.
 constexpr Window kSilenceSpan = 64;     // So one is told for up to 85 minutes.
 constexpr Window kLastMoment = kSecond / kWindowLength;
 constexpr double kDyingAway = 0.1;  // A fall in level.
-// A quiet endpoint's few requests are baseline enough for a hang that lasts so many times as long.
+// A quiet endpoint's few requests are baseline enough for a hang that lasts far longer.
 constexpr uint64_t kFewestBeforeAHang = 5;
-constexpr Nanos kFarLonger = 10;
 constexpr Window kLongestSpan = 32768;
 constexpr Window kLull = kMinuteWindows / 12;  // A rise has ended once it has been calm so long.
 

@@ -15,6 +15,8 @@
 namespace stitch {
 
 inline constexpr Window kMinuteWindows = 60 * kSecond / kWindowLength;
+// A hang that lasts so many times as long as the slowest usual request needs little other evidence.
+inline constexpr Nanos kFarLonger = 10;
 
 // A question for `why`. Its periods have results, and do not overlap.
 struct Asked {

@@ -70,7 +70,7 @@ WindowRange Kept(WindowRange range, const Extent& extent, std::string& note) {
 bool AsksPastTheResults(const Parameters& parameters, const Extent& extent) {
   const WindowRange until_now{0, WindowOf(parameters.now())};
   const auto [begin, end] = extent.windows;
-  return extent.live && begin < end && end + 2 * kLateWindows < until_now.end &&
+  return begin < end && end + 2 * kLateWindows < until_now.end &&
          end + kLateWindows < parameters.Range("range", until_now).value_or(until_now).end;
 }
 
@@ -78,7 +78,7 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
                         std::string& note) {
   const WindowRange range =
       Kept(parameters.Range("range", extent.windows).value_or(extent.windows), extent, note);
-  if (AsksPastTheResults(parameters, extent)) {
+  if (extent.live && AsksPastTheResults(parameters, extent)) {
     AddNote(note, fmt::format("There is no result since {}, so later requests are missing.",
                               TimeText(StartOf(extent.windows.end))));
   }

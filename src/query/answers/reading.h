@@ -27,7 +27,8 @@ inline constexpr Window kLateWindows = 5 * kSecond / kWindowLength;
 // sentence to `note` if a part has, or was sealed without a host.
 WindowRange Kept(WindowRange range, const Extent& extent, std::string& note);
 
-// Whether all hosts have fallen silent, or the stitchers behind, before the end of "range".
+// Whether the results end well before "range" does. If hosts should have gone on, all have fallen
+// silent, or the stitchers behind.
 bool AsksPastTheResults(const Parameters& parameters, const Extent& extent);
 
 // The same as Kept for "range", or else all results. It also notes what has yet to come.

@@ -37,6 +37,7 @@ struct Extent {
   bool expired = false;     // Windows before `windows.begin` were deleted.
   bool live = false;        // A stream is open, so the latest minute is the default range.
   bool draining = false;    // Some events are not settled yet, even if every stream has ended.
+  bool deserted = false;    // Collectors were sending, and all have ended or been given up.
   std::vector<Absence> absences;
   Window upgraded_at = 0;  // Earlier windows may have been sliced by another release.
 };

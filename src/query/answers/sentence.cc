@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "analysis/explain/frames.h"
+#include "analysis/graph/host_window.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -298,12 +299,17 @@ std::string RiseText(const Finding& finding) {
   return text;
 }
 
+// The entry tier may well go on serving others.
+bool IsOfAPart(const Finding& finding) {
+  return !finding.through.empty() && finding.through != finding.silence->entry;
+}
+
 std::string SilenceText(const Finding& finding) {
   const auto& endpoint = finding.about.traffic.endpoint;
   const bool of_it = endpoint && !finding.about.test.is_rise();
   return fmt::format("request{}{} has {} at {} since {}",
                      of_it ? " to " + EndpointText(*endpoint) : "",
-                     finding.host.empty() ? "" : fmt::format(" through {}", finding.host),
+                     IsOfAPart(finding) ? fmt::format(" through {}", finding.through) : "",
                      finding.silence->unseen ? "been seen" : "finished", finding.silence->entry,
                      TimeText(StartOf(finding.silence->since)));
 }
@@ -374,7 +380,8 @@ std::string HangText(const Finding& finding) {
   const Hang& hang = finding.verdict.hang;
   const auto& endpoint = finding.about.traffic.endpoint;
   const bool one = hang.requests == 1;
-  return fmt::format("{} {}{} {} hung for {}{} and not finished", CountText(hang.requests),
+  return fmt::format("{}{} {}{} {} hung for {}{} and not finished",
+                     hang.requests >= kMostOpenHops ? "at least " : "", CountText(hang.requests),
                      one ? "request" : "requests", endpoint ? " to " + EndpointText(*endpoint) : "",
                      one ? "has" : "have", one ? "" : "up to ", DurationText(hang.longest));
 }
@@ -455,8 +462,9 @@ std::string Sentence(const Finding& finding) {
     if (!parts.empty()) parts[0].insert(0, "earlier, ");
     parts.insert(
         parts.begin(),
-        fmt::format("No {}, after {} a second: it is down, out of reach or no longer traced",
-                    SilenceText(finding), Count(finding.silence->per_second)));
+        fmt::format("No {}, after {} a second: {} is down, out of reach or no longer traced",
+                    SilenceText(finding), Count(finding.silence->per_second),
+                    IsOfAPart(finding) ? "one of them" : "it"));
   }
   const std::string text =
       parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));

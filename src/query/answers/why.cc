@@ -297,10 +297,13 @@ Page AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   }
   Inquiry inquiry(picks ? selected : results, extent, asked);
   Finding finding = inquiry.Find();
-  finding.host = asked.host;
+  finding.through = asked.host.empty() ? asked.tier : asked.host;
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
     finding.lost_before = known_from;
-  if (!asked.of_the_past && AsksPastTheResults(parameters, extent))
+  // With no collector left, the last incident is worth telling, but a calm says nothing of now.
+  const bool should_go_on =
+      extent.live || (extent.deserted && !asked.range && StateOf(finding) == "calm");
+  if (!asked.of_the_past && should_go_on && AsksPastTheResults(parameters, extent))
     finding.stale_since = extent.windows.end;
   if (picks && finding.verdict.hang.requests == 0)
     AddNote(note, selected.Note(finding.about.range, finding.about.baseline));

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <span>
 
+#include "analysis/graph/host_window.h"
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/framing/replies.h"
 #include "analysis/slice/framing/socket.h"
@@ -50,6 +52,25 @@ const Thread* WorkerInReply(Host& host, const OpenHop& hop) {
   return job != nullptr && HopOf(host, *job) == &hop ? writer : nullptr;
 }
 
+// Long polls are the oldest, and must not crowd out another endpoint's hang. Where many endpoints
+// hang, each keeps fewer.
+std::vector<Stuck> OldestOfEachEndpoint(std::span<const Stuck> by_age) {
+  constexpr size_t kMostOfAll = 4 * kMostOpenHops;
+  absl::flat_hash_map<std::pair<uint16_t, uint64_t>, size_t> seen;
+  std::vector<std::pair<size_t, size_t>> ranked;  // Within its endpoint, and among all.
+  for (size_t i = 0; i < by_age.size(); ++i) {
+    const size_t rank = seen[{by_age[i].hop->server.port, by_age[i].hop->route}]++;
+    if (rank < kMostOpenHops) ranked.emplace_back(rank, i);
+  }
+  std::ranges::sort(ranked);
+  ranked.resize(std::min(ranked.size(), kMostOfAll));
+  std::ranges::sort(ranked, {}, &std::pair<size_t, size_t>::second);
+  std::vector<Stuck> kept;
+  kept.reserve(ranked.size());
+  for (const auto& [rank, i] : ranked) kept.push_back(by_age[i]);
+  return kept;
+}
+
 }  // namespace
 
 bool IsAwaited(Host& host, const OpenHop& hop) {
@@ -65,7 +86,6 @@ std::vector<Stuck> FindStuckHops(Host& host) {
   });
   if (stuck.empty()) return stuck;
   std::ranges::sort(stuck, {}, [](const Stuck& entry) { return entry.hop->self.serial; });
-  stuck.resize(std::min(stuck.size(), kMaxStuck));
 
   absl::flat_hash_map<const OpenHop*, const Thread*> known;
   absl::flat_hash_map<Id, Workers> pools;
@@ -104,7 +124,7 @@ std::vector<Stuck> FindStuckHops(Host& host) {
     entry.queued = pool.dealt >= pool.busy.size();
     entry.worker = pool.busy[pool.dealt++ % pool.busy.size()];
   }
-  return stuck;
+  return OldestOfEachEndpoint(stuck);
 }
 
 }  // namespace stitch::slice

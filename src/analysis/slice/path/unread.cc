@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/graph/host_window.h"
 #include "analysis/slice/gaps.h"
 #include "analysis/slice/path/stuck.h"
 #include "trace/event/endpoint.h"
@@ -105,7 +106,7 @@ std::vector<Unread> FindUnreadRequests(Host& host) {
   std::ranges::sort(unread, {}, [](const Unread& one) {
     return std::pair(one.object->socket.arrivals[0].time, one.object->id);
   });
-  unread.resize(std::min(unread.size(), kMaxStuck));
+  unread.resize(std::min(unread.size(), kMostOpenHops));
   Servers servers;
   for (const Unread& one : unread) servers[KeyOf(*one.object)];
   FindReaders(host, servers);

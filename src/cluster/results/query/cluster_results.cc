@@ -26,6 +26,7 @@ Extent ExtentOf(const Gatherer& gatherer) {
                 .live = std::ranges::any_of(gatherer.home().hosts(), [](const auto& host) {
                   return host.complete_before() != kEndOfTime;
                 })};
+  extent.deserted = !extent.live && gatherer.home().collected();
   extent.draining = gatherer.home().data_before() > extent.final_before ||
                     (extent.final_before != 0 && !sealed.drained());
   const Window end = std::max(extent.final_before, EndOfPending(provisional));

@@ -301,6 +301,7 @@ void Holder::Survey(const wire::SurveyRequest& request, const Network::Respond& 
     if (context_.view.CutOff()) throw Error("{}", kCutOff);
     *survey.mutable_provisional() = context_.catalogs.provisional;
     survey.set_data_before(Front::Of(context_.view).data_before);
+    survey.set_collected(context_.view.state().collected());
     for (const std::string& address : LiveAddresses(context_.view.state(), false)) {
       survey.add_live_addresses(address);
     }

@@ -1,0 +1,36 @@
+#include "analysis/graph/host_window.h"
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+// Opens so many requests to each endpoint in turn, and counts those that the last window tells of.
+std::vector<size_t> Told(const std::vector<size_t>& opened) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  for (size_t i = 0; i < opened.size(); ++i) {
+    const Id route = trace.Named(ObjectKind::kEndpoint, std::to_string(i));
+    for (size_t request = 0; request < opened[i]; ++request) {
+      const Id client = trace.Inbound();
+      trace.Receive(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
+      trace.Add({.thread = loop, .object = client, .position = route, .type = Type::kNote});
+    }
+  }
+  const Sliced sliced = trace.Block(loop, Op::kPoll).At(2 * kSecond / kUnit).Slice();
+  std::vector<size_t> told(opened.size());
+  for (const Hop& hop : sliced.open_hops)
+    told[std::stoi(std::string(hop.route.name))] += hop.end == sliced.open_hops.back().end;
+  return told;
+}
+
+TEST(StuckTest, LongPollsLeaveRoomForAnotherEndpointsHang) {
+  EXPECT_EQ(Told({1500, 30}), (std::vector<size_t>{kMostOpenHops, 30}));
+}
+
+TEST(StuckTest, ManyEndpointsShareABoundedReport) {
+  EXPECT_EQ(Told({600, 600, 600, 600, 600, 48}),
+            (std::vector<size_t>{400, 400, 400, 400, 400, 48}));
+}
+
+}  // namespace
+}  // namespace stitch
