@@ -28,6 +28,14 @@ void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, Absences&
   Add(tenure, windows, absences);
 }
 
+// Whether the cluster has been put back to a time before it knew the tenure's stream. An earlier
+// tenure that has lost its copies may get them back, and otherwise makes an absence of its own.
+bool WasForgotten(const pb::Tenure& tenure, const pb::ControlState& state) {
+  return tenure.follows_loss() && tenure.start().progress() == 0 &&
+         std::ranges::find(state.roster(), tenure.stream(), &pb::Tenure::stream)->id() ==
+             tenure.id();
+}
+
 Window PresentAgain(const wire::Absence& absence, const pb::ControlState& state) {
   Window first = absence.windows().end();
   Window end = first;
@@ -82,9 +90,7 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
     if (tenure.ending() != pb::NOT_ENDED && tenure.ending() != pb::CLOSED && !noted(false)) {
       Begin(tenure, sealed_before, now, absences);
     }
-    // The cluster has been put back to a time before it knew this stream.
-    if (tenure.follows_loss() && tenure.start().progress() == 0 &&
-        sealed_before < tenure.first_window() && !noted(true)) {
+    if (sealed_before < tenure.first_window() && WasForgotten(tenure, state) && !noted(true)) {
       Add(tenure, {sealed_before, tenure.first_window()}, absences);
     }
   }

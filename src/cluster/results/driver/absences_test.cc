@@ -79,6 +79,18 @@ TEST_F(Absences, ComeBeforeAStreamThatARestoredClusterHasForgotten) {
   EXPECT_EQ(Absent(1), std::pair(40L, 50L));
 }
 
+TEST_F(Absences, SpareWhatADiskHasHandedBack) {
+  Seal(15);
+  Add("a", 10, pb::COPIES_LOST, 0).add_missing(1);
+  Add("a", 30, pb::NOT_ENDED).set_follows_loss(true);
+  Seal(16);
+  state_.mutable_roster(0)->clear_missing();
+  state_.mutable_roster(0)->mutable_end()->set_progress(StartOf(30));
+  Seal(50);
+  ASSERT_EQ(catalog_.absences_size(), 1);
+  EXPECT_EQ(Absent(0), std::pair(30L, 30L));
+}
+
 TEST_F(Absences, CoverTheOpenWindowsOfAStreamThatWasDestroyed) {
   Seal(15);
   Add("a", 10, pb::COPIES_LOST, 20).set_destroyed_events(1);
