@@ -74,3 +74,14 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="StitchMissesEtcd", instance="b"}', value: 1}]
+  # One stitcher is slow to answer, and later none answers, though they serve.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_ready{job="s", instance="a"}', values: 1x20}
+      - {series: 'stitch_answering{job="s", instance="a"}', values: 1x9 0x10}
+      - {series: 'stitch_answering{job="s", instance="b"}', values: 0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="StitchDoesNotAnswer"}', value: 1}]

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import yaml
 
-from tests.known.cluster import Cluster, cut
+from tests.known.cluster import ETCD_PORT, RPC_PORT, Cluster, cut
 from tests.known.readers.rig import Load, Prometheus, web
 from tests.known.script import ROOT, STITCH, err, kill, log, run, until, verdict, write
 
@@ -48,6 +48,17 @@ def behave(**settings):
 
 def resume(process):
     return lambda: process.send_signal(signal.SIGCONT) or True
+
+
+def cut_from_etcd():
+    rule = f"meta skgid {RPC_PORT + 2} tcp dport {ETCD_PORT} drop"
+    run(
+        "nft", f"table inet etcd {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}"
+    )
+
+
+def mend_links():
+    return run("nft", "flush", "ruleset")
 
 
 def kill_a_collector():
@@ -115,10 +126,11 @@ check(
 check(kill_a_collector, "LosesEvents")
 etcd = cluster.etcd[0]
 check(lambda: etcd.send_signal(signal.SIGSTOP), "EtcdFails", ends=resume(etcd))
-check(lambda: cut(2), "NotReady", ends=lambda: run("nft", "flush", "ruleset"))
+check(cut_from_etcd, "MissesEtcd", ends=mend_links)
+check(lambda: cut(2), "NotReady", ends=mend_links)
 check(lambda: collector.send_signal(signal.SIGSTOP), "HostLags")
 check(lambda: None, "HostGivenUp", ends=resume(collector))
-check(lose_two_disks, "ShortOfCopies")
+check(lose_two_disks, "ShortOfCopies", "DoesNotAnswer")
 check(force_out, "AuditFails")
 start_alone(820)
 time.sleep(20)
