@@ -184,7 +184,8 @@ TEST(Drains, ADiskThatWasForcedOutAndIsFoundHandsOverItsResults) {
 }
 
 // Both stitchers of a running stream die and are forced out, while another host holds up the seal.
-void ForceOutAPair(Rig& rig, Checker& checker) {
+// Returns when they died.
+Nanos ForceOutAPair(Rig& rig, Checker& checker) {
   checker.Watch(4 * kSecond);
   rig.hosts[0].lag = 1000 * kSecond;
   checker.Watch(8 * kSecond);
@@ -196,6 +197,7 @@ void ForceOutAPair(Rig& rig, Checker& checker) {
                                                                  : void(other = i);
   }
   for (const size_t i : pair) rig.servers[i].machine.Kill();
+  const Nanos died = rig.now();
   rig.world.RunFor(5 * kSecond);
   for (const size_t i : pair) {
     EXPECT_EQ(Drain(rig, other, i, true).status(), pb::AdminReply::STARTED);
@@ -206,12 +208,13 @@ void ForceOutAPair(Rig& rig, Checker& checker) {
     rig.servers[i].gone = false;
     rig.servers[i].draining = true;
   }
+  return died;
 }
 
 TEST(ForcedOut, ADiskThatIsFoundBeforeTheSealPassesLosesNoEvent) {
   for (uint64_t seed = 1; seed <= 2; ++seed) {
     Play({.seed = seed, .nodes = 5, .duration = 40 * kSecond}, [](Rig& rig, Checker& checker) {
-      ForceOutAPair(rig, checker);
+      const Nanos cut = ForceOutAPair(rig, checker);
       const Extent extent = rig.Reader(*rig.AnyReady()).GetExtent();
       EXPECT_LT(rig.now() - StartOf(extent.windows.end), 5 * kSecond) << "fresh answers go on";
       const Rig::Server& home = *rig.AnyReady();
@@ -228,6 +231,10 @@ TEST(ForcedOut, ADiskThatIsFoundBeforeTheSealPassesLosesNoEvent) {
       rig.hosts[0].lag = 0;
       checker.retirement = true;
       checker.Conclude();
+      for (const Extent last = rig.Reader(*rig.AnyReady()).GetExtent();
+           const Absence& absence : last.absences) {
+        EXPECT_GE(StartOf(absence.windows.begin), cut - kSecond) << absence.host;
+      }
     });
   }
 }
@@ -245,6 +252,31 @@ TEST(ForcedOut, ADiskThatIsNotFoundHoldsUpTheSealNoLongerThanTheLateHost) {
     EXPECT_THAT(extent.absences,
                 ::testing::Contains(::testing::Field(&Absence::host, rig.hosts[1].name())));
   });
+}
+
+// Some pairs have both copies of a part of the residue that the join would go on from.
+TEST(TwoDown, LeaveFreshAnswersToTheFewHostsThatGoOn) {
+  for (size_t pair = 0; pair < 10; ++pair) {
+    Play({.nodes = 5, .duration = 25 * kSecond}, [&](Rig& rig, Checker& checker) {
+      checker.Watch(10 * kSecond);
+      const size_t first = pair % 5;
+      const std::array down{&rig.servers[first], &rig.servers[(first + 1 + pair / 5) % 5]};
+      const std::array ids{down[0]->node().Status().answered_by(),
+                           down[1]->node().Status().answered_by()};
+      const auto spared = std::ranges::find_if(rig.hosts, [&](const Rig::Host& host) {
+        const pb::Tenure tenure = *rig.chronicle.LatestOf(host.batches[0].header.stream);
+        return !Serves(tenure, ids[0]) || !Serves(tenure, ids[1]);
+      });
+      for (Rig::Host& host : rig.hosts) host.lag = &host == &*spared ? 0 : 1000 * kSecond;
+      for (Rig::Server* server : down) server->machine.Kill();
+      rig.world.RunFor(15 * kSecond);
+      const Extent extent = rig.Reader(*rig.AnyReady()).GetExtent();
+      EXPECT_LT(rig.now() - StartOf(extent.windows.end), 4 * kSecond) << pair;
+      for (Rig::Server* server : down) server->machine.Restart();
+      for (Rig::Host& host : rig.hosts) host.lag = 0;
+      checker.Conclude();
+    });
+  }
 }
 
 TEST(Repairing, IsTrueFromTheMomentThatADiskIsGone) {

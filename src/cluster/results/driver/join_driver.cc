@@ -113,8 +113,9 @@ void CopyLacks(const wire::Stretch& from, WindowRange windows, wire::Stretch& to
 
 void Setbacks::Note(const JoinDriver& driver, Nanos steady) {
   if (!driver.failure()) return;
-  const auto [timed_out, contradicted_before, cramped, residue_gone] = *driver.failure();
+  const auto [timed_out, contradicted_before, cramped, stranded, residue_gone] = *driver.failure();
   cramped_ |= cramped;
+  stranded_ = stranded;
   timeouts_ += timed_out;
   not_before_ = steady + (kRetryDelay << std::min(++failures_, kMostDoublings + 1));
   if (contradicted_before == 0) return;
@@ -472,10 +473,15 @@ void JoinDriver::FindResidues() {
     if (missing == 0) return Load(residues);
     if (sealed_before < position_.next) {
       Fail("no live node holds a part of the residue that it starts from");
+      failure_->stranded = true;
       if (inventory.silent.empty()) failure_->residue_gone = start_.id();
       return;
     }
-    if (!LostForGood(inventory)) return Fail("no live node holds a part of the seal's residue");
+    if (!LostForGood(inventory)) {
+      Fail("no live node holds a part of the seal's residue");
+      failure_->stranded = true;
+      return;
+    }
     Log("every copy of {} parts of the seal's residue is gone: the requests that were open at {} s "
         "will be incomplete, and the audit will not balance",
         missing, StartOf(position_.next) / kSecond);

@@ -32,7 +32,7 @@ class Setbacks {
   // A step has succeeded.
   void Clear() {
     failures_ = timeouts_ = 0;
-    cramped_ = false;
+    cramped_ = stranded_ = false;
   }
 
   bool any() const { return failures_ > 0; }
@@ -43,12 +43,15 @@ class Setbacks {
   Window trust_from() const { return trust_from_; }
   // Whether the last driver had too few partitions for the hops that wait.
   bool cramped() const { return cramped_; }
+  // Whether it could not start, since no node in reach had its residue.
+  bool stranded() const { return stranded_; }
 
  private:
   int failures_ = 0;  // In a row, like the next.
   int timeouts_ = 0;
   Nanos not_before_ = 0;
   bool cramped_ = false;
+  bool stranded_ = false;
   Window trust_from_ = 0;
   Window distrusted_ = 0;  // How many windows the last contradiction cost.
 };
@@ -107,6 +110,7 @@ class JoinDriver : public std::enable_shared_from_this<JoinDriver> {
     // The end of the windows among which late records contradicted a draft, or 0.
     Window contradicted_before = 0;
     bool cramped = false;
+    bool stranded = false;
     uint64_t residue_gone = 0;  // The era of the pending stretch whose residue no node has, or 0.
   };
   const std::optional<Failure>& failure() const { return failure_; }

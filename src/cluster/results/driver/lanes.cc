@@ -123,7 +123,7 @@ void Lanes::Lead(const Front& front, const Sealing& sealing) {
   std::optional<Goal> goal = pacer_.Next(front, from, clock);
   if (!goal) return;
   const Window newest = goal->reach - kSkewWindows - 1;
-  if (newest > from.next && pacer_.FarBehind(front, from.next, clock)) {
+  if (newest > from.next && pacer_.FarBehind(front, from.next, clock, lead_.setbacks.stranded())) {
     if (lead_.driver && !lead_.driver->Idle()) return;
     Log("the join is behind, and leaves {} windows for later", newest - from.next);
     Start(lead_, newest, true);

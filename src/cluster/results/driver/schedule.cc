@@ -87,9 +87,10 @@ std::optional<Goal> Pacer::Next(const Front& front, const JoinDriver::Position& 
   return Goal{.reach = due, .live = live};
 }
 
-bool Pacer::FarBehind(const Front& front, Window next, Window clock) const {
+bool Pacer::FarBehind(const Front& front, Window next, Window clock, bool stranded) const {
   const Sample* then = Before(kAWhile);
-  return then != nullptr && then->majority - next > kMostBehind && Live(front, clock);
+  return then != nullptr && (stranded ? then->lead : then->majority) - next > kMostBehind &&
+         Live(front, clock);
 }
 
 const Pacer::Sample* Pacer::Before(Nanos age) const {

@@ -34,7 +34,8 @@ class Pacer {
   std::optional<Goal> Next(const Front& front, const JoinDriver::Position& from,
                            Window clock) const;
   // Whether live windows from `next` on have been due for so long that newer ones should go first.
-  bool FarBehind(const Front& front, Window next, Window clock) const;
+  // That goes by most hosts, or by any for a join that is `stranded` and so can never catch up.
+  bool FarBehind(const Front& front, Window next, Window clock, bool stranded = false) const;
   bool Live(const Front& front, Window clock) const;
 
  private:
