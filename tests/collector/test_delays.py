@@ -13,6 +13,7 @@ from lab.cluster import wait_until
 
 HELD_BACK, CLOSED_WINDOW, CONGESTED, SENT, ROUND_TRIP, RETRANSMITTED, LISTEN_QUEUE_FULL = range(7)
 MS = 10**6
+SO_SNDBUFFORCE = 32
 
 
 def delays(trace, end=None):
@@ -85,6 +86,34 @@ def test_a_closed_sockets_bytes_are_followed_until_they_leave_or_are_refused(rec
         time.sleep(1)
     kind, last = delays(recorder.trace, recorder.trace.sockets(port)[1])[-1]
     assert kind == SENT and last["time"] > resumed
+
+
+@pytest.mark.parametrize("ending", ["close", "shutdown", "refusal"])
+def test_their_time_is_known_though_the_socket_is_gone_at_once(record, ending):
+    size, reads = 300_000, {}
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 4 * size)
+        for _ in range(8):
+            client, server = connect(listener)
+            port = client.getsockname()[1]
+            server.sendall(bytes(size))
+            server.shutdown(socket.SHUT_WR) if ending == "shutdown" else server.close()
+            time.sleep(0.03)
+            began = time.monotonic_ns()
+            if ending != "refusal":
+                client.recv(size, socket.MSG_WAITALL)
+            client.close()
+            reads[port] = began, time.monotonic_ns()
+            server.close()
+            # One of these takes the memory of that socket.
+            others = [end for _ in range(10) for end in connect(listener)]
+            time.sleep(0.12)
+            for other in others:
+                other.close()
+    for port, (began, ended) in reads.items():
+        kind, last = delays(recorder.trace, recorder.trace.sockets(port)[1])[-1]
+        assert kind == SENT
+        assert began - MS < last["time"] - 1000 * last.get("value", 0) < ended + 10 * MS
 
 
 def test_a_full_listen_queue_and_the_retransmission_that_it_causes_are_reported(record):

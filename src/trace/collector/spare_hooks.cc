@@ -9,7 +9,7 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kCalm = 5 * kSecond;
-// Only a sweep finds that a closed socket has been reset.
+// Only a sweep finds that a socket was reset before it was closed.
 constexpr Nanos kSweepPeriod = 100 * kMillisecond;
 
 void Detach(bpf_link*& link) { bpf_link__destroy(std::exchange(link, nullptr)); }

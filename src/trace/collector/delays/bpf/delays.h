@@ -95,15 +95,15 @@ __noinline int is_still_sending(u64 sk, u32 id) {
   return true;
 }
 
-// Frees the socket's slot, and says when its last bytes left. Of a socket that is gone, only the
-// earliest such time is known.
-__noinline int end_unsent(u64 sk) {
+// Frees the socket's slot, and says when its last bytes left, or that they are `refused` just now.
+// Of a socket that is gone, only the earliest such time is known.
+__noinline int end_unsent(u64 sk, u32 refused) {
   volatile struct unsent* slot = unsent_of(sk);
   u32 id = slot->id;
   u64 seen = slot->seen;
   if (__sync_val_compare_and_swap(&slot->sk, sk, 0) != sk) return 0;
   u64 sent = is_still_sending(sk, id) ? TCP(sk, tcp_wstamp_ns) : seen;
-  emit_delay(id, DELAY_SENT, micros_since(sent), true);
+  emit_delay(id, DELAY_SENT, refused ? 0 : micros_since(sent), true);
   return 0;
 }
 
@@ -121,7 +121,7 @@ __noinline int note_unsent(u64 sk, u32 id) {
   u32 end = TCP(sk, write_seq);
   u32 next = TCP(sk, snd_nxt);
   bool sent = (s32)(end - next) <= 0;
-  if (sent || slot->id != id) end_unsent(sk);
+  if (sent || slot->id != id) end_unsent(sk, false);
   if (sent) return 0;
   u64 time = bpf_ktime_get_ns();
   u32 now = time >> UNSENT_CLAIM_BITS;
@@ -172,7 +172,7 @@ static __always_inline bool has_unsent_slot(u64 sk) {
 }
 
 static __always_inline void note_if_sent(volatile struct unsent* slot, u64 sk) {
-  if ((s32)(TCP(sk, snd_nxt) - slot->end) >= 0) end_unsent(sk);
+  if ((s32)(TCP(sk, snd_nxt) - slot->end) >= 0) end_unsent(sk, false);
 }
 
 // After the event for a call that succeeded on the TCP socket `sk`. `fd` is its first argument.
@@ -198,6 +198,19 @@ int on_acknowledgement(u64* arguments) {
   return 0;
 }
 
+// That tracepoint is silent once either end has closed. The last acknowledgement then changes the
+// socket's state, and its memory may have a new user before any sweep.
+SEC("tp_btf/inet_sock_set_state")
+int on_tcp_state(u64* arguments) {
+  u64 sk = address_of((void*)arguments[0]);
+  if (!has_unsent_slot(sk)) return 0;
+  note_if_sent(unsent_of(sk), sk);
+  if ((int)arguments[2] == TCP_CLOSE && socket_inode(sk) == 0 &&
+      is_still_sending(sk, unsent_of(sk)->id))
+    end_unsent(sk, true);
+  return 0;
+}
+
 static long sweep_slot(u64 index, u32* waiting) {
   barrier_var(index);
   volatile struct unsent* slot = &unsent_slots[index & ((1 << DELAY_SLOT_BITS) - 1)];
@@ -205,7 +218,7 @@ static long sweep_slot(u64 index, u32* waiting) {
   if (!sk) return 0;
   note_if_sent(slot, sk);
   bool reset = socket_inode(sk) == 0 && READ(sock, sk, __sk_common.skc_state) == TCP_CLOSE;
-  if (reset || !is_still_sending(sk, slot->id)) end_unsent(sk);
+  if (reset || !is_still_sending(sk, slot->id)) end_unsent(sk, false);
   if (slot->sk == sk) slot->seen = bpf_ktime_get_ns();
   *waiting |= slot->sk != 0;
   return 0;
