@@ -129,6 +129,33 @@ def test_card_numbers_are_in_no_batch_spool_or_result(record, tmp_path, named):
     }
 
 
+NAMED_BY_INPUT = f"""
+import ctypes, multiprocessing, os, socket, subprocess, sys
+def job(user):
+    ctypes.CDLL(None).prctl(15, b"pdf " + user)
+    os.getppid()
+way, user = sys.argv[1], b"{NAME}"
+pool = multiprocessing.Pool(1) if way == "pipe" else None
+link = socket.socket(type=socket.SOCK_DGRAM if way == "udp" else socket.SOCK_STREAM)
+link.bind(("127.0.0.1", 0))
+link.connect(link.getsockname())
+link.send(user)
+user = link.recv(99)
+if way == "exec":
+    subprocess.run(["perl", "-e", '$0 = "pdf $ARGV[0]"; getppid', user])
+else:
+    pool.apply(job, [user]) if pool else job(user)
+"""
+
+
+@pytest.mark.parametrize("way", ["pipe", "udp", "exec"])
+def test_no_other_input_names_a_thread(record, way):
+    trace = record("--", sys.executable, "-c", NAMED_BY_INPUT, way).finish()
+    names = {thread["name"] for thread in trace.of("thread") if thread["traced"]}
+    assert not [name for name in names if NAME in name]
+    assert ("pdf *" in names) == (way != "udp")
+
+
 def test_a_recording_belongs_to_the_user_of_sudo(record):
     recorder = record("--", "true", wrapper=["env", "SUDO_UID=1234", "SUDO_GID=567"])
     recorder.finish()

@@ -299,9 +299,19 @@ static __always_inline void enter_plain_call(struct task_struct* task, struct th
   emit_call(thread, &event, 0, define_thread(task, thread));
 }
 
+__noinline int is_udp_object(u64 address) {
+  const struct object* object = find_object(address, 0);
+  return object && object->udp;
+}
+
 static __always_inline void note_input(struct thread* thread, u8 op, const struct target* target,
                                        u32 bytes) {
-  if (op != OP_READ || !bytes || !target->id || target->kind > KIND_UNIX) return;
+  if (op != OP_READ || !bytes || !target->id) return;
+  if (target->kind > KIND_UNIX) {
+    if (target->within != 0 || target->kind == KIND_EVENTFD) return;
+    thread->was_told = true;
+    if (target->kind != KIND_OTHER || !is_udp_object(target->address)) return;
+  }
   thread->has_input = true;
   struct object* process = find_process(bpf_get_current_task());
   if (process) process->has_input = true;

@@ -163,6 +163,8 @@ int on_fork(u64* arguments) {
   __builtin_memcpy(child->kept_name, parent->kept_name, sizeof(child->kept_name));
   child->name_in_doubt = parent->name_in_doubt;
   child->after_input = parent->after_input || process_has_input(parent_task);
+  const struct object* process = find_process(address_of(parent_task));
+  child->of_server = parent->of_server || (process && process->has_input);
   struct event_record event = {.thread = parent->id, .object = child->id, .type = EV_FORK};
   emit(&event, define_thread(parent_task, parent) && define_thread(child_task, child));
   return 0;
@@ -181,6 +183,7 @@ int on_exec(u64* arguments) {
   thread->process = process_id(address_of(task));
   thread->kept_name[0] = thread->has_input = thread->was_named = 0;
   thread->after_input = thread->name_in_doubt = false;
+  thread->was_told = thread->of_server;
   thread->epoch = 0;
   emit_for(task, thread, EV_EXEC);
   return 0;
@@ -205,7 +208,7 @@ int on_rename(u64* arguments) {
   thread->was_named = true;
   if (!thread->has_input && (is_new || !had_input)) {
     thread->kept_name[0] = 0;
-    thread->name_in_doubt = forked && (had_input || thread->after_input);
+    thread->name_in_doubt = thread->was_told || (forked && (had_input || thread->after_input));
   } else if (!thread->kept_name[0]) {
     BPF_CORE_READ_STR_INTO(&thread->kept_name, task, comm);
   }
