@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -238,3 +239,25 @@ def test_pipelined_postgres(record, starved):
         assert sum(len(end.having(edge, op)) for end in ends) == 21
     assert sum(end.statuses()["client_error"] for end in ends) == 1
     assert all(end.all[0].bits == CONTROL and end.all[-1].bits & GOODBYE for end in ends)
+
+
+@pytest.mark.parametrize("written", [0, 10, 39, 40])
+def test_a_shutdown_is_a_close_while_a_reply_is_owed(record, written):
+    reply = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"
+    with record() as recorder, connected() as (client, server):
+        client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        server.recv(99)
+        server.sendall(reply[:written])
+        server.shutdown(socket.SHUT_WR)
+        port = client.getsockname()[1]
+    closes = recorder.trace.find(type="exit", op="close", object=recorder.trace.sockets(port)[1])
+    assert len(closes) == (1 if written == len(reply) else 2)
+
+
+def test_an_unknown_protocol_is_told_to_be_no_tls(record):
+    with record() as recorder, connected() as (client, server):
+        for source, sink in 2 * [(client, server), (server, client)]:
+            source.sendall(b"q" * 300)
+            sink.recv(999)
+    for end in Frames.of_only_connection(recorder.trace):
+        assert [(frame.bits, frame.framing) for frame in end.all] == [(0, "unknown")]

@@ -11,7 +11,7 @@
 
 namespace stitch::slice {
 
-inline constexpr uint8_t kCheckpointVersion = 7;
+inline constexpr uint8_t kCheckpointVersion = 8;
 
 // Stream is WireWriter or WireReader.
 template <typename Stream>

@@ -37,6 +37,9 @@ inline Exchange* ExchangeOfReply(Socket& socket, const Event& frame) {
   const auto next = std::ranges::find(socket.exchanges, false, &Exchange::replying);
   return next != socket.exchanges.end() ? next : nullptr;
 }
+inline OpenReply& ReplyOf(Socket& socket, Exchange& exchange) {
+  return exchange.stream != 0 ? exchange.reply : socket.reply;
+}
 // Frames are missing, so nothing more will be known of those that are open.
 void DropExchanges(Host& host, Object& object);
 

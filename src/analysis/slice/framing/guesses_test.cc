@@ -53,6 +53,37 @@ TEST_F(Guesses, ARequestThatItsServerHangsUpOnHasFailed) {
            [&] { EXPECT_EQ(sliced.hops[1].status, Status::kFailed); });
 }
 
+// A process that has given the connection to another makes the same calls.
+TEST_F(Guesses, SoHasTheFirstOfAConnectionThatIsClosedUnread) {
+  trace.At(0).Arrive(client).At(300'000).Call(loop, Op::kClose, client);
+  const std::vector<Nanos> durations = DurationsUpTo(2 * kSeconds);
+  KnownBug("a first request that is closed on unread is not listed",
+           [&] { EXPECT_THAT(durations, ElementsAre(300'000)); });
+}
+
+TEST_F(Guesses, AndOneThatIsRefusedBeforeItIsRead) {
+  trace.At(0).Arrive(client).At(150'000).Write(loop, client);
+  trace.Read(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
+  trace.At(151'000).Read(loop, client, 0).Call(loop, Op::kClose, client);
+  const Sliced sliced = trace.At(2 * kSeconds).Slice();
+  KnownBug("a reply that precedes the read of its request is missed",
+           [&] { EXPECT_FALSE(sliced.hops.at(0).flags & kHopNoReply); });
+}
+
+TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
+  const auto requests = [](bool told) {
+    Trace plain;
+    const Id thread = plain.Thread("server"), socket = plain.Inbound();
+    plain.At(0).Receive(thread, socket, 300).At(10).Write(thread, socket, 900);
+    if (told) plain.Frame(thread, Framing::kUnknown, 0);
+    plain.At(20).Receive(thread, socket, 80).At(30).Write(thread, socket, 900);
+    return std::ranges::count(plain.At(kSeconds).Slice().hops, 0, &Hop::flags);
+  };
+  EXPECT_EQ(requests(true), 2);
+  const auto untold = requests(false);
+  KnownBug("with no byte read, plain requests pass for a handshake", [&] { EXPECT_EQ(untold, 2); });
+}
+
 TEST_F(Guesses, AHangUpAfterASlowRefusalHasFailed) {
   const Id refused = trace.Unconnected();
   trace.At(0).Receive(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);

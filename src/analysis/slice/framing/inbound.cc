@@ -103,6 +103,32 @@ bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
          !(hop.flags & kHopUnsplit) && host.jobs.Find(hop.job)->children.empty();
 }
 
+// Whether bytes wait unread that can only be a request, and their client for its reply.
+bool HoldsRequest(const Host& host, const Socket& socket) {
+  // Goodbyes are shorter than any request, and with TLS so are alerts.
+  const int32_t least = socket.records ? 86 : 16;
+  return !socket.arrivals.empty() && HasFrames(host, socket) && socket.framer == Framer::kTurns &&
+         socket.exchanges.empty() && !socket.mid_request && socket.finished == 0 &&
+         socket.replied <= socket.arrivals[0].time &&
+         host.now - socket.arrivals[0].time >= kAtOnce &&
+         Ahead(socket.arrivals.back().end, socket.read) >= least;
+}
+
+// The thread closes a connection on a request that nobody has read, which has failed.
+void DropUnread(Host& host, Thread& thread, Object& object) {
+  Socket& socket = object.socket;
+  const auto roles = std::pair(thread.link.reads_requests, thread.link.juggles);
+  OpenHop& hop = OpenHopOn(host, thread, object, socket.read, socket.arrivals[0].time);
+  std::tie(thread.link.reads_requests, thread.link.juggles) = roles;
+  hop.request_size = socket.arrivals.back().end - socket.read;
+  hop.request = Request::kWhole;
+  hop.status = Status::kFailed;
+  hop.last_read = host.now;
+  host.jobs.Find(hop.job)->events += std::exchange(socket.events, {});
+  socket.arrivals.clear();
+  CloseHop(host, hop);
+}
+
 }  // namespace
 
 bool HadAnswerSince(const Host& host, const Job& job, Nanos since) {
@@ -253,7 +279,8 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     if (hop == nullptr || (hop->process != thread.info.process && socket.passed == 0)) return;
     if (PassesOn(host, thread, socket, *hop)) return;
     if (hop->serving || !socket.records) NoteFarewell(socket, *hop);
-    if (BreaksOffReply(host, thread, socket, *hop) && !MayHaveGivenUp(host, thread, socket, *hop))
+    const auto by_server = [&] { return !MayHaveGivenUp(host, thread, socket, *hop); };
+    if (hop->streaming && BreaksOffReply(host, thread, socket, *hop, by_server()) && by_server())
       hop->status = Status::kFailed;
     // A reply goes on until its last byte has left.
     if (!hop->serving && IsSending(host, object)) return HangUp(host, *hop);
@@ -261,8 +288,7 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
     if (hop->request < Request::kPartial &&
         (IsRemainder(host, socket, *hop) || WasGoodbye(host, socket, *hop)))
       return Discard(host, *hop);
-    if (IsSurelyOwedAReply(*hop) && !MayHaveGivenUp(host, thread, socket, *hop))
-      hop->status = Status::kFailed;
+    if (IsSurelyOwedAReply(*hop) && by_server()) hop->status = Status::kFailed;
     if (thread.link.replies && !thread.link.reads_requests && thread.syscall != SYS_exit_group) {
       // For a pool's worker, closing names the request as a reply does, unless it is only tidying.
       if (Job* job = host.jobs.Find(thread.work.job)) Extend(*job, Rule::kNoMark);
@@ -274,6 +300,8 @@ void CloseInbound(Host& host, Thread& thread, Object& object) {
   };
   hang_up(socket.hop);
   std::ranges::for_each(socket.waiting, hang_up);
+  if (object.closed && HoldsRequest(host, socket) && !MayHaveShared(host, thread, socket.replied))
+    DropUnread(host, thread, object);
   if (!ByMessage(socket)) return;
   for (const Exchange& exchange : socket.exchanges) hang_up(exchange.hop);
 }

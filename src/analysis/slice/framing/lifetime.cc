@@ -81,7 +81,7 @@ void TakeRequest(Host& host, Thread& thread, Socket& socket, OpenHop& hop) {
 
 void HangUp(Host& host, OpenHop& hop) {
   hop.streaming = false;
-  if (!hop.serving) return;
+  if (!hop.serving || hop.hung_up != 0) return;
   host.processes[hop.process].link.abandoned = hop.hung_up = host.now;
   host.jobs.Find(hop.job)->link.ticket = 0;
 }

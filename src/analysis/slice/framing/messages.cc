@@ -159,11 +159,13 @@ bool IsBeingWritten(Host& host, const Object& object) {
 void ReadRequestFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   Socket& socket = object.socket;
   const bool begins = frame.flags & kFrameBegins;
+  socket.mid_request = !(frame.flags & kFrameEnds);
   Exchange* exchange = begins ? nullptr : ExchangeOfRequest(socket, frame);
   OpenHop* hop = begins                ? &BeginRequest(host, thread, object, frame)
                  : exchange != nullptr ? host.hops.Find(exchange->hop)
                                        : nullptr;
   if ((frame.flags & kFrameReset) && exchange != nullptr) {
+    if (hop != nullptr) BreaksOffReply(host, thread, socket, *hop, false);
     RemoveExchange(socket, *exchange);
     if (hop != nullptr) HangUp(host, *hop);
     return;
@@ -196,10 +198,10 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (hop->request == Request::kExpected) hop->request = Request::kWhole;  // It was passed on.
   hop->streaming = !ends;
   if ((frame.flags & kFrameBegins) && !ends) {
-    BeginReply(host, socket, frame);
+    BeginReply(host, socket, *exchange, frame);
     host.processes[hop->process].replying = host.now;
   }
-  socket.reply.lulls |= frame.flags & kFrameMore;
+  if (!ends) ReplyOf(socket, *exchange).lulls |= frame.flags & kFrameMore;
   if (!ByMessage(socket)) {
     // The hop must not fall quiet between a frame inside TLS and its write.
     if ((frame.flags & kFrameInTls) && !hop->serving) hop->end = time;
@@ -227,6 +229,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
     if (!(frame.flags & kFrameReset)) return;
     OpenCall* call = host.calls.Find(exchange->call);
     RemoveExchange(socket, *exchange);
+    if (call != nullptr) call->unfinished = false;
     if (call != nullptr && call->call.end == 0)
       TakeAnswer(host, thread, socket, *call, DepartureOf(host, thread, frame));
     return;
@@ -266,7 +269,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
     exchange->overtaken = time;
   }
   exchange->replying = true;
-  if ((frame.flags & kFrameBegins) && !ends) BeginReply(host, socket, frame);
+  if ((frame.flags & kFrameBegins) && !ends) BeginReply(host, socket, *exchange, frame);
   if (exchange->overtaken != 0) {
     exchange->overtaken = std::max<Nanos>(time, 1);
     exchange->over = ends;
@@ -274,7 +277,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   }
   OpenCall* call = host.calls.Find(exchange->call);
   if (ends) RemoveExchange(socket, *exchange);
-  if (call != nullptr) call->unfinished = !ends && frame.value == 0 && socket.reply.delimited;
+  if (call != nullptr) call->unfinished = !ends && ReplyOf(socket, *exchange).delimited;
   if (call == nullptr || !ByMessage(socket)) return;
   // The rest of a long answer does not keep a call that its request has done with.
   if (call->call.answered && LiveJob(host, call->job) == nullptr &&

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/framing/exchanges.h"
 #include "analysis/slice/framing/handshake.h"
 #include "analysis/slice/framing/messages.h"
 #include "analysis/slice/framing/socket.h"
@@ -341,10 +342,11 @@ void CloseOutbound(Host& host, Thread& thread, Object& object) {
     MarkInput(host, thread, job, thread.entered);
     if (job.waiting == 0) AddInput(host, thread, job);
   };
-  const Socket& socket = object.socket;
-  // An answer that broke off, or stalled, has been awaited until now.
-  const bool awaited = socket.reply.delimited && (socket.finished != 0 || thread.link.timed_out);
-  for (const Exchange& exchange : socket.exchanges) {
+  Socket& socket = object.socket;
+  for (Exchange& exchange : socket.exchanges) {
+    // An answer that broke off, or stalled, has been awaited until now.
+    const bool awaited =
+        ReplyOf(socket, exchange).delimited && (socket.finished != 0 || thread.link.timed_out);
     OpenCall* call = host.calls.Find(exchange.call);
     if (call != nullptr && awaited && IsUnderWay(host, *call)) ResumeWait(host, *call);
     if (call != nullptr) call->unfinished = false;

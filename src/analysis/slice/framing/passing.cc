@@ -41,6 +41,12 @@ void NoteSharing(Host& host, const Thread& thread, Id child) {
   }
 }
 
+bool MayHaveShared(Host& host, const Thread& thread, Nanos since) {
+  if (thread.syscall == SYS_exit_group) return false;
+  const Process& process = host.processes[thread.info.process];
+  return std::max(process.sent_message, process.forked) >= since;
+}
+
 void NoteExec(Thread& thread) { thread.parent = 0; }
 
 bool PassesOn(Host& host, const Thread& thread, Socket& socket, OpenHop& hop) {
@@ -51,7 +57,7 @@ bool PassesOn(Host& host, const Thread& thread, Socket& socket, OpenHop& hop) {
     return false;
   }
   if (!(hop.serving || hop.streaming) || (hop.flags & kHopSetUp) || socket.finished != 0 ||
-      thread.syscall == SYS_exit_group)
+      thread.syscall == SYS_exit_group || thread.syscall == SYS_shutdown)
     return false;
   const Process& process = host.processes[hop.process];
   const bool sent = hop.serving && process.sent_message >= hop.read;

@@ -10,6 +10,8 @@ namespace stitch::slice {
 void NoteSharing(Host& host, const Thread& thread, Id child = 0);
 // It runs a new program, and few connections stay open through that.
 void NoteExec(Thread& thread);
+// Whether the thread, which closes a connection, may have given it to another process since then.
+bool MayHaveShared(Host& host, const Thread& thread, Nanos since);
 
 // Whether the thread, which closes the hop's connection, leaves the hop to another process.
 bool PassesOn(Host& host, const Thread& thread, Socket& socket, OpenHop& hop);

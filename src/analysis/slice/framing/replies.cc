@@ -1,5 +1,6 @@
 #include "analysis/slice/framing/replies.h"
 
+#include "analysis/slice/framing/exchanges.h"
 #include "analysis/slice/framing/inbound.h"
 #include "analysis/slice/framing/socket.h"
 #include "analysis/slice/link/claim.h"
@@ -16,6 +17,15 @@ constexpr Nanos kLongestLull = 2 * kSecond;
 
 bool IsOpenExchange(const Socket& socket, const OpenHop& hop) {
   return !socket.exchanges.empty() && socket.exchanges.back().hop == hop.self;
+}
+
+bool MayBeFeed(const OpenReply& reply) { return !reply.bounded && reply.lulls; }
+
+// Null for a stream that may idle on purpose for all that its head says, as gRPC's do.
+OpenReply* FindReply(Socket& socket, const OpenHop& hop) {
+  if (hop.stream == 0) return &socket.reply;
+  Exchange* exchange = FindExchange(socket, hop.stream);
+  return exchange != nullptr && exchange->reply.delimited ? &exchange->reply : nullptr;
 }
 
 // Whether the write that is being entered is known to hold only set-up, pings or the like.
@@ -72,22 +82,30 @@ void NoteAside(Host& host, Object& object, const Event& frame) {
   socket.reply = {.bounded = true, .delimited = true};
 }
 
-void BeginReply(const Host& host, Socket& socket, const Event& frame) {
+void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame) {
   const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
   const bool of_store = detail.framing == Framing::kPostgres || detail.framing == Framing::kRedis;
-  // A body that the kernel encrypts passes no probe.
-  const bool counted = detail.bounded && !(frame.flags & kFrameInTls);
-  socket.reply = {.bounded = detail.bounded || of_store,
-                  .position = socket.written,
-                  .flowed = host.now,
-                  .delimited = counted || detail.chunked || of_store};
+  // A body that the kernel encrypts passes no probe, but a stream has a last frame that does.
+  const bool counted = detail.bounded && (exchange.stream != 0 || !(frame.flags & kFrameInTls));
+  ReplyOf(socket, exchange) = {.bounded = detail.bounded || of_store,
+                               .position = socket.written,
+                               .flowed = host.now,
+                               .delimited = counted || detail.chunked || of_store};
 }
 
-bool BreaksOffReply(Host& host, Thread& thread, const Socket& socket, OpenHop& hop) {
-  if (!hop.streaming || hop.closed || hop.stream != 0 || !socket.reply.delimited ||
-      !HasFrames(host, socket))
+bool BreaksOffReply(Host& host, Thread& thread, Socket& socket, OpenHop& hop, bool by_server) {
+  if (!hop.streaming || hop.closed || !HasFrames(host, socket)) return false;
+  const OpenReply* reply = FindReply(socket, hop);
+  // Every stream has a last frame, but a feed's client may leave without it.
+  if (hop.stream == 0 ? !reply->delimited : !by_server && (reply == nullptr || MayBeFeed(*reply)))
     return false;
-  ClaimForReply(host, thread, hop);
+  if (hop.stream == 0 || (hop.handler == 0 && hop.writer == thread.id)) {
+    ClaimForReply(host, thread, hop);
+  } else {
+    // The thread tends all streams, and another owes this reply.
+    if (hop.handler != 0) hop.writer = hop.handler;
+    hop.end = host.now;
+  }
   StampReply(host, thread, hop);
   return true;
 }
@@ -95,7 +113,7 @@ bool BreaksOffReply(Host& host, Thread& thread, const Socket& socket, OpenHop& h
 void EndReplyByClose(Host& host, Thread& thread, const Socket& socket) {
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr || !hop->streaming || hop->closed || hop->process != thread.info.process ||
-      socket.finished != 0 || !HasFrames(host, socket))
+      socket.finished > hop->replied || !HasFrames(host, socket))
     return;
   ClaimForReply(host, thread, *hop);
   StampReply(host, thread, *hop);
@@ -105,13 +123,16 @@ Rest RestOfReply(Host& host, const OpenHop& hop) {
   host.processes[hop.process].replying = host.now;
   const Rest by_age = host.now - hop.replied < kLongestMessage ? Rest::kDue : Rest::kEndless;
   Object* object = host.objects.Find(hop.socket);
-  if (object == nullptr || hop.stream != 0) return by_age;
-  Socket& socket = object->socket;
-  OpenReply& reply = socket.reply;
+  OpenReply* const found = object != nullptr ? FindReply(object->socket, hop) : nullptr;
+  if (found == nullptr) return by_age;
+  const Socket& socket = object->socket;
+  OpenReply& reply = *found;
   if (!HasFrames(host, socket)) return ByMessage(socket) ? by_age : Rest::kUntold;
   if (reply.bounded) return Rest::kDue;
   if (socket.finished > hop.end && !ByMessage(socket)) return Rest::kUntold;
-  if (Ahead(socket.written, reply.position) >= kLeastFlow || IsHeldBack(host, hop)) {
+  // A stream's connection carries others' bytes too.
+  if (hop.stream == 0 &&
+      (Ahead(socket.written, reply.position) >= kLeastFlow || IsHeldBack(host, hop))) {
     reply.position = socket.written;
     reply.flowed = host.now;
   }
@@ -124,17 +145,16 @@ Rest RestOfReply(Host& host, const OpenHop& hop) {
 }
 
 bool IsStalled(Host& host, const OpenHop& hop) {
-  if (!hop.streaming || hop.closed || hop.stream != 0 || host.now - hop.end < kStall) return false;
-  const Object* object = host.objects.Find(hop.socket);
-  if (object == nullptr) return false;
-  const Socket& socket = object->socket;
-  return HasFrames(host, socket) && socket.finished == 0 && socket.reply.delimited &&
-         (socket.reply.bounded || !socket.reply.lulls) && !IsHeldBack(host, hop);
+  if (!hop.streaming || hop.closed || host.now - hop.end < kStall) return false;
+  Object* object = host.objects.Find(hop.socket);
+  const OpenReply* reply = object != nullptr ? FindReply(object->socket, hop) : nullptr;
+  return reply != nullptr && HasFrames(host, object->socket) && object->socket.finished == 0 &&
+         reply->delimited && !MayBeFeed(*reply) && !IsHeldBack(host, hop);
 }
 
 bool HangsInReply(Host& host, const OpenHop& hop) {
-  return IsStalled(host, hop) &&
-         (host.objects.Find(hop.socket)->socket.reply.bounded || CallOut(host, hop) != nullptr);
+  return IsStalled(host, hop) && (FindReply(host.objects.Find(hop.socket)->socket, hop)->bounded ||
+                                  CallOut(host, hop) != nullptr);
 }
 
 const OpenCall* CallOut(const Host& host, const OpenHop& hop) {

@@ -16,12 +16,14 @@ bool IsAside(const Host& host, Object& object, const OpenHop& hop);
 void NoteAside(Host& host, Object& object, const Event& frame);
 
 // At either end: a frame begins a reply, and does not end it.
-void BeginReply(const Host& host, Socket& socket, const Event& frame);
+void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame);
 
-// Whether the thread, which closes the connection, cuts a reply short. That has lasted until now.
-bool BreaksOffReply(Host& host, Thread& thread, const Socket& socket, OpenHop& hop);
+// Whether the thread, which closes the connection or reads that the stream is cancelled, cuts a
+// reply short. That has lasted until now. `by_server` says that its client has not left.
+bool BreaksOffReply(Host& host, Thread& thread, Socket& socket, OpenHop& hop, bool by_server);
 
-// The thread's close ends a reply whose client reads until then.
+// The thread's close ends a reply whose client reads until then. One that closed its own side
+// before the reply began has not left.
 void EndReplyByClose(Host& host, Thread& thread, const Socket& socket);
 
 enum class Rest : uint8_t {

@@ -60,6 +60,44 @@ TEST_F(FramedTurns, AReplyWithNoLengthLastsUntilTheCloseThatEndsIt) {
   EXPECT_THAT(Durations(), ElementsAre(kSeconds));
 }
 
+TEST_F(FramedTurns, AlsoIfItsClientHadClosedItsOwnSideBefore) {
+  Ask(kHttp).Arrive(client, 0);
+  WriteAt(10, kHttp, kFrameBegins);
+  trace.At(kSeconds).Add({0, loop, client, 0, 0, Type::kExit, Op::kClose, kEndsReply, SYS_close});
+  EXPECT_THAT(Durations(), ElementsAre(kSeconds));
+}
+
+TEST_F(FramedTurns, AHangUpByShutdownIsNotStretchedToTheClose) {
+  const Id channel = trace.Object(ObjectKind::kUnix);
+  Ask(kHttp).Add({0, loop, channel, 0, 9, Type::kExit, Op::kWrite, 0, SYS_sendmsg});
+  trace.At(20'000).Add({0, loop, client, 0, 0, Type::kExit, Op::kClose, 0, SYS_shutdown});
+  trace.At(50'000).Read(loop, client, 0).Call(loop, Op::kClose, client).At(kSeconds);
+  const Hop hop = trace.Slice().hops.at(0);
+  EXPECT_EQ(hop.status, Status::kFailed);
+  EXPECT_EQ(hop.end - hop.start, 20'000 * kUnit);
+}
+
+TEST_F(FramedTurns, ARequestThatIsClosedOnUnreadHasFailed) {
+  enum Unread { kRequest, kGoodbye, kRestOfUpload, kClientLeft, kPassedOn };
+  const Id channel = trace.Object(ObjectKind::kUnix);
+  for (const Unread unread : {kRequest, kGoodbye, kRestOfUpload, kClientLeft, kPassedOn}) {
+    const Id socket = trace.Inbound();
+    const Nanos at = unread * kSeconds;
+    trace.At(at).Receive(loop, socket);
+    trace.Frame(loop, kHttp, unread == kRestOfUpload ? kFrameBegins : kWhole);
+    trace.Write(loop, socket).Frame(loop, kHttp, kWhole);
+    trace.At(at + 1'000).Arrive(socket, unread == kGoodbye ? 5 : 100);
+    if (unread == kClientLeft) trace.Arrive(socket, 0);
+    if (unread == kPassedOn)
+      trace.Add({0, loop, channel, 0, 9, Type::kExit, Op::kWrite, 0, SYS_sendmsg});
+    trace.At(at + 301'000).Call(loop, Op::kClose, socket);
+  }
+  const Sliced sliced = trace.At(9 * kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 6);
+  EXPECT_EQ(sliced.hops[1].status, Status::kFailed);
+  EXPECT_EQ(sliced.hops[1].end - sliced.hops[1].start, 300'000 * kUnit);
+}
+
 TEST_F(FramedTurns, EarlyHintsDoNotBeginTheReply) {
   Ask(kHttp);
   WriteAt(10, kHttp, kFrameControl);

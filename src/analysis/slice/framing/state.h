@@ -29,6 +29,16 @@ enum class Framer : uint8_t {
   kPush,       // Nothing: neither end answers the other.
 };
 
+// A reply that frames have begun and not ended.
+struct OpenReply {
+  bool bounded = false;   // Its head or its protocol says that it will end.
+  bool lulls = false;     // It has come as events do, and not as a download does.
+  uint32_t position = 0;  // How far it had come when it last `flowed`.
+  Nanos flowed = 0;
+  bool delimited = false;  // A frame will end it, unless it is broken off.
+  Nanos excuse = 0;        // The start of the one call during which a lull does not count.
+};
+
 // A request and its reply, as far as frames have told of them.
 struct Exchange {
   uint32_t stream = 0;
@@ -38,16 +48,8 @@ struct Exchange {
   bool replying = false;
   bool over = false;
   Nanos overtaken = 0;  // When its answer came, if the write of its request has yet to return.
-};
-
-// A reply that frames have begun and not ended.
-struct OpenReply {
-  bool bounded = false;   // Its head or its protocol says that it will end.
-  bool lulls = false;     // It has come as events do, and not as a download does.
-  uint32_t position = 0;  // How far it had come when it last `flowed`.
-  Nanos flowed = 0;
-  bool delimited = false;  // A frame will end it, unless it is broken off.
-  Nanos excuse = 0;        // The start of the one call during which a lull does not count.
+  SinceVersion<8> since8;
+  OpenReply reply;  // Of a stream. Other replies come one at a time, and use the socket's.
 };
 
 struct NamedTrace {
@@ -103,6 +105,8 @@ struct Socket {
   Id heir = 0;
   bool trickled = false;  // Its last input came in small parts, for long.
   bool flows_on = false;  // Such input has gone on with no regard to the server's writes.
+  SinceVersion<8> since8;
+  bool mid_request = false;  // Frames have begun its last request, and not ended it.
 };
 
 }  // namespace stitch::slice

@@ -13,6 +13,9 @@ constexpr Nanos kSeconds = kSecond / kUnit;
 constexpr Framing kHttp = Framing::kHttp1;
 constexpr FrameDetail kWithLength = {.framing = kHttp, .bounded = true};
 constexpr FrameDetail kChunked = {.framing = kHttp, .chunked = true};
+constexpr Framing kHttp2 = Framing::kHttp2;
+constexpr FrameDetail kShortStream = {.framing = kHttp2, .bounded = true};
+constexpr FrameDetail kStreamed = {.framing = kHttp2, .chunked = true};
 
 struct InMidReply : testing::Test {
   // The thread reads a request, and writes the head of its reply.
@@ -21,6 +24,12 @@ struct InMidReply : testing::Test {
     trace.Write(thread, socket);
     trace.Add({0, thread, socket, 0, 0, Type::kFrame, Op::kWrite,
                static_cast<uint8_t>(kFrameBegins | flags), detail.Pack()});
+  }
+  void BeginStream(int32_t stream, FrameDetail detail) {
+    trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, stream);
+    trace.Write(thread, client);
+    trace.Add(
+        {0, thread, client, 0, stream, Type::kFrame, Op::kWrite, kFrameBegins, detail.Pack()});
   }
   void End(Id socket) { trace.Write(thread, socket).Frame(thread, kHttp, kFrameEnds); }
   Trace& Glance() { return trace.Call(thread, Op::kPoll); }
@@ -79,11 +88,58 @@ TEST_F(InMidReply, SoIsOneInChunksWhileItsCallIsOutAndItThenLastsToItsEnd) {
 }
 
 TEST_F(InMidReply, SoIsOneInAStream) {
-  trace.Receive(thread, client).Frame(thread, Framing::kHttp2, kFrameBegins | kFrameEnds, 0, 1);
-  trace.Write(thread, client).Frame(thread, Framing::kHttp2, kFrameBegins, 0, 1);
+  BeginStream(1, kStreamed);
+  trace.Write(thread, x).Block(thread, Op::kRead, x).At(20 * kSeconds).Unblock(thread, 100);
+  trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 1);
+  const Sliced sliced = SliceAt(21 * kSeconds);
+  ASSERT_GT(sliced.open_hops.size(), 30);
+  EXPECT_EQ(Longest(sliced.open_hops.back()).call, 0);
+  EXPECT_EQ(sliced.hops.at(0).end - sliced.hops[0].start, 20 * kSeconds * kUnit);
+}
+
+TEST_F(InMidReply, AStreamWithALengthHangsAmongOthersUntilItIsCancelled) {
+  BeginStream(1, kShortStream);
+  for (int32_t second = 1; second < 20; ++second) {
+    SleepUntil(second * kSeconds), BeginStream(2 * second + 1, kStreamed);
+    trace.Write(thread, client).Frame(thread, kHttp2, kFrameEnds, 0, 2 * second + 1);
+  }
+  SleepUntil(20 * kSeconds).Receive(thread, client).Frame(thread, kHttp2, kFrameReset, 0, 1);
+  const Sliced sliced = SliceAt(21 * kSeconds);
+  ASSERT_FALSE(sliced.open_hops.empty());
+  for (const Hop& hop : sliced.open_hops) EXPECT_EQ(hop.stream, 1);
+  EXPECT_EQ(sliced.hops.at(0).end - sliced.hops[0].start, 20 * kSeconds * kUnit);
+  EXPECT_NE(sliced.hops[0].status, Status::kFailed);
+}
+
+TEST_F(InMidReply, StreamsThatIdleOrFlowAreNoHangs) {
+  BeginStream(1, kStreamed), BeginStream(3, kShortStream), BeginStream(5, kStreamed);
+  trace.Write(thread, x);
+  for (Nanos half = 1; half < 60; ++half) {
+    SleepUntil(half * kSeconds / 2, 0).Write(thread, client).Frame(thread, kHttp2, 0, 0, 5);
+    if (half % 6 == 0) trace.Write(thread, client).Frame(thread, kHttp2, 0, 0, 3);
+  }
+  const Sliced sliced = SliceAt(30 * kSeconds);
+  EXPECT_THAT(sliced.open_hops, IsEmpty());
+  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.end == hop.start, hop.stream != 3);
+}
+
+TEST_F(InMidReply, EveryStreamThatItsServerBreaksOffHasFailed) {
+  BeginStream(1, kStreamed), BeginStream(3, {kHttp2});
+  SleepUntil(300'000, 0).Call(thread, Op::kClose, client);
+  const Sliced sliced = SliceAt(kSeconds);
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const Hop& hop : sliced.hops) {
+    EXPECT_EQ(hop.status, Status::kFailed);
+    EXPECT_EQ(hop.end - hop.start, 300'000 * kUnit);
+  }
+}
+
+// A watch that awaits its next event in a blocking call has the very same events.
+TEST_F(InMidReply, AGrpcStreamMayHangToo) {
+  BeginStream(1, {kHttp2});
   trace.Write(thread, x).Block(thread, Op::kRead, x);
   const Sliced sliced = SliceAt(20 * kSeconds);
-  KnownBug("a hang after an HTTP/2 reply's head is not reported",
+  KnownBug("a hang after the head of a gRPC reply is not reported",
            [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
 }
 

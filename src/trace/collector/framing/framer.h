@@ -88,6 +88,9 @@ class Framer {
 
   virtual bool reply_owed() const { return false; }
 
+  // Whether a reply is owed, or has begun and not ended.
+  virtual bool in_exchange() const { return reply_owed(); }
+
   // Whether a reply has begun that only the end of its connection will end.
   virtual bool reply_ends_by_close() const { return false; }
 

@@ -88,15 +88,18 @@ class Framers : public Extension {
            (event.op == Op::kClose || event.op == Op::kRead);
   }
 
-  // A `shutdown` that ends a reply is reported as a close. Any other is a plain call.
+  // A server's `shutdown` that ends a reply, or hangs up on a request, is reported as a close. Any
+  // other is a plain call.
   void MarkEndOfReply(Event& event) {
     const auto found = connections_.find(event.object);
-    const bool open = found != connections_.end() && found->second.layers[0].reply_ends_by_close();
+    const bool open = found != connections_.end() &&
+                      std::ranges::any_of(found->second.layers, &Layer::in_exchange);
     const ObjectInfo* socket = open ? catalog_.FindObject(event.object) : nullptr;
-    const bool ends = socket != nullptr && socket->accepted == (event.op != Op::kRead);
+    const bool cuts = socket != nullptr && socket->accepted == (event.op != Op::kRead);
+    const bool ends = cuts && found->second.layers[0].reply_ends_by_close();
     if (event.op == Op::kOther) {
-      event.op = ends ? Op::kClose : Op::kOther;
-      event.object = ends ? event.object : 0;
+      event.op = cuts ? Op::kClose : Op::kOther;
+      event.object = cuts ? event.object : 0;
     }
     if (ends && event.type == Type::kExit) event.flags |= kEndsReply;
   }
@@ -129,8 +132,12 @@ class Framers : public Extension {
     auto taken = connection->ignored ? std::nullopt : rings_->Take(event);
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
+      taken->transfer.time = event.time;
       layer.Take(taken->transfer, taken->written, report_);
       for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
+      // With no word of that, the sizes of its first messages might pass for a handshake.
+      if (!plaintext && layer.IsFirstPlainReply(taken->transfer) && report_.edges.empty())
+        AddEdge(event, {}, *connection);
     } else {
       layer.NoteHole(plaintext);
       if (layer.framing() != Framing::kUnknown)

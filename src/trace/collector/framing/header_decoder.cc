@@ -65,6 +65,8 @@ void HeaderDecoder::BeginBlock() {
   fields_.request.is_grpc.reset();
   fields_.status = 0;
   fields_.grpc_status.reset();
+  fields_.length.reset();
+  fields_.events = false;
   fields_.partly_unknown = false;
   fields_.unnamed = 0;
   fields_.candidate.reset();
@@ -102,7 +104,11 @@ void HeaderDecoder::Note(std::string_view name, std::string_view value) {
   if (name.empty()) NoteUnnamed(value);
   if (name == ":method") fields_.request.method = value.substr(0, LineReader::kLongest);
   if (name == ":path") fields_.request.target = value.substr(0, LineReader::kLongest);
-  if (name == "content-type") fields_.request.is_grpc = value.starts_with("application/grpc");
+  if (name == "content-type") {
+    fields_.request.is_grpc = value.starts_with("application/grpc");
+    fields_.events = value.starts_with("text/event-stream");
+  }
+  if (name == "content-length") fields_.length = SmallNumber(value, 9);
   if (name == ":status") fields_.status = SmallNumber(value, 3).value_or(0);
   if (name == "grpc-status") fields_.grpc_status = SmallNumber(value, 2);
   if (name == "grpc-message" && !value.empty() && fields_.candidate)

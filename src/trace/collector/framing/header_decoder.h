@@ -25,6 +25,8 @@ struct HeaderFields {
   RequestHead request;
   int status = 0;
   std::optional<int> grpc_status;
+  std::optional<int> length;    // Of the body, unless that is very long.
+  bool events = false;          // The body is an event stream.
   bool partly_unknown = false;  // Some field is one that was sent before we looked.
   int unnamed = 0;              // Such fields, besides one that may be the content type.
   std::optional<Unnamed> candidate;

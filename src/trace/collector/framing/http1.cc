@@ -70,6 +70,7 @@ class Http1 : public OrderedFramer {
     return needs_all() ? COPY_MOST : COPY_HEAD;
   }
 
+  bool in_exchange() const override { return reply_owed() || reply_.message.part > Part::kHeaders; }
   bool reply_ends_by_close() const override { return reply_.message.part == Part::kUntilClose; }
 
  private:
@@ -112,11 +113,29 @@ class Http1 : public OrderedFramer {
   bool StepRequest(Cursor& cursor, Report& report) override {
     return Step(request_, cursor, report);
   }
-  bool StepReply(Cursor& cursor, Report& report) override { return Step(reply_, cursor, report); }
+  bool StepReply(Cursor& cursor, Report& report) override {
+    const bool followed = Step(reply_, cursor, report);
+    // A reply begins once its head is whole. Until then its client has nothing.
+    const Part part = reply_.message.part;
+    report.control |=
+        followed && cursor.done() &&
+        (part == Part::kHeaders || (part == Part::kStartLine && reply_.lines.inside() &&
+                                    reply_.lines.start().starts_with(kVersion)));
+    return followed;
+  }
+
+  // A client need not send the body of a request that has been refused.
+  bool MayHaveEndedUnseen(const Direction& direction) const {
+    const Message& message = direction.message;
+    if (message.part <= Part::kHeaders || &direction != &request_) return false;
+    const bool between = (message.part == Part::kBody && message.left == message.length) ||
+                         (message.part == Part::kChunkSize && !direction.lines.inside());
+    return message.part == Part::kHiddenRest || (between && !in_exchange());
+  }
 
   bool Step(Direction& direction, Cursor& cursor, Report& report) {
     Message& message = direction.message;
-    if (message.part == Part::kHiddenRest && cursor.position() == cursor.transfer().position &&
+    if (MayHaveEndedUnseen(direction) && cursor.position() == cursor.transfer().position &&
         StartsWithRequest(cursor.transfer()))
       message = {};
     if (message.events && message.part > Part::kHeaders && report.edges.empty())

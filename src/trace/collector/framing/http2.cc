@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMostStreams = 1 << 14;
 constexpr size_t kGrpcPrefixBytes = 5;
+// Clients let a stream send at least this much before they have read any.
+constexpr int kLeastWindow = 1 << 14;
+constexpr Nanos kProgressPeriod = 250 * kMillisecond;
 
 Status StatusOfGrpc(int code) {
   // Cancelled, invalid argument, not found, exists, denied, precondition, range, unauthenticated.
@@ -74,6 +77,11 @@ class Http2 : public Framer {
 
   uint32_t Order(Side /*side*/) const override { return confirmed_ ? COPY_FRAMES : COPY_UNDECIDED; }
 
+  bool in_exchange() const override {
+    return std::ranges::any_of(
+        streams_, [&](const auto& entry) { return !entry.second.halves[Opposite(client_)].ended; });
+  }
+
   size_t Footprint() const override {
     return sizeof(*this) + streams_.capacity() * (sizeof(Stream) + 8) +
            directions_[kIn].decoder.Footprint() + directions_[kOut].decoder.Footprint();
@@ -91,6 +99,7 @@ class Http2 : public Framer {
   struct Stream {
     std::array<Half, 2> halves;
     Status status = Status::kUnknown;
+    std::optional<Nanos> told;  // The time of its reply's last edge, if its progress is reported.
   };
 
   struct Direction {
@@ -123,7 +132,7 @@ class Http2 : public Framer {
     const bool of_message = (walk.type == H2_DATA || HasHeaderBlock(walk.type)) && walk.stream % 2;
     (of_message ? report.payload : report.control) = true;
     ReadPayload(cursor, report);
-    if (walk.left == 0) EndFrame(side, report);
+    if (walk.left == 0) EndFrame(cursor.transfer(), report);
     return true;
   }
 
@@ -174,7 +183,7 @@ class Http2 : public Framer {
         direction.padding = std::min(BigEndian(start.substr(0, 1)), walk.length - 1);
         start.remove_prefix(1);
       }
-      if (walk.type == H2_DATA) BeginData(side, start, report);
+      if (walk.type == H2_DATA) BeginData(cursor.transfer(), start, report);
     }
     while (HasHeaderBlock(walk.type) && walk.left > direction.padding && !cursor.done()) {
       const std::string_view fragment = cursor.Visible().substr(0, walk.left - direction.padding);
@@ -188,10 +197,11 @@ class Http2 : public Framer {
     walk.left -= cursor.Advance(walk.left);
   }
 
-  void EndFrame(Side side, Report& report) {
+  void EndFrame(const Transfer& transfer, Report& report) {
+    const Side side = transfer.side;
     Direction& direction = directions_[side];
     const frame_walk& walk = direction.walk;
-    if (HasHeaderBlock(walk.type) && (walk.flags & H2_END_HEADERS) != 0) EndBlock(side, report);
+    if (HasHeaderBlock(walk.type) && (walk.flags & H2_END_HEADERS) != 0) EndBlock(transfer, report);
     if (walk.type == H2_DATA && (walk.flags & H2_END_STREAM) != 0 && !IsOver(walk.stream))
       End(side, {direction.frame_at, walk.stream, kFrameEnds}, report);
     if (walk.type == H2_RESET) Reset(walk.stream, direction.frame_at, report);
@@ -215,7 +225,8 @@ class Http2 : public Framer {
     return id % 2 == 0 || (id >= first_request_ && id <= last_request_ && !streams_.contains(id));
   }
 
-  void EndBlock(Side side, Report& report) {
+  void EndBlock(const Transfer& transfer, Report& report) {
+    const Side side = transfer.side;
     Direction& direction = directions_[side];
     const frame_walk block = std::exchange(direction.block, {});
     const HeaderFields& fields = direction.decoder.EndBlock();
@@ -243,13 +254,19 @@ class Http2 : public Framer {
       edge.flags |= kFrameEnds;
       End(side, edge, report);
     } else if (begins) {
+      if (side != client_ && fields.request.is_grpc == false && !fields.events) {
+        edge.bounded = fields.length && *fields.length < kLeastWindow;
+        edge.chunked = !edge.bounded;
+        stream.told = transfer.time;
+      }
       report.edges.push_back(edge);
     }
     if (begins && side == client_) report.AddHead(fields.request);
   }
 
   // Tells a further message from the rest of a long one, by gRPC's prefix of a flag and a length.
-  void BeginData(Side side, std::string_view prefix, Report& report) {
+  void BeginData(const Transfer& transfer, std::string_view prefix, Report& report) {
+    const Side side = transfer.side;
     const Direction& direction = directions_[side];
     const frame_walk& walk = direction.walk;
     const uint32_t bytes =
@@ -267,6 +284,12 @@ class Http2 : public Framer {
       if (std::exchange(half.has_data, true)) report.edges.push_back(more);
     }
     half.message_left -= std::min(half.message_left, bytes);
+    std::optional<Nanos>& told = found->second.told;
+    if (side == client_ || !told || transfer.time - *told < kProgressPeriod ||
+        (walk.flags & H2_END_STREAM) != 0)
+      return;
+    told = transfer.time;
+    report.edges.push_back({direction.frame_at, walk.stream, 0, Framing::kHttp2});
   }
 
   void End(Side side, Edge edge, Report& report) {

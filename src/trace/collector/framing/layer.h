@@ -31,7 +31,14 @@ class Layer {
   uint32_t Order(Side side) const;
   Framing framing() const { return framer_ ? framer_->framing() : Framing::kUnknown; }
   bool reply_owed() const { return framer_ && framer_->reply_owed(); }
+  bool in_exchange() const { return framer_ && framer_->in_exchange(); }
   bool reply_ends_by_close() const { return framer_ && framer_->reply_ends_by_close(); }
+  // Whether the transfer, just taken, is a server's first and of no known protocol, TLS included.
+  bool IsFirstPlainReply(const Transfer& transfer) const {
+    constexpr size_t kRecordHeader = 5;
+    return transfer.position == 0 && !framer_ && transfer.side != client_ &&
+           transfer.head().size() >= kRecordHeader && next_position(client_) != 0;
+  }
   uint32_t next_position(Side side) const { return next_[side].value_or(0); }
   size_t Footprint() const { return framer_ ? framer_->Footprint() : 0; }
 

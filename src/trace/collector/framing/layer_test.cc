@@ -39,7 +39,8 @@ class Server {
 
   std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
                    std::optional<uint32_t> written = {}) {
-    layer.Take({side, layer.next_position(side), size, pieces}, written, report);
+    layer.Take({side, layer.next_position(side), size, pieces, false, false, time}, written,
+               report);
     std::vector<std::string> words;
     words.reserve(report.edges.size());
     for (const Edge& edge : report.edges) words.push_back(Word(edge));
@@ -48,6 +49,7 @@ class Server {
 
   Layer layer{kIn};
   Report report;
+  Nanos time = 0;
 
  private:
   std::string Take(Side side, std::string_view bytes) {
@@ -180,6 +182,26 @@ TEST(Http1, ServerSentEventsAreFurtherMessages) {
   EXPECT_EQ(server.Writes("data: b\n\n"), "M");
 }
 
+TEST(Http1, APartOfAHeadIsNoReplyYet) {
+  Server server;
+  server.Reads(kGet);
+  EXPECT_EQ(server.Writes("HTTP/1.1 "), "control");
+  EXPECT_EQ(server.Writes("200 OK\r\nContent-Length: 2\r\n"), "control");
+  EXPECT_EQ(server.Writes("\r\no"), "B");
+  EXPECT_TRUE(server.layer.in_exchange());
+  EXPECT_EQ(server.Writes("k"), "E");
+  EXPECT_FALSE(server.layer.in_exchange());
+}
+
+TEST(Http1, ARequestMayFollowOneWhoseBodyWasRefused) {
+  for (const std::string body : {"Content-Length: 5", "Transfer-Encoding: chunked"}) {
+    Server server;
+    EXPECT_EQ(server.Reads("POST / HTTP/1.1\r\n" + body + "\r\n\r\n"), "B");
+    EXPECT_EQ(server.Writes(kOk), "BE");
+    EXPECT_EQ(server.Reads(kGet), "BE");
+  }
+}
+
 TEST(Http1, AReplyToNoRequestStartsTheCountAgain) {
   Server late;
   EXPECT_EQ(late.Reads(kGet), "BE");
@@ -245,6 +267,31 @@ TEST(Http2, KnowsGrpcByItsContentType) {
   EXPECT_EQ(is_grpc(kPreface, Field("content-type", "application/grpc+proto")), true);
   EXPECT_EQ(is_grpc(kPreface, Field("content-type", "application/json")), false);
   EXPECT_EQ(is_grpc(kPreface, ""), false);
+}
+
+TEST(Http2, TellsWhichRepliesOweAnEndAndHowTheyGoOn) {
+  const auto words = [](const std::string& fields) {
+    Server server;
+    server.Reads(kPreface + Call(1));
+    server.Writes(Frame(4, 0, 0, "") + Frame(1, 4, 1, "\x88" + fields));
+    const Edge head = server.report.edges.at(0);
+    std::string found = head.bounded ? "bounded" : head.chunked ? "chunked" : "open";
+    for (int part = 0; part < 6; ++part) {
+      server.time += 100 * kMillisecond;
+      found += server.Writes(Frame(0, 0, 1, "data"));
+    }
+    return found;
+  };
+  EXPECT_EQ(words(Field("content-length", "900")), "bounded11");
+  EXPECT_EQ(words(Field("content-length", "900000")), "chunked11");
+  EXPECT_EQ(words(Field("content-type", "text/html")), "chunked11");
+  EXPECT_EQ(words(Field("content-type", "text/event-stream")), "open");
+  EXPECT_EQ(words(Field("content-type", "application/grpc")), "open");
+
+  Server late;
+  late.Reads(Call(91) + Call(93));
+  late.Writes(Frame(6, 0, 0, "pingping") + Frame(1, 4, 93, "\x88\xc5"));
+  EXPECT_FALSE(late.report.edges.at(0).chunked);
 }
 
 TEST(Http2, CancelsOnlyWhatIsOpen) {

@@ -54,6 +54,8 @@ class Postgres : public OrderedFramer {
   // An error may follow any number of rows.
   uint32_t Order(Side /*side*/) const override { return pushing() ? COPY_NOTHING : COPY_MOST; }
 
+  bool in_exchange() const override { return reply_owed() || state_.reply.open; }
+
  private:
   // What ends a reply. A request that ends in a Flush has as its kind the number of its messages,
   // each of which gets one answer.

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/time.h"
+
 namespace stitch::framing {
 
 enum Side : uint8_t { kIn, kOut };
@@ -39,6 +41,7 @@ struct Transfer {
   // A reply can be read on one thread before the write of its request has returned on another.
   bool overtakes = false;  // A read, while a write is under way.
   bool overtaken = false;  // That write.
+  Nanos time = 0;
 };
 
 // A place in a transfer.
