@@ -1,6 +1,7 @@
 #include "base/program/flags.h"
 
 #include "base/core/duration.h"
+#include "base/core/error.h"
 
 namespace stitch {
 namespace {
@@ -15,6 +16,22 @@ std::string Shortest(uint64_t value, const Units& units) {
 }
 
 }  // namespace
+
+CLI::Validator IsAddress() {
+  const auto check = [](const std::string& address) -> std::string {
+    try {
+      if (!address.empty()) SplitAddress(address);
+      return "";
+    } catch (const UsageError& error) {
+      return error.what();
+    }
+  };
+  return {check, ""};
+}
+
+CLI::Validator NotEmpty() {
+  return {[](const std::string& value) { return value.empty() ? "it is empty" : ""; }, ""};
+}
 
 void AddSecurityFlags(CLI::App& command, Security& security) {
   command
@@ -34,7 +51,8 @@ CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
 
 CLI::Option* AddClusterFlags(CLI::App& command, ClusterAccess& cluster) {
   CLI::Option* option = AddAddressesFlag(command, "--cluster", cluster.addresses,
-                                         "Any of the stitchers, as HOST:PORT");
+                                         "Any of the stitchers, as HOST:PORT")
+                            ->check(IsAddress());
   AddSecurityFlags(command, cluster.security);
   return option;
 }
@@ -43,7 +61,9 @@ CLI::Option* AddSizeFlag(CLI::App& command, const std::string& name, uint64_t& b
                          const std::string& help) {
   // The parser takes a leading zero for octal, and wraps a negative number round.
   const auto as_decimal = [](std::string text) {
-    if (text.find('-') != text.npos) throw CLI::ValidationError(text + " is not a size such as 2G");
+    if (text.find_first_of("-.,") != text.npos) {
+      throw CLI::ValidationError(text + " is not a size in whole units, such as 2G or 1536M");
+    }
     while (text.size() > 1 && text[0] == '0' && std::isdigit(text[1]) != 0) text.erase(0, 1);
     return text;
   };

@@ -12,6 +12,13 @@ namespace stitch {
 
 inline constexpr const char* kAddresses = "ADDR,..";
 
+// Checks a flag's HOST:PORT as it is read, so that an error names its line or variable.
+CLI::Validator IsAddress();
+
+// For a flag that restricts something. An empty value, as from an unset variable of the shell,
+// would lift that.
+CLI::Validator NotEmpty();
+
 // A flag that takes a list with commas. The help calls it kAddresses.
 CLI::Option* AddAddressesFlag(CLI::App& command, const std::string& name,
                               std::vector<std::string>& addresses, const std::string& help);

@@ -32,7 +32,8 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       "Before Linux 7.3, also place probes that can crash a program which rewrites its "
       "own files and execs. OpenSSL's are such");
   CLI::Option* cgroup =
-      command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it");
+      command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it")
+          ->check(NotEmpty());
   CLI::Option* pid =
       command.add_option("--pid", options.pid, "Trace this process and its descendants")
           ->check(CLI::Range(1, 1 << 22))

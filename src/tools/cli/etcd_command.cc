@@ -10,8 +10,10 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--data", options->data, "This member's folder")->type_name("DIR")->required();
   command.add_option("--listen", options->listen, "This member. Its peers use the next port")
       ->type_name("ADDR")
+      ->check(IsAddress())
       ->required();
   AddAddressesFlag(command, "--members", options->members.addresses, "All members, as HOST:PORT")
+      ->check(IsAddress())
       ->required();
   CLI::Option* bootstrap =
       command
@@ -24,6 +26,7 @@ Command::Run Declare(CLI::App& command) {
   command
       .add_option("--replaces", options->replaces, "A member that is gone, and that this succeeds")
       ->type_name("ADDR")
+      ->check(IsAddress())
       ->excludes(bootstrap);
   const CLI::Option* recover =
       command.add_flag("--recover")

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/program/flags.h"
 #include "query/http/server.h"
 
 namespace stitch {
@@ -11,11 +12,13 @@ namespace stitch {
 inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
   command.add_option("--http", options.address, "Where to serve the page, the API and the metrics")
       ->type_name("ADDR")
+      ->check(IsAddress())
       ->capture_default_str();
   command
       .add_option("--token-file", options.token_file,
                   "A file with the token that HTTP clients must send")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->check(NotEmpty());
   command
       .add_option("--http-certs", options.certs,
                   "Serve HTTPS with this folder's cert.pem and key.pem")

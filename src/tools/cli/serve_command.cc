@@ -140,12 +140,15 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--data", flags->data, "This stitcher's folder")->type_name("DIR")->required();
   command.add_option("--listen", flags->listen, "For collectors, queries and other stitchers")
       ->type_name("ADDR")
+      ->check(IsAddress())
       ->capture_default_str();
   command.add_option("--advertise", flags->advertise, "Where they reach it, if not at --listen")
-      ->type_name("ADDR");
+      ->type_name("ADDR")
+      ->check(IsAddress());
   AddHttpFlags(command, flags->http);
   CLI::Option* etcd =
-      AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone");
+      AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone")
+          ->check(IsAddress());
   // For `up`, whose stitcher must not take an etcd from the machine's settings.
   command.add_flag("--alone")->excludes(etcd)->configurable(false)->group("");
   AddSizeFlag(command, "--memory", flags->node.memory, "The most memory to use");
