@@ -71,7 +71,7 @@ SCRIPTS = [
     script("graphs/endpoint_ids", SLOW),
     script("graphs/firewall_backlog", SLOW),
     script("graphs/firewall_port_reuse", SLOW),
-    script("graphs/firewall_quick_port_reuse", OPEN, SLOW),
+    script("graphs/firewall_quick_port_reuse", SLOW),
     script("graphs/frozen_in_a_sleep", OPEN, SLOW),
     script("graphs/go_client_timeout", SLOW),
     script("graphs/go_waits_for_peer", SLOW),

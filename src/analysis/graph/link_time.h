@@ -11,11 +11,12 @@
 
 namespace stitch::link_time {
 
-// The stream is this bit, then the start modulo 78 hours, and then the length.
+// The stream is this bit, then the start modulo 37 minutes, and then the length in coarser units.
 inline constexpr uint32_t kTimed = 1 << 30;
-inline constexpr int kUnitBits = 27, kLengthBits = 9, kStartBits = 21;
+inline constexpr int kUnitBits = 20, kCoarseBits = 7, kLengthBits = 9, kStartBits = 21;
 inline constexpr int32_t kLongest = (1 << kLengthBits) - 1;
-inline constexpr int32_t kSkew = (kSkewWindows * kWindowLength >> kUnitBits) + 1;
+inline constexpr int32_t kSkew = ((kSkewWindows * kWindowLength >> kUnitBits >> kCoarseBits) + 2)
+                                 << kCoarseBits;
 // A connection that has carried more is kept alive, and its addresses seldom recur.
 inline constexpr uint32_t kLastPosition = 1 << 14;
 // What a caller gave up may still be on its way, or wait for a server that has stalled.
@@ -32,8 +33,16 @@ inline Link Stamped(Link link, Nanos start, Nanos end, Nanos offset) {
       [[likely]]
     return link;
   const auto unit = [&](Nanos time) { return (static_cast<uint64_t>(time) + offset) >> kUnitBits; };
-  const uint32_t length = std::min<uint64_t>(unit(std::max(start, end)) - unit(start), kLongest);
+  const uint32_t length =
+      std::min<uint64_t>((unit(std::max(start, end)) - unit(start)) >> kCoarseBits, kLongest);
   link.stream = kTimed | unit(start) % (1 << kStartBits) << kLengthBits | length;
+  return link;
+}
+
+// The link of a call that has no end yet.
+inline Link StampedOpen(const Call& call, Nanos offset) {
+  Link link = Stamped(call.link, call.start, call.start, offset);
+  if (IsTimed(link)) link.stream |= kLongest;
   return link;
 }
 
@@ -43,18 +52,15 @@ inline int32_t Lag(uint32_t call, uint32_t hop) {
   return static_cast<int32_t>(((hop >> kLengthBits) - (call >> kLengthBits)) << kSpare) >> kSpare;
 }
 
-inline bool Overlap(uint32_t call, uint32_t hop) {
+inline bool BeganDuring(uint32_t call, uint32_t hop) {
   const int32_t lag = Lag(call, hop);
-  const auto lasts = [](uint32_t stream, int32_t units) {
-    const int32_t length = stream & kLongest;
-    return length == kLongest || units <= length + kSkew;  // The longest stands for any longer.
-  };
-  return lasts(call, lag) && lasts(hop, -lag);
+  const int32_t length = call & kLongest;  // The longest stands for any longer.
+  return lag >= -kSkew && (length == kLongest || lag <= (length << kCoarseBits) + kSkew);
 }
 
 // False if they are of different connections with the same addresses.
 inline bool MayMeet(Link call, Link hop) {
-  return !IsTimed(call) || !IsTimed(hop) || Overlap(call.stream, hop.stream);
+  return !IsTimed(call) || !IsTimed(hop) || BeganDuring(call.stream, hop.stream);
 }
 
 // Its HTTP/2 stream, or 0.

@@ -9,9 +9,9 @@ TEST(LinkTime, ACallThatOutlastsItsFieldMeetsAHopThatBeginsLate) {
   const auto stream = [](uint32_t start, uint32_t length) {
     return kTimed | start << kLengthBits | length;
   };
-  EXPECT_TRUE(Overlap(stream(10, kLongest), stream(900, 1)));
-  EXPECT_FALSE(Overlap(stream(10, kLongest - 1), stream(900, 1)));
-  EXPECT_FALSE(Overlap(stream(900, kLongest), stream(10, 1)));
+  EXPECT_TRUE(BeganDuring(stream(10, kLongest), stream(90'000, 1)));
+  EXPECT_FALSE(BeganDuring(stream(10, kLongest - 1), stream(90'000, 1)));
+  EXPECT_FALSE(BeganDuring(stream(90'000, kLongest), stream(10, 1)));
 }
 
 }  // namespace

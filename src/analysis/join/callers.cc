@@ -33,12 +33,18 @@ void Callers::Retire(Window through, std::span<const HeldHop> open_hops) {
   absl::erase_if(spent_, [&](const auto& entry) { return !IsLive(entry.second); });
 }
 
-Fate Callers::Match(Link link) const {
+const Cover* Callers::Find(Link link) const {
+  const Cover* best = nullptr;
+  const auto search = [&](const CoverIndex& index) {
+    const Cover* cover = index.Find(link);
+    if (cover != nullptr && (best == nullptr || IsNearer(*cover, *best, link))) best = cover;
+    return best != nullptr && !link_time::IsTimed(link);
+  };
   for (auto recent = recent_.rbegin(); recent != recent_.rend(); ++recent) {
-    if (const Cover* cover = recent->index.Find(link)) return FateUnder(*cover);
+    if (search(recent->index)) return best;
   }
-  const Cover* cover = lingering_.Find(link);
-  return cover != nullptr ? FateUnder(*cover) : Fate();
+  search(lingering_);
+  return best;
 }
 
 Fate Callers::FateUnder(const Cover& cover) const {

@@ -26,8 +26,8 @@ class Callers {
   // Every hop up to window `through` has been matched, and these are open at its end.
   void Retire(Window through, std::span<const HeldHop> open_hops);
 
-  // The fate of a hop that begins at `link`. The newest call that covers it wins.
-  Fate Match(Link link) const;
+  // The call for a hop that begins at `link`: the nearest in time that covers it, or the newest.
+  const Cover* Find(Link link) const;
   Fate FateUnder(const Cover& cover) const;
 
   // The call's request has taken all the callees that it ever will.

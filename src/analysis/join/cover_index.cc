@@ -47,6 +47,14 @@ void AddCovers(const CallRange& range, CallId call, Window window, std::vector<C
     covers.push_back({connection, 0, UINT32_MAX, call, window, !range.answered, false, stream});
 }
 
+bool IsNearer(const Cover& cover, const Cover& other, Link link) {
+  const auto distance = [&](const Cover& of) {
+    return std::abs(link_time::Lag(of.stream, link.stream));
+  };
+  return link_time::IsTimed(link) && link_time::IsTimed(cover.connection, cover.stream) &&
+         link_time::IsTimed(other.connection, other.stream) && distance(cover) < distance(other);
+}
+
 CoverIndex::CoverIndex(const std::vector<Cover>& covers)
     : buckets_(covers, covers.size() / 2, [](const Cover& cover) {
         return Mix(cover.connection + link_time::StreamOf({cover.connection, 0, cover.stream}));
@@ -68,16 +76,13 @@ const Cover* CoverIndex::Find(Link link) const {
 const Cover* CoverIndex::FindTimed(Link link) const {
   const std::span<const Cover> bucket = buckets_[Mix(link.connection)];
   const auto order = [](const Cover& cover) { return std::pair(cover.connection, cover.stream); };
-  const auto distance = [&](const Cover& cover) {
-    return std::abs(link_time::Lag(cover.stream, link.stream));
-  };
   const Cover* best = nullptr;
   for (auto cover = std::ranges::lower_bound(bucket, std::pair(link.connection, link_time::kTimed),
                                              {}, order);
        cover != bucket.end() && cover->connection == link.connection; ++cover) {
     if (cover->first <= link.position && link.position <= cover->last &&
         link_time::MayMeet({link.connection, 0, cover->stream}, link) &&
-        (best == nullptr || distance(*cover) < distance(*best)))
+        (best == nullptr || IsNearer(*cover, *best, link)))
       best = &*cover;
   }
   return best;

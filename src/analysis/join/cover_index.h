@@ -28,6 +28,9 @@ struct Cover {
 // Appends the call's cover, or two if its positions wrap.
 void AddCovers(const CallRange& range, CallId call, Window window, std::vector<Cover>& covers);
 
+// Of two covers of `link`, whether the first began at a time that is known to be nearer to its.
+bool IsNearer(const Cover& cover, const Cover& other, Link link);
+
 // Finds the call that wrote a byte. Where covers overlap, the one that begins first keeps the
 // bytes, whatever order they were given in.
 class CoverIndex {

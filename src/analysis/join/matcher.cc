@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 namespace stitch::join {
 namespace {
@@ -139,13 +140,31 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
 
   callers_.Retire(window - 1, {});
   const CoverIndex& calls = callers_.Add(window, covers);
+  std::optional<CoverIndex> open_calls;
+  // A hop waits if a call that is still open began at a nearer time.
+  const auto fate_under = [&](const Cover* cover, Link link) {
+    if (cover == nullptr) return Fate();
+    if (link_time::IsTimed(link)) [[unlikely]] {
+      if (!open_calls) open_calls = OpenCalls(window);
+      const Cover* open = open_calls->Find(link);
+      if (open != nullptr && IsNearer(*open, *cover, link)) return Fate();
+    }
+    return callers_.FateUnder(*cover);
+  };
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->fate.state != Fate::kPending) return false;
-    if (const Cover* cover = calls.Find(held->key.link)) held->fate = callers_.FateUnder(*cover);
+    held->fate = fate_under(calls.Find(held->key.link), held->key.link);
     if (held->key.guard() && held->fate.state != Fate::kPending) throw Contradiction();
     return held->fate.state == Fate::kChild;
   });
-  MatchNewHops(keys);
+  for (HeldHop& held : keys.hops) {
+    const Fate* marked = MarkOf(held);
+    held.fate =
+        marked != nullptr ? *marked : fate_under(callers_.Find(held.key.link), held.key.link);
+    if (held.key.guard() && held.fate.state != Fate::kPending) throw Contradiction();
+    if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
+    if (held.fate.undecided()) undecided_.push_back(&held);
+  }
   callers_.Retire(window, keys.open_hops);
 }
 
@@ -163,16 +182,6 @@ void Matcher::FindAliases(const WindowKeys& keys, const std::vector<Probe>& prob
     for (const uint64_t server : served.mapped()) {
       if (servers_.Add({server, keys.window})) aliases_.push_back({server, keys.window});
     }
-  }
-}
-
-void Matcher::MatchNewHops(WindowKeys& keys) {
-  for (HeldHop& held : keys.hops) {
-    const Fate* marked = MarkOf(held);
-    held.fate = marked != nullptr ? *marked : callers_.Match(held.key.link);
-    if (held.key.guard() && held.fate.state != Fate::kPending) throw Contradiction();
-    if (held.fate.state == Fate::kSettled) settled_before_.push_back(&held);
-    if (held.fate.undecided()) undecided_.push_back(&held);
   }
 }
 

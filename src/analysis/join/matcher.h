@@ -88,7 +88,6 @@ class Matcher {
   void Read(Window window, std::vector<Bytes> buffers);
   const Fate* MarkOf(const HeldHop& held) const;
   void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
-  void MatchNewHops(WindowKeys& keys);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
   void Shed(Window window, std::vector<Root>& roots);
   CoverIndex OpenCalls(Window window) const;

@@ -1,4 +1,5 @@
 #include "analysis/join/partition.h"
+#include "analysis/graph/link_time.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -9,7 +10,6 @@
 #include "analysis/join/testing.h"
 #include "analysis/join/tree.h"
 #include "base/core/error.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -117,9 +117,23 @@ TEST_F(JoinTest, ALaterCallFromTheSamePortTakesNoCalleeThatWasGivenUp) {
   Add(8, HopBuilder("b", {2, 0}, StartOf(8)).Call(kLink, 2));
   Add(8, HopBuilder("own", kLink, StartOf(8)).Spend(Kind::kCpu, 2));
   ASSERT_EQ(Settle().size(), 2);
-  KnownBug("a later call gets that callee too", [&] {
-    for (const Request& request : requests_) EXPECT_LE(request.nodes.size(), 2);
-  });
+  for (const Request& request : requests_) EXPECT_LE(request.nodes.size(), 2);
+  EXPECT_EQ(Booked(8, Unmatched::kUnclaimed), 1);
+}
+
+// The slow request's call lies between two quick ones, and all three are within the skew bound.
+TEST_F(JoinTest, CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees) {
+  constexpr Link kLink = {kThroughFirewall, 0};
+  constexpr Nanos kSlow = 480 * kMillisecond, kApart = 40 * kMillisecond;
+  Add(0, HopBuilder("a", {1, 0}, kSlow - kApart).Call(kLink, 1));
+  Add(0, HopBuilder("first", kLink, kSlow - kApart).Spend(Kind::kCpu, 1));
+  Add(0, HopBuilder("second", kLink, kSlow).Spend(Kind::kCpu, 2));
+  Notice({0, 8}, link_time::StampedOpen({.link = kLink, .start = kSlow}, 0));
+  Add(1, HopBuilder("c", {3, 0}, kSlow + kApart).Call(kLink, 3));
+  Add(1, HopBuilder("third", kLink, kSlow + kApart).Spend(Kind::kCpu, 3));
+  Add(8, HopBuilder("b", {2, 0}, kSlow).Call(kLink, 2).Spend(Kind::kCpu, StartOf(7)));
+  EXPECT_THAT(Settle(), UnorderedElementsAre("0: first.cpu=1", "1: third.cpu=3",
+                                             "8: second.cpu=2 b.cpu=3500000000"));
 }
 
 TEST_F(JoinTest, EndsBehindAFirewallMeetDespiteSkewOrAStreamAtOneEnd) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/graph/link_time.h"
 #include "analysis/slice/framing/lifetime.h"
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/gaps.h"
@@ -76,7 +77,7 @@ void Filing::File(OpenHop& open) {
   for (Window earlier = next_; earlier < window; ++earlier) {
     for (const Call& call : hop->calls) {
       if (call.size > 0 && WindowOf(call.start + clock_offset_) <= earlier) {
-        WriterOf(earlier).AddOpenCall(call.link, call.size);
+        WriterOf(earlier).AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);
       }
     }
   }
@@ -195,7 +196,8 @@ void Filing::FileEverything(Unmatched reason) {
 void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   host_.calls.ForEach([&](const OpenCall& open) {
     const Call& call = open.call;
-    if (!OnlySetsUp(open) && call.start < until) writer.AddOpenCall(call.link, call.size);
+    if (!OnlySetsUp(open) && call.start < until)
+      writer.AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);
   });
   const auto add = [&](Hop& hop) {
     Stamp(hop);

@@ -1,0 +1,15 @@
+# Behind a firewall, calls from one port took each other's callees
+
+**Found by** the outside check of the requests, and by an audit of the closed issues.
+
+**How it showed.** With `--behind-firewall` and 300 free ports, 7,029 of 12,000 graphs were wrong. A callee whose caller had given up also went to a later call from the same port. The graphs with a hop too many said `complete`.
+
+**Cause.** A hop met any call whose time overlapped its own, though none can begin before its call. Starts were kept in units of 134 ms.
+And a hop took the first call that the join saw, while its own was still open or lay in another window.
+
+**Fix.** A hop must begin during the call, to within the skew bound. Starts are kept to 1 ms, in the same bits, and open calls carry theirs too.
+The call that began nearest wins, in whichever window it is. If that one is still open, the hop waits for it. Now none of the 12,000 is wrong.
+
+**Cost.** About 4 bytes for each open call through a firewall. Clocks that differ by over half of the time in which a port recurs still mislead.
+
+**Tests.** `JoinTest.ALaterCallFromTheSamePortTakesNoCalleeThatWasGivenUp`, `JoinTest.CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees`, `graphs/firewall_quick_port_reuse`.
