@@ -8,6 +8,7 @@ import subprocess
 from tests.known.graphs.rig import Rig
 from tests.known.script import CONTROL, need, verdict, write
 
+AUTH = globals().get("AUTH", False)
 REQUESTS = 300 if CONTROL else 1600
 STORE = """require('http')
     .createServer((q, r) => setTimeout(() => r.end('x'), 20 + 40 * Math.random()))
@@ -20,7 +21,9 @@ for (let i = 1; i <= {REQUESTS}; i++) {{
   setTimeout(send, {20 if CONTROL else 3} * (i - i % {1 if CONTROL else 4}));
 }}"""
 LIMIT = "limit_req_zone $server_port zone=z:1m rate=300r/s; limit_req zone=z burst=2000;"
-PROXY = "server { listen 127.0.0.1:8001; location / { proxy_pass http://127.0.0.1:8002; } }"
+PASS = "proxy_pass http://127.0.0.1:8002;"
+PROXY = f"""server {{ listen 127.0.0.1:8001; location /check {{ {PASS} }}
+    location / {{ {PASS} {"auth_request /check;" * AUTH} }} }}"""
 
 rig = Rig()
 rig.host("store", ["node", write("store.js", STORE)], 8002)
@@ -29,6 +32,6 @@ subprocess.run(["node", write("load.js", LOAD)], check=True)
 found = rig.requests()
 made = [request for request in found if request["hops"][0]["tier"] == "front"]
 need(len(made) == REQUESTS, f"{len(made)} requests were traced")
-wrong = sum([hop["trace_id"] for hop in r["hops"]] != [r["trace_id"]] * 2 for r in made)
+wrong = sum([hop["trace_id"] for hop in r["hops"]] != [r["trace_id"]] * (2 + AUTH) for r in made)
 invented = len(found) - len(made)
 verdict(wrong + invented <= REQUESTS / 200, f"{wrong} wrong graphs, {invented} invented requests")

@@ -47,6 +47,9 @@ Exchange* ExchangeOfRequest(Socket& socket, const Event& frame) {
 
 void DropExchanges(Host& host, Object& object) {
   Socket& socket = object.socket;
+  for (const Exchange& exchange : socket.exchanges) {
+    if (OpenCall* call = host.calls.Find(exchange.call)) call->sequel = Sequel::kNone;
+  }
   if (ByMessage(socket)) {
     for (const Exchange& exchange : socket.exchanges) Abandon(host, exchange);
     socket.calls.clear();

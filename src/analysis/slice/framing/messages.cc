@@ -229,7 +229,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
     if (!(frame.flags & kFrameReset)) return;
     OpenCall* call = host.calls.Find(exchange->call);
     RemoveExchange(socket, *exchange);
-    if (call != nullptr) call->unfinished = false;
+    if (call != nullptr) ExpectNoMore(*call);
     if (call != nullptr && call->call.end == 0)
       TakeAnswer(host, thread, socket, *call, DepartureOf(host, thread, frame));
     return;
@@ -277,8 +277,15 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   }
   OpenCall* call = host.calls.Find(exchange->call);
   if (ends) RemoveExchange(socket, *exchange);
-  if (call != nullptr) call->unfinished = !ends && ReplyOf(socket, *exchange).delimited;
-  if (call == nullptr || !ByMessage(socket)) return;
+  if (call == nullptr) return;
+  ExpectNoMore(*call);
+  if (!ends) {
+    const OpenReply& reply = ReplyOf(socket, *exchange);
+    call->unfinished = reply.delimited;
+    call->sequel =
+        reply.delimited || reply.bounded || ByMessage(socket) ? Sequel::kDue : Sequel::kUntilClose;
+  }
+  if (!ByMessage(socket)) return;
   // The rest of a long answer does not keep a call that its request has done with.
   if (call->call.answered && LiveJob(host, call->job) == nullptr &&
       !HopOf(host, *host.jobs.Find(call->job))->streaming)

@@ -124,6 +124,15 @@ void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
   RemoveCall(host, *hello);
 }
 
+// Whether the server may still be writing as the thread closes the connection. A caller that wanted
+// only the head, and closes at once, may just be ahead of the close that ends a short answer.
+bool LeavesInMidAnswer(const Host& host, const Thread& thread, const Socket& socket,
+                       const OpenCall& open) {
+  if (open.sequel == Sequel::kNone || socket.finished != 0) return false;
+  const Job* job = LiveJob(host, open.job);
+  return open.sequel != Sequel::kUntilClose || job == nullptr || job->last < thread.link.polled;
+}
+
 void LetDown(Host& host, const OpenCall& call) {
   if (OpenHop* hop = HopOf(host, *host.jobs.Find(call.job))) hop->let_down = host.now;
 }
@@ -348,11 +357,14 @@ void CloseOutbound(Host& host, Thread& thread, Object& object) {
     const bool awaited =
         ReplyOf(socket, exchange).delimited && (socket.finished != 0 || thread.link.timed_out);
     OpenCall* call = host.calls.Find(exchange.call);
-    if (call != nullptr && awaited && IsUnderWay(host, *call)) ResumeWait(host, *call);
-    if (call != nullptr) call->unfinished = false;
+    if (call == nullptr) continue;
+    const bool left = LeavesInMidAnswer(host, thread, socket, *call);
+    if (awaited && IsUnderWay(host, *call)) ResumeWait(host, *call);
+    ExpectNoMore(*call);
+    if (left) call->sequel = Sequel::kLeft;
     give_up(exchange.call);
     // Its server has ended it, and not its caller.
-    if (call != nullptr && exchange.replying && socket.finished != 0) call->call.answered = true;
+    if (exchange.replying && socket.finished != 0) call->call.answered = true;
   }
   std::ranges::for_each(object.socket.calls, give_up);
 }

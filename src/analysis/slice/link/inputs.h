@@ -42,6 +42,12 @@ inline bool IsPlainProxy(const Process& process) {
          process.link.overlapped == 0;
 }
 
+// Whether the answer to the job's last call has begun, and will be whole only when its server
+// closes. A loop that waits for that goes on with other requests in between.
+inline bool AwaitsClose(const Host& host, const Job& job) {
+  return !job.calls.empty() && host.calls.Find(job.calls.back())->sequel == Sequel::kUntilClose;
+}
+
 // The loop's own work, as far as is known.
 inline bool IsStray(const Job& job) { return !job.hop && !job.parent && job.link.finished == 0; }
 

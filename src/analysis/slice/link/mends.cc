@@ -71,7 +71,7 @@ void TakeBackFromTimer(Host& host, Thread& loop, Process& process, OpenHop& hop)
   const bool timed = Lately(host, process.link.timed_reply) && host.now >= loop.link.alarm;
   if (!loop.link.has_timer || loop.link.rang || timed) return;
   Job* own = FindInput(host, loop, 0, [&](Job& job) { return HopOf(host, job) == &hop; });
-  if (own == nullptr) return;
+  if (own == nullptr || AwaitsClose(host, *own)) return;
   const Habits& habits = HabitsFor(host, process, *own);
   if (MayLeadToReply(loop, habits, *own)) return;
   Job* last = FindInput(host, loop, own->link.ticket, [&](const Job& job) {

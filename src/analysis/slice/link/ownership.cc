@@ -85,6 +85,32 @@ Job* NextInBacklog(Host& host, const Thread& loop, Process& process, Outline cal
   });
 }
 
+// What a loop has in hand of requests that have made no call.
+enum class Uncalled : uint8_t {
+  kNone,
+  kWaiting,
+  kDue,  // One has only just come, or a timer may have let it go on.
+};
+
+Uncalled FindUncalled(const Host& host, const Thread& loop) {
+  const bool timer = loop.link.alarm != 0 && host.now >= loop.link.alarm;
+  Uncalled found = Uncalled::kNone;
+  FindInput(host, loop, 0, [&](const Job& job) {
+    if (job.hop) found = timer || job.last >= loop.link.idled ? Uncalled::kDue : Uncalled::kWaiting;
+    return found == Uncalled::kDue;
+  });
+  return found;
+}
+
+// Whether a call is rather one of those requests' first than the job's next. No pace is learnt
+// while they queue, and no reply could part two requests' calls once they are in one job.
+bool GivesWay(const Host& host, Process& process, Job& job, Uncalled uncalled) {
+  if (job.calls.empty() || uncalled == Uncalled::kNone) return false;
+  if (uncalled == Uncalled::kDue && AwaitsClose(host, job)) return true;
+  const OpenHop* hop = HopOf(host, job);
+  return IsPlainProxy(process) && (hop == nullptr || OnlyHabitsOf(process, *hop).count.value <= 1);
+}
+
 // As ChooseJob, for a thread that reads requests and may have several in hand.
 Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing& outgoing) {
   const auto habits = [&](Job& job) -> Habits& { return HabitsFor(host, process, job); };
@@ -99,7 +125,8 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
   const Odds fan_out =
       fanning ? habits(*current).rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
 
-  size_t candidates = 0;
+  const Uncalled uncalled = FindUncalled(host, thread);
+  size_t candidates = 0, ranked = 0;
   Job* best = nullptr;
   Rank best_rank;
   const auto weigh = [&](Job& job, Rank& rank) {
@@ -110,6 +137,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
     // The loop's own work competes for a call only right after its own input.
     if (IsErrand(job) || (IsStray(job) && &job != current)) return false;
     ++candidates;
+    if (GivesWay(host, process, job, uncalled)) return false;
     const Pace pace = PaceOf(thread, job);
     const Rhythm& rhythm = habits(job).rhythm;
     // An answer that was read with no poll since its call belongs to code that never yielded.
@@ -125,8 +153,8 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
     // A loop that puts its steps off keeps them in a queue, so order says more than odds.
     if (odds == Odds::kPossible && pace.lag > 0 && rank.due) rank.odds = Odds::kLikely;
     // The rest only tells rivals apart.
-    if (candidates == 2) weigh(*best, best_rank);
-    if (candidates >= 2) weigh(job, rank);
+    if (++ranked == 2) weigh(*best, best_rank);
+    if (ranked >= 2) weigh(job, rank);
     if (best == nullptr || rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
     return false;
   });
@@ -149,8 +177,9 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
                       : like_timer || (thread.link.juggles && thread.work.resumed != 0)) {
     // With no input that it fits, a timer made this call. If it is for a request, the reply will
     // say, and so its steps are kept together.
-    Job* before = FindInput(host, thread, 0, [&](const Job& job) {
-      return IsStray(job) && job.last >= thread.link.idled;
+    Job* before = FindInput(host, thread, 0, [&](Job& job) {
+      return IsStray(job) && job.last >= thread.link.idled &&
+             !GivesWay(host, process, job, uncalled);
     });
     if (before != nullptr) before->link.ticket = 0;
     return {.job = before, .edge = Rule::kTimer, .timer = true};

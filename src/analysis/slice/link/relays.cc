@@ -78,7 +78,8 @@ bool WasFor(Host& host, const OpenCall& open, const OpenHop& hop, const Thread& 
 bool HasLostCount(const Host& host, const Process& process, const Thread& loop,
                   const OpenHop& hop) {
   const auto loose = [&](const Job& job) {
-    return !job.hop && !job.parent && !job.calls.empty() && job.last >= hop.read;
+    return !job.hop && !job.parent && !job.calls.empty() && job.last >= hop.read &&
+           !AwaitsClose(host, job);
   };
   // A proxy's calls are told by their sizes, which does better.
   const bool sized = process.link.habits.growth.agreement >= Usual::kAgreed;

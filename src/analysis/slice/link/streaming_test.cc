@@ -62,6 +62,52 @@ TEST_F(InMidReply, ALoopKeepsEachOfSeveralCallsInARow) {
   EXPECT_THAT(Callees(SliceAt(kSeconds).hops.at(0)), ElementsAre(x, y));
 }
 
+// The join keeps only an unanswered call for a callee that ends long after it.
+struct InMidAnswer : InMidReply {
+  void Ask(FrameDetail detail) {
+    trace.Receive(thread, client).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+    trace.Write(thread, x).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+    SleepUntil(1'000).Receive(thread, x);
+    trace.Add({0, thread, x, 0, 0, Type::kFrame, Op::kRead, kFrameBegins, detail.Pack()});
+  }
+  void Relay() { trace.Write(thread, client).Frame(thread, kHttp, kFrameBegins); }
+  void Close() { trace.Call(thread, Op::kClose, x).Call(thread, Op::kClose, client); }
+  bool Answered(Nanos time = kSeconds) { return SliceAt(time).hops.at(0).calls.at(0).answered; }
+};
+
+TEST_F(InMidAnswer, ACallThatIsClosedIsGivenUp) {
+  Ask(kChunked), Relay(), SleepUntil(100'000), Close();
+  EXPECT_FALSE(Answered());
+}
+
+TEST_F(InMidAnswer, SoIsOneWhoseAnswerHasNoLength) {
+  Ask({.framing = kHttp}), Relay(), SleepUntil(100'000), Close();
+  EXPECT_FALSE(Answered());
+}
+
+TEST_F(InMidAnswer, SoIsOneThatStaysOpenWhenItsRequestsClientHasLeft) {
+  Ask(kChunked), Relay(), SleepUntil(100'000).Call(thread, Op::kClose, client);
+  EXPECT_FALSE(Answered());
+}
+
+TEST_F(InMidAnswer, SoIsOneThatTheEndOfTracingCutsOff) {
+  Ask(kWithLength);
+  EXPECT_FALSE(Answered());
+}
+
+TEST_F(InMidAnswer, ACallOfWhichOnlyTheHeadIsWantedIsAnswered) {
+  Ask({.framing = kHttp});
+  trace.Call(thread, Op::kClose, x)
+      .Write(thread, client)
+      .Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+  EXPECT_TRUE(Answered());
+}
+
+TEST_F(InMidAnswer, SoIsASubscription) {
+  Ask({.framing = kHttp}), Relay();
+  EXPECT_TRUE(Answered(15 * kSeconds));
+}
+
 TEST_F(InMidReply, AConnectAndItsFirstWriteAreOneCall) {
   Begin(client, kWithLength);
   trace.At(10).Call(thread, Op::kConnect, x).At(20).Write(thread, x).At(90).Receive(thread, x);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/framing/socket.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/path/delays.h"
@@ -49,6 +50,14 @@ bool MayProve(const Process& process, const OpenHop& open) {
   return process.link.moves == 0 && !MayRelay(process, open) &&
          !(pooled && process.link.abandoned != 0 &&
            process.link.abandoned > open.read - kAbandonedFor);
+}
+
+// Whether the hop is over in the middle of the call's answer, so that its callee may end much
+// later. A subscription is cut off at both ends alike.
+bool LeavesItsCallee(const Host& host, const OpenHop& open, const OpenCall& made) {
+  const bool subscription = open.end == open.replied && host.now - open.replied >= kLongestMessage;
+  return made.sequel == Sequel::kLeft ||
+         (made.sequel != Sequel::kNone && open.closed && !subscription);
 }
 
 bool TouchesGap(const Host& host, const Work& work) {
@@ -241,6 +250,7 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     Call& call = hop_.calls.emplace_back(made->call);
     call.end = end;
     if (made->set_up) call.size = 0;
+    if (LeavesItsCallee(host_, open, *made)) call.answered = false;
     if (IsUnansweredConnect(call, work_.end) && WasGivenUp(*made)) call.reason = Reason::kNoAnswer;
     // The calls must stay in the order of their starts.
     const bool alone =

@@ -40,9 +40,12 @@ inline bool BeganAfter(const Host& host, const Job& job, const OpenHop& hop) {
   return (job.calls.empty() ? job.last : host.calls.Find(job.calls[0])->call.start) >= hop.read;
 }
 
-// By how much the job's first call is longer than the request.
+// By how much the job's first call is longer than the request. A connect that failed is no call.
 inline int32_t Growth(const Host& host, const Job& job, const OpenHop& hop) {
-  return job.calls.empty() ? 0 : Ahead(host.calls.Find(job.calls[0])->call.size, hop.request_size);
+  if (job.calls.empty()) return 0;
+  const auto size = [&](Ref<OpenCall> ref) { return host.calls.Find(ref)->call.size; };
+  const auto* sent = std::ranges::find_if(job.calls, size);
+  return Ahead(sent != job.calls.end() ? size(*sent) : 0, hop.request_size);
 }
 
 // Replaces `tree` with the job and all that are under it.

@@ -23,6 +23,14 @@ struct Slice {
   bool aside = false;  // It is on the path only if another thread slept until it was done.
 };
 
+// What frames say of the rest of an answer that has begun.
+enum class Sequel : uint8_t {
+  kNone,
+  kDue,
+  kUntilClose,  // Only the server's close will show that it is whole.
+  kLeft,        // The caller has hung up on it.
+};
+
 struct OpenCall {
   Ref<OpenCall> self;
   Ref<Job> job;
@@ -37,6 +45,8 @@ struct OpenCall {
   Leg plan;
   SinceVersion<7> since7;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
+  SinceVersion<8> since8;
+  Sequel sequel = Sequel::kNone;
 };
 
 // A chain of slices and calls that belong together, whichever request they are for. A hop's work is
@@ -114,6 +124,11 @@ inline bool AsksForReply(const OpenHop& hop) {
 // Frames have shown a whole request, in a protocol that answers each.
 inline bool IsSurelyOwedAReply(const OpenHop& hop) {
   return hop.request == Request::kWhole && !(hop.flags & (kHopSetUp | kHopUnsplit));
+}
+
+inline void ExpectNoMore(OpenCall& open) {
+  open.unfinished = false;
+  open.sequel = Sequel::kNone;
 }
 
 inline bool OnlySetsUp(const OpenCall& open) { return open.call.size == 0 || open.set_up; }

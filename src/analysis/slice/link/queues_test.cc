@@ -1,0 +1,87 @@
+// Proxies that hold requests back, so that a call seldom follows the read of its own request.
+#include <random>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+constexpr int kRequests = 200;
+constexpr int kHeld = 20;
+constexpr int kOut = 8;
+constexpr Framing kHttp = Framing::kHttp1;
+constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+
+struct Queues : testing::Test {
+  Trace& Sleep(int32_t ready = 1) {
+    return trace.Block(loop, Op::kPoll, 0, 1, kTimed).At(now += 1'000).Unblock(loop, ready);
+  }
+  void Take() {
+    Sleep().Receive(loop, in.emplace_back(trace.Inbound())).Frame(loop, kHttp, kWhole);
+  }
+  void Reply(int request) { trace.At(++now).Write(loop, in[request]).Frame(loop, kHttp, kWhole); }
+  // The next request in line gets a connection, and sends its call in the next turn.
+  void Dial() {
+    open.push_back(out.size());
+    trace.At(++now).Call(loop, Op::kConnect, out.emplace_back(trace.Outbound(81)));
+  }
+  void Send() { trace.At(++now).Poll(loop).Write(loop, out.back()).Frame(loop, kHttp, kWhole); }
+  // Any request whose call is out.
+  int Pick() {
+    std::swap(open[random() % open.size()], open.back());
+    const int request = open.back();
+    open.pop_back();
+    return request;
+  }
+  int Right() {
+    const std::vector<Hop> hops = trace.Slice().hops;
+    int right = 0;
+    for (size_t i = 0; i < out.size(); ++i)
+      right += Callees(hops.at(i)) == std::vector<uint64_t>{out[i]};
+    return right;
+  }
+
+  Trace trace;
+  Nanos now = 0;
+  const Id loop = trace.Thread("loop");
+  std::vector<Id> in, out;
+  std::vector<int> open;
+  std::mt19937 random{1};
+};
+
+// As nginx does with `limit_req`, before a server that sends no length.
+TEST_F(Queues, ATimersCallBetweenAnAnswerAndItsCloseIsAnotherRequests) {
+  Take(), Dial(), Send();
+  for (int i = 1; i < kHeld; ++i) Take();
+  while (!open.empty()) {
+    if (in.size() < kRequests) Take();
+    while (open.size() < kOut && out.size() < in.size()) Sleep(0), Dial(), Send();
+    const int request = Pick();
+    Sleep().Receive(loop, out[request]).Frame(loop, kHttp, kFrameBegins);
+    if (out.size() < in.size()) Dial(), Send();
+    trace.At(++now).Poll(loop).Enter(loop, Op::kRead, out[request], 0, kEndsReply).Exit(loop);
+    trace.Call(loop, Op::kClose, out[request]);
+    Reply(request);
+  }
+  EXPECT_EQ(Right(), kRequests);
+}
+
+// As HAProxy does with `maxconn`, when it is busy from its first requests on.
+TEST_F(Queues, ACallThatAnAnswerMakesRoomForIsAnotherRequests) {
+  for (int i = 0; i < kOut; ++i) Take(), Dial(), Send();
+  for (int i = kOut; i < kHeld; ++i) Take();
+  for (int done = 0; !open.empty(); ++done) {
+    if (in.size() < kRequests) Take();
+    const int request = Pick();
+    Sleep().Receive(loop, out[request]).Frame(loop, kHttp, kWhole);
+    const bool dials = out.size() < in.size(), first = done >= kOut && done % 3 == 0;
+    if (!first) Reply(request);
+    if (dials) Dial();
+    if (first) Reply(request);
+    if (dials) Send();
+  }
+  EXPECT_EQ(Right(), kRequests);
+}
+
+}  // namespace
+}  // namespace stitch
