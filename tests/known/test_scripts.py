@@ -30,6 +30,7 @@ def script(name, *marks):
 
 SCRIPTS = [
     script("clusters/callees_previewed", SLOW),
+    script("clusters/catch_up", OPEN, SLOW),
     script("clusters/etcd_disk_moves", SLOW),
     script("clusters/etcd_gets_certificates", SLOW),
     script("clusters/etcd_restarts_with_certificates", OPEN, SLOW),
