@@ -195,6 +195,7 @@ def test_the_api_refuses_clearly(cluster):
     assert get(address, "/api/v1/why", "POST")[0] == 405
     assert get(address, "/api/v1/audit", Host="rebound.example:7500")[0] == 403
     assert get(address, "/api/v1/audit", Host="localhost:7500")[0] == 200
+    assert get(address, "/api/v1/audit", Host="LOCALHOST:7500")[0] == 200
 
 
 def test_a_token_is_needed_beyond_loopback_and_then_checked(recordings, tmp_path):

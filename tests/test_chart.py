@@ -77,6 +77,21 @@ def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
     assert admitted() == {"stitch-etcd", "stitch-stitcher"}
 
 
+def test_a_size_in_a_values_file_is_read_rightly_or_refused(conda_tools, packages):
+    (chart,) = packages.glob("*.tgz")
+
+    def render(setting):
+        command = [conda_tools / "bin/helm", "template", chart, IMAGE, "--values=-"]
+        values = f"stitcher: {{{setting}}}"
+        return subprocess.run(command, input=values, capture_output=True, text=True)
+
+    text = render("memoryMiB: 1048576").stdout
+    assert "--memory=1048576M" in text and text.count("memory: 1048576Mi") == 2
+    for setting in "diskGiB: 1.5", "diskGiB: 20Gi", "memoryMiB: 2Gi":
+        done = render(setting)
+        assert done.returncode != 0 and setting.partition(":")[0] in done.stderr
+
+
 def start_pod(node, bundle, name, spec, secrets):
     """Does what a kubelet would with the parts of a pod that the chart uses."""
     (container,) = spec["containers"]

@@ -39,7 +39,7 @@ spec:
             - --etcd={{ include "stitch.members" (list . "etcd" .Values.etcd.replicas 2379) }}
             - --http=0.0.0.0:7500
             - --token-file=/token/token
-            - --memory={{ .Values.stitcher.memoryMiB }}M
+            - --memory={{ int .Values.stitcher.memoryMiB }}M
             {{- /* The file system needs room of its own. */}}
             - --disk={{ mul .Values.stitcher.diskGiB 900 }}M
             {{- range .Values.stitcher.args }}
@@ -52,8 +52,8 @@ spec:
           # In a rolling update, the next one stops only when everything has its copies again.
           readinessProbe: {httpGet: {scheme: HTTPS, port: https, path: "/readyz?repaired=true"}, timeoutSeconds: 5}
           resources:
-            requests: {cpu: {{ .Values.stitcher.cpu }}, memory: {{ .Values.stitcher.memoryMiB }}Mi}
-            limits: {memory: {{ .Values.stitcher.memoryMiB }}Mi}
+            requests: {cpu: {{ .Values.stitcher.cpu }}, memory: {{ int .Values.stitcher.memoryMiB }}Mi}
+            limits: {memory: {{ int .Values.stitcher.memoryMiB }}Mi}
           securityContext: {{- include "stitch.confined" list | nindent 12 }}
           volumeMounts:
             - {name: data, mountPath: /data}

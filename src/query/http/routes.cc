@@ -63,7 +63,8 @@ bool IsOwnName(std::string host) {
   if (host.starts_with('[')) return true;
   host = host.substr(0, host.find(':'));
   in_addr ipv4{};
-  return host.empty() || host == "localhost" || inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
+  return host.empty() || strcasecmp(host.c_str(), "localhost") == 0 ||
+         inet_pton(AF_INET, host.c_str(), &ipv4) == 1;
 }
 
 std::string_view PathOf(std::string_view target) { return target.substr(0, target.find('?')); }
