@@ -9,8 +9,7 @@ and moves its mark, so a repeat adds nothing. Receipts of another cluster, or ol
 
 **Wrong guess.** That collectors would have to ask again and again, since they cannot know of a restore. One that started after the copy is unknown to the restored cluster, and gets a new tenure. One that started before has no later receipts.
 
-**What is left.** The number needs a later collector on the same spool, within 16 runs. A stream that was killed leaves no receipt, as an outside check of this fix showed.
-Its receipt would have to keep the `unclean_end`, and could come from a clone while the original runs on. That was not built.
+**What is left.** The number needs a later collector on the same spool. [Killed streams and more runs](bug-restore-loses-killed-streams.md) came later.
 
 **Cost.** Up to 16 empty files in a spool that used to be left empty. One more call, with two reads of etcd, when a collector starts on such a spool. Time was not measured.
 

@@ -13,14 +13,16 @@ pb::Departure RetractDeath(StreamId stream, const pb::Departure& past, pb::Contr
 
 class Accountant {
  public:
+  using OnDone = std::function<void(const pb::AccountReply&)>;
+
   Accountant(Control& control, const Peers& peers) : control_(control), peers_(peers) {}
 
   // Counts what a stream made and never delivered, unless it is open. A repeat counts nothing.
   // `ending` is how a stream that was given up as silent turns out to have ended.
-  void Settle(const pb::AccountRequest& request, pb::Ending ending, std::function<void(bool)> done);
-  // Counts what the cluster has acknowledged and no longer knows of. It is not done until those of
-  // the streams that it takes to be unfinished have left the roster.
-  void Redeem(const pb::ReceiptsRequest& request, std::function<void(bool)> done);
+  void Settle(const pb::AccountRequest& request, pb::Ending ending, OnDone done);
+  // Counts what the cluster has acknowledged and no longer knows of. It is not done until the
+  // streams that may lack something have left the roster.
+  void Redeem(const pb::ReceiptsRequest& request, OnDone done);
   void Look(const pb::LookRequest& request, std::function<void(pb::LookReply)> done);
 
  private:

@@ -31,11 +31,7 @@ pb::OpenReply Reply(pb::OpenReply::Status status, const std::string& error = "")
   return reply;
 }
 
-void SayIfDone(const Network::Respond& respond, bool done) {
-  pb::AccountReply reply;
-  reply.set_done(done);
-  respond(Pack(reply));
-}
+void Tell(const Network::Respond& respond, const pb::AccountReply& reply) { respond(Pack(reply)); }
 
 bool IsTooLong(const pb::Origin& origin) {
   return origin.covers_size() + origin.within_size() > kMaxScopeHashes;
@@ -83,12 +79,14 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
 class Admission {
  public:
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
+  // `up_since` is when this stitcher started, in cluster time.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
-            const Departures& past)
+            const Departures& past, Nanos up_since)
       : state_(state),
         seal_(seal),
         peers_(peers),
         past_(past),
+        up_since_(up_since),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
   }
@@ -215,6 +213,14 @@ class Admission {
     return std::nullopt;
   }
 
+  // Whether this cluster acknowledged the stream's earlier batches. Collectors before 0.3.0 do not
+  // tell. Theirs did, if it went away after this one was in use and before this one came back.
+  bool CameFromHere(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) const {
+    if (stream.acknowledged_by() != 0) return stream.acknowledged_by() == state_.cluster();
+    return !request.refuse_sealed() && !stream.unsent() &&
+           state_.first_open_at() < stream.begin() && stream.begin() < up_since_;
+  }
+
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     pb::Departure past = past_.at(stream.stream());
     if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
@@ -228,9 +234,9 @@ class Admission {
     tenure.set_opened_by_heir(std::ranges::count(request.inherited(), stream.stream()) > 0);
     tenure.set_shift(request.shift());
     tenure.set_death_counted(past.death_counted() || IsDeath(past.ending()));
-    const bool was_ours =
-        past.ending() != pb::NOT_ENDED ||
-        (stream.acknowledged_by() == state_.cluster() && stream.begin() > state_.forgotten_by());
+    if (state_.first_open_at() == 0) state_.set_first_open_at(peers_.Now());
+    const bool was_ours = past.ending() != pb::NOT_ENDED ||
+                          (CameFromHere(request, stream) && stream.begin() > state_.forgotten_by());
     tenure.set_follows_loss(was_ours && stream.first_sequence() > past.end().next_sequence());
     pb::Mark& start = *tenure.mutable_start();
     start = past.end();
@@ -265,6 +271,7 @@ class Admission {
   const pb::Seal& seal_;
   const Peers& peers_;
   const Departures& past_;
+  const Nanos up_since_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
   // The tenures that have an origin.
@@ -287,13 +294,13 @@ Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers)
   });
   Serve<pb::AccountRequest>(network, kAccountMethod, [this](auto request, auto, auto respond) {
     if (!started_ || request.host().size() > kMaxNameBytes) return respond({});
-    accountant_.Settle(request, pb::UNCLEAN_END, std::bind_front(SayIfDone, respond));
+    accountant_.Settle(request, pb::UNCLEAN_END, std::bind_front(Tell, respond));
   });
   Serve<pb::ReceiptsRequest>(network, kReceiptsMethod, [this](auto request, auto, auto respond) {
     if (!started_ || request.host().size() > kMaxNameBytes ||
         request.receipts_size() > kMaxReceipts)
       return respond({});
-    accountant_.Redeem(request, std::bind_front(SayIfDone, respond));
+    accountant_.Redeem(request, std::bind_front(Tell, respond));
   });
   Serve<pb::LookRequest>(network, kLookMethod, [this](auto request, auto, auto respond) {
     if (!started_ || std::cmp_greater(request.streams_size(), kMaxStreamsInACall))
@@ -423,7 +430,8 @@ void Enroller::Next() {
   const auto admit = [this, round](Control::Edit& edit) {
     // A tenure that another node added meanwhile could have moved a high mark.
     const bool current = edit.state.roster_revision() == round->roster_revision;
-    Admission admission(edit.state, control_.seal(), peers_, round->past);
+    Admission admission(edit.state, control_.seal(), peers_, round->past,
+                        peers_.Now() - (loop_.Steady() - made_at_));
     for (Call& call : round->calls) {
       call.reply = current ? admission.Admit(call.request) : pb::OpenReply();
     }
@@ -447,7 +455,7 @@ void Enroller::NoteSuccession(const pb::OpenRequest& request) {
       }
       pb::AccountRequest account;
       account.set_stream(other.stream());
-      accountant_.Settle(account, pb::REPLACED, [](bool) {});
+      accountant_.Settle(account, pb::REPLACED, [](const pb::AccountReply&) {});
     }
   }
 }

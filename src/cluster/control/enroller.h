@@ -48,6 +48,7 @@ class Enroller {
   Control& control_;
   Peers& peers_;
   Accountant accountant_{control_, peers_};
+  const Nanos made_at_ = loop_.Steady();
   bool started_ = false;
   uint64_t proposed_seal_ = 0;  // The latest that this node has tried.
   Nanos listens_until_ = 0;

@@ -4,6 +4,7 @@
 #include "base/core/known_bug.h"
 #include "base/runtime/unreadable.h"
 #include "cluster/ingest/rig_test.h"
+#include "trace/protocol/cluster_network.h"
 #include "trace/protocol/methods.h"
 #include "trace/ship/producer_test.h"
 
@@ -72,6 +73,11 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
   uint64_t Lost(Loss loss) const { return status_.lost(static_cast<int>(loss)); }
   uint64_t Uncounted() const {
     return made_ - status_.acknowledged() - Lost(Loss::kSpoolFull) - Lost(Loss::kSpoolDamaged);
+  }
+  uint64_t LostByHosts(int reason) const {
+    uint64_t sum = 0;
+    for (const auto& host : status_.hosts()) sum += host.lost(reason);
+    return sum;
   }
   std::vector<std::string> BatchFiles() {
     std::vector<std::string> names;
@@ -168,6 +174,24 @@ TEST_P(Losses, ADeathCountsOnceHoweverLateAndOftenItIsTold) {
   }
 }
 
+TEST_P(Losses, ABatchThatArrivesAfterItsCollectorsDeathIsNoSignOfLife) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  std::optional<std::pair<std::string, Message>> last;
+  rig_.world.on_call = [&](auto&, const std::string& to, auto method, Message& message) {
+    if (method == kAppendMethod && !message.parts.empty() && !last)
+      last = {to, std::exchange(message, {})};
+  };
+  ASSERT_TRUE(rig_.world.RunUntil([&] { return last.has_value(); }, kSecond));
+  rig_.world.on_call = nullptr;
+  Kill();
+  Start(host_);
+  rig_.world.RunFor(500 * kMillisecond);
+  host_.process().Tell(last->first, Network::Lane::kBulk, kAppendMethod, last->second, kSecond);
+  rig_.world.RunFor(5 * kSecond);
+  EXPECT_EQ(rig_.tenures.begin()->second.ending(), pb::UNCLEAN_END);
+}
+
 TEST_P(Losses, ADeathCountsOnceIfItsSpoolIsLostOrTurnsUpLater) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
@@ -262,11 +286,60 @@ TEST_P(Losses, SoAreSeveralOfThemAndOnlyOnce) {
   }
 }
 
+TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  for (int run = 0; run < 2 * kMaxReceipts + 1; ++run) {
+    Start(host_);
+    rig_.world.RunFor(kSecond);
+    Close(host_);
+    host_.Kill();
+  }
+  Restore(backup);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged(), made_);
+}
+
+// It does not say which cluster it comes from. The last two seeds give it another one.
+TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
+  rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
+    if (method != kOpenMethod) return;
+    const std::optional<uint64_t> cluster = TakeStamp(message);
+    auto open = *Unpack<pb::OpenRequest>(message);
+    for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
+    message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
+  };
+  rig_.world.RunFor(3 * kSecond);
+  const Backup unused = BackUp();
+  Conclude();
+  host_.Kill();
+  const Backup backup = BackUp();
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  if (GetParam() == 3) {
+    // This cluster has long run beside its own.
+    pb::OpenRequest request;
+    request.set_version(kIngestVersion);
+    request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
+    request.mutable_streams(0)->set_first_sequence(7);
+    rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
+    rig_.world.RunFor(kSecond);
+    ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
+    EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
+    return;
+  }
+  Restore(GetParam() == 2 ? unused : backup);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
+}
+
 TEST_P(Losses, ABackupThatIsPutBackOverNewerFilesIsRefused) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
   Backup backup = BackUp();
   const Backup clean = BackUp();
+  // As after any cold copy. It begins new logs.
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
   rig_.world.RunFor(100 * kSecond);
   for (int i = 0; i < rig_.nodes(); ++i) {
     Disk& newer = rig_.node(i).disk();
@@ -313,8 +386,87 @@ TEST_P(Losses, OfAStreamThatWasKilledSinceTheBackupHaveANumber) {
   host_.Kill();
   Restore(backup);
   Conclude();
-  KnownBug("a killed stream leaves no receipt, so a restore loses it with no count",
-           [&] { EXPECT_LE(Uncounted(), kEventsOfASecond); });
+  EXPECT_LE(Uncounted(), kEventsOfASecond);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
+// The seed says whether the backup knows the stream, and whether that drops events.
+TEST_P(Losses, OfAKilledStreamAreTheSameAfterARestore) {
+  rig_.world.RunFor(3 * kSecond);
+  if (GetParam() % 2 == 0) Start(host_, 32 << 10);
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  if (!host_.up()) Start(host_, 32 << 10);
+  rig_.world.RunFor(5 * kSecond);
+  CutOff();
+  rig_.world.RunFor(GetParam() < 2 ? 15 * kSecond : 0);
+  Kill();
+  Conclude();
+  host_.Kill();
+  const uint64_t uncounted = Uncounted();
+  const uint64_t dropped = Lost(Loss::kSpoolFull);
+  EXPECT_EQ(dropped > 0, GetParam() < 2);
+  EXPECT_EQ(status_.lost(kCopiesLost), 0);
+  Restore(backup);
+  for (int run = 0; run < 2; ++run) {
+    Conclude();
+    host_.Kill();
+    EXPECT_EQ(Uncounted(), uncounted);
+    EXPECT_EQ(Lost(Loss::kSpoolFull), dropped);
+    EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+    EXPECT_EQ(LostByHosts(kCopiesLost), status_.lost(kCopiesLost));
+  }
+}
+
+TEST_P(Losses, OfAStreamThatHasNoHeirUntilTheRestoreHaveANumber) {
+  rig_.world.RunFor(3 * kSecond);
+  if (GetParam() % 2 == 0) Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  if (!host_.up()) Start(host_);
+  // This leaves a count in the spool that is soon out of date.
+  if (GetParam() >= 2) {
+    rig_.world.RunFor(2 * kSecond);
+    CutOff();
+    rig_.world.RunFor(3 * kSecond);
+    rig_.world.blocked.clear();
+  }
+  rig_.world.RunFor(20 * kSecond);
+  Kill();
+  Restore(backup);
+  Start(host_);
+  rig_.world.RunFor(10 * kSecond);
+  for (int run = 0; run < 2; ++run) {
+    Conclude();
+    host_.Kill();
+    EXPECT_LE(Uncounted(), 2 * kEventsOfASecond);
+    EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+    EXPECT_EQ(LostByHosts(kCopiesLost), status_.lost(kCopiesLost));
+  }
+}
+
+// With every other seed the original is still away when its clone's receipt is shown.
+TEST_P(Losses, TheReceiptOfACloneCountsNothingTwice) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  const Backup backup = BackUp();
+  rig_.world.RunFor(5 * kSecond);
+  CutOff();
+  rig_.world.RunFor(3 * kSecond);
+  ++boot_;
+  sim::Machine& clone = StartClone("host");
+  rig_.world.RunFor(8 * kSecond);
+  Close(clone);
+  clone.Kill();
+  if (GetParam() % 2 == 0) rig_.world.blocked.clear();
+  rig_.world.RunFor(5 * kSecond);
+  Restore(backup);
+  Start(clone).next.host = "clone";
+  rig_.world.RunFor(GetParam() < 2 ? 2 * kLimit : 10 * kSecond);
+  Close(clone);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged(), made_);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 0);
 }
 
 TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveANumberAfterARestore) {
@@ -429,6 +581,25 @@ TEST(Opens, OfACollectorThatReachesOneStitcherComeBeforeThatSealToo) {
     rig.world.RunFor(15 * kSecond);
     EXPECT_LE(rig.tenures.at(2).first_window(), began) << seed;
     EXPECT_GT(rig.sealed_before(), began + 30);
+  }
+}
+
+// The seed says how many stitchers are silent, and how many the collector is given.
+TEST(Opens, BesideSilentStitchersComeBeforeTheSeal) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Rig rig({.seed = seed, .nodes = 5, .hosts = 1, .seconds = 30});
+    rig.world.RunFor(3 * kSecond);
+    Shipper::Options options;
+    for (const int i : {0, 1, 2, 3, 4}) {
+      if (i <= static_cast<int>(seed % 2)) rig.world.blocked.emplace("host", rig.node(i).address());
+      if (i < static_cast<int>(2 + seed % 4)) options.cluster.push_back(rig.node(i).address());
+    }
+    const Window began = WindowOf(sim::kEpoch + rig.world.now());
+    const Producer& producer = Producer::Start(rig.world.AddMachine("host"), options);
+    rig.world.RunFor(400 * kMillisecond);
+    EXPECT_TRUE(producer.shipper.enrolled()) << seed;
+    rig.world.RunFor(5 * kSecond);
+    EXPECT_LE(rig.tenures.at(2).first_window(), began) << seed;
   }
 }
 
@@ -640,6 +811,7 @@ TEST_P(Losses, TheSealWaitsForAnOriginalWhoseCloneHasItsName) {
   const StreamId stream = Start(host_).stream;
   rig_.world.RunFor(3 * kSecond);
   CutOff();
+  rig_.world.RunFor(kSecond);  // Until what was on its way has arrived.
   ++boot_;
   sim::Machine& clone = StartClone("host");
   rig_.world.RunFor(8 * kSecond);

@@ -10,6 +10,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kTimeout = kSecond;
+// The seal does not wait for a collector that has yet to call, so neither can that wait for a seed.
+constexpr Nanos kGrace = 50 * kMillisecond;
 constexpr int kAddressesNoted = 8;
 
 }  // namespace
@@ -92,10 +94,18 @@ void Allegiance::CallRoll() {
         presence.seeds += seeds_.count(address);
         presence.members = std::max(presence.members, reply.members());
         if (cluster_ == 0 && HasMostSeeds(presence)) Join(reply.cluster(), presence);
+        if (cluster_ == 0) loop_.After(kGrace, [this, state] { JoinInHaste(state->second); });
       }
       if (--left == 0) Conclude(roll);
     });
   }
+}
+
+void Allegiance::JoinInHaste(const Roll& roll) {
+  const auto& [cluster, presence] = *roll.begin();
+  if (cluster_ != 0 || roll.size() > 1 || presence.members < seeds_.size()) return;
+  Join(cluster, presence);
+  tentative_ = hasty_ = true;
 }
 
 void Allegiance::Conclude(const Roll& roll) {
@@ -112,7 +122,7 @@ void Allegiance::Conclude(const Roll& roll) {
     const bool first = cluster_ == 0;
     if (!first) Log("going over to the cluster at {}", *best->second.addresses.begin());
     Join(best->first, best->second);
-    tentative_ = first && !HasMostSeeds(best->second);
+    tentative_ = (first || hasty_) && !HasMostSeeds(best->second);
     if (!first) went_over_();
   } else if (const auto ours = roll.find(cluster_); ours != roll.end()) {
     if (!misdirected_) {
@@ -125,6 +135,7 @@ void Allegiance::Conclude(const Roll& roll) {
           *ours->second.addresses.begin(), *best->second.addresses.begin()));
     }
   }
+  hasty_ = false;
   ReleaseWaiting();
 }
 
@@ -133,7 +144,7 @@ bool Allegiance::TookOurPlace(const Presence& other) const {
 }
 
 bool Allegiance::Succeeds(const Presence& other, const Roll& roll) const {
-  if (cluster_ == 0) return true;
+  if (cluster_ == 0 || hasty_) return true;
   if (refused_) return false;
   if (const auto ours = roll.find(cluster_); ours != roll.end()) {
     return tentative_ && HasMostSeeds(other) && other.members > ours->second.members;

@@ -50,6 +50,8 @@ class Allegiance final : public Network {
   void MeetStranger(const std::string& address);
   // Asks every known address which cluster it is of.
   void CallRoll();
+  // Before the first roll call is over, if all seeds may be of the one cluster that has answered.
+  void JoinInHaste(const Roll& roll);
   void Conclude(const Roll& roll);
   bool HasMostSeeds(const Presence& presence) const { return 2 * presence.seeds > seeds_.size(); }
   bool TookOurPlace(const Presence& other) const;
@@ -66,6 +68,7 @@ class Allegiance final : public Network {
   std::set<std::string> addresses_;  // At which our cluster has answered.
   uint32_t members_ = 0;
   bool tentative_ = false;  // It was all that answered at first, and has never had most seeds.
+  bool hasty_ = false;      // The roll call that is under way may yet choose another.
   // Set until the recalled cluster has taken a call.
   std::function<void(const std::string&)> misdirected_;
   bool refused_ = false;  // It was told, so the seeds are known to be of another cluster.

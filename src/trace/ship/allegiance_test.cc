@@ -103,6 +103,15 @@ TEST_F(Collector, LeavesAStrangerThatAloneWasUpAtItsStart) {
   EXPECT_THAT(TakersWithin(5 * kSecond), ElementsAre(kOurs));
 }
 
+TEST_F(Collector, LeavesALargerStrangerThatOnlyAnsweredSooner) {
+  Serve("a", kOther, 5);
+  Serve("bc", kOurs, 3);
+  for (const char* address : {"b", "c"}) world_.Find(address)->Pause(kSecond / 2);
+  Start({"a", "b", "c"});
+  TakersWithin(kSecond);
+  EXPECT_THAT(TakersWithin(5 * kSecond), ElementsAre(kOurs));
+}
+
 TEST_F(Collector, GoesOnIntoARebuiltClusterAtOnce) {
   StartIn({"a", "b", "c"});
   Serve("abc", kOther, 3);

@@ -1,5 +1,5 @@
 // One stream's batches that the cluster has not acknowledged: the older on disk, the newer in
-// memory. A batch goes to disk only if it has to wait, so a healthy collector writes nothing.
+// memory. A batch goes to disk only if it has to wait, so a healthy collector writes none.
 #pragma once
 
 #include <deque>

@@ -13,6 +13,9 @@ constexpr size_t kRoundsKept = 5;
 constexpr Nanos kPeriod = 3 * kSecond;
 constexpr Nanos kFirstPeriod = 500 * kMillisecond;
 constexpr Nanos kTimeout = 1 * kSecond;
+// No stream opens before the first measurement, and the seal goes on meanwhile. So once that has a
+// confirmed time, it waits only so long for more.
+constexpr Nanos kGrace = 50 * kMillisecond;
 constexpr Nanos kLongestDoubt = 60 * kSecond;
 // Changes smaller than this are noise.
 constexpr Nanos kDeadBand = 1 * kMillisecond;
@@ -36,7 +39,7 @@ ClusterClock::ClusterClock(Loop& loop, Network& network, Directory& directory, T
 
 void ClusterClock::Measure() {
   const std::vector<std::string> addresses = directory_.Pick(kNodesAsked);
-  const auto round = std::make_shared<Round>(addresses.size());
+  const auto round = std::make_shared<Round>(std::set(addresses.begin(), addresses.end()));
   pb::ClockRequest request;
   request.set_wall_clock(loop_.Wall());
   request.set_machine(machine_);
@@ -46,13 +49,18 @@ void ClusterClock::Measure() {
                     if (const auto reply = Unpack<pb::ClockReply>(message)) {
                       round->samples.push_back(reply->now() - loop_.Steady());
                       if (!reply->unconfirmed()) round->confirmed.push_back(round->samples.back());
+                      if (!reply->unconfirmed() && !offset_) {
+                        directory_.BeginWith(address);
+                        loop_.After(kGrace, [this, round] { Conclude(*round); });
+                      }
                       round->others_may_come |= reply->forming();
                       if (!reply->secret().empty()) secret_ = reply->secret();
                     } else {
                       round->others_may_come = true;
                       directory_.NoteSilence(address);
                     }
-                    if (--round->waiting == 0) Conclude(*round);
+                    round->awaited.erase(address);
+                    if (round->awaited.empty()) Conclude(*round);
                   });
   }
 }
@@ -79,7 +87,9 @@ bool ClusterClock::Doubts(const Round& round) {
   return loop_.Steady() - *doubting_since_ < kLongestDoubt;
 }
 
-void ClusterClock::Conclude(const Round& round) {
+void ClusterClock::Conclude(Round& round) {
+  if (std::exchange(round.over, true)) return;
+  for (const std::string& address : round.awaited) directory_.Shun(address);
   if (!round.samples.empty() && !Doubts(round)) {
     rounds_.push_back(LowerMedian(round.confirmed.empty() ? round.samples : round.confirmed));
     if (rounds_.size() > kRoundsKept) rounds_.pop_front();

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "trace/event/batch.h"
 #include "trace/ship/directory.h"
@@ -25,14 +26,15 @@ class ClusterClock {
 
  private:
   struct Round {
-    size_t waiting = 0;
+    std::set<std::string> awaited;
     std::vector<Nanos> samples;
     std::vector<Nanos> confirmed;  // Those of them that rest on more than one clock.
     bool others_may_come = false;
+    bool over = false;
   };
 
   void Measure();
-  void Conclude(const Round& round);
+  void Conclude(Round& round);
   bool Doubts(const Round& round);
 
   Loop& loop_;

@@ -91,7 +91,7 @@ void Directory::Call() {
 // The seal waits only for a stream that keeps asking, so a slow call is left to run beside the
 // next.
 void Directory::Send(const pb::OpenRequest& request) {
-  const std::string address = Pick(1)[0];
+  const std::string address = calls_ == 0 && !first_choice_.empty() ? first_choice_ : Pick(1)[0];
   const uint64_t call = awaited_ = ++calls_;
   network_.Call(address, Network::Lane::kControl, kOpenMethod, Pack(request), kTimeout,
                 [this, address, request, call](std::optional<Message> message) {

@@ -41,6 +41,8 @@ class Directory {
   std::vector<std::string> Pick(size_t count);
   // Adds a stitcher, until the next list of them comes.
   void Remember(const std::string& address);
+  // The first call goes to a stitcher that has just answered, and so meets no timeout.
+  void BeginWith(const std::string& address) { first_choice_ = address; }
   void Shun(const std::string& address);
   // Shuns a stitcher that failed to answer a call, and tells the listener.
   void NoteSilence(const std::string& address);
@@ -61,6 +63,7 @@ class Directory {
   const Listener listener_;
   std::vector<std::string> nodes_;  // The seeds, and those that they told of.
   std::map<std::string, Nanos> shunned_until_;
+  std::string first_choice_;
   std::map<uint64_t, Question> questions_;
   int holds_ = 0;
   bool singly_ = false;  // A call was refused as a whole, perhaps for only one of its streams.

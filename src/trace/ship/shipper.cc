@@ -31,7 +31,7 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
       context_{loop, network_, directory_} {
   context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
   context_.changed = options_.changed;
-  context_.reopened = [this] { receipts_due_ = true; };
+  context_.show_receipts = [this] { receipts_due_ = true; };
   context_.introduce = options_.introduce;
   context_.joining = [this] {
     return options_.live && !failure_ && std::ranges::none_of(uplinks_, &Uplink::enrolled);
@@ -181,6 +181,8 @@ void Shipper::Tick() {
     }
   }
   if (++ticks_ % kTicksPerReckoning == 0) {
+    // A disk that hangs must not make a queue of them.
+    if (spool_idle()) std::ranges::for_each(uplinks_, &Uplink::KeepReceipt);
     for (auto* uplinks : {&uplinks_, &inherited_}) std::ranges::for_each(*uplinks, &Uplink::Reckon);
   }
   if (spool_ && !context_.joining()) ShowReceipts();
@@ -188,16 +190,30 @@ void Shipper::Tick() {
 }
 
 void Shipper::ShowReceipts() {
-  if (showing_receipts_ || !std::exchange(receipts_due_, false) || spool_->receipts().empty())
-    return;
+  if (showing_receipts_ || !std::exchange(receipts_due_, false)) return;
+  std::vector<pb::Receipt> ended = spool_->receipts();
+  std::erase_if(ended, [this](const pb::Receipt& receipt) {
+    const auto sends = [&](const Uplink& uplink) {
+      return uplink.stream() == receipt.stream() && !uplink.finished();
+    };
+    return std::ranges::any_of(uplinks_, sends) || std::ranges::any_of(inherited_, sends);
+  });
+  showing_receipts_ = !ended.empty();
+  if (showing_receipts_) Show(std::move(ended));
+}
+
+// The latest go first, since a restore takes those.
+void Shipper::Show(std::vector<pb::Receipt> receipts) {
   pb::ReceiptsRequest request;
   request.set_host(context_.host);
-  request.mutable_receipts()->Assign(spool_->receipts().begin(), spool_->receipts().end());
-  showing_receipts_ = true;
+  for (; !receipts.empty() && request.receipts_size() < kMaxReceipts; receipts.pop_back()) {
+    *request.add_receipts() = receipts.back();
+  }
   network_.Call(directory_.Pick(1)[0], Network::Lane::kControl, kReceiptsMethod, Pack(request),
-                kReceiptsTimeout, [this](const std::optional<Message>& answer) {
+                kReceiptsTimeout, [this, receipts](const std::optional<Message>& answer) {
                   const auto reply = Unpack<pb::AccountReply>(answer);
                   receipts_due_ |= !reply || !reply->done();
+                  if (reply && !receipts.empty()) return Show(receipts);
                   loop_.After(Jitter(loop_, kReceiptsPause), [this] { showing_receipts_ = false; });
                 });
 }

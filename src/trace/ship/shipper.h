@@ -88,6 +88,7 @@ class Shipper {
   Nanos OffsetOfInherited(const Uplink& uplink) const;
   void Tick();
   void ShowReceipts();
+  void Show(std::vector<pb::Receipt> receipts);
   void Introduce(pb::OpenRequest& request) const;
   void OpenRefused(const pb::OpenReply& reply);
   // Ends our own streams, and leaves the inherited ones in the spool.
@@ -107,7 +108,7 @@ class Shipper {
   pb::Origin origin_;
   const Nanos started_ = loop_.Steady();
   uint64_t ticks_ = 0;
-  // A restore may have taken away streams that had closed. It shows at a start, or in that the
+  // A restore may have taken away streams that had ended. It shows at a start, or in that the
   // cluster has lost our own stream.
   bool receipts_due_ = true;
   bool showing_receipts_ = false;

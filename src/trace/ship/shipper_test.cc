@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <numeric>
 
 #include "base/sim/world.h"
 #include "trace/event/window.h"
@@ -153,8 +154,18 @@ class Shipping : public ::testing::TestWithParam<int> {
 TEST_P(Shipping, AHealthyCollectorSpoolsNoBatch) {
   Start(host_);
   world_.RunFor(kSecond);
-  host_.disk().faults.before_write = [] { ADD_FAILURE(); };
-  world_.RunFor(10 * kSecond);
+  // All that changes is the name of its receipt, once a second and with no sync.
+  const auto stored = [&] {
+    const std::vector<Disk::Entry> files = host_.disk().List();
+    return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus(),
+                                 std::mem_fn(&Disk::Entry::size));
+  };
+  int writes = 0;
+  host_.disk().faults.before_write = [&] { ++writes; };
+  for (const uint64_t before = stored(); world_.now() < 11 * kSecond; world_.RunFor(kPeriod)) {
+    ASSERT_EQ(stored(), before);
+  }
+  EXPECT_LE(writes, 11);
   host_.disk().faults.before_write = nullptr;
   EXPECT_EQ(Close(host_).lost, 0);
 }

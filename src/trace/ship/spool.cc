@@ -9,7 +9,6 @@
 #include "base/core/version.h"
 #include "base/core/wire.h"
 #include "base/runtime/unreadable.h"
-#include "trace/protocol/methods.h"
 
 namespace stitch {
 namespace {
@@ -168,13 +167,15 @@ Spool::Spool(Loop& loop, Disk& disk, uint64_t reserve_bytes, std::function<pb::H
     : loop_(loop), disk_(disk), reserve_bytes_(reserve_bytes), home_(std::move(home)) {
   std::vector<Disk::Entry> files = disk_.List();
   std::ranges::sort(files, {}, &Disk::Entry::name);
-  for (const Disk::Entry& file : files) Adopt(file);
+  std::vector<std::string> stale;
+  for (const Disk::Entry& file : files) Adopt(file, stale);
+  for (const std::string& name : stale) Queue([this, name] { disk_.Remove(name); }, [](bool) {});
   std::ranges::sort(receipts_, {}, &pb::Receipt::progress);
   TrimReceipts();
 }
 
 // Files that are not ours are left alone.
-void Spool::Adopt(const Disk::Entry& file) {
+void Spool::Adopt(const Disk::Entry& file, std::vector<std::string>& stale) {
   const StreamId stream = NameField(file.name, 0);
   const SpoolSegment segment{stream, NameField(file.name, 1), NameField(file.name, 2), file.size};
   const bool measured = file.name == NoteName(stream, true);
@@ -193,20 +194,48 @@ void Spool::Adopt(const Disk::Entry& file) {
     leftovers_[stream].reckoning = ReckoningIn(file.name);
     reckoning_names_[stream] = file.name;
   } else if (file.name == ReceiptName(ReceiptIn(file.name))) {
+    // A rename that failed has left an older one.
+    if (const auto old = receipt_names_.extract(stream)) {
+      receipts_.pop_back();
+      stale.push_back(old.mapped());
+    }
     receipts_.push_back(ReceiptIn(file.name));
+    receipt_names_[stream] = file.name;
   }
 }
 
 void Spool::KeepReceipt(const pb::Receipt& receipt) {
+  const auto old = std::ranges::find(receipts_, receipt.stream(), &pb::Receipt::stream);
+  if (old != receipts_.end()) {
+    // A cluster that has been put back tells of less than it had acknowledged.
+    if (old->cluster() == receipt.cluster() && old->next_sequence() > receipt.next_sequence())
+      return;
+    receipts_.erase(old);
+  }
   receipts_.push_back(receipt);
-  Queue([this, name = ReceiptName(receipt)] { disk_.Append(name, {}); }, [](bool) {});
-  TrimReceipts();
+  Queue([this, receipt] { Label(receipt_names_, receipt.stream(), ReceiptName(receipt)); },
+        [](bool) {});
+}
+
+void Spool::DropReceipt(StreamId stream) {
+  std::erase_if(receipts_, [&](const pb::Receipt& receipt) { return receipt.stream() == stream; });
+  Queue(
+      [this, stream] {
+        if (const auto name = receipt_names_.extract(stream)) disk_.Remove(name.mapped());
+      },
+      [](bool) {});
 }
 
 void Spool::TrimReceipts() {
-  for (; receipts_.size() > kMaxReceipts; receipts_.erase(receipts_.begin())) {
-    Queue([this, name = ReceiptName(receipts_[0])] { disk_.Remove(name); }, [](bool) {});
-  }
+  while (receipts_.size() > kReceiptsKept) DropReceipt(receipts_[0].stream());
+}
+
+// If this fails, the next call makes a new file. The last by name is the latest.
+void Spool::Label(std::map<StreamId, std::string>& names, StreamId stream,
+                  const std::string& name) {
+  const auto old = names.extract(stream);
+  old ? disk_.Rename(old.mapped(), name) : disk_.Append(name, {});
+  names[stream] = name;
 }
 
 void Spool::Note(StreamId stream, const EarlyOffset& early, Task done) {
@@ -242,10 +271,7 @@ void Spool::WriteNote(StreamId stream) {
 void Spool::Reckon(StreamId stream, const Reckoning& reckoning, Task done) {
   Queue(
       [this, stream, name = ReckoningName(stream, reckoning)] {
-        // If this fails, the next one makes a new file. The last by name is the latest.
-        const auto old = reckoning_names_.extract(stream);
-        old ? disk_.Rename(old.mapped(), name) : disk_.Append(name, {});
-        reckoning_names_[stream] = name;
+        Label(reckoning_names_, stream, name);
         disk_.SyncFolder();
       },
       [done = std::move(done)](bool) { done(); });
@@ -302,6 +328,7 @@ void Spool::Remove(const SpoolSegment& segment) {
 }
 
 void Spool::Forget(StreamId stream) {
+  TrimReceipts();
   Queue(
       [=, this] {
         noted_.erase(stream);

@@ -63,6 +63,8 @@ std::vector<QueuedBatch> DecodeSegment(const SpoolSegment& segment, const Bytes&
 // Does one thing at a time, in the order asked, and calls back on the loop.
 class Spool {
  public:
+  static constexpr size_t kReceiptsKept = 256;
+
   // Blocks to list the folder. Writing stops when the disk has less than `reserve_bytes` free.
   // `home` is asked for each note.
   Spool(
@@ -75,8 +77,10 @@ class Spool {
 
   // The oldest first.
   const std::vector<pb::Receipt>& receipts() const { return receipts_; }
-  // For later processes. Only the latest few stay.
+  // For later processes, in place of its stream's last one. It is not synced, and needs no room on
+  // the disk. Only the latest outlast a Forget.
   void KeepReceipt(const pb::Receipt& receipt);
+  void DropReceipt(StreamId stream);
 
   // Also marks the stream as running, until Forget. `done` is called even if the disk fails.
   void Note(StreamId stream, const EarlyOffset& early, Task done);
@@ -104,8 +108,10 @@ class Spool {
     std::function<void(bool ok)> done;
   };
 
-  void Adopt(const Disk::Entry& file);
+  void Adopt(const Disk::Entry& file, std::vector<std::string>& stale);
   void TrimReceipts();
+  // Gives the stream's empty file among `names` a new name.
+  void Label(std::map<StreamId, std::string>& names, StreamId stream, const std::string& name);
   void WriteNote(StreamId stream);
   void WriteFile(const std::string& name, const std::vector<Bytes>& parts);
   void Queue(Task work, std::function<void(bool ok)> done);
@@ -117,10 +123,11 @@ class Spool {
   const std::function<pb::Home()> home_;
   pb::Home former_home_;
   std::vector<pb::Receipt> receipts_;
-  // These three are for the jobs alone, once the folder is listed.
+  // These four are for the jobs alone, once the folder is listed.
   std::map<StreamId, EarlyOffset> noted_;
   std::map<StreamId, std::pair<EarlyOffset, pb::Home>> unwritten_notes_;
   std::map<StreamId, std::string> reckoning_names_;
+  std::map<StreamId, std::string> receipt_names_;
   std::map<StreamId, Leftover> leftovers_;
   std::deque<Job> jobs_;  // The first is running.
   uint64_t bytes_ = 0;

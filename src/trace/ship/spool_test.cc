@@ -6,7 +6,6 @@
 #include "base/core/hash.h"
 #include "base/core/wire.h"
 #include "base/sim/world.h"
-#include "trace/protocol/methods.h"
 
 namespace stitch {
 namespace {
@@ -61,18 +60,20 @@ TEST(Spool, KeepsTheLatestReceiptsForLaterProcesses) {
     host.Start([](sim::Process& p) { return std::make_shared<Spool>(p, p.disk(), 0); });
     return host.program<Spool>();
   };
+  constexpr int kKept = Spool::kReceiptsKept;
   pb::Receipt receipt;
   receipt.mutable_lost()->Resize(kLossNames.size(), 3);
-  for (int run = 1; run <= 2 * kMaxReceipts; ++run) {
+  for (int run = 1; run <= 2 * kKept; ++run) {
     receipt.set_stream(world.Random());
     receipt.set_progress(run);
     start().KeepReceipt(receipt);
+    host.program<Spool>().Forget(receipt.stream());
     world.RunFor(kSecond);
     host.Kill();
   }
   Spool& spool = start();
-  EXPECT_EQ(host.disk().List().size(), kMaxReceipts);
-  EXPECT_EQ(spool.receipts().front().progress(), kMaxReceipts + 1);
+  EXPECT_EQ(host.disk().List().size(), kKept);
+  EXPECT_EQ(spool.receipts().front().progress(), kKept + 1);
   EXPECT_EQ(spool.receipts().back().SerializeAsString(), receipt.SerializeAsString());
   EXPECT_TRUE(spool.TakeLeftovers().empty());
 }

@@ -156,7 +156,7 @@ uint64_t Uplink::acknowledged_events() const {
 void Uplink::Step() {
   if (finished_ || !early_saved_) return;
   if (backlog_.last_acknowledged()) {
-    if (receipt_ && context_.spool != nullptr) context_.spool->KeepReceipt(*receipt_);
+    KeepReceipt();
     return Finish();
   }
   if (ended_ && orphan_) return Account();
@@ -225,7 +225,7 @@ void Uplink::Locate() {
 void Uplink::NoteTenure(uint64_t start) {
   if (std::exchange(tenure_start_, start) == start) return;
   needs_definitions_ |= !defined_again_ || defined_again_->first < start;
-  context_.reopened();
+  context_.show_receipts();
 }
 
 bool Uplink::Describe(pb::OpenRequest::Stream& stream) {
@@ -272,6 +272,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   const std::string address = request.relay() ? context_.directory.Pick(1)[0] : owner_;
   Message message = Pack(request);
   uint64_t size = 0;
+  const BatchHeader* newest = nullptr;
   for (const auto& [header, bytes] : oldest) {
     if (header.sequence != backlog_.next_sequence() + message.parts.size()) break;
     if (header.last && !MayEnd()) break;
@@ -284,8 +285,9 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
     if (credit_ == 0 || (size > 0 && size + part.size() > credit_)) break;
     size += part.size();
     message.parts.push_back(std::move(part));
-    if (header.last) DraftReceipt(header);
+    newest = &header;
   }
+  if (newest != nullptr) DraftReceipt(*newest);
   unsent_ &= message.parts.empty();
   busy_ = true;
   gather_until_.reset();
@@ -307,14 +309,20 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   WatchCall(call, kSuspectAfter);
 }
 
-void Uplink::DraftReceipt(const BatchHeader& last) {
-  pb::Receipt& receipt = receipt_.emplace();
+void Uplink::DraftReceipt(const BatchHeader& newest) {
+  pb::Receipt& receipt = draft_.emplace();
   receipt.set_stream(stream_);
   receipt.set_cluster(context_.cluster());
-  receipt.set_next_sequence(last.sequence + 1);
-  receipt.set_next_event(last.first_event + last.events);
-  receipt.set_progress(last.progress + OffsetOf(last));
-  receipt.mutable_lost()->Assign(last.lost.begin(), last.lost.end());
+  receipt.set_next_sequence(newest.sequence + 1);
+  receipt.set_next_event(newest.first_event + newest.events);
+  receipt.set_progress(newest.progress + OffsetOf(newest));
+  receipt.mutable_lost()->Assign(newest.lost.begin(), newest.lost.end());
+  receipt.set_lost(static_cast<int>(Loss::kUncleanEnd), !newest.last);
+}
+
+void Uplink::KeepReceipt() {
+  if (receipt_ && context_.spool != nullptr && !finished_)
+    context_.spool->KeepReceipt(*std::exchange(receipt_, {}));
 }
 
 void Uplink::ProbeOwner() {
@@ -341,6 +349,7 @@ void Uplink::WatchCall(uint64_t call, Nanos delay) {
 void Uplink::Acknowledge(uint64_t sequence) {
   if (sequence > backlog_.next_sequence()) acknowledged_by_ = context_.cluster();
   backlog_.Acknowledge(sequence);
+  if (draft_ && draft_->next_sequence() <= sequence) receipt_ = std::exchange(draft_, {});
 }
 
 void Uplink::Take(const pb::AppendReply& reply) {
@@ -395,10 +404,13 @@ void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
       if (!on_other_kernel_ && std::ranges::count(self.census().runs(), early_.origin.run()) > 0) {
         return LeaveToItsMaker();
       }
+      may_straggle_ = !on_other_kernel_;
     }
     Pause(kOrphanWatch);
   } else if (reply.next_sequence() > *watched_sequence_ && !broken_) {
-    LeaveToItsMaker();
+    if (!std::exchange(may_straggle_, false)) return LeaveToItsMaker();
+    watched_sequence_ = reply.next_sequence();
+    Pause(kOrphanWatch);
   } else if (std::exchange(seems_dead_, true)) {
     left_open_ = on_other_kernel_ && !context_.host.empty();
     Pause(left_open_ ? kOrphanWatch : kRetryPause);
@@ -407,6 +419,7 @@ void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
 
 void Uplink::LeaveToItsMaker() {
   Log("stream {:016x} in the spool is still running elsewhere, and is left to it", stream_);
+  if (context_.spool != nullptr) context_.spool->DropReceipt(stream_);
   Finish();
 }
 
@@ -424,7 +437,12 @@ void Uplink::Account() {
   context_.network.Call(context_.directory.Pick(1)[0], Network::Lane::kControl, kAccountMethod,
                         Pack(request), kTimeout, [this](const std::optional<Message>& answer) {
                           const auto reply = Unpack<pb::AccountReply>(answer);
-                          if (!finished_) reply && reply->done() ? Finish() : Pause(kRetryPause);
+                          if (finished_) return;
+                          if (!reply || !reply->done()) return Pause(kRetryPause);
+                          KeepReceipt();
+                          if (reply->has_receipt()) receipt_ = reply->receipt();
+                          KeepReceipt();
+                          Finish();
                         });
 }
 
@@ -456,6 +474,7 @@ void Uplink::Finish() {
   ++calls_;
   backlog_.Clear();
   if (context_.spool != nullptr) context_.spool->Forget(stream_);
+  if (orphan_) context_.show_receipts();
   context_.changed();
 }
 

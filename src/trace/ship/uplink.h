@@ -21,8 +21,8 @@ class Uplink {
     std::function<void(pb::OpenRequest&)> introduce;  // As in Shipper::Options.
     // Whether the process's own stream has yet to get on the roster.
     std::function<bool()> joining;
-    Task reopened;  // A stream has a new tenure.
-    Task changed;   // There may be room, or an uplink has been enrolled, broken or finished.
+    Task show_receipts;  // A stream has a new tenure, or an inherited one is finished.
+    Task changed;        // There may be room, or an uplink has been enrolled, broken or finished.
     std::function<void(StreamId, const std::string& why)> broken;
   };
 
@@ -42,6 +42,8 @@ class Uplink {
   bool AsksForDefinitions();
   // Writes to the spool how far it has come, if that could be news to a later process.
   void Reckon();
+  // Notes in the spool how much is acknowledged, in case the cluster is put back to before that.
+  void KeepReceipt();
   // For an early offset that rests on the wall clock, which may be put right.
   void GuessEarlyOffset(Nanos offset);
   // Nothing is sent until the early offset is a measured one. It goes to each batch whose own is 0.
@@ -56,6 +58,7 @@ class Uplink {
   const EarlyOffset& early() const { return early_; }
   Reckoning reckoning() const;
   bool enrolled() const { return enrolled_; }
+  bool finished() const { return finished_; }
   // It has nothing to tell the cluster.
   bool at_rest() const { return finished_ || left_open_ || (!orphan_ && backlog_.empty()); }
   // It has dropped what it held, and takes no more batches.
@@ -78,7 +81,7 @@ class Uplink {
   void NoteTenure(uint64_t start);
   void Redirect(const std::string& owner);
   void Append(const std::deque<QueuedBatch>& oldest);
-  void DraftReceipt(const BatchHeader& last);
+  void DraftReceipt(const BatchHeader& newest);
   void ProbeOwner();
   void WatchCall(uint64_t call, Nanos delay);
   void Acknowledge(uint64_t sequence);
@@ -103,7 +106,8 @@ class Uplink {
   bool closed_ = false;  // The last batch was added.
   bool unsent_ = true;   // No process has sent a batch of it.
   uint64_t acknowledged_by_ = 0;
-  std::optional<pb::Receipt> receipt_;  // Once the last batch has been sent.
+  std::optional<pb::Receipt> draft_;    // For the newest batch that was sent.
+  std::optional<pb::Receipt> receipt_;  // For one that is acknowledged, until the spool has it.
   bool dropping_ = false;
   bool spooling_ = false;
   bool needs_definitions_ = false;
@@ -131,6 +135,8 @@ class Uplink {
   bool orphan_ = false;   // No batch will be added.
   bool holding_ = false;  // The directory waits until its oldest batch has been read.
   std::optional<uint64_t> watched_sequence_;
+  // Its maker has gone from this kernel, perhaps so lately that a call is still on its way.
+  bool may_straggle_ = false;
   bool seems_dead_ = false;
   bool on_other_kernel_ = false;
   bool left_open_ = false;  // The cluster did not take our word for its end.
