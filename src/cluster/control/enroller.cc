@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "cluster/control/planner.h"
@@ -18,6 +19,10 @@ constexpr Nanos kAsksAgainWithin = 5 * kSecond;
 constexpr Nanos kLeastListening = 2 * kSecond;
 // The seal is less far behind after a plain failover.
 constexpr Nanos kOutage = 6 * kSecond;
+// When a link returns, a collector that has never reached the cluster may need this long to open
+// its stream. After a short outage its retries are closer together.
+constexpr Nanos kReconnection = 4 * kSecond;
+constexpr Nanos kShortestOutage = 2 * kSecond;
 constexpr Nanos kLongestReplay = 366 * 86400 * kSecond;
 constexpr size_t kMostApplicants = 2 * kMaxStreamsInACall;
 constexpr size_t kMostNeighbours = 15;
@@ -289,6 +294,8 @@ struct Enroller::Round {
 
 Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers)
     : loop_(loop), network_(network), control_(control), peers_(peers) {
+  peers.reports().OnReturn(std::bind_front(&Enroller::NoteReturn, this));
+  control.OnState([this] { NoteBacklogs(); });
   Serve<pb::OpenRequest>(network, kOpenMethod, [this](auto request, auto, auto respond) {
     Receive(std::move(request), std::move(respond));
   });
@@ -400,7 +407,7 @@ bool Enroller::Expects(const pb::Seal& next) {
     const Nanos round = (control_.state().members_size() + 1) * kOpenPeriod;
     listens_until_ = loop_.Steady() + std::clamp(round, kLeastListening, kAsksAgainWithin);
   }
-  if (loop_.Steady() < listens_until_) return true;
+  if (AwaitsReconnections(next) || loop_.Steady() < listens_until_) return true;
   std::erase_if(applicants_, [&](const auto& entry) {
     const pb::Tenure* tenure = control_.TenureOf(entry.first);
     return (tenure && tenure->ending() == pb::NOT_ENDED) ||
@@ -409,6 +416,29 @@ bool Enroller::Expects(const pb::Seal& next) {
   return std::ranges::any_of(applicants_, [&](const auto& entry) {
     return std::max(entry.second.first_window, control_.seal().read_before()) < next.read_before();
   });
+}
+
+// Others may have been behind the same link, and have started meanwhile.
+void Enroller::NoteReturn(Nanos outage) {
+  if (outage < kShortestOutage) return;
+  reconnected_by_ = std::max(reconnected_by_, loop_.Steady() + std::min(outage, kReconnection));
+}
+
+void Enroller::NoteBacklogs() {
+  const uint64_t seen = std::exchange(seen_revision_, control_.state().roster_revision());
+  for (const pb::Tenure& tenure : std::views::reverse(control_.state().roster())) {
+    if (!started_ || tenure.id() <= seen) break;
+    if (tenure.has_origin() && !tenure.opened_by_heir())
+      NoteReturn(peers_.Now() - StartOf(tenure.first_window() + 1));
+  }
+}
+
+// However many hosts come and go, no seal waits for longer than for one.
+bool Enroller::AwaitsReconnections(const pb::Seal& next) {
+  const Nanos now = loop_.Steady();
+  if (now >= reconnected_by_ || next.read_before() <= control_.seal().read_before()) return false;
+  if (held_seal_.first != next.number()) held_seal_ = {next.number(), now};
+  return now - held_seal_.second < kReconnection;
 }
 
 void Enroller::Next() {

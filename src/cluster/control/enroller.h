@@ -20,8 +20,8 @@ class Enroller {
   Enroller(Loop& loop, Network& network, Control& control, Peers& peers);
 
   void Start() { started_ = true; }
-  // Whether a stream with events that `next` would pass may be asking for a tenure, and has none
-  // yet.
+  // Whether a stream with events that `next` would pass may be asking for a tenure, or be about
+  // to, and has none yet.
   bool Expects(const pb::Seal& next);
 
  private:
@@ -39,6 +39,9 @@ class Enroller {
   void Receive(pb::OpenRequest request, Network::Respond respond);
   Network::Respond Expect(const pb::OpenRequest& request, Network::Respond respond);
   std::string FaultOf(const pb::OpenRequest& request) const;
+  void NoteReturn(Nanos outage);
+  void NoteBacklogs();
+  bool AwaitsReconnections(const pb::Seal& next);
   void NoteSuccession(const pb::OpenRequest& request);
   void Next();
   void Finish(Round& round, bool ok);
@@ -52,6 +55,9 @@ class Enroller {
   bool started_ = false;
   uint64_t proposed_seal_ = 0;  // The latest that this node has tried.
   Nanos listens_until_ = 0;
+  uint64_t seen_revision_ = 0;  // Of the roster.
+  Nanos reconnected_by_ = 0;
+  std::pair<uint64_t, Nanos> held_seal_;  // The latest that has waited for that, and since when.
   bool running_ = false;
   std::map<StreamId, Applicant> applicants_;
   std::vector<Call> waiting_;

@@ -13,6 +13,8 @@ class Reports {
   // `on_progress` is called when some tenure has completed a window.
   Reports(Control& control, Task on_progress);
 
+  // `listener` is told for how long a live host had been silent, when that ends.
+  void OnReturn(std::function<void(Nanos)> listener) { on_return_ = std::move(listener); }
   // Merges a report, of this node's or another's.
   void Note(const pb::Report& report);
   // The furthest progress reported, with the rest of the report of the latest epoch.
@@ -37,6 +39,7 @@ class Reports {
 
   Control& control_;
   Task on_progress_;
+  std::function<void(Nanos)> on_return_ = [](Nanos) {};
   std::unordered_map<TenureId, pb::Report> reports_;
   std::unordered_map<TenureId, uint64_t> active_in_;  // The latest epoch in which each was.
   pb::Overview overview_;

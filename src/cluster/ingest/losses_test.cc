@@ -603,6 +603,28 @@ TEST(Opens, BesideSilentStitchersComeBeforeTheSeal) {
   }
 }
 
+// The first to be back is on the roster with every other seed, and is otherwise new too.
+TEST_P(Losses, TheSealWaitsForACollectorThatStartedInAnOutageOfTheNetwork) {
+  RunCutOff(kSecond);
+  sim::Machine& other = rig_.world.AddMachine("other");
+  CutOff("other");
+  ++boot_;
+  const Window began = WindowOf(sim::kEpoch + rig_.world.now());
+  Start(other).next.host = "other";
+  rig_.world.RunFor(GetParam() < 2 ? 10 * kSecond : 4 * kSecond);
+  std::erase_if(rig_.world.blocked, [](const auto& link) { return link.first == "host"; });
+  ASSERT_TRUE(rig_.world.RunUntil(
+      [&, before = producer().shipper.progress()] {
+        return producer().shipper.progress() > before;
+      },
+      5 * kSecond));
+  rig_.world.RunFor(1500 * kMillisecond);
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(7 * kSecond);
+  EXPECT_LE(rig_.tenures.at(2).first_window(), began);
+  EXPECT_GT(rig_.sealed_before(), WindowOf(sim::kEpoch + rig_.world.now() - 2 * kSecond));
+}
+
 TEST_P(Losses, OfBothCopiesDoNotMakeTheSpoolLate) {
   const StreamId stream = Start(host_).stream;
   sim::Machine& other = rig_.world.AddMachine("other");
