@@ -2,6 +2,7 @@
 
 WAY=old (default): a collector of 0.2.0 starts after the copy, and runs on through the restore.
 WAY=upgraded: one of 0.2.0 runs at the copy, and is upgraded on its spool before the restore.
+  That one leaves no receipt, so nothing can count its events.
 WAY=many: one of this release is stopped and started 20 times on its spool after the copy.
 CONTROL=1: the collector is of this release; with WAY=many it is restarted 3 times.
 """
