@@ -70,6 +70,27 @@ def test_a_member_moves_to_another_address(cluster, tmp_path):
     wait_until(lambda: roll(first) == {first.listen, second.listen, address}, "the new roll")
 
 
+def test_members_keep_their_data_beside_another_cluster(cluster, tmp_path):
+    gone, *others = cluster.etcd
+    assert etcdctl(gone, "put", "key", "value")
+    for member in others:
+        wait_until((member.data / "member/cluster").exists, "a member to note its cluster")
+    gone.kill()
+    flags = [f"--data={tmp_path}/other", f"--listen={gone.listen}", f"--members={gone.listen}"]
+    command = [STITCH, "etcd", *flags, "--bootstrap"]
+    stranger = Member(
+        {"pid": 0, "listen": gone.listen, "data": tmp_path / "other", "command": command}
+    )
+    cluster.etcd.append(stranger)
+    stranger.start()
+    await_majority(stranger)
+    for member in others:
+        member.kill()
+        member.start()
+        assert read(member).get("count") == 1
+    assert roll(stranger) == {gone.listen}
+
+
 def test_a_start_that_cannot_work_leaves_the_members_alone(cluster, tmp_path):
     first, second, third = cluster.etcd
     ids = {entry["ID"] for entry in etcdctl(first, "member", "list")["members"]}

@@ -32,10 +32,11 @@ std::optional<Response> EtcdAdmin::Call(const char* method, const Request& reque
   return status.ok() ? std::optional(response) : std::nullopt;
 }
 
-bool EtcdAdmin::HasQuorum() {
+std::optional<uint64_t> EtcdAdmin::Cluster() {
   etcd::TxnRequest read;
   read.add_success()->mutable_read()->set_key("health");
-  return Call("KV/Txn", read, kSecond).has_value();
+  const auto reply = Call<etcd::TxnResponse>("KV/Txn", read, kSecond);
+  return reply ? std::optional(reply->header().cluster_id()) : std::nullopt;
 }
 
 bool EtcdAdmin::Create(const std::string& key) {

@@ -20,8 +20,9 @@ class EtcdAdmin {
   EtcdAdmin(const std::string& address, const Security& security);
   explicit EtcdAdmin(const char* unix_socket);
 
-  // Whether it is part of a working majority.
-  bool HasQuorum();
+  // Its cluster's id, if it is part of a working majority.
+  std::optional<uint64_t> Cluster();
+  bool HasQuorum() { return Cluster().has_value(); }
   // True also when it has lost its majority, but not before it has had one since its start.
   bool Runs();
   // Creates an empty key, unless it is there. False if that is not known to be done.

@@ -12,6 +12,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "base/core/error.h"
@@ -164,6 +165,15 @@ std::optional<Addresses> Replace(const std::string& address, const EtcdMemberOpt
 
 bool HasData(const EtcdMemberOptions& options) { return fs::exists(options.data / "member/wal"); }
 
+// It is kept among etcd's own files, so that it goes when they do.
+fs::path ClusterFile(const EtcdMemberOptions& options) { return options.data / "member/cluster"; }
+
+// Whether the folder has the data of another cluster than that one.
+bool IsOfAnother(const EtcdMemberOptions& options, uint64_t cluster) {
+  uint64_t own = 0;
+  return std::ifstream(ClusterFile(options)) >> own && own != cluster;
+}
+
 // Every version logs this, while not all of them write a file for it.
 bool SavedSnapshot(const fs::path& log) {
   std::ifstream lines(log);
@@ -187,10 +197,13 @@ bool IsNewCluster(const EtcdMemberOptions& options) {
   });
 }
 
-// Has this member promoted if it is a learner, which etcd allows once it has caught up.
+// Has this member promoted if it is a learner, which etcd allows once it has caught up. Then notes
+// its cluster.
 void AwaitVote(const EtcdMemberOptions& options) try {
   const auto& [members, security] = options.members;
-  for (; !EtcdHasQuorum(options.listen, security); std::this_thread::sleep_for(kRest)) {
+  std::optional<uint64_t> cluster;
+  for (; !(cluster = EtcdAdmin(options.listen, security).Cluster());
+       std::this_thread::sleep_for(kRest)) {
     if (!EtcdAdmin(options.listen, security).Runs()) continue;
     for (const std::string& other : members) {
       if (other == options.listen) continue;
@@ -203,6 +216,7 @@ void AwaitVote(const EtcdMemberOptions& options) try {
       }
     }
   }
+  std::ofstream(ClusterFile(options)) << *cluster << '\n';
 } catch (const Error&) {  // NOLINT(*-empty-catch): the parent meets the same, and reports it.
 }
 
@@ -222,7 +236,15 @@ Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
   bool was_member = false;
   for (int round = 0, refusals = 0;; ++round) {
     for (const std::string& other : options.members.addresses) {
-      if (other == options.listen || !EtcdHasQuorum(other, options.members.security)) continue;
+      if (other == options.listen) continue;
+      const auto cluster = EtcdAdmin(other, options.members.security).Cluster();
+      if (!cluster) continue;
+      if (IsOfAnother(options, *cluster)) {
+        Log("{} is of another etcd cluster, so this member keeps its data. To join that one, empty "
+            "{}",
+            other, options.data.string());
+        continue;
+      }
       if (const auto roll = Replace(other, options, folder, was_member)) {
         Log("joining the other members as a new one");
         return *roll;
@@ -283,6 +305,9 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Add
       "--enable-grpc-gateway=false",
       "--logger=zap",
       "--log-level=warn"};
+  // Else a cluster's id follows from its first members' addresses.
+  if (bootstrap && members.size() == 1)
+    command.push_back(fmt::format("--initial-cluster-token={}", std::random_device()()));
   if (security.certs.empty()) return command;
   for (const char* side : {"", "peer-"}) {
     command.push_back(fmt::format("--{}client-cert-auth", side));
