@@ -156,6 +156,29 @@ TEST(LateHosts, WhoCallsWhomIsRememberedWhenEveryStitcherRestarts) {
   });
 }
 
+TEST(LateHosts, WhoCallsWhomIsKeptByThreeStitchersThoughOneDoesTheJoin) {
+  Play({.seed = kPlainSeed, .nodes = 4, .duration = 50 * kSecond, .node = {}},
+       [](Rig& rig, Observer& observer) {
+         const auto knows = [](const Rig::Server& server) {
+           return !server.gone &&
+                  std::ranges::any_of(server.machine.disk().List(), [](const Disk::Entry& file) {
+                    return file.name == "topology";
+                  });
+         };
+         rig.hosts.back().lag = kForEver;
+         observer.Watch(12 * kSecond);
+         EXPECT_GE(std::ranges::count_if(rig.servers, knows), 3);
+         Rig::Server& victim = *std::ranges::find_if(rig.servers, knows);
+         victim.machine.CutPower();
+         victim.gone = true;
+         const WindowRange after{observer.Now() + 2, observer.Now() + 14};
+         observer.Watch(15 * kSecond);
+         EXPECT_EQ(std::ranges::count_if(rig.servers, knows), 3);
+         EXPECT_GT(RequestsIn(observer.Reader().Summarize(after)), observer.Made(after) / 2);
+         rig.hosts.back().lag = 0;
+       });
+}
+
 TEST(LateHosts, DataThatComesLateReachesTheAnswerWhileAnotherHostIsDead) {
   Play({.seed = kPlainSeed, .duration = 35 * kSecond}, [](Rig& rig, Observer& observer) {
     Rig::Host& dead = rig.hosts.back();

@@ -26,6 +26,7 @@ inline constexpr Method<wire::PutRequest, wire::PutReply> kPut{"peer.results.put
                                                                Network::Lane::kCopies};
 inline constexpr Method<wire::Status, wire::AuditReply> kAudit{"peer.results.audit"};
 inline constexpr Method<wire::MeasureRequest, wire::MeasureReply> kMeasure{"peer.results.measure"};
+inline constexpr Method<wire::ShareRequest, wire::Status> kShare{"peer.results.share", kBulk};
 inline constexpr Method<wire::SeamRequest, wire::SeamReply> kSeam{"peer.results.seam", kBulk};
 inline constexpr Method<wire::OpenRequest, wire::Status> kOpen{"peer.results.open"};
 inline constexpr Method<wire::LoadRequest, wire::RoundReply> kLoad{"peer.results.load"};

@@ -6,6 +6,7 @@
 #include "cluster/results/driver/join_worker.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
+#include "cluster/results/driver/topology_sharer.h"
 #include "cluster/results/member_network.h"
 #include "cluster/results/store/holder.h"
 #include "cluster/results/store/repairer.h"
@@ -104,6 +105,7 @@ class ResultsPlane::Plane {
     }
     sealer_.Poke();
     publisher_.Poke();
+    sharer_.Poke();
   }
 
   // The coordinator waits for the slowest stream that keeps up, so only that is worth a message.
@@ -141,6 +143,7 @@ class ResultsPlane::Plane {
   JoinWorker worker_{context_};
   Sealer sealer_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
+  TopologySharer sharer_{context_};
   Repairer repairer_{context_, holder_};
   Window reported_ = 0;
 };
