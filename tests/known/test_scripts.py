@@ -201,7 +201,7 @@ SCRIPTS = [
     script("verdicts/share_of_its_time", SLOW),
     script("verdicts/slow_clients", SLOW),
     script("verdicts/slow_clients_no_thread", SLOW),
-    script("verdicts/slow_mirror", OPEN, SLOW),
+    script("verdicts/slow_mirror", SLOW),
     script("verdicts/stall_called_load", SLOW),
     script("verdicts/stall_then_calm", SLOW),
     script("verdicts/tolerated_errors", SLOW),

@@ -54,6 +54,7 @@ class Encoder {
  public:
   explicit Encoder(const SummaryTables& tables)
       : version_(tables.counts_path_only ? kPathOnlyVersion : kVersion),
+        all_old_(tables.all_old),
         names_(tables.names),
         folder_(tables),
         numbers_(names_.size()) {}
@@ -148,6 +149,20 @@ class Encoder {
     std::for_each(sample.hashes.begin(), end, [&](uint32_t hash) { body_.Fixed(hash); });
   }
 
+  // A parallel call that turns slow would otherwise look like a new one.
+  void AddOffThePath(const BandTable& band,
+                     std::map<NameId, const BandTable::Route*>& routes) const {
+    constexpr size_t kMost = 32;
+    std::vector<std::pair<NameId, const BandTable::Route*>> others;
+    for (const auto& [route, sums] : band.routes) {
+      if (!routes.contains(route)) others.emplace_back(route, &sums);
+    }
+    std::ranges::sort(others, {}, [&](const auto& one) {
+      return std::pair(~one.second->hops, names_[one.first]);
+    });
+    routes.insert(others.begin(), others.begin() + std::min(others.size(), kMost));
+  }
+
   void WriteBand(const BandTable& band) {
     body_.Varint(band.requests);
     body_.Varint(band.incomplete);
@@ -163,6 +178,7 @@ class Encoder {
       const auto route = band.routes.find(row.owner.route);
       if (route != band.routes.end()) routes[route->first] = &route->second;
     }
+    if (!all_old_) AddOffThePath(band, routes);
     body_.Varint(routes.size());
     for (const auto& [route, sums] : routes) {
       body_.Varint(Number(route));
@@ -212,6 +228,7 @@ class Encoder {
   }
 
   uint8_t version_;
+  bool all_old_;
   const Names& names_;
   BandFolder folder_;
   std::vector<uint32_t> numbers_;

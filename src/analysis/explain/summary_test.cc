@@ -211,6 +211,17 @@ TEST(Summary, CountsAHopOffThePathAndKnowsThatOlderOnesDidNot) {
   EXPECT_TRUE(rolled_up.Read().counts_path_only);
 }
 
+TEST(Summary, StoresTheCallsToATierThatIsNeverOnThePath) {
+  const Workload workload{.trouble = [](Nanos, Request& request) {
+    request.nodes.push_back(request.nodes[2]);
+    request.nodes.back().hop.tier = "mirror";
+  }};
+  Summary stored;
+  stored.Merge(workload.Summarize(0, 1).Encode());
+  const Profile profile = stored.Read();
+  EXPECT_EQ(Work(profile, 0).Hops("mirror"), profile.latencies.Count());
+}
+
 TEST(Summary, OldOnesAreFoldedAsTheyWereSealedUntilANewOneJoinsThem) {
   uint32_t pid = 100;
   const Workload workload{.hold = 50 * kMillisecond, .trouble = [&](Nanos, Request& request) {

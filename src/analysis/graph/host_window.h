@@ -12,7 +12,8 @@
 
 namespace stitch {
 
-// A window tells of at most so many open hops for each endpoint, and of as many unread requests.
+// A window tells of at most so many of an endpoint's oldest open hops, as many of its newest, and
+// as many unread requests.
 inline constexpr size_t kMostOpenHops = 512;
 
 // A connection that a host called on, and the address by which it knew the other end.

@@ -200,7 +200,6 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   if (steps_ <= 0 || to - from < kLongWait || !IsLoop(thread)) return false;
   const Timeline& timeline = thread.sched.timeline;
   const bool migrates = IsMigrating(thread);
-  if (!migrates && from < work_->read) return false;
   Nanos woken = 0;
   int spans = 0;
   timeline.WalkBack(from, to, [&](Nanos begin, Nanos end, const Activity& activity) {

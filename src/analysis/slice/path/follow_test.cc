@@ -43,6 +43,23 @@ TEST(FollowTest, ALoopThatIsIdleInItsPollIsNoQueueAndLeadsToTheInputThatWokeIt) 
   EXPECT_EQ(trails[0].events.count, 0);
 }
 
+TEST(FollowTest, ARequestThatAnIdleLoopLeavesUnreadLeadsToTheInputThatWokeIt) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id client = trace.Inbound(), mirror = trace.Outbound();
+  trace.At(10).Poll(loop).Receive(loop, client).At(20).Write(loop, mirror).Write(loop, client);
+  trace.Block(loop, Op::kPoll).At(5'000).Arrive(client);
+  trace.At(50'000).Arrive(mirror, 30).Unblock(loop).Read(loop, mirror, 30);
+  trace.At(50'010).Read(loop, client).At(50'020).Write(loop, client).Block(loop, Op::kPoll);
+  const Sliced sliced = trace.Slice();
+  const auto hop =
+      std::ranges::find(sliced.hops, 100, [](const Hop& one) { return one.link.position; });
+  ASSERT_NE(hop, sliced.hops.end());
+  const Segment& wait = Longest(*hop);
+  ASSERT_NE(wait.lead, kNone);
+  EXPECT_EQ(hop->leads[wait.lead].link.connection, WriterKey(mirror, true));
+}
+
 TEST(FollowTest, AWorkersWriteHasWhatItDidBeforeEvenForOtherJobs) {
   Trace trace;
   const Id worker = trace.Thread("worker"), broker = trace.Outbound(1);

@@ -52,14 +52,24 @@ const Thread* WorkerInReply(Host& host, const OpenHop& hop) {
   return job != nullptr && HopOf(host, *job) == &hop ? writer : nullptr;
 }
 
-// Long polls are the oldest, and must not crowd out another endpoint's hang. Where many endpoints
-// hang, each keeps fewer.
-std::vector<Stuck> OldestOfEachEndpoint(std::span<const Stuck> by_age) {
+// Long polls must not crowd out another endpoint's hang. The oldest tell how long that has lasted,
+// and the newest are the callees of the requests that time out now. Where many endpoints hang, each
+// keeps fewer.
+std::vector<Stuck> BothEndsOfEachEndpoint(std::span<const Stuck> by_age) {
   constexpr size_t kMostOfAll = 4 * kMostOpenHops;
-  absl::flat_hash_map<std::pair<uint16_t, uint64_t>, size_t> seen;
-  std::vector<std::pair<size_t, size_t>> ranked;  // Within its endpoint, and among all.
+  struct Counts {
+    size_t older = 0;
+    size_t newer = 0;
+  };
+  absl::flat_hash_map<std::pair<uint16_t, uint64_t>, Counts> endpoints;
+  const auto counts_of = [&](const Stuck& one) -> Counts& {
+    return endpoints[{one.hop->server.port, one.hop->route}];
+  };
+  for (const Stuck& one : by_age) ++counts_of(one).newer;
+  std::vector<std::pair<size_t, size_t>> ranked;  // From the nearer end, and among all.
   for (size_t i = 0; i < by_age.size(); ++i) {
-    const size_t rank = seen[{by_age[i].hop->server.port, by_age[i].hop->route}]++;
+    Counts& counts = counts_of(by_age[i]);
+    const size_t rank = std::min(counts.older++, --counts.newer);
     if (rank < kMostOpenHops) ranked.emplace_back(rank, i);
   }
   std::ranges::sort(ranked);
@@ -124,7 +134,7 @@ std::vector<Stuck> FindStuckHops(Host& host) {
     entry.queued = pool.dealt >= pool.busy.size();
     entry.worker = pool.busy[pool.dealt++ % pool.busy.size()];
   }
-  return OldestOfEachEndpoint(stuck);
+  return BothEndsOfEachEndpoint(stuck);
 }
 
 }  // namespace stitch::slice

@@ -18,8 +18,8 @@ struct Stuck {
 // Its client is owed a reply, and has had none, or for long no more of it.
 bool IsAwaited(Host& host, const OpenHop& hop);
 
-// The oldest of each endpoint. A pool's worker names its request only by replying, so until then
-// the requests are dealt to the busy workers in order.
+// The oldest and the newest of each endpoint. A pool's worker names its request only by replying,
+// so until then the requests are dealt to the busy workers in order.
 std::vector<Stuck> FindStuckHops(Host& host);
 
 }  // namespace stitch::slice

@@ -24,7 +24,22 @@ std::vector<size_t> Told(const std::vector<size_t>& opened) {
 }
 
 TEST(StuckTest, LongPollsLeaveRoomForAnotherEndpointsHang) {
-  EXPECT_EQ(Told({1500, 30}), (std::vector<size_t>{kMostOpenHops, 30}));
+  EXPECT_EQ(Told({1500, 30}), (std::vector<size_t>{2 * kMostOpenHops, 30}));
+}
+
+TEST(StuckTest, TheNewestAreToldBesideTheOldest) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  std::vector<Id> clients;
+  for (int i = 0; i < 1500; ++i) trace.Receive(loop, clients.emplace_back(trace.Inbound()));
+  const Sliced sliced = trace.Block(loop, Op::kPoll).At(2 * kSecond / kUnit).Slice();
+  const auto told = [&](Id client) {
+    return std::ranges::any_of(sliced.open_hops,
+                               [&](const Hop& hop) { return hop.link.connection == client; });
+  };
+  EXPECT_TRUE(told(clients.front()));
+  EXPECT_FALSE(told(clients[750]));
+  EXPECT_TRUE(told(clients.back()));
 }
 
 TEST(StuckTest, ManyEndpointsShareABoundedReport) {

@@ -1,0 +1,13 @@
+# A slow mirror was blamed on nginx
+
+**Found by** the outside check of estates.
+
+**How it showed.** nginx reads a connection's next request only once the mirror has answered the last. When the mirror went from 2 to 100 ms, `why` said that nginx was "waiting to be resumed".
+
+**Cause.** A wait in an idle loop was followed only for a request that the loop had read.
+
+**Fix.** It is followed for an unread one too. That showed a second fault: the verdict became "making 0.78 calls to shadow a request, was 0.21", where each request made one. A stored summary kept the count of calls only for routes that had time on the critical path, so any parallel call that turned slow looked new. It now also keeps the 32 commonest others of each band. Roll-ups of earlier releases' summaries are as they were.
+
+**Cost.** A few bytes in a summary for each route off the path.
+
+**Tests.** `FollowTest.ARequestThatAnIdleLoopLeavesUnreadLeadsToTheInputThatWokeIt`, `Summary.StoresTheCallsToATierThatIsNeverOnThePath`, `verdicts/slow_mirror`.
