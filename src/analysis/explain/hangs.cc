@@ -191,11 +191,13 @@ std::map<Sort, uint64_t> UsuallyOpen(const Profile& baseline) {
   return most;
 }
 
-// A request that has not been read has no endpoint yet.
-bool Moves(const Histogram& finished, const Profile& profile, std::string_view endpoint,
-           Nanos age) {
+// Whether enough requests of that age have ended to tell of the `hung` ones. A request that has not
+// been read has no endpoint yet.
+bool Moves(const Histogram& finished, const Profile& profile, std::string_view endpoint, Nanos age,
+           uint64_t hung) {
+  constexpr uint64_t kEnough = 10;
   return (endpoint.empty() ? finished : profile.Of(endpoint).latencies)
-             .CountFrom(Histogram::BucketOf(age / 2)) > 0;
+             .CountFrom(Histogram::BucketOf(age / 2)) >= std::min(hung, kEnough);
 }
 
 // A final window no longer has it, and requests of its age have ended: but not by being cut off, as
@@ -298,7 +300,7 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     const Nanos age = root->ns / static_cast<Nanos>(root->hops);
     std::map<Owner, double> ends = open.EndsOf(root);
     // A backlog that still moves is told better by those that came through it.
-    if (Moves(finished, range.profile, root->owner.endpoint, age)) {
+    if (Moves(finished, range.profile, root->owner.endpoint, age, now[sort])) {
       std::erase_if(ends, [](const auto& end) { return end.first.kind != Kind::kLock; });
     }
     double stuck = 0;

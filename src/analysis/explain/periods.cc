@@ -25,6 +25,7 @@ constexpr Window kLongestPeriod = 90 * kSecond / kWindowLength;
 constexpr double kCertain = 100;  // A surprise that passes any bar.
 constexpr Window kBaselineWindows = 60 * kSecond / kWindowLength;
 constexpr Window kAtOnce = kSecond / kWindowLength;
+constexpr double kOutage = 0.25;       // So much more of the requests fail in one.
 constexpr double kTrafficBegins = 25;  // Times the rate before.
 
 double Quantile(std::vector<double> levels, double part) {
@@ -59,7 +60,8 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
   if (blocks.empty()) return;
   const auto early = static_cast<ptrdiff_t>(TooEarlyForSlowRequests());
   std::fill_n(marks_.begin(), early, Mark::kApart);
-  const double calm = CalmLevel({levels_.begin() + early, levels_.end()});
+  const double calm =
+      SetOutagesApart().value_or(CalmLevel({levels_.begin() + early, levels_.end()}));
   // A slow start has nothing before it to be tested against, and is no baseline either.
   for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, kLeastCalm); ++at) {
     if (levels_[at] > calm + 1) std::fill_n(marks_.begin(), end = at + 1, Mark::kApart);
@@ -80,11 +82,65 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
   }
   std::ranges::sort(found, {}, &Stretch::begin);
   for (const Stretch& stretch : found) {
+    const Window began = SetOnsetApart(stretch, calm);
     const RiseTest test = Test(stretch);
     if (!test.is_rise()) continue;
-    rises_.push_back({WindowsOf(stretch), test});
+    rises_.push_back({WindowsOf(stretch), test, began});
   }
   FindRecurrence(calm);
+}
+
+// Errors are often quicker than any work, so an outage would be the calmest time of all. Returns
+// the calm level of the rest, if there was one.
+std::optional<double> History::SetOutagesApart() {
+  const auto fails = [](const TimeBlock& block) {
+    return 2 * block.outcomes.failed >= block.outcomes.histogram.Count();
+  };
+  if (!gauge_.is_latency() || std::ranges::none_of(blocks_, fails)) return std::nullopt;
+  std::vector<std::pair<Stretch, Outcomes>> failing;
+  std::vector<double> sound_levels;
+  Outcomes sound;
+  for (size_t begin = 0, end = 0; begin < blocks_.size(); begin = end) {
+    const bool failed = fails(blocks_[begin]);
+    while (end < blocks_.size() && fails(blocks_[end]) == failed) ++end;
+    const Outcomes run = SumOf(blocks_.subspan(begin, end - begin));
+    if (run.histogram.Count() < kLeastRequests) continue;
+    if (failed) {
+      failing.emplace_back(Stretch{begin, end}, run);
+    } else {
+      sound += run;
+      sound_levels.insert(sound_levels.end(), levels_.begin() + begin, levels_.begin() + end);
+    }
+  }
+  const auto share = [](const Outcomes& of) { return 1.0 * of.failed / of.histogram.Count(); };
+  if (sound_levels.empty()) return std::nullopt;
+  const double calm = CalmLevel(sound_levels);
+  std::erase_if(failing,
+                [&](const auto& run) { return share(run.second) < share(sound) + kOutage; });
+  for (const auto& [stretch, outcomes] : failing) {
+    for (size_t at = stretch.begin; at < stretch.end; ++at) {
+      if (levels_[at] < calm + kLadder[0]) marks_[at] = Mark::kApart;
+    }
+  }
+  return failing.empty() ? std::nullopt : std::optional(calm);
+}
+
+// Requests count where they end. While a rise's first ones were under way, the blocks had only
+// those that it spared, and so are no baseline. Returns when the rise began.
+Window History::SetOnsetApart(const Stretch& stretch, double calm) {
+  const TimeBlocks range = blocks_.subspan(stretch.begin, stretch.end - stretch.begin);
+  const Window first = range.front().windows.begin;
+  const Nanos excess = std::min<Nanos>(range.front().outcomes.slowest,
+                                       std::exp(gauge_.Level(SumOf(range))) - std::exp(calm));
+  if (!gauge_.is_latency() || excess < kSecond) return first;
+  Window began = std::min(first, range.front().windows.end - WindowOf(excess));
+  if (!rises_.empty()) began = std::max(began, rises_.back().windows.end);
+  const std::vector<Mark> marks = marks_;
+  const size_t from = BlocksIn(blocks_, {INT64_MIN, began}).size();
+  std::replace(marks_.begin() + from, marks_.begin() + stretch.begin, Mark::kCalm, Mark::kBrief);
+  // If it began before these blocks, longer ones have its calm.
+  if (from > 0 && !Test(stretch).is_rise()) marks_ = marks;
+  return began;
 }
 
 // Requests that take seconds, such as long polls, may have come from the very start. The blocks

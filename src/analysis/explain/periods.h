@@ -11,7 +11,8 @@ namespace stitch {
 struct Rise {
   WindowRange windows;
   RiseTest test;  // Against the calm before it.
-  // A pause that recurs has the windows of its latest time.
+  // Before `windows`, if its first requests took seconds, or it is a pause that recurs. That has
+  // the windows of its latest time.
   Window began = windows.begin;
   int times = 1;
 
@@ -48,6 +49,8 @@ class History {
   enum class Mark : uint8_t { kCalm, kBrief, kApart };
 
   size_t TooEarlyForSlowRequests() const;
+  std::optional<double> SetOutagesApart();
+  Window SetOnsetApart(const Stretch& stretch, double calm);
   std::vector<Stretch> Candidates(double calm) const;
   std::vector<Stretch> LatestPauses(double calm) const;
   void FindRecurrence(double calm);

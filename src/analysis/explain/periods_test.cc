@@ -60,6 +60,42 @@ TEST(History, FindsAStepWhereverItIs) {
   }
 }
 
+// Fills [begin, end) with requests that take `latency`, of which a `part` fail.
+void Fail(Timeline& timeline, Window begin, Window end, Nanos latency, double part = 1) {
+  for (Window window = begin; window < end; ++window) {
+    Outcomes& outcomes = timeline[window].outcomes = {};
+    for (int i = 0; i < 200; ++i) outcomes.Add(latency, i < 200 * part);
+  }
+}
+
+TEST(History, TakesNoOutageOfQuickErrorsForTheCalm) {
+  for (const Window begin : {0, 100}) {
+    Timeline timeline = Make(400, During(0, 400));
+    Fail(timeline, begin, 340, kMillisecond);
+    EXPECT_THAT(Rises(timeline), IsEmpty()) << begin;
+  }
+  Timeline timeline = Make(400, [](Window at) { return (at < 340 ? 40 : 400) * kMillisecond; });
+  Fail(timeline, 100, 340, kMillisecond, 0.9);
+  EXPECT_THAT(Rises(timeline), ElementsAre(Found{340, 400, 0, 100}));
+}
+
+TEST(History, FindsARiseOfErrorsThatAreSlowOrUsual) {
+  Timeline timeline = Make(200, During(0, 0));
+  Fail(timeline, 100, 200, 300 * kMillisecond);
+  EXPECT_THAT(Rises(timeline), ElementsAre(Found{100, 200, 0, 100}));
+  for (Window window = 0; window < 100; ++window)
+    Fail(timeline, window, window + 1, kMillisecond, window % 3 == 0 ? 0.45 : 0.55);
+  EXPECT_THAT(Rises(timeline), ElementsAre(Found{100, 200, 0, 100}));
+}
+
+TEST(History, DatesARiseOfVerySlowRequestsToTheirStart) {
+  const Timeline timeline = Make(300, During(200, 300, 30 * kSecond));
+  const History history(timeline, kP99);
+  ASSERT_EQ(history.rises().size(), 1);
+  EXPECT_NEAR(history.rises()[0].began, 140, 3);
+  EXPECT_EQ(history.CalmBefore(history.rises()[0].windows)->end, history.rises()[0].began);
+}
+
 TEST(History, TakesRecurringBurstsAsOneIncident) {
   const auto extra = [](Window window) {
     return window >= 60 && window % 4 == 0 ? 40 * kMillisecond : 0;

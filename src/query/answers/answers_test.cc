@@ -502,6 +502,77 @@ TEST(Why, SaysThatMoreMayHangThanHostsTellOf) {
   EXPECT_THAT(verdict(512), ContainsRegex("^at least 512 requests have hung"));
 }
 
+// The gateway answers with an error, after `extra` at the disk.
+Workload Failing(const Route& route, double rate, Nanos extra = 0) {
+  Workload calls = Calls(route, rate, extra);
+  calls.trouble = [trouble = calls.trouble](Nanos now, Request& request) {
+    trouble(now, request);
+    request.nodes[0].hop.status = Status::kFailed;
+  };
+  return calls;
+}
+
+TEST(Why, TellsAHangThroughItsTimeOuts) {
+  for (const double end : {142, 146, 170, 260, 330, 400}) {
+    FakeResults results;
+    results.Add(Calls(kPay, 0.5), 0, 80).Add(Failing(kPay, 0.5, 60 * kSecond), 80, end - 60);
+    results.Add(Calls(kRead, 40), 0, end).AddHang("gateway", 30, end - 60, end, kPay, Kind::kDisk);
+    const Json why = results.Why();
+    ASSERT_FALSE(why["causes"].empty()) << end << why["verdict"];
+    EXPECT_EQ(why["causes"][0]["kind"], "disk") << end;
+    EXPECT_EQ(why["change"], "slower") << end << why["verdict"];
+    EXPECT_LT(Seconds(why["baseline"]["to_ns"]), 90) << end;
+  }
+}
+
+TEST(Why, TellsALongOutageThatHasEndedByItsOwnTime) {
+  for (const double after : {15, 30, 50}) {
+    FakeResults results;
+    results.Add(Calls(kRead, 50, 40 * kMillisecond), 0, 70).Add(Failing(kRead, 50), 70, 370);
+    const Json why = results.Add(Calls(kRead, 50, 40 * kMillisecond), 370, 370 + after).Why();
+    EXPECT_EQ(why["state"], "failures") << after;
+    EXPECT_THAT(why["verdict"], ContainsRegex("^(100|9[89])% of GET /read failed")) << after;
+  }
+}
+
+TEST(Why, DatesNoIncidentToTheStartOfAnEarlierOne) {
+  const Workload calm = Calls(kRead, 40), slow = Calls(kRead, 40, 300 * kMillisecond);
+  for (const double after : {5, 15, 25, 35}) {
+    FakeResults results;
+    results.Add(calm, 0, 720).Add(slow, 720, 750).Add(calm, 750, 850).Add(slow, 850, 920);
+    EXPECT_NEAR(Seconds(results.Add(calm, 920, 920 + after).Why()["began_ns"]), 850, 2) << after;
+  }
+}
+
+TEST(Why, HintsAtNoRiseOverABaselineThatWasWorse) {
+  FakeResults results;
+  results.Add(Calls(kRead, 300), 0, 100).Add(Calls(kRead, 300, 500 * kMillisecond), 10, 20);
+  results.Add(Calls(kRead, 300, 100 * kMillisecond), 80, 90);
+  const Json why = results.Why({{"baseline", "1800000011..1800000019"}});
+  EXPECT_THAT(why["note"].dump(), Not(HasSubstr("rose")));
+}
+
+TEST(Why, IsNotFinalWhileFailuresOutlastARise) {
+  FakeResults results;
+  results.Add(Calls(kRead, 100), 0, 90).Add(Failing(kPay, 100), 40, 90);
+  const Json why = results.Add(Calls(kRead, 50, 300 * kMillisecond), 55, 65).Why();
+  EXPECT_THAT(why["verdict"], ContainsRegex("fail, .* rose "));
+  EXPECT_EQ(why["final"], false);
+}
+
+TEST(Why, CallsTheCalleeOfMoreCallsNoLock) {
+  const Workload more{.rate = 300, .trouble = [](Nanos, Request& request) {
+                        for (int call = 1; call < 30; ++call) {
+                          request.nodes.push_back(request.nodes[2]);
+                          Workload::Spend(request, request.nodes.size() - 1,
+                                          {600 * kMicrosecond, Kind::kCpu, 0});
+                        }
+                      }};
+  const Json cause = FakeResults().Add(kCalm, 0, 20).Add(more, 20, 30).Why()["causes"][0];
+  EXPECT_EQ(cause.at("calls")["tier"], "ledger");
+  EXPECT_FALSE(cause.contains("lock_name"));
+}
+
 TEST(Why, NamesAQuietEndpointThatHangs) {
   FakeResults results;
   results.Add(Calls(kPay, 0.6), 0, 20).Add(Calls(kRead, 150), 0, 40);

@@ -25,6 +25,7 @@ struct Finding {
   Verdict verdict;  // It has causes only if the percentile rose beyond noise.
   std::optional<Failures> failures;
   std::optional<Window> failures_ended;
+  Window failures_until = 0;              // The end of their range, which need not be the rise's.
   bool failures_first = false;            // They are the greater news.
   std::vector<std::string_view> entries;  // Of both periods, the busiest first.
   std::vector<Suspicion> others;          // Rises at other times or entry tiers.

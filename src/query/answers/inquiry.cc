@@ -468,6 +468,7 @@ void Inquiry::AddTheRest(std::vector<Suspicion> rises, const std::vector<Finding
     finding.failures =
         DescribeFailures(Read(failing->range, traffic), Read(failing->baseline, traffic));
     finding.failures_ended = failing->ended;
+    finding.failures_until = failing->range.end;
     finding.failures_first = failing == rises.begin() && finding.verdict.hang.requests == 0;
   }
   std::vector<std::string_view> further;

@@ -204,6 +204,11 @@ void Lookout::Search(const Traffic& traffic, const Timeline& timeline, const Gau
       rise.rank *= rise.ended ? kOver : 1;
     }
     rise.baseline = asked_.baseline.value_or(*history.CalmBefore(rise.range));
+    const TimeBlocks given = asked_.baseline ? BlocksIn(timeline, rise.baseline) : TimeBlocks();
+    if (!given.empty() &&
+        gauge.Level(SumOf(given)) >= gauge.Level(SumOf(BlocksIn(timeline, rise.range)))) {
+      continue;
+    }
     if (!extent_.live) rise.note = "The range is the clearest rise.";
     found.push_back(rise);
   }
@@ -407,9 +412,18 @@ void Lookout::SearchThePast(std::vector<Suspicion>& found) {
         const std::optional<Suspicion> rise = rise_in(traffic, timeline, gauge);
         if (!rise) continue;
         known.emplace(traffic, gauge.is_latency());
+        // In long blocks two incidents are one, though a true calm lay between them.
+        const auto follows_a_calm = [&](const Suspicion& other) {
+          const Timeline latest = recent().Of(traffic);
+          const TimeBlocks between = BlocksIn(latest, other.baseline);
+          return !between.empty() && Length(WindowsOf(between)) >= kMinuteWindows - 2 * kLull &&
+                 gauge.Level(SumOf(between)) <
+                     gauge.Level(SumOf(BlocksIn(timeline, rise->baseline))) + kOldHeight / 2;
+        };
         const auto is_it = [&](const Suspicion& other) {
           return other.traffic == traffic && other.of_failures == rise->of_failures &&
-                 rise->began > horizon_ + kLull && other.range.end > rise->began;
+                 other.range.end > rise->began &&
+                 (rise->began > horizon_ + kLull || follows_a_calm(other));
         };
         if (std::ranges::none_of(found, is_it)) found.push_back(*rise);
       }
@@ -498,30 +512,36 @@ std::optional<Suspicion> Lookout::OldRise(const Traffic& traffic, const Timeline
   old.baseline = WindowsOf(calm = calm.first(std::max<size_t>(calm.size() - 1, 1)));
   const Outcomes before = SumOf(calm);
   const Timeline latest = recent().Of(traffic);
-  if (rise.windows.begin > horizon_ + kLull) {
+  const Window began = rise.times > 1 ? rise.windows.begin : rise.began;
+  if (began > horizon_ + kLull) {
     // It is for the look-back to judge, unless that begins with a pause or an earlier incident.
-    const TimeBlocks start = BlocksIn(latest, {horizon_, rise.windows.begin});
+    const TimeBlocks start = BlocksIn(latest, {horizon_, began});
     const bool begins_calm = std::ssize(start) < kLull ? old.baseline.begin >= horizon_
                                                        : gauge.Level(SumOf(start.first(kLull))) <
                                                              gauge.Level(before) + kOldHeight;
     if (begins_calm) return std::nullopt;
-    if (searching_) old.range.begin = std::max(range_.begin, rise.windows.begin);
   }
+  if (searching_) old.range.begin = std::max(range_.begin, rise.windows.begin);
   const Outcomes now = SumOf(BlocksIn(latest, old.range));
   old.test = TestRise(gauge, now, before, rise.test.z * rise.test.z / 2, 1);
   if (!old.test.is_rise() || old.test.height < kOldHeight ||
       WasSoYesterday(traffic, gauge, gauge.Level(now))) {
     return std::nullopt;
   }
-  old.began = rise.windows.begin;
-  old.rank =
-      RankOf(old) * (range_.end - rise.windows.begin > 60 * kMinuteWindows ? kVeryOld : kOld);
+  old.began = began;
+  old.rank = RankOf(old) * (range_.end - began > 60 * kMinuteWindows ? kVeryOld : kOld);
   // For one that has just ended, the recent blocks show when.
   const double halfway = gauge.Level(now) - old.test.height / 2;
   const auto slow = std::ranges::find_if(
       latest.rbegin(), latest.rend(),
       [&](const TimeBlock& block) { return gauge.Level(block.outcomes) > halfway; });
-  if (slow != latest.rend() && slow - latest.rbegin() >= 2 * kLull) old.ended = slow->windows.end;
+  if (slow == latest.rend() || slow - latest.rbegin() < 2 * kLull) return old;
+  old.ended = slow->windows.end;
+  if (!extent_.live || !searching_) return old;
+  old.rank *= kOver;
+  // A percentile stays high beside the calm since then, but a share of failures would melt.
+  if (old.of_failures)
+    old.range = {std::max({began, horizon_, *old.ended - kMinuteWindows}), *old.ended};
   return old;
 }
 

@@ -90,7 +90,9 @@ void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdi
 }
 
 void WriteShare(JsonWriter& json, const Cause& cause) {
-  WriteOwner(json, cause.owner, {cause.where.function, cause.holder_where.function});
+  Owner owner = cause.owner;
+  if (cause.calls) owner.label = "";  // It is their callee, and no lock.
+  WriteOwner(json, owner, {cause.where.function, cause.holder_where.function});
   json.Field("ns", std::llround(cause.ns))
       .Field("share", Rounded(cause.share))
       .Field("text", Describe(cause));
@@ -240,10 +242,11 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
 
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
 // So will a baseline that is sought after it, up to `sought`.
-bool IsFinal(const Suspicion& about, Window sought, const Extent& extent) {
+bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
+  const Suspicion& about = finding.about;
   if (about.range.end < std::min(extent.windows.begin, extent.final_before)) return true;
-  const Window end =
-      std::max({about.range.end, about.baseline.end, std::min(sought, extent.windows.end)});
+  const Window end = std::max({about.range.end, about.baseline.end, finding.failures_until,
+                               std::min(sought, extent.windows.end)});
   const bool growing = extent.live || extent.draining;
   return about.range.begin < about.range.end && end <= extent.final_before &&
          !(growing && end == extent.windows.end);
@@ -317,7 +320,7 @@ Page AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   }
   const bool final =
       !known_from && (asked.of_the_past ? extent.windows.end <= final_before
-                                        : IsFinal(finding.about, inquiry.sought(), extent));
+                                        : IsFinal(finding, inquiry.sought(), extent));
   // The extent moves on, so a final answer may not quote it.
   if (finding.verdict.range.requests == 0 && !final && extent.windows.begin < extent.windows.end) {
     AddNote(note, fmt::format("There are results for {}.", RangeText(extent.windows)));
