@@ -279,6 +279,26 @@ TEST(TwoDown, LeaveFreshAnswersToTheFewHostsThatGoOn) {
   }
 }
 
+TEST(Overflow, LetsAStitcherStandStillAndKeepItsWorkButNotForLong) {
+  const NodeOptions node{.partition_bytes = 1, .overflow_bytes = [] { return 256 << 20; }};
+  Play({.duration = 50 * kSecond, .node = node}, [](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    const uint64_t epoch = StatusOf(rig, 0).epoch();
+    for (Rig::Server& server : rig.servers) {
+      server.machine.Pause(2500 * kMillisecond);
+      rig.world.RunFor(6 * kSecond);
+    }
+    EXPECT_EQ(StatusOf(rig, 0).epoch(), epoch);
+    const std::vector<size_t> order = InOrderOfId(rig);
+    rig.servers[order[0]].machine.Kill();
+    EXPECT_TRUE(StatusOf(rig, order[1]).repairing());
+    rig.world.RunFor(13 * kSecond);
+    EXPECT_LT(rig.now() - StatusOf(rig, order[1]).final_before(), 3 * kSecond);
+    rig.servers[order[0]].machine.Restart();
+    checker.Conclude();
+  });
+}
+
 TEST(Repairing, IsTrueFromTheMomentThatADiskIsGone) {
   for (const int nodes : {3, 8}) {
     for (const bool etcd_away : {false, true}) {

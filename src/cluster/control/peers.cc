@@ -22,6 +22,9 @@ constexpr Nanos kSlowInterval = kSecond;
 constexpr int kLateInEveryBeat = 100;
 // Well past kSuspicion, so that a node that has died is never taken for a broken link.
 constexpr Nanos kDeafness = 2500 * kMillisecond;
+// A member whose heap has overflowed to disk stands still for seconds at a time. To move its work
+// would make it and the others start that again, and stand still for longer.
+constexpr Nanos kOverflowAllowance = 8 * kSecond;
 constexpr Nanos kGatherProposals = 10 * kMillisecond;
 // A member that beats on its own is still called this often, to see that it can be.
 constexpr Nanos kProbeInterval = 2 * kSecond;
@@ -111,7 +114,8 @@ void Peers::ChooseWatchers() {
 void Peers::SetClose(const pb::Member& member, bool close) {
   Peer& peer = peers_.at(member.id());
   if (peer.close == close) return;
-  const Nanos since = loop_.Steady() - std::max<Nanos>(SilenceOf(member.id()), 0);
+  const Nanos since =
+      loop_.Steady() - std::max<Nanos>(SilenceOf(member.id()) + peer.Allowance(), 0);
   peer.unanswered_since = close || Hears(member.id()) ? std::nullopt : std::optional(since);
   // It was not expected to call until now.
   if (close && member.live()) peer.heard_at = peer.reached_at = since;
@@ -390,8 +394,14 @@ void Peers::RecallFrom(NodeId node) {
 }
 
 Nanos Peers::Peer::Silence(Nanos now) const {
-  if (close) return now - std::min(heard_at, reached_at + kProbePatience);
-  return now - unanswered_since.value_or(now);
+  const Nanos since =
+      close ? std::min(heard_at, reached_at + kProbePatience) : unanswered_since.value_or(now);
+  return now - since - Allowance();
+}
+
+Nanos Peers::Peer::Allowance() const {
+  const pb::NodeUsage& usage = beat.usage();
+  return usage.overflow_bytes() > usage.memory_limit() / 16 ? kOverflowAllowance : 0;
 }
 
 // Time in which this process stood still does not count, even before the next tick sees it.

@@ -70,7 +70,9 @@ class Peers {
 
  private:
   struct Peer {
+    // Beyond its allowance, so it may be negative.
     Nanos Silence(Nanos now) const;
+    Nanos Allowance() const;
     // A time in its latest beat, less our steady clock.
     Nanos Reading(Nanos time) const { return time - beat.steady_clock() + steady_lead.value_or(0); }
 
