@@ -1,17 +1,20 @@
 """What the collector reports of TCP's delays: src/trace/event/socket_delay.h."""
 
 import contextlib
+import os
+import signal
 import socket
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from tracing import Task, in_new_network
+from tracing import Task, in_new_network, needs
 
 from lab.cluster import wait_until
 
 HELD_BACK, CLOSED_WINDOW, CONGESTED, SENT, ROUND_TRIP, RETRANSMITTED, LISTEN_QUEUE_FULL = range(7)
+OPEN, ENDED = 7, 8
 MS = 10**6
 SO_SNDBUFFORCE = 32
 
@@ -169,3 +172,61 @@ def test_held_bytes_are_reported_after_a_calm_in_which_their_hook_came_off(recor
         time.sleep(0.05)
     held, sent = recorder.trace.of("socket")
     assert held["time"] - MS < sent["time"] - 1000 * sent.get("value", 0) < received + MS
+
+
+def surveys(trace, port):
+    found = delays(trace, trace.sockets(port)[1])
+    return [(kind, e.get("position", 0), e.get("value", 0)) for kind, e in found if kind >= OPEN]
+
+
+def test_after_a_gap_it_tells_how_far_connections_have_come(record):
+    with record("--ring-size=256K") as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        ends = [connect(listener) for _ in range(3)]
+        ports = [client.getsockname()[1] for client, _ in ends]
+        for client, server in ends:
+            exchange(client, server, b"first")
+        recorder.await_text(f":{ports[-1]}")
+        recorder.freeze()
+        for client, server in ends:
+            client.sendall(b"??")
+            server.recv(2)
+        for _ in range(100_000):
+            os.getppid()
+        ends[1][1].sendall(b"second")
+        ends[2][1].shutdown(socket.SHUT_WR)
+        recorder.process.send_signal(signal.SIGCONT)
+        recorder.await_text('"socket"', "--json")
+    assert recorder.trace.lost["ring_full"]
+    found = [surveys(recorder.trace, port)[0] for port in ports]
+    assert found == [(OPEN, 3, 5), (OPEN, 3, 11), (ENDED, 3, 6)]
+
+
+def test_a_closed_connection_is_told_to_be_open_while_it_is_held_and_owes_a_reply(record):
+    request = b"GET / HTTP/1.1\r\n\r\n"
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        (kept, passed), (left, dropped) = connect(listener), connect(listener)
+        for client, server in (kept, passed), (left, dropped):
+            client.sendall(request)
+            server.recv(99)
+        with passed.dup():
+            passed.close()
+            dropped.close()
+            time.sleep(5.5)
+        ports = [client.getsockname()[1] for client in (kept, left)]
+    held, gone = (surveys(recorder.trace, port) for port in ports)
+    assert held[:4] == 4 * [(OPEN, len(request), 0)]
+    assert OPEN not in [kind for kind, *_ in gone]
+
+
+@pytest.mark.parametrize("answered", [False, True])
+def test_a_client_that_tires_of_waiting_is_seen_to_leave(record, answered):
+    needs("sk_data_ready")
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        client, server = connect(listener)
+        port = client.getsockname()[1]
+        exchange(client, server, *[b"!"] * answered)
+        time.sleep(0.2)
+        client.close()
+        server.close()
+    arrivals = recorder.trace.find(type="arrive", object=recorder.trace.sockets(port)[1])
+    assert [event["position"] for event in arrivals] == ([1] if answered else [1, 1])

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/framing/passing.h"
+#include "analysis/slice/framing/socket.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/work/jobs.h"
+#include "trace/event/socket_delay.h"
 #include "trace/event/window.h"
 
 namespace stitch::slice {
@@ -36,6 +39,15 @@ const Interval& AddGap(Host& host, Nanos time) {
   return gaps.emplace_back(Interval{host.now, time});
 }
 
+// Whether all that was written on the connection before the hop's request is known.
+bool KnowsWritten(const Host& host, const Object& object, const OpenHop& hop) {
+  const Nanos wrote = object.path.wrote;
+  const auto between = [&](const Interval& gap) {
+    return gap.end >= wrote && gap.begin < hop.read;
+  };
+  return hop.link.position == 0 || (wrote != 0 && std::ranges::none_of(host.gaps, between));
+}
+
 }  // namespace
 
 void NoteGap(Host& host, Nanos time) {
@@ -49,6 +61,25 @@ void NoteGap(Host& host, Nanos time) {
     if (awaited) hop.end = std::max(gap.begin, hop.last_read);
     CloseHop(host, hop);
   });
+}
+
+void TakeSurvey(Host& host, Object& object, const Event& report) {
+  Socket& socket = object.socket;
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || !hop->serving || hop->hung_up != 0) return;
+  const bool open = static_cast<SocketDelay>(report.flags) == SocketDelay::kOpen;
+  const int32_t unseen = Ahead(report.value, socket.written);
+  if (socket.passed != 0) NoteHeld(host, socket, *hop, open, report.value);
+  if (open && unseen == 0) {
+    // It might otherwise be a message that needs no reply, whose reader went on unseen.
+    if (report.position == socket.read && (IsSurelyOwedAReply(*hop) || socket.replied != 0))
+      hop->flags &= ~kHopTouchesGap;
+  } else if (hop->read < host.last_gap && !(hop->flags & kHopTouchesGap) && socket.passed == 0 &&
+             (!open || (unseen > 0 && !ByMessage(socket) && !(hop->flags & kHopUnsplit) &&
+                        KnowsWritten(host, object, *hop)))) {
+    hop->flags |= kHopTouchesGap;
+    hop->hung_up = host.last_gap;
+  }
 }
 
 bool MayHaveEndedInAGap(const Host& host, Nanos since) {

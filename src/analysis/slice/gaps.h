@@ -21,4 +21,7 @@ void EndAtGap(Host& host, OpenHop& hop);
 // If the stream ended now, a call from this time on might be a request's and yet be in no hop.
 Nanos FirstUnplacedCall(Host& host);
 
+// The collector says how far a connection has come, which tells whether its request ended unseen.
+void TakeSurvey(Host& host, Object& object, const Event& report);
+
 }  // namespace stitch::slice

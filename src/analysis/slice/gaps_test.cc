@@ -1,6 +1,7 @@
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
 #include "trace/event/endpoint.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch {
 namespace {
@@ -37,7 +38,8 @@ class Gaps : public testing::Test {
     add(length,
         {{.time = reason == Loss::kSpoolFull ? begin : begin + length, .type = Type::kGap}});
     header.last = true;
-    add(3 * kSecond, {});
+    for (Event& report : survey) report.time = begin + length + 20 * kMillisecond;
+    add(3 * kSecond, survey);
     return SliceBatches(batches);
   }
 
@@ -46,6 +48,7 @@ class Gaps : public testing::Test {
   const Id client = trace.Inbound(80, 1);
   const Id callee = trace.Outbound(5432, 7);
   Nanos begin = 0;
+  std::vector<Event> survey;  // It follows the gap.
 };
 
 TEST_F(Gaps, WhatWasOpenAtALongOneEndsThereAndDoesNotHang) {
@@ -95,9 +98,35 @@ TEST_F(Gaps, AlsoOneThatHadOnlyJustBegun) {
 TEST_F(Gaps, AHangThatBeginsAtAGapIsReported) {
   const Id lock = trace.Object(ObjectKind::kFutex);
   trace.At(kSeconds + 50'000).Receive(thread, client).Lock(thread, lock);
-  const Sliced sliced = SliceWithGap(150 * kMillisecond, Loss::kRingFull);
-  KnownBug("a hang that begins just before a gap is not reported",
+  const auto hangs = [&](Nanos length, SocketDelay state, int32_t written, uint32_t read) {
+    survey = {
+        {0, 0, client, read, written, Type::kSocket, Op::kOther, static_cast<uint8_t>(state)}};
+    return !SliceWithGap(length, Loss::kRingFull).open_hops.empty();
+  };
+  EXPECT_TRUE(hangs(150 * kMillisecond, SocketDelay::kOpen, 100, 200));
+  EXPECT_FALSE(hangs(150 * kMillisecond, SocketDelay::kOpen, 200, 200));
+  EXPECT_FALSE(hangs(150 * kMillisecond, SocketDelay::kOpen, 100, 300));
+  EXPECT_FALSE(hangs(150 * kMillisecond, SocketDelay::kEnded, 100, 200));
+}
+
+TEST_F(Gaps, AlsoOneAtALongGap) {
+  Ask(kSeconds + 50'000);
+  survey = {{0, 0, client, 200, 100, Type::kSocket, Op::kOther,
+             static_cast<uint8_t>(SocketDelay::kOpen)}};
+  const Sliced sliced = SliceWithGap(kSecond, Loss::kRingFull);
+  KnownBug("a hang that begins just before a long gap is not reported",
            [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
+}
+
+TEST_F(Gaps, AnOlderRequestThatEndedInOneIsNoHang) {
+  Ask(kSeconds);
+  trace.At(kSeconds + 250'000);
+  for (const SocketDelay state : {SocketDelay::kOpen, SocketDelay::kEnded}) {
+    survey = {{0, 0, client, 200, 200, Type::kSocket, Op::kOther, static_cast<uint8_t>(state)}};
+    const Sliced sliced = SliceWithGap(50 * kMillisecond, Loss::kRingFull);
+    EXPECT_EQ(sliced.open_hops.size(), 0);
+    EXPECT_NEAR(sliced.hops.at(1).end - begin, 50 * kMillisecond, kTick);
+  }
 }
 
 TEST_F(Gaps, EachOfItsWindowsHasItsShareOfTheLoss) {

@@ -2,6 +2,7 @@
 
 #include "trace/collector/calls/calls.h"
 #include "trace/collector/claims.h"
+#include "trace/collector/delays/survey.h"
 #include "trace/collector/framing/framing.h"
 #include "trace/collector/runtimes/runtimes.h"
 #include "trace/collector/stacks/sampler.h"
@@ -12,6 +13,7 @@ Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   Extensions all;
   all.push_back(CompleteCalls(catalog));
   all.push_back(MakeSampler(catalog));
+  all.push_back(SurveyAfterGaps());
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   if (!options.kernel_only) all.push_back(ProbeRuntimes(options, catalog));
   if (options.claims) all.push_back(ClaimProcesses(options.pid));

@@ -8,6 +8,7 @@
 #include "trace/event/event.h"
 // The skeleton uses the types of records.h, and these of the kernel side.
 using s32 = int32_t;
+using u8 = uint8_t;
 using u32 = uint32_t;
 using u64 = uint64_t;
 #include "trace.skel.h"

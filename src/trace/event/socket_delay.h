@@ -19,6 +19,11 @@ enum class SocketDelay : uint8_t {
   kRoundTrip,
   kRetransmitted,
   kListenQueueFull,  // When this socket was accepted.
+  // A server has written `value` bytes and read `position`, and its connection is open at both
+  // ends,
+  // or is not. These may come after a gap, and each second after a close with a reply owed.
+  kOpen,
+  kEnded,
 };
 
 }  // namespace stitch

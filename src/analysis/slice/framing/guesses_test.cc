@@ -6,6 +6,7 @@
 
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch {
 namespace {
@@ -27,6 +28,10 @@ struct Guesses : testing::Test {
     trace.At(0).Receive(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
     trace.Add({0, loop, channel, 0, 9, Type::kExit, Op::kWrite, 0, SYS_sendmsg});
     trace.At(10).Call(loop, Op::kClose, client).Poll(loop);
+  }
+  void Survey(Nanos second, SocketDelay state, int32_t written = 0) {
+    trace.At(second * kSeconds)
+        .Add({0, 0, client, 100, written, Type::kSocket, Op::kOther, static_cast<uint8_t>(state)});
   }
 
   Trace trace;
@@ -133,19 +138,36 @@ TEST_F(Guesses, ARequestMayHangInTheProcessThatItWasPassedTo) {
   PassOn();
   const Id worker = trace.Thread("worker", 2);
   trace.Read(worker, channel, 9).Lock(worker, trace.Object(ObjectKind::kFutex));
-  const Sliced sliced = trace.At(20 * kSeconds).Slice();
-  KnownBug("a hang after a connection was passed on is not reported",
-           [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
+  for (Nanos second = 1; second < 20; ++second) Survey(second, SocketDelay::kOpen);
+  Survey(20, SocketDelay::kEnded);
+  const Sliced sliced = trace.At(30 * kSeconds).Slice();
+  ASSERT_GT(sliced.open_hops.size(), 30);
+  EXPECT_LT(sliced.open_hops.back().end, kOrigin + 21 * kSecond);
+  EXPECT_THAT(DurationsUpTo(30 * kSeconds), ElementsAre(20 * kSeconds));
 }
 
 TEST_F(Guesses, ThatProcessMayReplyAfterAMinute) {
   PassOn();
   const Id worker = trace.Thread("worker", 2);
+  for (Nanos second = 1; second < 70; ++second) Survey(second, SocketDelay::kOpen);
   trace.At(70 * kSeconds).Write(worker, client);
   trace.Frame(worker, Framing::kHttp1, kFrameBegins | kFrameEnds);
-  const std::vector<Nanos> durations = DurationsUpTo(72 * kSeconds);
-  KnownBug("such a request is cut off, as if it had no reply",
-           [&] { EXPECT_THAT(durations, ElementsAre(70 * kSeconds)); });
+  EXPECT_THAT(DurationsUpTo(72 * kSeconds), ElementsAre(70 * kSeconds));
+}
+
+TEST_F(Guesses, OneThatIsNotTracedEndsTheHangByItsReply) {
+  PassOn();
+  Survey(1, SocketDelay::kOpen);
+  Survey(2, SocketDelay::kOpen, 100);
+  for (const Hop& hop : trace.At(20 * kSeconds).Slice().open_hops)
+    EXPECT_LE(hop.end, kOrigin + 2 * kSecond);
+}
+
+TEST_F(Guesses, ARequestThatIsPassedOnWithNoSurveyMayHangToo) {
+  PassOn();
+  const Sliced sliced = trace.At(20 * kSeconds).Slice();
+  KnownBug("a hang after a connection was passed on is reported only by a survey",
+           [&] { EXPECT_FALSE(sliced.open_hops.empty()); });
 }
 
 // A preview ends a resting stream where it stands, and an id sums the request's events.

@@ -38,8 +38,8 @@ bool StillAtWork(Host& host, const OpenHop& hop, const Thread& writer) {
 // Its client still waits on an open connection, and has sent nothing for long.
 bool Hangs(Host& host, const OpenHop& hop) {
   const Object* connection = host.objects.Find(hop.socket);
-  return connection != nullptr && !connection->closed && hop.hung_up == 0 &&
-         host.now - hop.last_read > kLongestHop / 2 && IsAwaited(host, hop);
+  return connection != nullptr && (!connection->closed || connection->socket.held != 0) &&
+         hop.hung_up == 0 && host.now - hop.last_read > kLongestHop / 2 && IsAwaited(host, hop);
 }
 
 }  // namespace
@@ -60,7 +60,7 @@ OpenHop& OpenHopOn(Host& host, Thread& thread, Object& object, uint32_t position
   hop.read = host.now;
   StartServing(host, thread, hop);
   object.socket.hop = hop.self;
-  object.socket.passed = 0;
+  object.socket.passed = object.socket.held = 0;
   return hop;
 }
 
@@ -98,12 +98,12 @@ void CloseHop(Host& host, OpenHop& hop) {
 }
 
 void CloseIfQuiet(Host& host, OpenHop& hop) {
+  CheckHeir(host, hop);
   if (host.now - hop.start > kLongestHop) {
     hop.flags |= kHopTruncated;
     if (!Hangs(host, hop)) CloseHop(host, hop);
     return;
   }
-  CheckHeir(host, hop);
   if (hop.streaming) {
     const Rest rest = RestOfReply(host, hop);
     if (rest == Rest::kDue) return;

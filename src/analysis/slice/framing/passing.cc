@@ -10,6 +10,8 @@ namespace {
 constexpr Nanos kLongestWaitForHeir = 60 * kSecond;
 // A child that runs a new program has the connection only if it was started for that.
 constexpr Nanos kLongestStart = 100 * kMillisecond;
+// While a connection is held, its collector says so every second.
+constexpr Nanos kLongestWithoutWord = 3 * kSecond;
 constexpr int kMostGenerations = 4;
 
 // The child if it lives, or else the last that it forked, and so on.
@@ -72,24 +74,42 @@ bool PassesOn(Host& host, const Thread& thread, Socket& socket, OpenHop& hop) {
   return true;
 }
 
+void NoteHeld(Host& host, Socket& socket, OpenHop& hop, bool open, uint32_t written) {
+  // A FIN counts as a byte.
+  if (Ahead(written, socket.written) > (open ? 0 : 1)) {
+    // An heir that is not traced has replied.
+    if (std::exchange(socket.held, 0) != 0) hop.request = Request::kExpected;
+  } else if (open) {
+    socket.held = host.now;
+    AwaitReply(socket, hop);
+  } else if (socket.held != 0) {
+    HangUp(host, hop);
+  }
+}
+
 void CheckHeir(Host& host, OpenHop& hop) {
-  if (hop.serving ? hop.hung_up != 0 || hop.request != Request::kExpected : !hop.streaming) return;
+  if (hop.serving ? hop.hung_up != 0 : !hop.streaming) return;
   Object* connection = host.objects.Find(hop.socket);
   if (connection == nullptr || connection->socket.passed == 0) return;
   Socket& socket = connection->socket;
+  if (hop.serving && socket.held > hop.last_read) {
+    if (host.now - socket.held < kLongestWithoutWord) return;
+    hop.request = Request::kExpected;
+  }
+  if (hop.serving && hop.request != Request::kExpected) return;
+  const Nanos known_open = std::max(socket.passed, socket.held);
   const Thread* heir = socket.heir != 0 ? HeirOf(host, socket.heir) : nullptr;
   if (heir != nullptr) socket.heir = heir->id;
   if (!hop.serving) {
     hop.streaming = socket.heir == 0 || heir != nullptr;
     return;
   }
-  if (host.now - socket.passed < kLongestWaitForHeir && (socket.heir == 0 || heir != nullptr))
-    return;
+  if (host.now - known_open < kLongestWaitForHeir && (socket.heir == 0 || heir != nullptr)) return;
   HangUp(host, hop);
   if (socket.heir == 0) return;
   // A child is always traced, so there was no reply.
   AwaitReply(socket, hop);
-  hop.hung_up = socket.passed;
+  hop.hung_up = known_open;
   if (IsSurelyOwedAReply(hop)) hop.status = Status::kFailed;
 }
 

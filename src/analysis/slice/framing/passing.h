@@ -18,5 +18,8 @@ bool PassesOn(Host& host, const Thread& thread, Socket& socket, OpenHop& hop);
 
 // Gives up a hop that was left to a child which has ended, or to anyone long ago.
 void CheckHeir(Host& host, OpenHop& hop);
+// The collector reports on the connection of a hop that was passed on and has no reply. While that
+// is `open` with nothing more `written`, its client waits, whoever has it.
+void NoteHeld(Host& host, Socket& socket, OpenHop& hop, bool open, uint32_t written);
 
 }  // namespace stitch::slice

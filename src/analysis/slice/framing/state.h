@@ -107,6 +107,7 @@ struct Socket {
   bool flows_on = false;  // Such input has gone on with no regard to the server's writes.
   SinceVersion<8> since8;
   bool mid_request = false;  // Frames have begun its last request, and not ended it.
+  Nanos held = 0;  // When it was last known to be open and unanswered, though it was `passed`.
 };
 
 }  // namespace stitch::slice

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "analysis/slice/gaps.h"
 #include "analysis/slice/path/transfers.h"
 #include "trace/event/socket_delay.h"
 
@@ -91,6 +92,9 @@ void NoteDelay(Host& host, const Event& event) {
       return trouble(info.accepted ? KeyOfClient(info.remote) : KeyOf(info.remote));
     case SocketDelay::kListenQueueFull:
       return trouble(KeyOfPort(info.local));
+    case SocketDelay::kOpen:
+    case SocketDelay::kEnded:
+      return TakeSurvey(host, *object, event);
   }
 }
 

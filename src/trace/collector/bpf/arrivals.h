@@ -31,12 +31,36 @@ static __always_inline struct object* arrival_object(u64 sk, u32 kind) {
   return object;
 }
 
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+struct tcp_sock___turns {
+  u32 lsndtime;
+  struct {
+    struct {
+      u32 lrcvtime;
+    } icsk_ack;
+  } inet_conn;
+};
+#pragma clang attribute pop
+
+// Whether a server has sent nothing since its client's last bytes, which came a while ago. A client
+// that closes only its own side does so at once.
+__noinline int has_kept_waiting(u64 sk) {
+  enum { LEAST_JIFFIES = 10 };
+  if (READ(sock, sk, sk_max_ack_backlog) == 0) return false;
+  u32 asked = READ(tcp_sock___turns, sk, inet_conn.icsk_ack.lrcvtime);
+  bool silent = (s32)(asked - READ(tcp_sock___turns, sk, lsndtime)) > 0 ||
+                (READ(tcp_sock, sk, bytes_acked) == 0 &&
+                 READ(tcp_sock, sk, write_seq) == READ(tcp_sock, sk, snd_una));
+  return silent && READ(tcp_sock, sk, bytes_received) > 1 &&
+         (s32)((u32)bpf_jiffies64() - asked) >= LEAST_JIFFIES;
+}
+
 // `end` is the sequence number after the data, and after a FIN if one has come. A FIN is no data:
-// it is an arrival only with bytes that are unread. Their position is then repeated, which tells
-// that the peer left before they were read.
+// it is an arrival only with bytes that are unread or unanswered. Their position is then repeated,
+// which tells that the peer has left.
 static __always_inline void note_tcp_arrival(u64 sk, u32 end, bool fin) {
   end -= fin;
-  if (fin && (s32)(end - READ(tcp_sock, sk, copied_seq)) <= 0) return;
+  if (fin && (s32)(end - READ(tcp_sock, sk, copied_seq)) <= 0 && !has_kept_waiting(sk)) return;
   u64 bases;
   u32 id = take_tcp_shortcut(sk, epoch, &bases);
   if (likely(id)) return emit_arrival(id, end - (u32)bases, true);

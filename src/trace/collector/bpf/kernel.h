@@ -26,6 +26,7 @@ enum {
 };
 enum { IPPROTO_TCP = 6, IPPROTO_MPTCP = 262 };
 enum {
+  TCP_ESTABLISHED = 1,
   TCP_SYN_SENT = 2,
   TCP_CLOSE = 7,
   TCP_LISTEN = 10,

@@ -5,10 +5,12 @@
 
 #include <bit>
 
+#include "trace/collector/delays/survey.h"
 #include "trace/collector/framing/excerpt_rings.h"
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/notes.h"
 #include "trace/collector/programs.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch {
 namespace framing {
@@ -17,6 +19,7 @@ namespace {
 constexpr size_t kMostConnections = 1 << 17;  // As many as the kernel side knows.
 constexpr size_t kMostFootprint = 64 << 20;
 constexpr uint32_t kTicksToAnswer = 60;
+constexpr uint32_t kTicksToAsk = 2;
 constexpr size_t kSmallestRing = 128 << 10;
 
 struct Connection {
@@ -24,6 +27,7 @@ struct Connection {
 
   std::array<Layer, 2> layers;  // The socket's bytes, and the plaintext.
   bool tcp = false;
+  bool accepted = false;
   bool ignored = false;
   bool closed = false;  // A descriptor was, since the last transfer. Others may remain.
   uint32_t used = 0;    // In ticks.
@@ -63,6 +67,8 @@ class Framers : public Extension {
       }
       events_.push_back(event);
       if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event.object);
+      if (event.type == Type::kSocket) [[unlikely]]
+        NoteReport(event);
       if (MayEndReply(event) && event.object != 0) [[unlikely]]
         MarkEndOfReply(events_.back());
     }
@@ -79,6 +85,15 @@ class Framers : public Extension {
     if (found == connections_.end()) return;
     found->second.closed = true;
     found->second.used = ticks_;
+  }
+
+  // Some other process has a socket that was closed, and has not answered.
+  void NoteReport(const Event& event) {
+    const auto found = connections_.find(event.object);
+    if (found != connections_.end() &&
+        static_cast<SocketDelay>(event.flags) == SocketDelay::kOpen &&
+        static_cast<uint32_t>(event.value) == found->second.layers[0].next_position(kOut))
+      found->second.used = ticks_;
   }
 
   static bool MayEndReply(const Event& event) {
@@ -112,6 +127,7 @@ class Framers : public Extension {
     Connection& connection =
         connections_.try_emplace(socket, info->accepted ? kIn : kOut).first->second;
     connection.tcp = info->kind == ObjectKind::kTcp;
+    connection.accepted = info->accepted;
     connection.ignored = info->paired;  // It has no server's end, and so no requests.
     connection.holes = holes_;
     return &connection;
@@ -187,11 +203,15 @@ class Framers : public Extension {
     ++ticks_;
     notes_.Tick();
     size_t footprint = 0;
+    std::vector<Id> passed_on;  // Perhaps.
     absl::erase_if(connections_, [&](auto& entry) {
       auto& [socket, connection] = entry;
       // Another process may have the socket, and be at work on its request.
-      const uint32_t kept = connection.layers[0].reply_owed() ? kTicksToAnswer : 1;
-      if (connection.closed && ticks_ - connection.used > kept) {
+      const bool owed = connection.closed && connection.layers[0].reply_owed();
+      const uint32_t idle = ticks_ - connection.used;
+      if (owed && connection.tcp && connection.accepted && idle <= kTicksToAsk)
+        passed_on.push_back(socket);
+      if (connection.closed && idle > (owed ? kTicksToAnswer : 1)) {
         SetOrders(socket, 0);
         return true;
       }
@@ -202,6 +222,7 @@ class Framers : public Extension {
       GiveOrders(socket, connection);
       return false;
     });
+    SurveyConnections(*programs_, passed_on);
     if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint);
   }
 

@@ -1,0 +1,16 @@
+// Asks the kernel how far servers' TCP connections have come, where events may not have told. Each
+// answer is a SocketDelay::kOpen or kEnded among the next events.
+#pragma once
+
+#include <span>
+
+#include "trace/collector/extension.h"
+
+namespace stitch {
+
+void SurveyConnections(trace_bpf& programs, std::span<const Id> sockets);
+
+// After each gap, it asks about those that had packets in it or shortly before.
+std::unique_ptr<Extension> SurveyAfterGaps();
+
+}  // namespace stitch
