@@ -261,3 +261,27 @@ def test_an_unknown_protocol_is_told_to_be_no_tls(record):
             sink.recv(999)
     for end in Frames.of_only_connection(recorder.trace):
         assert [(frame.bits, frame.framing) for frame in end.all] == [(0, "unknown")]
+
+
+def test_each_exchange_is_framed_or_told_to_be_missed(record):
+    request = b"GET / HTTP/1.1\r\nCookie: %b\r\n\r\n" % (b"x" * 1500)
+    reply = b"HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n"
+
+    def talk():
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])  # Each CPU has its own ring.
+        for message in [b"the end of an older request"] + 3000 * [request]:
+            for source, sink, sent in (client, server, message), (server, client, reply):
+                source.sendall(sent)
+                sink.recv(2000)
+
+    with record() as recorder, connected() as (client, server):
+        recorder.freeze()
+        Task(talk).result()
+    _, served = Frames.of_only_connection(recorder.trace)
+    missed = [frame for frame in served.all if frame.bits == LOST | RESET]
+    assert missed[0].position == 0
+    told = {
+        f.position // len(reply) for f in served.having(ENDS, "write") + missed if f.op == "write"
+    }
+    told |= {f.position // len(request) + 1 for f in missed if f.op == "read"}
+    assert len(missed) > 1 and len(told) == 3001

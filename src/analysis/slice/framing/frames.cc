@@ -61,6 +61,11 @@ void Upgrade(Host& host, Socket& socket) {
 void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   Socket& socket = object.socket;
   if (!IsConnection(object.info)) return;
+  if ((frame.flags & kFrameLost) && (frame.flags & kFrameReset)) {
+    OpenHop* hop = host.hops.Find(socket.hop);
+    if (hop != nullptr && !hop->closed) hop->flags |= kHopUnsplit;
+    return;
+  }
   const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
   // No size is needed to tell a handshake now.
   socket.tls = frame.flags & kFrameInTls ? Tls::kYes : Tls::kNo;

@@ -191,6 +191,10 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
   } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
     return;
   }
+  // Input that still comes in on a connection older than the stream may have begun before that.
+  if (!framed && socket.replied == 0 && hop->link.position != 0 &&
+      host.now - hop->read > kPauseBetweenMessages)
+    hop->flags |= kHopTruncated;
   socket.control_end = hop->request == Request::kNone ? event.position : hop->link.position;
   if (hop->request == Request::kNone)
     hop->request = framed ? Request::kExpected : Request::kGuessed;

@@ -9,6 +9,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr uint8_t kWhole = kFrameBegins | kFrameEnds;
+constexpr uint8_t kMissed = kFrameLost | kFrameReset;
 constexpr Framing kHttp = Framing::kHttp1;
 constexpr Framing kSql = Framing::kPostgres;
 constexpr Nanos kSeconds = kSecond / kUnit;
@@ -96,6 +97,24 @@ TEST_F(FramedTurns, ARequestThatIsClosedOnUnreadHasFailed) {
   ASSERT_EQ(sliced.hops.size(), 6);
   EXPECT_EQ(sliced.hops[1].status, Status::kFailed);
   EXPECT_EQ(sliced.hops[1].end - sliced.hops[1].start, 300'000 * kUnit);
+}
+
+TEST_F(FramedTurns, AnExchangeThatTheFramerMissedIsNotWhole) {
+  Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kFrameLost);
+  trace.Frame(loop, Framing::kUnknown, kMissed).At(100).Receive(loop, client);
+  trace.Frame(loop, Framing::kUnknown, kMissed).Write(loop, client);
+  trace.At(200).Receive(loop, client).Frame(loop, kHttp, kWhole);
+  std::vector<int> flags;
+  for (const Hop& hop : WriteAt(210, kHttp, kWhole).At(kSeconds).Slice().hops)
+    flags.push_back(hop.flags);
+  EXPECT_THAT(flags, ElementsAre(kHopUnsplit, kHopUnsplit, 0));
+}
+
+TEST_F(FramedTurns, NorIsAnUploadThatBeganBeforeTheStream) {
+  trace.Skip(client, 8000);
+  for (Nanos part = 0; part < 10; ++part)
+    trace.At(part * kSeconds / 10).Receive(loop, client, 8000);
+  EXPECT_EQ(trace.Write(loop, client).At(2 * kSeconds).Slice().hops.at(0).flags, kHopTruncated);
 }
 
 TEST_F(FramedTurns, EarlyHintsDoNotBeginTheReply) {

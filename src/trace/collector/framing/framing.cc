@@ -58,6 +58,7 @@ class Framers : public Extension {
       hole_end_ = harvest.hole_end;
       ++holes_;
     }
+    if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
     events_.clear();
     for (const Event& event : harvest.events) {
@@ -159,7 +160,20 @@ class Framers : public Extension {
       if (layer.framing() != Framing::kUnknown)
         AddEdge(event, {event.position, 0, kFrameLost, layer.framing()}, *connection);
     }
+    if (connection->accepted && !connection->ignored &&
+        (taken ? IsMissed(event, layer, taken->transfer) : layer.framing() != Framing::kUnknown))
+      AddEdge(event, {event.position, 0, kFrameLost | kFrameReset}, *connection);
     GiveOrders(event.object, *connection);
+  }
+
+  // Whether the layer, which has just taken the transfer, lacks what it needs for that exchange.
+  bool IsMissed(const Event& event, const Layer& layer, const Transfer& transfer) const {
+    if (layer.IsStrayReply(transfer)) return true;
+    if (event.time > crowded_) return false;
+    const auto loses = [](const Edge& edge) { return (edge.flags & kFrameLost) != 0; };
+    return std::ranges::any_of(report_.edges, loses) ||
+           (transfer.pieces.empty() && !report_.payload &&
+            (layer.framing() != Framing::kUnknown || transfer.position == 0));
   }
 
   void AddEdge(Event event, const Edge& edge, const Connection& connection) {
@@ -253,6 +267,8 @@ class Framers : public Extension {
   absl::flat_hash_map<Id, Connection> connections_;
   Report report_;
   std::vector<Event> events_;
+  uint64_t uncopied_ = 0;
+  Nanos crowded_ = 0;  // Transfers until then may have found the ring of excerpts full.
   Nanos hole_end_ = 0;
   uint32_t holes_ = 0;
   Nanos next_tick_ = 0;

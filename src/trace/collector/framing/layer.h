@@ -39,6 +39,10 @@ class Layer {
     return transfer.position == 0 && !framer_ && transfer.side != client_ &&
            transfer.head().size() >= kRecordHeader && next_position(client_) != 0;
   }
+  // Whether it is the start of an HTTP reply, though no request was seen.
+  bool IsStrayReply(const Transfer& transfer) const {
+    return !framer_ && transfer.side != client_ && transfer.head().starts_with("HTTP/1.");
+  }
   uint32_t next_position(Side side) const { return next_[side].value_or(0); }
   size_t Footprint() const { return framer_ ? framer_->Footprint() : 0; }
 
