@@ -78,6 +78,7 @@ SCRIPTS = [
     script("estates/stray_calls"),
     script("graphs/batched_calls", SLOW),
     script("graphs/data_beside_a_futex", OPEN, SLOW),
+    script("graphs/download_takes_calls", OPEN, SLOW),
     script("graphs/endpoint_ids", SLOW),
     script("graphs/firewall_backlog", SLOW),
     script("graphs/firewall_port_reuse", SLOW),

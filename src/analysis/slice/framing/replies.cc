@@ -7,6 +7,7 @@
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/work/jobs.h"
+#include "trace/event/window.h"
 
 namespace stitch::slice {
 namespace {
@@ -142,6 +143,15 @@ Rest RestOfReply(Host& host, const OpenHop& hop) {
   }
   reply.lulls |= host.now - reply.flowed > kLongestLull;
   return reply.lulls ? by_age : Rest::kDue;
+}
+
+bool HasItsOwnPace(Host& host, const Thread& thread, const OpenHop& hop) {
+  const Object* object = hop.stream == 0 ? host.objects.Find(hop.socket) : nullptr;
+  if (object == nullptr) return false;
+  const OpenReply& reply = object->socket.reply;
+  const bool flows = Ahead(object->socket.written, reply.position) >= kLeastFlow ||
+                     reply.flowed - hop.replied >= kFilingPeriod;
+  return flows && (reply.bounded || thread.link.rang);
 }
 
 bool IsStalled(Host& host, const OpenHop& hop) {

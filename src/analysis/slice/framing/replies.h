@@ -33,6 +33,8 @@ enum class Rest : uint8_t {
 };
 // What is to come of a reply that has begun and not ended. Call it often.
 Rest RestOfReply(Host& host, const OpenHop& hop);
+// Whether the thread writes more of an HTTP/1 download that has a length, or does so by the clock.
+bool HasItsOwnPace(Host& host, const Thread& thread, const OpenHop& hop);
 
 inline constexpr Nanos kStall = kSecond;
 // Whether its client has waited that long for more of a reply, which is not known to be a feed.

@@ -29,7 +29,11 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
   };
   Job* fresh = FindInput(
       host, thread, 0, [&](const Job& job) { return job.last >= thread.link.idled && fits(job); });
-  return fresh != nullptr ? fresh : FindInput(host, thread, 0, fits);
+  // A download goes on at its own pace, so it shows nothing of a call that the loop has slept on.
+  // That is rather one that another request left behind its reply.
+  const bool others_replied = thread.link.freed > hop.end;
+  if (fresh != nullptr || (others_replied && HasItsOwnPace(host, thread, hop))) return fresh;
+  return FindInput(host, thread, 0, fits);
 }
 
 void ClaimForStalls(Host& host) {

@@ -108,6 +108,35 @@ TEST_F(InMidAnswer, SoIsASubscription) {
   EXPECT_TRUE(Answered(15 * kSeconds));
 }
 
+struct BesideADownload : InMidReply {
+  // A reply goes on by the clock. Between two of its writes a timer makes a call, perhaps after
+  // another request's reply.
+  std::vector<uint64_t> CalleesOfReply(int32_t part, bool busy) {
+    Begin(client, kWithLength);
+    SleepUntil(1'000, 0).Write(thread, client, part);
+    if (busy) {
+      SleepUntil(2'000).Receive(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+      trace.Write(thread, other).Frame(thread, kHttp, kFrameBegins | kFrameEnds);
+    }
+    SleepUntil(3'000, 0).Write(thread, x);
+    SleepUntil(4'000).Receive(thread, x);
+    SleepUntil(40'000, 0), End(client);
+    return Callees(SliceAt(kSeconds).hops.at(0));
+  }
+};
+
+TEST_F(BesideADownload, ACallAfterAnotherReplyIsNotItsOwn) {
+  EXPECT_THAT(CalleesOfReply(10'000, true), IsEmpty());
+}
+
+TEST_F(BesideADownload, ACallWithNoOtherRequestIsItsOwn) {
+  EXPECT_THAT(CalleesOfReply(10'000, false), ElementsAre(x));
+}
+
+TEST_F(BesideADownload, AShortReplyMayHaveSleptAfterItsCall) {
+  EXPECT_THAT(CalleesOfReply(100, true), ElementsAre(x));
+}
+
 TEST_F(InMidReply, AConnectAndItsFirstWriteAreOneCall) {
   Begin(client, kWithLength);
   trace.At(10).Call(thread, Op::kConnect, x).At(20).Write(thread, x).At(90).Receive(thread, x);
