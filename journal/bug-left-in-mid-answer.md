@@ -13,6 +13,7 @@ Telling of every open reply in each window was rejected: it costs a path for eac
 
 **Cost.** Such a callee counts as failed where `why` compares failures, as any that was given up does. If it goes on for over a window, it is `unclaimed`.
 
-**Still open.** A new collector never saw the read of a request that is older than it, so that request's further calls are for no request (`collectors/calls_across_a_restart`).
+**Still open.** In that second case a callee that does go on is a request (`graphs/left_with_no_length`). Without the exception, every such caller that is ahead of its server's close would count its callee as failed. It needs a way for an answered call to linger.
+A new collector never saw the read of a request that is older than it, so that request's further calls are for no request (`collectors/calls_across_a_restart`).
 
 **Tests.** `InMidAnswer.*`, `graphs/left_in_mid_reply`, `collectors/restart_invents`.

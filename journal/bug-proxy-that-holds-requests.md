@@ -29,6 +29,9 @@ In a plain proxy, no answer leads to a call while such a request waits. A refuse
 - Giving a plain proxy's connects to the oldest request: that mends HAProxy's last rows (5 and 0), but nginx with large replies went from 0 to 111, and HAProxy with some static replies from 80 to 115.
 - For two calls a request: preferring fresh answers with the assignment off left 1,140 wrong and 746 invented. Not taking a call for a fan-out while a timer is due gained nothing.
 
+**It brought a bug,** found by a check of the fix. A service that usually makes one call is a plain proxy too, and its long polls took every rare second call: 40 of 300 graphs were wrong.
+A request now counts as queued only if its endpoint makes one call, of this size, and no later request has been answered. Nor does an answer give way where second calls have been seen (`graphs/second_call_beside_a_poll`).
+
 **Cost.** Each call on a loop looks through its inputs once more. Of 49 recordings of the suite's proxies and loops, `gunicorn_greenlets` lost 0.6 points, and no other moved by 0.1.
 
 **Tests.** `Queues.*` and `graphs/nginx_connects`. `graphs/nginx_holds_two_calls` is expected to fail.

@@ -85,19 +85,24 @@ Job* NextInBacklog(Host& host, const Thread& loop, Process& process, Outline cal
   });
 }
 
-// What a loop has in hand of requests that have made no call.
-enum class Uncalled : uint8_t {
-  kNone,
-  kWaiting,
-  kDue,  // One has only just come, or a timer may have let it go on.
+// Which of a loop's requests that have made no call may be making this one.
+struct Uncalled {
+  bool due = false;     // One has only just come, or a timer may have let it go on.
+  bool queued = false;  // One waits for its turn in a plain proxy.
 };
 
-Uncalled FindUncalled(const Host& host, const Thread& loop) {
+Uncalled FindUncalled(Host& host, const Thread& loop, Process& process, Outline call) {
   const bool timer = loop.link.alarm != 0 && host.now >= loop.link.alarm;
-  Uncalled found = Uncalled::kNone;
-  FindInput(host, loop, 0, [&](const Job& job) {
-    if (job.hop) found = timer || job.last >= loop.link.idled ? Uncalled::kDue : Uncalled::kWaiting;
-    return found == Uncalled::kDue;
+  Uncalled found;
+  FindInput(host, loop, 0, [&](Job& job) {
+    const OpenHop* hop = host.hops.Find(job.hop);
+    if (hop == nullptr) return false;
+    const Usual count = OnlyHabitsOf(process, *hop).count;
+    found.due |= !count.Fits(0) && (timer || job.last >= loop.link.idled);
+    // A long poll waits too, but later requests pass it, and its endpoint makes no such call.
+    found.queued |= count.value == 1 && hop->read > loop.link.answered && IsPlainProxy(process) &&
+                    VotesOfSize(host, process.link.habits, job, call) >= 0;
+    return found.due && found.queued;
   });
   return found;
 }
@@ -105,10 +110,11 @@ Uncalled FindUncalled(const Host& host, const Thread& loop) {
 // Whether a call is rather one of those requests' first than the job's next. No pace is learnt
 // while they queue, and no reply could part two requests' calls once they are in one job.
 bool GivesWay(const Host& host, Process& process, Job& job, Uncalled uncalled) {
-  if (job.calls.empty() || uncalled == Uncalled::kNone) return false;
-  if (uncalled == Uncalled::kDue && AwaitsClose(host, job)) return true;
+  if (job.calls.empty()) return false;
+  if (uncalled.due && AwaitsClose(host, job)) return true;
   const OpenHop* hop = HopOf(host, job);
-  return IsPlainProxy(process) && (hop == nullptr || OnlyHabitsOf(process, *hop).count.value <= 1);
+  return uncalled.queued && !HabitsFor(process, hop, 1).rhythm.HasSeenCallAfter(1) &&
+         (hop == nullptr || OnlyHabitsOf(process, *hop).count.value <= 1);
 }
 
 // As ChooseJob, for a thread that reads requests and may have several in hand.
@@ -125,7 +131,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
   const Odds fan_out =
       fanning ? habits(*current).rhythm.OddsOfFanOut(current->calls.size()) : Odds::kRemote;
 
-  const Uncalled uncalled = FindUncalled(host, thread);
+  const Uncalled uncalled = FindUncalled(host, thread, process, call);
   size_t candidates = 0, ranked = 0;
   Job* best = nullptr;
   Rank best_rank;

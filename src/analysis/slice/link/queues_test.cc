@@ -83,5 +83,18 @@ TEST_F(Queues, ACallThatAnAnswerMakesRoomForIsAnotherRequests) {
   EXPECT_EQ(Right(), kRequests);
 }
 
+TEST_F(Queues, ALongPollIsInNoQueueForARareSecondCall) {
+  const Id client = trace.Inbound(), store = trace.Outbound(81);
+  const auto ask = [&] { trace.At(++now).Write(loop, store), Sleep().Receive(loop, store); };
+  for (int request = 0; request < 50; ++request) {
+    if (request == 40) Take();
+    Sleep().Receive(loop, client), ask();
+    if (request == 49) ask();
+    trace.Write(loop, client);
+  }
+  Sleep(0), Reply(0);
+  EXPECT_EQ(Callees(trace.Slice().hops.at(50)), (std::vector<uint64_t>{store, store}));
+}
+
 }  // namespace
 }  // namespace stitch

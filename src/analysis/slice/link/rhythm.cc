@@ -58,6 +58,10 @@ bool Rhythm::CallsAgain(size_t calls) const {
   return stage.totals[0] * kRare >= stage.totals[1];
 }
 
+bool Rhythm::HasSeenCallAfter(size_t calls) const {
+  return stages_[std::min(calls, kStages - 1)].totals[0] > 0 && CallsAgain(calls);
+}
+
 void Rhythm::NoteCall(size_t calls) {
   Stage& stage = stages_[std::min(calls, kStages - 1)];
   if (++stage.calls < kMostSamples) return;

@@ -29,6 +29,8 @@ class Rhythm {
   bool RepliesAtOnce(size_t calls) const;
   // Whether a request with this many calls ever goes on to another.
   bool CallsAgain(size_t calls) const;
+  // The same, but not by default.
+  bool HasSeenCallAfter(size_t calls) const;
 
   // A request has made its `calls`-th call, or has followed that with another without waiting.
   void NoteCall(size_t calls);
