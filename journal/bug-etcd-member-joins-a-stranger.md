@@ -6,10 +6,12 @@
 
 **Cause.** A member joins anew whenever the others have a majority, and the first address with one was trusted.
 
-**Fix.** A member notes its cluster's id in `member/cluster`, and passes over an address that has another. A cluster that is founded by one member gets a random id, since etcd would derive the same one from the same address. `--recover` keeps the id.
+**Fix.** A cluster gets a random name, in the key `stitch-etcd/name`, and each member notes it in `member/cluster`. One that meets another name at any member's address starts from its own data.
 
-**Not covered.** A folder of an earlier release has no id until its first start. A stitcher that reaches the stranger stops with "it has gone back", and loses nothing.
+**Failed first.** Comparing etcd's own cluster id, and merely passing over the stranger. A check of the fix showed that a cluster which is founded anew at the same addresses has the same id, and that etcd cannot join even its own majority while a stranger is on the roll.
+
+**Not covered.** A folder of an earlier release has no name until its first start. A stitcher that reaches the stranger stops with "it has gone back", and loses nothing.
 
 **Cost.** To join a cluster that was founded anew, a member's folder must be emptied.
 
-**Test.** `test_members_keep_their_data_beside_another_cluster`.
+**Tests.** `test_members_keep_their_data_beside_another_cluster`, `test_the_last_copy_is_kept_beside_a_cluster_founded_anew`.

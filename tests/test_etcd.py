@@ -91,6 +91,23 @@ def test_members_keep_their_data_beside_another_cluster(cluster, tmp_path):
     assert roll(stranger) == {gone.listen}
 
 
+def test_the_last_copy_is_kept_beside_a_cluster_founded_anew(cluster):
+    survivor, *others = cluster.etcd
+    noted = survivor.data / "member/cluster"
+    name = wait_until(lambda: noted.exists() and noted.read_text(), "its cluster's name")
+    for member in cluster.etcd:
+        member.kill()
+    for member in others:
+        empty(member.data)
+        member.command.append("--bootstrap")
+        member.start()
+    await_majority(*others)
+    survivor.start()
+    log = survivor.data.with_suffix(".log")
+    wait_until(lambda: "keeps its data" in log.read_text(), "the survivor to decide")
+    assert noted.read_text() == name
+
+
 def test_a_start_that_cannot_work_leaves_the_members_alone(cluster, tmp_path):
     first, second, third = cluster.etcd
     ids = {entry["ID"] for entry in etcdctl(first, "member", "list")["members"]}

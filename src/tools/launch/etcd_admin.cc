@@ -32,20 +32,24 @@ std::optional<Response> EtcdAdmin::Call(const char* method, const Request& reque
   return status.ok() ? std::optional(response) : std::nullopt;
 }
 
-std::optional<uint64_t> EtcdAdmin::Cluster() {
+std::optional<std::string> EtcdAdmin::Read(const std::string& key) {
   etcd::TxnRequest read;
-  read.add_success()->mutable_read()->set_key("health");
+  read.add_success()->mutable_read()->set_key(key);
   const auto reply = Call<etcd::TxnResponse>("KV/Txn", read, kSecond);
-  return reply ? std::optional(reply->header().cluster_id()) : std::nullopt;
+  if (!reply || reply->results().empty()) return std::nullopt;
+  const auto& entries = reply->results(0).read().entries();
+  return entries.empty() ? "" : entries[0].value();
 }
 
-bool EtcdAdmin::Create(const std::string& key) {
+bool EtcdAdmin::Create(const std::string& key, const std::string& value) {
   etcd::TxnRequest write;
   etcd::Compare& absent = *write.add_compare();
   absent.set_target(etcd::Compare::MOD);
   absent.set_key(key);
   absent.set_mod_revision(0);
-  write.add_success()->mutable_put()->set_key(key);
+  etcd::Put& put = *write.add_success()->mutable_put();
+  put.set_key(key);
+  put.set_value(value);
   return Call("KV/Txn", write, kTimeout).has_value();
 }
 

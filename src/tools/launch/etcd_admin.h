@@ -20,13 +20,13 @@ class EtcdAdmin {
   EtcdAdmin(const std::string& address, const Security& security);
   explicit EtcdAdmin(const char* unix_socket);
 
-  // Its cluster's id, if it is part of a working majority.
-  std::optional<uint64_t> Cluster();
-  bool HasQuorum() { return Cluster().has_value(); }
+  // A key's value, or "" if there is none. Nothing unless it is part of a working majority.
+  std::optional<std::string> Read(const std::string& key);
+  bool HasQuorum() { return Read("health").has_value(); }
   // True also when it has lost its majority, but not before it has had one since its start.
   bool Runs();
-  // Creates an empty key, unless it is there. False if that is not known to be done.
-  bool Create(const std::string& key);
+  // Creates a key, unless it is there. False if that is not known to be done.
+  bool Create(const std::string& key, const std::string& value = "");
   std::optional<EtcdRoll> List(Nanos timeout = kTimeout);
   // Returns all the members then.
   std::optional<EtcdRoll> Add(const std::string& peer_url, bool learner);

@@ -30,6 +30,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kRest(200);
+// etcd's own id of a cluster follows from its first members' addresses, so it tells nothing.
+const char* const kNameKey = "stitch-etcd/name";
 // For clients and for peers. Every etcd takes such names, as files in its working directory.
 constexpr std::array kSockets = {"client:0", "peer:0"};
 
@@ -168,10 +170,29 @@ bool HasData(const EtcdMemberOptions& options) { return fs::exists(options.data 
 // It is kept among etcd's own files, so that it goes when they do.
 fs::path ClusterFile(const EtcdMemberOptions& options) { return options.data / "member/cluster"; }
 
-// Whether the folder has the data of another cluster than that one.
-bool IsOfAnother(const EtcdMemberOptions& options, uint64_t cluster) {
-  uint64_t own = 0;
-  return std::ifstream(ClusterFile(options)) >> own && own != cluster;
+// Gives the cluster a name, unless it has one, and notes it.
+void NoteCluster(const EtcdMemberOptions& options) {
+  EtcdAdmin own(options.listen, options.members.security);
+  std::optional<std::string> name;
+  while ((name = own.Read(kNameKey)).value_or("").empty()) {
+    if (name) own.Create(kNameKey, fmt::format("{:08x}", std::random_device()()));
+    std::this_thread::sleep_for(kRest);
+  }
+  std::ofstream(ClusterFile(options)) << *name << '\n';
+}
+
+// Whether another cluster than the folder's answers at a member's address.
+bool MeetsStranger(const EtcdMemberOptions& options) {
+  std::string own;
+  if (!(std::ifstream(ClusterFile(options)) >> own)) return false;
+  return std::ranges::any_of(options.members.addresses, [&](const std::string& other) {
+    if (other == options.listen ||
+        EtcdAdmin(other, options.members.security).Read(kNameKey).value_or(own) == own)
+      return false;
+    Log("{} is of another etcd cluster, so this member keeps its data. To join that one, empty {}",
+        other, options.data.string());
+    return true;
+  });
 }
 
 // Every version logs this, while not all of them write a file for it.
@@ -201,9 +222,7 @@ bool IsNewCluster(const EtcdMemberOptions& options) {
 // its cluster.
 void AwaitVote(const EtcdMemberOptions& options) try {
   const auto& [members, security] = options.members;
-  std::optional<uint64_t> cluster;
-  for (; !(cluster = EtcdAdmin(options.listen, security).Cluster());
-       std::this_thread::sleep_for(kRest)) {
+  for (; !EtcdHasQuorum(options.listen, security); std::this_thread::sleep_for(kRest)) {
     if (!EtcdAdmin(options.listen, security).Runs()) continue;
     for (const std::string& other : members) {
       if (other == options.listen) continue;
@@ -216,7 +235,7 @@ void AwaitVote(const EtcdMemberOptions& options) try {
       }
     }
   }
-  std::ofstream(ClusterFile(options)) << *cluster << '\n';
+  NoteCluster(options);
 } catch (const Error&) {  // NOLINT(*-empty-catch): the parent meets the same, and reports it.
 }
 
@@ -236,15 +255,8 @@ Addresses Rejoin(const EtcdMemberOptions& options, int folder) {
   bool was_member = false;
   for (int round = 0, refusals = 0;; ++round) {
     for (const std::string& other : options.members.addresses) {
-      if (other == options.listen) continue;
-      const auto cluster = EtcdAdmin(other, options.members.security).Cluster();
-      if (!cluster) continue;
-      if (IsOfAnother(options, *cluster)) {
-        Log("{} is of another etcd cluster, so this member keeps its data. To join that one, empty "
-            "{}",
-            other, options.data.string());
-        continue;
-      }
+      if (other == options.listen || !EtcdHasQuorum(other, options.members.security)) continue;
+      if (MeetsStranger(options)) return options.members.addresses;
       if (const auto roll = Replace(other, options, folder, was_member)) {
         Log("joining the other members as a new one");
         return *roll;
@@ -305,9 +317,6 @@ std::vector<std::string> EtcdCommand(const EtcdMemberOptions& options, const Add
       "--enable-grpc-gateway=false",
       "--logger=zap",
       "--log-level=warn"};
-  // Else a cluster's id follows from its first members' addresses.
-  if (bootstrap && members.size() == 1)
-    command.push_back(fmt::format("--initial-cluster-token={}", std::random_device()()));
   if (security.certs.empty()) return command;
   for (const char* side : {"", "peer-"}) {
     command.push_back(fmt::format("--{}client-cert-auth", side));

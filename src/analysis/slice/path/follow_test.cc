@@ -69,6 +69,23 @@ TEST(FollowTest, ARequestThatAnIdleLoopLeavesUnreadLeadsToTheInputThatWokeIt) {
   }));
 }
 
+TEST(FollowTest, AConnectionThatIsNotYetAcceptedLeadsToNoOthersInput) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id poll = trace.Inbound(), other = trace.Inbound(), held = trace.Inbound();
+  const Id feed = trace.Outbound();
+  trace.At(10).Poll(loop).Receive(loop, poll).Write(loop, feed).Block(loop, Op::kPoll);
+  trace.At(100).Arrive(other).Unblock(loop).Read(loop, other).Write(loop, other);
+  trace.Block(loop, Op::kPoll).At(5'000).Arrive(held);
+  trace.At(50'000).Arrive(feed, 30).Unblock(loop).Read(loop, feed, 30).Write(loop, poll);
+  trace.At(50'010).Read(loop, held).At(50'020).Write(loop, held).Block(loop, Op::kPoll);
+  const Sliced sliced = trace.Slice();
+  const auto hop =
+      std::ranges::find(sliced.hops, held, [](const Hop& one) { return one.link.connection; });
+  ASSERT_NE(hop, sliced.hops.end());
+  EXPECT_TRUE(hop->leads.empty());
+}
+
 TEST(FollowTest, AWorkersWriteHasWhatItDidBeforeEvenForOtherJobs) {
   Trace trace;
   const Id worker = trace.Thread("worker"), broker = trace.Outbound(1);

@@ -56,6 +56,8 @@ struct SocketPath {
   SinceVersion<7> since7;
   bool followed = false;  // The collector will say when those bytes leave, even after a close.
   Nanos closed = 0;       // When it was closed with them unsent.
+  SinceVersion<8> since8;
+  Nanos first_read = 0;
 };
 
 // Bounds how many trails are filed: see trails.cc.

@@ -22,6 +22,7 @@ inline constexpr Nanos kLongestPickUp = 50 * kMillisecond;
   const bool answer = std::exchange(object.path.asker, 0) == thread.id;
   const bool awaited =
       std::exchange(thread.sched.unread, false) | (arrived - object.path.wrote >= kLongWait);
+  if (object.path.first_read == 0) object.path.first_read = host.now;
   host.path.readings.emplace_back() = {.time = host.now,
                                        .arrived = arrived,
                                        .asked = answer ? object.path.wrote : 0,
