@@ -216,6 +216,19 @@ def test_the_map_of_tiers_marks_the_way_to_the_cause(page, url):
     assert page.texts(".tiers .guilty") == []
 
 
+@pytest.mark.parametrize(("kind", "box"), [("unknown", "(unseen)"), ("external", "(untraced)")])
+def test_a_wait_for_a_callee_with_no_hop_is_not_the_callers_own_time(page, url, kind, box):
+    # The browser turns the ledgers' time into what order would show if they had no hops.
+    turn = f"""const parse = JSON.parse;
+        JSON.parse = text => parse(text, (key, row) => row?.tier !== 'ledger' ? row : {{
+            ...row, kind: '{kind}', tier: 'order', peer: '10.0.0.9:80',
+            route: row.route?.slice(0, 2)}});"""
+    page.open_with(url, turn)
+    page.see(".tier.culprit")
+    assert page.texts(".tier.culprit .name") == [box]
+    assert f"order calls {box}" in page.texts(".call.guilty title")
+
+
 def test_a_note_links_to_the_range_that_it_names(page, url):
     page.open(f"{url}#range={START - 60}..{START - 50}")
     page.see(".verdict .chip", "Before any results")

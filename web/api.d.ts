@@ -102,6 +102,7 @@ interface OtherRise extends Period {
 }
 
 interface Why {
+  hung: number;
   state?: string;
   endpoint?: string|null;
   began_ns?: number|null;
@@ -201,6 +202,7 @@ interface Graph {
   tiers: Counts;
   hops: Hop[];
   blame: Owner[];
+  mostly?: {kind: string, host: string|null, ns: number};
   path: Step[];
 }
 

@@ -186,7 +186,10 @@ class CountingResults : public Results {
   explicit CountingResults(Results& inner) : inner_(inner) {}
 
   Extent GetExtent() override { return inner_.GetExtent(); }
-  std::vector<WindowInfo> Windows(WindowRange range) override { return inner_.Windows(range); }
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted) override {
+    return inner_.Windows(range, wanted);
+  }
   Summary Summarize(WindowRange range) override { return inner_.Summarize(range); }
   std::vector<Bytes> Graphs(Window window, bool slow_only) override {
     reads[window] += slow_only ? 0 : 1;

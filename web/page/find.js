@@ -18,18 +18,10 @@ const FIELDS = [
   ['Slower than', 'slower_than', '50ms'],
 ];
 
-/**
- * The kind and host that have the most time, over all threads.
- * @param {Graph} request
- */
-function mostly({blame, latency_ns}) {
-  /** @param {Owner} row */
-  const total = ({kind, host}) =>
-      d3.sum(blame.filter(row => row.kind === kind && row.host === host).map(row => row.ns));
-  const top = blame[d3.scan(blame.map(row => -total(row)))];
-  return top && [
-    kindLabel(top.kind), ` ${top.host ?? ''} `, el('span.muted', percent(total(top) / latency_ns))
-  ];
+/** @param {Graph} request */
+function mostly({mostly: top, latency_ns}) {
+  return top &&
+      [kindLabel(top.kind), ` ${top.host ?? ''} `, el('span.muted', percent(top.ns / latency_ns))];
 }
 
 /**

@@ -65,7 +65,7 @@ function actions(route, map, why) {
       link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
   const permalink =
       link(changed({...question(route, map, why), span: rangeText(map)}), 'a.button', 'Permalink');
-  if (range.requests === 0) return [why.stopped && permalink, clear, ...filters];
+  if (range.requests === 0) return [(why.stopped || why.hung > 0) && permalink, clear, ...filters];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
   const fixed = {

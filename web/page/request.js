@@ -138,8 +138,18 @@ function blame({blame, latency_ns: latency}) {
     'Holder': row =>
         row.holder && [threadName(row.holder), ' ', el('span.muted', holderDoing(row.holder))],
   });
-  const others =
-      `and ${count(rest.length)} more, ${duration(d3.sum(rest.map(row => row.ns)))} in all`;
+  // Light rows may together outweigh the first, as those of a lock's many holders do.
+  /** @type {Map<string, number>} */
+  const places = new Map();
+  for (const {kind, host, ns} of rest) {
+    const place = host ? `${kind} on ${host}` : kind;
+    places.set(place, (places.get(place) ?? 0) + ns);
+  }
+  const heavy = [...places]
+                    .filter(([, ns]) => ns > blame[0].ns)
+                    .map(([place, ns]) => `; ${place} has ${duration(ns)} of that`);
+  const others = `and ${count(rest.length)} more, ${
+      duration(d3.sum(rest.map(row => row.ns)))} in all${heavy.join('')}`;
   return card('Blame', rows, rest.length > 0 && el('p.muted', others));
 }
 

@@ -14,11 +14,25 @@ const GAP = {
   y: 14
 };
 const NAME_LENGTH = 16;
+const UNTRACED = '(untraced)';
+const UNSEEN = '(unseen)';
 
 /**
  * @typedef {{name: string, depth: number, own: number, total: number, x: number, y: number}} Tier
  */
 /** @typedef {{from: Tier, to: Tier, ns: number}} Call */
+
+/**
+ * A wait for a callee that has no hop is not the caller's own time, so it gets a box of its own.
+ * @type {(row: Routed) => Routed}
+ */
+function withCallee(row) {
+  const callee = row.kind === 'external' ? UNTRACED : row.kind === 'unknown' && row.peer && UNSEEN;
+  return callee && row.route.length > 0 ? {...row, route: [...row.route, callee]} : row;
+}
+
+/** @type {(name: string) => boolean} */
+const isTraced = (name) => name !== UNTRACED && name !== UNSEEN;
 
 /** @param {Routed[]} rows */
 function survey(rows) {
@@ -45,14 +59,17 @@ function survey(rows) {
 }
 
 /**
- * Of the routes on which the cause's time was spent, the one with the most.
+ * Of the routes on which the cause's time was spent, the one with the most. Requests that hang have
+ * no rows yet, so any route to their tier will do.
  * @type {(rows: Routed[], cause: Cause|undefined) => string[]}
  */
 function guiltyRoute(rows, cause) {
   const own = rows.filter(
       row => row.kind === cause?.kind && row.tier === cause.tier &&
           (cause.host ?? row.host) === row.host);
-  return own[d3.scan(own.map(row => -row.ns))]?.route ?? [];
+  const hangs = own.length === 0 && cause?.open_hops && !cause.peer;
+  const near = hangs ? rows.filter(row => row.route[row.route.length - 1] === cause.tier) : own;
+  return near[d3.scan(near.map(row => -row.ns))]?.route ?? [];
 }
 
 /**
@@ -95,7 +112,7 @@ function drawCall(svg, {from, to}, guilty, label) {
 /** @type {(svg: any, tier: Tier, role: string, label: string) => void} */
 function drawTier(svg, {name, x, y}, role, label) {
   const box = svg.append('a')
-                  .attr('href', changed({view: 'find', tier: name}))
+                  .attr('href', isTraced(name) ? changed({view: 'find', tier: name}) : null)
                   .attr('class', `tier ${role}`)
                   .attr('transform', `translate(${x},${y})`);
   box.append('rect').attr('width', BOX.width).attr('height', BOX.height).attr('rx', 7);
@@ -106,14 +123,16 @@ function drawTier(svg, {name, x, y}, role, label) {
       .attr('y', 18)
       .text(name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
   box.append('text').attr('x', 23).attr('y', 35).text(label);
-  box.append('title').text(`Find requests through ${name}`);
+  const about = name === UNSEEN ? 'Callees whose events are late or missing' : 'Untraced peers';
+  box.append('title').text(isTraced(name) ? `Find requests through ${name}` : about);
 }
 
 /**
  * `requests` is how many the rows are of, and `which` says so if they are not the verdict's.
  * @type {(rows: Routed[], why: Why, requests: number, which: string) => import('./dom.js').Child}
  */
-export function tierMap(rows, why, requests, which) {
+export function tierMap(blame, why, requests, which) {
+  const rows = blame.map(withCallee);
   const all = survey(rows);
   if (all.tiers.length === 0) return el('p.muted', 'No request ended in the range.');
   const [cause] = why.causes;
@@ -148,7 +167,8 @@ export function tierMap(rows, why, requests, which) {
     const role = tier.name === route[route.length - 1] ? 'guilty culprit' :
         route.includes(tier.name)                      ? 'guilty' :
                                                          '';
-    drawTier(svg, tier, role, tier.total ? `${mean(tier.own)} own` : 'waited for');
+    const time = `${mean(tier.own)}${isTraced(tier.name) ? ' own' : ''}`;
+    drawTier(svg, tier, role, tier.total ? time : 'waited for');
   }
   const hidden = all.tiers.length - tiers.length;
   return [

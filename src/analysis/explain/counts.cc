@@ -14,7 +14,7 @@ double Part(double some, double all) { return all > 0 ? some / all : 0; }
 EndpointCounts Count(const Period& range, const Period& baseline, std::string_view name,
                      double percentile) {
   const auto side = [&](const Period& period) {
-    const Profile::Endpoint& endpoint = period.profile.Of(name);
+    const Profile::Endpoint& endpoint = period.CountsOf(name);
     const uint64_t requests = endpoint.latencies.Count();
     return EndpointCounts::Side{requests, period.PerSecond(requests), endpoint.failed,
                                 endpoint.latencies.Percentile(percentile, endpoint.slowest)};
@@ -36,9 +36,9 @@ std::optional<Key> Leading(const std::map<Key, double>& sums, double part) {
 // that is gone. Collectors give other ids after an upgrade, and none while they lack the secret.
 double MayBeRenamed(const Period& range, const Period& baseline) {
   double requests = 0;
-  for (const auto& [name, endpoint] : baseline.profile.endpoints) {
+  for (const auto& [name, endpoint] : baseline.Counts()) {
     const double left =
-        Part(range.profile.Of(name).latencies.Count(), range.profile.latencies.Count()) *
+        Part(range.CountsOf(name).latencies.Count(), range.profile.latencies.Count()) *
         baseline.profile.latencies.Count();
     const auto earlier = static_cast<double>(endpoint.latencies.Count());
     if (name.find('/') == name.npos && left < (1 - kNearlyAll) * earlier)
@@ -119,7 +119,7 @@ std::vector<EndpointCounts> CountEndpoints(const Period& range, const Period& ba
                                            double percentile) {
   std::set<std::string_view> names;
   for (const Period* period : {&range, &baseline}) {
-    for (const auto& [name, endpoint] : period->profile.endpoints) names.insert(name);
+    for (const auto& [name, endpoint] : period->Counts()) names.insert(name);
   }
   names.erase("");
   std::vector<EndpointCounts> counts;
@@ -142,8 +142,8 @@ std::optional<MixShift> FindMixShift(const Period& range, const Period& baseline
   std::map<std::string_view, double> added;
   bool as_fast = true;
   const double renamed = Part(MayBeRenamed(range, baseline), before.Count()) * now.Count();
-  for (const auto& [name, endpoint] : range.profile.endpoints) {
-    const Histogram& usual = baseline.profile.Of(name).latencies;
+  for (const auto& [name, endpoint] : range.Counts()) {
+    const Histogram& usual = baseline.CountsOf(name).latencies;
     const auto requests = static_cast<double>(endpoint.latencies.Count());
     if (usual.Count() == 0 && requests >= kLeastNewRequests && requests < kMoreOften * renamed) {
       as_fast = false;  // It may be an old one, whose usual speed is not known.
@@ -189,12 +189,16 @@ double PartOfItsTime(const Profile& profile, std::string_view endpoint, const Ow
 
 Failures DescribeFailures(const Period& range, const Period& baseline) {
   std::map<std::string_view, double> by_endpoint;
+  for (const auto& [name, endpoint] : range.Counts()) {
+    const Profile::Endpoint& usual = baseline.CountsOf(name);
+    by_endpoint[name] =
+        endpoint.failed - Part(endpoint.latencies.Count(), usual.latencies.Count()) * usual.failed;
+  }
   std::map<std::string_view, double> by_tier;
   std::map<std::pair<std::string_view, std::string_view>, double> by_host;
   for (const auto& [name, endpoint] : range.profile.endpoints) {
     const Profile::Endpoint& usual = baseline.profile.Of(name);
     const double scale = Part(endpoint.latencies.Count(), usual.latencies.Count());
-    by_endpoint[name] = endpoint.failed - scale * usual.failed;
     std::map<std::string_view, double> risen;  // By route.
     std::map<std::pair<std::string_view, std::string_view>, double> on_hosts;
     for (const auto& [counts, weight] : {std::pair(&endpoint, 1.0), std::pair(&usual, -scale)}) {
@@ -219,7 +223,7 @@ Failures DescribeFailures(const Period& range, const Period& baseline) {
   const auto share = [&](const Period& period) {
     double failed = 0;
     double all = 0;
-    for (const auto& [name, endpoint] : period.profile.endpoints) {
+    for (const auto& [name, endpoint] : period.Counts()) {
       if (!failures.endpoint.empty() && name != failures.endpoint) continue;
       failed += endpoint.failed;
       all += endpoint.latencies.Count();

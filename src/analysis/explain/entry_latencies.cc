@@ -2,21 +2,19 @@
 
 #include <algorithm>
 
-#include "analysis/explain/summary_tables.h"
-
 namespace stitch {
 namespace {
-
-using Endpoints = std::vector<EntryLatencies::Endpoint>;
 
 // The first layout had no endpoints or failures, and began with a count that is less than this.
 constexpr uint64_t kSecondLayout = 127;
 
 // Null if there is no room for another.
-EntryLatencies::Endpoint* Find(Endpoints& endpoints, const Route& route) {
+EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
+  auto& endpoints = entry.endpoints;
   const auto at = std::ranges::lower_bound(endpoints, route.id, {}, &EntryLatencies::Endpoint::id);
   if (at != endpoints.end() && at->id == route.id) return &*at;
-  if (endpoints.size() >= kMostEndpoints) return nullptr;
+  if (endpoints.size() >= EntryLatencies::kMostEndpoints) return nullptr;
+  entry.full |= endpoints.size() + 1 == EntryLatencies::kMostEndpoints;
   return &*endpoints.insert(at, {{}, route.id, EndpointName(route)});
 }
 
@@ -37,8 +35,9 @@ Outcomes& Outcomes::operator+=(const Outcomes& other) {
 
 EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
   Outcomes::operator+=(other);
+  full |= other.full;
   for (const Endpoint& each : other.endpoints) {
-    if (Endpoint* own = Find(endpoints, {each.id, each.name})) *own += each;
+    if (Endpoint* own = Find(*this, {each.id, each.name})) *own += each;
   }
   return *this;
 }
@@ -47,7 +46,7 @@ void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& rou
   Entry& own = At(entry);
   own.Add(latency, failed);
   if (route.id == 0) return;
-  if (Endpoint* endpoint = Find(own.endpoints, route)) {
+  if (Endpoint* endpoint = Find(own, route)) {
     endpoint->Add(latency, failed);
   }
 }
@@ -72,6 +71,23 @@ EntryLatencies::Entry& EntryLatencies::At(std::string_view entry) {
 EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
   for (const Entry& entry : other.entries_) At(entry.name) += entry;
   return *this;
+}
+
+void EntryLatencies::KeepEndpoints(const Wanted& wanted) {
+  for (Entry& entry : entries_) {
+    std::erase_if(entry.endpoints,
+                  [&](const Endpoint& each) { return !wanted || !wanted(entry.name, each); });
+    entry.endpoints.shrink_to_fit();
+  }
+}
+
+bool EntryLatencies::MayLack(const Traffic& traffic) const {
+  const bool beyond_the_names =
+      entries_.size() > kMostNames && traffic.entry > std::string_view(entries_.back().name);
+  return beyond_the_names ||
+         (traffic.endpoint && std::ranges::any_of(entries_, [&](const Entry& entry) {
+            return entry.full && traffic.entry.value_or(entry.name) == entry.name;
+          }));
 }
 
 Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
@@ -115,7 +131,7 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
     Entry& entry = decoded.At(in.String());
     static_cast<Outcomes&>(entry) = outcomes();
     for (size_t more = second_layout ? in.Count() : 0; more > 0; --more) {
-      Endpoint* endpoint = Find(entry.endpoints, {in.Fixed<uint64_t>(), in.String()});
+      Endpoint* endpoint = Find(entry, {in.Fixed<uint64_t>(), in.String()});
       Outcomes read = outcomes();
       if (endpoint != nullptr) static_cast<Outcomes&>(*endpoint) = std::move(read);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,10 +39,15 @@ class EntryLatencies {
 
     std::string name;
     std::vector<Endpoint> endpoints;  // By id. Some of its requests may be in none.
+    bool full = false;                // It has had kMostEndpoints, so their counts may be short.
   };
+  // An empty one wants none.
+  using Wanted = std::function<bool(std::string_view entry, const Endpoint&)>;
+
   // Further ones, by the order of their names, share the empty name. So a sum does not depend on
   // the order of its parts.
-  static constexpr size_t kMostNames = 64;
+  static constexpr size_t kMostNames = 256;
+  static constexpr size_t kMostEndpoints = 4096;  // Of each entry. A collector names half as many.
 
   void Add(std::string_view entry, Nanos latency, const Route& route = {}, bool failed = false);
   void Add(const Request& request) {
@@ -49,10 +55,13 @@ class EntryLatencies {
     Add(root.tier, request.latency, root.route, root.status == Status::kFailed);
   }
   EntryLatencies& operator+=(const EntryLatencies& other);
+  void KeepEndpoints(const Wanted& wanted);
 
   Outcomes OutcomesOf(const Traffic& traffic) const;
   Histogram Of(EntryFilter entry) const { return OutcomesOf({entry}).histogram; }
   Nanos SlowestOf(EntryFilter entry) const { return OutcomesOf({entry}).slowest; }
+  // Whether one of the limits may have kept some of its requests from counting as its own.
+  bool MayLack(const Traffic& traffic) const;
   // By name.
   const std::vector<Entry>& entries() const { return entries_; }
 

@@ -35,9 +35,9 @@ TEST(Histogram, PercentilesAreWithinABucketOfTheTrueOnes) {
 TEST(EntryLatencies, PastTheLimitOfNamesTheSumIsTheSameInAnyOrder) {
   EntryLatencies forward;
   EntryLatencies parts[3];
-  for (int i = 0; i < 200; ++i) {
-    forward.Add(fmt::format("tier-{}", i % 100), i);
-    parts[i % 3].Add(fmt::format("tier-{}", (199 - i) % 100), 199 - i);
+  for (int i = 0; i < 600; ++i) {
+    forward.Add(fmt::format("tier-{}", i % 300), i);
+    parts[i % 3].Add(fmt::format("tier-{}", (599 - i) % 300), 599 - i);
   }
   const std::string encoded = Encoded((parts[2] += parts[0]) += parts[1]);
   EXPECT_EQ(encoded, Encoded(forward));
@@ -45,8 +45,8 @@ TEST(EntryLatencies, PastTheLimitOfNamesTheSumIsTheSameInAnyOrder) {
   const EntryLatencies decoded = EntryLatencies::Decode(in);
   EXPECT_EQ(decoded.entries().size(), EntryLatencies::kMostNames + 1);
   EXPECT_EQ(decoded.Of("tier-0").Count(), 2);
-  EXPECT_EQ(decoded.Of("").Count(), 200 - 2 * EntryLatencies::kMostNames);
-  EXPECT_EQ(decoded.Of({}).Count(), 200);
+  EXPECT_EQ(decoded.Of("").Count(), 600 - 2 * EntryLatencies::kMostNames);
+  EXPECT_EQ(decoded.Of({}).Count(), 600);
 }
 
 }  // namespace

@@ -23,7 +23,10 @@ std::string EndpointName(const Route& route) {
 }
 
 bool IsCalled(std::string_view endpoint, std::string_view asked) {
-  return endpoint == asked || endpoint == EndpointName({HashBytes(asked)});
+  const auto is_id_of = [](std::string_view id, std::string_view name) {
+    return id.size() == 16 && id == EndpointName({HashBytes(name)});
+  };
+  return endpoint == asked || is_id_of(endpoint, asked) || is_id_of(asked, endpoint);
 }
 
 uint32_t CalleeOf(const Request& request, const Step& step) {

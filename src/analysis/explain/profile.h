@@ -140,17 +140,20 @@ struct Profile {
     std::map<int, Band> bands;
   };
 
-  const Endpoint& Of(std::string_view endpoint) const {
+  using Endpoints = std::map<std::string_view, Endpoint>;  // The empty name has those with none.
+
+  static const Endpoint& Among(const Endpoints& all, std::string_view endpoint) {
     static const Endpoint none;
-    const auto at = endpoints.find(endpoint);
-    return at == endpoints.end() ? none : at->second;
+    const auto at = all.find(endpoint);
+    return at == all.end() ? none : at->second;
   }
+  const Endpoint& Of(std::string_view endpoint) const { return Among(endpoints, endpoint); }
 
   std::map<std::string_view, uint64_t> entries;  // Requests by entry, whichever was asked for.
   Histogram latencies;
   Nanos slowest = INT64_MAX;  // No request that ended took longer. Only heads can lower it.
   std::map<int, Band> bands;
-  std::map<std::string_view, Endpoint> endpoints;  // The empty name has those with none.
+  Endpoints endpoints;
   std::set<std::string_view> stacks;  // Every one that was sampled, whatever the traffic.
   std::vector<OpenWait> open;         // Each owner's latest, whatever the traffic.
   // Some of it is from an older version, which counted only the hops on the critical path.
@@ -165,6 +168,11 @@ struct Period {
     return count / part_read * kSecond /
            StartOf(std::max<Window>(busy > 0 ? busy : windows.end - windows.begin, 1));
   }
+  // Only for latencies and numbers of failures.
+  const Profile::Endpoints& Counts() const { return counts.empty() ? profile.endpoints : counts; }
+  const Profile::Endpoint& CountsOf(std::string_view endpoint) const {
+    return Profile::Among(Counts(), endpoint);
+  }
 
   WindowRange windows;
   Profile profile;
@@ -176,6 +184,7 @@ struct Period {
   Window final_before = 0;         // Every host has reported the waits of earlier windows.
   bool hang_is_over = false;       // What was open at its end is known to have ended since.
   double part_read = 1;            // Of its requests. The profile has only those.
+  Profile::Endpoints counts{};  // From heads, if they tell more endpoints apart than the profile.
 };
 
 }  // namespace stitch

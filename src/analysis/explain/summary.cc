@@ -186,8 +186,8 @@ void Summary::AddOpenHopsOf(const Summary& other) {
   }
 }
 
-void Summary::Merge(std::string_view encoded) {
-  MergeTables(encoded, state_->tables);
+void Summary::Merge(std::string_view encoded, const Traffic& only) {
+  MergeTables(encoded, state_->tables, only);
   FoldIfLarge(state_->tables);
 }
 
@@ -207,6 +207,20 @@ Profile Summary::Read(const Traffic& traffic) const {
                             row.arrived, row.awaited});
   }
   return profile;
+}
+
+bool Summary::MayLack(const Traffic& traffic) const {
+  const SummaryTables& tables = state_->tables;
+  return (traffic.endpoint && tables.endpoints >= kMostEndpoints) ||
+         (!traffic.entry.value_or("").empty() &&
+          tables.traffic.size() - tables.endpoints >= kMaxEntries);
+}
+
+uint64_t Summary::RequestsOf(const Traffic& traffic) const {
+  uint64_t requests = 0;
+  for (const auto& [key, table] : state_->tables.traffic)
+    requests += traffic.Has(key.first, key.second) ? table.latencies.Count() : 0;
+  return requests;
 }
 
 }  // namespace stitch

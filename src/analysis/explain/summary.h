@@ -23,12 +23,15 @@ class Summary {
   void AddOpenHop(Window window, const Hop& hop);
   // Adds the open hops of another.
   void AddOpenHopsOf(const Summary& other);
-  // Adds the output of Encode. Throws Error if it is damaged.
-  void Merge(std::string_view encoded);
+  // Adds the output of Encode, or what it tells of some traffic. Throws Error if it is damaged.
+  void Merge(std::string_view encoded, const Traffic& only = {});
 
   std::string Encode() const;
   // Valid until the summary changes.
   Profile Read(const Traffic& traffic = {}) const;
+  // It tells only so many entry tiers and endpoints apart. The others' requests are nameless.
+  bool MayLack(const Traffic& traffic) const;
+  uint64_t RequestsOf(const Traffic& traffic) const;
 
  private:
   struct State;

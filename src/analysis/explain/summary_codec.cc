@@ -247,7 +247,8 @@ uint64_t Below(uint64_t value, uint64_t limit) {
 
 class Decoder {
  public:
-  Decoder(std::string_view encoded, SummaryTables& tables) : in_(encoded), tables_(tables) {}
+  Decoder(std::string_view encoded, SummaryTables& tables, const Traffic& only)
+      : in_(encoded), tables_(tables), only_(only) {}
 
   void Merge() {
     const auto version = ReadVersion(in_, 1, kVersion, "a summary");
@@ -279,7 +280,10 @@ class Decoder {
  private:
   void ReadTable() {
     const std::string_view tier = in_.String();
-    TrafficTable& table = tables_.TableOf(tier, first_version_ ? "" : in_.String());
+    const std::string_view endpoint = first_version_ ? "" : in_.String();
+    std::optional<TrafficTable> unwanted;
+    TrafficTable& table =
+        only_.Has(tier, endpoint) ? tables_.TableOf(tier, endpoint) : unwanted.emplace();
     for (size_t left = first_version_ ? in_.Count() : 1; left > 0; --left) {
       if (first_version_) ReadWindow();
       table.latencies += Histogram::Decode(in_);
@@ -386,6 +390,7 @@ class Decoder {
 
   WireReader in_;
   SummaryTables& tables_;
+  Traffic only_;
   bool first_version_ = false;
   bool unvetted_ = false;
   bool sample_bands_ = false;
@@ -399,8 +404,8 @@ class Decoder {
 
 std::string EncodeTables(const SummaryTables& tables) { return Encoder(tables).Encode(tables); }
 
-void MergeTables(std::string_view encoded, SummaryTables& tables) {
-  Decoder(encoded, tables).Merge();
+void MergeTables(std::string_view encoded, SummaryTables& tables, const Traffic& only) {
+  Decoder(encoded, tables, only).Merge();
 }
 
 }  // namespace stitch

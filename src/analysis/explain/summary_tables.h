@@ -255,6 +255,6 @@ std::vector<OpenRow> FoldOpen(const SummaryTables& tables);
 Samples Fold(const Samples& samples);
 
 std::string EncodeTables(const SummaryTables& tables);
-void MergeTables(std::string_view encoded, SummaryTables& tables);
+void MergeTables(std::string_view encoded, SummaryTables& tables, const Traffic& only = {});
 
 }  // namespace stitch

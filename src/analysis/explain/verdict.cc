@@ -197,6 +197,8 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   if (const Hang& hang = verdict.hang; hang.requests > 0) {
     verdict.range.latency = range.profile.latencies.Percentile(
         percentile, std::max(range.profile.slowest, hang.longest));
+    if (range.busy > 0)
+      verdict.unstalled = 1.0 * range.busy / (range.windows.end - range.windows.begin);
   }
   const Typical typical = TypicalAround(range.profile, percentile);
   verdict.coverage = Coverage(typical.amounts);

@@ -29,6 +29,9 @@ struct Verdict {
   Side baseline;
   Nanos rise = 0;
   Hang hang;
+  // The part of the range in which requests finished, if a hang held up the rest. Its rates are of
+  // that part, since they stand for the load.
+  double unstalled = 1;
   double coverage = 0;  // The part of the time around the percentile that is not `unknown`.
   // Largest first, but for a hung wait that names nothing. Whether the rise is beyond noise is not
   // asked here.

@@ -27,10 +27,13 @@ class ClusterResults : public Results {
 
   Extent GetExtent() override;
   // Throws UsageError for more than kMostWindows that have anything.
-  std::vector<WindowInfo> Windows(WindowRange range) override;
-  std::vector<WindowInfo> Totals(WindowRange range, Window span) override;
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted = {}) override;
+  std::vector<WindowInfo> Totals(WindowRange range, Window span,
+                                 const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
-  std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges) override;
+  std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
+                                     const Traffic& only = {}) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows) override;
   std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least) override;

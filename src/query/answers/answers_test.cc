@@ -72,12 +72,14 @@ class FakeResults : public Results {
   }
 
   Extent GetExtent() override { return extent; }
-  std::vector<WindowInfo> Windows(WindowRange range) override {
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted = {}) override {
     std::vector<WindowInfo> infos;
     for (const auto& [window, stored] : windows_) {
       if (window >= range.begin && window < range.end)
         infos.push_back({window, true, stored.first});
     }
+    for (WindowInfo& info : infos) info.head.latencies.KeepEndpoints(wanted);
     return infos;
   }
   Summary Summarize(WindowRange range) override {
@@ -133,6 +135,16 @@ TEST(Why, IsNotFinalWhileItsBaselineMayStillFollow) {
   EXPECT_EQ(settled["final"], true);
   results.Add(kLocked, 70, 90);
   EXPECT_EQ(why(), settled);
+}
+
+TEST(Why, CountsAStallInTheRangesRate) {
+  const Json why = FakeResults()
+                       .Add(kCalm, 0, 62)
+                       .AddHang("gateway", 500, 62, 70)
+                       .Why({{"range", "-10s.."}, {"baseline", "-50s..-20s"}});
+  ASSERT_EQ(why["state"], "hang");
+  EXPECT_NEAR(why["range"]["per_second"], why["range"]["requests"].get<double>() / 10, 0.01);
+  EXPECT_NEAR(why["baseline"]["per_second"], kCalm.rate, 10);
 }
 
 TEST(Why, GivesNoPercentileAboveTheSlowestRequest) {
@@ -682,8 +694,9 @@ TEST(Why, TellsOfEveryEntryTierThatFails) {
 
 TEST(Why, KeepsTheDoubtsOfAHostThatHasNoRequestLeft) {
   struct Lossy : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range) override {
-      std::vector<WindowInfo> infos = FakeResults::Windows(range);
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
       for (WindowInfo& info : infos) {
         info.waiting_for = {"web-2"};
         info.head.ledger.lost[static_cast<size_t>(Loss::kRingFull)] = 1;
@@ -701,12 +714,13 @@ TEST(Why, KeepsTheDoubtsOfAHostThatHasNoRequestLeft) {
 
 TEST(Why, FailsForLostResultsOnlyIfAskedAboutThem) {
   struct Damaged : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range) override {
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
       for (const double at : {50, 90, 130}) {
         const WindowRange lost = Workload::Windows(at, at + 2);
         if (range.begin < lost.end && lost.begin < range.end) throw ResultsUnknown(lost, "lost");
       }
-      return FakeResults::Windows(range);
+      return FakeResults::Windows(range, wanted);
     }
   } results;
   const Json why = results.Add(kCalm, 0, 280).Add(kLocked, 280, 300).Why();
@@ -720,8 +734,9 @@ TEST(Why, FailsForLostResultsOnlyIfAskedAboutThem) {
 
 TEST(Why, TellsAnOutageFromALateHost) {
   struct Late : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range) override {
-      std::vector<WindowInfo> infos = FakeResults::Windows(range);
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
       for (WindowInfo& info : infos) info.waiting_for = {host};
       return infos;
     }
@@ -1240,8 +1255,9 @@ TEST(Requests, SaySoIfTheyExpireWhileTheyAreRead) {
 
 TEST(Requests, SayThatALateHostHoldsSomeBack) {
   struct Late : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range) override {
-      std::vector<WindowInfo> infos = FakeResults::Windows(range);
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
       for (WindowInfo& info : infos) info.waiting_for = {"edge-1"};
       return infos;
     }
@@ -1267,8 +1283,9 @@ TEST(Lists, SayThatResultsEndBeforeTheirRange) {
 
 TEST(Requests, SaySoIfProvisionalOnesAreCountedButNotKept) {
   struct Provisional : FakeResults {
-    std::vector<WindowInfo> Windows(WindowRange range) override {
-      std::vector<WindowInfo> infos = FakeResults::Windows(range);
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
       for (WindowInfo& info : infos) info.final = false;
       return infos;
     }

@@ -4,6 +4,7 @@
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
+#include "query/answers/traffic_sums.h"
 
 namespace stitch {
 
@@ -12,10 +13,13 @@ Page AnswerBlame(Results& results, const Question& question, Nanos now) {
   const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
   const Extent extent = results.GetExtent();
   Page page;
-  const Summary summary = results.Summarize(RangeToList(results, parameters, extent, page.note));
-  std::map<Owner, Nanos> sums;
+  const WindowRange range = RangeToList(results, parameters, extent, page.note);
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
+  const Summary stored = results.Summarize(range);
+  TrafficSums gathered(results, extent);
+  const Summary& summary = gathered.Whole(stored, range, {entry, endpoint}, page.note);
+  std::map<Owner, Nanos> sums;
   for (const auto& [index, band] : summary.Read({entry, endpoint}).bands) {
     if (index < first_band) continue;
     for (const auto& row : band.rows) {

@@ -150,6 +150,7 @@ Finding Inquiry::Find() {
   if (!blips.empty()) AddNote(finding.note, blips);
   if (!finding.about.test.is_rise() && blips.empty()) AddHints(hangs, finding);
   AddSilences(hangs, finding);
+  NoteWhatIsLeftOut(finding);
   if (!finding.rose()) {
     if (asked_.traffic.endpoint && !finding.failures) CheckEndpointGoesOn(range);
     finding.verdict.causes.clear();
@@ -250,6 +251,7 @@ Period Inquiry::Read(WindowRange range, const Traffic& traffic) {
   if (traffic.endpoint || period.profile.entries.size() > 1) period.whole = &summary;
   period.final_before = extent_.final_before;
   period.part_read = asked_.part_read(range);
+  FillIn(summary, traffic, period);
   const EntryLatencies heads = lookout_.HeadsOver(range);
   const auto slowest = [&](const Traffic& part, const Histogram& latencies) {
     const Outcomes outcomes = heads.OutcomesOf(part);
@@ -259,6 +261,41 @@ Period Inquiry::Read(WindowRange range, const Traffic& traffic) {
   for (auto& [name, endpoint] : period.profile.endpoints)
     endpoint.slowest = slowest({traffic.entry, name}, endpoint.latencies);
   return period;
+}
+
+// With many endpoints or entry tiers, the summary has some of their requests under no name.
+void Inquiry::FillIn(const Summary& summary, const Traffic& traffic, Period& period) {
+  const Summary* own = &summary;
+  if (const TrafficSums::Sum* sum = gathered_.Gather(summary, period.windows, traffic)) {
+    if (sum->summary) {
+      own = &*sum->summary;
+      Profile profile = own->Read(traffic);
+      period.profile.latencies = std::move(profile.latencies);
+      period.profile.bands = std::move(profile.bands);
+      period.profile.endpoints = std::move(profile.endpoints);
+      period.profile.stacks.merge(profile.stacks);
+    }
+    if (sum->found < sum->requests) {
+      period.part_read *= 1.0 * sum->found / sum->requests;
+      return;
+    }
+  }
+  if (!traffic.endpoint && period.profile.latencies.Count() > 0 && own->MayLack({.endpoint = ""}))
+    period.counts = gathered_.CountEach(period.windows, traffic.entry);
+}
+
+void Inquiry::NoteWhatIsLeftOut(Finding& finding) const {
+  const Suspicion& about = finding.about;
+  gathered_.NoteShortfall(about.range, about.traffic, "range", finding.note);
+  gathered_.NoteShortfall(about.baseline, about.traffic, "baseline", finding.note);
+  const EntryLatencies& heads = lookout_.recent().total();
+  NoteLimits(heads, {about.traffic.entry, about.traffic.endpoint.value_or("")}, finding.note);
+  if (lookout_.recent().watch().left_out_any() && !asked_.traffic.endpoint && !finding.rose()) {
+    AddNote(finding.note,
+            fmt::format("Of an entry tier's endpoints, the {} with most of its requests, time and "
+                        "failures are searched one by one. For another, give --endpoint.",
+                        EndpointWatch::kMost));
+  }
 }
 
 Finding Inquiry::Examine(const Suspicion& suspicion, double percentile) {

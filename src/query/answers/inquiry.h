@@ -3,6 +3,7 @@
 #include <map>
 
 #include "query/answers/finding.h"
+#include "query/answers/traffic_sums.h"
 
 namespace stitch {
 
@@ -10,7 +11,12 @@ namespace stitch {
 class Inquiry {
  public:
   Inquiry(Results& results, const Extent& extent, const Asked& asked)
-      : results_(results), extent_(extent), asked_(asked), lookout_(results, extent, asked) {}
+      : results_(results),
+        extent_(extent),
+        asked_(asked),
+        lookout_(results, extent, asked),
+        gathered_(results, extent,
+                  asked.traffic.endpoint ? TrafficSums::kWork : TrafficSums::kUnaskedWork) {}
 
   // Throws NotFound for an entry tier or endpoint that had no requests while others did.
   Finding Find();
@@ -24,6 +30,8 @@ class Inquiry {
   void CheckEndpointGoesOn(WindowRange range) const;
   void Fetch(std::initializer_list<WindowRange> ranges);
   Period Read(WindowRange range, const Traffic& traffic);
+  void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
+  void NoteWhatIsLeftOut(Finding& finding) const;
   Finding Examine(const Suspicion& suspicion, double percentile);
   void TurnToThePresent(Finding& finding);
   void AddSilences(const std::vector<Finding>& hangs, Finding& finding);
@@ -41,6 +49,7 @@ class Inquiry {
   Extent extent_;
   Asked asked_;
   Lookout lookout_;
+  TrafficSums gathered_;
   std::map<std::pair<Window, Window>, Summary> summaries_;  // By the ends of their ranges.
   std::optional<std::vector<WindowInfo>> provisional_;      // Of the range, without their heads.
 };

@@ -116,6 +116,13 @@ Lookout::Lookout(Results& results, const Extent& extent, const Asked& asked)
     sought_ = range_.end + kMinuteWindows;
     recent.Read({range_.end, std::min(extent.windows.end, sought_)});
   }
+  if (recent.watch().left_out_any()) {
+    const Summary end =
+        results.Summarize({std::max(range_.begin, range_.end - kOpenWindows), range_.end});
+    std::set<std::string_view> first = {asked.traffic.endpoint.value_or("")};
+    for (const OpenWait& wait : end.Read({""}).open) first.insert(wait.owner.endpoint);
+    recent.WatchAnew(first);
+  }
   traffics_ = recent.Traffics(asked.traffic);
   if (!asked.among.empty())
     std::erase_if(traffics_, [&](const Traffic& each) { return !asked.among.contains(each); });
@@ -396,7 +403,7 @@ EntryLatencies Lookout::HeadsOver(WindowRange range) const {
 }
 
 Timelines& Lookout::ReadMore(WindowRange range, Window span) {
-  Timelines& more = timelines_.emplace_back(results_, span);
+  Timelines& more = timelines_.emplace_back(results_, span, recent().watch());
   more.Read({std::max(range.begin, extent_.windows.begin), range.end});
   return more;
 }

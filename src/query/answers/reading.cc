@@ -87,11 +87,12 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
 }
 
 void ForEachWindow(Results& results, WindowRange range,
-                   const std::function<bool(WindowInfo&)>& visit, Window first_part) {
+                   const std::function<bool(WindowInfo&)>& visit, Window first_part,
+                   const EntryLatencies::Wanted& wanted) {
   constexpr Window kLongestPart = 32768;
   for (Window part = first_part; range.begin < range.end; part = std::min(2 * part, kLongestPart)) {
     const Window end = std::min(range.end, range.begin + part);
-    for (WindowInfo& window : results.Windows({std::exchange(range.begin, end), end})) {
+    for (WindowInfo& window : results.Windows({std::exchange(range.begin, end), end}, wanted)) {
       if (!visit(window)) return;
     }
   }

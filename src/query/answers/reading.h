@@ -45,10 +45,13 @@ void AddNote(std::string& note, std::string_view sentence);
 // Unclean ends are left out: they count ends, not events.
 uint64_t LostEvents(const LossCounts& lost);
 
+inline constexpr Window kFirstPart = 4096;
+
 // In order, until `visit` returns false. A long range is read in parts, which grow from
 // `first_part` windows, since a caller that fills a page stops early.
 void ForEachWindow(Results& results, WindowRange range,
-                   const std::function<bool(WindowInfo&)>& visit, Window first_part = 4096);
+                   const std::function<bool(WindowInfo&)>& visit, Window first_part = kFirstPart,
+                   const EntryLatencies::Wanted& wanted = {});
 
 // Throws NotFound, with the reason.
 void WithRequest(Results& results, RequestId id,

@@ -115,11 +115,26 @@ class RequestWriter {
       WriteOwner(json_, row.second->first, row.second->second.functions());
       json_.Field("ns", row.first);
     });
+    if (detail == Detail::kBrief) WriteMostly(by_owner);
     if (detail != Detail::kBrief && !request_.waits.empty()) WriteOwnWaits();
     if (detail == Detail::kWaterfall) WritePath();
   }
 
  private:
+  // A contended lock has a row for each holder, so the first row may tell little.
+  void WriteMostly(const std::map<Owner, BlameRow>& by_owner) {
+    std::map<std::pair<Kind, std::string_view>, Nanos> sums;
+    for (const auto& [owner, row] : by_owner) sums[{owner.kind, owner.host}] += row.ns();
+    const auto most =
+        std::ranges::max_element(sums, {}, [](const auto& sum) { return sum.second; });
+    if (most == sums.end()) return;
+    json_.Object("mostly", [&] {
+      json_.Field("kind", Name(most->first.first))
+          .Optional("host", most->first.second)
+          .Field("ns", most->second);
+    });
+  }
+
   Owner OwnerOfSegment(const Hop& hop, const Segment& segment, Kind kind) {
     Owner owner = OwnerOf<std::string_view>(hop, segment, kind, [&](std::string_view name) {
       return segment.call != kNone ? std::string_view(kept_.emplace_back(name)) : name;

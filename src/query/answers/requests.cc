@@ -11,6 +11,7 @@
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
 #include "query/answers/selection.h"
+#include "query/answers/traffic_sums.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -354,9 +355,7 @@ class SlowestSearch {
 
 // Collectors without --name-routes give a name with an uncommon word an id that no reader can tell.
 void NoteUnnamed(Results& results, WindowRange range, const std::string& name, std::string& note) {
-  constexpr Window kSpan = 32768;
-  EntryLatencies sum;
-  for (const WindowInfo& total : results.Totals(range, kSpan)) sum += total.head.latencies;
+  const EntryLatencies sum = HeadsOf(results, range, AnyEndpoint);
   for (const EntryLatencies::Entry& entry : sum.entries()) {
     const auto& endpoints = entry.endpoints;
     if (std::ranges::count(endpoints, name, &EntryLatencies::Endpoint::name) > 0 &&
@@ -428,7 +427,11 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   }
   if (const auto& name = filter.selector.endpoint; name && !IsEndpointId(*name))
     NoteUnnamed(results, range, *name, note);
-  if (page.lines.empty() && page.next.empty()) {
+  std::string limits;
+  if (filter.entry) NoteLimits(HeadsOf(results, range, {}), {filter.entry}, limits);
+  if (!limits.empty()) {
+    AddNote(note, limits);
+  } else if (page.lines.empty() && page.next.empty()) {
     if (filter.entry) {
       AddNote(note,
               fmt::format("No such request entered at tier \"{}\".", Printable(*filter.entry)));

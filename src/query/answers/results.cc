@@ -13,18 +13,21 @@ std::vector<std::vector<Bytes>> GraphsOfEach(Results& results, std::span<const W
 
 }  // namespace
 
-std::vector<WindowInfo> Results::Totals(WindowRange range, Window span) {
+void Results::AddToTotals(const WindowInfo& info, Window span, std::vector<WindowInfo>& totals) {
+  const Window first = info.window / span * span;
+  if (totals.empty() || totals.back().window != first) totals.push_back({first, true});
+  totals.back().final &= info.final;
+  totals.back().head += info.head;
+}
+
+std::vector<WindowInfo> Results::Totals(WindowRange range, Window span,
+                                        const EntryLatencies::Wanted& wanted) {
   std::vector<WindowInfo> totals;
-  for (const WindowInfo& info : Windows(range)) {
-    const Window first = info.window / span * span;
-    if (totals.empty() || totals.back().window != first) totals.push_back({first, true});
-    totals.back().final &= info.final;
-    totals.back().head += info.head;
-  }
+  for (const WindowInfo& info : Windows(range, wanted)) AddToTotals(info, span, totals);
   return totals;
 }
 
-std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges) {
+std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges, const Traffic&) {
   std::vector<Summary> summaries;
   summaries.reserve(ranges.size());
   for (const WindowRange range : ranges) summaries.push_back(Summarize(range));

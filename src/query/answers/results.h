@@ -65,14 +65,19 @@ class Results {
 
   // The calls that follow answer as of this one, or later.
   virtual Extent GetExtent() = 0;
-  // Windows that have nothing and wait for nobody may be left out.
-  virtual std::vector<WindowInfo> Windows(WindowRange range) = 0;
+  // Windows that have nothing and wait for nobody may be left out. Their heads may have thousands
+  // of endpoints each, so they keep only those that are wanted.
+  virtual std::vector<WindowInfo> Windows(WindowRange range,
+                                          const EntryLatencies::Wanted& wanted = {}) = 0;
   // The sums of the range's windows in each aligned `span`, under its first window. A cluster is
   // quick with a multiple of a power of kSpanFactor.
-  virtual std::vector<WindowInfo> Totals(WindowRange range, Window span);
+  virtual std::vector<WindowInfo> Totals(WindowRange range, Window span,
+                                         const EntryLatencies::Wanted& wanted = {});
   virtual Summary Summarize(WindowRange range) = 0;
-  // The same for several ranges, which a cluster reads at the same time.
-  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges);
+  // The same for several ranges, which a cluster reads at the same time. They may leave out other
+  // traffic than `only`, and then have room for all of that.
+  virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
+                                             const Traffic& only = {});
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
   // All of each window, which a cluster reads at the same time.
@@ -85,6 +90,10 @@ class Results {
   // A quick way to a request that is final. It may miss one, and needs no GetExtent before it.
   virtual std::optional<Bytes> FinalGraph(RequestId) { return std::nullopt; }
   virtual Audit GetAudit() = 0;
+
+ protected:
+  // For windows that come in order.
+  static void AddToTotals(const WindowInfo& info, Window span, std::vector<WindowInfo>& totals);
 };
 
 }  // namespace stitch

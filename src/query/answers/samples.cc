@@ -7,6 +7,7 @@
 #include "query/answers/json_writer.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
+#include "query/answers/traffic_sums.h"
 #include "query/answers/window_requests.h"
 
 namespace stitch {
@@ -23,7 +24,7 @@ void ForSome(auto& all, size_t most, const auto& visit) {
 
 // Stored sums keep stacks for all latencies together, so those of slow requests come from graphs.
 Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
-                      const RequestFilter& filter) {
+                      const RequestFilter& filter, const Traffic& traffic) {
   std::vector<Window> windows;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
     bool has_one = false;
@@ -36,8 +37,11 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
   Summary summary;
   ForSome(windows, kMostWindows, [&](Window window) {
     WindowRequests requests(results.Graphs(window, window < graphs_from), filter);
-    ForSome(requests.list(), kMostRequestsOfAWindow,
-            [&](const WindowRequests::One& one) { summary.Add(one.Decode()); });
+    ForSome(requests.list(), kMostRequestsOfAWindow, [&](const WindowRequests::One& one) {
+      const Request& request = one.Decode();
+      const Hop& root = request.nodes.front().hop;
+      if (traffic.Has(root.tier, EndpointName(root.route))) summary.Add(request);
+    });
   });
   return summary;
 }
@@ -52,10 +56,13 @@ Page AnswerSamples(Results& results, const Question& question, Nanos now) {
   const Extent extent = results.GetExtent();
   Page page;
   const WindowRange range = RangeToList(results, parameters, extent, page.note);
-  const Summary summary = filter.least > 0
-                              ? SummarizeSlow(results, range, extent.graphs_from, filter)
-                              : results.Summarize(range);
-  const Profile profile = summary.Read({filter.entry, endpoint});
+  const Traffic traffic{filter.entry, endpoint};
+  const bool slow = filter.least > 0;
+  const Summary summary = slow ? SummarizeSlow(results, range, extent.graphs_from, filter, traffic)
+                               : results.Summarize(range);
+  TrafficSums gathered(results, extent);
+  const Profile profile =
+      (slow ? summary : gathered.Whole(summary, range, traffic, page.note)).Read(traffic);
 
   std::map<Place, Nanos> spent;
   for (const auto& [index, band] : profile.bands) {

@@ -185,11 +185,12 @@ void SelectedResults::Keep(WindowInfo info, std::span<const WindowRequests::One>
   made_[window] = {std::move(info), summary.Encode()};
 }
 
-std::vector<WindowInfo> SelectedResults::Windows(WindowRange range) {
+std::vector<WindowInfo> SelectedResults::Windows(WindowRange range,
+                                                 const EntryLatencies::Wanted& wanted) {
   Make(range);
   std::vector<WindowInfo> infos;
   for (auto at = made_.lower_bound(range.begin); at != made_.end() && at->first < range.end; ++at) {
-    infos.push_back(at->second.info);
+    infos.emplace_back(at->second.info).head.latencies.KeepEndpoints(wanted);
   }
   return infos;
 }

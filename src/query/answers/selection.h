@@ -42,7 +42,8 @@ class SelectedResults : public Results {
   double PartRead(WindowRange range) const;
 
   Extent GetExtent() override { return extent_; }
-  std::vector<WindowInfo> Windows(WindowRange range) override;
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Bytes> Graphs(Window, bool) override { return {}; }
   std::optional<Bytes> Graph(RequestId) override { return std::nullopt; }

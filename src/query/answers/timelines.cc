@@ -1,8 +1,10 @@
 #include "query/answers/timelines.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "query/answers/reading.h"
+#include "query/answers/traffic_sums.h"
 
 namespace stitch {
 namespace {
@@ -41,14 +43,24 @@ void Timelines::Read(WindowRange range) {
     blocks_.push_back({windows, std::move(info)});
     return true;
   };
+  const auto watched = std::bind_front(&EndpointWatch::Admits, &watch_);
   if (span_ == 1) {
-    ForEachWindow(results_, range, add);
+    ForEachWindow(results_, range, add, kFirstPart, watched);
   } else {
-    std::vector<WindowInfo> totals = results_.Totals(range, span_);
+    std::vector<WindowInfo> totals = results_.Totals(range, span_, watched);
     std::ranges::for_each(totals, add);
   }
   const auto begin = [](const Block& block) { return block.windows.begin; };
   if (!std::ranges::is_sorted(blocks_, {}, begin)) std::ranges::sort(blocks_, {}, begin);
+}
+
+void Timelines::WatchAnew(const std::set<std::string_view>& first) {
+  blocks_.clear();
+  total_ = {};
+  EntryLatencies all;
+  for (const WindowRange range : read_) all += HeadsOf(results_, range, AnyEndpoint);
+  watch_ = EndpointWatch(all, first);
+  for (const WindowRange range : std::exchange(read_, {})) Read(range);
 }
 
 std::vector<Traffic> Timelines::Traffics(const Traffic& asked) const {

@@ -78,12 +78,13 @@ void WriteTime(JsonWriter& json, const char* key, std::optional<Window> window) 
   json.Optional(key, StartOf(window.value_or(0)));
 }
 
-void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdict::Side& side) {
+void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdict::Side& side,
+               double unstalled = 1) {
   json.Object(key, [&] {
     json.Field("from_ns", StartOf(range.begin))
         .Field("to_ns", StartOf(range.end))
         .Field("requests", side.requests)
-        .Field("per_second", Rounded(side.per_second))
+        .Field("per_second", Rounded(side.per_second * unstalled))
         .Field("incomplete", side.incomplete)
         .Field("latency_ns", side.latency);
   });
@@ -163,10 +164,10 @@ void WriteCounts(JsonWriter& json, const Finding& finding) {
   } else {
     json.Field("failures", nullptr);
   }
-  const auto side = [&](const char* key, const EndpointCounts::Side& counts) {
+  const auto side = [&](const char* key, const EndpointCounts::Side& counts, double unstalled) {
     json.Object(key, [&] {
       json.Field("requests", counts.requests)
-          .Field("per_second", Rounded(counts.per_second))
+          .Field("per_second", Rounded(counts.per_second * unstalled))
           .Field("failed", counts.failed)
           .Optional("latency_ns", counts.latency);
     });
@@ -174,8 +175,8 @@ void WriteCounts(JsonWriter& json, const Finding& finding) {
   json.Objects("endpoints", finding.verdict.endpoints | std::views::take(kEndpointsListed),
                [&](const EndpointCounts& endpoint) {
                  json.Field("endpoint", endpoint.name);
-                 side("range", endpoint.range);
-                 side("baseline", endpoint.baseline);
+                 side("range", endpoint.range, finding.verdict.unstalled);
+                 side("baseline", endpoint.baseline, 1);
                });
 }
 
@@ -230,7 +231,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
           .Field("per_second", Rounded(silence->per_second));
     });
   }
-  WriteSide(json, "range", about.range, verdict.range);
+  WriteSide(json, "range", about.range, verdict.range, verdict.unstalled);
   WriteSide(json, "baseline", about.baseline, verdict.baseline);
   json.Objects("causes", verdict.causes, [&](const Cause& cause) { WriteCause(json, cause); });
   WriteCounts(json, finding);
@@ -322,9 +323,10 @@ Page AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
       !known_from && (asked.of_the_past ? extent.windows.end <= final_before
                                         : IsFinal(finding, inquiry.sought(), extent));
   // The extent moves on, so a final answer may not quote it.
-  if (finding.verdict.range.requests == 0 && !final && extent.windows.begin < extent.windows.end) {
+  const bool empty = finding.verdict.range.requests + finding.verdict.hang.requests == 0;
+  if (empty && !final && extent.windows.begin < extent.windows.end) {
     AddNote(note, fmt::format("There are results for {}.", RangeText(extent.windows)));
-  } else if (final && finding.verdict.range.requests == 0 && !asked.of_the_past) {
+  } else if (final && empty && !asked.of_the_past) {
     AddNote(note, "For the latest results, ask without --range.");
   }
   Page page;

@@ -4,10 +4,12 @@
 #include <map>
 
 #include "query/answers/answers.h"
+#include "query/answers/endpoint_watch.h"
 #include "query/answers/json_writer.h"
 #include "query/answers/list_bounds.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
+#include "query/answers/traffic_sums.h"
 
 namespace stitch {
 namespace {
@@ -15,13 +17,6 @@ namespace {
 constexpr size_t kPageWindows = 4096;
 constexpr uint64_t kMaxColumns = 2000;
 constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
-
-// An endpoint that was asked for by name may be known only by its id.
-Outcomes OutcomesOf(const EntryLatencies& latencies, const Traffic& traffic) {
-  Outcomes outcomes = latencies.OutcomesOf(traffic);
-  if (!traffic.endpoint || outcomes.histogram.Count() > 0) return outcomes;
-  return latencies.OutcomesOf({traffic.entry, EndpointName({HashBytes(*traffic.endpoint)})});
-}
 
 // Earlier releases let a percentile pass the slowest request, and what they called final stands.
 bool IsBounded(Window begin, const Extent& extent) { return begin >= extent.upgraded_at; }
@@ -101,7 +96,8 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
   }
   JsonWriter json(page.lines);
   size_t listed = 0;
-  ForEachWindow(results, range, [&](const WindowInfo& info) {
+  const auto write = [&](const WindowInfo& info) {
+    NoteLimits(info.head.latencies, {entry, endpoint}, page.note);
     json.Line([&] {
       json.Field("start_ns", StartOf(info.window))
           .Field("end_ns", StartOf(info.window + 1))
@@ -117,7 +113,8 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
     if (++listed < kPageWindows) return true;
     page.next = fmt::format("{:x}{}", info.window + 1, bounds.Text());
     return false;
-  });
+  };
+  ForEachWindow(results, range, write, kFirstPart, EndpointOf({entry, endpoint}));
   return page;
 }
 
@@ -146,7 +143,12 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
       parameters.Range("range", extent.windows).value_or(DefaultHeatmap(extent)), extent, note);
   // Columns stand at multiples of their width, so they stay put while a live range moves on.
   const Window step = ColumnWidth(range, most);
-  std::vector<WindowInfo> columns = results.Totals(range, step);
+  EndpointWatch watch;
+  const EntryLatencies::Wanted of_endpoint = EndpointOf({entry, endpoint});
+  std::vector<WindowInfo> columns =
+      results.Totals(range, step, [&](std::string_view tier, const auto& each) {
+        return watch.Admits(tier, each) || (of_endpoint && of_endpoint(tier, each));
+      });
   // The range was cut at the newest result, and its last column may have more to come.
   const Window settled = extent.live || extent.draining
                              ? extent.final_before
@@ -156,6 +158,12 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     column.final &= std::min(column.window + step, asked ? asked->end : kOpenEnd) <= settled;
     all += column.head.latencies;
   }
+  const Outcomes outcomes = OutcomesOf(all, {entry, endpoint});
+  NoteLimits(all, {entry, endpoint}, note);
+  if (watch.left_out_any()) {
+    all = HeadsOf(results, range, AnyEndpoint);
+    NoteLimits(all, {.endpoint = ""}, note);  // They are all listed.
+  }
 
   Page page;
   JsonWriter json(page.lines);
@@ -164,7 +172,7 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     json.Field("step_ns", StartOf(step));
     json.Optional("entry", entry.value_or(""));
     const bool bounded = IsBounded(range.end - 1, extent);
-    WriteLatencies(json, OutcomesOf(all, {entry, endpoint}), bounded);
+    WriteLatencies(json, outcomes, bounded);
     json.Objects("entries", all.entries(), [&](const auto& each) {
       WriteLatencies(json.Field("entry", each.name), each, bounded);
       json.Objects("endpoints", each.endpoints, [&](const auto& its) {

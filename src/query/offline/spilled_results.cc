@@ -28,6 +28,10 @@ SpilledResults::~SpilledResults() { close(file_); }
 void SpilledResults::Add(const Piece& piece) {
   Stored& stored = windows_[piece.window];
   stored.head += piece.head;
+  stored.head.latencies.KeepEndpoints({});
+  WireWriter latencies;
+  piece.head.latencies.Encode(latencies);
+  Write(Bytes(latencies.Take()), stored.latencies);
   audit_.settled += piece.head.ledger;
   Write(piece.summary, stored.summaries);
   Write(piece.slow_graphs, stored.slow_graphs);
@@ -42,18 +46,44 @@ void SpilledResults::Complete(WindowRange windows, uint64_t events, const LossCo
   audit_.caught_up = true;
 }
 
-std::vector<WindowInfo> SpilledResults::Windows(WindowRange range) {
-  std::vector<WindowInfo> found;
-  for (const auto& [window, stored] : Within(range)) found.push_back({window, true, stored.head});
-  return found;
+std::vector<WindowInfo> SpilledResults::Windows(WindowRange range,
+                                                const EntryLatencies::Wanted& wanted) {
+  return Totals(range, 1, wanted);
+}
+
+std::vector<WindowInfo> SpilledResults::Totals(WindowRange range, Window span,
+                                               const EntryLatencies::Wanted& wanted) {
+  std::vector<WindowInfo> totals;
+  for (const auto& [window, stored] : Within(range)) {
+    WindowInfo info{window, true, stored.head};
+    if (wanted) {
+      info.head.latencies = {};
+      for (const Place place : stored.latencies) {
+        const Bytes bytes = Read(place);
+        WireReader in(bytes.view());
+        info.head.latencies += EntryLatencies::Decode(in);
+      }
+      info.head.latencies.KeepEndpoints(wanted);
+    }
+    AddToTotals(info, span, totals);
+  }
+  return totals;
 }
 
 Summary SpilledResults::Summarize(WindowRange range) {
-  Summary summary;
-  for (const auto& [window, stored] : Within(range)) {
-    for (const Place place : stored.summaries) summary.Merge(Read(place).view());
+  return std::move(SummarizeEach({&range, 1})[0]);
+}
+
+std::vector<Summary> SpilledResults::SummarizeEach(std::span<const WindowRange> ranges,
+                                                   const Traffic& only) {
+  std::vector<Summary> summaries;
+  for (const WindowRange range : ranges) {
+    Summary& summary = summaries.emplace_back();
+    for (const auto& [window, stored] : Within(range)) {
+      for (const Place place : stored.summaries) summary.Merge(Read(place).view(), only);
+    }
   }
-  return summary;
+  return summaries;
 }
 
 std::vector<Bytes> SpilledResults::Graphs(Window window, bool slow_only) {

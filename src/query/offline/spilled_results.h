@@ -9,8 +9,8 @@
 
 namespace stitch::offline {
 
-// Final results. Only each window's head is in memory; the rest is in a temporary file that has
-// no name, so that nothing is left behind however the process ends.
+// Final results. Only each window's head is in memory, without its endpoints; the rest is in a
+// temporary file that has no name, so that nothing is left behind however the process ends.
 class SpilledResults : public Results {
  public:
   SpilledResults();
@@ -23,8 +23,13 @@ class SpilledResults : public Results {
   void Complete(WindowRange windows, uint64_t events, const LossCounts& lost);
 
   Extent GetExtent() override { return extent_; }
-  std::vector<WindowInfo> Windows(WindowRange range) override;
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted = {}) override;
+  std::vector<WindowInfo> Totals(WindowRange range, Window span,
+                                 const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
+  std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
+                                     const Traffic& only = {}) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
@@ -38,6 +43,7 @@ class SpilledResults : public Results {
   };
   struct Stored {
     PieceHead head;
+    std::vector<Place> latencies;
     std::vector<Place> summaries;
     std::vector<Place> slow_graphs;
     std::vector<Place> other_graphs;

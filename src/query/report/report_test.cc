@@ -1,8 +1,11 @@
 #include "query/report/report.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+
+#include "analysis/explain/workload_test.h"
+#include "query/answers/request_json.h"
 
 namespace stitch {
 namespace {
@@ -10,6 +13,28 @@ namespace {
 TEST(Report, AnAnswerOfAnEarlierReleaseAbortsNothing) {
   for (const auto render : {WhyText, StatusText, WindowRow, RequestRow, ShowText, AuditText})
     EXPECT_THROW(render("{}"), nlohmann::json::out_of_range);
+}
+
+TEST(Report, ALockWithManyHoldersIsWhereMostOfTheTimeWent) {
+  Request request;
+  request.nodes.push_back({.hop = {.host = "db-1", .tier = "db", .locks = {{0x7f3a}}}});
+  request.nodes[0].hop.actors.push_back({"worker", 1, 1});
+  testing::Workload::Spend(request, 0, {4 * kMillisecond, Kind::kSleep, 0});
+  for (uint32_t holder = 1; holder <= 96; ++holder) {
+    request.nodes[0].hop.actors.push_back({"worker", 1 + holder, 1});
+    testing::Workload::Spend(
+        request, 0,
+        {.duration = kMillisecond, .kind = Kind::kLock, .actor = 0, .lock = 0, .holder = holder});
+  }
+  const auto line = [&](Detail detail) {
+    std::string text;
+    JsonWriter json(text);
+    json.Line([&] { WriteRequest(json, request, true, detail); });
+    return text;
+  };
+  EXPECT_THAT(RequestRow(line(Detail::kBrief)), ::testing::HasSubstr("96% lock on db-1"));
+  EXPECT_THAT(ShowText(line(Detail::kWaterfall)),
+              ::testing::ContainsRegex("85% +85 ms +lock +db +db-1"));
 }
 
 }  // namespace

@@ -79,13 +79,23 @@ std::string Blame(const Json& request) {
   table.Add(WithOwnerHeading({"SHARE", "TIME"}));
   size_t rows = 0;
   Nanos rest = 0;
+  std::map<std::vector<std::string>, Nanos> rest_by_place;
   for (const Json& row : request.at("blame")) {
     if (++rows > kBlameRows) {
       rest += row.at("ns").get<Nanos>();
+      rest_by_place[{Cell(row.at("kind")), Cell(row.at("tier")), Cell(row.at("host"))}] +=
+          row.at("ns").get<Nanos>();
     } else {
       table.Add(
           WithOwner({PercentCell(PartOf(request, row.at("ns"))), DurationCell(row.at("ns"))}, row));
     }
+  }
+  // Light rows may together outweigh the first, as those of a lock's many holders do.
+  for (const auto& [place, ns] : rest_by_place) {
+    if (ns <= request.at("blame")[0].at("ns").get<Nanos>()) continue;
+    table.Add({PercentCell(PartOf(request, ns)), DurationText(ns), place[0], place[1], place[2],
+               "-", "others"});
+    rest -= ns;
   }
   if (rest > 0) table.Add({PercentCell(PartOf(request, rest)), DurationText(rest), "others"});
   return table.Text();
@@ -137,7 +147,7 @@ std::string RequestRow(std::string_view brief_line) {
   const Json request = Json::parse(brief_line);
   std::string mostly;
   if (!request.at("blame").empty()) {
-    const Json& top = request.at("blame")[0];
+    const Json& top = request.contains("mostly") ? request.at("mostly") : request.at("blame")[0];
     mostly = fmt::format("{:>4} {} on {}", PercentCell(PartOf(request, top.at("ns"))),
                          Cell(top.at("kind")), Cell(top.at("host")));
   }

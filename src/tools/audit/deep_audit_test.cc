@@ -39,7 +39,10 @@ class Tampered : public Results {
     extent.upgraded_at = upgraded_at;
     return extent;
   }
-  std::vector<WindowInfo> Windows(WindowRange range) override { return results_.Windows(range); }
+  std::vector<WindowInfo> Windows(WindowRange range,
+                                  const EntryLatencies::Wanted& wanted) override {
+    return results_.Windows(range, wanted);
+  }
   Summary Summarize(WindowRange range) override { return results_.Summarize(range); }
   std::optional<Bytes> Graph(RequestId id) override { return results_.Graph(id); }
   Audit GetAudit() override { return results_.GetAudit(); }

@@ -62,10 +62,12 @@ std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
   return hosts;
 }
 
-std::map<Window, WindowInfo> ReadTotals(const Gatherer& gatherer, WindowRange range, Window span) {
+std::map<Window, WindowInfo> ReadTotals(const Gatherer& gatherer, WindowRange range, Window span,
+                                        const EntryLatencies::Wanted& wanted) {
   const Window final_before = EndOf(gatherer.catalogs().sealed);
   std::map<Window, WindowInfo> sums;
   const auto add = [&](Window window, PieceHead head) {
+    head.latencies.KeepEndpoints(wanted);
     const Window first = RoundDown(window, span);
     if (!sums.empty() && sums.rbegin()->first == first)
       return void(sums.rbegin()->second.head += head);
@@ -87,9 +89,10 @@ std::vector<WindowInfo> InOrder(std::map<Window, WindowInfo> windows) {
   return list;
 }
 
-std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range) {
+std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range,
+                                    const EntryLatencies::Wanted& wanted) {
   const Extent extent = ExtentOf(gatherer);
-  std::map<Window, WindowInfo> windows = ReadTotals(gatherer, range, 1);
+  std::map<Window, WindowInfo> windows = ReadTotals(gatherer, range, 1, wanted);
   range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
@@ -172,14 +175,16 @@ auto ClusterResults::Retrying(Survey survey, F answer) {
 
 Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
 
-std::vector<WindowInfo> ClusterResults::Windows(WindowRange range) {
+std::vector<WindowInfo> ClusterResults::Windows(WindowRange range,
+                                                const EntryLatencies::Wanted& wanted) {
   return Retrying(Survey::kLatest,
-                  [&](const Gatherer& gatherer) { return ListWindows(gatherer, range); });
+                  [&](const Gatherer& gatherer) { return ListWindows(gatherer, range, wanted); });
 }
 
-std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span) {
+std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span,
+                                               const EntryLatencies::Wanted& wanted) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return InOrder(ReadTotals(gatherer, range, span));
+    return InOrder(ReadTotals(gatherer, range, span, wanted));
   });
 }
 
@@ -187,12 +192,13 @@ Summary ClusterResults::Summarize(WindowRange range) {
   return std::move(SummarizeEach({&range, 1})[0]);
 }
 
-std::vector<Summary> ClusterResults::SummarizeEach(std::span<const WindowRange> ranges) {
+std::vector<Summary> ClusterResults::SummarizeEach(std::span<const WindowRange> ranges,
+                                                   const Traffic& only) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
     std::vector<Summary> summaries(ranges.size());
     gatherer.ReadEach({.reduction = wire::ReadRequest::SUMMARIZE}, ranges,
                       [&](size_t range, const Entry& entry) {
-                        if (!entry.bytes.empty()) summaries[range].Merge(entry.bytes.view());
+                        if (!entry.bytes.empty()) summaries[range].Merge(entry.bytes.view(), only);
                       });
     return summaries;
   });
