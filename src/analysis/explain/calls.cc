@@ -50,6 +50,19 @@ struct CallSite {
     const auto at = calls.find(callee.empty() ? caller : callee);
     return at == calls.end() ? 0 : at->second;
   }
+  // Only the critical path is timed, so those beside a longer call tell nothing of their speed.
+  double TimedCallsIn(const Period& period) const {
+    if (callee.empty()) return CallsIn(period);
+    const auto is_its = [&](const auto& row) { return row.owner.route == callee; };
+    double calls = 0;
+    for (const auto& [index, band] : period.profile.Of(endpoint).bands) {
+      const auto route = band.routes.find(callee);
+      if (route != band.routes.end() &&
+          std::ranges::any_of(period.profile.bands.at(index).rows, is_its))
+        calls += route->second.hops;
+    }
+    return calls;
+  }
   double RequestsIn(const Period& period) const {
     return period.profile.Of(endpoint).latencies.Count();
   }
@@ -87,18 +100,19 @@ std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range
 
 // Requests' own time at both ends of a site.
 struct TimeAtSite {
-  TimeAtSite(const CallSite& site, const Period& period) {
+  TimeAtSite(const CallSite& site, const Period& period) : calls(site.TimedCallsIn(period)) {
     for (const auto& [index, band] : period.profile.bands) {
       for (const auto& row : band.rows) {
         const std::optional<Kind> part = site.PartOf(row.owner);
         if (!part || row.owner.felt.known()) continue;
         const bool own = row.owner.endpoint == site.endpoint;
-        if (own) per_call[*part] += row.ns / std::max(site.CallsIn(period), 1.0);
+        if (own) per_call[*part] += row.ns / std::max(calls, 1.0);
         if (!IsForOthers(*part)) (own ? work : others_work) += period.PerSecond(row.ns);
       }
     }
   }
 
+  double calls;
   std::map<Kind, double> per_call;
   double work = 0;  // In each second.
   double others_work = 0;
@@ -109,7 +123,7 @@ Items ComingOfMore(const CallSite& site, const Period& range, const Period& base
                    const Amounts& rise) {
   TimeAtSite now(site, range);
   TimeAtSite before(site, baseline);
-  const bool is_new = site.CallsIn(baseline) < kLeastCalls;
+  const bool is_new = before.calls < kLeastCalls;
   const auto as_fast = [&](Kind part) {
     return is_new ? part == Kind::kNetwork : now.per_call[part] <= kAsFast * before.per_call[part];
   };

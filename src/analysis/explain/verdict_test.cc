@@ -583,6 +583,24 @@ TEST(Why, CountsCallsWhenTheirNumberIsTheCause) {
   }
 }
 
+TEST(Why, CountsCallsThatALongerOneUsedToHide) {
+  const auto searches = [](int calls) {
+    return [=](Nanos, Request& request) {
+      for (int call = 0; call < calls; ++call) {
+        request.nodes.push_back(request.nodes[2]);
+        request.nodes.back().hop.tier = request.nodes.back().hop.host = "search";
+        if (call > 0)
+          Workload::Spend(request, request.nodes.size() - 1, {kMillisecond, Kind::kCpu, 0});
+      }
+    };
+  };
+  const Why why({.workers = 64, .trouble = searches(1)}, {.workers = 64, .trouble = searches(8)});
+  const Cause cause = why.Causes().at(0);
+  ASSERT_TRUE(cause.calls);
+  EXPECT_NEAR(cause.calls->baseline, 1, 0.01);
+  EXPECT_EQ(cause.owner.label, "search");
+}
+
 TEST(Why, BlamesTheCalleeIfEachOfMoreCallsIsFarSlower) {
   const Why why({.workers = 64, .trouble = Orders(1, 0)},
                 {.workers = 64, .trouble = Orders(3, 20 * kMillisecond)});
