@@ -14,3 +14,11 @@ A reply of 16 KiB or more may wait for its client's flow control, with nothing u
 **Cost.** Up to four events a second for a stream that flows. Checkpoint version 8. Streams of older collectors, and those whose content type was sent before the collector looked, stay as they were.
 
 **Tests.** `InMidReply.SoIsOneInAStream` and the three after it, `Http2.TellsWhichRepliesOweAnEndAndHowTheyGoOn`, `graphs/hang_in_a_stream`. The first now has the collector's mark on its head. Without it, it is `AGrpcStreamMayHangToo`.
+
+**It brought three bugs,** found by the outside check of the fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A client that left a feed inside TLS made it `failed`: Go closes at the alert, before the FIN | An HTTP client's goodbye counts as its leaving | `InMidReply.NotIfItsClientHasSaidGoodbye`, `graphs/client_leaves_a_feed` |
+| A feed that idled in `BLPOP` hung, as it had in HTTP/1 | A call that is no request by itself holds no reply up. So a reply that hangs in Redis's `AUTH` is now missed | `InMidReply.AFeedThatWaitsForWorkIsNoHang`, `graphs/feed_waits_for_work` |
+| A feed that its client cancelled after 3 s was a slow request | It ends at its head, unless it has a length or had stalled in a call | `InMidReply.AStreamThatItsClientLeavesWhileItFlowsWasAFeed`, `graphs/short_visit_to_a_feed` |

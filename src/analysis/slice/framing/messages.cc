@@ -149,6 +149,18 @@ void TakeAnswer(Host& host, Thread& thread, Socket& socket, OpenCall& call, Nano
   if (job.waiting == 0) AddInput(host, thread, job);
 }
 
+void NoteAsked(Host& host, Exchange& exchange, const Event& frame) {
+  if (!(frame.flags & kFrameEnds)) return;
+  exchange.asked = true;
+  exchange.incidental = FrameDetail::Unpack(frame.syscall).incidental;
+  if (OpenCall* call = host.calls.Find(exchange.call)) call->incidental = exchange.incidental;
+}
+
+// The server is going away, and says that it has not begun on the stream. Clients send it again.
+bool IsRefusal(const Event& frame) {
+  return (frame.flags & kFrameReset) && (frame.flags & kFrameGoodbye);
+}
+
 bool IsBeingWritten(Host& host, const Object& object) {
   const Thread* writer = host.threads.Find(object.socket.writer);
   return writer != nullptr && writer->op == Op::kWrite && writer->object == object.id;
@@ -192,6 +204,10 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   exchange->replying = true;
   if (ends) RemoveExchange(socket, *exchange);
   if (hop == nullptr || hop->closed) return;
+  if (IsRefusal(frame) && hop->serving && host.jobs.Find(hop->job)->children.empty()) {
+    hop->request = Request::kNone;
+    return CloseHop(host, *hop);
+  }
   const Status status = FrameDetail::Unpack(frame.syscall).status;
   if (status != Status::kUnknown) hop->status = status;
   if (frame.flags & kFrameReset) hop->status = Status::kFailed;
@@ -225,7 +241,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
   if (!(frame.flags & kFrameBegins)) {
     Exchange* exchange = ExchangeOfRequest(socket, frame);
     if (exchange == nullptr) return;
-    exchange->asked |= frame.flags & kFrameEnds;
+    NoteAsked(host, *exchange, frame);
     if (!(frame.flags & kFrameReset)) return;
     OpenCall* call = host.calls.Find(exchange->call);
     RemoveExchange(socket, *exchange);
@@ -245,7 +261,6 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
   Exchange* early = FindExchange(socket, frame.value);
   if (early != nullptr && early->overtaken == 0) early = nullptr;
   Exchange& exchange = early != nullptr ? *early : AddExchange(host, object, frame.value);
-  exchange.asked = frame.flags & kFrameEnds;
   const Nanos answered = std::exchange(exchange.overtaken, 0);
   if (call != nullptr) {
     call->framed = true;
@@ -255,6 +270,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
       EndWait(host, *call, answered);
     }
   }
+  NoteAsked(host, exchange, frame);
   if (exchange.over) RemoveExchange(socket, exchange);
 }
 
@@ -277,6 +293,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   }
   OpenCall* call = host.calls.Find(exchange->call);
   if (ends) RemoveExchange(socket, *exchange);
+  if (call != nullptr && IsRefusal(frame)) call->call.server = {};  // So no hop is missed there.
   if (call == nullptr) return;
   ExpectNoMore(*call);
   if (!ends) {

@@ -102,6 +102,7 @@ void BindAnnounced(Socket& socket, OpenCall& call) {
   if (!std::exchange(socket.announced, false) || socket.exchanges.empty()) return;
   socket.exchanges.back().call = call.self;
   call.framed = true;
+  call.incidental = socket.exchanges.back().incidental;
 }
 
 // Whether the thread closes the connection with no thought of an answer to the call, which was then

@@ -98,8 +98,12 @@ bool BreaksOffReply(Host& host, Thread& thread, Socket& socket, OpenHop& hop, bo
   if (!hop.streaming || hop.closed || !HasFrames(host, socket)) return false;
   const OpenReply* reply = FindReply(socket, hop);
   // Every stream has a last frame, but a feed's client may leave without it.
-  if (hop.stream == 0 ? !reply->delimited : !by_server && (reply == nullptr || MayBeFeed(*reply)))
+  if (hop.stream == 0 ? !reply->delimited : !by_server && reply == nullptr) return false;
+  if (hop.stream != 0 && !by_server && !reply->bounded &&
+      (reply->lulls || host.now - hop.end < kStall || CallOut(host, hop) == nullptr)) {
+    hop.end = hop.replied;
     return false;
+  }
   if (hop.stream == 0 || (hop.handler == 0 && hop.writer == thread.id)) {
     ClaimForReply(host, thread, hop);
   } else {
@@ -173,7 +177,8 @@ const OpenCall* CallOut(const Host& host, const OpenHop& hop) {
   for (const Job* job : tree) {
     if (job->waiting == 0) continue;
     for (const Ref<OpenCall> ref : job->calls) {
-      if (const OpenCall* call = host.calls.Find(ref); call->call.end == 0) return call;
+      if (const OpenCall* call = host.calls.Find(ref); call->call.end == 0 && !call->incidental)
+        return call;
     }
   }
   return nullptr;

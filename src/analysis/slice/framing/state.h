@@ -49,7 +49,8 @@ struct Exchange {
   bool over = false;
   Nanos overtaken = 0;  // When its answer came, if the write of its request has yet to return.
   SinceVersion<8> since8;
-  OpenReply reply;  // Of a stream. Other replies come one at a time, and use the socket's.
+  OpenReply reply;          // Of a stream. Other replies come one at a time, and use the socket's.
+  bool incidental = false;  // As in FrameDetail.
 };
 
 struct NamedTrace {

@@ -209,6 +209,43 @@ TEST_F(InMidReply, EveryStreamThatItsServerBreaksOffHasFailed) {
   }
 }
 
+TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
+  BeginStream(1, kStreamed), BeginStream(3, {kHttp2});
+  trace.At(300'000)
+      .Receive(thread, client, 24)
+      .Frame(thread, kHttp2, kFrameControl | kFrameGoodbye);
+  const Sliced sliced = trace.Call(thread, Op::kClose, client).At(kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const Hop& hop : sliced.hops) EXPECT_NE(hop.status, Status::kFailed);
+}
+
+TEST_F(InMidReply, AStreamThatItsServerTurnsAwayIsNoRequest) {
+  trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 1);
+  trace.At(100).Write(thread, client).Frame(thread, kHttp2, kFrameReset | kFrameGoodbye, 0, 1);
+  EXPECT_THAT(SliceAt(kSeconds).hops, IsEmpty());
+}
+
+TEST_F(InMidReply, AStreamThatItsClientLeavesWhileItFlowsWasAFeed) {
+  BeginStream(1, kStreamed);
+  for (Nanos part = 1; part < 8; ++part)
+    SleepUntil(part * 400'000, 0).Write(thread, client).Frame(thread, kHttp2, 0, 0, 1);
+  SleepUntil(3 * kSeconds).Receive(thread, client).Frame(thread, kHttp2, kFrameReset, 0, 1);
+  const Hop hop = SliceAt(4 * kSeconds).hops.at(0);
+  EXPECT_EQ(hop.end, hop.start);
+}
+
+TEST_F(InMidReply, AFeedThatWaitsForWorkIsNoHang) {
+  Begin(other, kChunked), trace.Write(thread, y);
+  const auto pop = [&](Id store) {
+    trace.Add({0, thread, store, 0, 0, Type::kFrame, Op::kWrite, kFrameBegins | kFrameEnds,
+               FrameDetail{.framing = Framing::kRedis, .incidental = true}.Pack()});
+  };
+  pop(y), BeginStream(1, kStreamed), trace.Write(thread, x), pop(x);
+  const Sliced sliced = trace.Block(thread, Op::kPoll).At(20 * kSeconds).Slice();
+  EXPECT_THAT(sliced.open_hops, IsEmpty());
+  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.end, hop.start);
+}
+
 // A watch that awaits its next event in a blocking call has the very same events.
 TEST_F(InMidReply, AGrpcStreamMayHangToo) {
   BeginStream(1, {kHttp2});

@@ -47,6 +47,7 @@ struct OpenCall {
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   SinceVersion<8> since8;
   Sequel sequel = Sequel::kNone;
+  bool incidental = false;  // As in FrameDetail. So it may be a wait for work.
 };
 
 // A chain of slices and calls that belong together, whichever request they are for. A hop's work is

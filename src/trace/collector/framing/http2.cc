@@ -210,19 +210,22 @@ class Http2 : public Framer {
     if (side == client_ || direction.start.size() != 4) return;
     // The server will not answer later streams, and the client may try them elsewhere.
     const uint32_t last = BigEndian(direction.start.view());
+    last_taken_ = last;
     if (last >= last_request_) return;
     std::vector<uint32_t> refused;
     for (const auto& [id, stream] : streams_) {
       if (id > last) refused.push_back(id);
     }
     std::ranges::sort(refused);
-    for (const uint32_t id : refused) Reset(id, direction.frame_at, report);
+    for (const uint32_t id : refused) Reset(id, direction.frame_at, report, kFrameGoodbye);
     last_request_ = last;
   }
 
-  // A stream that we saw begin and end or be cancelled, or one that the server pushes.
+  // A stream that we saw begin and end or be cancelled, or one that the server pushes or will
+  // ignore.
   bool IsOver(uint32_t id) const {
-    return id % 2 == 0 || (id >= first_request_ && id <= last_request_ && !streams_.contains(id));
+    const bool known = (id >= first_request_ && id <= last_request_) || id > last_taken_;
+    return id % 2 == 0 || (known && !streams_.contains(id));
   }
 
   void EndBlock(const Transfer& transfer, Report& report) {
@@ -305,11 +308,12 @@ class Http2 : public Framer {
   }
 
   // A server that has answered may still cancel the rest of the request. That cancels no exchange.
-  void Reset(uint32_t id, uint32_t position, Report& report) {
+  void Reset(uint32_t id, uint32_t position, Report& report, uint8_t why = 0) {
     if (IsOver(id)) return;
     const auto stream = streams_.extract(id);
     if (stream.empty() || !stream.mapped().halves[Opposite(client_)].ended)
-      report.edges.push_back({position, id, kFrameReset, Framing::kHttp2});
+      report.edges.push_back(
+          {position, id, static_cast<uint8_t>(kFrameReset | why), Framing::kHttp2});
   }
 
   Side client_;
@@ -318,6 +322,7 @@ class Http2 : public Framer {
   absl::flat_hash_map<uint32_t, Stream> streams_;
   uint32_t first_request_ = 0;  // The streams that we saw begin. A client's ids only rise.
   uint32_t last_request_ = 0;
+  uint32_t last_taken_ = UINT32_MAX;  // By a server that is going away.
 };
 
 }  // namespace

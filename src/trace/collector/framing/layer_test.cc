@@ -301,6 +301,8 @@ TEST(Http2, CancelsOnlyWhatIsOpen) {
   EXPECT_EQ(server.Writes(Frame(6, 1, 0, "pingping") + Frame(1, 5, 1, "\x88")), "");
   EXPECT_EQ(server.Writes(Frame(1, 5, 7, "\x88") + Frame(3, 0, 7, Number(0, 4))), "BE7");
   EXPECT_EQ(server.Writes(Frame(7, 0, 0, Number(3, 4) + Number(0, 4))), "R5");
+  EXPECT_EQ(server.report.edges.at(0).flags, kFrameReset | kFrameGoodbye);
+  EXPECT_EQ(server.Reads(Call(9)), "");
   EXPECT_EQ(server.Writes(Frame(1, 5, 3, "\x88")), "BE3");
   EXPECT_EQ(server.Reads(Frame(7, 0, 0, Number(0, 4) + Number(0, 4))), "goodbye");
 }
