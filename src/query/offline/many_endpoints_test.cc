@@ -125,7 +125,7 @@ TEST_F(ManyEndpoints, AreEachCountedInFull) {
 TEST_F(ManyEndpoints, NeedNoGraphsWhileEachPieceTellsThemApart) {
   Serve(40, 400, 700);
   results_.expired = true;
-  for (const size_t number : {0, 350, 699}) {
+  for (size_t number = 0; number < 700; number += 70) {
     const Page blame = Ask(AnswerBlame, {{"endpoint", Name(number)}});
     EXPECT_EQ(Sum(blame, "ns"), time_[Name(number)]);
     EXPECT_EQ(blame.note, "");
@@ -150,8 +150,9 @@ TEST_F(ManyEndpoints, SayHowManyRequestsCountOnceTheGraphsAreGone) {
 
 TEST_F(ManyEndpoints, HideNoRiseInOneOfThem) {
   Serve(120, 1500, 700, [](Window window, Made& made) {
-    if (window >= 80 && made.endpoint == Name(699))
-      made = {"web", Name(699), kSecond / 5, Kind::kDisk};
+    if (made.endpoint != Name(699)) return;
+    if (window == 0) made.endpoint = Name(0);  // So that the others have taken all places.
+    if (window >= 80) made = {"web", Name(699), kSecond / 5, Kind::kDisk};
   });
   const Json why = One(AnswerWhy);
   EXPECT_EQ(why["endpoint"], Name(699));
