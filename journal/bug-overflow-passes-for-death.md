@@ -9,7 +9,7 @@ Starting those again took more memory, up to 450 MB on disk against 180, and a w
 
 **Fix.** A member that last told of over a sixteenth of `--memory` on disk may be silent for 8 s longer. `status` still asks every member before it says that nothing is being repaired.
 
-**Result.** The same run settled, about 10 minutes after its load, and passed every check. That is one run each, on four shared CPUs.
+**Result.** The same run settled, about 10 minutes after its load, and passed every check. So did `cap`, and `rush` with 50 s. That is one run each, on four shared CPUs.
 
 **What is left.** It is as slow as before: about 4 to 7 s for each second of that load. One thread joins each partition, and in `crowd` nine tenths of the CPU time were the kernel's, so more cores do not help, and more memory does. The four rounds still miss their 90 s.
 

@@ -6,12 +6,12 @@
 
 | Step | Waited | Now |
 |---|---|---|
-| Which cluster is this? | 1 s, unless most seeds answered | 50 ms, if one cluster has answered and has members enough for all seeds. The full roll call still has the last word |
+| Which cluster is this? | 1 s, unless most seeds answered | 50 ms, if one cluster has answered and names most seeds as its members. The full roll call still has the last word |
 | The first measurement of its clock | 1 s, for all of three stitchers | 50 ms after the first confirmed time |
 | The open | 0.5 s, if it went to the silent one | It goes to one that has just told the time |
 
-**Cost.** If a seed is another cluster's, and answers over 50 ms before the right ones, it can get a new collector's first second.
+**Wrong guess.** At first it was enough that the cluster had as many members as there were seeds. An outside check of this fix put a nearer stranger among the seeds. That got the open, and its seal waited for the stream.
 
-**What is left.** An unconfirmed time still waits for the others, and a first open that is refused may then meet a silent stitcher. Collectors before 0.3.0 are as they were.
+**What is left.** If half of the seeds are silent, and they are not written as the stitchers advertise themselves, the first step still takes a second. An unconfirmed time still waits for the others, and a first open that is refused may then meet a silent stitcher. Collectors before 0.3.0 are as they were.
 
-**Tests.** `Opens.BesideSilentStitchersComeBeforeTheSeal`, `Collector.LeavesALargerStrangerThatOnlyAnsweredSooner` and `clusters/start_beside_silent`.
+**Tests.** `Opens.BesideSilentStitchersComeBeforeTheSeal`, `Collector.SendsNothingToALargerStrangerThatOnlyAnswersSooner` and `clusters/start_beside_silent`.

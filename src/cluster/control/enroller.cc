@@ -84,14 +84,14 @@ pb::OpenReply Locate(const pb::OpenRequest& request, const pb::ControlState& sta
 class Admission {
  public:
   // `past` has how each stream that is not open last ended, or an empty entry for a new one.
-  // `up_since` is when this stitcher started, in cluster time.
+  // `away` is from the end of the final windows that this stitcher found, up to its start.
   Admission(pb::ControlState& state, const pb::Seal& seal, const Peers& peers,
-            const Departures& past, Nanos up_since)
+            const Departures& past, std::pair<Nanos, Nanos> away)
       : state_(state),
         seal_(seal),
         peers_(peers),
         past_(past),
-        up_since_(up_since),
+        away_(away),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
   }
@@ -219,11 +219,12 @@ class Admission {
   }
 
   // Whether this cluster acknowledged the stream's earlier batches. Collectors before 0.3.0 do not
-  // tell. Theirs did, if it went away after this one was in use and before this one came back.
+  // tell. Theirs did, if it went away after this one's last sign of use and before its return.
   bool CameFromHere(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) const {
     if (stream.acknowledged_by() != 0) return stream.acknowledged_by() == state_.cluster();
     return !request.refuse_sealed() && !stream.unsent() &&
-           state_.first_open_at() < stream.begin() && stream.begin() < up_since_;
+           std::max(state_.first_open_at(), away_.first) < stream.begin() &&
+           stream.begin() < away_.second;
   }
 
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
@@ -276,7 +277,7 @@ class Admission {
   const pb::Seal& seal_;
   const Peers& peers_;
   const Departures& past_;
-  const Nanos up_since_;
+  const std::pair<Nanos, Nanos> away_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
   // The tenures that have an origin.
@@ -314,6 +315,11 @@ Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers)
       return respond({});
     accountant_.Look(request, [respond](const pb::LookReply& reply) { respond(Pack(reply)); });
   });
+}
+
+void Enroller::Start() {
+  started_ = true;
+  sealed_at_start_ = StartOf(control_.seal().sealed_before());
 }
 
 std::string Enroller::FaultOf(const pb::OpenRequest& request) const {
@@ -461,7 +467,7 @@ void Enroller::Next() {
     // A tenure that another node added meanwhile could have moved a high mark.
     const bool current = edit.state.roster_revision() == round->roster_revision;
     Admission admission(edit.state, control_.seal(), peers_, round->past,
-                        peers_.Now() - (loop_.Steady() - made_at_));
+                        {sealed_at_start_, peers_.Now() - (loop_.Steady() - made_at_)});
     for (Call& call : round->calls) {
       call.reply = current ? admission.Admit(call.request) : pb::OpenReply();
     }

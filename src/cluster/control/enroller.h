@@ -19,7 +19,7 @@ class Enroller {
  public:
   Enroller(Loop& loop, Network& network, Control& control, Peers& peers);
 
-  void Start() { started_ = true; }
+  void Start();
   // Whether a stream with events that `next` would pass may be asking for a tenure, or be about
   // to, and has none yet.
   bool Expects(const pb::Seal& next);
@@ -52,6 +52,7 @@ class Enroller {
   Peers& peers_;
   Accountant accountant_{control_, peers_};
   const Nanos made_at_ = loop_.Steady();
+  Nanos sealed_at_start_ = 0;
   bool started_ = false;
   uint64_t proposed_seal_ = 0;  // The latest that this node has tried.
   Nanos listens_until_ = 0;

@@ -22,6 +22,12 @@ std::string AddressOf(const pb::ControlState& state, NodeId node) {
   return member ? member->address() : "";
 }
 
+std::vector<std::string> AddressesOf(const pb::ControlState& state) {
+  std::vector<std::string> addresses(state.members_size());
+  std::ranges::transform(state.members(), addresses.begin(), &pb::Member::address);
+  return addresses;
+}
+
 bool Involves(const pb::Tenure& tenure, NodeId node) {
   return Serves(tenure, node) || std::ranges::count(tenure.missing(), node) > 0 ||
          std::ranges::any_of(tenure.holders(), [&](const auto& h) { return h.node() == node; });

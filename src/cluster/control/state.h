@@ -38,6 +38,8 @@ void EraseIf(Entries& entries, Predicate erase) {
 
 // Empty if `node` is not a member.
 std::string AddressOf(const pb::ControlState& state, NodeId node);
+// Of every member.
+std::vector<std::string> AddressesOf(const pb::ControlState& state);
 
 inline bool Serves(const pb::Tenure& tenure, NodeId node) {
   return tenure.owner() == node || tenure.follower() == node;

@@ -333,6 +333,22 @@ TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
   EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
 }
 
+TEST_P(Losses, NorIsItIfThisClusterWasSealingWhenItsOwnWentAway) {
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
+  request.mutable_streams(0)->set_first_sequence(7);
+  rig_.world.RunFor(3 * kSecond);
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  rig_.world.RunFor(5 * kSecond);
+  rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
+  rig_.world.RunFor(kSecond);
+  ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
+  EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
+}
+
 TEST_P(Losses, ABackupThatIsPutBackOverNewerFilesIsRefused) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);

@@ -1,6 +1,7 @@
 #include "cluster/ingest/rig_test.h"
 
 #include "analysis/slice/trace_test.h"
+#include "cluster/control/state.h"
 #include "trace/protocol/methods.h"
 
 namespace stitch {
@@ -38,7 +39,7 @@ struct Rig::Program {
         budget(options.memory, options.disk),
         network(process, [this] { return ingest.cluster(); }),
         ingest(process, process.disk(), network, process, budget, options, [] {}) {
-    network.Introduce([this] { return ingest.state().members_size(); });
+    network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 
   NodeOptions options;

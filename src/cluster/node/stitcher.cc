@@ -1,5 +1,6 @@
 #include "cluster/node/stitcher.h"
 
+#include "cluster/control/state.h"
 #include "cluster/ingest/ingest_node.h"
 #include "cluster/results/plane.h"
 #include "cluster/store/limited_disk.h"
@@ -15,7 +16,7 @@ struct Stitcher::Planes {
         network(any, [this] { return ingest.cluster(); }),
         ingest(loop, disk, network, meta, budget, options, [this] { Start(); }),
         results(loop, disk, network, ingest, budget, options) {
-    network.Introduce([this] { return ingest.state().members_size(); });
+    network.Introduce([this] { return AddressesOf(ingest.state()); });
   }
 
   void Start() {

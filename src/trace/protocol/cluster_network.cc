@@ -69,11 +69,12 @@ void ClusterNetwork::Handle(std::string_view method, Handler handler) {
   });
 }
 
-void ClusterNetwork::Introduce(std::function<uint32_t()> members) {
+void ClusterNetwork::Introduce(std::function<std::vector<std::string>()> members) {
   network_.Handle(kClusterMethod, [this, members](const Message&, const Respond& respond) {
     pb::ClusterReply reply;
     reply.set_cluster(cluster_());
-    reply.set_members(members());
+    for (const std::string& address : members()) reply.add_addresses(address);
+    reply.set_members(reply.addresses_size());
     respond(Pack(reply));
   });
 }

@@ -31,8 +31,8 @@ class ClusterNetwork final : public Network {
             Nanos timeout) override;
   // Collectors, readers and operators need not name a cluster. Stitchers must.
   void Handle(std::string_view method, Handler handler) override;
-  // Tells whoever asks which cluster this is, and how many members it has.
-  void Introduce(std::function<uint32_t()> members);
+  // Tells whoever asks which cluster this is, and its members' addresses.
+  void Introduce(std::function<std::vector<std::string>()> members);
 
  private:
   Network& network_;

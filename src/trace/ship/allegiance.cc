@@ -94,7 +94,10 @@ void Allegiance::CallRoll() {
         presence.seeds += seeds_.count(address);
         presence.members = std::max(presence.members, reply.members());
         if (cluster_ == 0 && HasMostSeeds(presence)) Join(reply.cluster(), presence);
-        if (cluster_ == 0) loop_.After(kGrace, [this, state] { JoinInHaste(state->second); });
+        const auto is_seed = [this](const std::string& at) { return seeds_.contains(at); };
+        if (cluster_ == 0 &&
+            2 * std::ranges::count_if(reply.addresses(), is_seed) > std::ssize(seeds_))
+          loop_.After(kGrace, [this, state] { JoinInHaste(state->second); });
       }
       if (--left == 0) Conclude(roll);
     });
@@ -103,7 +106,7 @@ void Allegiance::CallRoll() {
 
 void Allegiance::JoinInHaste(const Roll& roll) {
   const auto& [cluster, presence] = *roll.begin();
-  if (cluster_ != 0 || roll.size() > 1 || presence.members < seeds_.size()) return;
+  if (cluster_ != 0 || roll.size() > 1) return;
   Join(cluster, presence);
   tentative_ = hasty_ = true;
 }

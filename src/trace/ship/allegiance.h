@@ -50,7 +50,8 @@ class Allegiance final : public Network {
   void MeetStranger(const std::string& address);
   // Asks every known address which cluster it is of.
   void CallRoll();
-  // Before the first roll call is over, if all seeds may be of the one cluster that has answered.
+  // Before the first roll call is over, for the one cluster that has answered and claims most
+  // seeds.
   void JoinInHaste(const Roll& roll);
   void Conclude(const Roll& roll);
   bool HasMostSeeds(const Presence& presence) const { return 2 * presence.seeds > seeds_.size(); }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/core/known_bug.h"
 #include "base/sim/world.h"
 
 namespace stitch {
@@ -24,7 +25,7 @@ class Collector : public ::testing::Test {
       Stop({address});
       world_.Find({address})->Start([=, this](sim::Process& process) {
         auto network = std::make_shared<ClusterNetwork>(process, [=] { return cluster; });
-        network->Introduce([=] { return members; });
+        network->Introduce([=] { return std::vector<std::string>(members); });
         network->Handle("ingest.take", [=, this](const Message& call, const auto& respond) {
           takers_.insert(cluster);
           respond(call);
@@ -103,13 +104,23 @@ TEST_F(Collector, LeavesAStrangerThatAloneWasUpAtItsStart) {
   EXPECT_THAT(TakersWithin(5 * kSecond), ElementsAre(kOurs));
 }
 
-TEST_F(Collector, LeavesALargerStrangerThatOnlyAnsweredSooner) {
+TEST_F(Collector, SendsNothingToALargerStrangerThatOnlyAnswersSooner) {
   Serve("a", kOther, 5);
   Serve("bc", kOurs, 3);
   for (const char* address : {"b", "c"}) world_.Find(address)->Pause(kSecond / 2);
   Start({"a", "b", "c"});
-  TakersWithin(kSecond);
   EXPECT_THAT(TakersWithin(5 * kSecond), ElementsAre(kOurs));
+}
+
+TEST_F(Collector, WaitsForNoSilentSeedThatItKnowsByAnotherName) {
+  Serve("ab", kOurs, 3);
+  world_.Find("b")->Pause();
+  Start({"a", "b"});
+  Allegiance& network = host_.program<Allegiance>();
+  network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
+  world_.RunFor(kSecond / 2);
+  KnownBug("it waits a second for that seed, and the seal goes on",
+           [&] { EXPECT_THAT(takers_, ElementsAre(kOurs)); });
 }
 
 TEST_F(Collector, GoesOnIntoARebuiltClusterAtOnce) {

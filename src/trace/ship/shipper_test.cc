@@ -97,7 +97,7 @@ class Shipping : public ::testing::TestWithParam<int> {
     for (const std::string name : {"a", "b", "c"}) {
       world_.AddMachine(name).Start([this, name](sim::Process& process) {
         auto network = std::make_shared<ClusterNetwork>(process, [this] { return id_; });
-        network->Introduce([] { return 3; });
+        network->Introduce([] { return std::vector<std::string>{"a", "b", "c"}; });
         network->Handle(kClockMethod, [this, &process](const Message&, const auto& respond) {
           if (!tells_time_) return;
           pb::ClockReply reply;
@@ -213,7 +213,7 @@ TEST_P(Shipping, LeavesAFrozenOwnerSoonAfterTheClusterDoes) {
 TEST_P(Shipping, ASpoolGoesToNoOtherClusterWhileItsOwnRuns) {
   world_.AddMachine("other").Start([](sim::Process& process) {
     auto network = std::make_shared<ClusterNetwork>(process, [] { return 2; });
-    network->Introduce([] { return 1; });
+    network->Introduce([] { return std::vector<std::string>(1); });
     for (const auto method : {kClockMethod, kOpenMethod, kAppendMethod}) {
       network->Handle(method, [=](const auto&, const auto&) { ADD_FAILURE() << method; });
     }
