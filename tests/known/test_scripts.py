@@ -39,7 +39,7 @@ SCRIPTS = [
     script("clusters/no_pod_is_ready", SLOW),
     script("clusters/old_blame_moves", SLOW),
     script("clusters/old_collector_cannot_go_around", OPEN, SLOW),
-    script("clusters/restore_holds_seal", OPEN, SLOW),
+    script("clusters/restore_holds_seal", SLOW),
     script("clusters/restore_misses_streams", SLOW),
     script("clusters/restore_of_older_copy", OPEN, SLOW),
     script("clusters/resumed_replay", SLOW),

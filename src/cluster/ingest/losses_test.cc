@@ -407,6 +407,23 @@ TEST_P(Losses, OfAStreamThatWasKilledSinceTheBackupHaveANumber) {
 }
 
 // The seed says whether the backup knows the stream, and whether that drops events.
+TEST_P(Losses, AKilledStreamHoldsNoSealIfItsHeirRunsThroughARestore) {
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  const Backup backup = BackUp();
+  rig_.world.RunFor(5 * kSecond);
+  Kill();
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  Restore(backup);
+  rig_.world.RunFor(kLimit / 2);
+  status_ = rig_.Ask<pb::ClusterStatus>(rig_.node(0), kStatusMethod, pb::StatusRequest());
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+  Conclude();
+  EXPECT_LE(Uncounted(), kEventsOfASecond);
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+}
+
 TEST_P(Losses, OfAKilledStreamAreTheSameAfterARestore) {
   rig_.world.RunFor(3 * kSecond);
   if (GetParam() % 2 == 0) Start(host_, 32 << 10);

@@ -220,7 +220,10 @@ void Shipper::Show(std::vector<pb::Receipt> receipts) {
 
 void Shipper::Introduce(pb::OpenRequest& request) const {
   options_.introduce(request);
-  for (const Uplink& uplink : inherited_) request.add_inherited(uplink.stream());
+  // A cluster that was restored may have one that is delivered as open, and must not wait for it.
+  for (const Uplink& uplink : inherited_) {
+    if (!uplink.delivered()) request.add_inherited(uplink.stream());
+  }
 }
 
 void Shipper::OpenRefused(const pb::OpenReply& reply) {

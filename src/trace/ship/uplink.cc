@@ -420,6 +420,7 @@ void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
 void Uplink::LeaveToItsMaker() {
   Log("stream {:016x} in the spool is still running elsewhere, and is left to it", stream_);
   if (context_.spool != nullptr) context_.spool->DropReceipt(stream_);
+  left_to_its_maker_ = true;
   Finish();
 }
 

@@ -59,6 +59,7 @@ class Uplink {
   Reckoning reckoning() const;
   bool enrolled() const { return enrolled_; }
   bool finished() const { return finished_; }
+  bool delivered() const { return finished_ && !left_to_its_maker_; }
   // It has nothing to tell the cluster.
   bool at_rest() const { return finished_ || left_open_ || (!orphan_ && backlog_.empty()); }
   // It has dropped what it held, and takes no more batches.
@@ -130,6 +131,7 @@ class Uplink {
   bool enrolled_ = false;
   bool ended_ = false;  // The cluster takes no more.
   bool finished_ = false;
+  bool left_to_its_maker_ = false;
   bool broken_ = false;
 
   bool orphan_ = false;   // No batch will be added.
