@@ -10,7 +10,7 @@
 
 **Failed first.** Comparing etcd's own cluster id, and merely passing over the stranger. A check of the fix showed that a cluster which is founded anew at the same addresses has the same id, and that etcd cannot join even its own majority while a stranger is on the roll.
 
-**Not covered.** A folder of an earlier release has no name until its first start. A stitcher that reaches the stranger stops with "it has gone back", and loses nothing.
+**Not covered.** A folder of an earlier release has no name until its first start. Stitchers [pass over the stranger](bug-stitchers-stop-at-a-strange-etcd.md).
 
 **Cost.** To join a cluster that was founded anew, a member's folder must be emptied.
 

@@ -1,6 +1,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "base/system/etcd.pb.h"
 #include "base/system/etcd_addresses.h"
 #include "base/system/etcd_dialer.h"
+#include "base/system/etcd_name.h"
 #include "base/system/expiry.h"
 #include "base/system/system.h"
 
@@ -21,6 +23,7 @@ constexpr Nanos kDeadline = 1900 * kMillisecond;
 // A read can be asked again, so it gives up on a stalled member early enough to try another.
 constexpr Nanos kReadAttempt = 900 * kMillisecond;
 constexpr Nanos kListPeriod = 2 * kSecond;
+constexpr const char* kTxnMethod = "/etcdserverpb.KV/Txn";
 constexpr int kMaxResponseBytes = 64 << 20;
 
 // etcd reads a lone zero byte as the lowest key, and as no end.
@@ -70,7 +73,7 @@ MetaStore::Outcome Decode(const etcd::TxnResponse& response) {
 class Etcd final : public MetaStore {
  public:
   Etcd(Loop& loop, const ClusterAccess& access)
-      : loop_(loop), access_(access), members_(Connect(access)) {
+      : loop_(loop), access_(access), members_(Connect(access)), name_(access.addresses.size()) {
     thread_ = std::thread([this] { Complete(); });
   }
 
@@ -81,8 +84,12 @@ class Etcd final : public MetaStore {
   }
 
   void Run(Transaction transaction, Finished done) override {
-    Try({Encode(transaction), transaction.writes.empty(), loop_.Steady() + kDeadline,
-         access_.addresses.size(), std::move(done)});
+    Job job{Encode(transaction), transaction.writes.empty(), loop_.Steady() + kDeadline,
+            access_.addresses.size(), std::move(done)};
+    if (answered_ || !name_.own().empty() || access_.addresses.size() == 1)
+      return Begin(std::move(job));
+    held_.push_back(std::move(job));
+    AskName();
   }
 
  private:
@@ -94,10 +101,11 @@ class Etcd final : public MetaStore {
     Nanos deadline = 0;
     size_t tries_left = 0;
     Finished done;
+    std::string guard;  // The name of the only cluster that may answer, if any.
   };
   template <typename Response>
   struct Attempt {
-    std::string member;
+    size_t member = 0;
     grpc::ClientContext context;
     std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> call;
     Response response;
@@ -120,15 +128,15 @@ class Etcd final : public MetaStore {
     return {access.security.certs, [access] { return Dial(access); }};
   }
 
-  // Calls the current member. `done` runs on the loop.
+  // `done` runs on the loop.
   template <typename Response, typename Request>
-  void Call(const char* method, const Request& request, Nanos timeout,
-            std::function<void(const Attempt<Response>&)> done) {
+  void Call(size_t member, const char* method, const Request& request, Nanos timeout,
+            std::function<void(Attempt<Response>&)> done) {
     const auto attempt = std::make_shared<Attempt<Response>>();
-    attempt->member = access_.addresses[current_];
+    attempt->member = member;
     attempt->context.set_deadline(gpr_time_from_nanos(timeout, GPR_TIMESPAN));
     attempt->context.AddMetadata("hasleader", "true");  // A member that is cut off fails at once.
-    attempt->call = grpc::TemplatedGenericStub<Request, Response>(members_.Current()[current_])
+    attempt->call = grpc::TemplatedGenericStub<Request, Response>(members_.Current()[member])
                         .PrepareUnaryCall(&attempt->context, method, request, &queue_);
     calls_.insert(&attempt->context);
     attempt->call->StartCall();
@@ -150,13 +158,45 @@ class Etcd final : public MetaStore {
     if (complaints_.Due(loop_.Steady())) Log("cannot follow etcd's members: {}", error.what());
   }
 
+  // Asks all members, until a majority agree or all have answered. The first jobs wait for that.
+  void AskName() {
+    if (std::exchange(asking_, true)) return;
+    struct Poll {
+      size_t waiting = 0;  // 0 once it is over.
+      std::map<std::string, size_t> votes;
+    };
+    const auto poll = std::make_shared<Poll>(Poll{access_.addresses.size()});
+    const auto count = [this, poll](Attempt<etcd::TxnResponse>& attempt) {
+      if (poll->waiting == 0) return;
+      const std::string name = EtcdName::Take(attempt.response);
+      if (attempt.status.ok() && name_.IsMajority(++poll->votes[name])) {
+        name_.Learn(name);
+        poll->waiting = 0;
+      } else if (--poll->waiting > 0) {
+        return;
+      }
+      asking_ = false;
+      for (Job& job : std::exchange(held_, {})) Begin(std::move(job));
+    };
+    etcd::TxnRequest request;
+    EtcdName::Ask(request);
+    for (size_t member = 0; member < access_.addresses.size(); ++member)
+      Call<etcd::TxnResponse>(member, kTxnMethod, request, kReadAttempt, count);
+  }
+
+  void Begin(Job job) {
+    job.guard = name_.own();
+    if (!job.guard.empty()) name_.Guard(job.request);
+    Try(std::move(job));
+  }
+
   void Try(Job job) {
     const Nanos left = job.deadline - loop_.Steady();
     const Nanos timeout =
         job.repeatable && job.tries_left > 1 ? std::min(left, kReadAttempt) : left;
     const auto kept = std::make_shared<Job>(std::move(job));
-    Call<etcd::TxnResponse>("/etcdserverpb.KV/Txn", kept->request, timeout,
-                            [this, kept](const auto& attempt) { Finish(*kept, attempt); });
+    Call<etcd::TxnResponse>(current_, kTxnMethod, kept->request, timeout,
+                            [this, kept](auto& attempt) { Finish(*kept, attempt); });
   }
 
   // gRPC needs a thread that waits in its queue.
@@ -168,21 +208,27 @@ class Etcd final : public MetaStore {
     }
   }
 
-  void Finish(Job& job, const Attempt<etcd::TxnResponse>& attempt) {
+  void Finish(Job& job, Attempt<etcd::TxnResponse>& attempt) {
     const Nanos now = loop_.Steady();
+    if (attempt.status.ok() && !job.guard.empty()) {
+      const bool stranger = EtcdName::Take(attempt.response) != job.guard;
+      if (job.guard == name_.own()) name_.Note(attempt.member, stranger);
+      if (stranger) attempt.status = {grpc::StatusCode::ABORTED, "it is of another etcd cluster"};
+    }
     if (attempt.status.ok()) {
+      answered_ = true;
       if (lists_.Due(now)) {
-        Call<etcd::MemberListResponse>("/etcdserverpb.Cluster/MemberList",
+        if (name_.own().empty() && access_.addresses.size() > 1) AskName();
+        Call<etcd::MemberListResponse>(attempt.member, "/etcdserverpb.Cluster/MemberList",
                                        etcd::MemberListRequest(), kReadAttempt,
                                        [this](const auto& list) { FollowMoves(list); });
       }
       return job.done(Decode(attempt.response));
     }
     if (complaints_.Due(now)) {
-      Log("etcd at {} failed: {}", attempt.member, Describe(attempt.status));
+      Log("etcd at {} failed: {}", access_.addresses[attempt.member], Describe(attempt.status));
     }
-    if (attempt.member == access_.addresses[current_])
-      current_ = (current_ + 1) % access_.addresses.size();
+    if (attempt.member == current_) current_ = (current_ + 1) % access_.addresses.size();
     if (job.repeatable && --job.tries_left > 0 && now < job.deadline) return Try(std::move(job));
     job.done(std::nullopt);
   }
@@ -193,6 +239,10 @@ class Etcd final : public MetaStore {
   EtcdAddresses moves_;
   Reloading<Channels> members_;
   size_t current_ = 0;
+  EtcdName name_;
+  bool asking_ = false;
+  bool answered_ = false;  // Whether any job has had its answer.
+  std::vector<Job> held_;
   std::set<grpc::ClientContext*> calls_;
   Throttle lists_{kListPeriod};
   Throttle complaints_{10 * kSecond};

@@ -230,6 +230,10 @@ class Admission {
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     pb::Departure past = past_.at(stream.stream());
     if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
+    if (state_.first_open_at() == 0) {
+      const bool used_by_earlier_release = state_.roster_revision() > 0 && away_.first > 0;
+      state_.set_first_open_at(used_by_earlier_release ? 1 : peers_.Now());
+    }
     state_.set_roster_revision(state_.roster_revision() + 1);
     state_.set_collected(!request.refuse_sealed());
     pb::Tenure& tenure = *state_.add_roster();
@@ -240,7 +244,6 @@ class Admission {
     tenure.set_opened_by_heir(std::ranges::count(request.inherited(), stream.stream()) > 0);
     tenure.set_shift(request.shift());
     tenure.set_death_counted(past.death_counted() || IsDeath(past.ending()));
-    if (state_.first_open_at() == 0) state_.set_first_open_at(peers_.Now());
     const bool was_ours = past.ending() != pb::NOT_ENDED ||
                           (CameFromHere(request, stream) && stream.begin() > state_.forgotten_by());
     tenure.set_follows_loss(was_ours && stream.first_sequence() > past.end().next_sequence());

@@ -1,6 +1,7 @@
 // Live collectors that die, or whose spools fail: each event arrives or is counted as lost, once.
 #include <gmock/gmock.h>
 
+#include "base/core/compress.h"
 #include "base/core/known_bug.h"
 #include "base/runtime/unreadable.h"
 #include "cluster/ingest/rig_test.h"
@@ -92,6 +93,15 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     clone.ReplaceDisk(host_.disk());
     Start(clone).next.host = name;
     return clone;
+  }
+  void OpenAsOldCollectors() {
+    rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
+      if (method != kOpenMethod) return;
+      const std::optional<uint64_t> cluster = TakeStamp(message);
+      auto open = *Unpack<pb::OpenRequest>(message);
+      for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
+      message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
+    };
   }
   struct Backup {
     std::deque<sim::FakeDisk> disks;
@@ -302,13 +312,7 @@ TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
 
 // It does not say which cluster it comes from. The last two seeds give it another one.
 TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
-  rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
-    if (method != kOpenMethod) return;
-    const std::optional<uint64_t> cluster = TakeStamp(message);
-    auto open = *Unpack<pb::OpenRequest>(message);
-    for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
-    message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
-  };
+  OpenAsOldCollectors();
   rig_.world.RunFor(3 * kSecond);
   const Backup unused = BackUp();
   Conclude();
@@ -331,6 +335,27 @@ TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
   Restore(GetParam() == 2 ? unused : backup);
   Conclude();
   EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
+}
+
+TEST_P(Losses, AlsoIfTheBackupIsOfAnEarlierRelease) {
+  OpenAsOldCollectors();
+  Conclude();
+  host_.Kill();
+  Backup backup = BackUp();
+  for (auto& [key, entry] : backup.etcd.entries) {
+    if (key < StateLog::ChangeKey(0) || key > StateLog::ChangeKey(UINT64_MAX)) continue;
+    std::string bytes;
+    Decompress(entry.value, 1 << 20, bytes);
+    pb::StateChange change;
+    ASSERT_TRUE(change.ParseFromString(bytes));
+    change.mutable_head()->clear_first_open_at();
+    entry.value = Compress(change.SerializeAsString());
+  }
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  Restore(backup);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged(), made_);
 }
 
 TEST_P(Losses, NorIsItIfThisClusterWasSealingWhenItsOwnWentAway) {

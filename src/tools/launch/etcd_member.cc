@@ -18,6 +18,7 @@
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "base/system/etcd_dialer.h"
+#include "base/system/etcd_name.h"
 #include "base/system/system.h"
 #include "cluster/control/recovery.h"
 #include "tools/launch/child.h"
@@ -30,8 +31,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kRest(200);
-// etcd's own id of a cluster follows from its first members' addresses, so it tells nothing.
-const char* const kNameKey = "stitch-etcd/name";
 // For clients and for peers. Every etcd takes such names, as files in its working directory.
 constexpr std::array kSockets = {"client:0", "peer:0"};
 
@@ -174,8 +173,8 @@ fs::path ClusterFile(const EtcdMemberOptions& options) { return options.data / "
 void NoteCluster(const EtcdMemberOptions& options) {
   EtcdAdmin own(options.listen, options.members.security);
   std::optional<std::string> name;
-  while ((name = own.Read(kNameKey)).value_or("").empty()) {
-    if (name) own.Create(kNameKey, fmt::format("{:08x}", std::random_device()()));
+  while ((name = own.Read(kEtcdNameKey)).value_or("").empty()) {
+    if (name) own.Create(kEtcdNameKey, fmt::format("{:08x}", std::random_device()()));
     std::this_thread::sleep_for(kRest);
   }
   std::ofstream(ClusterFile(options)) << *name << '\n';
@@ -187,7 +186,7 @@ bool MeetsStranger(const EtcdMemberOptions& options) {
   if (!(std::ifstream(ClusterFile(options)) >> own)) return false;
   return std::ranges::any_of(options.members.addresses, [&](const std::string& other) {
     if (other == options.listen ||
-        EtcdAdmin(other, options.members.security).Read(kNameKey).value_or(own) == own)
+        EtcdAdmin(other, options.members.security).Read(kEtcdNameKey).value_or(own) == own)
       return false;
     Log("{} is of another etcd cluster, so this member keeps its data. To join that one, empty {}",
         other, options.data.string());

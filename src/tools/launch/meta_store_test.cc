@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/core/testing.h"
+#include "base/system/etcd_name.h"
 #include "base/system/testing.h"
 #include "tools/launch/child.h"
 #include "tools/launch/etcd_member.h"
@@ -51,23 +52,63 @@ void CheckContract(Client& client) {
   EXPECT_EQ(Listing(erased), "a/\xff=y a0= ");
 }
 
-TEST(MetaStore, EtcdKeepsTheContractPastADeadMember) {
-  const ScratchFolder scratch;
-  const Ports ports(0, 3);
-  const auto address = [&](int i) { return fmt::format("127.0.0.1:{}", ports.first() + i); };
-  Child etcd({"/usr/bin/env", "etcd", "--data-dir", scratch.path() / "etcd", "--listen-client-urls",
-              "http://" + address(0), "--advertise-client-urls", "http://" + address(0),
-              "--listen-peer-urls", "http://" + address(1), "--initial-advertise-peer-urls",
-              "http://" + address(1), "--initial-cluster", "default=http://" + address(1)},
-             scratch.path() / "log");
-  while (!EtcdHasQuorum(address(0), {})) {
-    ASSERT_TRUE(etcd.Running()) << etcd.LastLogLine();
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+// A cluster of one member. Nothing listens at its `Address(2)`.
+class LoneEtcd {
+ public:
+  LoneEtcd() {
+    while (!EtcdHasQuorum(Address(), {})) {
+      if (!etcd_.Running()) throw Error("{}", etcd_.LastLogLine());
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    direct_.store = OpenEtcd(*direct_.loop, {{Address()}});
   }
+
+  std::string Address(int i = 0) const { return fmt::format("127.0.0.1:{}", ports_.first() + i); }
+  void Name(std::string name) { EXPECT_TRUE(direct_.Try({.writes = {{kEtcdNameKey, name}}})); }
+  std::string Read(std::string key) { return Listing(direct_.Try({.reads = {key}}).value()); }
+
+ private:
+  std::string Url(int i) const { return "http://" + Address(i); }
+
+  const ScratchFolder scratch_;
+  const Ports ports_{0, 3};
+  Child etcd_{
+      {"/usr/bin/env", "etcd", "--data-dir", scratch_.path() / "etcd", "--listen-client-urls",
+       Url(0), "--advertise-client-urls", Url(0), "--listen-peer-urls", Url(1),
+       "--initial-advertise-peer-urls", Url(1), "--initial-cluster", "default=" + Url(1)},
+      scratch_.path() / "log"};
+  Client direct_;
+};
+
+TEST(MetaStore, EtcdKeepsTheContractPastADeadMember) {
+  const LoneEtcd etcd;
   Client client;
-  client.store = OpenEtcd(*client.loop, {{address(2), address(0)}});
+  client.store = OpenEtcd(*client.loop, {{etcd.Address(2), etcd.Address()}});
   ASSERT_TRUE(client.Try({.reads = {"a"}}));
   CheckContract(client);
+}
+
+TEST(MetaStore, EtcdPassesOverAStrangerUnlessThatIsTheMajority) {
+  LoneEtcd first;
+  LoneEtcd others;
+  first.Name("stranger");
+  others.Name("own");
+  const auto write = [](Client& client, const std::string& key) {
+    for (int tries = 0; tries < 10; ++tries) {
+      if (auto outcome = client.Try({{{key, 0}}, {{key, "x"}}, {key}})) return Listing(*outcome);
+    }
+    return std::string("no answer");
+  };
+  Client client;
+  client.store = OpenEtcd(*client.loop, {{first.Address(), others.Address(), others.Address()}});
+  EXPECT_EQ(write(client, "a"), "a=x ");
+  EXPECT_EQ(first.Read("a"), "");
+  EXPECT_EQ(others.Read("a"), "a=x ");
+
+  // Its cluster is gone, and the caller must see what is there now.
+  others.Name("founded anew");
+  first.Name("founded anew");
+  EXPECT_EQ(write(client, "b"), "b=x ");
 }
 
 TEST(MetaStore, TheLocalFileKeepsTheContractAndRefusesDamage) {

@@ -1,6 +1,7 @@
 """A member with a new disk founds an etcd of its own by mistake. The other two restart in turn.
 
-They keep their majority, so the stitchers must go on. CONTROL=1: it joins them, as the manual says.
+They keep their majority, so the stitchers must go on, as must one that restarts.
+CONTROL=1: it joins them, as the manual says.
 """
 
 import shutil
@@ -28,5 +29,10 @@ for i in 1, 2:
     kill(cluster.etcd[i], signal.SIGTERM)
     cluster.start_etcd(i)
     time.sleep(8)
+kill(cluster.node[2], signal.SIGTERM)
+cluster.start(2)
+time.sleep(5)
 running = sum(node.poll() is None for node in cluster.node.values())
-verdict(running == 3, f"{running} of 3 stitchers run")
+if running == 3:
+    cluster.fleet("g", 3, 4, "--rate=300", "--shape=lean", "--incident=none").wait()
+verdict(running == 3 and cluster.settle()["balanced"], f"{running} of 3 stitchers run")
