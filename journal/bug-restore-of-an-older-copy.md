@@ -1,6 +1,6 @@
 # After a restore from a copy of an earlier release, an older collector's events were lost with no number
 
-**Found by** an outside check of the fix for [killed streams](bug-restore-loses-killed-streams.md).
+**Found** as a case left open by the fix for [killed streams](bug-restore-loses-killed-streams.md).
 
 **How it showed.** A copy of 0.2.0 was put back under 0.3.0. A collector of 0.2.0 that had started since ran on, and `audit` balanced without its earlier events.
 

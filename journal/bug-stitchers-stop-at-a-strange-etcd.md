@@ -1,6 +1,6 @@
 # Stitchers stopped at a strange etcd, though their own had a majority
 
-**Found by** an outside check of the fix for [members that joined a stranger](bug-etcd-member-joins-a-stranger.md).
+**Found** as a case left open by the fix for [members that joined a stranger](bug-etcd-member-joins-a-stranger.md).
 
 **How it showed.** A member with a new disk founded a cluster of its own. Stitchers that failed over to its address stopped with "it has gone back".
 
