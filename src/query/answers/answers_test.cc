@@ -752,6 +752,37 @@ TEST(Why, TellsAnOutageFromALateHost) {
   EXPECT_FALSE(why.contains("stopped"));
 }
 
+TEST(Why, CallsNoTierDownWhoseRequestsALateCallerMayHoldBack) {
+  struct Late : FakeResults {
+    std::vector<WindowInfo> Windows(WindowRange range,
+                                    const EntryLatencies::Wanted& wanted = {}) override {
+      std::vector<WindowInfo> infos = FakeResults::Windows(range, wanted);
+      for (WindowInfo& info : infos) {
+        if (info.window >= extent.final_before) info.waiting_for = {host};
+      }
+      return infos;
+    }
+    std::string host;
+  };
+  const auto only_at = [](std::string_view tier) {
+    return [=](Nanos, Request& request) {
+      for (Node& node : request.nodes) node.hop.tier = node.hop.host = tier;
+    };
+  };
+  const auto state = [&](std::string_view host, double late_from) {
+    Late results;
+    results.Add(kCalm, 0, 5).Add({.rate = 50, .trouble = only_at("order")}, 0, 100);
+    results.Add({.rate = 1, .trouble = only_at("probe")}, 0, 140);
+    results.host = host;
+    results.extent.final_before = Workload::Windows(0, late_from).end;
+    return results.Why({{"entry", "order"}})["state"];
+  };
+  EXPECT_EQ(state("gateway-0", 100), "too_little_data");
+  EXPECT_EQ(state("ledger-0", 100), "stopped");
+  EXPECT_EQ(state("gateway-0", 80), "stopped");
+  EXPECT_EQ(state("gateway-0", 120), "stopped");
+}
+
 TEST(Why, CallsNoEntryTierDownOfWhichItSeesOnlyAPart) {
   FakeResults results;
   results.Add(kCalm, 0, 40).extent.windows.end += 30 * kSecond / kWindowLength;

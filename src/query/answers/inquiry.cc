@@ -25,6 +25,7 @@ constexpr Nanos kPlainHang = 5 * kSecond;
 constexpr double kTail = 99.9;
 constexpr Window kBriefWindows = 2 * kSecond / kWindowLength;
 constexpr Window kGoneWindows = 10 * kSecond / kWindowLength;  // A cause may pause for less.
+constexpr Window kCallerWindows = 120 * kMinuteWindows;  // The join may know a caller for so long.
 constexpr double kGoneShare = 0.1;
 constexpr Nanos kGreatRise = 50 * kMillisecond;
 constexpr double kDeviations = 4;
@@ -67,6 +68,16 @@ bool IsCalled(const Profile& profile, std::string_view tier) {
   return std::ranges::any_of(profile.endpoints | std::views::values, [&](const auto& endpoint) {
     return std::ranges::any_of(endpoint.calls | std::views::keys, [&](std::string_view route) {
       return LastTier(route) == tier && std::ranges::count(route, kRouteEnd) > 1;
+    });
+  });
+}
+
+bool IsCalledFrom(const Profile& profile, std::string_view tier,
+                  const std::vector<std::string>& hosts) {
+  return std::ranges::any_of(profile.bands | std::views::values, [&](const Profile::Band& band) {
+    return std::ranges::any_of(band.rows, [&](const auto& row) {
+      return std::ranges::count(hosts, row.owner.host) > 0 &&
+             band.hops.contains(fmt::format("{}{}{}", row.owner.route, tier, kRouteEnd));
     });
   });
 }
@@ -369,6 +380,21 @@ void Inquiry::TurnToThePresent(Finding& finding) {
                                     RangeText(finding.others.back().range)));
 }
 
+// A caller of that tier turned late as the silence began. Requests from its address then count as
+// its calls until they are final.
+bool Inquiry::MayBeHeldBack(const Silence& silence) {
+  if (silence.since + kLateWindows < extent_.final_before) return false;
+  std::vector<std::string> late = WaitingFor({lookout_.range().begin, End().end - kLateWindows});
+  if (late.empty()) return false;
+  const Window earlier = silence.since - kLateWindows;
+  for (const WindowInfo& info : results_.Windows({earlier, earlier + 1})) {
+    for (const std::string& host : info.waiting_for) std::erase(late, host);
+  }
+  if (late.empty()) return false;
+  const Window begin = std::max(silence.since - kCallerWindows, extent_.windows.begin);
+  return IsCalledFrom(Read({begin, silence.since}, {}).profile, silence.entry, late);
+}
+
 void Inquiry::AddSilences(const std::vector<Finding>& hangs, Finding& finding) {
   std::vector<std::string_view> stopped_too;
   for (Silence& silence : lookout_.Silences()) {
@@ -396,6 +422,7 @@ void Inquiry::AddSilences(const std::vector<Finding>& hangs, Finding& finding) {
                std::ranges::count(missing, row.owner.host) > 0;
       });
     }
+    silence.unseen = silence.unseen || MayBeHeldBack(silence);
     silence.until = End().end;
     if (silence.unseen && silence.entry == finding.entry()) finding.unseen_since = silence.since;
     if (finding.is_down() && silence.is_outage()) {

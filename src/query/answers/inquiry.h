@@ -34,6 +34,7 @@ class Inquiry {
   void NoteWhatIsLeftOut(Finding& finding) const;
   Finding Examine(const Suspicion& suspicion, double percentile);
   void TurnToThePresent(Finding& finding);
+  bool MayBeHeldBack(const Silence& silence);
   void AddSilences(const std::vector<Finding>& hangs, Finding& finding);
   bool IsBeforeTheRecent(WindowRange range) const;
   WindowRange End() const;                // Where a hang would show.

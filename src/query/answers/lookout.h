@@ -55,7 +55,7 @@ struct Silence {
   Window since = 0;
   double per_second = 0;  // Before.
   bool steady = false;    // It had traffic for most of the time that any tier had, unlike a job.
-  bool unseen = false;    // One of its hosts is late or was given up, so requests may go on.
+  bool unseen = false;    // Its host is late or was given up, or its caller: requests may go on.
   Window until = 0;
 };
 
