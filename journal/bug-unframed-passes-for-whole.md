@@ -9,6 +9,7 @@ Input that goes on for 300 ms on an older connection, with no frame and no reply
 
 **Cost.** One event for each such transfer.
 
-**Left open.** The statuses are still lost, and are in no count but the collector's log. The upload is still listed by both streams.
+**Left open.** The upload is still listed by both streams. The second could leave out input that goes on from its start, but on a kept connection with no frames that is also how a whole slow request looks.
+Only an HTTP reply would tell, and after 16 transfers of no known protocol nothing is copied. The statuses are [counted as lost](bug-lost-frames-uncounted.md).
 
 **Tests.** `FramedTurns.AnExchangeThatTheFramerMissedIsNotWhole` and the next, `test_each_exchange_is_framed_or_told_to_be_missed`, `collectors/pause_drops_statuses`.

@@ -263,25 +263,40 @@ def test_an_unknown_protocol_is_told_to_be_no_tls(record):
         assert [(frame.bits, frame.framing) for frame in end.all] == [(0, "unknown")]
 
 
-def test_each_exchange_is_framed_or_told_to_be_missed(record):
-    request = b"GET / HTTP/1.1\r\nCookie: %b\r\n\r\n" % (b"x" * 1500)
+def exchange_failures(client, server, requests):
+    """Returns the size of a reply."""
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])  # Each CPU has its own ring.
     reply = b"HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n"
+    for request in requests:
+        for source, sink, sent in (client, server, request), (server, client, reply):
+            source.sendall(sent)
+            sink.recv(2000)
+    return len(reply)
 
-    def talk():
-        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])  # Each CPU has its own ring.
-        for message in [b"the end of an older request"] + 3000 * [request]:
-            for source, sink, sent in (client, server, message), (server, client, reply):
-                source.sendall(sent)
-                sink.recv(2000)
 
-    with record() as recorder, connected() as (client, server):
+LONG_REQUEST = b"GET / HTTP/1.1\r\nCookie: %b\r\n\r\n" % (b"x" * 1500)
+
+
+def test_each_exchange_is_framed_or_told_to_be_missed(record):
+    requests = [b"the end of an older request"] + 3000 * [LONG_REQUEST]
+    with record() as recorder, connected() as ends:
         recorder.freeze()
-        Task(talk).result()
+        size = Task(lambda: exchange_failures(*ends, requests)).result()
     _, served = Frames.of_only_connection(recorder.trace)
     missed = [frame for frame in served.all if frame.bits == LOST | RESET]
     assert missed[0].position == 0
-    told = {
-        f.position // len(reply) for f in served.having(ENDS, "write") + missed if f.op == "write"
-    }
-    told |= {f.position // len(request) + 1 for f in missed if f.op == "read"}
+    told = {f.position // size for f in served.having(ENDS, "write") + missed if f.op == "write"}
+    told |= {f.position // len(LONG_REQUEST) + 1 for f in missed if f.op == "read"}
     assert len(missed) > 1 and len(told) == 3001
+    # A full ring is not the reason for the first.
+    assert recorder.trace.lost["ring_full"] == len(missed) - 1
+
+
+def test_so_is_each_of_a_connection_that_begins_while_the_ring_is_full(record):
+    with record() as recorder, connected() as first, connected() as second:
+        recorder.freeze()
+        Task(lambda: exchange_failures(*first, 3000 * [LONG_REQUEST])).result()
+        Task(lambda: exchange_failures(*second, 20 * [LONG_REQUEST])).result()
+    served = min(Frames.of_servers(recorder.trace), key=lambda end: len(end.all))
+    missed = [f.position for f in served.all if (f.op, f.bits) == ("read", LOST | RESET)]
+    assert missed == [turn * len(LONG_REQUEST) for turn in range(20)]

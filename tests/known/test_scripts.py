@@ -53,7 +53,7 @@ SCRIPTS = [
     script("collectors/calls_across_a_restart", OPEN, SLOW),
     script("collectors/clone_costs_backlog", SLOW),
     script("collectors/crowd_is_traced_twice", OPEN, SLOW),
-    script("collectors/dropped_statuses_uncounted", OPEN, SLOW),
+    script("collectors/dropped_statuses_uncounted", SLOW),
     script("collectors/forks_in_two_scopes", SLOW),
     script("collectors/frozen_drops_signal", SLOW),
     script("collectors/full_ring_invents_a_hang", SLOW),

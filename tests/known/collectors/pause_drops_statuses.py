@@ -1,6 +1,7 @@
 """A collector with default settings is held up while its server answers 5,000 requests with 500.
 
-Each must be `failed` or incomplete. CONTROL=1: it is not held up.
+The last of them come on a new connection. Each must be `failed` or incomplete.
+CONTROL=1: it is not held up.
 """
 
 import signal
@@ -15,8 +16,10 @@ COUNT = 5000
 SERVER = r"""
 import os, socket
 os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
-peer = socket.create_server(("127.0.0.1", 8000)).accept()[0]
-while peer.recv(9999): peer.sendall(b"HTTP/1.1 500 X\r\nContent-Length: 600\r\n\r\n" + b"x" * 600)
+server = socket.create_server(("127.0.0.1", 8000))
+REPLY = b"HTTP/1.1 500 X\r\nContent-Length: 600\r\n\r\n" + b"x" * 600
+while peer := server.accept()[0]:
+    while peer.recv(9999): peer.sendall(REPLY)
 """
 rig = Rig()
 server = rig.plain("server", [sys.executable, "-c", SERVER], 8000)
@@ -36,7 +39,10 @@ time.sleep(0.5)
 began = time.monotonic()
 if not CONTROL:
     rig.hosts[0].send_signal(signal.SIGSTOP)
-ask(COUNT)
+ask(COUNT - 100)
+line.close()
+line = socket.create_connection(("127.0.0.1", 8000))
+ask(100)
 rig.hosts[0].send_signal(signal.SIGCONT)
 took = time.monotonic() - began
 time.sleep(1)

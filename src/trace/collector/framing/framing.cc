@@ -74,6 +74,7 @@ class Framers : public Extension {
         MarkEndOfReply(events_.back());
     }
     harvest.events = events_;
+    harvest.lost[static_cast<size_t>(Loss::kRingFull)] += std::exchange(missed_, 0);
     harvest.hurry = rings_->Release();
     if (harvest.progress < next_tick_) return;
     next_tick_ = harvest.progress + kSecond;
@@ -150,6 +151,7 @@ class Framers : public Extension {
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
       taken->transfer.time = event.time;
+      taken->transfer.crowded = event.time <= crowded_;
       layer.Take(taken->transfer, taken->written, report_);
       for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
       // With no word of that, the sizes of its first messages might pass for a handshake.
@@ -160,20 +162,23 @@ class Framers : public Extension {
       if (layer.framing() != Framing::kUnknown)
         AddEdge(event, {event.position, 0, kFrameLost, layer.framing()}, *connection);
     }
-    if (connection->accepted && !connection->ignored &&
-        (taken ? IsMissed(event, layer, taken->transfer) : layer.framing() != Framing::kUnknown))
-      AddEdge(event, {event.position, 0, kFrameLost | kFrameReset}, *connection);
+    if (connection->accepted && !connection->ignored) {
+      const bool missed =
+          taken ? IsMissed(layer, taken->transfer) : layer.framing() != Framing::kUnknown;
+      missed_ += missed;
+      if (missed || (taken && layer.IsStrayReply(taken->transfer)))
+        AddEdge(event, {event.position, 0, kFrameLost | kFrameReset}, *connection);
+    }
     GiveOrders(event.object, *connection);
   }
 
-  // Whether the layer, which has just taken the transfer, lacks what it needs for that exchange.
-  bool IsMissed(const Event& event, const Layer& layer, const Transfer& transfer) const {
-    if (layer.IsStrayReply(transfer)) return true;
-    if (event.time > crowded_) return false;
+  // Whether a full ring cost the layer, which has just taken the transfer, a part of that exchange.
+  bool IsMissed(const Layer& layer, const Transfer& transfer) const {
+    if (!transfer.crowded) return false;
     const auto loses = [](const Edge& edge) { return (edge.flags & kFrameLost) != 0; };
     return std::ranges::any_of(report_.edges, loses) ||
            (transfer.pieces.empty() && !report_.payload &&
-            (layer.framing() != Framing::kUnknown || transfer.position == 0));
+            (layer.framing() != Framing::kUnknown || transfer.position == 0 || layer.unseen()));
   }
 
   void AddEdge(Event event, const Edge& edge, const Connection& connection) {
@@ -268,7 +273,8 @@ class Framers : public Extension {
   Report report_;
   std::vector<Event> events_;
   uint64_t uncopied_ = 0;
-  Nanos crowded_ = 0;  // Transfers until then may have found the ring of excerpts full.
+  uint64_t missed_ = 0;  // Servers' transfers whose frames are lost, in this step.
+  Nanos crowded_ = 0;    // Transfers until then may have found the ring of excerpts full.
   Nanos hole_end_ = 0;
   uint32_t holes_ = 0;
   Nanos next_tick_ = 0;

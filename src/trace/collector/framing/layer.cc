@@ -40,7 +40,8 @@ void Layer::Take(Transfer transfer, std::optional<uint32_t> written, Report& rep
     report.edges.push_back({transfer.position, 0, flags, framing()});
   }
   if (report.finished) Finish(transfer.position, report);
-  if (framer_ && framer_->recognised()) {
+  unseen_ &= transfer.pieces.empty();
+  if ((framer_ && framer_->recognised()) || (unseen_ && transfer.crowded)) {
     misses_ = pause_ = last_pause_ = 0;
   } else if (pause_ == 0 && ++misses_ >= kMostMisses) {
     misses_ = 0;

@@ -43,6 +43,8 @@ class Layer {
   bool IsStrayReply(const Transfer& transfer) const {
     return !framer_ && transfer.side != client_ && transfer.head().starts_with("HTTP/1.");
   }
+  // No byte of it has been copied yet, so it may have any protocol.
+  bool unseen() const { return unseen_; }
   uint32_t next_position(Side side) const { return next_[side].value_or(0); }
   size_t Footprint() const { return framer_ ? framer_->Footprint() : 0; }
 
@@ -58,6 +60,7 @@ class Layer {
   ProxyHeader proxy_header_;
   Side client_;
   bool tls_ = false;
+  bool unseen_ = true;
   bool realign_ = false;
   std::array<bool, 2> broken_{};
   Framing evicted_ = Framing::kUnknown;

@@ -39,8 +39,8 @@ class Server {
 
   std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
                    std::optional<uint32_t> written = {}) {
-    layer.Take({side, layer.next_position(side), size, pieces, false, false, time}, written,
-               report);
+    layer.Take({side, layer.next_position(side), size, pieces, false, false, time, crowded},
+               written, report);
     std::vector<std::string> words;
     words.reserve(report.edges.size());
     for (const Edge& edge : report.edges) words.push_back(Word(edge));
@@ -50,6 +50,7 @@ class Server {
   Layer layer{kIn};
   Report report;
   Nanos time = 0;
+  bool crowded = false;
 
  private:
   std::string Take(Side side, std::string_view bytes) {
@@ -645,6 +646,15 @@ TEST(Layer, StopsCopyingAnUnknownProtocolAndLooksAgainLater) {
   server.layer.Tick();
   server.layer.Tick();
   EXPECT_EQ(server.layer.Order(kIn), COPY_UNDECIDED);
+}
+
+TEST(Layer, GoesOnLookingIfOnlyAFullRingHasHiddenItsBytes) {
+  for (const bool crowded : {false, true}) {
+    Server server;
+    server.crowded = crowded;
+    for (int count = 0; count < 16; ++count) server.Take(kIn, 99, {});
+    EXPECT_EQ(server.layer.Order(kIn), crowded ? COPY_UNDECIDED : COPY_NOTHING);
+  }
 }
 
 TEST(Layer, SaysThatItWasEvicted) {

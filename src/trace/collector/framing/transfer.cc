@@ -23,7 +23,7 @@ Transfer Transfer::After(uint32_t bytes, std::vector<Piece>& room) const {
     if (cut < piece.bytes.size())
       room.push_back({piece.offset + cut - bytes, piece.bytes.substr(cut)});
   }
-  return {side, position + bytes, size - bytes, room, overtakes, overtaken, time};
+  return {side, position + bytes, size - bytes, room, overtakes, overtaken, time, crowded};
 }
 
 Got LineReader::Next(Cursor& cursor, std::string_view& line) {

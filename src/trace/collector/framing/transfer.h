@@ -42,6 +42,7 @@ struct Transfer {
   bool overtakes = false;  // A read, while a write is under way.
   bool overtaken = false;  // That write.
   Nanos time = 0;
+  bool crowded = false;  // It may have found the ring of excerpts full.
 };
 
 // A place in a transfer.
