@@ -95,6 +95,7 @@ SCRIPTS = [
     script("graphs/go_client_timeout", SLOW),
     script("graphs/go_waits_for_peer", SLOW),
     script("graphs/goaway_is_failure", SLOW),
+    script("graphs/graceful_goaway", SLOW),
     script("graphs/h2c_upgrade", SLOW),
     script("graphs/hang_at_a_gap", SLOW),
     script("graphs/hang_in_a_stream", SLOW),

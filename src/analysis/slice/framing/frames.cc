@@ -27,11 +27,13 @@ bool Overlaps(const Host& host, const Object& object) {
 }
 
 void TakeControl(Host& host, Object& object, const Event& frame) {
-  // A client of HTTP that says goodbye has left, though its FIN may be yet to come.
-  const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
-  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted &&
-      (framing == Framing::kHttp1 || framing == Framing::kHttp2) && object.socket.finished == 0)
-    object.socket.finished = host.now;
+  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted) {
+    // A client of HTTP/1 has left, though its FIN may be yet to come.
+    const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
+    if (framing == Framing::kHttp1 && object.socket.finished == 0)
+      object.socket.finished = host.now;
+    if (framing == Framing::kHttp2) object.socket.goodbye = host.now;
+  }
   if (object.socket.framer != Framer::kTurns) return;
   if ((frame.flags & kFrameGoodbye) && !std::exchange(object.socket.notices, true))
     object.socket.overlapped = 0;

@@ -147,6 +147,7 @@ bool HadAnswerSince(const Host& host, const Job& job, Nanos since) {
 bool MayHaveGivenUp(const Host& host, const Thread& thread, const Socket& socket,
                     const OpenHop& hop) {
   if (hop.hung_up != 0 || socket.finished != 0) return true;
+  if (socket.goodbye != 0 && host.now - socket.goodbye < kAtOnce) return true;
   if (hop.let_down != 0 && host.now - hop.let_down < kAtOnce) return false;
   const ThreadLink& link = thread.link;
   if (thread.syscall == SYS_exit_group || link.polled <= hop.last_read || link.timed_out)

@@ -219,6 +219,17 @@ TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
   for (const Hop& hop : sliced.hops) EXPECT_NE(hop.status, Status::kFailed);
 }
 
+TEST_F(InMidReply, AClientThatWaitsOnAfterItsGoodbyeSeesHangsAndFailures) {
+  BeginStream(1, kShortStream);
+  trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 3);
+  trace.Receive(thread, client, 17).Frame(thread, kHttp2, kFrameControl | kFrameGoodbye);
+  SleepUntil(20 * kSeconds, 0).Call(thread, Op::kClose, client);
+  const Sliced sliced = SliceAt(21 * kSeconds);
+  EXPECT_THAT(sliced.open_hops, testing::Contains(testing::Field(&Hop::stream, 1)));
+  ASSERT_EQ(sliced.hops.size(), 2);
+  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.status, Status::kFailed);
+}
+
 TEST_F(InMidReply, AStreamThatItsServerTurnsAwayIsNoRequest) {
   trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 1);
   trace.At(100).Write(thread, client).Frame(thread, kHttp2, kFrameReset | kFrameGoodbye, 0, 1);
