@@ -121,7 +121,7 @@ void Enter(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
 void ExitPoll(Thread& thread, const Event& event) {
   NoteReady(thread, event);
   thread.link.timed_out = event.value == 0;
-  if (thread.link.timed_out) Reclassify(thread, State::kPoll, State::kTimer);
+  EndPoll(thread, event);
   MarkResume(thread, std::max(thread.entered, thread.sched.woken));
 }
 

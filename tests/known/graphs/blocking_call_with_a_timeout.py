@@ -1,6 +1,6 @@
 """An asyncio handler blocks its loop in a call with a timeout, and other requests wait unread.
 
-Their wait must lead to that call's server, or to a holder. CONTROL=1: the call has no timeout.
+Their wait must lead to that call's server. CONTROL=1: the call has no timeout.
 """
 
 import random
@@ -41,4 +41,4 @@ for request in held:
         blame[f"{row['tier']}/{row['kind']}"] += row["ns"]
 shares = {row: round(100 * ns / blame.total()) for row, ns in blame.most_common(3)}
 answer = rig.ask("why", "--endpoint=GET /item")[0]["verdict"]
-verdict(shares.get("front/wait", 0) < 25, f"{shares}. `why` says: {answer}")
+verdict(shares.get("store/sleep", 0) > 60, f"{shares}. `why` says: {answer}")

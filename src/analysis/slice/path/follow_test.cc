@@ -43,6 +43,23 @@ TEST(FollowTest, ALoopThatIsIdleInItsPollIsNoQueueAndLeadsToTheInputThatWokeIt) 
   EXPECT_EQ(trails[0].events.count, 0);
 }
 
+TEST(FollowTest, ARequestBehindABlockedLoopLeadsToTheAnswerThatFreedIt) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id first = trace.Inbound(), held = trace.Inbound(), store = trace.Outbound();
+  trace.At(10).Poll(loop).Receive(loop, first).Receive(loop, held).Write(loop, held);
+  trace.Write(loop, store).Block(loop, Op::kRead, store).At(5'000).Arrive(held);
+  trace.At(50'000).Arrive(store, 30).Unblock(loop, 30).Write(loop, first);
+  trace.At(50'010).Poll(loop).Read(loop, held).At(50'020).Write(loop, held).Block(loop, Op::kPoll);
+  const Sliced sliced = trace.Slice();
+  const auto hop =
+      std::ranges::find(sliced.hops, 100, [](const Hop& one) { return one.link.position; });
+  ASSERT_NE(hop, sliced.hops.end());
+  const Segment& wait = Longest(*hop);
+  ASSERT_NE(wait.lead, kNone);
+  EXPECT_EQ(hop->leads[wait.lead].link.connection, WriterKey(store, true));
+}
+
 TEST(FollowTest, ARequestThatAnIdleLoopLeavesUnreadLeadsToTheInputThatWokeIt) {
   Trace trace;
   const Id loop = trace.Thread("loop");

@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
@@ -370,6 +372,35 @@ TEST_F(Holders, APollThatIgnoresInputUntilAChildEndsWaitsForThatChild) {
   const Sliced three = trace.Slice();
   EXPECT_EQ(Spent(three.hops.at(2), Kind::kIpc, "child"), 50'000);
 }
+
+class BlockedLoop : public Holders {
+ protected:
+  // The loop rests in `own`. A handler then waits 50 ms in a plain poll, and a request for it.
+  Nanos Queued(uint16_t own, int32_t ready) {
+    const auto sleep_in = [&](uint16_t syscall, Nanos until, int32_t value) {
+      trace.Add({0, waiter, 0, 0, 0, Type::kEnter, Op::kPoll, 0, syscall});
+      trace.Off(waiter, Off::kSleeping);
+      if (until > 1000) trace.At(1000).Arrive(client);
+      trace.At(until).Wake(waiter).On(waiter);
+      trace.Add({0, waiter, 0, 0, value, Type::kExit, Op::kPoll, 0, syscall});
+    };
+    const Id other = trace.Inbound();
+    trace.Receive(waiter, other).Write(waiter, other).Write(waiter, client);
+    sleep_in(own, 100, 1);
+    sleep_in(SYS_poll, 51'000, ready);
+    trace.Read(waiter, client).Write(waiter, client);
+    const Sliced three = trace.Slice();
+    return Spent(three.hops.at(2), Kind::kQueue);
+  }
+};
+
+TEST_F(BlockedLoop, AHandlerThatPollsForAnAnswerHoldsUpTheOthers) {
+  EXPECT_EQ(Queued(SYS_epoll_wait, 1), 50'000);
+}
+
+TEST_F(BlockedLoop, SoDoesOneThatTimesOut) { EXPECT_EQ(Queued(SYS_epoll_pwait, 0), 50'000); }
+
+TEST_F(BlockedLoop, ALoopsOwnPollHoldsUpNobody) { EXPECT_EQ(Queued(SYS_poll, 1), 0); }
 
 TEST_F(Holders, ANeighbourAndAQuotaAreToldApart) {
   trace.Off(waiter, Off::kPreempted, slow).At(3010).On(waiter);

@@ -163,13 +163,17 @@ std::optional<Writing> TakeReply(Host& host, const OpenHop& hop) {
 const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until) {
   const Reading* own = nullptr;
   const Reading* others = nullptr;
+  // A loop that a handler has blocked is no loop for that time.
+  const ptrdiff_t span = thread.link.juggles ? thread.sched.timeline.Before(sleep.end) : -1;
+  const bool blocked = span >= 0 && thread.sched.timeline[span].activity.state == State::kSocket;
   for (const Reading& reading : ReadingsFrom(host, sleep.end)) {
     if (reading.time > until && (own != nullptr || reading.time > sleep.end + kLongestHandOver))
       break;
     if (reading.arrived < sleep.begin) continue;
     // A thread that does one thing at a time wakes for that alone.
-    if (reading.thread == thread.id && !thread.link.juggles && own == nullptr &&
-        (reading.asked != 0 || thread.link.replies) && reading.time <= until) {
+    const bool alone = thread.link.juggles ? blocked && !IsTask(thread) && reading.asked != 0
+                                           : reading.asked != 0 || thread.link.replies;
+    if (reading.thread == thread.id && alone && own == nullptr && reading.time <= until) {
       return &reading;
     }
     if (reading.arrived > sleep.end + kOneTurn) continue;

@@ -1,6 +1,7 @@
 #include "analysis/slice/sched/activity.h"
 
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 
 #include <cerrno>
 
@@ -14,6 +15,8 @@ constexpr Nanos kLongestRetry = 200 * kMicrosecond;
 // A woken waiter that gets no CPU for longer than this is held up by that, not by the lock.
 constexpr Nanos kLongestHandOver = kMillisecond;
 constexpr Nanos kLongHold = 500 * kMicrosecond;
+// A thread that has not been in an epoll for so long may have begun another kind of loop.
+constexpr Nanos kLongestHandler = 60 * kSecond;
 constexpr size_t kMaxSpansPerRetry = 8;
 constexpr ptrdiff_t kMaxSpansPerHold = 4096;
 
@@ -133,6 +136,18 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
            (socket->user == loop.info.process || (socket->user == 0 && socket->info.accepted)) &&
            host.now - socket->socket.arrivals[0].time >= kLongWait;
   });
+}
+
+bool IsEpoll(uint16_t syscall) {
+  return syscall == SYS_epoll_wait || syscall == SYS_epoll_pwait || syscall == SYS_epoll_pwait2;
+}
+
+// The sleep of the call that the thread is leaving, if it was in that state.
+Activity* EndedSleep(Thread& thread, State state) {
+  if (!thread.slept) return nullptr;
+  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
+  if (index < 0 || thread.sched.timeline[index].activity.state != state) return nullptr;
+  return &thread.sched.timeline[index].activity;
 }
 
 // The thread's wait for a CPU ends. Untraced tasks may have had that CPU for only the last of it.
@@ -383,10 +398,21 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
 }
 
 void Reclassify(Thread& thread, State from, State to) {
-  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
-  if (index < 0 || !thread.slept) return;
-  State& state = thread.sched.timeline[index].activity.state;
-  if (state == from) state = to;
+  if (Activity* sleep = EndedSleep(thread, from)) sleep->state = to;
+}
+
+void EndPoll(Thread& thread, const Event& exit) {
+  Nanos& epolled = thread.sched.epolled;
+  if (epolled != 0 && thread.entered - epolled > kLongestHandler) epolled = 0;
+  if (IsEpoll(thread.syscall)) {
+    if (thread.slept || epolled != 0) epolled = exit.time;
+  } else if (epolled != 0 && thread.link.juggles) {
+    if (Activity* sleep = EndedSleep(thread, State::kPoll); sleep != nullptr && sleep->other == 0) {
+      sleep->state = State::kSocket;
+      sleep->timeout_bits = 0;
+    }
+  }
+  if (exit.value == 0) Reclassify(thread, State::kPoll, State::kTimer);
 }
 
 bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& read) {

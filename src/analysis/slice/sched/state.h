@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "analysis/slice/pool.h"
 #include "analysis/slice/sched/timeline.h"
 
 namespace stitch::slice {
@@ -36,6 +37,8 @@ struct ThreadSched {
   // The last two that it woke from such futexes in the middle of a request, the latest first.
   std::array<Id, 2> let_through{};
   Timeline timeline;
+  SinceVersion<8> since8;
+  Nanos epolled = 0;  // When it last left an epoll, if it rests in those.
 };
 
 struct Futex {
