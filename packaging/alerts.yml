@@ -71,11 +71,13 @@ groups:
           summary: "{{ $labels.instance }} runs but does not serve; its log says what it waits for"
       - alert: StitchDoesNotAnswer
         # The rules about requests, losses and the audit then lack their metrics, and stay quiet.
-        expr: max by (job) (stitch_answering) == 0 and max by (job) (stitch_ready) == 1
+        expr: |
+          max by (job) (stitch_answering) == 0 and max by (job) (stitch_ready) == 1
+          or max by (job) (up and on (job, instance) last_over_time(stitch_ready[1d])) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "No stitcher answers a scrape's questions in time, so other alerts may be missing; run `stitch status`"
+          summary: "No stitcher answers a scrape or its questions in time, so other alerts may be missing; run `stitch status`"
       - alert: StitchOverloaded
         expr: max by (job) (stitch_overloaded) == 1
         for: 2m

@@ -85,3 +85,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="StitchDoesNotAnswer"}', value: 1}]
+  # One stitcher cannot be scraped, and later neither can. Their job has another target too.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_ready{job="s", instance="a"}', values: 1x9 stale}
+      - {series: 'stitch_ready{job="s", instance="b"}', values: 1 stale}
+      - {series: 'up{job="s", instance="a"}', values: 1x9 0x10}
+      - {series: 'up{job="s", instance="b"}', values: 1 0x19}
+      - {series: 'up{job="s", instance="other"}', values: 1x20}
+      - {series: 'up{job="other", instance="c"}', values: 0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="StitchDoesNotAnswer", job="s"}', value: 1}]

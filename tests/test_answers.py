@@ -104,6 +104,13 @@ def test_requests_are_listed_once_each_and_add_up(recordings, requests):
         assert sum(row["ns"] for row in request["blame"]) == request["latency_ns"]
 
 
+@pytest.mark.parametrize("command", ["why", "stacks", "deep-audit"])
+def test_an_answer_that_cannot_be_written_is_an_error(recordings, command):
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([STITCH, command, "--input", recordings], stdout=full)
+    assert done.returncode == 1
+
+
 def test_requests_can_be_picked_by_latency(recordings, requests):
     ranked = sorted(requests, key=lambda request: (-request["latency_ns"], request["id"]))
     for count in (1, 700):

@@ -5,8 +5,9 @@
 namespace stitch {
 namespace {
 
-// The first layout had no endpoints or failures, and began with a count that is less than this.
+// The first layout had no endpoints or failures, and began with a count that is less than these.
 constexpr uint64_t kSecondLayout = 127;
+constexpr uint64_t kThirdLayout = 126;  // It says which entries are full.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
@@ -40,6 +41,12 @@ EntryLatencies::Entry& EntryLatencies::Entry::operator+=(const Entry& other) {
     if (Endpoint* own = Find(*this, {each.id, each.name})) *own += each;
   }
   return *this;
+}
+
+uint64_t EntryLatencies::Entry::WithEndpoints() const {
+  uint64_t requests = 0;
+  for (const Endpoint& each : endpoints) requests += each.histogram.Count();
+  return requests;
 }
 
 void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& route, bool failed) {
@@ -106,11 +113,12 @@ Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
 }
 
 void EntryLatencies::Encode(WireWriter& out) const {
-  out.Varint(kSecondLayout);
+  out.Varint(kThirdLayout);
   out.Varint(entries_.size());
   for (const Entry& entry : entries_) {
     out.String(entry.name);
     EncodeOutcomes(entry, out);
+    out.Varint(entry.full ? 1 : 0);
     out.Varint(entry.endpoints.size());
     for (const Endpoint& endpoint : entry.endpoints) {
       out.Fixed(endpoint.id);
@@ -122,19 +130,22 @@ void EntryLatencies::Encode(WireWriter& out) const {
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
   const uint64_t first = in.Varint();
-  const bool second_layout = first == kSecondLayout;
+  const bool has_endpoints = first == kSecondLayout || first == kThirdLayout;
   const auto outcomes = [&] {
-    return Outcomes{Histogram::Decode(in), in.Signed(), second_layout ? in.Varint() : 0};
+    return Outcomes{Histogram::Decode(in), in.Signed(), has_endpoints ? in.Varint() : 0};
   };
   EntryLatencies decoded;
-  for (uint64_t left = second_layout ? in.Count() : first; left > 0; --left) {
+  for (uint64_t left = has_endpoints ? in.Count() : first; left > 0; --left) {
     Entry& entry = decoded.At(in.String());
     static_cast<Outcomes&>(entry) = outcomes();
-    for (size_t more = second_layout ? in.Count() : 0; more > 0; --more) {
+    if (first == kThirdLayout) entry.full = in.Varint() != 0;
+    for (size_t more = has_endpoints ? in.Count() : 0; more > 0; --more) {
       Endpoint* endpoint = Find(entry, {in.Fixed<uint64_t>(), in.String()});
       Outcomes read = outcomes();
       if (endpoint != nullptr) static_cast<Outcomes&>(*endpoint) = std::move(read);
     }
+    if (first == kSecondLayout && entry.endpoints.size() >= kMostEndpointsOfOld)
+      entry.full = entry.WithEndpoints() < entry.histogram.Count();
   }
   return decoded;
 }

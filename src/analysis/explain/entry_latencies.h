@@ -36,10 +36,11 @@ class EntryLatencies {
   };
   struct Entry : Outcomes {
     Entry& operator+=(const Entry& other);
+    uint64_t WithEndpoints() const;  // How many of its requests are in one of `endpoints`.
 
     std::string name;
     std::vector<Endpoint> endpoints;  // By id. Some of its requests may be in none.
-    bool full = false;                // It has had kMostEndpoints, so their counts may be short.
+    bool full = false;                // It has met their limit, so their counts may be short.
   };
   // An empty one wants none.
   using Wanted = std::function<bool(std::string_view entry, const Endpoint&)>;
@@ -48,6 +49,7 @@ class EntryLatencies {
   // the order of its parts.
   static constexpr size_t kMostNames = 256;
   static constexpr size_t kMostEndpoints = 4096;  // Of each entry. A collector names half as many.
+  static constexpr size_t kMostEndpointsOfOld = 64;  // In what 0.2.0 stored.
 
   void Add(std::string_view entry, Nanos latency, const Route& route = {}, bool failed = false);
   void Add(const Request& request) {

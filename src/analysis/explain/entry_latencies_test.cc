@@ -32,6 +32,43 @@ TEST(Histogram, PercentilesAreWithinABucketOfTheTrueOnes) {
   EXPECT_EQ(Histogram().Percentile(99), 0);
 }
 
+TEST(EntryLatencies, ThatMetAnEarlierLimitOfEndpointsMayLackSome) {
+  const auto stored = [](uint64_t endpoints, int others) {
+    Outcomes one, all;
+    one.Add(kMillisecond, false);
+    for (uint64_t i = 0; i < endpoints + others; ++i) all += one;
+    WireWriter out;
+    const auto write = [&](const Outcomes& outcomes) {
+      outcomes.histogram.Encode(out);
+      out.Signed(outcomes.slowest);
+      out.Varint(0);
+    };
+    out.Varint(127);
+    out.Varint(1);
+    out.String("web");
+    write(all);
+    out.Varint(endpoints);
+    for (uint64_t id = 1; id <= endpoints; ++id) {
+      out.Fixed(id);
+      out.String("");
+      write(one);
+    }
+    return out.Take();
+  };
+  const auto decoded = [](const std::string& bytes) {
+    WireReader in(bytes);
+    return EntryLatencies::Decode(in);
+  };
+  const Traffic some{"web", "GET /"};
+  EXPECT_TRUE(decoded(stored(64, 1)).MayLack(some));
+  EXPECT_TRUE(decoded(Encoded(decoded(stored(64, 1)))).MayLack(some));
+  EXPECT_FALSE(decoded(stored(64, 0)).MayLack(some));
+  EXPECT_FALSE(decoded(stored(63, 1)).MayLack(some));
+  EntryLatencies today;
+  for (uint64_t id = 0; id <= 64; ++id) today.Add("web", kMillisecond, {id});
+  EXPECT_FALSE(decoded(Encoded(today)).MayLack(some));
+}
+
 TEST(EntryLatencies, PastTheLimitOfNamesTheSumIsTheSameInAnyOrder) {
   EntryLatencies forward;
   EntryLatencies parts[3];

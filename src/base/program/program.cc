@@ -25,6 +25,10 @@ Command::Command(int rank, const char* name, const char* description, Declare de
   Registry().emplace(rank, Registration{name, description, declare});
 }
 
+void FlushOutput() {
+  if (std::fflush(stdout) != 0) throw Error("cannot write the answer to standard output");
+}
+
 int RunProgram(const char* name, const char* description, int argc, char** argv) {
   CLI::App app(description, name);
   app.set_version_flag("--version", fmt::format("{} {}", name, STITCH_VERSION));
@@ -37,7 +41,9 @@ int RunProgram(const char* name, const char* description, int argc, char** argv)
   }
   try {
     app.parse(argc, argv);
-    return runs.at(app.get_subcommands().front())();
+    const int code = runs.at(app.get_subcommands().front())();
+    FlushOutput();
+    return code;
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() != 0 && app.get_subcommands().empty()) {
       fmt::print(stderr, "{}",

@@ -19,6 +19,9 @@ class Command {
   Command(int rank, const char* name, const char* description, Declare declare);
 };
 
+// Throws Error if standard output could not be written.
+void FlushOutput();
+
 int RunProgram(const char* name, const char* description, int argc, char** argv);
 
 }  // namespace stitch

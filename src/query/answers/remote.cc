@@ -8,6 +8,7 @@
 
 #include "base/system/system.h"
 #include "query/answers/query.pb.h"
+#include "query/answers/results.h"
 
 namespace stitch {
 namespace {
@@ -20,9 +21,11 @@ constexpr Nanos kAskTimeout = 30 * kSecond;
 // Long enough for the cluster to get over a node's death.
 constexpr Nanos kPatience = 15 * kSecond;
 
-Message Refusal(pb::AskReply::Status status, const std::string& error) {
+Message Refusal(pb::AskReply::Status status, const std::string& error, WindowRange unknown = {}) {
   pb::AskReply reply;
   reply.set_status(status);
+  reply.set_unknown_begin(unknown.begin);
+  reply.set_unknown_end(unknown.end);
   reply.set_error(error);
   return {reply.SerializeAsString()};
 }
@@ -48,6 +51,8 @@ Message Reply(Answerer& answerer, const std::string& head) try {
   return Refusal(pb::AskReply::USAGE, error.what());
 } catch (const NotFound& error) {
   return Refusal(pb::AskReply::NOT_FOUND, error.what());
+} catch (const ResultsUnknown& error) {
+  return Refusal(pb::AskReply::UNAVAILABLE, error.what(), error.windows);
 } catch (const std::exception& error) {
   return Refusal(pb::AskReply::UNAVAILABLE, error.what());
 }
@@ -75,7 +80,9 @@ class ClusterAnswerer : public Answerer {
         current_ = (current_ + 1) % addresses_.size();
       }
       if (!round.reached || SteadyClock() > deadline) {
-        throw Error("no stitcher answered{}", round.troubles);
+        const std::string text = "no stitcher answered" + round.troubles;
+        if (round.unknown) throw ResultsUnknown(*round.unknown, text);
+        throw Error("{}", text);
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(200));
     }
@@ -85,6 +92,7 @@ class ClusterAnswerer : public Answerer {
   struct Round {
     bool reached = false;  // A node is there, so waiting may help.
     std::string troubles;
+    std::optional<WindowRange> unknown;
   };
 
   std::optional<Page> AskOne(const std::string& address, const pb::AskRequest& request,
@@ -108,6 +116,8 @@ class ClusterAnswerer : public Answerer {
       }
       round.reached = true;
       trouble = reply.error();
+      if (reply.unknown_begin() < reply.unknown_end())
+        round.unknown = {reply.unknown_begin(), reply.unknown_end()};
     }
     round.troubles += fmt::format("\n  {}: {}", address, trouble);
     return std::nullopt;

@@ -58,9 +58,11 @@ void NoteLimits(const EntryLatencies& heads, const Traffic& traffic, std::string
                               "missing.",
                               EntryLatencies::kMostNames));
   } else if (heads.MayLack(traffic)) {
-    AddNote(note, fmt::format("Only {} endpoints of an entry tier are told apart, so an endpoint's "
-                              "counts may be too low. A shorter range may have fewer.",
-                              EntryLatencies::kMostEndpoints));
+    AddNote(note,
+            fmt::format("Only {} endpoints of an entry tier are told apart, and {} in results "
+                        "of 0.2.0, so an endpoint's counts may be too low. A shorter range "
+                        "may have fewer.",
+                        EntryLatencies::kMostEndpoints, EntryLatencies::kMostEndpointsOfOld));
   }
 }
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/core/log.h"
+#include "query/answers/results.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
 #include "query/export/spans.h"
@@ -208,17 +209,47 @@ void SayWhyNothingIsFinal(Answerer& answerer) {
   }
 }
 
+// A stitcher that is only down may come back with what the others lack.
+bool AreLostForGood(Answerer& answerer) {
+  const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
+  return status["results_lost"] == true &&
+         std::ranges::all_of(status["nodes"],
+                             [](const auto& node) { return node["live"] == true; });
+}
+
+// Sends what there is of `range` from its beginning, and moves that past what is sent or lost.
+void SendAroundLosses(Answerer& answerer, const Question& question, Exporter& exporter,
+                      Window& begin, Window end, bool awaited) {
+  for (Window until = end; begin < end;) {
+    try {
+      exporter.Send(question, {begin, until}, awaited);
+      begin = std::exchange(until, end);
+    } catch (const ResultsUnknown& unknown) {
+      const WindowRange lost{std::max(unknown.windows.begin, begin),
+                             std::min(unknown.windows.end, until)};
+      if (lost.begin >= lost.end || !AreLostForGood(answerer)) throw;
+      if (lost.begin > begin) {
+        until = lost.begin;
+        continue;
+      }
+      exporter.Miss(fmt::format("the results of {} are lost, and were not sent", RangeText(lost)));
+      begin = lost.end;
+      until = end;
+    }
+  }
+}
+
 void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter, Nanos patience,
                 const Pause& pause) {
   Stretch stretch = StretchOf(answerer, question);
   const bool bounded = question.parameters.contains("range");
   if (!stretch.note.empty()) exporter.Note(stretch.note, bounded);
   if (bounded && stretch.live) {
-    // Its end may have passed, and have no results yet.
+    // Its end may have no results yet.
     const Nanos now = nlohmann::json::parse(answerer.Ask({"status"}).lines)["now_ns"];
     const WindowRange asked =
         ParseRange("range", question.parameters.at("range"), now, StretchOf(answerer, {}).windows);
-    stretch.windows.end = std::max(stretch.windows.end, std::min(asked.end, WindowOf(now)));
+    stretch.windows.end = std::max(stretch.windows.end, asked.end);
   }
   const auto waits = [&] {
     return std::max(stretch.final_before, stretch.windows.begin) < stretch.windows.end;
@@ -249,10 +280,9 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter, co
     try {
       const WindowRange final = StretchOf(answerer, {}).Final();
       oldest = final.begin;
-      // Left to the cluster, which says so if a part has expired while the receiver was away.
-      exporter.Send(question, {next, final.end}, next >= first.Final().end);
       still_seconds = final.end > next ? 0 : still_seconds + 1;
-      next = std::max(next, final.end);
+      // Left to the cluster, which says so if a part has expired while the receiver was away.
+      SendAroundLosses(answerer, question, exporter, next, final.end, next >= first.Final().end);
       if (still_seconds % kRepeatSeconds == kStillSeconds) SayWhyNothingIsFinal(answerer);
     } catch (const NotFound& error) {
       exporter.Miss(error.what());

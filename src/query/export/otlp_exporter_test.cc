@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "query/answers/results.h"
+#include "query/answers/typed_range.h"
+#include "query/answers/words.h"
 #include "trace/event/window.h"
 
 namespace stitch {
@@ -18,7 +21,10 @@ struct Export : ::testing::Test, Answerer {
           fmt::format(R"({{"from_ns":{},"to_ns":{},"final_before_ns":{},"live":true,"note":{}}})",
                       kBegin, newest, final_before, note)};
     }
-    if (question.name == "status") return {fmt::format(R"({{"now_ns":{}}})", kEnd)};
+    if (question.name == "status") {
+      return {fmt::format(R"({{"now_ns":{},"results_lost":true,"nodes":[{{"live":{}}}]}})", kEnd,
+                          all_live)};
+    }
     lists.push_back(question);
     return answer();
   }
@@ -30,6 +36,7 @@ struct Export : ::testing::Test, Answerer {
   Nanos newest = kEnd;
   Nanos final_before = kEnd;
   std::string note = "null";
+  bool all_live = true;
   std::function<Page()> answer = [] { return Page(); };
   std::vector<Question> lists;
   const Pause never = [](Nanos) { return false; };
@@ -66,6 +73,11 @@ TEST_F(Export, IsNotWholeIfTheEndOfItsRangeHasNoResultsYet) {
   EXPECT_FALSE(Run(false, never).whole);
 }
 
+TEST_F(Export, IsNotWholeIfItsRangeHasYetToEnd) {
+  const std::string range = RangeText({WindowOf(kBegin), WindowOf(kEnd + 60 * kSecond)});
+  EXPECT_FALSE(ExportOtlp(*this, {"", {{"range", range}}}, {}, false, kSecond, never).whole);
+}
+
 TEST_F(Export, AFollowerIsNotWholeIfRequestsExpireBeforeItAsks) {
   answer = [] { return Page{.note = "All but the slow ones have expired."}; };
   for (const int rounds : {1, 2}) {
@@ -76,6 +88,27 @@ TEST_F(Export, AFollowerIsNotWholeIfRequestsExpireBeforeItAsks) {
     };
     EXPECT_EQ(Run(true, go_on).whole, rounds == 1) << "only its first range was old at its start";
   }
+}
+
+TEST_F(Export, AFollowerGoesPastResultsThatAreLostButWaitsForAStitcherThatIsDown) {
+  const WindowRange all{WindowOf(kBegin), WindowOf(kEnd)};
+  const WindowRange lost{all.begin + 10, all.begin + 14};
+  std::vector<std::string> sent;
+  answer = [&] {
+    const std::string& text = lists.back().parameters["range"];
+    const WindowRange asked = ParseRange("range", text, kEnd, all);
+    if (asked.begin < lost.end && lost.begin < asked.end) throw ResultsUnknown(lost, "unknown");
+    sent.push_back(text);
+    return Page();
+  };
+  const auto briefly = [pauses = 0](Nanos) mutable { return ++pauses == 3; };
+  all_live = false;
+  EXPECT_TRUE(Run(true, briefly).whole);
+  EXPECT_TRUE(sent.empty());
+  all_live = true;
+  EXPECT_FALSE(Run(true, briefly).whole);
+  EXPECT_EQ(sent,
+            (std::vector{RangeText({all.begin, lost.begin}), RangeText({lost.end, all.end})}));
 }
 
 TEST_F(Export, AFollowerAsksAgainForARangeThatAStitcherLacked) {

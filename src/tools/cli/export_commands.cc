@@ -16,7 +16,6 @@ Command::Run Printing(std::shared_ptr<Source> source, Page (*make)(Answerer&, Qu
     const Page page = make(source->Open(), source->question());
     if (!page.note.empty()) LogLine(page.note);
     fmt::print("{}", page.lines);
-    FlushOutput();
     return 0;
   };
 }

@@ -72,8 +72,4 @@ Question& Source::question() {
   return question_;
 }
 
-void FlushOutput() {
-  if (std::fflush(stdout) != 0) throw Error("cannot write the answer to standard output");
-}
-
 }  // namespace stitch

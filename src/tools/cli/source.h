@@ -43,7 +43,4 @@ class Source {
   std::unique_ptr<Answerer> answerer_;
 };
 
-// Throws Error if standard output could not be written.
-void FlushOutput();
-
 }  // namespace stitch
