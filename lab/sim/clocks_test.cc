@@ -100,6 +100,25 @@ TEST(WrongClocks, OneThatStartsFirstGivesNoTime) {
   });
 }
 
+TEST(WrongClocks, OneThatIsSecondsSlowStaysOutvotedAfterAllHaveStopped) {
+  for (const bool corrected : {false, true}) {
+    Play({.duration = 45 * kSecond}, [&](Rig& rig, Checker& checker) {
+      rig.servers[0].machine.clock_error -= 4 * kSecond;
+      checker.Watch(8 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.Kill();
+      if (corrected) rig.servers[0].machine.clock_error += 4 * kSecond;
+      rig.world.RunFor(10 * kSecond);
+      rig.servers[0].machine.Restart();
+      rig.servers[1].machine.Restart();
+      const Listener& listener = Listen(rig, {"node0", "node1"});
+      EXPECT_LT(WorstError(rig, listener, 15 * kSecond), kSecond / 4);
+      EXPECT_TRUE(listener.clock.offset());
+      rig.servers[2].machine.Restart();
+      checker.Conclude();
+    });
+  }
+}
+
 TEST(WrongClocks, ALoneOneThatIsSoonCorrectedMovesNoCollector) {
   Play({.nodes = 1}, [](Rig& rig, Checker& checker) {
     const Listener& listener = Listen(rig, {"node0"});

@@ -299,6 +299,21 @@ TEST(Overflow, LetsAStitcherStandStillAndKeepItsWorkButNotForLong) {
   });
 }
 
+TEST(Overflow, OfTheOthersHidesFromNoStitcherThatItIsCutOff) {
+  const NodeOptions node{.partition_bytes = 1, .overflow_bytes = [] { return 256 << 20; }};
+  Play({.duration = 20 * kSecond, .node = node}, [](Rig& rig, Checker& checker) {
+    checker.Watch(8 * kSecond);
+    for (const std::string other : {"node0", "node1", sim::kEtcd}) {
+      rig.world.blocked.insert({{"node2", other}, {other, "node2"}});
+    }
+    rig.world.RunFor(3 * kSecond);
+    EXPECT_FALSE(rig.servers[2].ready());
+    EXPECT_TRUE(rig.servers[0].ready() && rig.servers[1].ready());
+    rig.world.blocked.clear();
+    checker.Conclude();
+  });
+}
+
 TEST(Repairing, IsTrueFromTheMomentThatADiskIsGone) {
   for (const int nodes : {3, 8}) {
     for (const bool etcd_away : {false, true}) {

@@ -18,7 +18,11 @@ constexpr size_t kMostWitnesses = 16;
 // keeps batches waiting, while one that is too late lets the future be sealed.
 Nanos Likeliest(const std::vector<Nanos>& sorted, Nanos sealed) {
   const auto first = std::ranges::lower_bound(sorted, sealed - kBehindTheSeal);
-  return first == sorted.end() ? sorted.back() : first[(sorted.end() - first - 1) / 2];
+  if (first == sorted.end()) return sorted.back();
+  const Nanos median = first[(sorted.end() - first - 1) / 2];
+  // The cluster did not go by a clock that is behind the seal, so one near it is the better guess.
+  const auto unsealed = std::ranges::lower_bound(sorted, std::max(median, sealed));
+  return unsealed != sorted.end() && *unsealed - median <= kClockDispute ? *unsealed : median;
 }
 
 // Keeps a time from drifting away from the clock that it agrees with.

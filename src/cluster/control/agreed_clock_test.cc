@@ -69,6 +69,25 @@ TEST_F(Agreement, OfTwoClocksIsTheSlowerThatTheSealAllows) {
   EXPECT_FALSE(clock_.confirmed());
 }
 
+TEST_F(Agreement, OfTwoThatAreNearIsTheOneThatIsNotBehindTheSeal) {
+  EXPECT_EQ(Hear(3, {kRight - 4 * kSecond, kRight}), kRight);
+  clock_ = {};
+  sealed_ = kRight + kSecond;
+  EXPECT_EQ(Hear(3, {kRight + kHour, kRight}), kRight);
+}
+
+TEST_F(Agreement, OfTwoIsRightIfOneFellBehindDuringAStop) {
+  sealed_ = kRight - kHour;
+  KnownBug("it starts from the slower clock, while collectors have the earlier time",
+           [&] { EXPECT_EQ(Hear(3, {kRight - 4 * kSecond, kRight}), kRight); });
+}
+
+TEST_F(Agreement, RisesNoFasterThanCollectorsFollowTogether) {
+  EXPECT_EQ(Hear(1, {kRight}), kRight);
+  KnownBug("it follows a step at once, and each collector at its own moment",
+           [&] { EXPECT_LT(Hear(1, {kRight + 2 * kSecond}), kRight + kSecond / 2); });
+}
+
 TEST_F(Agreement, OwesNothingToTheFirstMember) {
   EXPECT_EQ(Hear(1, {kRight + kHour}), kRight + kHour);
   EXPECT_EQ(Hear(2, {kRight + kHour}), std::nullopt);

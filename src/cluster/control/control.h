@@ -55,6 +55,8 @@ class Control {
   void Vouch(int64_t doubt) { vouched_for_ = doubt; }
   // A peer has seen this revision, so the store can never answer with a lower one.
   void NoteRevision(int64_t revision);
+  // It reaches the disk with the next revision.
+  void NoteClockLag(Nanos lag) { seen_.set_clock_lag(lag); }
   // The store may go away when only some nodes have read a change. They pass it on with these.
   pb::RecallReply Recall(uint64_t after_version) const;
   void Learn(const pb::RecallReply& recalled);

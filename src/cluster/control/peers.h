@@ -41,6 +41,8 @@ class Peers {
   // False too for a member that calls this one but cannot be called. A member that this one only
   // probes is heard until a probe fails.
   bool Hears(NodeId node) const;
+  // The same, with no allowance for a member whose heap has overflowed.
+  bool HasJustHeard(NodeId node) const;
   // Marked live, and heard. The mark alone may be stale: it takes a planner and the meta store.
   bool IsUp(NodeId node) const;
   // Whether neither this node nor any watcher that it hears has heard the member for long.
@@ -95,6 +97,8 @@ class Peers {
   void SetClose(const pb::Member& member, bool close);
   bool IsDue(const pb::Member& member, bool slow_round) const;
   void MeasureEffort();
+  // The wall clock, as it counts towards the cluster's time.
+  Nanos OwnClock() const;
   void CompareClocks();
   pb::Beat OwnBeat(bool with_reports);
   void Answer(pb::Beat beat, const Network::Respond& respond);

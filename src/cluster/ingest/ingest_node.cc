@@ -168,7 +168,7 @@ void IngestNode::AskWatchers(std::vector<NodeId> watchers, OnStatus done) {
 }
 
 bool IngestNode::MissesMost() const {
-  const auto heard = [&](const pb::Member& member) { return peers_.Hears(member.id()); };
+  const auto heard = [&](const pb::Member& member) { return peers_.HasJustHeard(member.id()); };
   return IsOutnumbered(std::ranges::count_if(state().members(), heard), state().members_size());
 }
 
