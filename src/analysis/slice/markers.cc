@@ -70,8 +70,8 @@ void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
                        : ReadAnswer(host, thread, object, event);
 }
 
-void ExitEnd(Host& host, const Thread& thread, Object& object) {
-  ReadEnd(host, thread, object);
+void ExitEnd(Host& host, const Thread& thread, Object& object, const Event& event) {
+  ReadEnd(host, thread, object, event);
   if (!object.info.accepted) ReadServersEnd(host, object.socket);
 }
 
@@ -154,7 +154,8 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
     } else if (Object* object = Touch(host, event.object)) {
       if (event.flags & kEndsReply) [[unlikely]]
         object->socket.reply.delimited = true;
-      event.value > 0 ? ExitRead(host, thread, *object, event) : ExitEnd(host, thread, *object);
+      event.value > 0 ? ExitRead(host, thread, *object, event)
+                      : ExitEnd(host, thread, *object, event);
     }
   } else if constexpr (op == Op::kWrite) {
     if (Object* object = Touch(host, event.object)) ExitWrite(host, thread, *object, event);

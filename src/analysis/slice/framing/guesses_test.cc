@@ -66,6 +66,19 @@ TEST_F(Guesses, SoHasTheFirstOfAConnectionThatIsClosedUnread) {
            [&] { EXPECT_THAT(durations, ElementsAre(300'000)); });
 }
 
+TEST_F(Guesses, OneThatItsClientSendsAgainIsListedOnce) {
+  const uint8_t whole = kFrameBegins | kFrameEnds;
+  trace.At(0).Receive(loop, client).Frame(loop, Framing::kHttp1, whole);
+  trace.Write(loop, client).Frame(loop, Framing::kHttp1, whole);
+  trace.At(1'000).Arrive(client).At(301'000).Call(loop, Op::kClose, client);
+  trace.At(302'000).Receive(loop, other).Frame(loop, Framing::kHttp1, whole);
+  trace.Write(loop, other).Frame(loop, Framing::kHttp1, whole);
+  const Sliced sliced = trace.At(2 * kSeconds).Slice();
+  const auto is_request = [](const Hop& hop) { return !(hop.flags & kHopSetUp); };
+  KnownBug("a request that is closed on unread and sent again is listed twice",
+           [&] { EXPECT_EQ(std::ranges::count_if(sliced.hops, is_request), 2); });
+}
+
 TEST_F(Guesses, AndOneThatIsRefusedBeforeItIsRead) {
   trace.At(0).Arrive(client).At(150'000).Write(loop, client);
   trace.Read(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);

@@ -28,6 +28,9 @@ namespace {
 constexpr Nanos kLongestRequest = kSecond;
 // A part of a request that was lost and sent again comes sooner than this.
 constexpr Nanos kPauseBetweenMessages = 300 * kMillisecond;
+// A server that retires a worker closes its kept connections this soon after it last looked at
+// them.
+constexpr Nanos kLongestRetirement = 200 * kMillisecond;
 
 // The client's first flight has been answered. If its second looks like the end of a handshake,
 // the first was no request.
@@ -123,6 +126,8 @@ void DropUnread(Host& host, Thread& thread, Object& object) {
   hop.request_size = socket.arrivals.back().end - socket.read;
   hop.request = Request::kWhole;
   hop.status = Status::kFailed;
+  // Clients expect that of a kept connection, and send the request again.
+  if (host.now - hop.start < kLongestRetirement) hop.flags |= kHopSetUp;
   hop.last_read = host.now;
   host.jobs.Find(hop.job)->events += std::exchange(socket.events, {});
   socket.arrivals.clear();
@@ -219,9 +224,10 @@ void ReadWasControl(Host& host, Socket& socket) {
   host.jobs.Find(hop->job)->link.ticket = 0;
 }
 
-void ReadEnd(Host& host, const Thread& thread, Object& object) {
+void ReadEnd(Host& host, const Thread& thread, Object& object, const Event& event) {
   // A reset is not announced as an arrival.
   if (object.socket.finished == 0) object.socket.finished = host.now;
+  object.socket.read_to_end |= event.value == 0 || event.value == -ECONNRESET;
   if (OpenHop* hop = host.hops.Find(object.socket.hop)) NoteListening(thread, *hop);
 }
 

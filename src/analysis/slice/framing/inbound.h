@@ -10,8 +10,8 @@ void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event)
 void ReadWasControl(Host& host, Socket& socket);
 // The hop has had no answer but an alert, if that. So it was one too, if it has the size.
 void NoteFarewell(const Socket& socket, OpenHop& hop);
-// A read found the connection closed or broken.
-void ReadEnd(Host& host, const Thread& thread, Object& object);
+// A read found the connection closed or broken, or was interrupted.
+void ReadEnd(Host& host, const Thread& thread, Object& object, const Event& event);
 
 // A reply is noted on entry, since the client may send again before the write returns.
 void EnterReply(Host& host, Thread& thread, Object& object);

@@ -161,6 +161,14 @@ bool IsRefusal(const Event& frame) {
   return (frame.flags & kFrameReset) && (frame.flags & kFrameGoodbye);
 }
 
+// The client wants no more of the exchange.
+void Cancel(Host& host, Thread& thread, Socket& socket, Exchange& exchange) {
+  OpenHop* hop = host.hops.Find(exchange.hop);
+  if (hop != nullptr) BreaksOffReply(host, thread, socket, *hop, false);
+  RemoveExchange(socket, exchange);
+  if (hop != nullptr) HangUp(host, *hop);
+}
+
 bool IsBeingWritten(Host& host, const Object& object) {
   const Thread* writer = host.threads.Find(object.socket.writer);
   return writer != nullptr && writer->op == Op::kWrite && writer->object == object.id;
@@ -176,12 +184,8 @@ void ReadRequestFrame(Host& host, Thread& thread, Object& object, const Event& f
   OpenHop* hop = begins                ? &BeginRequest(host, thread, object, frame)
                  : exchange != nullptr ? host.hops.Find(exchange->hop)
                                        : nullptr;
-  if ((frame.flags & kFrameReset) && exchange != nullptr) {
-    if (hop != nullptr) BreaksOffReply(host, thread, socket, *hop, false);
-    RemoveExchange(socket, *exchange);
-    if (hop != nullptr) HangUp(host, *hop);
-    return;
-  }
+  if ((frame.flags & kFrameReset) && exchange != nullptr)
+    return Cancel(host, thread, socket, *exchange);
   // It is the rest of a request that has had its reply.
   if (exchange == nullptr && !begins && !ByMessage(socket)) return ReadWasControl(host, socket);
   if (hop == nullptr) return;
@@ -195,6 +199,11 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   socket.aside = false;
   Exchange* exchange = ExchangeOfReply(socket, frame);
   if (exchange == nullptr) return;
+  const Status status =
+      frame.flags & kFrameReset ? Status::kFailed : FrameDetail::Unpack(frame.syscall).status;
+  // Some servers end each open stream with an error once its client has left.
+  if (socket.read_to_end && frame.value != 0 && status == Status::kFailed && !IsRefusal(frame))
+    return Cancel(host, thread, socket, *exchange);
   OpenHop* hop = host.hops.Find(exchange->hop);
   const Nanos time = DepartureOf(host, thread, frame);
   // It answers a request that is older than the frames.
@@ -208,9 +217,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     hop->request = Request::kNone;
     return CloseHop(host, *hop);
   }
-  const Status status = FrameDetail::Unpack(frame.syscall).status;
   if (status != Status::kUnknown) hop->status = status;
-  if (frame.flags & kFrameReset) hop->status = Status::kFailed;
   if (hop->request == Request::kExpected) hop->request = Request::kWhole;  // It was passed on.
   hop->streaming = !ends;
   if ((frame.flags & kFrameBegins) && !ends) {

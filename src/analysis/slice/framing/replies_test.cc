@@ -97,6 +97,14 @@ TEST_F(FramedTurns, ARequestThatIsClosedOnUnreadHasFailed) {
   ASSERT_EQ(sliced.hops.size(), 6);
   EXPECT_EQ(sliced.hops[1].status, Status::kFailed);
   EXPECT_EQ(sliced.hops[1].end - sliced.hops[1].start, 300'000 * kUnit);
+  EXPECT_EQ(sliced.hops[1].flags, kHopNoReply);
+}
+
+TEST_F(FramedTurns, ButIsNoRequestByItselfIfItsServerWasJustClosingAKeptConnection) {
+  Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kWhole);
+  trace.At(1'000).Arrive(client).At(51'000).Call(loop, Op::kClose, client);
+  const Sliced sliced = trace.At(kSeconds).Slice();
+  EXPECT_EQ(sliced.hops.at(1).flags, kHopNoReply | kHopSetUp);
 }
 
 TEST_F(FramedTurns, AnExchangeThatTheFramerMissedIsNotWhole) {

@@ -111,6 +111,7 @@ struct Socket {
   Nanos held = 0;  // When it was last known to be open and unanswered, though it was `passed`.
   // When its client of HTTP/2 last said one. After a GOAWAY that may still wait for its streams.
   Nanos goodbye = 0;
+  bool read_to_end = false;  // A read has told that the peer is `finished`.
 };
 
 }  // namespace stitch::slice

@@ -230,6 +230,29 @@ TEST_F(InMidReply, AClientThatWaitsOnAfterItsGoodbyeSeesHangsAndFailures) {
   for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.status, Status::kFailed);
 }
 
+TEST_F(InMidReply, AFailureThatItsServerWritesForAClientThatHasLeftIsNone) {
+  BeginStream(1, {kHttp2});
+  trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 3);
+  trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 5);
+  trace.At(300'000).Read(thread, client, 0).Write(thread, client);
+  trace.Frame(thread, kHttp2, kFrameEnds, 0, 1, Status::kFailed);
+  trace.Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 3, Status::kFailed);
+  trace.Frame(thread, kHttp2, kFrameReset, 0, 5);
+  const Sliced sliced = SliceAt(2 * kSeconds);
+  ASSERT_EQ(sliced.hops.size(), 3);
+  for (const Hop& hop : sliced.hops) {
+    EXPECT_NE(hop.status, Status::kFailed);
+    EXPECT_EQ(hop.flags, hop.stream == 1 ? 0 : kHopNoReply);
+  }
+}
+
+TEST_F(InMidReply, AReadThatASignalInterruptsIsNoSignOfThat) {
+  BeginStream(1, {kHttp2});
+  trace.Block(thread, Op::kRead, client).At(100).Unblock(thread, -EINTR).Write(thread, client);
+  trace.Frame(thread, kHttp2, kFrameEnds, 0, 1, Status::kFailed);
+  EXPECT_EQ(SliceAt(kSeconds).hops.at(0).status, Status::kFailed);
+}
+
 TEST_F(InMidReply, AStreamThatItsServerTurnsAwayIsNoRequest) {
   trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 1);
   trace.At(100).Write(thread, client).Frame(thread, kHttp2, kFrameReset | kFrameGoodbye, 0, 1);
