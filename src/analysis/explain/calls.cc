@@ -63,6 +63,16 @@ struct CallSite {
     }
     return calls;
   }
+  // The part of its requests that are in bands where they make so many calls.
+  double PartThatMakes(double calls, const Period& period) const {
+    double requests = 0;
+    for (const auto& [index, band] : period.profile.Of(endpoint).bands) {
+      const auto route = band.routes.find(callee);
+      if (route != band.routes.end() && route->second.hops >= calls * band.requests)
+        requests += band.requests;
+    }
+    return requests / RequestsIn(period);
+  }
   double RequestsIn(const Period& period) const {
     return period.profile.Of(endpoint).latencies.Count();
   }
@@ -87,8 +97,13 @@ std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range
   const double mean = site.CallsIn(range) / site.RequestsIn(range);
   // Where only some requests make more calls, the slow ones tell how many.
   const auto slow = typical.calls.find(site.callee);
-  const double calls =
-      slow != typical.calls.end() && slow->second > kMoreCalls * mean ? slow->second : mean;
+  const bool of_some = slow != typical.calls.end() && slow->second > kMoreCalls * mean;
+  const double calls = of_some ? slow->second : mean;
+  // If about as many always did, their number moves the mean by chance.
+  if (of_some && kMoreOfARareCall * site.PartThatMakes(calls / kMoreCalls, baseline) >
+                     site.PartThatMakes(calls / kMoreCalls, range)) {
+    return std::nullopt;
+  }
   if (usual > 0 && mean >= kMoreCallsOverall * usual && calls >= kMoreCalls * std::max(usual, 1.0))
     return Cause::Calls{usual, calls};
   // Waits for untraced peers are counted only on the critical path, which a slow one joins.

@@ -583,6 +583,22 @@ TEST(Why, CountsCallsWhenTheirNumberIsTheCause) {
   }
 }
 
+TEST(Why, CountsNoCallsThatSomeRequestsAlwaysMade) {
+  const auto missing = [](int one_in, Nanos cpu) {
+    return [=](Nanos now, Request& request) {
+      for (int call = 1; now % one_in == 0 && call < 25; ++call) {
+        request.nodes.push_back(request.nodes[2]);
+        Workload::Spend(request, request.nodes.size() - 1, {cpu, Kind::kCpu, 0});
+      }
+    };
+  };
+  const Workload usual{.workers = 64, .rate = 300, .trouble = missing(29, kMillisecond)};
+  const Why slower(usual, {.workers = 64, .rate = 300, .trouble = missing(13, 8 * kMillisecond)});
+  EXPECT_FALSE(slower.Ask().more_calls);
+  const Why commoner(usual, {.workers = 64, .rate = 300, .trouble = missing(3, 8 * kMillisecond)});
+  EXPECT_TRUE(commoner.Ask().more_calls);
+}
+
 TEST(Why, CountsCallsThatALongerOneUsedToHide) {
   const auto searches = [](int calls) {
     return [=](Nanos, Request& request) {

@@ -7,6 +7,7 @@
 
 #include "analysis/explain/frames.h"
 #include "query/answers/answers.h"
+#include "query/answers/cut_off.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
@@ -253,19 +254,22 @@ bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
          !(growing && end == extent.windows.end);
 }
 
-// With `known_from`, what is earlier is not searched.
-Page AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
-                std::optional<Window> known_from) {
+struct Answer {
+  Page page;
+  bool hangs = false;
+  bool rises_to_the_end = false;
+};
+
+// With `known_from`, what is earlier is not searched. With `until`, the results end there.
+Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
+                  std::optional<Window> known_from, std::optional<Window> until) {
   const std::optional<std::string> entry = parameters.Text("entry");
   const std::optional<std::string> endpoint = parameters.Text("endpoint");
   Asked asked{{entry, endpoint}, parameters.Percentile()};
   const Window final_before = extent.final_before;
   std::string note;
-  if (const auto at = parameters.Text("at")) {
-    const Window end = EndAt(*at, parameters, extent);
-    asked.of_the_past = end < extent.windows.end;
-    if (asked.of_the_past) GoBackTo(end, extent);
-  }
+  asked.of_the_past = until && *until < extent.windows.end;
+  if (asked.of_the_past) GoBackTo(*until, extent);
   if (const auto range = parameters.Range("range", extent.windows))
     asked.range = Kept(*range, extent, note);
   if (const auto baseline = parameters.Range("baseline", extent.windows)) {
@@ -339,7 +343,21 @@ Page AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
         .Optional("note", note);
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
-  return page;
+  return {std::move(page), StateOf(finding) == "hang",
+          finding.rose() && finding.about.range.end + kOpenWindows > extent.windows.end};
+}
+
+// Requests that hung when the results ended are told as they were just before.
+Page AnswerFrom(Results& results, const Parameters& parameters, const Extent& extent,
+                std::optional<Window> known_from) {
+  if (const auto at = parameters.Text("at"))
+    return AnswerFrom(results, parameters, extent, known_from, EndAt(*at, parameters, extent)).page;
+  const Answer whole = AnswerFrom(results, parameters, extent, known_from, std::nullopt);
+  const auto cut = whole.rises_to_the_end ? CutOffAt(results, extent) : std::nullopt;
+  if (!cut || *cut <= parameters.Range("range", extent.windows).value_or(extent.windows).begin)
+    return whole.page;
+  const Answer before = AnswerFrom(results, parameters, extent, known_from, cut);
+  return before.hangs ? before.page : whole.page;
 }
 
 // Where the time begins that the question itself is about.

@@ -200,11 +200,12 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
   if (steps_ <= 0 || to - from < kLongWait || !IsLoop(thread)) return false;
   const Timeline& timeline = thread.sched.timeline;
   const bool migrates = IsMigrating(thread);
-  // A connection's next request may wait unread for what is left of its last. A first one waits to
-  // be accepted, and the loop's wake may be for any other.
+  // A connection's next request may wait unread for what is left of its last, if the loop served
+  // that. A first one waits to be accepted, and the loop's wake may be for any other.
   if (!migrates && from < work_->read) {
     const Object* connection = host_.objects.Find(work_->socket);
-    if (connection == nullptr || connection->path.first_read >= from) return false;
+    if (!thread.link.replies || connection == nullptr || connection->path.first_read >= from)
+      return false;
   }
   Nanos woken = 0;
   int spans = 0;

@@ -60,6 +60,22 @@ TEST(FollowTest, ARequestBehindABlockedLoopLeadsToTheAnswerThatFreedIt) {
   EXPECT_EQ(hop->leads[wait.lead].link.connection, WriterKey(store, true));
 }
 
+TEST(FollowTest, ALoopThatOnlyReadsForAPoolLeadsToNoOthersInput) {
+  Trace trace;
+  const Id loop = trace.Thread("reactor"), worker = trace.Thread("worker");
+  const Id client = trace.Inbound(), other = trace.Inbound();
+  trace.At(10).Poll(loop).Receive(loop, client).Receive(loop, other).Block(loop, Op::kPoll);
+  trace.At(100).Write(worker, client).Write(worker, other).At(5'000).Arrive(client);
+  trace.At(50'000).Arrive(other).Unblock(loop).Read(loop, other);
+  trace.At(50'010).Read(loop, client).Block(loop, Op::kPoll).At(50'020).Write(worker, client);
+  const Sliced sliced = trace.Slice();
+  const auto hop =
+      std::ranges::find(sliced.hops, 100, [](const Hop& one) { return one.link.position; });
+  ASSERT_NE(hop, sliced.hops.end());
+  EXPECT_GT(hop->end - hop->start, 40'000 * kUnit);
+  EXPECT_TRUE(hop->leads.empty());
+}
+
 TEST(FollowTest, ARequestThatAnIdleLoopLeavesUnreadLeadsToTheInputThatWokeIt) {
   Trace trace;
   const Id loop = trace.Thread("loop");
