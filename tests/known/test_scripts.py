@@ -146,6 +146,7 @@ SCRIPTS = [
     script("graphs/vanish_after_stream", SLOW),
     script("graphs/varying_calls", OPEN, SLOW),
     script("graphs/nginx_connects", SLOW),
+    script("graphs/nginx_holds_redirects", OPEN, SLOW),
     script("graphs/nginx_holds_two_calls", OPEN, SLOW),
     script("graphs/work_after_reply", SLOW),
     script("graphs/wrong_failed", SLOW),

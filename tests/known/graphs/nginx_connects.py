@@ -8,11 +8,12 @@ import subprocess
 from tests.known.graphs.rig import Rig
 from tests.known.script import CONTROL, need, verdict, write
 
-AUTH = globals().get("AUTH", False)
+AUTH, REDIRECT = globals().get("AUTH", False), globals().get("REDIRECT", False)
 REQUESTS = 300 if CONTROL else 1600
-STORE = """require('http')
-    .createServer((q, r) => setTimeout(() => r.end('x'), 20 + 40 * Math.random()))
-    .listen(8002, '127.0.0.1')"""
+STORE = f"""require('http').createServer((q, r) => {{
+  if ({int(REDIRECT)} && q.url == '/') r.setHeader('X-Accel-Redirect', '/check');
+  setTimeout(() => r.end('x'), 20 + 40 * Math.random());
+}}).listen(8002, '127.0.0.1')"""
 LOAD = f"""const http = require('http'), agent = new http.Agent({{keepAlive: true}});
 for (let i = 1; i <= {REQUESTS}; i++) {{
   const traceparent = `00-${{String(i).padStart(32, '0')}}-0000000000000001-01`;
@@ -32,6 +33,7 @@ subprocess.run(["node", write("load.js", LOAD)], check=True)
 found = rig.requests()
 made = [request for request in found if request["hops"][0]["tier"] == "front"]
 need(len(made) == REQUESTS, f"{len(made)} requests were traced")
-wrong = sum([hop["trace_id"] for hop in r["hops"]] != [r["trace_id"]] * (2 + AUTH) for r in made)
+hops = 2 + AUTH + REDIRECT
+wrong = sum([hop["trace_id"] for hop in r["hops"]] != [r["trace_id"]] * hops for r in made)
 invented = len(found) - len(made)
 verdict(wrong + invented <= REQUESTS / 200, f"{wrong} wrong graphs, {invented} invented requests")

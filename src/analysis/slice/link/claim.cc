@@ -9,6 +9,7 @@
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/streaming.h"
+#include "analysis/slice/link/timers.h"
 #include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
@@ -31,20 +32,23 @@ bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
 int RankAsAnswer(Host& host, const Thread& thread, Process& process, Job& job, const OpenHop& hop) {
   const bool own = HopOf(host, job) == &hop;
   const bool ready = !AwaitsClose(host, job);
-  if (own && job.link.alone && ready) return 32;
+  if (own && job.link.alone && ready) return 33;
   if (!own && !MayTake(host, job, hop)) return 0;
   // In a backlog the pace says nothing, so a proxy's call of the right size stays where it is.
   if (own && ready && (thread.link.serving >= kBacklog || job.edge.candidates >= kBacklog) &&
       IsPlainProxy(process) && job.last >= thread.link.idled && !job.calls.empty() &&
       process.link.habits.growth.Fits(Growth(host, job, hop)))
-    return 31;
+    return 32;
   const Rhythm& rhythm = HabitsFor(process, &hop, job.calls.size()).rhythm;
   const bool due = rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
   if (!due && job.hop) return thread.link.inbox == 0 ? 1 : 0;
   if (!due && !own && job.link.ticket <= thread.link.round) return 0;
   const bool fits =
       !job.calls.empty() && HabitsFor(process, &hop, 0).growth.Fits(Growth(host, job, hop));
-  return (due ? 16 : 0) + (fits ? 8 : 0) + (ready ? 4 : 0) + (own ? 2 : 0);
+  // An answer that a wrong guess has left over would otherwise take this reply, and so on.
+  const bool fresh =
+      due && job.last >= thread.link.idled && !MayReplyByTimer(host, thread, process);
+  return (due ? 16 : 0) + (fits ? 8 : 0) + (ready ? 4 : 0) + (own ? 2 : 0) + (fresh ? 1 : 0);
 }
 
 // The input that the reply follows from: the hop's own, unless another suits it better in pace or

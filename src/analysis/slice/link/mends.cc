@@ -68,8 +68,7 @@ Job& LeaveOutSideJob(Host& host, const Thread& worker, Process& process, Job& jo
 
 void TakeBackFromTimer(Host& host, Thread& loop, Process& process, OpenHop& hop) {
   if (loop.link.rang) process.link.timed_reply = host.now;
-  const bool timed = Lately(host, process.link.timed_reply) && host.now >= loop.link.alarm;
-  if (!loop.link.has_timer || loop.link.rang || timed) return;
+  if (!loop.link.has_timer || loop.link.rang || MayReplyByTimer(host, loop, process)) return;
   Job* own = FindInput(host, loop, 0, [&](Job& job) { return HopOf(host, job) == &hop; });
   if (own == nullptr || AwaitsClose(host, *own)) return;
   const Habits& habits = HabitsFor(host, process, *own);

@@ -85,14 +85,38 @@ Job* NextInBacklog(Host& host, const Thread& loop, Process& process, Outline cal
   });
 }
 
+bool HasWholeAnswer(const Host& host, const Job& job) {
+  return !job.calls.empty() && host.calls.Find(job.calls.back())->sequel == Sequel::kNone;
+}
+
+// Whether a loop that holds requests back by a timer, but no replies, has a request's answer left
+// over. That answer has led to a call, which was taken for a held request's first.
+bool HasSleptOnAnAnswer(const Host& host, const Thread& loop, const Process& process) {
+  if (!loop.link.has_timer || Lately(host, process.link.timed_reply)) return false;
+  return FindInput(host, loop, 0, [&](const Job& job) {
+           return job.parent && job.last < loop.link.idled && HasWholeAnswer(host, job);
+         }) != nullptr;
+}
+
+// Whether a timer may just have let a request go on that was held back before its first call.
+bool MayHaveReleased(const Host& host, const Thread& loop, Process& process) {
+  const auto held = [&](const Job& job) {
+    const OpenHop* hop = host.hops.Find(job.hop);
+    return hop != nullptr && job.last < loop.link.idled && hop->read > loop.link.answered &&
+           !OnlyHabitsOf(process, *hop).count.Fits(0);
+  };
+  return TimerIsDue(host, loop) && FindInput(host, loop, 0, held) != nullptr;
+}
+
 // Which of a loop's requests that have made no call may be making this one.
 struct Uncalled {
-  bool due = false;     // One has only just come, or a timer may have let it go on.
-  bool queued = false;  // One waits for its turn in a plain proxy.
+  bool due = false;      // One has only just come, or a timer may have let it go on.
+  bool queued = false;   // One waits for its turn in a plain proxy.
+  bool doubted = false;  // But the proxy seems to be so plain no more.
 };
 
 Uncalled FindUncalled(Host& host, const Thread& loop, Process& process, Outline call) {
-  const bool timer = loop.link.alarm != 0 && host.now >= loop.link.alarm;
+  const bool timer = TimerIsDue(host, loop);
   Uncalled found;
   FindInput(host, loop, 0, [&](Job& job) {
     const OpenHop* hop = host.hops.Find(job.hop);
@@ -104,14 +128,16 @@ Uncalled FindUncalled(Host& host, const Thread& loop, Process& process, Outline 
                     VotesOfSize(host, process.link.habits, job, call) >= 0;
     return found.due && found.queued;
   });
+  found.doubted = found.queued && HasSleptOnAnAnswer(host, loop, process);
   return found;
 }
 
 // Whether a call is rather one of those requests' first than the job's next. No pace is learnt
 // while they queue, and no reply could part two requests' calls once they are in one job.
-bool GivesWay(const Host& host, Process& process, Job& job, Uncalled uncalled) {
+bool GivesWay(const Host& host, const Thread& loop, Process& process, Job& job, Uncalled uncalled) {
   if (job.calls.empty()) return false;
   if (uncalled.due && AwaitsClose(host, job)) return true;
+  if (uncalled.doubted && job.last >= loop.link.idled && HasWholeAnswer(host, job)) return false;
   const OpenHop* hop = HopOf(host, job);
   return uncalled.queued && !HabitsFor(process, hop, 1).rhythm.HasSeenCallAfter(1) &&
          (hop == nullptr || OnlyHabitsOf(process, *hop).count.value <= 1);
@@ -143,7 +169,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
     // The loop's own work competes for a call only right after its own input.
     if (IsErrand(job) || (IsStray(job) && &job != current)) return false;
     ++candidates;
-    if (GivesWay(host, process, job, uncalled)) return false;
+    if (GivesWay(host, thread, process, job, uncalled)) return false;
     const Pace pace = PaceOf(thread, job);
     const Rhythm& rhythm = habits(job).rhythm;
     // An answer that was read with no poll since its call belongs to code that never yielded.
@@ -165,8 +191,10 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
     return false;
   });
   const bool rivalled = best_rank.due;
-  const bool continues = fanning && (best == nullptr || fan_out == Odds::kLikely ||
-                                     (fan_out == Odds::kPossible && !rivalled));
+  const bool continues =
+      fanning &&
+      (best == nullptr || fan_out == Odds::kLikely ||
+       (fan_out == Odds::kPossible && !rivalled && !MayHaveReleased(host, thread, process)));
   const bool like_timer = thread.link.rang || MayBeTimers(host, thread, outgoing);
   if (continues) {
     if (candidates == 0)
@@ -185,7 +213,7 @@ Choice ChooseOnLoop(Host& host, Thread& thread, Process& process, const Outgoing
     // say, and so its steps are kept together.
     Job* before = FindInput(host, thread, 0, [&](Job& job) {
       return IsStray(job) && job.last >= thread.link.idled &&
-             !GivesWay(host, process, job, uncalled);
+             !GivesWay(host, thread, process, job, uncalled);
     });
     if (before != nullptr) before->link.ticket = 0;
     return {.job = before, .edge = Rule::kTimer, .timer = true};

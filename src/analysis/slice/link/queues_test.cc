@@ -1,4 +1,6 @@
 // Proxies that hold requests back, so that a call seldom follows the read of its own request.
+#include <algorithm>
+#include <map>
 #include <random>
 
 #include "analysis/slice/trace_test.h"
@@ -81,6 +83,64 @@ TEST_F(Queues, ACallThatAnAnswerMakesRoomForIsAnotherRequests) {
     if (dials) Send();
   }
   EXPECT_EQ(Right(), kRequests);
+}
+
+// As nginx does with `limit_req`, if first answers have X-Accel-Redirect.
+struct Redirects : Queues {
+  // Any call that is out is answered. That leads to its request's second call, or to the reply.
+  void Answer(bool redirects) {
+    const int call = Pick(), request = owners[call];
+    Sleep().Receive(loop, out[call]).Frame(loop, kHttp, kWhole).Call(loop, Op::kClose, out[call]);
+    if (redirects && made[request].size() == 1) return DialFor(request);
+    Reply(request);
+  }
+  void DialFor(int request) {
+    Dial();
+    owners.push_back(request);
+    made[request].push_back(out.back());
+  }
+  void Release() { DialFor(static_cast<int>(made.size())); }
+  void SendAll() {
+    if (sent < out.size()) trace.At(++now).Poll(loop);
+    while (sent < out.size()) trace.Write(loop, out[sent++]).Frame(loop, kHttp, kWhole);
+  }
+  // With `together`, some timers are due in the turn of an answer. Returns the wrong graphs.
+  int Run(int plain, bool together) {
+    for (int i = 0; i < plain; ++i) Take(), Release(), SendAll(), Answer(false);
+    Take(), Release(), SendAll();
+    for (int i = 1; i < kHeld; ++i) Take();
+    for (int turn = 0; !open.empty(); ++turn) {
+      while (in.size() < kRequests && in.size() < made.size() + kHeld) Take();
+      while (open.size() < kOut && made.size() < in.size()) Sleep(0), Release(), SendAll();
+      Answer(true);
+      if (together && turn % 5 == 0 && made.size() < in.size()) Release();
+      SendAll();
+    }
+    const std::vector<Hop> hops = trace.Slice().hops;
+    return static_cast<int>(std::ranges::count_if(
+        made, [&](const auto& each) { return Callees(hops.at(each.first)) != each.second; }));
+  }
+
+  std::vector<int> owners;
+  std::map<int, std::vector<uint64_t>> made;
+  size_t sent = 0;
+};
+
+TEST_F(Redirects, ATimersCallStraightAfterASecondCallIsNoFanOut) { EXPECT_EQ(Run(0, true), 0); }
+
+TEST_F(Redirects, APlainProxyMayBeginToMakeThem) { EXPECT_LE(Run(30, true), kRequests / 10); }
+
+TEST_F(Queues, AnAnswerThatIsLeftOverTakesNoReplyFromAFreshOne) {
+  Take(), Take(), Take(), Dial(), Send();
+  for (int i = 0; i < 2; ++i) Sleep(0), Dial(), Send();
+  const auto answer = [&](int call) {
+    Sleep().Receive(loop, out[call]).Frame(loop, kHttp, kWhole);
+  };
+  answer(1);
+  answer(2), Reply(2);
+  answer(0), Reply(0);
+  Reply(1);
+  EXPECT_EQ(Callees(trace.Slice().hops.at(2)), std::vector<uint64_t>{out[2]});
 }
 
 TEST_F(Queues, ALongPollIsInNoQueueForARareSecondCall) {

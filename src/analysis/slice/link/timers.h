@@ -64,6 +64,16 @@ inline bool Lately(const Host& host, Nanos time) {
   return time != 0 && host.now - time < kRemembered;
 }
 
+// Whether the loop has a timeout, and that may have run out.
+inline bool TimerIsDue(const Host& host, const Thread& loop) {
+  return loop.link.alarm != 0 && host.now >= loop.link.alarm;
+}
+
+// Whether a timer may have led to the reply that the loop is writing.
+inline bool MayReplyByTimer(const Host& host, const Thread& loop, const Process& process) {
+  return Lately(host, process.link.timed_reply) && host.now >= loop.link.alarm;
+}
+
 inline bool Undivided(const Host& host, const Thread& thread) {
   return !thread.link.timed_out && (!thread.link.loops || host.now < thread.link.undivided_until);
 }
