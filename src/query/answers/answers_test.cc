@@ -1057,6 +1057,14 @@ TEST(Why, LetsNoRiseThatIsOverHideFailures) {
   }
 }
 
+TEST(Why, TellsThatARiseHadEndedBeforeEveryCollectorDid) {
+  FakeResults results;
+  results.Add(kCalm, 0, 20).Add(kLocked, 20, 30).Add(kCalm, 30, 60);
+  results.extent.live = false;
+  results.extent.deserted = true;
+  EXPECT_THAT(results.Why()["verdict"], HasSubstr("it ended at"));
+}
+
 TEST(Why, TakesTheLastRequestsOfAStoppedServerForNoIncident) {
   const auto state = [](Nanos latency) {
     FakeResults results;

@@ -337,7 +337,7 @@ Finding Inquiry::Examine(const Suspicion& suspicion, double percentile) {
                        lookout_.FlowingPartOf(suspicion.traffic, suspicion.baseline),
           .of_mix = of_mix,
           .live = extent_.live && !asked_.range && !asked_.of_the_past,
-          .tells_end = extent_.live || asked_.range,
+          .tells_end = extent_.live || extent_.deserted || asked_.range,
           .note = std::string(suspicion.note)};
 }
 

@@ -63,11 +63,13 @@ TEST(FollowTest, ARequestBehindABlockedLoopLeadsToTheAnswerThatFreedIt) {
 TEST(FollowTest, ALoopThatOnlyReadsForAPoolLeadsToNoOthersInput) {
   Trace trace;
   const Id loop = trace.Thread("reactor"), worker = trace.Thread("worker");
-  const Id client = trace.Inbound(), other = trace.Inbound();
+  const Id client = trace.Inbound(), other = trace.Inbound(),
+           feed = trace.Object(ObjectKind::kFutex);
   trace.At(10).Poll(loop).Receive(loop, client).Receive(loop, other).Block(loop, Op::kPoll);
-  trace.At(100).Write(worker, client).Write(worker, other).At(5'000).Arrive(client);
-  trace.At(50'000).Arrive(other).Unblock(loop).Read(loop, other);
-  trace.At(50'010).Read(loop, client).Block(loop, Op::kPoll).At(50'020).Write(worker, client);
+  trace.At(100).Write(worker, client).Write(worker, other).Await(worker, feed);
+  trace.At(5'000).Arrive(client).At(50'000).Arrive(other).Unblock(loop).Read(loop, other);
+  trace.At(50'010).Read(loop, client).At(50'015).Signal(loop, feed, worker).Block(loop, Op::kPoll);
+  trace.At(50'020).Write(worker, client);
   const Sliced sliced = trace.Slice();
   const auto hop =
       std::ranges::find(sliced.hops, 100, [](const Hop& one) { return one.link.position; });
