@@ -263,6 +263,16 @@ def test_an_unknown_protocol_is_told_to_be_no_tls(record):
         assert [(frame.bits, frame.framing) for frame in end.all] == [(0, "unknown")]
 
 
+def test_the_reply_that_opens_a_tunnel_is_not_told_to_be_missed(record):
+    with record() as recorder, connected() as (client, server):
+        client.sendall(b"CONNECT a:443 HTTP/1.1\r\n\r\n")
+        server.recv(99)
+        server.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+        client.recv(99)
+    _, served = Frames.of_only_connection(recorder.trace)
+    assert [frame.bits for frame in served.all] == [BEGINS | ENDS, BEGINS | ENDS, LOST]
+
+
 def exchange_failures(client, server, requests):
     """Returns the size of a reply."""
     os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])  # Each CPU has its own ring.

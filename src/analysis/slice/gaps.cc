@@ -53,7 +53,10 @@ bool KnowsWritten(const Host& host, const Object& object, const OpenHop& hop) {
 void NoteGap(Host& host, Nanos time) {
   const Interval gap = AddGap(host, time);
   host.hops.ForEach([&](OpenHop& hop) {
-    if (hop.closed || !MayEnd(gap, hop.start)) return;
+    if (hop.closed) return;
+    // No frame will tell where its reply ends now.
+    if (hop.streaming) hop.flags |= kHopTouchesGap;
+    if (!MayEnd(gap, hop.start)) return;
     const bool awaited = hop.serving && hop.hung_up == 0;
     if (awaited) hop.flags |= kHopTouchesGap;
     if (gap.end - gap.begin <= kLongestBridged) return;

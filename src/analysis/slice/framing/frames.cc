@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/framing/handshake.h"
 #include "analysis/slice/framing/inbound.h"
 #include "analysis/slice/framing/messages.h"
 #include "analysis/slice/framing/outbound.h"
@@ -26,14 +27,19 @@ bool Overlaps(const Host& host, const Object& object) {
   return std::ranges::any_of(object.socket.exchanges, open);
 }
 
+// An alert of TLS says that a client of HTTP has left, though its FIN may never be read. A GOAWAY
+// does not.
+void TakeGoodbye(const Host& host, Socket& socket, Framing framing) {
+  if (framing != Framing::kHttp1 && framing != Framing::kHttp2) return;
+  socket.goodbye = host.now;
+  const bool alert = framing == Framing::kHttp1 ||
+                     (socket.records && MayBeTlsAlert(socket.read - socket.read_begin));
+  if (alert && socket.finished == 0) socket.finished = host.now;
+}
+
 void TakeControl(Host& host, Object& object, const Event& frame) {
-  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted) {
-    // A client of HTTP/1 has left, though its FIN may be yet to come.
-    const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
-    if (framing == Framing::kHttp1 && object.socket.finished == 0)
-      object.socket.finished = host.now;
-    if (framing == Framing::kHttp2) object.socket.goodbye = host.now;
-  }
+  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted)
+    TakeGoodbye(host, object.socket, FrameDetail::Unpack(frame.syscall).framing);
   if (object.socket.framer != Framer::kTurns) return;
   if ((frame.flags & kFrameGoodbye) && !std::exchange(object.socket.notices, true))
     object.socket.overlapped = 0;
@@ -110,6 +116,11 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
       StretchLastCall(host, socket, frame.flags & kFrameControl ? socket.written : frame.position);
   }
   if (frame.flags & kFrameControl) return;
+  if (request && socket.goodbye != 0) {
+    // Its client goes on, so that was none. Two bytes of a body have the size of an alert.
+    if (socket.finished == socket.goodbye) socket.finished = 0;
+    socket.goodbye = 0;
+  }
   if (object.info.accepted) {
     request ? ReadRequestFrame(host, thread, object, frame)
             : WriteReplyFrame(host, thread, object, frame);

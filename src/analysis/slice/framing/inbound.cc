@@ -261,6 +261,9 @@ void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
   if (event.value > 0) socket.written = event.position + event.value;
   if ((event.value == -EPIPE || event.value == -ECONNRESET) && socket.finished == 0)
     socket.finished = host.now;
+  // A body that the kernel encrypts passes no probe, so no frame will end it.
+  if (socket.records && (event.syscall == SYS_sendfile || event.syscall == SYS_splice))
+    socket.reply.delimited = false;
   if (socket.framer != Framer::kTurns) return;
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop != nullptr && !hop->closed) {

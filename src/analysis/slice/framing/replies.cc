@@ -86,12 +86,10 @@ void NoteAside(Host& host, Object& object, const Event& frame) {
 void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame) {
   const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
   const bool of_store = detail.framing == Framing::kPostgres || detail.framing == Framing::kRedis;
-  // A body that the kernel encrypts passes no probe, but a stream has a last frame that does.
-  const bool counted = detail.bounded && (exchange.stream != 0 || !(frame.flags & kFrameInTls));
   ReplyOf(socket, exchange) = {.bounded = detail.bounded || of_store,
                                .position = socket.written,
                                .flowed = host.now,
-                               .delimited = counted || detail.chunked || of_store};
+                               .delimited = detail.bounded || detail.chunked || of_store};
 }
 
 bool BreaksOffReply(Host& host, Thread& thread, Socket& socket, OpenHop& hop, bool by_server) {

@@ -107,6 +107,13 @@ TEST_F(FramedTurns, ButIsNoRequestByItselfIfItsServerWasJustClosingAKeptConnecti
   EXPECT_EQ(sliced.hops.at(1).flags, kHopNoReply | kHopSetUp);
 }
 
+TEST_F(FramedTurns, ARecordOfAnAlertsSizeIsNoGoodbyeIfItEndsARequest) {
+  Ask(kHttp, kFrameBegins | kFrameInTls).Receive(loop, client, 24);
+  trace.Frame(loop, kHttp, kFrameControl | kFrameGoodbye | kFrameInTls);
+  trace.Frame(loop, kHttp, kFrameEnds | kFrameInTls).At(1'000).Call(loop, Op::kClose, client);
+  EXPECT_EQ(trace.At(kSeconds).Slice().hops.at(0).status, Status::kFailed);
+}
+
 TEST_F(FramedTurns, AnExchangeThatTheFramerMissedIsNotWhole) {
   Ask(kHttp).Write(loop, client).Frame(loop, kHttp, kFrameLost);
   trace.Frame(loop, Framing::kUnknown, kMissed).At(100).Receive(loop, client);

@@ -109,7 +109,7 @@ struct Socket {
   SinceVersion<8> since8;
   bool mid_request = false;  // Frames have begun its last request, and not ended it.
   Nanos held = 0;  // When it was last known to be open and unanswered, though it was `passed`.
-  // When its client of HTTP/2 last said one. After a GOAWAY that may still wait for its streams.
+  // When its client of HTTP last said one. After a GOAWAY that may still wait for its streams.
   Nanos goodbye = 0;
   bool read_to_end = false;  // A read has told that the peer is `finished`.
 };

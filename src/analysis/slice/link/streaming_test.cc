@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
@@ -217,6 +218,31 @@ TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
   const Sliced sliced = trace.Call(thread, Op::kClose, client).At(kSeconds).Slice();
   ASSERT_EQ(sliced.hops.size(), 2);
   for (const Hop& hop : sliced.hops) EXPECT_NE(hop.status, Status::kFailed);
+}
+
+TEST_F(InMidReply, NorLongAfterAnAlert) {
+  BeginStream(1, kStreamed);
+  trace.Receive(thread, client, 24);
+  trace.Frame(thread, kHttp2, kFrameControl | kFrameGoodbye | kFrameInTls);
+  trace.At(50'000).Call(thread, Op::kClose, client);
+  EXPECT_NE(SliceAt(kSeconds).hops.at(0).status, Status::kFailed);
+}
+
+TEST_F(InMidReply, OneWithALengthBreaksOffInsideTlsUnlessItsBodyPassesNoProbe) {
+  Begin(client, kWithLength, kFrameInTls), trace.At(10), Begin(other, kWithLength, kFrameInTls);
+  trace.Add({0, thread, other, 100, 900, Type::kExit, Op::kWrite, 0, SYS_sendfile});
+  trace.At(300'000).Call(thread, Op::kClose, client).Call(thread, Op::kClose, other);
+  const Sliced sliced = SliceAt(kSeconds);
+  EXPECT_EQ(sliced.hops.at(0).status, Status::kFailed);
+  EXPECT_EQ(sliced.hops[0].end - sliced.hops[0].start, 300'000 * kUnit);
+  EXPECT_NE(sliced.hops.at(1).status, Status::kFailed);
+}
+
+TEST_F(InMidReply, OneThatPausesOverAGapIsNotWhole) {
+  Begin(client, kWithLength);
+  trace.At(200'000).Poll(thread).At(210'000).Add({.type = Type::kGap});
+  SleepUntil(kSeconds), End(client);
+  EXPECT_TRUE(SliceAt(2 * kSeconds).hops.at(0).flags & kHopTouchesGap);
 }
 
 TEST_F(InMidReply, AClientThatWaitsOnAfterItsGoodbyeSeesHangsAndFailures) {

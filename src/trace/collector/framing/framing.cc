@@ -147,6 +147,8 @@ class Framers : public Extension {
     }
     const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
     Layer& layer = connection->layers[plaintext ? 1 : 0];
+    const bool had_http =
+        layer.framing() == Framing::kHttp1;  // A reply that opens a tunnel ends it.
     auto taken = connection->ignored ? std::nullopt : rings_->Take(event);
     if (taken) {
       if (plaintext) taken->transfer.position = layer.next_position(taken->transfer.side);
@@ -166,7 +168,7 @@ class Framers : public Extension {
       const bool missed =
           taken ? IsMissed(layer, taken->transfer) : layer.framing() != Framing::kUnknown;
       missed_ += missed;
-      if (missed || (taken && layer.IsStrayReply(taken->transfer)))
+      if (missed || (taken && !had_http && layer.IsStrayReply(taken->transfer)))
         AddEdge(event, {event.position, 0, kFrameLost | kFrameReset}, *connection);
     }
     GiveOrders(event.object, *connection);

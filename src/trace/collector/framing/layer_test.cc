@@ -596,6 +596,21 @@ TEST(Redis, KnowsCommandsThatArePlainLines) {
   EXPECT_EQ(Server().Reads("INCR a\r\nINCR b\r\n"), "BE BE");
 }
 
+TEST(Redis, AnEmptyLineIsNoCommand) {
+  Server server;
+  const std::string set = Command({"SET", "a", "1"});
+  EXPECT_EQ(server.Reads(set + "\r\n" + set + "\n"), "BE BE");
+  EXPECT_EQ(server.Reads("\r\n"), "control");
+  EXPECT_EQ(server.Writes("+OK\r\n+OK\r\n"), "BE BE");
+}
+
+TEST(Redis, CommandsJustBeforeASubscriptionHaveTheirReplies) {
+  Server server;
+  server.Reads(Command({"SET", "a", "1"}) + Command({"SUBSCRIBE", "a"}));
+  KnownBug("commands that are sent with a subscription are not listed",
+           [&] { EXPECT_TRUE(server.Writes("+OK\r\n").starts_with("BE")); });
+}
+
 TEST(Redis, ASubscriptionAnswersNothingWhileItLasts) {
   Server server;
   EXPECT_EQ(server.Reads(Command({"subscribe", "a"})), "push");

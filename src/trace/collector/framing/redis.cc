@@ -124,7 +124,13 @@ class Redis : public OrderedFramer {
       word.Fill(cursor, before + value.string_left - 2);
       value.string_left -= word.size() - before;
     }
-    if (value.open == 0 && !request_.lines.inside()) BeginWords(cursor);
+    if (value.open == 0 && !request_.lines.inside()) {
+      // The server passes over empty lines.
+      const std::string_view text = cursor.Visible();
+      if (cursor.Advance(std::min(text.find_first_not_of("\r\n"), text.size())) != 0)
+        return report.control = true;
+      BeginWords(cursor);
+    }
     if (!Read(request_, cursor, true)) return false;
     const bool whole = value.open == 0 && !request_.lines.inside();
     if (!whole && !cursor.done()) return true;
