@@ -62,3 +62,14 @@ Only the first row's recording was opened. Four rounds at 63 to 72% suggest that
 The first two rows and the third have one root: a wait that stands for a *series* of other requests' waits is explained by one of them.
 
 Calm traffic at 119d46c was nine runs of 800 s: 486 of 711 answers had no rise, and the other 225 had one that the clients had seen too.
+
+## An outside round, for 0.3.0
+
+An outside check built 16 incidents on nine hosts of nginx, gunicorn, php-fpm, Node.js, Go, PostgreSQL, MariaDB and Redis, without reading the rules. Each had its truth written first, and was graded once, by a bare `why` on its recordings.
+Nine were right, six had only the right place, and one was wrong. Five calm runs had no rise.
+
+| Missed | It said | Since then |
+|---|---|---|
+| A backup's lock, still held (**wrong**), and a stopped server | The proxy waiting, "with no known cause" | [Mended](bug-recording-ends-in-a-hang.md): both recordings now name it |
+| Redis, PostgreSQL or php-fpm is down, or an untraced bank answers 503 | "The errors begin in" their caller | Open. A call that is refused leaves no hop, and an untraced peer has none |
+| Packets to a service are dropped | 43% its caller "sleeping in poll", and then the service's address | Open |
