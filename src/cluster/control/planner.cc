@@ -181,7 +181,10 @@ bool Planner::AcceptProposals(pb::ControlState& state) const {
       changed = true;
     }
     if (report.ending() != pb::NOT_ENDED && tenure.ending() == pb::NOT_ENDED) {
-      tenure.set_ending(report.ending());
+      // A successor may have come since the owner gave it up.
+      const bool replaced =
+          report.ending() == pb::SILENT && tenure.gone_by() > report.acknowledged().progress();
+      tenure.set_ending(replaced ? pb::REPLACED : report.ending());
       *tenure.mutable_end() = report.acknowledged();
       // A collector that tells of the loss itself has it counted with its next tenure.
       if (report.ending() != pb::COPIES_LOST &&

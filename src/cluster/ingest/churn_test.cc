@@ -115,6 +115,18 @@ TEST_F(Collectors, OneThatFindsItsPredecessorGoneEndsThatStream) {
   EXPECT_EQ(StatusOf(rig_).lost(size_t(Loss::kUncleanEnd)), 1);
 }
 
+TEST_F(Collectors, AlsoIfItsOwnerHasJustGivenThatStreamUp) {
+  Open(Opening(1, 7, {1}));
+  rig_.world.RunFor(NodeOptions().silence_limit - 5 * kSecond);
+  rig_.world.faults.etcd_full = true;  // The owner's proposal has to wait.
+  rig_.world.RunFor(10 * kSecond);
+  rig_.world.faults.etcd_full = false;
+  EXPECT_EQ(Open(Opening(2, 7, {2})).status(), pb::OpenReply::OK);
+  EXPECT_EQ(FirstEnding(), pb::REPLACED);
+  EXPECT_NE(rig_.tenures.begin()->second.gone_by(), 0) << "the successor must have come first";
+  EXPECT_EQ(StatusOf(rig_).lost(size_t(Loss::kUncleanEnd)), 1);
+}
+
 TEST_F(Collectors, NoStreamIsEndedWithoutProof) {
   Open(Opening(10, 7, {10}));
   EXPECT_EQ(Open(Opening(11, 8, {10, 11})).status(), pb::OpenReply::OK) << "it runs";
