@@ -14,6 +14,19 @@ void SetJobTime(Rig& rig, Nanos time) {
   for (Rig::Server& server : rig.servers) server.machine.compute_time = time;
 }
 
+TEST(Overload, IsNotWhatStreamsHaveThatWaitForAStitcher) {
+  const Verdict verdict = RunTrial({.duration = 40 * kSecond}, [](Rig& rig, Checker& checker) {
+    checker.Watch(12 * kSecond);
+    for (Rig::Server& server : rig.servers) server.machine.Kill();
+    for (const int i : {0, 1}) rig.servers[i].machine.Restart();
+    rig.world.RunFor(20 * kSecond);
+    EXPECT_EQ(SlowedHosts(rig), 0);
+    rig.servers[2].machine.Restart();
+    checker.Conclude();
+  });
+  EXPECT_EQ(verdict.violation, "") << verdict.log;
+}
+
 TEST(Overload, CollectorsAreSlowedWhichShowsAndTheClusterRecoversByItself) {
   // The disk is small, or it would take the whole of so light a load.
   const Rig::Options options{.duration = 90 * kSecond,

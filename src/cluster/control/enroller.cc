@@ -16,6 +16,7 @@ namespace {
 
 constexpr Nanos kForwardTimeout = 3 * kSecond;
 constexpr Nanos kAsksAgainWithin = 5 * kSecond;
+constexpr Nanos kSettleRetry = 200 * kMillisecond;
 constexpr Nanos kLeastListening = 2 * kSecond;
 // The seal is less far behind after a plain failover.
 constexpr Nanos kOutage = 6 * kSecond;
@@ -492,11 +493,22 @@ void Enroller::NoteSuccession(const pb::OpenRequest& request) {
                                                  peers_.Now()) <= other.end().progress()) {
         continue;
       }
-      pb::AccountRequest account;
-      account.set_stream(other.stream());
-      accountant_.Settle(account, pb::REPLACED, [](const pb::AccountReply&) {});
+      if (std::ranges::count(replaced_, other.stream()) > 0) continue;
+      replaced_.push_back(other.stream());
+      if (replaced_.size() == 1) SettleReplaced();
     }
   }
+}
+
+// One at a time, since each makes the others start again. No collector will ask a second time.
+void Enroller::SettleReplaced() {
+  pb::AccountRequest account;
+  account.set_stream(replaced_.front());
+  accountant_.Settle(account, pb::REPLACED, [this](const pb::AccountReply& reply) {
+    if (!reply.done()) return loop_.After(kSettleRetry, [this] { SettleReplaced(); });
+    replaced_.pop_front();
+    if (!replaced_.empty()) SettleReplaced();
+  });
 }
 
 void Enroller::Finish(Round& round, bool ok) {

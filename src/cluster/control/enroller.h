@@ -4,6 +4,7 @@
 // compare-and-swap. A fleet that starts at once then costs a few changes of the state, not a race.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -43,6 +44,7 @@ class Enroller {
   void NoteBacklogs();
   bool AwaitsReconnections(const pb::Seal& next);
   void NoteSuccession(const pb::OpenRequest& request);
+  void SettleReplaced();
   void Next();
   void Finish(Round& round, bool ok);
 
@@ -61,6 +63,7 @@ class Enroller {
   std::pair<uint64_t, Nanos> held_seal_;  // The latest that has waited for that, and since when.
   bool running_ = false;
   std::map<StreamId, Applicant> applicants_;
+  std::deque<StreamId> replaced_;  // Their deaths are yet to be counted, the first's right now.
   std::vector<Call> waiting_;
   size_t waiting_bytes_ = 0;
 };

@@ -683,6 +683,28 @@ TEST_P(Losses, TheSealWaitsForACollectorThatStartedInAnOutageOfTheNetwork) {
   EXPECT_GT(rig_.sealed_before(), WindowOf(sim::kEpoch + rig_.world.now() - 2 * kSecond));
 }
 
+TEST_P(Losses, OfHostsThatWereGivenUpAreAllCountedIfTheirSuccessorsComeTogether) {
+  std::vector<sim::Machine*> hosts(6);
+  const auto start_all = [&] {
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      const std::string name = fmt::format("pod{}", i);
+      if (!hosts[i]) hosts[i] = &rig_.world.AddMachine(name);
+      hosts[i]->ReplaceDisk(sim::FakeDisk(rig_.world));
+      boot_ = i + 1;
+      Start(*hosts[i]).next.host = name;
+    }
+    rig_.world.RunFor(5 * kSecond);
+  };
+  Start(host_);
+  scope_ = 2;
+  start_all();
+  for (sim::Machine* host : hosts) host->Kill();
+  rig_.world.RunFor(2 * kLimit);
+  start_all();
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), hosts.size());
+}
+
 TEST_P(Losses, OfBothCopiesDoNotMakeTheSpoolLate) {
   const StreamId stream = Start(host_).stream;
   sim::Machine& other = rig_.world.AddMachine("other");

@@ -110,8 +110,9 @@ pb::Report OwnedTenure::Report() const {
   report.set_silence(intake_.silence());
   const Nanos unsliced =
       copy_->received().progress() - copy_->MarkAt(slicing_.position()).progress();
-  report.set_slowed(intake_.slowed() || (slicing_.position() > tenure_.start().next_sequence() &&
-                                         unsliced > kMostUnsliced));
+  // Until it is active, batches wait for another stitcher, and not for want of CPU.
+  const bool slices = replicator_.active() && slicing_.position() > tenure_.start().next_sequence();
+  report.set_slowed(intake_.slowed() || (slices && unsliced > kMostUnsliced));
   return report;
 }
 

@@ -1341,6 +1341,15 @@ TEST(Lists, SayThatResultsEndBeforeTheirRange) {
               HasSubstr("There is no result since"));
 }
 
+TEST(Windows, AreNotFinalByALaterSealThanThatWhichNamesTheAbsentHosts) {
+  FakeResults results;
+  results.Add(kCalm, 0, 4);
+  std::istringstream lines(LocalAnswerer(results).Ask({"windows"}).lines);
+  int provisional = 0;
+  for (std::string line; std::getline(lines, line);) provisional += !Json::parse(line)["final"];
+  EXPECT_EQ(provisional, results.extent.windows.end - results.extent.final_before);
+}
+
 TEST(Requests, SaySoIfProvisionalOnesAreCountedButNotKept) {
   struct Provisional : FakeResults {
     std::vector<WindowInfo> Windows(WindowRange range,

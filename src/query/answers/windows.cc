@@ -98,10 +98,12 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
   size_t listed = 0;
   const auto write = [&](const WindowInfo& info) {
     NoteLimits(info.head.latencies, {entry, endpoint}, page.note);
+    // The extent does not know which hosts a later seal has passed.
+    const bool final = info.final && info.window < extent.final_before;
     json.Line([&] {
       json.Field("start_ns", StartOf(info.window))
           .Field("end_ns", StartOf(info.window + 1))
-          .Field("final", info.final)
+          .Field("final", final)
           .Field("digest", fmt::format("{:016x}", info.head.digest));
       WriteLatencies(json, OutcomesOf(info.head.latencies, {entry, endpoint}),
                      IsBounded(info.window, extent));
