@@ -8,6 +8,8 @@
 
 **Fix.** If a rise reaches the end of results that have ended, and most long requests there had no reply, the question is asked again as of just before them. If that is a hang, it is the answer.
 
+**A wrong first try.** It held for a given range too. A check of the fix then saw a final answer change from `hang` to `rise` when a collector started again.
+
 **What is left.** It looks back 2 s, so collectors that are stopped further apart get the old answer.
 
 **Cost.** Such a question is answered twice.

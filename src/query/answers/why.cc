@@ -257,7 +257,7 @@ bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
 struct Answer {
   Page page;
   bool hangs = false;
-  bool rises_to_the_end = false;
+  bool may_be_cut_off = false;  // Requests of a second or more are slow up to the end.
 };
 
 // With `known_from`, what is earlier is not searched. With `until`, the results end there.
@@ -344,18 +344,20 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
   return {std::move(page), StateOf(finding) == "hang",
-          finding.rose() && finding.about.range.end + kOpenWindows > extent.windows.end};
+          finding.rose() && finding.verdict.range.latency >= kSecond &&
+              finding.about.range.end + kOpenWindows > extent.windows.end};
 }
 
-// Requests that hung when the results ended are told as they were just before.
+// Requests that hung when the results ended are told as they were just before. Not for a given
+// range, whose final answer must stay the same if more results come.
 Page AnswerFrom(Results& results, const Parameters& parameters, const Extent& extent,
                 std::optional<Window> known_from) {
   if (const auto at = parameters.Text("at"))
     return AnswerFrom(results, parameters, extent, known_from, EndAt(*at, parameters, extent)).page;
   const Answer whole = AnswerFrom(results, parameters, extent, known_from, std::nullopt);
-  const auto cut = whole.rises_to_the_end ? CutOffAt(results, extent) : std::nullopt;
-  if (!cut || *cut <= parameters.Range("range", extent.windows).value_or(extent.windows).begin)
-    return whole.page;
+  if (!whole.may_be_cut_off || parameters.Text("range")) return whole.page;
+  const std::optional<Window> cut = CutOffAt(results, extent);
+  if (!cut) return whole.page;
   const Answer before = AnswerFrom(results, parameters, extent, known_from, cut);
   return before.hangs ? before.page : whole.page;
 }

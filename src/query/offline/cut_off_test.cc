@@ -15,7 +15,7 @@ constexpr Window kCalm = 30;
 constexpr Window kEnd = 40;
 
 // Fifty requests wait from the end of the calm, and end in the last window with these flags.
-nlohmann::json WhyIfTheyEnd(uint8_t flags) {
+nlohmann::json WhyIfTheyEnd(uint8_t flags, const Question& question = {"why"}) {
   LocalJoin join(2, kSkewWindows);
   uint64_t connection = 100;
   for (Window window = 0; window < kEnd; ++window) {
@@ -38,7 +38,7 @@ nlohmann::json WhyIfTheyEnd(uint8_t flags) {
   SpilledResults results;
   for (const Piece& piece : join.Settle({kFirst, kFirst + kEnd}, true)) results.Add(piece);
   results.Complete({kFirst, kFirst + kEnd}, 0, {});
-  return nlohmann::json::parse(AnswerWhy(results, {"why"}, StartOf(kFirst + 1000)).lines);
+  return nlohmann::json::parse(AnswerWhy(results, question, StartOf(kFirst + 1000)).lines);
 }
 
 TEST(CutOff, RequestsAreToldAsTheyHung) {
@@ -46,6 +46,11 @@ TEST(CutOff, RequestsAreToldAsTheyHung) {
   EXPECT_EQ(why["state"], "hang");
   EXPECT_EQ(why["causes"][0]["kind"], "disk");
   EXPECT_EQ(why["final"], true);
+}
+
+TEST(CutOff, AGivenRangeIsTakenAsItIs) {
+  const Question question{"why", {{"range", "1800000015..1800000020"}}};
+  EXPECT_EQ(WhyIfTheyEnd(kHopNoReply, question)["range"]["to_ns"], StartOf(kFirst + kEnd));
 }
 
 TEST(CutOff, ThoseThatWereAnsweredAtLastDoNotHang) { EXPECT_EQ(WhyIfTheyEnd(0)["state"], "rise"); }
