@@ -143,6 +143,7 @@ void LetDown(Host& host, const OpenCall& call) {
 OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
   OpenCall& call = AddCall(host, thread, job, start);
   call.turn = thread.link.turn;
+  call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled;
   job.link.worker = 0;
   job.link.prompted = false;
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
@@ -184,6 +185,7 @@ void NoteAnswerRead(Host& host, Thread& thread, Socket& socket, OpenCall& call) 
   if (!IsTask(thread)) {
     Process& process = host.processes[thread.info.process];
     thread.link.heard = host.now;
+    thread.link.overheard = call.carries_on ? host.now : 0;
     NoteAnswered(process.link.relays, call.self);
     StampAnswer(host, thread, process, call);
     if (!ByMessage(socket)) NoteAnswer(host, process, thread, call);
@@ -299,6 +301,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
   if (Multiplexed(host, socket) && arrived.whole && IsPing(socket, event.value, socket.pings.read))
     return;
   if (thread.slept) thread.link.round = host.tickets;
+  if (LastCall(host, socket) == nullptr) thread.link.overheard = host.now;
   // What follows the last frame of an answer was pushed.
   const bool all_answered = socket.exchanges.empty() && HasFrames(host, socket);
   bool oldest = true;

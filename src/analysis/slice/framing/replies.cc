@@ -175,8 +175,8 @@ const OpenCall* CallOut(const Host& host, const OpenHop& hop) {
   for (const Job* job : tree) {
     if (job->waiting == 0) continue;
     for (const Ref<OpenCall> ref : job->calls) {
-      if (const OpenCall* call = host.calls.Find(ref); call->call.end == 0 && !call->incidental)
-        return call;
+      const OpenCall* call = host.calls.Find(ref);
+      if (call->call.end == 0 && !call->incidental && !call->carries_on) return call;
     }
   }
   return nullptr;

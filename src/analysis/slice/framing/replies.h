@@ -41,7 +41,7 @@ inline constexpr Nanos kStall = kSecond;
 bool IsStalled(Host& host, const OpenHop& hop);
 // Whether it is also known to be no feed: it has a length, or is held up by a call.
 bool HangsInReply(Host& host, const OpenHop& hop);
-// A call of the hop's that has had no answer at all, and is no wait for work.
+// A call of the hop's that has had no answer at all, and is no wait for work, nor its loop's own.
 const OpenCall* CallOut(const Host& host, const OpenHop& hop);
 
 // Whether the process may be at work for a request whose reply it has begun.

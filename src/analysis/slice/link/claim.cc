@@ -32,7 +32,7 @@ bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
 int RankAsAnswer(Host& host, const Thread& thread, Process& process, Job& job, const OpenHop& hop) {
   const bool own = HopOf(host, job) == &hop;
   const bool ready = !AwaitsClose(host, job);
-  if (own && job.link.alone && ready) return 33;
+  if (own && job.link.alone) return 33;
   if (!own && !MayTake(host, job, hop)) return 0;
   // In a backlog the pace says nothing, so a proxy's call of the right size stays where it is.
   if (own && ready && (thread.link.serving >= kBacklog || job.edge.candidates >= kBacklog) &&
@@ -202,6 +202,7 @@ void StartServing(Host& host, Thread& reader, OpenHop& hop) {
   reader.link.reads_requests = true;
   reader.link.juggles |= reader.link.serving > 1;
   reader.link.lent = false;
+  reader.link.overheard = 0;
   Process& process = host.processes[hop.process];
   process.seen = host.now;
   StampRequest(host, reader, process, hop);

@@ -68,6 +68,15 @@ TEST_F(Queues, ATimersCallBetweenAnAnswerAndItsCloseIsAnotherRequests) {
   EXPECT_EQ(Right(), kRequests);
 }
 
+// A sync worker's answer has no length, and nginx reads a second one before it passes that on.
+TEST_F(Queues, ACallThatHadNoRivalStaysThoughItsAnswerAwaitsItsClose) {
+  for (int i = 0; i < 2; ++i) Take(), Dial(), Send();
+  Sleep(2).Receive(loop, out[0]).Frame(loop, kHttp, kFrameBegins);
+  trace.Receive(loop, out[1]).Frame(loop, kHttp, kWhole);
+  Reply(0), Reply(1);
+  EXPECT_EQ(Right(), 2);
+}
+
 // As HAProxy does with `maxconn`, when it is busy from its first requests on.
 TEST_F(Queues, ACallThatAnAnswerMakesRoomForIsAnotherRequests) {
   for (int i = 0; i < kOut; ++i) Take(), Dial(), Send();

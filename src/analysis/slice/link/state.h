@@ -66,6 +66,9 @@ struct ThreadLink {
   bool rang = false;     // Its last other poll ran to the timeout, with no input since.
   bool streams = false;  // It has replied on a stream, where it may write for any thread.
   Nanos heard = 0;       // When it last read an answer.
+
+  SinceVersion<8> since8;
+  Nanos overheard = 0;  // When it read one for no request, if it has done nothing else since.
 };
 
 struct Message {

@@ -48,6 +48,7 @@ struct OpenCall {
   SinceVersion<8> since8;
   Sequel sequel = Sequel::kNone;
   bool incidental = false;  // As in FrameDetail. So it may be a wait for work.
+  bool carries_on = false;  // It followed an answer that was for no request, as a long poll does.
 };
 
 // A chain of slices and calls that belong together, whichever request they are for. A hop's work is
