@@ -10,11 +10,12 @@ import time
 from tests.known.graphs.rig import Rig, get
 from tests.known.script import CONTROL, verdict, write
 
-COUNT = 60
-WEB = """require('http')
-    .createServer((q, r) => setTimeout(() => r.end('ok'), q.url == '/search' ? 400 : 10))
-    .listen(8000)"""
-PROXY = """global
+COUNT, HEADER = 60, globals().get("HEADER", False)
+WEB = r"""const reply = 'HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n';
+require('net').createServer(peer => peer.on('error', () => 0).on('data', data => {
+  if (data.includes('GET')) setTimeout(() => peer.write(reply), data.includes('search') ? 400 : 10);
+})).listen(8000)"""
+PROXY = f"""global
   maxconn 500
   nbthread 1
 listen a
@@ -23,7 +24,7 @@ listen a
   timeout client 30s
   timeout server 30s
   bind 127.0.0.1:8080
-  server s 127.0.0.1:8000
+  server s 127.0.0.1:8000 {"send-proxy" * HEADER}
 """
 
 

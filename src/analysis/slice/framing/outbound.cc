@@ -45,6 +45,20 @@ bool WasOpenedAhead(const Host& host, const Thread& thread, const OpenCall& last
          !thread.link.juggles && HopOf(host, *host.jobs.Find(last.job)) == nullptr;
 }
 
+// Whether the thread is passing on, byte for byte, a request that it has only just read, over a
+// connection that it opened before that. A TCP proxy connects as it accepts. One that is a
+// request's only call was rather opened for that.
+bool RelaysLaterRequest(Host& host, const Thread& thread, const OpenCall& last) {
+  if (IsTask(thread) || last.connected == 0 || last.thread != thread.id) return false;
+  const OpenHop* owner = HopOf(host, *host.jobs.Find(last.job));
+  if (owner != nullptr && CountCalls(host, *host.jobs.Find(owner->job)) == 1) return false;
+  return FindInput(host, thread, thread.link.round, [&](const Job& job) {
+           const OpenHop* hop = host.hops.Find(job.hop);
+           return hop != nullptr && hop->read > last.connected && hop->link.position == 0 &&
+                  hop->request_size == SizeOfWrite(host, thread);
+         }) != nullptr;
+}
+
 // Whether the call's request, if it has one, has yet to end its reply.
 bool IsUnderWay(Host& host, const OpenCall& call) {
   const OpenHop* hop = HopOf(host, *host.jobs.Find(call.job));
@@ -214,6 +228,8 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
     EndWait(host, *last, last->call.start);
     host.jobs.Find(std::exchange(last, nullptr)->job)->link.ticket = 0;
   }
+  if (last != nullptr && RelaysLaterRequest(host, thread, *last))
+    RemoveCall(host, *std::exchange(last, nullptr));
   if (last != nullptr && Continues(host, thread, socket, *last)) {
     ContinueCall(host, thread, *last);
     return BindAnnounced(socket, *last);

@@ -77,6 +77,16 @@ TEST_F(Queues, ACallThatHadNoRivalStaysThoughItsAnswerAwaitsItsClose) {
   EXPECT_EQ(Right(), 2);
 }
 
+// As HAProxy does with `mode tcp`.
+TEST_F(Queues, AConnectionThatIsOpenedAtTheAcceptIsForTheRequestThatItCarries) {
+  for (int i = 0; i < 3; ++i) {
+    Sleep(), Dial();
+    Take(), trace.Write(loop, out.back()).Frame(loop, kHttp, kWhole);
+  }
+  for (const int i : {1, 2, 0}) Sleep().Receive(loop, out[i]).Frame(loop, kHttp, kWhole), Reply(i);
+  EXPECT_EQ(Right(), 3);
+}
+
 // As HAProxy does with `maxconn`, when it is busy from its first requests on.
 TEST_F(Queues, ACallThatAnAnswerMakesRoomForIsAnotherRequests) {
   for (int i = 0; i < kOut; ++i) Take(), Dial(), Send();
