@@ -119,6 +119,32 @@ TEST(WrongClocks, OneThatIsSecondsSlowStaysOutvotedAfterAllHaveStopped) {
   }
 }
 
+TEST(WrongClocks, ALagThatIsOutOfDateMovesNoTime) {
+  // Their errors before a stop, and after it. The third clock is right then, and comes late.
+  using Errors = std::array<int, 3>;
+  for (const auto& [before, after] :
+       {std::pair(Errors{4, 4, 4}, Errors{}), {Errors{-4, 3, 0}, Errors{0, 3, 0}}}) {
+    Play({.duration = 45 * kSecond}, [&](Rig& rig, Checker&) {
+      const auto set = [&](const Errors& errors) {
+        for (size_t i = 0; i < 3; ++i) rig.servers[i].machine.clock_error = errors[i] * kSecond;
+      };
+      set(before);
+      rig.world.RunFor(20 * kSecond);
+      if (after == Errors{}) set(after);
+      rig.world.RunFor(3 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.Kill();
+      set(after);
+      rig.world.RunFor(10 * kSecond);
+      rig.servers[0].machine.Restart();
+      rig.servers[1].machine.Restart();
+      for (int step = 0; step < 500; ++step) {
+        rig.world.RunFor(10 * kMillisecond);
+        ASSERT_LT(rig.servers[0].node().Now() - rig.now(), kSecond / 4);
+      }
+    });
+  }
+}
+
 TEST(WrongClocks, ALoneOneThatIsSoonCorrectedMovesNoCollector) {
   Play({.nodes = 1}, [](Rig& rig, Checker& checker) {
     const Listener& listener = Listen(rig, {"node0"});

@@ -25,6 +25,14 @@ Nanos Likeliest(const std::vector<Nanos>& sorted, Nanos sealed) {
   return unsealed != sorted.end() && *unsealed - median <= kClockDispute ? *unsealed : median;
 }
 
+// Whether the slower of just two clocks is still as far behind as when it was outvoted. Running
+// collectors then have the other's time. A lag may be out of date, so it never makes a time itself.
+bool StaysOutvoted(const AgreedClock::Evidence& evidence) {
+  return evidence.clocks.size() == 2 && std::ranges::any_of(evidence.made_up, [&](Nanos clock) {
+           return std::abs(clock - evidence.clocks[1]) < kLeastClockLag;
+         });
+}
+
 // Keeps a time from drifting away from the clock that it agrees with.
 Nanos Anchored(Nanos time, const std::vector<Nanos>& clocks) {
   const Nanos nearest = std::ranges::min(clocks, {}, [&](Nanos c) { return std::abs(c - time); });
@@ -66,7 +74,8 @@ std::optional<Nanos> AgreedClock::Target(const Evidence& evidence) {
   // Half of the members can go on by themselves, so they need a time too.
   const bool half = clocks.size() > 1 && 2 * clocks.size() == evidence.members;
   if ((clocks.size() < most && !half) || (kept && evidence.members == 1)) return kept;
-  Nanos target = kept.value_or(Likeliest(clocks, evidence.sealed));
+  Nanos target =
+      kept.value_or(StaysOutvoted(evidence) ? clocks[1] : Likeliest(clocks, evidence.sealed));
   if (!half) target = std::clamp(target, clocks[clocks.size() - most], clocks[most - 1]);
   confirmed_ |= std::ranges::count_if(clocks, [&](Nanos clock) {
                   return std::abs(clock - target) <= kClockDispute;

@@ -15,6 +15,8 @@ namespace stitch {
 
 // Clocks that are this close count as the same.
 inline constexpr Nanos kClockTolerance = kSecond;
+// A clock that is less far behind does no harm, and readings differ by less.
+inline constexpr Nanos kLeastClockLag = kClockTolerance / 4;
 
 class AgreedClock {
  public:
@@ -23,6 +25,8 @@ class AgreedClock {
     std::vector<Nanos> clocks;  // The wall clocks of the members that are heard, with this node's.
     std::vector<Nanos> told;    // The confirmed times that those others keep.
     Nanos sealed = 0;           // The end of the final windows.
+    // Those of `clocks` that lagged when they last had a confirmed time, each with that lag added.
+    std::vector<Nanos> made_up;
   };
 
   // Of a collector's wall clock. Two machines' can say which of the members' clocks is right.

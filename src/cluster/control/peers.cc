@@ -177,29 +177,25 @@ void Peers::Tick() {
   }
 }
 
-// After all have stopped, a clock that was outvoted must not set a time that running collectors do
-// not have. If it was put right meanwhile it now seems fast, and the slower of two counts.
-Nanos Peers::OwnClock() const {
-  const bool starting = !clock_.confirmed() && peers_.size() > 1;
-  return loop_.Wall() + (starting ? control_.seen().clock_lag() : 0);
-}
-
 void Peers::CompareClocks() {
   const Nanos now = loop_.Steady();
-  const Nanos own = OwnClock() - now;
+  const Nanos own = loop_.Wall() - now;
   AgreedClock::Evidence evidence{.members = peers_.size(),
                                  .clocks = {own},
                                  .sealed = StartOf(control_.seal().sealed_before()) - now};
+  if (const Nanos lag = control_.seen().clock_lag()) evidence.made_up.push_back(own + lag);
   for (const auto& [id, peer] : peers_) {
     if (id == control_.self() || !Hears(id) || !peer.steady_lead) continue;
     evidence.clocks.push_back(peer.Reading(peer.beat.wall_clock()));
+    if (const Nanos lag = peer.beat.clock_lag())
+      evidence.made_up.push_back(evidence.clocks.back() + lag);
     if (const Nanos told = peer.beat.cluster_clock()) evidence.told.push_back(peer.Reading(told));
   }
   slowest_clock_ = std::ranges::min(evidence.clocks);
   clock_.Update(std::move(evidence), now - std::exchange(compared_at_, now));
-  const Nanos wall = loop_.Wall() - now;
-  const Nanos error = wall - clock_.time().value_or(wall);
-  if (clock_.confirmed()) control_.NoteClockLag(error < 0 && -error <= kClockDispute ? -error : 0);
+  const Nanos error = own - clock_.time().value_or(own);
+  if (clock_.confirmed())
+    control_.NoteClockLag(-error > kLeastClockLag && -error <= kClockDispute ? -error : 0);
   if (std::abs(error) > kClockDispute && clock_complaints_.Due(now)) {
     Log("this machine's clock is {:+} s from the other stitchers' or the final results', so it "
         "goes "
@@ -341,7 +337,8 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
   beat.set_meta_silence(control_.silence());
   beat.set_meta_refuses_writes(control_.refuses_writes());
   beat.set_planner(Planner());
-  beat.set_wall_clock(OwnClock());
+  beat.set_wall_clock(loop_.Wall());
+  beat.set_clock_lag(control_.seen().clock_lag());
   beat.set_steady_clock(loop_.Steady());
   if (clock_.confirmed()) beat.set_cluster_clock(beat.steady_clock() + clock_.time().value_or(0));
   *beat.mutable_effort() = meter_.effort();

@@ -97,8 +97,6 @@ class Peers {
   void SetClose(const pb::Member& member, bool close);
   bool IsDue(const pb::Member& member, bool slow_round) const;
   void MeasureEffort();
-  // The wall clock, as it counts towards the cluster's time.
-  Nanos OwnClock() const;
   void CompareClocks();
   pb::Beat OwnBeat(bool with_reports);
   void Answer(pb::Beat beat, const Network::Respond& respond);
