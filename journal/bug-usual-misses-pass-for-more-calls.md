@@ -8,7 +8,7 @@
 
 **Fix.** Where only some requests make many calls, such requests must be three times as common as in the baseline, as for any rare call.
 
-**A wrong first try.** Falling back on the mean gave "5.8 calls, was 2.8" for the same recording: the same chance.
+**A wrong first try.** Falling back on the mean gave "5.8 calls, was 2.8" for the same recording: the same chance. And "as many calls" first meant within 1.8 times, so a check of the fix saw lists that grew from 30 calls to 50 blamed on their database. It is now 1.3 times.
 
 **Cost.** Misses that only double in number are not told.
 

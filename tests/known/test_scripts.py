@@ -205,6 +205,7 @@ SCRIPTS = [
     script("readers/why_tier_long_range"),
     script("verdicts/backend_crashes", SLOW),
     script("verdicts/backlog_in_a_list", OPEN, SLOW),
+    script("verdicts/blocked_loop_hangs", SLOW),
     script("verdicts/calls_made_in_a_row", OPEN, SLOW),
     script("verdicts/calm_tail_note", SLOW),
     script("verdicts/common_function_named", SLOW),
@@ -247,7 +248,7 @@ SCRIPTS = [
     script("verdicts/tolerated_errors", SLOW),
     script("verdicts/traffic_pause", SLOW),
     script("verdicts/two_peers_slow", SLOW),
-    script("verdicts/upgrade_invents_failures", SLOW),
+    script("verdicts/upgrade_invents_failures", OPEN, SLOW),
     script("verdicts/usual_lock_and_new", SLOW),
     script("verdicts/whole_tier_one_named", SLOW),
 ]

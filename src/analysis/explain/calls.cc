@@ -100,8 +100,9 @@ std::optional<Cause::Calls> Multiplied(const CallSite& site, const Period& range
   const bool of_some = slow != typical.calls.end() && slow->second > kMoreCalls * mean;
   const double calls = of_some ? slow->second : mean;
   // If about as many always did, their number moves the mean by chance.
-  if (of_some && kMoreOfARareCall * site.PartThatMakes(calls / kMoreCalls, baseline) >
-                     site.PartThatMakes(calls / kMoreCalls, range)) {
+  const double about = calls / kMoreCallsOverall;
+  if (of_some &&
+      kMoreOfARareCall * site.PartThatMakes(about, baseline) > site.PartThatMakes(about, range)) {
     return std::nullopt;
   }
   if (usual > 0 && mean >= kMoreCallsOverall * usual && calls >= kMoreCalls * std::max(usual, 1.0))

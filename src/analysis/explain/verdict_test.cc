@@ -584,9 +584,9 @@ TEST(Why, CountsCallsWhenTheirNumberIsTheCause) {
 }
 
 TEST(Why, CountsNoCallsThatSomeRequestsAlwaysMade) {
-  const auto missing = [](int one_in, Nanos cpu) {
+  const auto missing = [](int one_in, Nanos cpu, int calls = 25) {
     return [=](Nanos now, Request& request) {
-      for (int call = 1; now % one_in == 0 && call < 25; ++call) {
+      for (int call = 1; now % one_in == 0 && call < calls; ++call) {
         request.nodes.push_back(request.nodes[2]);
         Workload::Spend(request, request.nodes.size() - 1, {cpu, Kind::kCpu, 0});
       }
@@ -597,6 +597,9 @@ TEST(Why, CountsNoCallsThatSomeRequestsAlwaysMade) {
   EXPECT_FALSE(slower.Ask().more_calls);
   const Why commoner(usual, {.workers = 64, .rate = 300, .trouble = missing(3, 8 * kMillisecond)});
   EXPECT_TRUE(commoner.Ask().more_calls);
+  const Why longer({.workers = 64, .rate = 300, .trouble = missing(7, kMillisecond, 30)},
+                   {.workers = 64, .rate = 300, .trouble = missing(7, kMillisecond, 50)});
+  EXPECT_TRUE(longer.Causes().at(0).calls);
 }
 
 TEST(Why, CountsCallsThatALongerOneUsedToHide) {

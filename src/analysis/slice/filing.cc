@@ -203,9 +203,7 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
     Stamp(hop);
     writer.AddOpenHop(hop, builder_.segments());
   };
-  for (const Stuck& stuck : FindStuckHops(host_)) {
-    add(builder_.Peek(*stuck.hop, stuck.worker, stuck.queued));
-  }
+  for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck));
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {
     if (hop.writer != 0 && !hop.streaming && hop.end > hop.start &&

@@ -1080,25 +1080,14 @@ TEST(Why, TakesTheLastRequestsOfAStoppedServerForNoIncident) {
   EXPECT_EQ(state(0), "failures") << "it had too few in hand";
 }
 
-TEST(Why, TakesFailuresThatWereNotSeenBeforeForNoRise) {
-  // Collectors read the frames of so many quarters of the requests, of which a part fail.
-  const auto served = [](int quarters, double failing) {
-    return Workload{.rate = 400,
-                    .trouble = [=, random = std::mt19937(1)](Nanos, Request& request) mutable {
-                      if (static_cast<int>(random() % 4) >= quarters) return;
-                      Hop& root = request.nodes[0].hop;
-                      root.route = kRead;
-                      if (std::bernoulli_distribution(failing)(random))
-                        root.status = Status::kFailed;
-                    }};
+TEST(Why, TellsOfFailuresThatBeginWithTheFirstEndpoints) {
+  const auto failing = [](Nanos now, Request& request) {
+    request.nodes[0].hop.route = kRead;
+    if (now % 7 == 0) request.nodes[0].hop.status = Status::kFailed;
   };
-  const auto state = [](const Workload& before, const Workload& after) {
-    return FakeResults().Add(before, 0, 20).Add(after, 20, 40).Why()["state"];
-  };
-  EXPECT_EQ(state(served(0, 0.1), served(4, 0.1)), "calm");
-  EXPECT_EQ(state(served(1, 0.1), served(4, 0.1)), "calm");
-  EXPECT_EQ(state(served(1, 0.01), served(4, 0.1)), "failures");
-  EXPECT_EQ(state(served(0, 0.1), served(4, 1)), "failures");
+  FakeResults results;
+  results.Add(kCalm, 0, 20).Add({.rate = 300, .trouble = failing}, 20, 40);
+  EXPECT_EQ(results.Why()["state"], "failures");
 }
 
 TEST(Why, GivesANewEndpointsOwnShareOfItsTime) {

@@ -23,7 +23,6 @@ constexpr Window kLastMoment = kSecond / kWindowLength;
 constexpr double kDyingAway = 0.1;  // A fall in level.
 // A quiet endpoint's few requests are baseline enough for a hang that lasts far longer.
 constexpr uint64_t kFewestBeforeAHang = 5;
-constexpr double kLeastNewlySeen = 0.05;  // Of a tier's requests.
 constexpr Window kLongestSpan = 32768;
 constexpr Window kLull = kMinuteWindows / 12;  // A rise has ended once it has been calm so long.
 
@@ -62,31 +61,6 @@ bool WereInHandAtTheEnd(const Timeline& timeline, WindowRange failures) {
   const double in_hand = ArrivalsPerWindow(timeline) * last.slowest / kWindowLength;
   return failures.begin >= timeline.back().windows.end - kLastMoment &&
          last.failed <= kTimesTheMean * in_hand + kFew;
-}
-
-// A collector that reads no frames sees neither endpoints nor statuses. When it begins to, a server
-// fails no more than it did. Only an outage is told with nothing to compare it with.
-bool AreOnlyNewlySeen(const Traffic& traffic, const EntryLatencies& range,
-                      const EntryLatencies& baseline) {
-  constexpr double kMore = 1.5;
-  constexpr double kOutage = 0.25;
-  struct Seen {
-    double part = 0;     // Of the requests.
-    double failing = 0;  // Of those.
-  };
-  const auto seen = [&](const EntryLatencies& heads) {
-    double framed = 0;
-    for (const EntryLatencies::Entry& entry : heads.entries())
-      framed += traffic.entry.value_or(entry.name) == entry.name ? entry.WithEndpoints() : 0;
-    const Outcomes all = heads.OutcomesOf(traffic);
-    return framed == 0 ? Seen() : Seen{framed / all.histogram.Count(), all.failed / framed};
-  };
-  const Seen now = seen(range);
-  const Seen before = seen(baseline);
-  if (baseline.Of(traffic.entry).Count() == 0 || now.part < before.part + kLeastNewlySeen)
-    return false;
-  return before.part < kLeastNewlySeen ? now.failing < kOutage
-                                       : now.failing < kMore * before.failing;
 }
 
 // All long polls end at once with their server or its recording. None is older than they get.
@@ -184,10 +158,6 @@ std::vector<Suspicion> Lookout::Rises() {
     }
   }
   if (!asked_.baseline) SearchThePast(found);
-  std::erase_if(found, [&](const Suspicion& rise) {
-    return rise.of_failures && !rise.traffic.endpoint &&
-           AreOnlyNewlySeen(rise.traffic, HeadsOver(rise.range), HeadsOver(rise.baseline));
-  });
   if (!asked_.traffic.entry && !asked_.traffic.endpoint) {
     const EntryLatencies& total = recent().total();
     const double minor = kMinorEntry * total.Of({}).Count();

@@ -56,7 +56,10 @@ class Sampler {
 
  private:
   void Sample(const Batch& batch) {
-    if (sockets_.size() > kMaxSockets) sockets_.clear();
+    if (sockets_.size() > kMaxSockets) {
+      sockets_.clear();
+      read_.clear();
+    }
     for (const ObjectInfo& object : batch.objects) {
       const bool socket = object.kind == ObjectKind::kTcp || object.kind == ObjectKind::kUnix;
       if (socket && object.key != 0) sockets_[object.id] = object;
@@ -64,6 +67,15 @@ class Sampler {
     for (const Event& event : batch.events) {
       const bool arrival = event.type == Type::kArrive;
       const bool write = event.type == Type::kExit && event.op == Op::kWrite && event.value > 0;
+      if (event.type == Type::kExit && event.op == Op::kRead && event.value > 0 &&
+          sockets_.contains(event.object)) {
+        read_[event.object] = event.position + event.value;
+      }
+      // A close arrives at the end of bytes that may have come before the accept, unrecorded.
+      if (const auto read = read_.find(event.object);
+          arrival && read != read_.end() && read->second == event.position) {
+        continue;
+      }
       const auto socket = arrival || write ? sockets_.find(event.object) : sockets_.end();
       if (socket == sockets_.end()) continue;
       const uint32_t end = event.position + (write ? event.value : 0);
@@ -77,6 +89,7 @@ class Sampler {
 
   RecordingReader reader_;
   absl::flat_hash_map<Id, ObjectInfo> sockets_;
+  absl::flat_hash_map<Id, uint32_t> read_;  // How far each of them has been read.
   absl::btree_map<uint64_t, Nanos> anchors_;
 };
 

@@ -121,13 +121,15 @@ Hop* HopBuilder::Take(OpenHop& open) {
   return hop;
 }
 
-Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
+Hop& HopBuilder::Peek(const Stuck& stuck) {
+  OpenHop& open = *stuck.hop;
+  const Thread* worker = stuck.worker;
   work_.end = host_.now;
   work_.last_thread = worker != nullptr ? worker->id : open.writer != 0 ? open.writer : open.reader;
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
-  if (worker != nullptr && !queued) {
+  if (worker != nullptr && !stuck.queued) {
     Job* job = LiveJob(host_, worker->work.job);
     const bool same = job != nullptr || worker->work.resumed == 0;
     work_.slices.emplace_back() = {same ? worker->work.marked : worker->work.resumed, host_.now,
@@ -137,7 +139,7 @@ Hop& HopBuilder::Peek(OpenHop& open, const Thread* worker, bool queued) {
       Gather(open);
     }
   }
-  return FinishPeek(open);
+  return FinishPeek(open, stuck.answered);
 }
 
 Hop& HopBuilder::PeekLate(OpenHop& open) {
@@ -149,9 +151,12 @@ Hop& HopBuilder::PeekLate(OpenHop& open) {
   return FinishPeek(open);
 }
 
-Hop& HopBuilder::FinishPeek(OpenHop& open) {
+Hop& HopBuilder::FinishPeek(OpenHop& open, Nanos answered) {
   CollectTree(host_, *host_.jobs.Find(open.job), tree_);
   Gather(open);
+  for (Made& made : calls_) {
+    if (made.open->call.start < answered) made.end = std::min(made.end, answered);
+  }
   Describe(open, false);
   PackShares();
   hop_.events = {};

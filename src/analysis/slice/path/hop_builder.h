@@ -6,6 +6,7 @@
 #include "analysis/graph/segment_packer.h"
 #include "analysis/slice/host.h"
 #include "analysis/slice/path/path.h"
+#include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/unread.h"
 
 namespace stitch::slice {
@@ -18,9 +19,8 @@ class HopBuilder {
   // events unmatched. The result is valid until the next call, and lacks the host and clock offset.
   Hop* Take(OpenHop& open);
 
-  // A hop that is still open, up to now. `worker` is believed to be at work on it, or with
-  // `queued`, to be what it waits for.
-  Hop& Peek(OpenHop& open, const Thread* worker, bool queued);
+  // A hop that is still open, up to now.
+  Hop& Peek(const Stuck& stuck);
 
   // One that has replied and is late to be filed, up to its last write. It is marked as no request.
   Hop& PeekLate(OpenHop& open);
@@ -44,7 +44,7 @@ class HopBuilder {
   };
 
   void Gather(const OpenHop& open);
-  Hop& FinishPeek(OpenHop& open);
+  Hop& FinishPeek(OpenHop& open, Nanos answered = 0);
   bool WasGivenUp(const OpenCall& dial) const;
   void Describe(const OpenHop& open, bool follow);
   void ClearPath();

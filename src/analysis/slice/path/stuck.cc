@@ -9,6 +9,7 @@
 #include "analysis/slice/framing/one_way.h"
 #include "analysis/slice/framing/replies.h"
 #include "analysis/slice/framing/socket.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -81,6 +82,27 @@ std::vector<Stuck> BothEndsOfEachEndpoint(std::span<const Stuck> by_age) {
   return kept;
 }
 
+// A request whose answer its loop leaves unread waits for that loop, and no longer for its callee.
+void FindUnreadAnswers(Host& host, std::span<Stuck> stuck) {
+  absl::flat_hash_map<uint64_t, Nanos> arrived;  // By connection.
+  for (const Id id : host.unread) {
+    const Object* object = host.objects.Find(id);
+    if (object == nullptr || object->info.accepted || object->socket.arrivals.empty()) continue;
+    const Nanos time = object->socket.arrivals[0].time;
+    if (host.now - time >= kLongestPickUp) arrived[object->info.key] = time;
+  }
+  for (Stuck& entry : stuck) {
+    const OpenCall* out = CallOut(host, *entry.hop);
+    const Thread* caller = out != nullptr ? host.threads.Find(out->thread) : nullptr;
+    if (caller == nullptr || !caller->link.juggles) continue;
+    // No event tells that a connect has succeeded, and a blocked loop could not go on with it.
+    if (out->call.size == 0 && caller->sched.state == State::kSocket && entry.worker != caller)
+      entry.answered = caller->entered;
+    const auto at = arrived.find(out->call.link.connection);
+    if (at != arrived.end() && at->second > out->call.start) entry.answered = at->second;
+  }
+}
+
 }  // namespace
 
 bool IsAwaited(Host& host, const OpenHop& hop) {
@@ -134,7 +156,9 @@ std::vector<Stuck> FindStuckHops(Host& host) {
     entry.queued = pool.dealt >= pool.busy.size();
     entry.worker = pool.busy[pool.dealt++ % pool.busy.size()];
   }
-  return BothEndsOfEachEndpoint(stuck);
+  stuck = BothEndsOfEachEndpoint(stuck);
+  FindUnreadAnswers(host, stuck);
+  return stuck;
 }
 
 }  // namespace stitch::slice

@@ -1,3 +1,5 @@
+#include <sys/syscall.h>
+
 #include "analysis/graph/host_window.h"
 #include "analysis/slice/trace_test.h"
 
@@ -40,6 +42,31 @@ TEST(StuckTest, TheNewestAreToldBesideTheOldest) {
   EXPECT_TRUE(told(clients.front()));
   EXPECT_FALSE(told(clients[750]));
   EXPECT_TRUE(told(clients.back()));
+}
+
+TEST(StuckTest, ARequestWhoseAnswerLiesUnreadWaitsForItsBlockedLoop) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id held = trace.Inbound(), blocker = trace.Inbound();
+  const Id sound = trace.Outbound(), hung = trace.Outbound();
+  const auto sleep_in = [&](uint16_t syscall) {
+    trace.Add({0, loop, 0, 0, 0, Type::kEnter, Op::kPoll, 0, syscall}).Off(loop, Off::kSleeping);
+  };
+  trace.At(10).Receive(loop, held).Write(loop, sound);
+  sleep_in(SYS_epoll_wait);
+  trace.At(100).Arrive(blocker).Wake(loop).On(loop);
+  trace.Add({0, loop, 0, 0, 1, Type::kExit, Op::kPoll, 0, SYS_epoll_wait});
+  trace.Read(loop, blocker).Write(loop, hung);
+  sleep_in(SYS_poll);
+  const Sliced sliced = trace.At(1000).Arrive(sound).At(2 * kSecond / kUnit).Slice();
+  const auto wait_of = [&](Id client) {
+    const auto is_it = [&](const Hop& hop) { return hop.link.connection == client; };
+    return std::ranges::find_if(sliced.open_hops.rbegin(), sliced.open_hops.rend(), is_it)
+        ->segments.back();
+  };
+  EXPECT_EQ(wait_of(held).kind, Kind::kQueue);
+  EXPECT_EQ(wait_of(held).doing, Kind::kNetwork);
+  EXPECT_NE(wait_of(blocker).call, kNone);
 }
 
 TEST(StuckTest, ManyEndpointsShareABoundedReport) {

@@ -39,6 +39,20 @@ State SleepInIo(Host& host, const Thread& thread) {
   return object->info.kind == ObjectKind::kFile ? State::kDisk : State::kWait;
 }
 
+bool IsEpoll(uint16_t syscall) {
+  return syscall == SYS_epoll_wait || syscall == SYS_epoll_pwait || syscall == SYS_epoll_pwait2;
+}
+
+bool RestsInEpoll(const Thread& thread) {
+  return thread.sched.epolled != 0 && thread.entered - thread.sched.epolled <= kLongestHandler;
+}
+
+// In a loop on epoll, a poll of another kind is a handler's. It blocks the loop until a peer
+// answers or its time runs out.
+bool BlocksItsLoop(const Thread& thread) {
+  return thread.link.juggles && !IsEpoll(thread.syscall) && RestsInEpoll(thread);
+}
+
 State SleepOf(Host& host, const Thread& thread) {
   switch (thread.op) {
     case Op::kRead:
@@ -50,6 +64,7 @@ State SleepOf(Host& host, const Thread& thread) {
     case Op::kConnect:
       return State::kSocket;
     case Op::kPoll:
+      return BlocksItsLoop(thread) ? State::kSocket : State::kPoll;
     case Op::kUring:
       return State::kPoll;
     case Op::kFutexWait:
@@ -85,7 +100,8 @@ bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
 void FallAsleep(Host& host, Thread& thread, Nanos time) {
   const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
   Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
-  if (thread.op == Op::kPoll) sleep.timeout_bits = thread.sched.timeout_bits;
+  if (thread.op == Op::kPoll && sleep.state == State::kPoll)
+    sleep.timeout_bits = thread.sched.timeout_bits;
   if (thread.op == Op::kWrite && sleep.state == State::kSocket) [[unlikely]] {
     const Reason unsent = host.objects.Find(thread.object)->path.unsent;
     sleep.reason = unsent == Reason::kClosedWindow ? unsent : Reason::kFullSendBuffer;
@@ -136,18 +152,6 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
            (socket->user == loop.info.process || (socket->user == 0 && socket->info.accepted)) &&
            host.now - socket->socket.arrivals[0].time >= kLongWait;
   });
-}
-
-bool IsEpoll(uint16_t syscall) {
-  return syscall == SYS_epoll_wait || syscall == SYS_epoll_pwait || syscall == SYS_epoll_pwait2;
-}
-
-// The sleep of the call that the thread is leaving, if it was in that state.
-Activity* EndedSleep(Thread& thread, State state) {
-  if (!thread.slept) return nullptr;
-  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
-  if (index < 0 || thread.sched.timeline[index].activity.state != state) return nullptr;
-  return &thread.sched.timeline[index].activity;
 }
 
 // The thread's wait for a CPU ends. Untraced tasks may have had that CPU for only the last of it.
@@ -381,6 +385,10 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
   if (caused && thread.sched.state != State::kUnknown) {
     Activity& sleep = thread.sched.timeline.back().activity;
     sleep.other = waker->id;
+    if (sleep.state == State::kSocket && thread.op == Op::kPoll) {  // It was for no peer.
+      sleep.state = State::kPoll;
+      sleep.timeout_bits = thread.sched.timeout_bits;
+    }
     if (sleep.state == State::kPoll && waker->op == Op::kSignal) BlockedSinceMarker(thread);
     if (sleep.state == State::kPoll && IgnoredInput(host, *waker, thread)) {
       sleep.state = State::kPipe;
@@ -398,20 +406,15 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
 }
 
 void Reclassify(Thread& thread, State from, State to) {
-  if (Activity* sleep = EndedSleep(thread, from)) sleep->state = to;
+  const ptrdiff_t index = thread.sched.timeline.Before(thread.sched.retry_since + 1);
+  if (index < 0 || !thread.slept) return;
+  State& state = thread.sched.timeline[index].activity.state;
+  if (state == from) state = to;
 }
 
 void EndPoll(Thread& thread, const Event& exit) {
-  Nanos& epolled = thread.sched.epolled;
-  if (epolled != 0 && thread.entered - epolled > kLongestHandler) epolled = 0;
-  if (IsEpoll(thread.syscall)) {
-    if (thread.slept || epolled != 0) epolled = exit.time;
-  } else if (epolled != 0 && thread.link.juggles) {
-    if (Activity* sleep = EndedSleep(thread, State::kPoll); sleep != nullptr && sleep->other == 0) {
-      sleep->state = State::kSocket;
-      sleep->timeout_bits = 0;
-    }
-  }
+  if (IsEpoll(thread.syscall) && (thread.slept || RestsInEpoll(thread)))
+    thread.sched.epolled = exit.time;
   if (exit.value == 0) Reclassify(thread, State::kPoll, State::kTimer);
 }
 

@@ -14,8 +14,6 @@ inline void NotePoll(Thread& thread, const Event& entry) {
       entry.flags & kTimed ? 1 + std::bit_width(static_cast<uint32_t>(entry.value)) : 0;
 }
 
-// The thread leaves a poll. If it is a loop on epoll, a poll of another kind was a handler's, which
-// blocked the loop until a peer answered or its time ran out.
 void EndPoll(Thread& thread, const Event& exit);
 
 // The thread has just returned from a write to a connection, perhaps one of very many.
