@@ -13,5 +13,6 @@ The call that began nearest wins, in whichever window it is. If that one is stil
 **Cost.** About 4 bytes for each open call through a firewall. Clocks that differ by over half of the time in which a port recurs still mislead.
 
 **Still open.** A call's time is that of its connect, so one whose SYN was repeated is further from its callee than the port's next call is (`graphs/firewall_syn_retry`). The time of its first write would mend that, and is not kept.
+On a busy machine `graphs/firewall_quick_port_reuse` has bursts in which a port recurs within 1 ms, which the starts cannot tell apart. Up to 412 of the 12,000 are then wrong.
 
 **Tests.** `JoinTest.ALaterCallFromTheSamePortTakesNoCalleeThatWasGivenUp`, `JoinTest.CallsFromAPortThatIsSoonUsedAgainKeepTheirCallees`, `graphs/firewall_quick_port_reuse`.

@@ -1,4 +1,7 @@
-"""As firewall_port_reuse, but so few ports are free that each is used again within 0.3 s."""
+"""As firewall_port_reuse, but so few ports are free that each is used again within 0.3 s.
+
+On a busy machine the calls come in bursts, and some use a port again within a millisecond.
+"""
 
 import runpy
 from pathlib import Path
