@@ -4,10 +4,12 @@
 
 **Cause.** [An earlier fix](bug-hang-in-a-stream.md) let any goodbye of an HTTP client stand for its FIN, for good. A GOAWAY cancels none of its sender's streams.
 
-**Fix.** A GOAWAY excuses only a close that follows within 10 ms, since an alert that is read together with it has no frame. An alert that is read by itself still stands for the FIN.
+**Fix.** A GOAWAY no longer stands for the FIN, so a reply may stall and hang after it. An alert that is read by itself still does.
+
+**Left open.** A GOAWAY still excuses a close (`graphs/graceful_goaway`). Excusing only one within 10 ms was tried and undone: Varnish and Apache read no more after a GOAWAY, the FIN straight behind it has no event, and 7 to 9 of 10 requests whose client had left were `failed`. A fix needs that FIN from the kernel.
 
 **The same mistake** took the body `{}`, in a TLS record of its own, for an alert, so a hang-up on that request had not `failed`. A goodbye is now taken back when a frame of a request follows.
 
-**Cost.** A server that drops a request within 10 ms of such a GOAWAY has not `failed`. One more field in checkpoint version 8.
+**Cost.** One more field in checkpoint version 8.
 
-**Tests.** `InMidReply.AClientThatWaitsOnAfterItsGoodbyeSeesHangsAndFailures`, `FramedTurns.ARecordOfAnAlertsSizeIsNoGoodbyeIfItEndsARequest`, `graphs/graceful_goaway`; for the other side, `InMidReply.NorLongAfterAnAlert` and `graphs/client_leaves_a_feed`.
+**Tests.** `InMidReply.AClientThatWaitsOnAfterItsGoodbyeMayHang`, `FramedTurns.ARecordOfAnAlertsSizeIsNoGoodbyeIfItEndsARequest`, `graphs/graceful_goaway` with `CASE=stall`; for the other side, `InMidReply.NorIfItsServerReadsNoMoreAfterAGoawayAndClosesLater` and `graphs/client_leaves_a_feed`.

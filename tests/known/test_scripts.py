@@ -99,7 +99,7 @@ SCRIPTS = [
     script("graphs/go_client_timeout", SLOW),
     script("graphs/go_waits_for_peer", SLOW),
     script("graphs/goaway_is_failure", SLOW),
-    script("graphs/graceful_goaway", SLOW),
+    script("graphs/graceful_goaway", OPEN, SLOW),
     script("graphs/grpc_client_exits", SLOW),
     script("graphs/h2_feed_beside_a_job", SLOW),
     script("graphs/h2c_upgrade", SLOW),

@@ -151,8 +151,8 @@ bool HadAnswerSince(const Host& host, const Job& job, Nanos since) {
 // with no read, as it does in nginx, so one must have been ended by something else of the request.
 bool MayHaveGivenUp(const Host& host, const Thread& thread, const Socket& socket,
                     const OpenHop& hop) {
-  if (hop.hung_up != 0 || socket.finished != 0) return true;
-  if (socket.goodbye != 0 && host.now - socket.goodbye < kAtOnce) return true;
+  // A FIN that comes straight after a goodbye has no event.
+  if (hop.hung_up != 0 || socket.finished != 0 || socket.goodbye != 0) return true;
   if (hop.let_down != 0 && host.now - hop.let_down < kAtOnce) return false;
   const ThreadLink& link = thread.link;
   if (thread.syscall == SYS_exit_group || link.polled <= hop.last_read || link.timed_out)

@@ -220,6 +220,13 @@ TEST_F(InMidReply, NotIfItsClientHasSaidGoodbye) {
   for (const Hop& hop : sliced.hops) EXPECT_NE(hop.status, Status::kFailed);
 }
 
+TEST_F(InMidReply, NorIfItsServerReadsNoMoreAfterAGoawayAndClosesLater) {
+  BeginStream(1, kStreamed);
+  trace.Receive(thread, client, 17).Frame(thread, kHttp2, kFrameControl | kFrameGoodbye);
+  trace.At(900'000).Call(thread, Op::kClose, client);
+  EXPECT_NE(SliceAt(2 * kSeconds).hops.at(0).status, Status::kFailed);
+}
+
 TEST_F(InMidReply, NorLongAfterAnAlert) {
   BeginStream(1, kStreamed);
   trace.Receive(thread, client, 24);
@@ -245,15 +252,12 @@ TEST_F(InMidReply, OneThatPausesOverAGapIsNotWhole) {
   EXPECT_TRUE(SliceAt(2 * kSeconds).hops.at(0).flags & kHopTouchesGap);
 }
 
-TEST_F(InMidReply, AClientThatWaitsOnAfterItsGoodbyeSeesHangsAndFailures) {
+TEST_F(InMidReply, AClientThatWaitsOnAfterItsGoodbyeMayHang) {
   BeginStream(1, kShortStream);
-  trace.Receive(thread, client).Frame(thread, kHttp2, kFrameBegins | kFrameEnds, 0, 3);
   trace.Receive(thread, client, 17).Frame(thread, kHttp2, kFrameControl | kFrameGoodbye);
   SleepUntil(20 * kSeconds, 0).Call(thread, Op::kClose, client);
   const Sliced sliced = SliceAt(21 * kSeconds);
   EXPECT_THAT(sliced.open_hops, testing::Contains(testing::Field(&Hop::stream, 1)));
-  ASSERT_EQ(sliced.hops.size(), 2);
-  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.status, Status::kFailed);
 }
 
 TEST_F(InMidReply, AFailureThatItsServerWritesForAClientThatHasLeftIsNone) {
