@@ -122,6 +122,7 @@ SCRIPTS = [
     script("graphs/proxy_protocol", SLOW),
     script("graphs/push_extends", SLOW),
     script("graphs/quick_download", SLOW),
+    script("graphs/rare_blocking_call", OPEN, SLOW),
     script("graphs/recycled_worker", SLOW),
     script("graphs/redis_counts", SLOW),
     script("graphs/refused_call_hangs_up", SLOW),
