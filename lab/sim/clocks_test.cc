@@ -101,12 +101,12 @@ TEST(WrongClocks, OneThatStartsFirstGivesNoTime) {
 }
 
 TEST(WrongClocks, OneThatIsSecondsSlowStaysOutvotedAfterAllHaveStopped) {
-  for (const bool corrected : {false, true}) {
+  for (const auto& [lag, corrected] : {std::pair(4, false), {4, true}, {9, false}, {9, true}}) {
     Play({.duration = 45 * kSecond}, [&](Rig& rig, Checker& checker) {
-      rig.servers[0].machine.clock_error -= 4 * kSecond;
+      rig.servers[0].machine.clock_error -= lag * kSecond;
       checker.Watch(8 * kSecond);
       for (Rig::Server& server : rig.servers) server.machine.Kill();
-      if (corrected) rig.servers[0].machine.clock_error += 4 * kSecond;
+      if (corrected) rig.servers[0].machine.clock_error += lag * kSecond;
       rig.world.RunFor(10 * kSecond);
       rig.servers[0].machine.Restart();
       rig.servers[1].machine.Restart();

@@ -29,6 +29,8 @@ constexpr Nanos kGatherProposals = 10 * kMillisecond;
 // A member that beats on its own is still called this often, to see that it can be.
 constexpr Nanos kProbeInterval = 2 * kSecond;
 constexpr Nanos kProbePatience = kProbeInterval + kSecond;
+// Errors of whole hours can match by chance, and a time so far ahead would seal the future.
+constexpr Nanos kMostClockLag = 60 * kSecond;
 constexpr Nanos kPromptReply = kClockTolerance / 2;
 
 }  // namespace
@@ -195,7 +197,7 @@ void Peers::CompareClocks() {
   clock_.Update(std::move(evidence), now - std::exchange(compared_at_, now));
   const Nanos error = own - clock_.time().value_or(own);
   if (clock_.confirmed())
-    control_.NoteClockLag(-error > kLeastClockLag && -error <= kClockDispute ? -error : 0);
+    control_.NoteClockLag(-error > kLeastClockLag && -error <= kMostClockLag ? -error : 0);
   if (std::abs(error) > kClockDispute && clock_complaints_.Due(now)) {
     Log("this machine's clock is {:+} s from the other stitchers' or the final results', so it "
         "goes "
