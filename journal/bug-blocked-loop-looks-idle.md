@@ -10,7 +10,7 @@
 
 **A wrong first try.** With only the first half, the verdict got worse: "52% queued for a worker" came before the callee, which had led with 56%. With both, the callee has 98%.
 
-**A check of the fix** let the callee hang. `why` then named a sound database, to which other handlers had calls out: their answers lay unread, and a queue behind a wait for a peer passes to every such call. An open request whose answer has lain unread for 50 ms, or whose connect its blocked loop cannot finish, now waits for the loop. And the poll is told apart when it begins, since it may never end.
+**A check of the fix** let the callee hang. `why` then named a sound database, to which other handlers had calls out: their answers lay unread, and a queue behind a wait for a peer passes to every such call. An open request whose answer has lain unread for 50 ms, or whose loop another's call has blocked so long, now waits for the loop. And the poll is told apart when it begins, since it may never end.
 
 **What is left.** A loop whose own wait is `poll` or `select` cannot be told from its handlers. If the call times out, no answer leads to the callee, so the requests behind it name only the holder. In a pool of threads that is "sleeping in poll" (`verdicts/queue_behind_time_outs`). Calling it a wait for a peer would still put the queue first: a lead would have to start from a call, and not from an arrival.
 

@@ -95,9 +95,11 @@ void FindUnreadAnswers(Host& host, std::span<Stuck> stuck) {
     const OpenCall* out = CallOut(host, *entry.hop);
     const Thread* caller = out != nullptr ? host.threads.Find(out->thread) : nullptr;
     if (caller == nullptr || !caller->link.juggles) continue;
-    // No event tells that a connect has succeeded, and a blocked loop could not go on with it.
-    if (out->call.size == 0 && caller->sched.state == State::kSocket && entry.worker != caller)
+    // So does any while another's call blocks the loop: not every answer or connect is remembered.
+    if (caller->sched.state == State::kSocket && !IsTask(*caller) && entry.worker != caller &&
+        host.now - caller->entered >= kLongestPickUp) {
       entry.answered = caller->entered;
+    }
     const auto at = arrived.find(out->call.link.connection);
     if (at != arrived.end() && at->second > out->call.start) entry.answered = at->second;
   }

@@ -13,7 +13,7 @@ struct Stuck {
   OpenHop* hop = nullptr;
   const Thread* worker = nullptr;
   bool queued = false;  // No worker has taken it. `worker` is one of those that could.
-  Nanos answered = 0;   // When an answer came that its loop has left unread, or 0.
+  Nanos answered = 0;   // Since when only its loop has kept it from its call's answer, or 0.
 };
 
 // Its client is owed a reply, and has had none, or for long no more of it.
