@@ -52,3 +52,4 @@ The weakness is real on a starved host, and stands in the manual's limits. A fra
 | The page follows a lock to the other host | 5 of 6, at a load of 40 on 20 cores | Compilers took the traced server's CPU, and the page rightly said so | Its fixture raises its priority, as other traced runs do. 3 of 3 passed |
 | A recorder that is killed | 1 of 4, at a load of 50 | Probably its program of 15 s had ended before the recorder was attached | The program runs until it is killed |
 | Pipelined PostgreSQL | Once, at a load of 40 | 18 of 21 requests had frames. Not found | None |
+| An upgrade in place beside a frozen collector | Once, at a load of 60: "Text file busy" | A reader of `/proc` keeps a process's old memory, and so its program, past the exec. With no collector at all, one such reader made 25 of 60 tries fail, and none failed without it | The write is tried for 2 s. A frozen collector that kept the file would still fail it |

@@ -58,7 +58,11 @@ def releases(tmp_path_factory):
 
 
 def upgrade(process, release, service):
-    print(f"cat {release} > {service} && exec {service}", file=process.stdin, flush=True)
+    # Whoever reads its entries in /proc, as `ps` does, keeps the old program busy for a moment.
+    command = (
+        f"for try in $(seq 20); do cat {release} > {service} && exec {service}; sleep .1; done"
+    )
+    print(command, file=process.stdin, flush=True)
     assert process.stdout.readline() == "up\n"
 
 
