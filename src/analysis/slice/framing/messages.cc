@@ -201,8 +201,10 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (exchange == nullptr) return;
   const Status status =
       frame.flags & kFrameReset ? Status::kFailed : FrameDetail::Unpack(frame.syscall).status;
-  // Some servers end each open stream with an error once its client has left.
-  if (socket.read_to_end && frame.value != 0 && status == Status::kFailed && !IsRefusal(frame))
+  // Some servers end each open stream with an error as soon as its client has left.
+  constexpr Nanos kAsSoonAs = 250 * kMillisecond;
+  const bool just_left = socket.read_to_end && host.now - socket.finished < kAsSoonAs;
+  if (just_left && frame.value != 0 && status == Status::kFailed && !IsRefusal(frame))
     return Cancel(host, thread, socket, *exchange);
   OpenHop* hop = host.hops.Find(exchange->hop);
   const Nanos time = DepartureOf(host, thread, frame);

@@ -276,6 +276,15 @@ TEST_F(InMidReply, AFailureThatItsServerWritesForAClientThatHasLeftIsNone) {
   }
 }
 
+TEST_F(InMidReply, OneThatItWritesMuchLaterIsItsOwn) {
+  BeginStream(1, {kHttp2});
+  trace.At(300'000).Read(thread, client, 0).At(900'000).Write(thread, client);
+  trace.Frame(thread, kHttp2, kFrameEnds, 0, 1, Status::kFailed);
+  const Sliced sliced = SliceAt(2 * kSeconds);
+  ASSERT_EQ(sliced.hops.size(), 1);
+  EXPECT_EQ(sliced.hops[0].status, Status::kFailed);
+}
+
 TEST_F(InMidReply, AReadThatASignalInterruptsIsNoSignOfThat) {
   BeginStream(1, {kHttp2});
   trace.Block(thread, Op::kRead, client).At(100).Unblock(thread, -EINTR).Write(thread, client);
