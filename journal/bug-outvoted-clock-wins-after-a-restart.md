@@ -15,6 +15,7 @@ A stitcher also tells its own wall clock once that is within a second of the agr
 Adding the lag to the clock. A check of that fix stepped all clocks back and restarted them: their lags confirmed each other, the time was briefly 4 s ahead, and a collector kept it.
 
 **What is left.** A step forward of a lone clock or of most, and a clock that fell behind while its stitcher was stopped or lags by over a minute. Both are known issues.
+So is one that the rule about the seal brings: of a slow clock and a fast one it takes the fast, which made 20 to 85 of 2,400 callees requests where the slow one made at most 1.
 
 **Cost.** One more field in the identity file, and in each beat.
 

@@ -82,6 +82,11 @@ TEST_F(Agreement, OfTwoIsRightIfOneFellBehindDuringAStop) {
            [&] { EXPECT_EQ(Hear(3, {kRight - 4 * kSecond, kRight}), kRight); });
 }
 
+TEST_F(Agreement, OfTwoThatAreBothWrongIsNotAhead) {
+  KnownBug("the slow one is behind the seal, so the fast one counts",
+           [&] { EXPECT_LE(Hear(3, {kRight - 3 * kSecond, kRight + kSecond}), kRight); });
+}
+
 TEST_F(Agreement, RisesNoFasterThanCollectorsFollowTogether) {
   EXPECT_EQ(Hear(1, {kRight}), kRight);
   KnownBug("it follows a step at once, and each collector at its own moment",
