@@ -8,6 +8,8 @@
 
 **Fix.** A call that follows such an answer, with no sleep or request between, is marked, as is one that follows its answer in turn. It is no evidence of a hang. The feed may still get its callee, as `inferred`.
 
-**Cost.** A reply that is woken by a pushed message, and then hangs in a call, is no hang unless it has a length.
+**A check of the fix** attached a collector to a busy pool. The answer that was under way marked each later call of its worker, so exports that hung in their database were calm. The mark now needs a thread that reads requests, and the same peer.
+
+**Cost.** A reply that a peer wakes by a pushed message, and that then hangs in a call to that peer, is no hang unless it has a length.
 
 **Tests.** `Stalls.*`, `graphs/h2_feed_beside_a_job`.

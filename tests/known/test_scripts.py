@@ -106,6 +106,7 @@ SCRIPTS = [
     script("graphs/hang_at_a_gap", SLOW),
     script("graphs/hang_in_a_stream", SLOW),
     script("graphs/hang_in_an_heir", SLOW),
+    script("graphs/hang_in_reply_at_a_gap", OPEN, SLOW),
     script("graphs/hang_ups", SLOW),
     script("graphs/left_in_mid_reply", SLOW),
     script("graphs/left_with_no_length", OPEN, SLOW),

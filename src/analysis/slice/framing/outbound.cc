@@ -157,7 +157,8 @@ void LetDown(Host& host, const OpenCall& call) {
 OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
   OpenCall& call = AddCall(host, thread, job, start);
   call.turn = thread.link.turn;
-  call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled;
+  call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled &&
+                    thread.link.reads_requests && thread.link.heard_from == object.info.remote;
   job.link.worker = 0;
   job.link.prompted = false;
   if (!Undivided(host, thread)) Extend(job, Rule::kTimer);
@@ -318,6 +319,7 @@ void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) 
     return;
   if (thread.slept) thread.link.round = host.tickets;
   if (LastCall(host, socket) == nullptr) thread.link.overheard = host.now;
+  thread.link.heard_from = object.info.remote;
   // What follows the last frame of an answer was pushed.
   const bool all_answered = socket.exchanges.empty() && HasFrames(host, socket);
   bool oldest = true;

@@ -8,7 +8,7 @@ constexpr Nanos kSeconds = kSecond / kUnit;
 constexpr FrameDetail kChunked = {.framing = Framing::kHttp1, .chunked = true};
 
 // A loop has a long poll out. It begins a reply, and 0.4 s later makes a call that gets no answer.
-bool SeemsToHang(bool after_the_poll) {
+bool SeemsToHang(bool after_the_poll, bool polls_again) {
   Trace trace;
   const Id loop = trace.Thread("loop"), client = trace.Inbound();
   const Id queue = trace.Outbound(81), store = trace.Outbound(82);
@@ -18,13 +18,15 @@ bool SeemsToHang(bool after_the_poll) {
   trace.Add({0, loop, client, 0, 0, Type::kFrame, Op::kWrite, kFrameBegins, kChunked.Pack()});
   trace.Block(loop, Op::kPoll).At(3 * kSeconds + 400'000).Unblock(loop, after_the_poll);
   if (after_the_poll) trace.At(3 * kSeconds + 400'010).Receive(loop, queue);
-  trace.Write(loop, after_the_poll ? queue : store).Block(loop, Op::kPoll);
+  trace.Write(loop, polls_again ? queue : store).Block(loop, Op::kPoll);
   return !trace.At(8 * kSeconds).Slice().open_hops.empty();
 }
 
-TEST(Stalls, TakeACallThatATimerMade) { EXPECT_TRUE(SeemsToHang(false)); }
+TEST(Stalls, TakeACallThatATimerMade) { EXPECT_TRUE(SeemsToHang(false, false)); }
 
-TEST(Stalls, TakeNoneThatCarriesOnTheLoopsOwnWork) { EXPECT_FALSE(SeemsToHang(true)); }
+TEST(Stalls, OrOneToAnotherPeerInTheTurnOfAPollsAnswer) { EXPECT_TRUE(SeemsToHang(true, false)); }
+
+TEST(Stalls, TakeNoneThatCarriesOnTheLoopsOwnWork) { EXPECT_FALSE(SeemsToHang(true, true)); }
 
 }  // namespace
 }  // namespace stitch

@@ -69,6 +69,7 @@ struct ThreadLink {
 
   SinceVersion<8> since8;
   Nanos overheard = 0;  // When it read one for no request, if it has done nothing else since.
+  Endpoint heard_from;
 };
 
 struct Message {
