@@ -1,7 +1,7 @@
 """What each release stored must open whole in every later one.
 
 A release adds its own archive with `python3 -m tests.test_stored_formats VERSION`. An archive is
-never rewritten.
+never rewritten. One more, of 0.3.0 with checkpoints of version 7, keeps that reader tested.
 """
 
 import json
