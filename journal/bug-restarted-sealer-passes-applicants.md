@@ -6,6 +6,6 @@ Found by the outside check of records, in 3 of 7 tries.
 
 **Fix.** A stitcher that finds the seal made by another run, and over 6 s behind the clock, waits 2 s before its first. That also covers collectors that start while all stitchers are down.
 
-**Cost.** Final results resume 2 s later after such an outage. An outage that leaves the seal less far behind still has the race, for those few seconds.
+**Cost.** Final results resume 2 s later after such an outage. [Shorter outages](bug-start-in-a-short-outage.md) were mended later.
 
 **Test.** `Opens.ThatWaitForTheMetaStoreComeBeforeTheSealOfAStitcherThatHasRestarted`.

@@ -18,6 +18,7 @@ constexpr Nanos kForwardTimeout = 3 * kSecond;
 constexpr Nanos kAsksAgainWithin = 5 * kSecond;
 constexpr Nanos kSettleRetry = 200 * kMillisecond;
 constexpr Nanos kLeastListening = 2 * kSecond;
+constexpr Nanos kUsualSealLag = 2 * kSecond;
 // The seal is less far behind after a plain failover.
 constexpr Nanos kOutage = 6 * kSecond;
 // When a link returns, a collector that has never reached the cluster may need this long to open
@@ -410,8 +411,10 @@ Network::Respond Enroller::Expect(const pb::OpenRequest& request, Network::Respo
 bool Enroller::Expects(const pb::Seal& next) {
   const pb::Seal& seal = control_.seal();
   // A node that takes over the seal after an outage has yet to hear who was asking meanwhile.
+  // One that has just started may have missed a short outage of all stitchers.
+  const Nanos usual = loop_.Steady() - made_at_ < kOutage ? kUsualSealLag : kOutage;
   if (std::exchange(proposed_seal_, next.number()) < seal.number() &&
-      peers_.Now() - StartOf(seal.sealed_before()) > kOutage &&
+      peers_.Now() - StartOf(seal.sealed_before()) > usual &&
       !std::ranges::all_of(control_.state().roster(), &pb::Tenure::replayed)) {
     // A collector may have to try every member before one hears it.
     const Nanos round = (control_.state().members_size() + 1) * kOpenPeriod;

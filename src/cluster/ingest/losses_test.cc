@@ -600,6 +600,25 @@ TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfThatTime) {
   }
 }
 
+TEST(Opens, InAShortOutageOfAllStitchersComeBeforeTheSeal) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Rig rig({.seed = seed, .nodes = 7, .hosts = 1, .seconds = 30});
+    rig.world.RunFor(3 * kSecond);
+    for (int i = 0; i < rig.nodes(); ++i) rig.node(i).Kill();
+    const Window began = WindowOf(sim::kEpoch + rig.world.now());
+    Producer::Start(rig.world.AddMachine("host"), {.cluster = {"node0", "node1", "node2"}});
+    rig.world.RunFor(2 * kSecond);
+    for (int i = 0; i < rig.nodes(); ++i) rig.node(i).Restart();
+    // As long as it may take the collector to ask again.
+    for (int i = 0; i < rig.nodes(); ++i) rig.world.blocked.emplace("host", rig.node(i).address());
+    rig.world.RunFor(2 * kSecond);
+    rig.world.blocked.clear();
+    rig.world.RunFor(8 * kSecond);
+    EXPECT_LE(rig.tenures.at(2).first_window(), began) << seed;
+    EXPECT_GT(rig.sealed_before(), began + 16);
+  }
+}
+
 TEST(Opens, ThatWaitForTheMetaStoreComeBeforeTheSealOfAStitcherThatHasRestarted) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     Rig rig({.seed = seed, .nodes = 7, .hosts = 1, .seconds = 30});
