@@ -45,11 +45,6 @@ std::string_view Activity(Kind kind, Reason reason = Reason::kNone) {
                                       : kActivities[static_cast<size_t>(kind)];
 }
 
-std::string Count(double count) {
-  return count >= 9.95 ? CountText(std::llround(count)) : fmt::format("{:.2g}", count);
-}
-std::string Percent(double part) { return Count(100 * part) + "%"; }
-
 std::string Who(const Owner& owner) {
   const std::string_view tier = LastTier(owner.route);
   std::string text(tier.empty() ? "requests" : tier);
@@ -180,20 +175,6 @@ std::string Between(const Owner& owner) {
                             : fmt::format("{} to and from {}", what, owner.host);
 }
 
-std::string FailureText(const Finding& finding) {
-  const Failures& failures = *finding.failures;
-  const bool over = finding.failures_ended && finding.tells_end;
-  std::string text = fmt::format(
-      "{} of {} {}{}, against {} before", Percent(failures.range),
-      failures.endpoint.empty() ? "requests" : EndpointText(failures.endpoint),
-      over ? "failed" : "fail",
-      over && finding.rose() ? " until " + TimeText(StartOf(*finding.failures_ended)) : "",
-      failures.baseline == 0 ? "none" : Percent(failures.baseline));
-  if (failures.tier.empty()) return text;
-  return fmt::format("{}; the errors begin in {}{}{}", text, failures.tier,
-                     failures.host.empty() ? "" : " on ", failures.host);
-}
-
 std::string MixText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   const MixShift& mix = *verdict.mix;
@@ -263,11 +244,6 @@ std::string Shares(const Finding& finding) {
   return text;
 }
 
-std::string Subject(const Finding& finding) {
-  const auto& endpoint = finding.about.traffic.endpoint;
-  return fmt::format("p{}{}", finding.percentile, endpoint ? " of " + EndpointText(*endpoint) : "");
-}
-
 // The baseline's rate, had it paused no more than the range.
 double UsualLoad(const Finding& finding) {
   return finding.verdict.baseline.per_second * std::max(finding.more_flow, 1.0);
@@ -286,73 +262,12 @@ bool LoadRose(const Finding& finding) {
   return growth * (windows - 1) >= kMoreLoad * windows && std::log(growth) >= kDeviations * chance;
 }
 
-std::string RiseText(const Finding& finding) {
-  const Verdict& verdict = finding.verdict;
-  if (verdict.explains_hang()) return fmt::format("{}: {}", HangText(finding), HungShares(verdict));
-  std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
-                                 verdict.mix ? MixText(finding) : Shares(finding));
-  if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
-  if (!verdict.mix && LoadRose(finding)) {
-    text += fmt::format("; load rose from {} to {} requests a second", Count(UsualLoad(finding)),
-                        Count(verdict.range.per_second));
-  }
-  return text;
-}
-
-// The entry tier may well go on serving others.
-bool IsOfAPart(const Finding& finding) {
-  return !finding.through.empty() && finding.through != finding.silence->entry;
-}
-
-std::string SilenceText(const Finding& finding) {
-  const auto& endpoint = finding.about.traffic.endpoint;
-  const bool of_it = endpoint && !finding.about.test.is_rise();
-  return fmt::format("request{}{} has {} at {} since {}",
-                     of_it ? " to " + EndpointText(*endpoint) : "",
-                     IsOfAPart(finding) ? fmt::format(" through {}", finding.through) : "",
-                     finding.silence->unseen ? "been seen" : "finished", finding.silence->entry,
-                     TimeText(StartOf(finding.silence->since)));
-}
-
-std::string CalmText(const Finding& finding) {
-  const Verdict& verdict = finding.verdict;
-  if (verdict.range.requests == 0) return "No request finished in this range";
-  const std::string now =
-      fmt::format("{} is {}", Subject(finding), DurationText(verdict.range.latency));
-  if (verdict.baseline.requests == 0) return now + ", and there is no baseline to compare it with";
-  const std::string both =
-      fmt::format("{} against {} in the baseline", now, DurationText(verdict.baseline.latency));
-  switch (finding.about.test.result) {
-    case RiseTest::Result::kTooLittleData:
-      return fmt::format("{}, from {} and {} requests: too few slow ones to tell", both,
-                         CountText(verdict.range.requests), CountText(verdict.baseline.requests));
-    case RiseTest::Result::kWithinNoise:
-      if (finding.about.test.height < std::numbers::ln2) break;
-      return both + ": higher, but too brief or too like earlier moments to tell from noise";
-    default:
-      break;
-  }
-  return both + ": no rise beyond noise";
-}
-
-std::string When(const Finding& finding) {
-  const Suspicion& about = finding.about;
-  std::string text;
-  if (about.times > 1) {
-    text = fmt::format("; it has come {} times, about every {}", about.times,
-                       DurationText(StartOf(about.period)));
-  }
-  if (about.began && *about.began < about.range.begin) {
-    text += fmt::format("; it began at {}, {} {}", TimeText(StartOf(*about.began)),
-                        AgeText(StartOf(about.range.end - *about.began)),
-                        finding.live && !about.ended ? "ago" : "before the range's end");
-  }
-  if (about.ended && finding.tells_end)
-    text += fmt::format("; it ended at {}", TimeText(StartOf(*about.ended)));
-  return text;
-}
-
 }  // namespace
+
+std::string Count(double count) {
+  return count >= 9.95 ? CountText(std::llround(count)) : fmt::format("{:.2g}", count);
+}
+std::string Percent(double part) { return Count(100 * part) + "%"; }
 
 std::string Describe(const Cause& cause) {
   const Owner& owner = cause.owner;
@@ -386,6 +301,30 @@ std::string HangText(const Finding& finding) {
                      one ? "has" : "have", one ? "" : "up to ", DurationText(hang.longest));
 }
 
+std::string Subject(const Finding& finding) {
+  const auto& endpoint = finding.about.traffic.endpoint;
+  return fmt::format("p{}{}", finding.percentile, endpoint ? " of " + EndpointText(*endpoint) : "");
+}
+
+std::string RiseText(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  if (verdict.explains_hang()) return fmt::format("{}: {}", HangText(finding), HungShares(verdict));
+  std::string text = fmt::format("{} rose {}; {}", Subject(finding), DurationText(verdict.rise),
+                                 verdict.mix ? MixText(finding) : Shares(finding));
+  if (verdict.more_calls) text += "; it comes with " + Describe(*verdict.more_calls);
+  if (!verdict.mix && LoadRose(finding)) {
+    text += fmt::format("; load rose from {} to {} requests a second", Count(UsualLoad(finding)),
+                        Count(verdict.range.per_second));
+  }
+  return text;
+}
+
+std::string FailureCause(const Failures& failures) {
+  if (failures.tier.empty()) return "";
+  return fmt::format("the errors begin in {}{}{}", failures.tier,
+                     failures.host.empty() ? "" : " on ", failures.host);
+}
+
 Evidence EvidenceOf(const Cause& cause) {
   return cause.inferred > kDoubtful * cause.ns ? Evidence::kInferred : Evidence::kProven;
 }
@@ -401,7 +340,7 @@ std::string_view ChangeOf(const Finding& finding) {
   return crowded && LoadRose(finding) ? "load" : "slower";
 }
 
-std::vector<std::string> Doubts(const Finding& finding) {
+std::vector<std::string> CauseDoubts(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   std::vector<std::string> doubts;
   if (!verdict.causes.empty() && !verdict.mix) {
@@ -424,13 +363,6 @@ std::vector<std::string> Doubts(const Finding& finding) {
           fmt::format("{:.0f}% of the time is unexplained", 100 * (1 - verdict.coverage)));
     }
   }
-  if (finding.silence && !finding.stopped()) doubts.push_back("no " + SilenceText(finding));
-  if (finding.stale_since)
-    doubts.push_back("there is no result since " + TimeText(StartOf(*finding.stale_since)));
-  if (finding.lost_before) {
-    doubts.push_back("the baseline may not be calm, since results are lost before " +
-                     TimeText(StartOf(*finding.lost_before)));
-  }
   double unseen = 0;
   for (const Cause& cause : verdict.causes) {
     unseen += cause.owner.kind == Kind::kUnknown && finding.lacks_hosts ? cause.share : 0;
@@ -438,38 +370,7 @@ std::vector<std::string> Doubts(const Finding& finding) {
   if (unseen >= kDoubtful / 2)
     doubts.push_back(
         fmt::format("{} of the rise may be on hosts not heard from yet", Percent(unseen)));
-  if (finding.late_hosts > 0) {
-    doubts.push_back(fmt::format("{} {} late", CountText(finding.late_hosts),
-                                 finding.late_hosts == 1 ? "host is" : "hosts are"));
-  }
-  if (finding.absent_hosts > 0) {
-    doubts.push_back(fmt::format("{} {} absent for a time", CountText(finding.absent_hosts),
-                                 finding.absent_hosts == 1 ? "host was" : "hosts were"));
-  }
-  if (finding.lost_events > 0)
-    doubts.push_back(fmt::format("{} events were lost", CountText(finding.lost_events)));
   return doubts;
-}
-
-std::string Sentence(const Finding& finding) {
-  std::vector<std::string> parts;
-  if (finding.rose()) parts.push_back(RiseText(finding) + When(finding));
-  if (finding.failures) {
-    parts.insert(finding.failures_first ? parts.begin() : parts.end(),
-                 FailureText(finding) + (finding.rose() ? "" : When(finding)));
-  }
-  if (finding.stopped()) {
-    if (!parts.empty()) parts[0].insert(0, "earlier, ");
-    parts.insert(
-        parts.begin(),
-        fmt::format("No {}, after {} a second: {} is down, out of reach or no longer traced",
-                    SilenceText(finding), Count(finding.silence->per_second),
-                    IsOfAPart(finding) ? "one of them" : "it"));
-  }
-  const std::string text =
-      parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
-  const std::vector<std::string> doubts = Doubts(finding);
-  return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
 }
 
 }  // namespace stitch

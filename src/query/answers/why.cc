@@ -5,9 +5,10 @@
 #include <numeric>
 #include <ranges>
 
-#include "analysis/explain/frames.h"
 #include "query/answers/answers.h"
+#include "query/answers/cause_json.h"
 #include "query/answers/cut_off.h"
+#include "query/answers/finding_text.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
@@ -21,8 +22,6 @@ namespace {
 
 constexpr size_t kEndpointsListed = 32;
 constexpr Window kLongIncident = 30 * kMinuteWindows;
-
-double Rounded(double value) { return std::round(value * 1e4) / 1e4; }
 
 // Both were widened to whole windows. The one that they share may hold the incident's first burst,
 // so it is the range's.
@@ -91,75 +90,11 @@ void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdi
   });
 }
 
-void WriteShare(JsonWriter& json, const Cause& cause) {
-  Owner owner = cause.owner;
-  if (cause.calls) owner.label = "";  // It is their callee, and no lock.
-  WriteOwner(json, owner, {cause.where.function, cause.holder_where.function});
-  json.Field("ns", std::llround(cause.ns))
-      .Field("share", Rounded(cause.share))
-      .Field("text", Describe(cause));
-}
-
-void WriteStacks(JsonWriter& json, const char* stack, const char* stacks, const Located& where) {
-  if (!where.stack.empty()) json.Values(stack, FrameNames(where.stack));
-  if (where.stacks.empty()) return;
-  json.Objects(stacks, where.stacks, [&](const StackTime& time) {
-    std::string frames;
-    const std::vector<std::string_view> names = FrameNames(time.stack);
-    for (const std::string_view name : names | std::views::reverse) {
-      std::ranges::replace_copy(name, std::back_inserter(frames += frames.empty() ? "" : ";"), ';',
-                                ':');
-    }
-    json.Field("frames", frames.empty() ? "[others]" : frames)
-        .Field("baseline_ns", std::llround(time.baseline))
-        .Field("range_ns", std::llround(time.range));
-  });
-}
-
-void WriteCalls(JsonWriter& json, const Cause& cause) {
-  if (cause.calls) {
-    json.Object("calls", [&] {
-      json.Field("baseline", Rounded(cause.calls->baseline))
-          .Field("range", Rounded(cause.calls->range))
-          .Optional("tier", cause.owner.label);
-    });
-  }
-}
-
-void WriteCause(JsonWriter& json, const Cause& cause) {
-  WriteShare(json, cause);
-  const int64_t caused = std::llround(std::min(cause.caused, cause.ns));
-  json.Field("direct_ns", std::llround(cause.ns) - caused)
-      .Field("caused_ns", caused)
-      .Field("evidence", EvidenceOf(cause) == Evidence::kProven ? "proven" : "inferred")
-      .IfAny("endpoint", cause.owner.endpoint)
-      .IfAny("library_function", cause.where.library);
-  WriteCalls(json, cause);
-  if (const Place& ahead = cause.owner.ahead; ahead.known()) {
-    json.Object("leads_to", [&] {
-      json.Field("tier", ahead.tier)
-          .Optional("host", ahead.host)
-          .Field("kind", kKindNames[static_cast<size_t>(ahead.kind)])
-          .IfAny("function", cause.ahead_where.function);
-      WriteStacks(json, "stack", "stacks", cause.ahead_where);
-    });
-  }
-  WriteStacks(json, "stack", "stacks", cause.where);
-  WriteStacks(json, "holder_stack", "holder_stacks", cause.holder_where);
-  if (cause.open_hops > 0) json.Field("open_hops", cause.open_hops).Field("open_ns", cause.open_ns);
-  json.Array("examples", cause.examples, [&](RequestId id) { json.Value(IdText(id)); })
-      .Objects("via", cause.via, [&](const Cause& via) { WriteShare(json, via); });
-}
-
 void WriteCounts(JsonWriter& json, const Finding& finding) {
   if (const std::optional<Cause>& more = finding.verdict.more_calls) WriteCalls(json, *more);
   if (const std::optional<Failures>& failures = finding.failures) {
     json.Object("failures", [&] {
-      json.Optional("endpoint", failures->endpoint)
-          .Optional("tier", failures->tier)
-          .Optional("host", failures->host)
-          .Field("baseline", Rounded(failures->baseline))
-          .Field("range", Rounded(failures->range));
+      WriteFailures(json, *failures);
       WriteTime(json, "ended_ns", finding.failures_ended);
     });
   } else {
@@ -213,7 +148,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   json.Field("verdict", Sentence(finding))
       .Field("state", StateOf(finding))
       .Optional("change", ChangeOf(finding))
-      .Values("doubts", Doubts(finding))
+      .Values("doubts", DoubtsOf(finding))
       .Field("percentile", finding.percentile)
       .Optional("entry", about.traffic.entry.value_or(""))
       .Optional("endpoint", about.traffic.endpoint.value_or(""))
