@@ -7,8 +7,11 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/graph/doubt_set.h"
 #include "analysis/graph/ledger.h"
+#include "analysis/graph/outcome.h"
 #include "base/core/hash.h"
+#include "trace/event/code.h"
 #include "trace/event/event.h"
 #include "trace/event/frame.h"
 #include "trace/event/reason.h"
@@ -79,6 +82,10 @@ struct Call {
   Endpoint server;
   Reason reason = Reason::kNone;  // What the socket showed of delays on the way.
   Nanos transit = 0;              // With a reason: the most time that it accounts for.
+  Outcome outcome = Outcome::kReplied;
+  Status status = Status::kUnknown;  // These three as the caller saw them.
+  Code code = 0;
+  Route operation;
 };
 
 // How many of the measured round trips a call's `transit` is. What was measured is the least of
@@ -161,6 +168,11 @@ struct Hop {
   std::vector<Lead> leads;
   // If it was decoded, a hash that differs wherever the host or tier does. Else 0.
   uint64_t place = 0;
+  Doubts doubts;
+  Outcome outcome = Outcome::kReplied;
+  Code code = 0;
+  uint64_t parent_span = 0;  // With `trace`: the application's span that called it, if known.
+  bool sampled = true;       // With `parent_span`: the application records this trace.
 };
 
 }  // namespace stitch

@@ -59,6 +59,8 @@ struct Request {
   // The waits that were followed, each with all the time that went to steps behind it. One may be
   // behind an earlier one: the last in that chain is the request's own.
   std::vector<Step> waits;
+  Origin origin = Origin::kOutside;
+  Doubts doubts;
 };
 
 // The hops that worked for the request.

@@ -12,7 +12,7 @@ namespace stitch {
 namespace {
 
 using Records = std::map<Window, std::vector<Bytes>>;
-using Outcome = std::map<Window, testing::Settled>;
+using Windows = std::map<Window, testing::Settled>;
 
 class Tangle {
  public:
@@ -44,8 +44,8 @@ class Tangle {
   }
 
   // With `steady`: one partition, one window at a time, and no restart.
-  Outcome Settle(Window lookahead, bool steady) {
-    Outcome outcome;
+  Windows Settle(Window lookahead, bool steady) {
+    Windows outcome;
     std::optional<LocalJoin> join;
     Window added = 0;
     const Window longest_run = steady ? 1 : 1 << Below(9);
@@ -97,7 +97,7 @@ class Tangle {
   size_t waiting_bytes_ = kWaitingBytes;
 };
 
-std::map<Window, std::string> Heads(const Outcome& outcome) {
+std::map<Window, std::string> Heads(const Windows& outcome) {
   std::map<Window, std::string> heads;
   for (const auto& [window, settled] : outcome) {
     WireWriter out;
@@ -108,7 +108,7 @@ std::map<Window, std::string> Heads(const Outcome& outcome) {
 }
 
 // Returns how many callees the requests have.
-size_t ExpectAllAccountedFor(const Outcome& outcome) {
+size_t ExpectAllAccountedFor(const Windows& outcome) {
   Ledger ledger;
   Tally stored;
   size_t callees = 0;
@@ -136,7 +136,7 @@ TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
   for (uint64_t seed = first; seed < first + 150; ++seed) {
     Tangle tangle(seed);
     for (const Window lookahead : {Window{0}, kSkewWindows}) {
-      const Outcome expected = tangle.Settle(lookahead, true);
+      const Windows expected = tangle.Settle(lookahead, true);
       callees += ExpectAllAccountedFor(expected);
       for (int variant = 0; variant < 3; ++variant) {
         ASSERT_EQ(Heads(tangle.Settle(lookahead, false)), Heads(expected))

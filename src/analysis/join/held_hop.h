@@ -24,7 +24,7 @@ struct Fate {
 };
 
 struct Lot {
-  Origin origin;
+  LotName origin;
   Window window = 0;
 };
 

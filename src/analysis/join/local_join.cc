@@ -36,7 +36,7 @@ void LocalJoin::AddRecords(Window window, std::span<const Bytes> host_windows,
 
 void LocalJoin::AddResidues(std::span<const Bytes> residues) {
   for (const Bytes& residue : residues) {
-    const Origin origin{static_cast<uint32_t>(++lots_ % partitions_.size()), lots_};
+    const LotName origin{static_cast<uint32_t>(++lots_ % partitions_.size()), lots_};
     const std::vector<Bytes> shares = SplitResidue(residue, origin, partitions_.size());
     for (size_t i = 0; i < shares.size(); ++i) partitions_[i].AddResidue(shares[i]);
   }

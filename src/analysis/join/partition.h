@@ -21,16 +21,16 @@
 namespace stitch {
 
 // Where the hops that are split together stay, until their requests take them.
-struct Origin {
+struct LotName {
   uint32_t home = 0;  // Its share is by far the largest, so it had best be the splitter's own.
   uint64_t lot = 0;   // Differs between all that is split for one home and window. Best if small.
 };
 
 // Splits encoded host windows of one window, or a residue, into a share for each partition. Records
 // that an earlier join has read are left out, if the remainders of all its pieces are given.
-std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, LotName origin,
                                 size_t partitions, std::span<const Bytes> remainders = {});
-std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions);
+std::vector<Bytes> SplitResidue(const Bytes& residue, LotName origin, size_t partitions);
 
 class Partition {
  public:

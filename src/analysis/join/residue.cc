@@ -164,7 +164,7 @@ Residue Residue::Decode(std::string_view bytes) {
 
 }  // namespace join
 
-std::vector<Bytes> SplitResidue(const Bytes& residue, Origin origin, size_t partitions) {
+std::vector<Bytes> SplitResidue(const Bytes& residue, LotName origin, size_t partitions) {
   using namespace join;
   const Residue whole = Residue::Decode(residue.view());
   std::vector<Residue> parts(partitions,

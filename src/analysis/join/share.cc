@@ -40,7 +40,7 @@ Share Share::Decode(std::string_view bytes) {
   return share;
 }
 
-Splitter::Splitter(Window window, Origin origin, size_t partitions)
+Splitter::Splitter(Window window, LotName origin, size_t partitions)
     : window_(window), origin_(origin), sections_(partitions) {
   STITCH_CHECK(origin.home < partitions);
 }
@@ -178,7 +178,7 @@ std::vector<Bytes> Splitter::Finish() {
 
 }  // namespace join
 
-std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, Origin origin,
+std::vector<Bytes> SplitRecords(Window window, std::span<const Bytes> host_windows, LotName origin,
                                 size_t partitions, std::span<const Bytes> remainders) {
   join::Splitter splitter(window, origin, partitions);
   for (const Bytes& bytes : host_windows) splitter.Add(HostWindow::Decode(bytes.view()));

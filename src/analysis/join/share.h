@@ -68,7 +68,7 @@ struct LotTag {
 
 // Views into a share.
 struct Share {
-  Origin origin;
+  LotName origin;
   std::vector<uint64_t> servers;  // ServerKey. Every partition gets them all.
   std::string_view lost_callers;  // For WireReader::Fixed<LostCaller>. Likewise.
   std::string_view probes;        // For WireReader::Fixed<Probe>.
@@ -87,7 +87,7 @@ struct Share {
 // Makes the shares of one lot. What it is given must last until Finish. Throws Error.
 class Splitter {
  public:
-  Splitter(Window window, Origin origin, size_t partitions);
+  Splitter(Window window, LotName origin, size_t partitions);
 
   void Add(const HostWindow& host);
   void Add(const Remainder& remainder);
@@ -117,7 +117,7 @@ class Splitter {
   void AddKey(Link link, uint8_t bits, std::string_view calls);
 
   const Window window_;
-  const Origin origin_;
+  const LotName origin_;
   std::vector<Sections> sections_;
   std::vector<uint64_t> servers_;
   WireWriter lost_callers_;

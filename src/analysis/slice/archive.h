@@ -7,6 +7,7 @@
 #include <ranges>
 #include <type_traits>
 
+#include "analysis/graph/hop.h"
 #include "base/core/wire.h"
 
 namespace stitch::slice {
@@ -34,6 +35,11 @@ class Archive {
   void Transfer(std::unique_ptr<T>& value) {
     if constexpr (kLoading) value = std::make_unique<T>();
     Transfer(*value);
+  }
+
+  void Transfer(Call& call) {
+    (*this)(call.link, call.size, call.start, call.end, call.answered, call.evidence, call.server,
+            call.reason, call.transit);
   }
 
   template <typename T>

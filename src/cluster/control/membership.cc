@@ -200,7 +200,7 @@ bool Membership::Register(pb::ControlState& state) {
                   "this machine again, start it with an empty folder");
     return false;
   }
-  static_assert(std::string_view(STITCH_VERSION) == "0.3.0" && kClusterFormat == 3,
+  static_assert(std::string_view(STITCH_VERSION) == "0.4.0" && kClusterFormat == 4,
                 "a new release needs a new format");
   state.set_format(options_.format);  // It stops every stitcher of an earlier release.
   if (state.cluster() == 0) state.set_cluster(loop_.Random() | 1);

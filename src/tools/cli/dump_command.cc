@@ -12,9 +12,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array kTypes = {"enter",  "exit", "switch_out", "switch_in", "wake",
-                               "arrive", "fork", "exec",       "end",       "gap",
-                               "frame",  "note", "task",       "sample",    "socket"};
+constexpr std::array kTypes = {"enter", "exit",   "switch_out", "switch_in", "wake",   "arrive",
+                               "fork",  "exec",   "end",        "gap",       "frame",  "note",
+                               "task",  "sample", "socket",     "state",     "serves", "code"};
 constexpr std::array kOps = {"other",   "read",       "write", "peek",       "accept",
                              "connect", "close",      "poll",  "futex_wait", "futex_wake",
                              "sleep",   "yield",      "sync",  "file_lock",  "file_unlock",
@@ -40,6 +40,8 @@ Json Describe(const BatchHeader& header) {
           {"clock_offset", header.clock_offset},
           {"lost", lost},
           {"missed_switches", header.missed_switches},
+          {"epoch", header.epoch},
+          {"blind", header.blind},
           {"last", header.last}};
 }
 

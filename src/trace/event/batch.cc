@@ -48,7 +48,9 @@ std::string Assemble(const BatchHeader& header, uint8_t version, std::string_vie
   fields.Signed(header.clock_offset);
   for (size_t i = 0; i < kHeaderLosses; ++i) fields.Varint(header.lost[i]);
   fields.String(header.host);
-  if (header.missed_switches != 0) fields.Varint(header.missed_switches);
+  fields.Varint(header.missed_switches);
+  fields.Varint(header.epoch);
+  fields.Varint(header.blind);
 
   WireWriter out;
   out.Raw(kBatchMagic);
@@ -84,7 +86,10 @@ std::string_view Disassemble(std::string_view bytes, BatchHeader& header) {
   header.clock_offset = fields.Signed();
   for (size_t i = 0; i < kHeaderLosses; ++i) header.lost[i] = fields.Varint();
   header.host = fields.String();
-  header.missed_switches = fields.rest().empty() ? 0 : fields.Varint();
+  const auto optional = [&] { return fields.rest().empty() ? 0 : fields.Varint(); };
+  header.missed_switches = optional();
+  header.epoch = optional();
+  header.blind = optional();
   Validate(header);
   return in.rest();
 }

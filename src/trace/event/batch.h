@@ -33,7 +33,7 @@ inline constexpr size_t kMaxBatchEvents = 1 << 17;
 inline constexpr size_t kMaxBatchBytes = 3 << 20;
 inline constexpr size_t kMaxNameBytes = 255;
 inline constexpr size_t kMaxStackBytes = 2048;
-inline constexpr uint8_t kBatchVersion = 4;
+inline constexpr uint8_t kBatchVersion = 5;
 // A definition is sent with an id's first use in each period of this length, and after a gap. So a
 // reader may forget an id that has been quiet for longer.
 inline constexpr Nanos kDefinitionPeriod = 10 * kSecond;
@@ -53,6 +53,8 @@ struct BatchHeader {
   // Switches and wakes that the kernel did not report, since the collector started. Unlike `lost`
   // they leave no gap: each concerns one thread, whose next event shows it.
   uint64_t missed_switches = 0;
+  uint32_t epoch = 0;  // Of the cluster's clock, which `clock_offset` follows. 0 if unknown.
+  uint32_t blind = 0;  // What the collector cannot see at present: see sight.h.
 
   bool operator==(const BatchHeader&) const = default;
 };

@@ -39,8 +39,11 @@ enum class Type : uint8_t {
   kTask,       // `thread` runs, starts or parks a task of a user-space scheduler.
   kSample,     // `thread` has the stack `object`.
   kSocket,     // What the kernel knows of delays on the socket `object`.
+  kState,      // The socket `object` changes its state: see socket_state.h.
+  kServes,     // The call on the socket `object` is for a known request: see serves.h.
+  kCode,       // The reply in the next kFrame of the socket `object` has the Code `position`.
 };
-inline constexpr Type kLastType = Type::kSocket;
+inline constexpr Type kLastType = Type::kCode;
 
 // What a system call does, whichever call it is. Enter and exit both carry `op` and `object`.
 enum class Op : uint8_t {
@@ -125,7 +128,8 @@ enum class ObjectKind : uint8_t {
   kFile,
   kOther,
   kEndpoint,  // `key` is its opaque id. `label` is its name, if routes are named.
-  kTrace,     // `label` is a trace id of 16 bytes.
+  kTrace,     // `label` is a trace id of 16 bytes, then its flags. `key` is the parent span.
+              // Batches before version 5 have only the id.
   kStack,     // `label` has the names of functions, innermost first, each followed by a newline.
 };
 inline constexpr ObjectKind kLastObjectKind = ObjectKind::kStack;

@@ -146,11 +146,11 @@ void TakeNote(Host& host, const Object& object, const Event& note) {
 
 void DefineTrace(Host& host, const ObjectInfo& info) {
   std::vector<NamedTrace>& traces = host.traces;
-  if (info.label.size() != sizeof(TraceId)) return;
+  if (info.label.size() < sizeof(TraceId)) return;
   if (traces.size() == kMaxTraces) traces.erase(traces.begin(), traces.begin() + kMaxTraces / 2);
   auto place = std::ranges::lower_bound(traces, info.id, {}, &NamedTrace::id);
   if (place == traces.end() || place->id != info.id) place = traces.insert(place, {info.id});
-  std::ranges::copy(info.label, place->trace.begin());
+  std::copy_n(info.label.begin(), sizeof(TraceId), place->trace.begin());
 }
 
 }  // namespace stitch::slice

@@ -45,7 +45,7 @@ uint32_t PlaceAfterLast(Socket& socket, uint32_t position) {
 // The size of the message that the frame begins, up to the next one or to `end`.
 uint32_t SizeOf(const Host& host, const Event& frame, uint32_t end) {
   for (const Event& event : LookAhead(host).subspan(1)) {
-    if (event.type != Type::kFrame && event.type != Type::kNote) break;
+    if (event.type != Type::kFrame && event.type != Type::kNote && event.type != Type::kCode) break;
     if (event.type == Type::kFrame && event.object == frame.object &&
         (event.flags & kFrameBegins)) {
       end = event.position;

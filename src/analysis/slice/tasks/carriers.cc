@@ -348,7 +348,7 @@ Thread* ActingTask(Host& host, Thread& carrier) {
 
 [[gnu::always_inline]] inline bool IsOnConnection(Host& host, const Event& event, Type type) {
   if (type != Type::kEnter && type != Type::kExit)
-    return type == Type::kFrame || type == Type::kNote || type == Type::kSocket;
+    return type == Type::kFrame || type == Type::kNote || type >= Type::kSocket;
   const Object* object = host.objects.Find(event.object);
   return event.op == Op::kConnect || event.op == Op::kAccept ||
          (object != nullptr && (IsConnection(object->info) || object->info.remote.port != 0));

@@ -85,12 +85,12 @@ class Placing : public std::enable_shared_from_this<Placing> {
 constexpr size_t kMostWaitingBytes = 128 << 20;
 
 // Hops stay on the node that has them, if it has a partition.
-Origin OriginOf(const wire::LoadRequest& request) {
+LotName OriginOf(const wire::LoadRequest& request) {
   if (request.addresses().empty()) throw Error("a driver has no partition");
   return {request.lot() % request.addresses_size(), request.lot()};
 }
 
-Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, Origin origin,
+Addressed<wire::DeliverRequest> SplitShares(const wire::LoadRequest& request, LotName origin,
                                             const std::vector<TenureWindow>& records,
                                             BlockStore& store, WholeRequests& whole) {
   wire::DeliverRequest head;

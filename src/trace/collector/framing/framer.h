@@ -8,6 +8,7 @@
 
 #include "trace/collector/framing/bpf/excerpt_records.h"
 #include "trace/collector/framing/transfer.h"
+#include "trace/event/code.h"
 #include "trace/event/frame.h"
 
 namespace stitch::framing {
@@ -32,6 +33,7 @@ struct Edge {
   bool incidental = false;
   bool chunked = false;
   int32_t head = -1;  // An index of `Report::heads`.
+  Code code = 0;      // Of a reply that is no success.
 
   bool operator==(const Edge&) const = default;
 };
@@ -110,5 +112,6 @@ std::unique_ptr<Framer> UpgradeToTls(Side client);
 constexpr Status StatusOfHttp(int code) {
   return code < 400 ? Status::kOk : code < 500 ? Status::kClientError : Status::kFailed;
 }
+constexpr Code CodeOfHttp(int code) { return code < 400 ? 0 : MakeCode(CodeFamily::kHttp, code); }
 
 }  // namespace stitch::framing

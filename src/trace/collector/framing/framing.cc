@@ -192,6 +192,9 @@ class Framers : public Extension {
     event.syscall = FrameDetail{of_record ? connection.layers[1].framing() : edge.framing,
                                 edge.status, edge.bounded, edge.incidental, edge.chunked}
                         .Pack();
+    if (edge.code != 0)
+      events_.push_back(
+          {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
     events_.push_back(event);
     if (edge.head < 0 || event.op != Op::kRead) return;
     const RequestHead& head = report_.heads[edge.head];

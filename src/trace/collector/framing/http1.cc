@@ -212,8 +212,7 @@ class Http1 : public OrderedFramer {
   bool StepHiddenHead(Direction& direction, Cursor& cursor, Report& report) {
     Message& message = direction.message;
     if (&direction == &reply_) {
-      if (message.code >= 200 && TakeRequest(cursor.transfer()))
-        Mark(message.position, kFrameBegins, StatusOfHttp(message.code), report);
+      if (message.code >= 200 && TakeRequest(cursor.transfer())) MarkReply(report);
       return false;
     }
     if (cursor.transfer().pieces.empty() ||
@@ -283,7 +282,7 @@ class Http1 : public OrderedFramer {
       report.http2_from = cursor.position();
       return report.control = report.finished = true;
     }
-    Mark(message.position, kFrameBegins, StatusOfHttp(code), report);
+    MarkReply(report);
     const bool tunnel = *method == kConnect && code < 300;
     if (!tunnel && code != 101 && code != 204 && code != 304 && *method != kHead) {
       report.edges.back().bounded = message.length && !message.chunked;
@@ -295,6 +294,12 @@ class Http1 : public OrderedFramer {
     report.finished = tunnel;
     if (code == 101) StartPushing(cursor, report);
     return true;
+  }
+
+  void MarkReply(Report& report) const {
+    const Message& message = reply_.message;
+    Mark(message.position, kFrameBegins, StatusOfHttp(message.code), report);
+    report.edges.back().code = CodeOfHttp(message.code);
   }
 
   bool BeginBody(Message& message, Cursor& cursor, Report& report) {

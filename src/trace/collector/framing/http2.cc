@@ -99,6 +99,7 @@ class Http2 : public Framer {
   struct Stream {
     std::array<Half, 2> halves;
     Status status = Status::kUnknown;
+    Code code = 0;
     std::optional<Nanos> told;  // The time of its reply's last edge, if its progress is reported.
   };
 
@@ -248,10 +249,16 @@ class Http2 : public Framer {
     const bool begins = !std::exchange(stream.halves[side].begun, true);
     if (begins) edge.flags = kFrameBegins;
     if (side != client_) {
-      if (fields.status != 0) stream.status = StatusOfHttp(fields.status);
+      if (fields.status != 0) {
+        stream.status = StatusOfHttp(fields.status);
+        stream.code = CodeOfHttp(fields.status);
+      }
       if (ends && fields.partly_unknown && !begins) stream.status = Status::kUnknown;
       const std::optional<int> code = fields.GrpcStatus(stream.halves[side].has_data);
-      if (ends && code) stream.status = StatusOfGrpc(*code);
+      if (ends && code) {
+        stream.status = StatusOfGrpc(*code);
+        stream.code = MakeCode(CodeFamily::kGrpc, *code);
+      }
     }
     if (ends) {
       edge.flags |= kFrameEnds;
@@ -301,6 +308,7 @@ class Http2 : public Framer {
       Stream& stream = found->second;
       stream.halves[side].ended = true;
       if (side != client_) edge.status = stream.status;
+      if (edge.status > Status::kOk) edge.code = stream.code;
       if (stream.halves[Opposite(side)].ended || edge.stream < first_request_)
         streams_.erase(found);
     }

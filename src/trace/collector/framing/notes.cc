@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <charconv>
 #include <utility>
 
 #include "trace/collector/framing/route_words.h"
@@ -46,13 +47,16 @@ Id Notes::TraceOf(const RequestHead& head) {
   const std::string& header = head.traceparent;
   if (!named_ || header.size() < 55 || header[2] != '-' || header[35] != '-' || header[52] != '-')
     return 0;
-  const absl::string_view digits(header.data() + 3, 32);
-  if (!std::ranges::all_of(digits, absl::ascii_isxdigit) ||
-      digits.find_first_not_of('0') == digits.npos)
+  const std::string digits = header.substr(3, 32) + header.substr(53, 2);
+  uint64_t parent = 0;
+  if (!std::ranges::all_of(digits, absl::ascii_isxdigit) || digits.find_first_not_of('0') >= 32 ||
+      std::from_chars(&header[36], &header[52], parent, 16).ptr != &header[52])
     return 0;
   const Id id = new_id_();
-  catalog_.Define(
-      ObjectInfo{.id = id, .kind = ObjectKind::kTrace, .label = absl::HexStringToBytes(digits)});
+  catalog_.Define(ObjectInfo{.id = id,
+                             .kind = ObjectKind::kTrace,
+                             .key = parent,
+                             .label = absl::HexStringToBytes(digits)});
   return id;
 }
 

@@ -1,0 +1,47 @@
+// Every reason for doubt about a hop or a request. A request is complete if it has none.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "analysis/graph/doubt_set.h"
+
+namespace stitch {
+
+// The numbers are stored.
+enum class Doubt : uint8_t {
+  kAmbiguous,
+  kGuessedBounds,
+  kUnsplit,
+  kStartUnseen,
+  kEndUnseen,
+  kGap,
+  kMissingCallee,
+  kUnclaimedCall,
+  kCarried,
+  kFramesLost,
+  kOutOfStep,
+  kHiddenSteps,
+};
+
+struct DoubtText {
+  std::string_view name;
+  std::string_view meaning;
+};
+
+inline constexpr auto kDoubtTexts = std::to_array<DoubtText>({
+    {"ambiguous", "a call may belong to this request or to another"},
+    {"guessed_bounds", "where its messages begin and end is a guess"},
+    {"unsplit", "a hop may hold several requests, or a part of one"},
+    {"start_unseen", "it began before its host was watched"},
+    {"end_unseen", "its end was not seen"},
+    {"gap", "events were lost while it ran"},
+    {"missing_callee", "a call to a traced server has no hop"},
+    {"unclaimed_call", "a call that no request owns may be this one's"},
+    {"carried", "it was open during an upgrade of the stitchers"},
+    {"frames_lost", "the collector lost its place among the messages"},
+    {"out_of_step", "a reply may be paired with another request on its connection"},
+    {"hidden_steps", "its server works in ways that no event shows"},
+});
+
+}  // namespace stitch
