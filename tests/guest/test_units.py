@@ -1,0 +1,18 @@
+"""The package's units, as the manual starts them."""
+
+import json
+
+from lab.cluster import wait_until
+
+
+def test_the_units_trace_a_server_into_a_stitcher(guest):
+    (guest.folder / "index.html").write_text("hello")
+    guest.start("busybox httpd -f -p 127.0.0.1:8000", port=8000)
+    guest.run("systemctl start stitch-serve stitch-collect")
+
+    def listed():
+        guest.run("busybox wget -qO- http://127.0.0.1:8000/; sleep 1")
+        lines = guest.run("stitch requests --json", check=False).splitlines()
+        return [json.loads(line) for line in lines if line.startswith("{")]
+
+    wait_until(lambda: any("busybox" in one["tiers"] for one in listed()), "a request", 300)
