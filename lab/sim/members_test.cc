@@ -4,6 +4,7 @@
 #include "cluster/control/recovery.h"
 #include "cluster/results/calls.h"
 #include "lab/sim/play_test.h"
+#include "query/answers/reading.h"
 #include "trace/protocol/methods.h"
 
 namespace stitch::trials {
@@ -231,10 +232,8 @@ TEST(ForcedOut, ADiskThatIsFoundBeforeTheSealPassesLosesNoEvent) {
       rig.hosts[0].lag = 0;
       checker.retirement = true;
       checker.Conclude();
-      for (const Extent last = rig.Reader(*rig.AnyReady()).GetExtent();
-           const Absence& absence : last.absences) {
-        EXPECT_GE(StartOf(absence.windows.begin), cut - kSecond) << absence.host;
-      }
+      const Extent last = rig.Reader(*rig.AnyReady()).GetExtent();
+      EXPECT_THAT(SealedWithout({0, WindowOf(cut - kSecond - 1) + 1}, last), ::testing::IsEmpty());
     });
   }
 }
@@ -249,8 +248,7 @@ TEST(ForcedOut, ADiskThatIsNotFoundHoldsUpTheSealNoLongerThanTheLateHost) {
     EXPECT_LT(rig.now() - StartOf(extent.final_before), 30 * kSecond);
     EXPECT_FALSE(extent.live);
     EXPECT_GT(results.GetAudit().copies_lost, 0);
-    EXPECT_THAT(extent.absences,
-                ::testing::Contains(::testing::Field(&Absence::host, rig.hosts[1].name())));
+    EXPECT_THAT(SealedWithout(kAllTime, extent), ::testing::Contains(rig.hosts[1].name()));
   });
 }
 

@@ -72,6 +72,8 @@ class Disk {
   virtual void Remove(const std::string& name) = 0;
   virtual void SyncFolder() = 0;
   virtual uint64_t FreeBytes() = 0;
+  // When the file was made, which no copy can keep. 0 if the file system does not tell.
+  virtual Nanos BirthOf(const std::string& /*name*/) { return 0; }
   // Frees the memory that caches a synced file. Later reads show what is on the disk.
   virtual void Uncache(const std::string& name) = 0;
 };
