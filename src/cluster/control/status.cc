@@ -93,6 +93,8 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     node.set_live(peers.IsUp(member.id()));
     if (node.live() && beat.meta_refuses_writes()) status.set_meta_store_writable(false);
     node.set_version(member.version());
+    node.set_zone(member.zone());
+    node.set_starved(member.relief() > 0);
     node.set_draining(member.draining());
     node.set_owned(owned[member.id()]);
     node.set_followed(followed[member.id()]);

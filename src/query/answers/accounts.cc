@@ -26,7 +26,9 @@ void WriteNode(JsonWriter& json, const pb::ClusterStatus::Node& node) {
   json.Field("id", fmt::format("{:016x}", node.id()))
       .Field("address", node.address())
       .Field("version", node.version())
+      .Field("zone", node.zone())
       .Field("live", node.live())
+      .Field("starved", node.starved())
       .Field("draining", node.draining())
       .Field("disk_full", node.disk_full())
       .Field("owned", node.owned())
@@ -138,6 +140,13 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
     }
     json.Values("waiting_for", late)
         .Values("not_upgraded", OfAnotherRelease(status))
+        .Objects("zones", status.zones(),
+                 [&](const pb::ClusterStatus::Zone& zone) {
+                   json.Field("name", zone.name())
+                       .Field("stitchers", zone.stitchers())
+                       .Field("may_be_lost", zone.needed_because().empty())
+                       .Field("needed_because", zone.needed_because());
+                 })
         .Objects("nodes", status.nodes(), [&](const auto& node) { WriteNode(json, node); })
         .Objects("hosts", status.hosts(),
                  [&](const auto& host) { WriteHost(json, host, status.now()); });

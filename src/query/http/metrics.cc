@@ -63,6 +63,9 @@ void Cluster(const Json& status, Exposition& out) {
       .Sample(Seconds(status["final_backlog_ns"]));
   out.Family("repairing", "1 while some batch or final result may lack a copy.")
       .Sample(status["repairing"] == true);
+  out.Family("zone_may_be_lost", "1 while the cluster would lose nothing with a zone, and go on.");
+  for (const Json& zone : status.value("zones", Json::array()))
+    out.Sample("zone", zone["name"], zone["may_be_lost"] == true);
   out.Family("results_lost", "1 while every copy of some final result is gone.")
       .Sample(status["results_lost"] == true);
   out.Family("final_timestamp_seconds", "Results before this time are final.")

@@ -46,11 +46,13 @@ std::string Nodes(const Json& nodes) {
   Table table("<<>>>>>");
   table.Add({"STITCHER", "STATE", "OWNS", "FOLLOWS", "MEMORY", "DISK", "EVENTS"});
   for (const Json& node : nodes) {
-    const char* state = !node.at("live")       ? "down"
-                        : node.at("draining")  ? "draining"
-                        : node.at("disk_full") ? "disk full"
-                                               : "live";
-    table.Add({Cell(node.at("address")), state, CountText(node.at("owned")),
+    const char* state = !node.at("live")               ? "down"
+                        : node.at("draining")          ? "draining"
+                        : node.at("disk_full")         ? "disk full"
+                        : node.value("starved", false) ? "short of CPU"
+                                                       : "live";
+    const std::string zone = node.value("zone", "").empty() ? "" : " in " + Cell(node.at("zone"));
+    table.Add({Cell(node.at("address")) + zone, state, CountText(node.at("owned")),
                CountText(node.at("followed")),
                SizeText(node.at("memory_bytes")) + " of " + SizeText(node.at("memory_limit")),
                SizeText(node.at("disk_bytes")) + " of " + SizeText(node.at("disk_limit")),
@@ -162,6 +164,11 @@ std::string StatusText(std::string_view line) {
     facts.Add({"upgrade", "is not finished: upgrade and start " + NameList(old) + " now"});
   if (status.at("repairing") == true)
     facts.Add({"copies", "being checked or rebuilt: lose no disk"});
+  for (const Json& zone : status.value("zones", Json::array())) {
+    facts.Add({"zone " + Cell(zone.at("name")),
+               zone.at("may_be_lost") ? "may safely be lost"
+                                      : "must not be lost: " + zone.value("needed_because", "")});
+  }
   if (status.at("results_lost") == true)
     facts.Add({"results", "some have lost every copy: questions about them fail"});
   const Json& sealed = status.at("final_before_ns");
