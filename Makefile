@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
 	-DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 
-.PHONY: all package faults overhead demo suite test unit sanitize e2e known known-quick lint format test-deps clean
+.PHONY: all package faults overhead demo suite test unit sanitize e2e guests known known-quick lint format test-deps clean
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) stitch stitch-lab
@@ -39,10 +39,10 @@ package: all
 	tools/package build/bin/stitch dist
 
 test: test-deps
-	$(MAKE) unit lint sanitize e2e known-quick
+	$(MAKE) unit lint sanitize e2e guests known-quick
 
 test-deps:
-	tools/install-packages build test demo servers known
+	tools/install-packages build test demo servers known guest
 
 unit: build/build.ninja
 	ninja -C build -j$(JOBS)
@@ -59,7 +59,11 @@ e2e: all
 	tools/fetch-test-tools
 	/usr/bin/python3 -m pytest -rs tests/test_accuracy.py
 	/usr/bin/python3 -m pytest -rs --durations=10 -n $(shell expr $(JOBS) / 8) --dist loadfile tests \
-		--ignore tests/test_accuracy.py --ignore tests/known
+		--ignore tests/test_accuracy.py --ignore tests/known --ignore tests/guest
+
+# The package on Debian's kernels, under QEMU.
+guests: all
+	/usr/bin/python3 -m pytest -rs -n $(JOBS) tests/guest
 
 # The README's known issues. Here a script that fails to show anything is an error, and not a skip.
 known: all test-deps
