@@ -18,13 +18,16 @@ namespace stitch {
 struct Traffic {
   std::optional<std::string_view> entry;
   std::optional<std::string_view> endpoint;
+  std::optional<Origin> origin = Origin::kOutside;
 
   bool Has(std::string_view its_entry, std::string_view its_endpoint) const {
     return entry.value_or(its_entry) == its_entry &&
            (!endpoint || IsCalled(its_endpoint, *endpoint));
   }
+  bool Has(Origin its_origin) const { return origin.value_or(its_origin) == its_origin; }
   auto operator<=>(const Traffic&) const = default;
 };
+inline constexpr Traffic kAllTraffic{.origin = std::nullopt};
 
 // A band is four of the histogram's buckets: a quarter of a doubling.
 constexpr int BandOf(Nanos latency) { return Histogram::BucketOf(latency) / 4; }

@@ -30,8 +30,11 @@ enum class Reason : uint8_t {
   kNoAnswer,
   kAllTasksStopped,
   kSlowSender,
+  kRefused,
+  kFullPool,
+  kOverslept,
 };
-inline constexpr std::array<std::string_view, 22> kReasonNames = {
+inline constexpr std::array<std::string_view, 25> kReasonNames = {
     "",
     "memory reclaim",
     "reading back pages that memory reclaim evicted",
@@ -53,7 +56,10 @@ inline constexpr std::array<std::string_view, 22> kReasonNames = {
     "a switch that the kernel did not report",
     "an attempt to connect that got no answer",
     "a stop of all goroutines that one of them asked for",
-    "a client that is slow to send its request"};
+    "a client that is slow to send its request",
+    "connections that are refused",
+    "a full pool",
+    "a sleep that outlasted its timer"};
 
 // Whether a thread that counts as throttled was in fact held for this reason, and by no quota.
 constexpr bool IsStop(Reason reason) {
