@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 
+#include "query/answers/finding_text.h"
 #include "query/answers/question.h"
 #include "query/answers/reading.h"
 #include "query/answers/sentence.h"
