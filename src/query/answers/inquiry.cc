@@ -175,7 +175,7 @@ Finding Inquiry::Find() {
 void Inquiry::CheckNames() {
   std::map<std::string_view, uint64_t> entries;
   std::map<std::string_view, uint64_t> endpoints;
-  const auto& [entry, endpoint] = asked_.traffic;
+  const auto& [entry, endpoint, origin] = asked_.traffic;
   for (const EntryLatencies::Entry& each : lookout_.recent().total().entries()) {
     entries[each.name] = each.histogram.Count();
     if (entry.value_or(each.name) != each.name) continue;
