@@ -6,22 +6,25 @@
 #include <memory>
 #include <ranges>
 #include <type_traits>
+#include <typeinfo>
 
 #include "analysis/graph/hop.h"
 #include "base/core/wire.h"
 
 namespace stitch::slice {
 
-inline constexpr uint8_t kCheckpointVersion = 8;
+// Archiving into this gives a hash of the types that the state is made of, whatever their values.
+struct Layout {
+  uint64_t hash = 0;
+};
 
-// Stream is WireWriter or WireReader.
+// Stream is WireWriter, WireReader or Layout.
 template <typename Stream>
 class Archive {
  public:
-  explicit Archive(Stream& stream, uint8_t version = kCheckpointVersion)
-      : stream_(stream), version_(version) {}
+  static constexpr bool kDescribing = std::is_same_v<Stream, Layout>;
 
-  uint8_t version() const { return version_; }
+  explicit Archive(Stream& stream) : stream_(stream) {}
 
   template <typename... Values>
   void operator()(Values&... values) {
@@ -33,13 +36,25 @@ class Archive {
 
   template <typename T>
   void Transfer(std::unique_ptr<T>& value) {
-    if constexpr (kLoading) value = std::make_unique<T>();
+    if constexpr (kLoading || kDescribing) value = std::make_unique<T>();
     Transfer(*value);
   }
 
-  void Transfer(Call& call) {
-    (*this)(call.link, call.size, call.start, call.end, call.answered, call.evidence, call.server,
-            call.reason, call.transit);
+  void Transfer(Route& route) { Transfer(route.id); }
+
+  template <typename T>
+  void Transfer(T& value)
+    requires kDescribing
+  {
+    stream_.hash = HashBytes(typeid(T).name(), stream_.hash);
+    if constexpr (requires { value.Transfer(*this); }) {
+      value.Transfer(*this);
+    } else if constexpr (std::ranges::range<T>) {
+      std::ranges::range_value_t<T> item{};
+      Transfer(item);
+    } else if constexpr (std::is_aggregate_v<T>) {
+      boost::pfr::for_each_field(value, [&](auto& field) { this->Transfer(field); });
+    }
   }
 
   template <typename T>
@@ -62,14 +77,7 @@ class Archive {
       TransferSize(value);
       for (auto& item : value) Transfer(item);
     } else {
-      bool stored = true;
-      boost::pfr::for_each_field(value, [&]<typename Field>(Field& field) {
-        if constexpr (requires { Field::kFirstVersion; }) {
-          stored = version_ >= Field::kFirstVersion;
-        } else if (stored) {
-          this->Transfer(field);
-        }
-      });
+      boost::pfr::for_each_field(value, [&](auto& field) { this->Transfer(field); });
     }
   }
 
@@ -85,7 +93,6 @@ class Archive {
   }
 
   Stream& stream_;
-  uint8_t version_;
 };
 
 }  // namespace stitch::slice

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/link_time.h"
 #include "analysis/slice/framing/lifetime.h"
 #include "analysis/slice/framing/one_way.h"
@@ -33,6 +34,30 @@ void Filing::Follow(const BatchHeader& header) {
   clock_offset_ = header.clock_offset;
 }
 
+void Filing::HandOver(carry::Carry& carry) const {
+  carry.host = host_name_;
+  carry.clock_offset = clock_offset_;
+  carry.next_window = next_;
+  for (const HostWindowWriter& writer : writers_) {
+    WireWriter saved;
+    writer.Save(saved);
+    carry.windows.emplace_back(WireReader(saved.view()).String());
+  }
+}
+
+void Filing::TakeOver(const carry::Carry& carry) {
+  host_name_ = carry.host;
+  clock_offset_ = carry.clock_offset;
+  next_ = carry.next_window;
+  taken_over_ = carry.now;
+  for (const std::string& window : carry.windows) {
+    WireWriter saved;
+    saved.String(window);
+    WireReader in(saved.view());
+    writers_.emplace_back().Load(in);
+  }
+}
+
 HostWindowWriter& Filing::WriterOf(Window window) {
   const size_t index = std::clamp<Window>(window - next_, 0, kMaxOpenWindows - 1);
   if (index >= writers_.size()) writers_.resize(index + 1);
@@ -46,6 +71,8 @@ size_t Filing::MemoryBytes() const {
 void Filing::Stamp(Hop& hop) const {
   hop.host = host_name_;
   hop.clock_offset = clock_offset_;
+  hop.doubts.Remove(Doubt::kCarried);
+  if (hop.start < taken_over_) hop.doubts.Add(Doubt::kCarried);
 }
 
 void Filing::NoteAbsence(Interval gap) {

@@ -9,6 +9,7 @@
 #include "analysis/slice/outreach.h"
 #include "analysis/slice/path/hop_builder.h"
 #include "analysis/slice/slicer.h"
+#include "analysis/slice/stored/carry.h"
 
 namespace stitch::slice {
 
@@ -17,11 +18,8 @@ class Filing {
   explicit Filing(Host& host) : host_(host), builder_(host) {}
 
   void Begin(Window first) { next_ = first; }
-  // With windows that are partly written, from `first` on.
-  void Begin(Window first, std::deque<HostWindowWriter> writers) {
-    next_ = first;
-    writers_ = std::move(writers);
-  }
+  void HandOver(carry::Carry& carry) const;
+  void TakeOver(const carry::Carry& carry);
   void Follow(const BatchHeader& header);
   void set_shift(Nanos shift) { shift_ = shift; }
 
@@ -61,9 +59,7 @@ class Filing {
   template <typename Archive>
   void Transfer(Archive& archive) {
     archive(next_, writers_, host_name_, clock_offset_, parts_, last_parts_);
-    archive(outreach_);
-    int reserved = 0;
-    if (archive.version() >= 7) archive(absent_through_, reserved);
+    archive(outreach_, absent_through_, taken_over_);
   }
 
  private:
@@ -88,6 +84,7 @@ class Filing {
   size_t last_parts_ = 0;
   Outreach outreach_;
   Window absent_through_ = -1;  // As far as the join was told.
+  Nanos taken_over_ = -1;       // From another release.
 };
 
 }  // namespace stitch::slice

@@ -37,7 +37,6 @@ struct Thread {
   ThreadLink link;
   ThreadInfo info;
   Task task;
-  SinceVersion<7> since7;
   Id parent = 0;  // The other process that forked it, until it runs a new program.
 };
 
@@ -76,7 +75,6 @@ struct Process {
   Passages passages;
   ProcessLink link;
   ProcessTasks tasks;
-  SinceVersion<7> since7;
   Nanos replying = 0;      // When it was last seen to have begun a reply and not ended it.
   Nanos sent_message = 0;  // These three are for framing/passing.h.
   Nanos forked = 0;

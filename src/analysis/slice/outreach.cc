@@ -41,17 +41,6 @@ void Outreach::NoteConnection(const Endpoint& from, uint16_t port, Window now) {
   sources_.Note({from.address, port}, now);
 }
 
-void Outreach::Adopt(std::span<const Habit> habits) {
-  for (const auto& [server, port] : habits) {
-    if (server.port == 0) {
-      NoteConnection(server, port, 0);
-    } else {
-      NoteServer(server, 0);
-      NoteCalledPort(port, 0);
-    }
-  }
-}
-
 bool Outreach::Called(uint16_t port) const { return !ports_.AtPort(port).empty(); }
 
 bool Outreach::CalledNextDoor(uint16_t port) const {

@@ -32,10 +32,7 @@ class Outreach {
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    if (archive.version() >= 7) return archive(servers_.entries, ports_.entries, sources_.entries);
-    std::vector<Habit> habits;
-    if (archive.version() == 6) archive(habits);
-    Adopt(habits);
+    archive(servers_.entries, ports_.entries, sources_.entries);
   }
 
  private:
@@ -52,7 +49,6 @@ class Outreach {
     std::vector<Entry> entries;  // By port, and then address.
   };
 
-  void Adopt(std::span<const Habit> habits);
   bool Called(uint16_t port) const;
   // Whether it calls that loopback port for requests, and does not serve it itself.
   bool CalledNextDoor(uint16_t port) const;

@@ -13,13 +13,6 @@
 
 namespace stitch::slice {
 
-// As a member of a struct: the members after it are in checkpoints from this version on, and keep
-// their defaults when an older one is loaded.
-template <uint8_t version>
-struct SinceVersion {
-  static constexpr uint8_t kFirstVersion = version;
-};
-
 // Names an entry of a Pool<T>, and nothing once that entry is gone.
 template <typename T>
 struct Ref {
@@ -103,7 +96,7 @@ class Pool {
       uint32_t stored = serial == kFree ? 0 : serial;
       archive(stored);
       serial = stored == 0 ? kFree : stored;
-      if (stored != 0) archive(*entry);
+      if (stored != 0 || Archive::kDescribing) archive(*entry);
     }
   };
 

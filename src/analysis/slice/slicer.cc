@@ -5,10 +5,10 @@
 #include "analysis/slice/archive.h"
 #include "analysis/slice/filing.h"
 #include "analysis/slice/gaps.h"
+#include "analysis/slice/handover.h"
 #include "analysis/slice/marker_queue.h"
 #include "analysis/slice/markers.h"
 #include "analysis/slice/upkeep.h"
-#include "analysis/slice/version4.h"
 #include "analysis/slice/work/invariants.h"
 #include "base/core/error.h"
 #include "base/core/version.h"
@@ -16,7 +16,7 @@
 namespace stitch {
 namespace {
 
-using slice::kCheckpointVersion;
+constexpr uint8_t kCheckpointVersion = 9;
 
 // Hops are closed and windows emitted at multiples of this on the host's own clock, so that no
 // graph depends on the mapping to cluster time.
@@ -69,7 +69,10 @@ struct Slicer::State {
   LossCounts TakeLosses(const BatchHeader& header, Nanos part = 1, Nanos whole = 1);
   // It is `closed` if it has had its last batch.
   void Finish(bool closed, std::span<const std::string> neighbours, std::vector<SlicedWindow>& out);
-  void LoadVersion4(WireReader& in);
+  slice::carry::Carry HandOver() const;
+  void TakeOver(const slice::carry::Carry& carry);
+  // Differs between releases, and between builds whose states have other fields.
+  static uint64_t Layout();
 
   template <typename Archive>
   void Transfer(Archive& archive) {
@@ -226,14 +229,33 @@ void Slicer::State::Finish(bool closed, std::span<const std::string> neighbours,
   ended = true;
 }
 
-void Slicer::State::LoadVersion4(WireReader& in) {
-  slice::Version4Rest rest = slice::ReadVersion4(in, host);
-  filing.Begin(rest.next_window, std::move(rest.writers));
-  filing.Follow({.clock_offset = rest.clock_offset, .host = rest.host_name});
-  first = rest.first;
-  std::ranges::copy(rest.lost, lost.begin());
-  next_tick = rest.next_tick;
-  ended = rest.ended;
+slice::carry::Carry Slicer::State::HandOver() const {
+  slice::carry::Carry carry{.next_tick = next_tick,
+                            .ended = ended,
+                            .first = first,
+                            .lost_so_far = {lost.begin(), lost.end()}};
+  slice::HandOver(host, carry);
+  filing.HandOver(carry);
+  return carry;
+}
+
+void Slicer::State::TakeOver(const slice::carry::Carry& carry) {
+  next_tick = carry.next_tick;
+  ended = carry.ended;
+  first = carry.first;
+  std::copy_n(carry.lost_so_far.begin(), std::min(carry.lost_so_far.size(), lost.size()),
+              lost.begin());
+  slice::TakeOver(carry, host);
+  filing.TakeOver(carry);
+}
+
+uint64_t Slicer::State::Layout() {
+  static const uint64_t kHash = [] {
+    slice::Layout layout{HashBytes(STITCH_VERSION)};
+    slice::Archive{layout}(*std::make_unique<State>());
+    return layout.hash;
+  }();
+  return kHash;
 }
 
 Slicer::Slicer(Window first, const LossCounts& lost_before, uint64_t damaged_events)
@@ -246,16 +268,21 @@ Slicer::Slicer(Window first, const LossCounts& lost_before, uint64_t damaged_eve
 
 Slicer::~Slicer() = default;
 
-std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint) {
+std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint, As as) {
   WireReader in(checkpoint);
-  const uint8_t version = ReadVersion(in, 4, kCheckpointVersion, "the checkpoint");
+  const uint8_t version =
+      ReadVersion(in, slice::carry::kOldestVersion, kCheckpointVersion, "the checkpoint");
   const auto checksum = in.Fixed<uint64_t>();
   if (checksum != HashBytes(in.rest())) throw Error("the checkpoint is damaged");
   auto slicer = std::make_unique<Slicer>(0);
-  if (version == 4) {
-    slicer->state_->LoadVersion4(in);
+  State& state = *slicer->state_;
+  if (version <= slice::carry::kLastUntaggedVersion) {
+    state.TakeOver(slice::carry::ReadUntagged(version, in.rest()));
+  } else if (const std::string_view carry = in.String();
+             as == As::kAnotherRelease || in.Fixed<uint64_t>() != State::Layout()) {
+    state.TakeOver(slice::carry::Decode(carry));
   } else {
-    slice::Archive{in, version}(*slicer->state_);
+    slice::Archive{in}(state);
   }
   return slicer;
 }
@@ -265,6 +292,8 @@ std::string Slicer::Checkpoint() const {
   out.Fixed(kCheckpointVersion);
   out.Fixed(uint64_t{0});
   const size_t head = out.size();
+  out.String(Encode(state_->HandOver()));
+  out.Fixed(State::Layout());
   slice::Archive archive(out);
   archive(*state_);
   out.Patch<uint64_t>(sizeof kCheckpointVersion, HashBytes(out.view().substr(head)));

@@ -28,7 +28,9 @@ class Slicer {
   explicit Slicer(Window first, const LossCounts& lost_before = {}, uint64_t damaged_events = 0);
   ~Slicer();
 
-  static std::unique_ptr<Slicer> Restore(std::string_view checkpoint);
+  // Another release than the one that wrote the checkpoint reads only its Carry.
+  enum class As : uint8_t { kThisRelease, kAnotherRelease };
+  static std::unique_ptr<Slicer> Restore(std::string_view checkpoint, As as = As::kThisRelease);
   std::string Checkpoint() const;
 
   // Takes the next batch, which has passed ReadBatchHeader, and appends the windows that it

@@ -54,6 +54,23 @@ struct Sliced {
   }
 };
 
+// Slices the batches with an upgrade to another release before each of those at these indexes.
+inline Sliced SliceThroughUpgrades(const std::vector<std::string>& batches, auto upgrades_before,
+                                   Window first = 0) {
+  std::vector<SlicedWindow> windows;
+  auto slicer = std::make_unique<Slicer>(first);
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (upgrades_before(index))
+      slicer = Slicer::Restore(slicer->Checkpoint(), Slicer::As::kAnotherRelease);
+    slicer->CheckInvariants();
+    slicer->Push(batches[index], windows);
+  }
+  slicer->Truncate(windows);
+  Sliced sliced(std::move(windows));
+  EXPECT_EQ(sliced.Settled(), sliced.ledger.arrived) << "handover.cc leaves out some events";
+  return sliced;
+}
+
 // Slices the batches straight through, and again from a checkpoint before each one. Expects the
 // same bytes both ways, and a ledger that balances.
 inline Sliced SliceBatches(const std::vector<std::string>& batches, Window first = 0) {
@@ -72,6 +89,7 @@ inline Sliced SliceBatches(const std::vector<std::string>& batches, Window first
   EXPECT_TRUE(std::ranges::equal(straight, restored, [](const auto& a, const auto& b) {
     return a.window == b.window && a.records.view() == b.records.view();
   }));
+  SliceThroughUpgrades(batches, [](size_t) { return true; }, first);
   slicer.Truncate(straight);
   Sliced sliced(std::move(straight));
   EXPECT_EQ(sliced.Settled(), sliced.ledger.arrived);

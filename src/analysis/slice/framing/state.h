@@ -47,8 +47,7 @@ struct Exchange {
   bool asked = false;  // The client has written all of the request.
   bool replying = false;
   bool over = false;
-  Nanos overtaken = 0;  // When its answer came, if the write of its request has yet to return.
-  SinceVersion<8> since8;
+  Nanos overtaken = 0;      // When its answer came, if the write of its request has yet to return.
   OpenReply reply;          // Of a stream. Other replies come one at a time, and use the socket's.
   bool incidental = false;  // As in FrameDetail.
 };
@@ -93,20 +92,17 @@ struct Socket {
   uint32_t unplaced = 0;               // The least position for its next hop or call.
   SmallVector<Exchange, 1> exchanges;  // By stream, and then the oldest first.
   std::vector<Arrival> unframed;       // Read, with frames perhaps still to come.
-  SinceVersion<6> since6;
-  uint32_t checked_for = 0;  // See NoteCheck in link/reassign.h.
-  uint8_t idlings = 0;       // See InStep.
-  bool records = false;      // Frames tell of its TLS records, so no size is taken for an alert's.
-  bool notices = false;      // Its client sends messages that need no reply, and so waits for none.
-  SinceVersion<7> since7;
+  uint32_t checked_for = 0;            // See NoteCheck in link/reassign.h.
+  uint8_t idlings = 0;                 // See InStep.
+  bool records = false;    // Frames tell of its TLS records, so no size is taken for an alert's.
+  bool notices = false;    // Its client sends messages that need no reply, and so waits for none.
   bool aside = false;      // Frames from inside TLS have told that the next writes are of no reply.
   bool may_resume = true;  // See IsPush.
   OpenReply reply;
   Nanos passed = 0;  // These two are for passing.h.
   Id heir = 0;
-  bool trickled = false;  // Its last input came in small parts, for long.
-  bool flows_on = false;  // Such input has gone on with no regard to the server's writes.
-  SinceVersion<8> since8;
+  bool trickled = false;     // Its last input came in small parts, for long.
+  bool flows_on = false;     // Such input has gone on with no regard to the server's writes.
   bool mid_request = false;  // Frames have begun its last request, and not ended it.
   Nanos held = 0;  // When it was last known to be open and unanswered, though it was `passed`.
   // When its client of HTTP last said one. After a GOAWAY that may still wait for its streams.

@@ -81,7 +81,6 @@ struct Habits {
   Usual helper_growth;
   CallShapes shapes;
 
-  SinceVersion<7> since7;
   Usual count;       // Of the calls that a request has made by its reply.
   Usual turn_calls;  // Those of a pool's worker that was woken for it.
   Nanos bare = 0;  // When a request was last answered with no call, and not straight after another.

@@ -19,7 +19,6 @@ struct JobLink {
   Nanos ready = 0;  // Its last step before that.
   Id worker = 0;    // Who did, until a loop goes on with it.
 
-  SinceVersion<7> since7;
   Nanos roused = 0;  // As a pool's turn: when its worker's sleep ended.
 };
 

@@ -59,7 +59,6 @@ struct ThreadLink {
   bool lent = false;    // It serves requests too, but was last woken to help with another's.
   bool forked = false;  // It has had one job since birth.
 
-  SinceVersion<7> since7;
   Nanos fed = 0;    // When it was last woken for work, or read its feed.
   Nanos alarm = 0;  // The timers that it had when it last meant to sleep are not due before this.
   bool glances = false;  // Its last poll had a timeout of 0.
@@ -67,7 +66,6 @@ struct ThreadLink {
   bool streams = false;  // It has replied on a stream, where it may write for any thread.
   Nanos heard = 0;       // When it last read an answer.
 
-  SinceVersion<8> since8;
   Nanos overheard = 0;  // When it read one for no request, if it has done nothing else since.
   Endpoint heard_from;
 };
@@ -127,7 +125,6 @@ struct ProcessLink {
   Id last_writer = 0;   // Of a reply.
   Nanos abandoned = 0;  // When a request was last closed with no reply.
 
-  SinceVersion<7> since7;
   Nanos side_job = 0;     // When a pool's worker was last found to have called for no open request.
   Nanos timed_reply = 0;  // When a reply last followed a poll that slept until its timeout.
   Nanos unplaced = 0;     // When a loop last had a call that fitted no request.

@@ -49,7 +49,6 @@ struct HopPlan {
   bool pending = false;  // Its calls may yet change.
   bool held = false;     // It would have been filed otherwise.
 
-  SinceVersion<7> since7;
   uint32_t rivals = 0;  // The requests that had no reply when it was read.
 };
 

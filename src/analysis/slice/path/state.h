@@ -15,8 +15,7 @@ struct Reading {
   Id socket = 0;
   uint32_t last = 0;     // The position of its last byte.
   bool awaited = false;  // It came after a long sleep of the thread, or long after the last write.
-  SinceVersion<7> since7;
-  Nanos readable = 0;  // When the first of its bytes arrived. `arrived` is for the last.
+  Nanos readable = 0;    // When the first of its bytes arrived. `arrived` is for the last.
 };
 
 // Bytes that may have ended a long wait of their reader, and whose trail is yet to be filed.
@@ -53,10 +52,8 @@ struct SocketPath {
   Id asker = 0;  // Who made it, until the next read.
   Reason unsent = Reason::kNone;
   Nanos unsent_since = 0;
-  SinceVersion<7> since7;
   bool followed = false;  // The collector will say when those bytes leave, even after a close.
   Nanos closed = 0;       // When it was closed with them unsent.
-  SinceVersion<8> since8;
   Nanos first_read = 0;
 };
 

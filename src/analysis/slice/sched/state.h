@@ -37,7 +37,6 @@ struct ThreadSched {
   // The last two that it woke from such futexes in the middle of a request, the latest first.
   std::array<Id, 2> let_through{};
   Timeline timeline;
-  SinceVersion<8> since8;
   Nanos epolled = 0;  // When it last left an epoll, if it rests in those.
 };
 

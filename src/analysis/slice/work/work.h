@@ -43,9 +43,7 @@ struct OpenCall {
   bool framed = false;  // A frame has told of its request.
   bool set_up = false;  // Frames have told that all its bytes so far only set its connection up.
   Leg plan;
-  SinceVersion<7> since7;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
-  SinceVersion<8> since8;
   Sequel sequel = Sequel::kNone;
   bool incidental = false;  // As in FrameDetail. So it may be a wait for work.
   bool carries_on = false;  // It followed an answer that was for no request, as a long poll does.
@@ -112,7 +110,6 @@ struct OpenHop {
   Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
   Nanos let_go = 0;          // See one_way.h.
   HopPlan plan;
-  SinceVersion<7> since7;
   Nanos let_down = 0;  // When one of its calls was last refused, closed on or timed out.
 };
 
