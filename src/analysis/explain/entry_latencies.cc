@@ -1,13 +1,15 @@
 #include "analysis/explain/entry_latencies.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace stitch {
 namespace {
 
 // The first layout had no endpoints or failures, and began with a count that is less than these.
 constexpr uint64_t kSecondLayout = 127;
-constexpr uint64_t kThirdLayout = 126;  // It says which entries are full.
+constexpr uint64_t kThirdLayout = 126;   // It says which entries are full.
+constexpr uint64_t kFourthLayout = 125;  // It has origins, fates and sites.
 
 // Null if there is no room for another.
 EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route) {
@@ -22,7 +24,20 @@ EntryLatencies::Endpoint* Find(EntryLatencies::Entry& entry, const Route& route)
 void EncodeOutcomes(const Outcomes& outcomes, WireWriter& out) {
   outcomes.histogram.Encode(out);
   out.Signed(outcomes.slowest);
-  out.Varint(outcomes.failed);
+  outcomes.Encode(out);
+}
+
+// A status came with an endpoint. Without one, what failed was most likely hung up on.
+void InferFates(EntryLatencies::Entry& entry, bool has_failures) {
+  entry.dropped = entry.failed;
+  for (EntryLatencies::Endpoint& endpoint : entry.endpoints) {
+    entry.older += endpoint.older = endpoint.histogram.Count();
+    entry.dropped -= std::min(entry.dropped, endpoint.failed);
+  }
+  const uint64_t all = entry.histogram.Count();
+  if (entry.full) std::tie(entry.older, entry.dropped) = std::pair(all, 0);
+  entry.unseen = all - std::min(all, entry.older + entry.dropped);
+  if (!has_failures) entry.older = all;
 }
 
 }  // namespace
@@ -30,7 +45,7 @@ void EncodeOutcomes(const Outcomes& outcomes, WireWriter& out) {
 Outcomes& Outcomes::operator+=(const Outcomes& other) {
   histogram += other.histogram;
   slowest = std::max(slowest, other.slowest);
-  failed += other.failed;
+  Fates::operator+=(other);
   return *this;
 }
 
@@ -49,57 +64,77 @@ uint64_t EntryLatencies::Entry::WithEndpoints() const {
   return requests;
 }
 
-void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& route, bool failed) {
-  Entry& own = At(entry);
-  own.Add(latency, failed);
+void EntryLatencies::Add(std::string_view entry, Nanos latency, const Route& route, Fate fate,
+                         Code code, Origin origin) {
+  Entry& own = At(entries_[static_cast<size_t>(origin)], entry);
+  own.Add(latency, fate, code);
   if (route.id == 0) return;
-  if (Endpoint* endpoint = Find(own, route)) {
-    endpoint->Add(latency, failed);
-  }
+  if (Endpoint* endpoint = Find(own, route)) endpoint->Add(latency, fate, code);
 }
 
-EntryLatencies::Entry& EntryLatencies::At(std::string_view entry) {
+EntryLatencies::Entry& EntryLatencies::At(std::vector<Entry>& entries, std::string_view entry) {
   const auto find = [&] {
-    return std::ranges::lower_bound(entries_, entry, std::less(), &Entry::name);
+    return std::ranges::lower_bound(entries, entry, std::less(), &Entry::name);
   };
   auto at = find();
-  if (at != entries_.end() && at->name == entry) return *at;
-  const size_t named = entries_.size() - (!entries_.empty() && entries_[0].name.empty());
+  if (at != entries.end() && at->name == entry) return *at;
+  const size_t named = entries.size() - (!entries.empty() && entries[0].name.empty());
   if (named == kMostNames && !entry.empty()) {
-    if (at == entries_.end()) return At("");
-    const Entry displaced = std::move(entries_.back());
-    entries_.pop_back();
-    At("") += displaced;
+    if (at == entries.end()) return At(entries, "");
+    const Entry displaced = std::move(entries.back());
+    entries.pop_back();
+    At(entries, "") += displaced;
     at = find();
   }
-  return *entries_.insert(at, {{}, std::string(entry)});
+  return *entries.insert(at, {{}, std::string(entry)});
 }
 
 EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
-  for (const Entry& entry : other.entries_) At(entry.name) += entry;
+  for (size_t origin = 0; origin < entries_.size(); ++origin) {
+    for (const Entry& entry : other.entries_[origin]) At(entries_[origin], entry.name) += entry;
+  }
+  sites_ += other.sites_;
   return *this;
 }
 
 void EntryLatencies::KeepEndpoints(const Wanted& wanted) {
-  for (Entry& entry : entries_) {
+  if (!wanted) sites_ = {};
+  for (Entry& entry : entries_ | std::views::join) {
     std::erase_if(entry.endpoints,
                   [&](const Endpoint& each) { return !wanted || !wanted(entry.name, each); });
     entry.endpoints.shrink_to_fit();
   }
 }
 
+EntryLatencies EntryLatencies::Only(std::optional<Origin> origin) const {
+  EntryLatencies only;
+  for (size_t each = 0; each < entries_.size(); ++each) {
+    if (origin && each != static_cast<size_t>(*origin)) continue;
+    for (const Entry& entry : entries_[each])
+      At(only.entries_[static_cast<size_t>(Origin::kOutside)], entry.name) += entry;
+  }
+  return only;
+}
+
+uint64_t EntryLatencies::CountOf(Origin origin) const {
+  uint64_t requests = 0;
+  for (const Entry& entry : entries(origin)) requests += entry.histogram.Count();
+  return requests;
+}
+
 bool EntryLatencies::MayLack(const Traffic& traffic) const {
-  const bool beyond_the_names =
-      entries_.size() > kMostNames && traffic.entry > std::string_view(entries_.back().name);
-  return beyond_the_names ||
-         (traffic.endpoint && std::ranges::any_of(entries_, [&](const Entry& entry) {
+  const auto is_beyond = [&](const std::vector<Entry>& all) {
+    return all.size() > kMostNames && traffic.entry > std::string_view(all.back().name);
+  };
+  return std::ranges::any_of(entries_, is_beyond) ||
+         (traffic.endpoint && std::ranges::any_of(EntriesOf(traffic), [&](const Entry& entry) {
             return entry.full && traffic.entry.value_or(entry.name) == entry.name;
           }));
 }
 
 Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
   Outcomes sum;
-  for (const Entry& entry : entries_) {
+  for (const Entry& entry : EntriesOf(traffic)) {
     if (traffic.entry && entry.name != *traffic.entry) continue;
     if (!traffic.endpoint) {
       sum += entry;
@@ -113,39 +148,55 @@ Outcomes EntryLatencies::OutcomesOf(const Traffic& traffic) const {
 }
 
 void EntryLatencies::Encode(WireWriter& out) const {
-  out.Varint(kThirdLayout);
-  out.Varint(entries_.size());
-  for (const Entry& entry : entries_) {
-    out.String(entry.name);
-    EncodeOutcomes(entry, out);
-    out.Varint(entry.full ? 1 : 0);
-    out.Varint(entry.endpoints.size());
-    for (const Endpoint& endpoint : entry.endpoints) {
-      out.Fixed(endpoint.id);
-      out.String(endpoint.name == EndpointName({endpoint.id}) ? "" : endpoint.name);
-      EncodeOutcomes(endpoint, out);
+  out.Varint(kFourthLayout);
+  for (const std::vector<Entry>& entries : entries_) {
+    out.Varint(entries.size());
+    for (const Entry& entry : entries) {
+      out.String(entry.name);
+      EncodeOutcomes(entry, out);
+      out.Varint(entry.full ? 1 : 0);
+      out.Varint(entry.endpoints.size());
+      for (const Endpoint& endpoint : entry.endpoints) {
+        out.Fixed(endpoint.id);
+        out.String(endpoint.name == EndpointName({endpoint.id}) ? "" : endpoint.name);
+        EncodeOutcomes(endpoint, out);
+      }
     }
   }
+  sites_.Encode(out);
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
   const uint64_t first = in.Varint();
-  const bool has_endpoints = first == kSecondLayout || first == kThirdLayout;
+  const bool current = first == kFourthLayout;
+  const bool has_endpoints = current || first == kSecondLayout || first == kThirdLayout;
   const auto outcomes = [&] {
-    return Outcomes{Histogram::Decode(in), in.Signed(), has_endpoints ? in.Varint() : 0};
+    Outcomes read{{}, Histogram::Decode(in), in.Signed()};
+    static_cast<Fates&>(read) =
+        current ? Fates::Decode(in) : Fates{has_endpoints ? in.Varint() : 0};
+    return read;
+  };
+  const auto read_entries = [&](std::vector<Entry>& entries) {
+    for (uint64_t left = has_endpoints ? in.Count() : first; left > 0; --left) {
+      Entry& entry = At(entries, in.String());
+      static_cast<Outcomes&>(entry) = outcomes();
+      if (current || first == kThirdLayout) entry.full = in.Varint() != 0;
+      for (size_t more = has_endpoints ? in.Count() : 0; more > 0; --more) {
+        Endpoint* endpoint = Find(entry, {in.Fixed<uint64_t>(), in.String()});
+        Outcomes read = outcomes();
+        if (endpoint != nullptr) static_cast<Outcomes&>(*endpoint) = std::move(read);
+      }
+      if (first == kSecondLayout && entry.endpoints.size() >= kMostEndpointsOfOld)
+        entry.full = entry.WithEndpoints() < entry.histogram.Count();
+      if (!current) InferFates(entry, has_endpoints);
+    }
   };
   EntryLatencies decoded;
-  for (uint64_t left = has_endpoints ? in.Count() : first; left > 0; --left) {
-    Entry& entry = decoded.At(in.String());
-    static_cast<Outcomes&>(entry) = outcomes();
-    if (first == kThirdLayout) entry.full = in.Varint() != 0;
-    for (size_t more = has_endpoints ? in.Count() : 0; more > 0; --more) {
-      Endpoint* endpoint = Find(entry, {in.Fixed<uint64_t>(), in.String()});
-      Outcomes read = outcomes();
-      if (endpoint != nullptr) static_cast<Outcomes&>(*endpoint) = std::move(read);
-    }
-    if (first == kSecondLayout && entry.endpoints.size() >= kMostEndpointsOfOld)
-      entry.full = entry.WithEndpoints() < entry.histogram.Count();
+  if (current) {
+    std::ranges::for_each(decoded.entries_, read_entries);
+    decoded.sites_ = Sites::Decode(in);
+  } else {
+    read_entries(decoded.entries_[static_cast<size_t>(Origin::kOutside)]);
   }
   return decoded;
 }

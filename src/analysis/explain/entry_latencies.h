@@ -2,11 +2,14 @@
 
 #include <functional>
 #include <optional>
+#include <ranges>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "analysis/explain/profile.h"
+#include "analysis/explain/sites.h"
 
 namespace stitch {
 
@@ -14,20 +17,20 @@ namespace stitch {
 using EntryFilter = std::optional<std::string_view>;
 
 // How some requests ended.
-struct Outcomes {
-  void Add(Nanos latency, bool has_failed) {
+struct Outcomes : Fates {
+  void Add(Nanos latency, Fate fate = Fate::kFine, Code code = 0) {
     histogram.Add(latency);
     slowest = std::max(slowest, latency);
-    failed += has_failed ? 1 : 0;
+    Count(fate, code);
   }
   Outcomes& operator+=(const Outcomes& other);
 
   Histogram histogram;
   Nanos slowest = 0;
-  uint64_t failed = 0;
 };
 
-// Latencies by entry tier and endpoint, since percentiles of unlike requests do not mix.
+// Latencies by origin, entry tier and endpoint, since percentiles of unlike requests do not mix.
+// What names no origin is of requests from outside.
 class EntryLatencies {
  public:
   struct Endpoint : Outcomes {
@@ -51,29 +54,46 @@ class EntryLatencies {
   static constexpr size_t kMostEndpoints = 4096;  // Of each entry. A collector names half as many.
   static constexpr size_t kMostEndpointsOfOld = 64;  // In what 0.2.0 stored.
 
-  void Add(std::string_view entry, Nanos latency, const Route& route = {}, bool failed = false);
+  void Add(std::string_view entry, Nanos latency, const Route& route = {}, Fate fate = Fate::kFine,
+           Code code = 0, Origin origin = Origin::kOutside);
   void Add(const Request& request) {
     const Hop& root = request.nodes.front().hop;
-    Add(root.tier, request.latency, root.route, root.status == Status::kFailed);
+    Add(root.tier, request.latency, root.route, FateOf(root), root.code, request.origin);
+    sites_.Add(request);
   }
   EntryLatencies& operator+=(const EntryLatencies& other);
+  // One that wants no endpoint gets no sites either.
   void KeepEndpoints(const Wanted& wanted);
+  Sites TakeSites() { return std::exchange(sites_, {}); }
+  // The requests of one origin, or of all, as if they were from outside.
+  EntryLatencies Only(std::optional<Origin> origin) const;
 
+  uint64_t CountOf(Origin origin) const;
   Outcomes OutcomesOf(const Traffic& traffic) const;
   Histogram Of(EntryFilter entry) const { return OutcomesOf({entry}).histogram; }
   Nanos SlowestOf(EntryFilter entry) const { return OutcomesOf({entry}).slowest; }
   // Whether one of the limits may have kept some of its requests from counting as its own.
   bool MayLack(const Traffic& traffic) const;
   // By name.
-  const std::vector<Entry>& entries() const { return entries_; }
+  const std::vector<Entry>& entries(Origin origin = Origin::kOutside) const {
+    return entries_[static_cast<size_t>(origin)];
+  }
+
+  // Those of the traffic's origin.
+  auto EntriesOf(const Traffic& traffic) const {
+    const std::span<const std::vector<Entry>> all = entries_;
+    return (traffic.origin ? all.subspan(static_cast<size_t>(*traffic.origin), 1) : all) |
+           std::views::join;
+  }
 
   void Encode(WireWriter& out) const;
   static EntryLatencies Decode(WireReader& in);
 
  private:
-  Entry& At(std::string_view entry);
+  static Entry& At(std::vector<Entry>& entries, std::string_view entry);
 
-  std::vector<Entry> entries_;
+  std::array<std::vector<Entry>, 3> entries_;  // By origin.
+  Sites sites_;
 };
 
 }  // namespace stitch

@@ -35,7 +35,7 @@ TEST(Histogram, PercentilesAreWithinABucketOfTheTrueOnes) {
 TEST(EntryLatencies, ThatMetAnEarlierLimitOfEndpointsMayLackSome) {
   const auto stored = [](uint64_t endpoints, int others) {
     Outcomes one, all;
-    one.Add(kMillisecond, false);
+    one.Add(kMillisecond);
     for (uint64_t i = 0; i < endpoints + others; ++i) all += one;
     WireWriter out;
     const auto write = [&](const Outcomes& outcomes) {

@@ -26,7 +26,7 @@ Timeline Make(Window windows, const std::function<Nanos(Window)>& extra, uint64_
     const Nanos added = extra(window);
     Outcomes& outcomes = timeline.emplace_back(WindowRange{window, window + 1}).outcomes;
     for (int i = 0; i < requests; ++i) {
-      outcomes.Add(static_cast<Nanos>(latency(random)) + (5 * i < requests ? added : 0), false);
+      outcomes.Add(static_cast<Nanos>(latency(random)) + (5 * i < requests ? added : 0));
     }
   }
   return timeline;
@@ -64,7 +64,7 @@ TEST(History, FindsAStepWhereverItIs) {
 void Fail(Timeline& timeline, Window begin, Window end, Nanos latency, double part = 1) {
   for (Window window = begin; window < end; ++window) {
     Outcomes& outcomes = timeline[window].outcomes = {};
-    for (int i = 0; i < 200; ++i) outcomes.Add(latency, i < 200 * part);
+    for (int i = 0; i < 200; ++i) outcomes.Add(latency, i < 200 * part ? Fate::kError : Fate::kFine);
   }
 }
 
@@ -241,7 +241,7 @@ TEST(Noise, TakesNoRareSlowRequestForARise) {
     Timeline timeline = Make(80, During(0, 0), seed, 75);
     for (TimeBlock& block : timeline) {
       for (int slow = std::poisson_distribution<>(0.25 * (1 + seed % 6))(random); slow > 0; --slow)
-        block.outcomes.Add(80 * kMillisecond, false);
+        block.outcomes.Add(80 * kMillisecond);
     }
     for (const double percentile : {99.0, 99.9})
       alarms += History(timeline, Gauge::Latency(percentile)).rises().empty() ? 0 : 1;
@@ -251,7 +251,7 @@ TEST(Noise, TakesNoRareSlowRequestForARise) {
 
 TEST(Noise, DoesNotHideRareTimeOutsAfterACalmWithNone) {
   Timeline timeline = Make(120, During(0, 0), 1, 12);
-  for (size_t at = 32; at < timeline.size(); at += 5) timeline[at].outcomes.Add(kSecond, false);
+  for (size_t at = 32; at < timeline.size(); at += 5) timeline[at].outcomes.Add(kSecond);
   EXPECT_THAT(Rises(timeline), ElementsAre(Found{32, 118, 0, 32}));
 }
 

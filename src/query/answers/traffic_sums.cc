@@ -37,7 +37,7 @@ EntryLatencies::Wanted EndpointOf(const Traffic& traffic) {
 Outcomes OutcomesOf(const EntryLatencies& heads, const Traffic& traffic) {
   if (!traffic.endpoint) return heads.OutcomesOf(traffic);
   Outcomes sum;
-  for (const EntryLatencies::Entry& entry : heads.entries()) {
+  for (const EntryLatencies::Entry& entry : heads.EntriesOf(traffic)) {
     for (const auto& endpoint : entry.endpoints) {
       if (traffic.Has(entry.name, endpoint.name)) sum += endpoint;
     }
@@ -173,8 +173,8 @@ Profile::Endpoints TrafficSums::CountEach(WindowRange range, EntryFilter entry) 
   }
   const Outcomes all = at->second.OutcomesOf({entry});
   if (all.histogram.Count() > named.histogram.Count())
-    outcomes[""] = {Without(all.histogram, named.histogram), all.slowest,
-                    all.failed - named.failed};
+    outcomes[""] = {
+        {all.failed - named.failed}, Without(all.histogram, named.histogram), all.slowest};
   Profile::Endpoints counts;
   for (const auto& [name, its] : outcomes) counts[name] = {its.histogram, its.slowest, its.failed};
   return counts;

@@ -53,11 +53,16 @@ std::vector<Entry> RollUpHeads(std::span<const Entry> below, int level) {
   std::optional<PieceHead> sum;
   WireWriter run;
   for (const Entry& entry : below) {
-    if (entry.field == Field::kHead) {
-      WireReader in(entry.bytes.view());
-      (sum ? *sum : sum.emplace()) += PieceHead::Decode(in);
-    }
-    if (entry.field == (level == 1 ? Field::kHead : Field::kHeadRun)) AddToRun(entry, run);
+    if (entry.field == Field::kHeadRun && level > 1) AddToRun(entry, run);
+    if (entry.field != Field::kHead) continue;
+    WireReader in(entry.bytes.view());
+    PieceHead head = PieceHead::Decode(in);
+    (sum ? *sum : sum.emplace()) += head;
+    if (level > 1) continue;
+    head.latencies.TakeSites();
+    WireWriter bare;
+    head.Encode(bare);
+    AddToRun({entry.window, Field::kHead, Bytes(bare.Take())}, run);
   }
   if (!sum) return {};
   const Window first = RoundDown(below[0].window, SpanOf(level));

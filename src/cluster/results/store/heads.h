@@ -1,5 +1,6 @@
 // Windows' heads, many to a read. Besides summaries, a roll-up has the sum of its windows' heads,
-// and at the lowest levels each of them too, as a run.
+// and at the lowest levels each of them too, as a run. A run has no sites, which are searched only
+// in sums.
 #pragma once
 
 #include <functional>

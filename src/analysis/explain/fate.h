@@ -1,0 +1,65 @@
+// What became of a request or a call, as far as it could be seen.
+#pragma once
+
+#include <algorithm>
+
+#include "analysis/graph/hop.h"
+#include "base/core/wire.h"
+
+namespace stitch {
+
+enum class Fate : uint8_t {
+  kFine,
+  kUnseen,   // Its status was not seen, which is no success.
+  kRefused,  // The reply puts the fault on the client, as 429 does.
+  kError,    // The reply puts it on the server.
+  kDropped,  // It failed with no reply. That shows even where statuses do not.
+};
+
+constexpr Fate FateOfReply(Status status, Code code) {
+  // "Not found" is an answer.
+  const bool not_found = code == 404 || code == 410 || code == MakeCode(CodeFamily::kGrpc, 5);
+  if (status == Status::kClientError) return not_found ? Fate::kFine : Fate::kRefused;
+  if (status == Status::kUnknown) return Fate::kUnseen;
+  return status == Status::kFailed ? Fate::kError : Fate::kFine;
+}
+
+inline Fate FateOf(const Hop& hop) {
+  const bool no_reply = (hop.flags & kHopNoReply) != 0 || hop.outcome == Outcome::kServerClosed ||
+                        hop.outcome == Outcome::kDroppedUnread;
+  return hop.status == Status::kFailed && no_reply ? Fate::kDropped
+                                                   : FateOfReply(hop.status, hop.code);
+}
+
+// `callee` is the hop that served it, if there is one. A call that was given up is dropped too.
+inline Fate FateOf(const Call& call, const Hop* callee) {
+  if (!call.answered || call.outcome == Outcome::kRefused) return Fate::kDropped;
+  return call.status == Status::kUnknown && callee != nullptr ? FateOf(*callee)
+                                                              : FateOfReply(call.status, call.code);
+}
+
+// How many were not fine.
+struct Fates {
+  void Count(Fate fate, Code code = 0) {
+    if (fate == Fate::kFine) return;
+    failed += fate >= Fate::kError ? 1 : 0;
+    dropped += fate == Fate::kDropped ? 1 : 0;
+    unseen += fate == Fate::kUnseen ? 1 : 0;
+    if (fate != Fate::kRefused) return;
+    ++refused;
+    refusal = std::max<uint64_t>(refusal, code);
+  }
+  Fates& operator+=(const Fates& other);
+
+  void Encode(WireWriter& out) const;
+  static Fates Decode(WireReader& in);
+
+  uint64_t failed = 0;
+  uint64_t dropped = 0;  // Of those.
+  uint64_t refused = 0;
+  uint64_t unseen = 0;
+  uint64_t older = 0;    // Counted up to 0.3.0, which told neither drops nor refusals apart.
+  uint64_t refusal = 0;  // The highest code of one, if any was seen.
+};
+
+}  // namespace stitch

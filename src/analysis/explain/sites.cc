@@ -1,0 +1,199 @@
+#include "analysis/explain/sites.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/core/error.h"
+#include "base/core/hash.h"
+#include "trace/event/endpoint.h"
+
+namespace stitch {
+namespace {
+
+constexpr size_t kMostParts = 8;
+constexpr uint64_t kSameGroup = 3;  // In place of a sort.
+
+// Takes sites in order, and sums those that are equal.
+class RowWriter {
+ public:
+  void Add(const Site& site, const SiteCounts& counts) {
+    if (open_ && site == site_) return void(counts_ += counts);
+    Flush();
+    open_ = true;
+    site_ = site;
+    counts_ = counts;
+  }
+  Bytes Finish() {
+    Flush();
+    return Bytes(out_.Take());
+  }
+
+ private:
+  void Flush() {
+    if (!open_ || ++written_[site_.sort] > Sites::kMost[site_.sort]) return;
+    const bool same = site_.sort == last_.sort && site_.tier == last_.tier;
+    const size_t shared = std::ranges::mismatch(site_.name, last_.name).in1 - site_.name.begin();
+    out_.Varint(shared << 2 | (same ? kSameGroup : site_.sort));
+    if (!same) out_.String(site_.tier);
+    out_.String(std::string_view(site_.name).substr(shared));
+    counts_.Encode(out_);
+    const auto& buckets = counts_.buckets;
+    size_t first = 0;
+    size_t end = buckets.size();
+    while (end > 0 && buckets[end - 1] == 0) --end;
+    while (first < end && buckets[first] == 0) ++first;
+    out_.Varint(first);
+    out_.Varint(end - first);
+    for (size_t i = first; i < end; ++i) out_.Varint(buckets[i]);
+    std::swap(last_, site_);
+  }
+
+  WireWriter out_;
+  std::array<size_t, Sites::kMost.size()> written_{};
+  bool open_ = false;
+  Site site_;
+  SiteCounts counts_;
+  Site last_;
+};
+
+struct RowReader {
+  bool Next() {
+    if (in.done()) return false;
+    const uint64_t lead = in.Varint();
+    if ((lead & 3) != kSameGroup) {
+      site.sort = static_cast<Site::Sort>(lead & 3);
+      site.tier = in.String();
+    }
+    site.name.resize(std::min<uint64_t>(lead >> 2, site.name.size()));
+    site.name += in.String();
+    counts = {Fates::Decode(in)};
+    const uint64_t first = in.Varint();
+    const size_t size = in.Count();
+    if (first > SiteCounts::kBuckets || first + size > SiteCounts::kBuckets)
+      throw Error("a head's sites are damaged");
+    for (size_t i = 0; i < size; ++i) counts.buckets[first + i] = in.Varint();
+    return true;
+  }
+
+  WireReader in;
+  Site site{};
+  SiteCounts counts{};
+};
+
+Bytes Merge(std::span<const Bytes> parts) {
+  if (parts.size() < 2) return parts.empty() ? Bytes() : parts[0];
+  std::vector<RowReader> readers;
+  for (const Bytes& part : parts) {
+    if (!readers.emplace_back(WireReader(part.view())).Next()) readers.pop_back();
+  }
+  RowWriter out;
+  for (Site least; !readers.empty();) {
+    least = std::ranges::min_element(readers, {}, &RowReader::site)->site;
+    for (auto at = readers.begin(); at != readers.end();) {
+      const bool has_it = at->site == least;
+      if (has_it) out.Add(least, at->counts);
+      at = has_it && !at->Next() ? readers.erase(at) : at + 1;
+    }
+  }
+  return out.Finish();
+}
+
+}  // namespace
+
+SiteCounts& SiteCounts::operator+=(const SiteCounts& other) {
+  Fates::operator+=(other);
+  std::ranges::transform(buckets, other.buckets, buckets.begin(), std::plus());
+  return *this;
+}
+
+Histogram SiteCounts::Spread() const {
+  Histogram histogram;
+  for (int bucket = 0; bucket < kBuckets; ++bucket) {
+    const auto up_to = [&](int part) { return (buckets[bucket] * part + kWidth / 2) / kWidth; };
+    for (int part = 0; part < kWidth && buckets[bucket] > 0; ++part) {
+      if (const uint64_t count = up_to(part + 1) - up_to(part))
+        histogram.Add(Histogram::LowerBound(kFirst + bucket * kWidth + part), count);
+    }
+  }
+  return histogram;
+}
+
+// A callee takes as long as its caller saw, so a slow link counts for its host too.
+void Sites::Add(const Request& request) {
+  Table& table = added_ ? *added_ : added_.emplace();
+  const std::span<const Node> nodes = OwnNodes(request);
+  absl::InlinedVector<uint32_t, 32> first_call;
+  absl::InlinedVector<uint64_t, 32> tiers;
+  absl::InlinedVector<bool, 64> served;
+  for (const Node& node : nodes) {
+    const Hop& hop = node.hop;
+    first_call.push_back(served.size());
+    served.resize(served.size() + hop.calls.size());
+    const uint64_t tier = tiers.emplace_back(HashBytes(hop.tier));
+    Nanos latency = node.parent == kNone ? request.latency : hop.end - hop.start;
+    if (node.parent != kNone && node.call < nodes[node.parent].hop.calls.size()) {
+      const Hop& caller = nodes[node.parent].hop;
+      const Call& call = caller.calls[node.call];
+      latency = call.end - call.start;
+      if (!std::exchange(served[first_call[node.parent] + node.call], true)) {
+        const auto edge = [&] {
+          return Site{Site::kCallee, std::string(caller.tier), std::string(hop.tier)};
+        };
+        table.At(Mix(tiers[node.parent], tier), edge).Add(latency, FateOf(call, &hop), hop.code);
+      }
+    }
+    const auto host = [&] {
+      return Site{Site::kHost, std::string(hop.tier), std::string(hop.host)};
+    };
+    table.At(hop.place != 0 ? hop.place : Mix(~tier, HashBytes(hop.host)), host)
+        .Add(latency, FateOf(hop), hop.code);
+  }
+  size_t index = 0;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    for (const Call& call : nodes[node].hop.calls) {
+      if (served[index++]) continue;
+      const auto peer = [&] {
+        return Site{Site::kPeer, std::string(nodes[node].hop.tier), EndpointText(call.server)};
+      };
+      const auto address = std::bit_cast<std::array<uint64_t, 2>>(call.server.address);
+      table.At(Mix(Mix(address[0], address[1]), tiers[node] + call.server.port), peer)
+          .Add(call.end - call.start, FateOf(call, nullptr), call.code);
+    }
+  }
+}
+
+Bytes Sites::Table::Pack() const {
+  std::vector<const std::pair<Site, SiteCounts>*> sorted;
+  sorted.reserve(rows.size());
+  for (const auto& row : rows) sorted.push_back(&row);
+  std::ranges::sort(sorted, [](const auto* a, const auto* b) { return a->first < b->first; });
+  RowWriter out;
+  for (const auto* row : sorted) out.Add(row->first, row->second);
+  return out.Finish();
+}
+
+Bytes Sites::Packed() const {
+  std::vector<Bytes> parts = parts_;
+  if (added_) parts.push_back(added_->Pack());
+  return Merge(parts);
+}
+
+Sites& Sites::operator+=(const Sites& other) {
+  parts_.insert(parts_.end(), other.parts_.begin(), other.parts_.end());
+  if (other.added_) parts_.push_back(other.added_->Pack());
+  if (parts_.size() > kMostParts) parts_ = {Merge(parts_)};
+  return *this;
+}
+
+void Sites::ForEach(const std::function<void(const Site&, const SiteCounts&)>& visit) const {
+  const Bytes packed = Packed();
+  for (RowReader rows{WireReader(packed.view())}; rows.Next();) visit(rows.site, rows.counts);
+}
+
+Sites Sites::Decode(WireReader& in) {
+  Sites sites;
+  if (const std::string_view rows = in.String(); !rows.empty())
+    sites.parts_.emplace_back(std::string(rows));
+  return sites;
+}
+
+}  // namespace stitch

@@ -1,0 +1,85 @@
+// How work fared on each host and each edge. Heads carry this, so that an incident which touches
+// few of a fleet's requests has a series of its own. docs/formats/summary.md has the bytes.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/explain/fate.h"
+#include "analysis/explain/hash_index.h"
+#include "analysis/explain/histogram.h"
+#include "analysis/graph/request.h"
+#include "base/core/bytes.h"
+
+namespace stitch {
+
+struct Site {
+  enum Sort : uint8_t {
+    kHost,    // The hops of `tier` on the host `name`.
+    kCallee,  // The calls from `tier` to the tier `name`.
+    kPeer,    // Its calls to the address `name` that no hop served.
+    kCalls,   // All its calls. These are not stored, but summed from the last two.
+  };
+
+  Sort sort = kHost;
+  std::string tier;
+  std::string name;
+
+  auto operator<=>(const Site&) const = default;
+};
+
+// Latencies in two buckets for each doubling, from 0.13 ms to 69 s.
+struct SiteCounts : Fates {
+  static constexpr int kBuckets = 38;
+  static constexpr int kWidth = 8;  // In a Histogram's buckets.
+  static constexpr int kFirst = Histogram::BucketOf(1 << 17);
+
+  void Add(Nanos latency, Fate fate, Code code) {
+    ++buckets[std::clamp((Histogram::BucketOf(latency) - kFirst) / kWidth, 0, kBuckets - 1)];
+    Count(fate, code);
+  }
+  SiteCounts& operator+=(const SiteCounts& other);
+  Histogram Spread() const;  // Evenly over each bucket.
+
+  std::array<uint64_t, kBuckets> buckets{};
+};
+
+// Sums stay encoded until they are read, since most readers of a head want none of this.
+class Sites {
+ public:
+  // By sort. Later ones by the order of their names are left out, so a sum does not depend on the
+  // order of its parts.
+  static constexpr std::array<size_t, 3> kMost = {8192, 1024, 256};
+
+  void Add(const Request& request);
+  Sites& operator+=(const Sites& other);
+
+  // In order. Throws Error if what was decoded is damaged.
+  void ForEach(const std::function<void(const Site&, const SiteCounts&)>& visit) const;
+
+  void Encode(WireWriter& out) const { out.String(Packed().view()); }
+  static Sites Decode(WireReader& in);
+
+ private:
+  struct Table {
+    SiteCounts& At(uint64_t key, const auto& make_site) {
+      const auto [index, added] = by_key.Find(key, rows.size());
+      if (added) rows.emplace_back().first = make_site();
+      return rows[index].second;
+    }
+    Bytes Pack() const;
+
+    HashIndex<> by_key;
+    std::vector<std::pair<Site, SiteCounts>> rows;  // One site may have several.
+  };
+
+  Bytes Packed() const;
+
+  std::vector<Bytes> parts_;
+  std::optional<Table> added_;
+};
+
+}  // namespace stitch
