@@ -6,6 +6,7 @@
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
 #include "trace/event/recording.h"
+#include "trace/event/socket_state.h"
 
 namespace stitch {
 namespace {
@@ -92,6 +93,8 @@ Json Describe(const Event& event) {
                {"object", event.object}};
   if (event.type == Type::kSwitchOut)
     line["off"] = event.flags < kOffs.size() ? kOffs[event.flags] : "unknown";
+  if (event.type == Type::kState && event.flags < kSocketStateNames.size())
+    line["state"] = kSocketStateNames[event.flags];
   if (event.type == Type::kArrive) line["position"] = event.position;
   if (event.type == Type::kSwitchIn && event.position != 0)
     line.update({{"last_traced", event.position}, {"untraced_ns", event.value * kUntracedUnit}});

@@ -117,7 +117,11 @@ void Catalog::Define(const object_record& record) {
     if (info.remote.port != 0) info.label = EndpointText(info.remote);
   }
   // Two CPUs can define a socket at once, and the one from before its handshake come second.
-  if (info.key == 0 && entry.info.key != 0) info = entry.info;
+  // One whose connect has failed forgets whom it called.
+  if (info.key == 0 &&
+      (entry.info.key != 0 ||
+       (info.kind == ObjectKind::kTcp && info.remote.port == 0 && entry.info.remote.port != 0)))
+    info = entry.info;
   entry.on_ruled_port = info.accepted && tiers_.UsesPort(info.local.port);
   Store(entry, std::move(info));
 }

@@ -31,7 +31,8 @@ TEST(Records, EnumsMirrorTheEventModel) {
                     {EV_NOTE, kNote},
                     {EV_TASK, kTask},
                     {EV_SAMPLE, kSample},
-                    {EV_SOCKET, kSocket}});
+                    {EV_SOCKET, kSocket},
+                    {EV_STATE, kState}});
   ExpectSame<Reason>({{REASON_FROZEN, Reason::kFrozen}, {REASON_STOPPED, Reason::kStopped}});
   ExpectSame<Op>({{OP_OTHER, Op::kOther},
                   {OP_READ, Op::kRead},

@@ -21,6 +21,14 @@ struct object_key {
 
 #define WITHIN_FILES (~0ULL)
 
+// What the last survey saw of a server's connection: see delays/bpf/survey.h.
+struct surveyed {
+  u32 written;
+  u8 rests;    // How many in a row have found input with no output since. It falls back by 8.
+  bool heard;  // A Unix socket: its last transfer was a read.
+};
+enum { SURVEYS_OVER = 0xff };  // In `rests`, once either end has closed.
+
 struct object {
   u32 id;
   u32 epoch;  // In which it was last defined.
@@ -46,6 +54,7 @@ struct object {
   bool named;        // A file that was locked: its name is sent.
   u8 rechecks;       // A Unix socket: how often the repair of its counts is still to be checked.
   u32 unseen_calls;  // As of when `exact` was last judged.
+  struct surveyed surveyed;
 };
 
 #define OBJECT_TABLE(name, entries)      \

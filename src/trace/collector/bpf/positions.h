@@ -79,6 +79,7 @@ static __always_inline void count_bytes(const struct target* target, struct obje
   bool alone = *(volatile s32*)&object->calls[direction] == 1;
   event->position = __sync_fetch_and_add(&object->bytes[direction], bytes);
   alone = alone && event->position == target->start;
+  if (bytes > 0) object->surveyed.heard = direction == IN;
   bool sure = alone && object->exact[direction];
   if (alone && bytes > 0 && direction == IN &&
       realign(target->address, object, event->position + bytes))

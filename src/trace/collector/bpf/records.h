@@ -19,7 +19,8 @@ enum {
   EV_NOTE,
   EV_TASK,
   EV_SAMPLE,
-  EV_SOCKET
+  EV_SOCKET,
+  EV_STATE
 };
 enum {
   OP_OTHER,

@@ -6,6 +6,7 @@
 
 #include "base/core/descriptor.h"
 #include "trace/collector/programs.h"
+#include "trace/event/socket_state.h"
 
 namespace stitch {
 namespace {
@@ -21,7 +22,7 @@ void Run(trace_bpf& programs, uint64_t age) {
        "survey the connections");
 }
 
-class AfterGaps : public Extension {
+class Surveys : public Extension {
  public:
   void Start(trace_bpf& programs) override { programs_ = &programs; }
 
@@ -31,18 +32,18 @@ class AfterGaps : public Extension {
       end_ = harvest.hole_end;
       return;
     }
-    if (begin_ == 0 || harvest.progress < next_) return;
+    if (harvest.progress - last_ < (begin_ != 0 ? kRest : kSurveyPeriod)) return;
     const Nanos now = SteadyClock();
-    Run(*programs_, now - begin_ + std::max(kLeastDoubt, end_ - begin_));
+    Run(*programs_, begin_ == 0 ? 0 : now - begin_ + std::max(kLeastDoubt, end_ - begin_));
     begin_ = 0;
-    next_ = now + kRest;
+    last_ = now;
   }
 
  private:
   trace_bpf* programs_ = nullptr;
   Nanos begin_ = 0;  // Of the gaps since the last survey.
   Nanos end_ = 0;
-  Nanos next_ = 0;
+  Nanos last_ = 0;
 };
 
 }  // namespace
@@ -55,6 +56,6 @@ void SurveyConnections(trace_bpf& programs, std::span<const Id> sockets) {
   std::ranges::fill(asked, 0);
 }
 
-std::unique_ptr<Extension> SurveyAfterGaps() { return std::make_unique<AfterGaps>(); }
+std::unique_ptr<Extension> SurveyRegularly() { return std::make_unique<Surveys>(); }
 
 }  // namespace stitch

@@ -10,7 +10,8 @@ namespace stitch {
 
 void SurveyConnections(trace_bpf& programs, std::span<const Id> sockets);
 
-// After each gap, it asks about those that had packets in it or shortly before.
-std::unique_ptr<Extension> SurveyAfterGaps();
+// Reports the connections whose clients may be waiting: see trace/event/socket_state.h. After each
+// gap, it also asks about those that had packets in it or shortly before.
+std::unique_ptr<Extension> SurveyRegularly();
 
 }  // namespace stitch

@@ -202,13 +202,9 @@ int on_acknowledgement(u64* arguments) {
 
 // That tracepoint is silent once either end has closed. The last acknowledgement then changes the
 // socket's state, and its memory may have a new user before any sweep.
-SEC("tp_btf/inet_sock_set_state")
-int on_tcp_state(u64* arguments) {
-  u64 sk = address_of((void*)arguments[0]);
-  if (!has_unsent_slot(sk)) return 0;
+__noinline int note_unsent_at_change(u64 sk, u32 state) {
   note_if_sent(unsent_of(sk), sk);
-  if ((int)arguments[2] == TCP_CLOSE && socket_inode(sk) == 0 &&
-      is_still_sending(sk, unsent_of(sk)->id))
+  if (state == TCP_CLOSE && socket_inode(sk) == 0 && is_still_sending(sk, unsent_of(sk)->id))
     end_unsent(sk, true);
   return 0;
 }
