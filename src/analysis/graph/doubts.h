@@ -3,6 +3,7 @@
 
 #include <array>
 #include <string_view>
+#include <vector>
 
 #include "analysis/graph/doubt_set.h"
 
@@ -22,6 +23,10 @@ enum class Doubt : uint8_t {
   kFramesLost,
   kOutOfStep,
   kHiddenSteps,
+  kWhoLeftUnseen,
+  kSubscription,
+  kOpenCallee,
+  kMissingCaller,
 };
 
 struct DoubtText {
@@ -42,6 +47,20 @@ inline constexpr auto kDoubtTexts = std::to_array<DoubtText>({
     {"frames_lost", "the collector lost its place among the messages"},
     {"out_of_step", "a reply may be paired with another request on its connection"},
     {"hidden_steps", "its server works in ways that no event shows"},
+    {"who_left_unseen", "it had no whole reply, and which end left first was not seen"},
+    {"subscription",
+     "its reply was a feed that did not end by itself, so it is timed to the first byte"},
+    {"open_callee", "a callee was still at work when the request was settled"},
+    {"missing_caller", "it may be only a part of a request, whose call to it was not linked"},
 });
+static_assert(kDoubtTexts.size() <= 8 * sizeof(Doubts));
+
+inline std::vector<DoubtText> TextsOf(Doubts doubts) {
+  std::vector<DoubtText> texts;
+  for (size_t doubt = 0; doubt < kDoubtTexts.size(); ++doubt) {
+    if (doubts.Has(static_cast<Doubt>(doubt))) texts.push_back(kDoubtTexts[doubt]);
+  }
+  return texts;
+}
 
 }  // namespace stitch

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -69,6 +70,15 @@ struct Link {
   // The id of an HTTP/2 stream inside TLS, where `position` is only near. If both ends have one,
   // they meet by that.
   uint32_t stream = 0;
+};
+
+// A wait for one of a pool's places, all of which were in use.
+struct Queued {
+  Nanos ns = 0;
+  uint32_t places = 0;
+  std::optional<Endpoint> server;  // The places are connections to this, or else workers.
+
+  bool operator==(const Queued&) const = default;
 };
 
 // Bytes [link.position, link.position + size) that a host wrote as a client.
@@ -173,6 +183,7 @@ struct Hop {
   Code code = 0;
   uint64_t parent_span = 0;  // With `trace`: the application's span that called it, if known.
   bool sampled = true;       // With `parent_span`: the application records this trace.
+  Queued queued;             // The longest such wait.
 };
 
 }  // namespace stitch

@@ -1,6 +1,7 @@
 // Packs a hop. packed_hop.cc reads it.
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <tuple>
 
 #include "analysis/graph/fields.h"
@@ -15,10 +16,10 @@ namespace {
 using namespace hop_layout;
 
 // The most that each part of a hop can take, with every varint at its longest.
-constexpr size_t kMostFixedBytes = 184;
+constexpr size_t kMostFixedBytes = 256;
 constexpr size_t kMostIndexBytes = 5;
 constexpr size_t kMostActorBytes = 20;
-constexpr size_t kMostCallBytes = 84;
+constexpr size_t kMostCallBytes = 112;
 
 [[gnu::always_inline]] void PutDuration(Nanos duration, int shift, WireCursor& out) {
   out.MixedVarint(std::clamp<Nanos>(duration, 0, kLongest) >> shift);
@@ -52,6 +53,53 @@ std::string_view PlaceOf(const Hop& hop) {
   return last.text.view();
 }
 
+// The bits that a hop and a call have in common.
+uint8_t EndingOf(const auto& exchange, bool replied) {
+  const Outcome outcome =
+      exchange.outcome == Outcome::kReplied ? UsualOutcome(replied) : exchange.outcome;
+  return static_cast<uint8_t>(outcome) | (exchange.code != 0 ? kHasCode : 0);
+}
+
+[[gnu::always_inline]] void PutEnding(const auto& exchange, uint8_t bits, WireCursor& out) {
+  out.Fixed(bits);
+  if (bits & kHasCode) out.Varint(exchange.code);
+}
+
+// Nothing if they are all as usual.
+std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
+  const bool replied = !(hop.flags & kHopNoReply);
+  const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
+  const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
+                       (doubted ? kHasDoubts : 0) | (hop.parent_span != 0 ? kHasParentSpan : 0) |
+                       (hop.sampled ? 0 : kIsUnsampled);
+  if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
+  return rare;
+}
+
+[[gnu::always_inline]] void PutRareFields(const Hop& hop, uint8_t rare, WireCursor& out) {
+  out.Fixed(kRareFieldsFollow);
+  PutEnding(hop, rare, out);
+  if (rare & kWasQueued) {
+    PutDuration(hop.queued.ns, 0, out);
+    out.Varint(uint64_t{hop.queued.places} << 1 | hop.queued.server.has_value());
+    if (hop.queued.server) EncodeEndpoint(*hop.queued.server, out);
+  }
+  if (rare & kHasDoubts) out.Varint(hop.doubts.bits);
+  if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
+}
+
+// All that comes before its times.
+[[gnu::always_inline]] void PutCallHead(const Call& call, WireCursor& out) {
+  const uint8_t second = EndingOf(call, call.answered) |
+                         (call.operation.id != 0 ? kHasOperation : 0) |
+                         static_cast<uint8_t>(call.status) << kStatusShift;
+  const bool more = second != static_cast<uint8_t>(UsualOutcome(call.answered));
+  out.Fixed<uint8_t>(static_cast<uint8_t>(call.evidence) + 2 * static_cast<uint8_t>(call.reason) +
+                     (more ? kCallSaysMore : 0));
+  if (call.reason != Reason::kNone) PutDuration(call.transit, 0, out);
+  if (more) PutEnding(call, second, out);
+}
+
 uint8_t ExtrasOf(const Hop& hop) {
   uint8_t extras = (hop.stream != 0 ? kHasStream : 0) | (hop.route.id != 0 ? kHasRoute : 0) |
                    (hop.trace != TraceId{} ? kHasTrace : 0) |
@@ -78,6 +126,9 @@ uint8_t ExtrasOf(const Hop& hop) {
                                           WireCursor& out) {
   char* const references = out.BeginString();
   out.Varint(labels.IndexOf(hop.clock_offset, PlaceOf(hop)));
+  for (const Call& call : hop.calls) {
+    if (call.operation.id != 0) out.Varint(labels.IndexOf(call.operation.id, call.operation.name));
+  }
   if (extras & kHasRoute) out.Varint(labels.IndexOf(hop.route.id, hop.route.name));
   for (const Actor& actor : hop.actors) {
     out.Varint(labels.IndexOf(NumberOf(actor), actor.name));
@@ -102,8 +153,10 @@ uint8_t ExtrasOf(const Hop& hop) {
   }
   for (const Lead& lead : hop.leads) CallRange{.link = lead.link, .lead = true}.Encode(out);
   out.EndString(ranges);
+  const std::optional<uint8_t> rare = RareFieldsOf(hop);
+  const bool has_extras = extras != 0 || rare;
   out.Fixed<uint8_t>(hop.flags | (hop.evidence == Evidence::kInferred ? kInferred : 0) |
-                     (shift > 0 ? kInTicks : 0) | (extras != 0 ? kHasExtras : 0));
+                     (shift > 0 ? kInTicks : 0) | (has_extras ? kHasExtras : 0));
   out.Fixed<uint32_t>(hop.start);
   PutDuration(WrappingDifference(hop.end, hop.start), shift, out);
   out.Varint(hop.events.count);
@@ -112,14 +165,13 @@ uint8_t ExtrasOf(const Hop& hop) {
   out.Varint(hop.workers);
   out.Varint(hop.actors.size());
   for (const Call& call : hop.calls) {
-    out.Fixed<uint8_t>(static_cast<uint8_t>(call.evidence) | static_cast<uint8_t>(call.reason)
-                                                                 << 1);
-    if (call.reason != Reason::kNone) PutDuration(call.transit, 0, out);
+    PutCallHead(call, out);
     out.MixedVarint(Zigzag(WrappingDifference(call.start, hop.start) >> shift));
     PutDuration(WrappingDifference(call.end, call.start), shift, out);
     EncodeEndpoint(call.server, out);
   }
-  if (extras != 0) PutExtras(hop, extras, out);
+  if (rare) PutRareFields(hop, *rare, out);
+  if (has_extras) PutExtras(hop, extras, out);
 }
 
 }  // namespace

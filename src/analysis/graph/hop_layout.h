@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/hop.h"
 
 namespace stitch::hop_layout {
@@ -20,6 +21,18 @@ inline constexpr uint8_t kHasStacks = 8;
 inline constexpr uint8_t kHasUnits = 16;
 inline constexpr uint8_t kHasTasks = 32;
 inline constexpr int kStatusShift = 6;
+// That byte is never this, which instead announces a byte of rare fields before it.
+inline constexpr uint8_t kRareFieldsFollow = 0;
+// Bits of that byte, and of a call's second. Below them stands the outcome.
+inline constexpr uint8_t kHasCode = 8;
+inline constexpr uint8_t kWasQueued = 16;  // These four are a hop's,
+inline constexpr uint8_t kHasDoubts = 32;
+inline constexpr uint8_t kHasParentSpan = 64;
+inline constexpr uint8_t kIsUnsampled = 128;
+inline constexpr uint8_t kHasOperation = 32;  // and a call has this and its status.
+// A call's first byte is its evidence, twice its reason, and this if a second follows.
+inline constexpr uint8_t kCallSaysMore = 128;
+static_assert(2 * kReasonNames.size() <= kCallSaysMore);
 // In place of a kind, this begins a remark on the next segment, with the bits below.
 inline constexpr uint8_t kRemark = 15;
 inline constexpr uint8_t kHasReason = 16;
@@ -37,6 +50,18 @@ inline constexpr uint8_t kHasHolder = 4;
 inline constexpr uint8_t kHasSyscall = 8;
 inline constexpr int kDoingShift = 4;
 inline constexpr uint8_t kNoDetails = static_cast<uint8_t>(Kind::kUnknown) << kDoingShift;
+
+// What holds where nothing else is written.
+constexpr Outcome UsualOutcome(bool replied) {
+  return replied ? Outcome::kReplied : Outcome::kUnknown;
+}
+constexpr Doubts DoubtsOfFlags(uint8_t flags) {
+  Doubts doubts;
+  if (flags & kHopTouchesGap) doubts.Add(Doubt::kGap);
+  if (flags & kHopTruncated) doubts.Add(Doubt::kEndUnseen);
+  if (flags & kHopUnsplit) doubts.Add(Doubt::kUnsplit);
+  return doubts;
+}
 
 inline constexpr int kTickBits = std::countr_zero(static_cast<uint64_t>(kTick));
 

@@ -118,7 +118,43 @@ struct Opening {
   uint64_t events;
 };
 
-[[gnu::always_inline]] void GetCalls(HopReader& in, HopReader ranges, int shift, Hop& hop) {
+// Of a hop or a call. Returns the byte that announced the fields.
+[[gnu::always_inline]] uint8_t GetEnding(HopReader& in, auto& exchange) {
+  const auto bits = in.Fixed<uint8_t>();
+  if (bits % kHasCode >= std::ssize(kOutcomeNames)) NoSuchPart();
+  exchange.outcome = static_cast<Outcome>(bits % kHasCode);
+  if (bits & kHasCode) exchange.code = in.Varint();
+  return bits;
+}
+
+// Returns the byte of extras that follows them.
+[[gnu::always_inline]] uint8_t GetRareFields(HopReader& in, uint8_t bits, Hop& hop) {
+  hop.outcome = UsualOutcome(!(bits & kHopNoReply));
+  hop.code = 0;
+  hop.queued = {};
+  hop.doubts = DoubtsOfFlags(bits);
+  hop.parent_span = 0;
+  hop.sampled = true;
+  if (!(bits & kHasExtras)) return 0;
+  if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
+  const uint8_t rare = GetEnding(in, hop);
+  if (rare & kWasQueued) {
+    hop.queued.ns = GetDuration(in, 0);
+    const uint64_t places = in.Varint();
+    hop.queued.places = places / 2;
+    if (places % 2 == 1) in.Read(hop.queued.server.emplace());
+  }
+  if (rare & kHasDoubts) hop.doubts.bits = in.Varint();
+  if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
+  hop.sampled = !(rare & kIsUnsampled);
+  Check(in);
+  return in.Fixed<uint8_t>();
+}
+
+[[gnu::always_inline]] void GetCalls(HopReader& in, Opening& opening, const Labels& labels,
+                                     Hop& hop) {
+  HopReader ranges(opening.ranges);
+  const int shift = opening.shift;
   hop.calls.clear();
   hop.leads.clear();
   while (ranges.more()) {
@@ -134,9 +170,17 @@ struct Opening {
     call.answered = range.answered;
     const auto bits = in.Fixed<uint8_t>();
     call.evidence = static_cast<Evidence>(bits & 1);
-    if (bits > 1) {
-      call.reason = ToReason(bits >> 1);
+    if (bits % kCallSaysMore > 1) {
+      call.reason = ToReason(bits % kCallSaysMore / 2);
       call.transit = GetDuration(in, 0);
+    }
+    call.outcome = UsualOutcome(call.answered);
+    const uint8_t more = bits & kCallSaysMore ? GetEnding(in, call) : 0;
+    call.status = static_cast<Status>(more >> kStatusShift);
+    if (more & kHasOperation) {
+      const Label& operation = labels[opening.references.Small()];
+      call.operation = {operation.number, operation.text};
+      Check(opening.references);
     }
     call.start = WrappingSum(hop.start, Unzigzag(in.Varint()) << shift);
     call.end = WrappingSum(call.start, GetDuration(in, shift));
@@ -202,8 +246,8 @@ void PackedHop::DecodeTimes(Hop& hop, Path& path) const {
   in.Read(hop.client);
   path.workers = in.Small();
   path.actors = in.Small();
-  GetCalls(in, HopReader(opening.ranges), opening.shift, hop);
-  const uint8_t extras = opening.bits & kHasExtras ? in.Fixed<uint8_t>() : 0;
+  GetCalls(in, opening, labels(), hop);
+  const uint8_t extras = GetRareFields(in, opening.bits, hop);
   hop.status = static_cast<Status>(extras >> kStatusShift);
   hop.stream = extras & kHasStream ? in.Varint() : 0;
   hop.trace = extras & kHasTrace ? in.Fixed<TraceId>() : TraceId{};

@@ -102,6 +102,14 @@ class PackedHop {
     return ReadPrefix(in);
   }
 
+  // The low half of its monotonic start.
+  uint32_t low_start() const {
+    WireReader in(body());
+    ReadPrefix(in);
+    in.Fixed<uint8_t>();
+    return in.Fixed<uint32_t>();
+  }
+
   struct Outline : Prefix {
     Tally events;
     Nanos cluster_start = 0;

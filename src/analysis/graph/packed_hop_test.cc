@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/fields.h"
 #include "analysis/graph/host_window.h"
 #include "base/core/error.h"
@@ -95,6 +96,45 @@ TEST(PackedHopTest, KeepsWhatFramersRuntimesAndSamplesAdd) {
                       wait.stack, wait.holder_stack, of.segments.at(2).stack, Fields(wait));
   };
   EXPECT_EQ(extras(decoded), extras(hop));
+}
+
+TEST(PackedHopTest, KeepsHowItAndItsCallsEndedWithOrWithoutExtras) {
+  for (const Route route : {Route(), Route{77, "GET /"}}) {
+    Hop hop = FullHop(1);
+    hop.route = route;
+    hop.doubts.Add(Doubt::kHiddenSteps);
+    hop.outcome = Outcome::kClientLeft;
+    hop.code = 503;
+    hop.queued = {kSecond, 200, hop.server};
+    hop.parent_span = UINT64_MAX;
+    hop.sampled = false;
+    Call& call = hop.calls[0];
+    call.reason = Reason::kSlowSender;
+    call.transit = 1234;
+    call.outcome = Outcome::kServerClosed;
+    call.status = Status::kFailed;
+    call.code = MakeCode(CodeFamily::kGrpc, 14);
+    call.operation = {78, "SELECT"};
+    WireWriter out;
+    const Hop decoded = RoundTrip(hop, out);
+    const auto endings = [](const Hop& of) {
+      const Call& its = of.calls.at(0);
+      return std::tuple(of.route.name, of.doubts, of.outcome, of.code, of.queued, of.parent_span,
+                        of.sampled, its.reason, its.transit, its.outcome, its.status, its.code,
+                        its.operation.id, its.operation.name, Fields(its), Fields(of));
+    };
+    EXPECT_EQ(endings(decoded), endings(hop));
+  }
+}
+
+TEST(PackedHopTest, OneThatStatesNoOutcomesOrDoubtsHasThoseOfItsFlags) {
+  Hop hop = FullHop(1);
+  hop.flags |= kHopNoReply;
+  WireWriter out;
+  const Hop decoded = RoundTrip(hop, out);
+  EXPECT_EQ(decoded.doubts.bits, Doubts::Bit(Doubt::kGap));
+  EXPECT_EQ(decoded.outcome, Outcome::kUnknown);
+  EXPECT_EQ(decoded.calls.at(0).outcome, Outcome::kUnknown);
 }
 
 TEST(PackedHopTest, HoldsManyCallsAndActors) {

@@ -14,7 +14,7 @@ namespace stitch {
 // Printed as 24 hex digits: the window, then the hash.
 struct RequestId {
   Window window = 0;  // The one that holds the request.
-  uint64_t hash = 0;  // Of the root's link.
+  uint64_t hash = 0;  // Of the root's link and start.
 
   auto operator<=>(const RequestId&) const = default;
 };
@@ -51,8 +51,8 @@ struct Request {
   RequestId id;
   Nanos start = 0;  // Cluster time.
   Nanos latency = 0;
-  bool complete = true;
-  bool old = false;  // It was sealed by 0.2.0 or earlier.
+  bool complete = true;  // It has no `doubts`.
+  bool old = false;      // It was sealed by 0.2.0 or earlier.
   Tally events;
   std::vector<Node> nodes;  // The root is first, and those that were followed are last.
   std::vector<Step> path;   // In time order. The durations add up to `latency`.

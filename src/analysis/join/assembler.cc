@@ -51,15 +51,15 @@ class Group {
     piece_ = &piece;
   }
 
-  void Store(Window window, const Forest& forest, std::span<const Unserved> unserved) {
+  void Store(Window window, const Forest& forest, const Findings& findings) {
     if (ranks_.empty()) return;
     std::vector<uint32_t> all;
     std::ranges::transform(ranks_, std::back_inserter(all), &Rank::request);
     const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_), window);
     std::vector<uint32_t> rest;
     std::ranges::set_difference(all, kept, std::back_inserter(rest));
-    piece_->SetGraphs(StoreRequests(kept, window, forest, unserved),
-                      rest.empty() ? Bytes() : StoreRequests(rest, window, forest, unserved));
+    piece_->SetGraphs(StoreRequests(kept, window, forest, findings),
+                      rest.empty() ? Bytes() : StoreRequests(rest, window, forest, findings));
   }
 
  private:
@@ -85,7 +85,7 @@ class Assembler {
 
   void AssembleAll() {
     for (uint32_t index = 0; index < forest_.size(); ++index) Assemble(index);
-    for (Group* group : {&ordinary_, &whole_, &held_}) group->Store(window_, forest_, unserved_);
+    for (Group* group : {&ordinary_, &whole_, &held_}) group->Store(window_, forest_, findings_);
     if (!run_.drafts) return;
     forest_.CopyLatestHops(left_, piece_.remainder().bundles);
     std::vector keys(untraced_.begin(), untraced_.end());
@@ -149,7 +149,7 @@ class Assembler {
           const uint64_t server = ServerKey(AsKnownTo(caller.hop.host, call.server));
           if (servers_.Contains(server, window_, run_.Visible(window_))) {
             tree.lost.push_back(ref);
-            unserved_.push_back({index, ref});
+            findings_.unserved.push_back({index, ref});
           } else if (known_ != nullptr) {
             expected |= known_->IsTraced(call.server);
           }
@@ -206,7 +206,7 @@ class Assembler {
   PieceBuilder* whole_piece_ = nullptr;
   Forest forest_;
   Blamer blamer_;
-  std::vector<Unserved> unserved_;
+  Findings findings_;
   Group ordinary_;
   Group whole_;
   Group held_;

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/fields.h"
 #include "analysis/join/keys.h"
 
@@ -73,15 +74,13 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   request_.id = {window, tree.hash};
   request_.start = WrappingSum(root.hop.start, root.hop.clock_offset);
   request_.latency = Duration(root);
-  request_.complete = tree.lost.empty();
+  request_.origin = tree.origin;
   request_.old = rules_ < BlameRules::kVersion4;
   request_.events = {};
-  const int doubtful =
-      kHopTouchesGap | kHopTruncated | (rules_ < BlameRules::kVersion3 ? 0 : kHopUnsplit);
   for (const Node& node : request_.nodes) {
     if (!node.open) request_.events += node.hop.events;
-    if (node.open || (node.hop.flags & doubtful)) request_.complete = false;
   }
+  GatherDoubts(tree);
   // Calls stand in the order of their callers, so each caller is placed before its callees.
   for (Served& served : served_) {
     if (served.end != 0) Place(served);
@@ -92,6 +91,19 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   if (!tree.trails.empty()) AddTrails(tree);
   Walk(0, 0, request_.latency);
   return request_;
+}
+
+void Blamer::GatherDoubts(const Tree& tree) {
+  Doubts doubts;
+  if (!tree.lost.empty()) doubts.Add(Doubt::kMissingCallee);
+  if (tree.origin != Origin::kOutside) doubts.Add(Doubt::kMissingCaller);
+  for (Node& node : request_.nodes) {
+    if (rules_ < BlameRules::kVersion3) node.hop.doubts.Remove(Doubt::kUnsplit);
+    doubts.Add(node.hop.doubts);
+    if (node.open) doubts.Add(Doubt::kOpenCallee);
+  }
+  request_.doubts = doubts;
+  request_.complete = doubts.empty();
 }
 
 void Blamer::AddTrails(const Tree& tree) {

@@ -14,8 +14,9 @@ enum class BlameRules : uint8_t {
   kVersion2 = 2,
   kVersion3 = 3,  // Wants evidence for the network, and calls an unsplit hop incomplete.
   kVersion4 = 4,  // Doubts a delayed acknowledgement.
+  kVersion5 = 5,  // Knows of outcomes and origins.
 };
-inline constexpr BlameRules kPresentRules = BlameRules::kVersion4;
+inline constexpr BlameRules kPresentRules = BlameRules::kVersion5;
 
 // Turns trees into requests, reusing its memory.
 //
@@ -60,6 +61,7 @@ class Blamer {
   }
   void Resize(size_t nodes);
   const std::vector<Segment>& SegmentsOf(uint32_t node);
+  void GatherDoubts(const Tree& tree);
   void AddTrails(const Tree& tree);
   void Place(Served& served);
   void WeighEvidence(Served& served, const Call& call, Nanos gap);

@@ -32,6 +32,8 @@ enum Column : uint8_t {
 // A hop's first byte of kShapes is its role, plus this if it is stored whole.
 inline constexpr uint8_t kWhole = 4;
 inline constexpr uint8_t kShortChecksum = 8;  // Or plus this.
+// What comes before a call's times is a part of the shape up to this size. It was 1 in version 4.
+inline constexpr size_t kShortCallHead = 2;
 // A link's byte says that its connection is new; or known, and then whether the position and size
 // are not the expected ones; or else is kPaired plus its index among the links that its request has
 // had once. Any of those may have kNewEnd added.

@@ -50,8 +50,24 @@ using End = uint64_t;
   in.EndpointBytes();
 }
 
+[[gnu::always_inline]] uint8_t SkipEnding(HopReader& in) {
+  const auto bits = in.Fixed<uint8_t>();
+  if (bits & kHasCode) in.Varint();
+  return bits;
+}
+
 [[gnu::always_inline]] void SkipExtras(HopReader& in, uint64_t actors) {
-  const auto extras = in.Fixed<uint8_t>();
+  auto extras = in.Fixed<uint8_t>();
+  if (extras == kRareFieldsFollow) [[unlikely]] {
+    const uint8_t rare = SkipEnding(in);
+    if (rare & kWasQueued) {
+      in.Varint();
+      if (in.Varint() % 2 == 1) in.EndpointBytes();
+    }
+    if (rare & kHasDoubts) in.Varint();
+    if (rare & kHasParentSpan) in.Fixed<uint64_t>();
+    extras = in.Fixed<uint8_t>();
+  }
   if (extras & kHasStream) in.Varint();
   if (extras & kHasTrace) in.Fixed<TraceId>();
   if (extras & kHasStacks) in.Small();
@@ -126,7 +142,7 @@ class ColumnWriter::Encoder {
   struct Range {
     Link link;
     uint64_t bits = 0;
-    std::string_view remark;  // Evidence, reason and transit. Empty for a lead.
+    std::string_view remark;  // All before its times. Empty for a lead.
     const char* server = nullptr;
     uint64_t start = 0;
     uint64_t end = 0;
@@ -266,7 +282,9 @@ class ColumnWriter::Encoder {
       range.bits = listed.Varint();
       if (range.bits >> 32 & 1) continue;
       const char* const begin = in.at();
-      if (in.Fixed<uint8_t>() > 1) in.Varint();
+      const auto head = in.Fixed<uint8_t>();
+      if (head % kCallSaysMore > 1) in.Varint();
+      if (head & kCallSaysMore) SkipEnding(in);
       range.remark = in.Since(begin);
       range.start = Unzigzag(in.Varint());
       range.end = range.start + in.Varint();
@@ -318,7 +336,8 @@ class ColumnWriter::Encoder {
     PutLink(range.link, static_cast<uint32_t>(range.bits) >> 1, start, 1, range.server, shapes);
     if (range.remark.empty()) return;
     shapes.Varint(range.remark.size());
-    range.remark.size() > 1 ? Copy(range.remark, out_[kTexts]) : shapes.Fixed(range.remark[0]);
+    range.remark.size() > kShortCallHead ? Copy(range.remark, out_[kTexts])
+                                         : Copy(range.remark, shapes);
     PutSigned(static_cast<int64_t>(range.start - range.wait_start), kCallTimes);
     PutSigned(static_cast<int64_t>(range.end - range.wait_end), kCallTimes);
   }

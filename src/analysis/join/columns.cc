@@ -28,15 +28,16 @@ int ShiftOf(const HopFields& fields) {
 // Each step undoes the writer's of the same name.
 class Decoder {
  public:
-  Decoder(std::string_view columns, bool version3) : version3_(version3) {
+  Decoder(std::string_view columns, uint8_t version)
+      : version3_(version == 3), short_call_head_(version < 5 ? 1 : kShortCallHead) {
     WireReader in(columns);
-    for (std::string& plain : std::span(plain_).first(version3 ? kShapeNumbers : kColumns)) {
+    for (std::string& plain : std::span(plain_).first(version3_ ? kShapeNumbers : kColumns)) {
       const uint64_t head = in.Varint();
       const std::string_view bytes = in.Raw(head / 2);
       if (head % 2 == 1) Decompress(bytes, kMostColumnBytes, plain);
       in_.emplace_back(head % 2 == 1 ? plain : bytes);
     }
-    if (version3) old_slots_.resize(1 << kOldSlotBits);
+    if (version3_) old_slots_.resize(1 << kOldSlotBits);
   }
 
   std::string Bundles() {
@@ -84,10 +85,10 @@ class Decoder {
   }
 
   std::string_view GetString(Column column) { return in_[column].Raw(in_[kShapes].Varint()); }
-  // Of those that are in kShapes if they have at most one byte.
-  std::string_view GetMostlyShort() {
+  // Of those that are in kShapes if they have at most so many bytes.
+  std::string_view GetMostlyShort(size_t most) {
     const uint64_t size = in_[kShapes].Varint();
-    return in_[size > 1 ? kTexts : kShapes].Raw(size);
+    return in_[size > most ? kTexts : kShapes].Raw(size);
   }
 
   void GetFields(Role role, bool short_checksum, Clock& clock) {
@@ -98,7 +99,7 @@ class Decoder {
     hop.bits = in_[kShapes].Fixed<uint8_t>();
     hop.stream = GetString(kCounts);
     hop.counts = GetString(kShapes);
-    hop.extras = GetMostlyShort();
+    hop.extras = GetMostlyShort(1);
     hop.segments = GetString(kShapes);
     const uint64_t segments = in_[kShapes].Varint();
     if (segments > hop.segments.size()) Damaged();
@@ -146,7 +147,7 @@ class Decoder {
           GetLink(began + (range.start << shift), 1, range.call() ? &range.server : nullptr);
       range.link = {half.key, half.position};
       range.bits |= half.size << 1;
-      if (range.call()) range.remark = GetMostlyShort();
+      if (range.call()) range.remark = GetMostlyShort(short_call_head_);
     }
   }
 
@@ -205,6 +206,7 @@ class Decoder {
   }
 
   const bool version3_;
+  const size_t short_call_head_;
   std::array<std::string, kColumns> plain_;
   std::vector<WireReader> in_;
   std::vector<WireReader> shapes_;  // Where each begins.
@@ -219,8 +221,8 @@ class Decoder {
 
 }  // namespace
 
-std::string BundlesFromColumns(std::string_view columns, bool version3) {
-  return Decoder(columns, version3).Bundles();
+std::string BundlesFromColumns(std::string_view columns, uint8_t version) {
+  return Decoder(columns, version).Bundles();
 }
 
 }  // namespace stitch::join

@@ -12,6 +12,8 @@
 
 namespace stitch::join {
 
+inline constexpr uint8_t kGraphsVersion = 5;
+
 class ColumnWriter {
  public:
   // With `all_labels` it keeps a bundle's unused labels too, which is quicker.
@@ -32,6 +34,6 @@ class ColumnWriter {
 
 // The bundles of those requests, which are numbered in the order in which they were added. Throws
 // Error.
-std::string BundlesFromColumns(std::string_view columns, bool version3 = false);
+std::string BundlesFromColumns(std::string_view columns, uint8_t version = kGraphsVersion);
 
 }  // namespace stitch::join

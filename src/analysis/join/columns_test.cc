@@ -37,6 +37,12 @@ std::string Requests(int count) {
                             .Call(called, ticks())),
                     Hop(testing::HopBuilder("b", called, start).Spend(Kind::kDisk, ticks()))}) {
       hop.server = {};
+      hop.code = i % 16 == 1 ? 503 : 0;
+      for (Call& call : hop.calls) {
+        call.code = hop.code;
+        call.status = hop.code != 0 ? Status::kFailed : Status::kOk;
+        call.operation = {7, "GET /"};
+      }
       writer.AddHop(hop);
     }
   }

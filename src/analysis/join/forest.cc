@@ -54,8 +54,13 @@ Forest::Forest(std::span<const std::string_view> bundles, size_t older) {
             arrived.empty() ? Member() : arrived.back());
 }
 
-uint64_t Forest::HashOf(const PackedHop::Prefix& root) {
-  const uint64_t hash = Mix(Mix(root.link.connection, root.link.position), root.checksum);
+uint64_t Forest::HashOf(uint32_t request) const {
+  const PackedHop hop = this->root(request);
+  const PackedHop::Prefix root = hop.prefix();
+  const uint64_t rest = hashes_checksums_
+                            ? root.checksum
+                            : uint64_t{link_time::StreamOf(root.link)} << 32 | hop.low_start();
+  const uint64_t hash = Mix(Mix(root.link.connection, root.link.position), rest);
   return hash - hash % kShards + ShardOf(root.link.connection);
 }
 
@@ -64,7 +69,7 @@ Tree& Forest::Link(uint32_t request) {
   Prefetch(&first);
   SortCallees(request);
   const PackedHop::Prefix root = first.hop.prefix();
-  tree_.hash = HashOf(root);
+  tree_.hash = HashOf(request);
   tree_.branches.resize(1);
   tree_.branches[0] = {first.hop};
   tree_.in_one_window = !first.older;

@@ -35,8 +35,10 @@ class Forest {
   bool RootIsOlder(uint32_t request) const { return members_[starts_[request]].older; }
   // For requests that version 3 or older stored, where hops with one link had another order.
   void BreakTiesByFingerprint() { ties_by_fingerprint_ = true; }
+  // For those of version 4 or older, whose ids depend on all of their roots' events.
+  void HashChecksums() { hashes_checksums_ = true; }
   // With its window, the request's id. It ends in the root's shard, which says where it is stored.
-  static uint64_t HashOf(const PackedHop::Prefix& root);
+  uint64_t HashOf(uint32_t request) const;
 
   // Valid until the next call. It is quickest to take the requests in order.
   Tree& Link(uint32_t request);
@@ -86,6 +88,7 @@ class Forest {
   std::vector<Caller> callers_;  // One for each branch.
   size_t bytes_ = 0;
   bool ties_by_fingerprint_ = false;
+  bool hashes_checksums_ = false;
   bool many_labels_ = false;  // More than stay in the cache.
 };
 

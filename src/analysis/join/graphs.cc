@@ -14,31 +14,32 @@ namespace join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 4;
 constexpr std::string_view kWhat = "a block of stored requests";
-
-std::span<const Unserved> Of(uint32_t request, std::span<const Unserved> unserved) {
-  return std::ranges::equal_range(unserved, request, {}, &Unserved::request);
-}
 
 struct Stored {
   explicit Stored(std::string_view graphs) : in(graphs) {
-    version = ReadVersion(in, kOldestVersion, kVersion, kWhat);
+    version = ReadVersion(in, kOldestVersion, kGraphsVersion, kWhat);
     rules = version > 3 ? in.Fixed<BlameRules>() : BlameRules{version};
     if (rules < BlameRules::kVersion2 || rules > kPresentRules) throw Error("{} is damaged", kWhat);
     window = in.Signed();
     const auto number = [&] { return static_cast<uint32_t>(in.Varint()); };
     others.resize(version > 2 ? 0 : in.Count());
     std::ranges::generate(others, number);
-    unserved.resize(in.Count());
-    for (Unserved& one : unserved) one = {number(), {number(), number()}};
+    findings.unserved.resize(in.Count());
+    for (Unserved& one : findings.unserved) one = {number(), {number(), number()}};
+    findings.origins.resize(version > 4 ? in.Count() : 0);
+    for (uint32_t request = 0; auto& one : findings.origins) {
+      const uint64_t step = in.Varint();
+      one = {request += step / kOriginNames.size(),
+             static_cast<Origin>(step % kOriginNames.size())};
+    }
   }
 
   // Once only. The forest is valid as long as this is.
   Forest Open() {
     std::string_view bundles;
     if (version > 2) {
-      bundles = plain = BundlesFromColumns(in.rest(), version == 3);
+      bundles = plain = BundlesFromColumns(in.rest(), version);
     } else if (const size_t size = in.Varint(); size > 0) {
       DecompressLz4(in.rest(), size, kWhat, plain);
       bundles = plain;
@@ -47,6 +48,7 @@ struct Stored {
     }
     Forest forest({&bundles, 1});
     if (version <= 3) forest.BreakTiesByFingerprint();
+    if (rules < BlameRules::kVersion5) forest.HashChecksums();
     return forest;
   }
   bool Has(uint32_t request) const { return !std::ranges::binary_search(others, request); }
@@ -56,27 +58,43 @@ struct Stored {
   BlameRules rules = kPresentRules;
   Window window = 0;
   std::vector<uint32_t> others;  // In version 2: requests that are here, but count elsewhere.
-  std::vector<Unserved> unserved;
+  Findings findings;
   std::string plain;
 };
 
 }  // namespace
 
+Origin Findings::OriginOf(uint32_t request) const {
+  const auto found = std::ranges::lower_bound(origins, std::pair(request, Origin::kOutside));
+  return found != origins.end() && found->first == request ? found->second : Origin::kOutside;
+}
+
+std::span<const Unserved> Findings::UnservedOf(uint32_t request) const {
+  return std::ranges::equal_range(unserved, request, {}, &Unserved::request);
+}
+
 Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
-                    std::span<const Unserved> unserved, BlameRules rules) {
-  std::vector<Unserved> renumbered;
+                    const Findings& findings, BlameRules rules) {
+  Findings renumbered;
   for (uint32_t number = 0; number < requests.size(); ++number) {
-    for (const Unserved& one : Of(requests[number], unserved)) {
-      renumbered.push_back({number, one.call});
+    for (const Unserved& one : findings.UnservedOf(requests[number])) {
+      renumbered.unserved.push_back({number, one.call});
     }
+    const Origin origin = findings.OriginOf(requests[number]);
+    if (origin != Origin::kOutside) renumbered.origins.emplace_back(number, origin);
   }
   WireWriter out;
-  out.Fixed(kVersion);
+  out.Fixed(kGraphsVersion);
   out.Fixed(rules);
   out.Signed(window);
-  out.Varint(renumbered.size());
-  for (const auto& [request, call] : renumbered) {
+  out.Varint(renumbered.unserved.size());
+  for (const auto& [request, call] : renumbered.unserved) {
     for (const uint32_t field : {request, call.node, call.call}) out.Varint(field);
+  }
+  out.Varint(renumbered.origins.size());
+  for (uint32_t previous = 0; const auto& [request, origin] : renumbered.origins) {
+    const uint32_t step = request - std::exchange(previous, request);
+    out.Varint(step * kOriginNames.size() + static_cast<size_t>(origin));
   }
   forest.Copy(requests, out);
   return Bytes(out.Take());
@@ -103,10 +121,11 @@ std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
     if (!stored.Has(index)) continue;
     forest.root(index).DecodeTimes(root, path);
     outlines.push_back({index,
-                        {stored.window, Forest::HashOf(forest.root(index).prefix())},
+                        {stored.window, forest.HashOf(index)},
                         WrappingSum(root.start, root.clock_offset),
                         root.end - root.start,
-                        root.tier});
+                        root.tier,
+                        stored.findings.OriginOf(index)});
   }
   return outlines;
 }
@@ -115,12 +134,13 @@ const Request& StoredRequests::Decode(uint32_t index) {
   auto& [stored, forest, blamer] = *state_;
   Tree& tree = forest.Link(index);
   const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
-  for (const auto& [request, call] : Of(index, stored.unserved)) {
+  for (const auto& [request, call] : stored.findings.UnservedOf(index)) {
     if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
       throw Error("{} is damaged", kWhat);
     }
     tree.lost.push_back(call);
   }
+  tree.origin = stored.findings.OriginOf(index);
   blamer.Blame(tree, stored.window);
   return blamer.DecodeTheRest();
 }
@@ -138,10 +158,10 @@ std::optional<std::string> FindRequest(std::string_view graphs, RequestId id) {
   if (stored.window != id.window) return std::nullopt;
   join::Forest forest = stored.Open();
   for (uint32_t request = 0; request < forest.size(); ++request) {
-    if (join::Forest::HashOf(forest.root(request).prefix()) == id.hash && stored.Has(request)) {
+    if (forest.HashOf(request) == id.hash && stored.Has(request)) {
       forest.Link(request);
       return std::string(
-          join::StoreRequests({&request, 1}, id.window, forest, stored.unserved, stored.rules)
+          join::StoreRequests({&request, 1}, id.window, forest, stored.findings, stored.rules)
               .view());
     }
   }

@@ -14,15 +14,25 @@
 
 namespace stitch::join {
 
-// A call to a traced server that no callee served. It is all of a tree that its hops do not say.
+// A call to a traced server that no callee served.
 struct Unserved {
   uint32_t request = 0;
   Tree::CallRef call;
 };
 
-// Both lists are in the order of their requests.
+// All that the join found out about a forest's requests, and that their hops do not say.
+struct Findings {
+  Origin OriginOf(uint32_t request) const;
+  std::span<const Unserved> UnservedOf(uint32_t request) const;
+
+  // Both are in the order of their requests. The second lacks those from outside.
+  std::vector<Unserved> unserved;
+  std::vector<std::pair<uint32_t, Origin>> origins;
+};
+
+// `requests` is in order.
 Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
-                    std::span<const Unserved> unserved, BlameRules rules = kPresentRules);
+                    const Findings& findings, BlameRules rules = kPresentRules);
 
 // Reads what that stored, and decodes only the requests that are asked for. The bytes must
 // outlive it. All throws Error.
@@ -35,6 +45,7 @@ class StoredRequests {
     Nanos start = 0;
     Nanos latency = 0;
     std::string_view entry;  // The root's tier.
+    Origin origin = Origin::kOutside;
   };
 
   explicit StoredRequests(std::string_view graphs);

@@ -15,7 +15,7 @@ struct HopFields {
     Link link;
     uint64_t bits = 0;  // Twice the size, and flags.
     // The rest is for calls, and not for leads.
-    std::string_view remark;  // Evidence, reason and transit.
+    std::string_view remark;  // All that comes before its times.
     uint64_t start = 0;       // In the hop's unit of time, from its start.
     uint64_t end = 0;
     std::string_view server;

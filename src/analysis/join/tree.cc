@@ -5,7 +5,7 @@
 namespace stitch::join {
 
 uint64_t Tree::Fingerprint() const {
-  uint64_t print = 0;
+  auto print = static_cast<uint64_t>(origin);
   for (const Branch& branch : branches) {
     const uint64_t place = (uint64_t{branch.parent} << 32 | branch.call) * 2 + branch.open;
     print = Mix(print + place + branch.hop.Fingerprint());

@@ -42,7 +42,9 @@ struct Tree {
   std::vector<CallRef> lost;        // Calls whose callee should be here, and is not.
   std::vector<PackedHop> left_out;  // Closed hops that came for it, and are past a limit.
 
-  // Of its branches, trails and lost calls.
+  Origin origin = Origin::kOutside;
+
+  // Of its origin, branches, trails and lost calls.
   uint64_t Fingerprint() const;
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "analysis/explain/frames.h"
+#include "analysis/graph/doubts.h"
 #include "trace/event/endpoint.h"
 
 namespace stitch {
@@ -14,6 +15,20 @@ namespace {
 std::string_view Name(Kind kind) { return kKindNames[static_cast<size_t>(kind)]; }
 std::string_view Name(Evidence evidence) {
   return evidence == Evidence::kProven ? "proven" : "inferred";
+}
+
+std::string_view Name(Outcome outcome) { return kOutcomeNames[static_cast<size_t>(outcome)]; }
+
+void WriteDoubts(JsonWriter& json, Doubts doubts) {
+  const std::vector<DoubtText> texts = TextsOf(doubts);
+  json.Values("doubts", texts | std::views::transform(&DoubtText::name));
+}
+
+// Of a hop or a call.
+void WriteEnding(JsonWriter& json, Outcome outcome, Code code, const Route& operation) {
+  json.Field("outcome", Name(outcome));
+  if (code != 0) json.Field("code", CodeText(code));
+  if (operation.id != 0) json.Field("operation", EndpointName(operation));
 }
 
 std::vector<std::string_view> FlagNames(const Node& node) {
@@ -95,12 +110,12 @@ class RequestWriter {
     json_.Field("id", IdText(request_.id))
         .Field("start_ns", request_.start)
         .Field("latency_ns", request_.latency)
-        .Field("complete", request_.complete)
-        .Field("final", final)
-        .Field("events", request_.events.count)
-        .Object("tiers", [&] {
-          for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
-        });
+        .Field("origin", kOriginNames[static_cast<size_t>(request_.origin)])
+        .Field("complete", request_.complete);
+    WriteDoubts(json_, request_.doubts);
+    json_.Field("final", final).Field("events", request_.events.count).Object("tiers", [&] {
+      for (const auto& [tier, ns] : tiers) json_.Field(tier, ns);
+    });
     WriteExchange(json_, request_.nodes.front().hop);
     if (detail == Detail::kBrief) {
       json_.Field("hop_count", OwnNodes(request_).size());
@@ -188,6 +203,12 @@ class RequestWriter {
       json_.IfAny("unit", hop.actors[0].unit).IfAny("inner_pid", hop.actors[0].inner_pid);
     }
     WriteExchange(json_, hop);
+    WriteEnding(json_, node.open ? Outcome::kUnknown : hop.outcome, hop.code, hop.route);
+    WriteDoubts(json_, hop.doubts);
+    if (hop.parent_span != 0) {
+      json_.Field("parent_span_id", fmt::format("{:016x}", hop.parent_span))
+          .Field("sampled", hop.sampled);
+    }
   }
 
   void WriteLink(const Link& link, uint32_t size) {
@@ -215,6 +236,8 @@ class RequestWriter {
           .Field("ns", call.end - call.start)
           .Field("answered", call.answered)
           .Field("evidence", Name(call.evidence));
+      if (call.status != Status::kUnknown) json_.Field("failed", call.status == Status::kFailed);
+      WriteEnding(json_, call.outcome, call.code, call.operation);
     });
     Nanos offset = node.offset;
     json_.Objects("segments", hop.segments, [&](const Segment& segment) {
