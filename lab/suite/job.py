@@ -18,7 +18,7 @@ from lab.suite.scenario import SCENARIOS
 ROOT = Path(__file__).resolve().parents[2]
 ISOLATE = "setsid unshare --net --pid --mount-proc --kill-child".split()
 
-for _module in "patterns", "incidents", "servers", "streams", "chains", "messy":
+for _module in "patterns", "incidents", "servers", "streams", "chains", "messy", "alike":
     importlib.import_module(f"lab.suite.{_module}")
 
 

@@ -16,6 +16,20 @@ def _start(run: Run, address: str, config: str, *command: str) -> str:
     return run.serve(FRONT, FRONT, address, *command, path)
 
 
+def start_nginx(run: Run, address: str, http: str, workers: int = 1) -> str:
+    """`http` goes in the block of that name."""
+    buffers = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+    config = f"""
+        daemon off; user root; worker_processes {workers}; pid {run.scratch}/nginx.pid;
+        events {{ worker_connections 4096; }}
+        http {{
+          {"".join(f"{name}_temp_path {run.scratch}/{name};" for name in buffers)}
+          keepalive_requests 1000000;
+          {http}
+        }}"""
+    return _start(run, address, config, "/usr/sbin/nginx", "-e", "stderr", "-c")
+
+
 def nginx(
     run: Run,
     upstreams: Sequence[str],
@@ -34,27 +48,20 @@ def nginx(
             include /etc/nginx/fastcgi_params;
             fastcgi_param SCRIPT_FILENAME {script};"""
     servers = "".join(f"server {'unix:' * peer.startswith('/')}{peer};" for peer in upstreams)
-    buffers = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
     config = f"""
-        daemon off; user root; worker_processes {workers}; pid {run.scratch}/nginx.pid;
-        events {{ worker_connections 4096; }}
-        http {{
-          access_log {run.scratch}/{log};
-          {"".join(f"{name}_temp_path {run.scratch}/{name};" for name in buffers)}
-          sendfile on;
-          keepalive_requests 1000000;
-          upstream back {{ {servers} {"keepalive 64;" * keep_alive} }}
-          server {{
-            listen {address};
-            location / {{
-              {passing}
-              proxy_ssl_protocols TLSv1.3;
-              proxy_http_version 1.1;
-              proxy_set_header Connection "{"" if keep_alive else "close"}";
-            }}
+        access_log {run.scratch}/{log};
+        sendfile on;
+        upstream back {{ {servers} {"keepalive 64;" * keep_alive} }}
+        server {{
+          listen {address};
+          location / {{
+            {passing}
+            proxy_ssl_protocols TLSv1.3;
+            proxy_http_version 1.1;
+            proxy_set_header Connection "{"" if keep_alive else "close"}";
           }}
         }}"""
-    return _start(run, address, config, "/usr/sbin/nginx", "-e", "stderr", "-c")
+    return start_nginx(run, address, config, workers)
 
 
 def nginx_grpc(run: Run, upstream: str) -> str:
@@ -81,13 +88,14 @@ def haproxy(
     mode: str = "http",
     bind: str = "",
     more: Sequence[str] = (),
+    splice: bool = True,
 ) -> str:
-    """`server` and `bind` hold settings for each side. In `tcp` mode it relays with splice."""
+    """`server` and `bind` hold settings for each side. `splice` is for `tcp` mode."""
     address = free_address()
     servers = "\n".join(f"server s{i} {peer} {server}" for i, peer in enumerate(upstreams))
     options = ["http-reuse always"]
     if mode == "tcp":
-        options = ["option splice-request", "option splice-response"]
+        options = ["option splice-request", "option splice-response"] * splice
     config = f"""
         global
           nbthread {threads}

@@ -21,7 +21,8 @@ constexpr Nanos kLongestHandOff = 10 * kMillisecond;
 
 // Whether the job can be taken for `hop`. One that is thought to be another's must fit it whole.
 bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
-  if (job.hop || job.last < hop.read) return false;
+  if (job.hop || job.last < hop.read || IsBoundElsewhere(host, job, host.jobs.Find(hop.job)))
+    return false;
   if (job.link.suspect &&
       HabitsFor(host.processes[hop.process], &hop, 0).growth.RulesOut(Growth(host, job, hop)))
     return false;
@@ -32,7 +33,7 @@ bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
 int RankAsAnswer(Host& host, const Thread& thread, Process& process, Job& job, const OpenHop& hop) {
   const bool own = HopOf(host, job) == &hop;
   const bool ready = !AwaitsClose(host, job);
-  if (own && job.link.alone) return 33;
+  if (own && (job.link.alone || IsBoundElsewhere(host, job, nullptr))) return 33;
   if (!own && !MayTake(host, job, hop)) return 0;
   // In a backlog the pace says nothing, so a proxy's call of the right size stays where it is.
   if (own && ready && (thread.link.serving >= kBacklog || job.edge.candidates >= kBacklog) &&

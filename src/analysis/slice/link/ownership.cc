@@ -8,6 +8,7 @@
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
+#include "analysis/slice/link/named.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/tasks/charges.h"
@@ -282,6 +283,7 @@ Choice ChooseJob(Host& host, Thread& thread) {
 
 Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (IsTask(thread)) return &JobForTask(host, thread, outgoing.connection, outgoing.stream);
+  if (Job* job = JobForNamedCall(host, thread, outgoing.connection, outgoing.framed)) return job;
   Process& process = host.processes[thread.info.process];
   const bool replying = MayBeReplying(host, process);
   thread.link.has_timer |= thread.link.timed_out;

@@ -54,6 +54,7 @@ struct ThreadLink {
   Endpoint timer_peer;     // Whom it last called then.
   bool own_timer = false;  // It has called there with no request in hand, too.
   bool replies = false;
+  bool named = false;   // The collector has named the request of one of its calls.
   bool piped = false;   // It reads what another process on the host writes.
   bool posts = false;   // Hands work on through a pipe.
   bool lent = false;    // It serves requests too, but was last woken to help with another's.

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "analysis/slice/pool.h"
+#include "analysis/slice/work/edge.h"
 #include "trace/event/event.h"
 
 namespace stitch::slice {
@@ -35,7 +36,19 @@ struct Issue {
   uint8_t sort = 0;
 };
 
+struct OpenHop;
+
+// The request that the collector has named for a call: see named.h.
+struct Naming {
+  // Whether the call may go to no other request.
+  bool Binds() const { return edge.rule >= Rule::kPointer && edge.rule <= Rule::kContent; }
+
+  Ref<OpenHop> hop;  // None if it was over and filed.
+  Edge edge;
+};
+
 struct Leg {
+  Naming named;
   Issue call;
   Intake answer;  // Its time is 0 if there is none yet.
   uint32_t size = 0;

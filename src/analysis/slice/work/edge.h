@@ -17,7 +17,11 @@ enum class Rule : uint8_t {
   kReply,     // A reply followed from the job.
   kRuntime,   // The program's runtime named the request.
 
+  kPointer,   // Its own pointers led from the call to the request.
+  kUniqueId,  // The call repeated an id that no other recent request had.
   // The rest are guesses.
+  kContent,      // It repeated something else that no other request in hand had.
+  kOldestAlike,  // Or that a few had, of which this was next in line.
   kPace,         // The input was due by its loop's habits.
   kTimer,        // A timer may have made the call.
   kNoMark,       // A worker went from one request to the next unseen.
@@ -39,7 +43,7 @@ struct Edge {
   Edge(Rule by, size_t among = 1) : rule(by), candidates(std::min<size_t>(among, UINT8_MAX)) {}
 
   bool Proves() const {
-    return rule >= Rule::kSequence && rule <= Rule::kRuntime && candidates == 1;
+    return rule >= Rule::kSequence && rule <= Rule::kUniqueId && candidates == 1;
   }
 
   template <typename Archive>

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
+
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -28,6 +31,26 @@ void Detach(Host& host, Job& job) {
     auto& children = parent->children;
     children.erase(&*std::ranges::find(children | std::views::reverse, job.self));
   }
+}
+
+// Whether the call is known to be for another request than `parent`'s.
+bool IsAnothers(const Host& host, Ref<OpenCall> call, Job* parent) {
+  const Naming& named = host.calls.Find(call)->plan.named;
+  return named.Binds() &&
+         named.hop != (parent != nullptr ? RootOf(host, *parent).hop : Ref<OpenHop>());
+}
+
+// The job is about to go under `parent`.
+void LeaveNamedCalls(Host& host, Job& job, Job* parent) {
+  const auto stays = [&](Ref<OpenCall> call) { return IsAnothers(host, call, parent); };
+  const auto last = std::ranges::find_if(job.calls | std::views::reverse, stays);
+  size_t count = last.base() - job.calls.begin();
+  if (count == 0) return;
+  Job& kept = host.jobs.Add();
+  std::tie(kept.process, kept.thread, kept.edge, kept.start, kept.last) =
+      std::tie(job.process, job.thread, job.edge, job.start, job.start);
+  if (job.parent) Adopt(RootOf(host, job), kept);
+  for (; count > 0; --count) MoveCall(host, *host.calls.Find(job.calls[0]), kept);
 }
 
 void AddSlice(Host& host, Job& job, Id thread, Nanos start, Nanos end) {
@@ -96,8 +119,13 @@ Job& AddJob(Host& host, const Thread& thread, Job* parent, Edge edge) {
   return job;
 }
 
+bool IsBoundElsewhere(const Host& host, const Job& job, Job* parent) {
+  return !job.calls.empty() && IsAnothers(host, job.calls.back(), parent);
+}
+
 void Attach(Host& host, Job& job, Job* parent, Edge edge) {
-  if (job.hop) return;
+  if (job.hop || IsBoundElsewhere(host, job, parent)) return;
+  if (job.calls.size() > 1) LeaveNamedCalls(host, job, parent);
   if (!edge.Proves()) job.edge = edge;
   if (parent != nullptr) {
     // Only a leaf may hang deep, which keeps every tree shallow.

@@ -9,7 +9,11 @@ namespace stitch::slice {
 
 // `parent` may be null: the job is then for no known request yet.
 Job& AddJob(Host& host, const Thread& thread, Job* parent, Edge edge);
-// Does nothing if that would make a cycle, or if `job` is a hop's first.
+// Whether the collector has named another request than `parent`'s for the job's last call.
+bool IsBoundElsewhere(const Host& host, const Job& job, Job* parent);
+
+// Does nothing if that would make a cycle, or if `job` is a hop's first or bound elsewhere. Earlier
+// calls that are bound stay with their request.
 void Attach(Host& host, Job& job, Job* parent, Edge edge);
 // The job went on by this step. No later step makes up for one that proves nothing.
 inline void Extend(Job& job, Edge edge) {

@@ -76,7 +76,21 @@ struct dentry {
 struct path {
   struct dentry* dentry;
 };
+struct hlist_node {
+  struct hlist_node* next;
+};
+struct hlist_head {
+  struct hlist_node* first;
+};
+struct epoll_event {
+  u64 data;
+};
+struct epitem {
+  struct hlist_node fllink;
+  struct epoll_event event;
+};
 struct file {
+  struct hlist_head* f_ep;
   struct inode* f_inode;
   void* private_data;
   unsigned f_mode;

@@ -3,6 +3,7 @@
 
 #include "cgroups.h"
 #include "trace/collector/framing/bpf/copying.h"
+#include "trace/collector/links/bpf/nginx_state.h"
 
 // The object that a system call in progress acts on.
 struct target {
@@ -42,6 +43,7 @@ struct thread {
   u8 flags;
   u16 syscall;
   u64 signature;
+  struct nginx_state nginx;
   struct target target;
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
   struct copying copying;

@@ -8,6 +8,7 @@
 
 #include "trace/collector/framing/bpf/excerpt_records.h"
 #include "trace/collector/framing/transfer.h"
+#include "trace/collector/links/marks.h"
 #include "trace/event/code.h"
 #include "trace/event/frame.h"
 
@@ -20,6 +21,7 @@ struct RequestHead {
   std::string traceparent;
   // By its content type. Nothing if that may be among fields which were sent before we looked.
   std::optional<bool> is_grpc = false;
+  links::Marks marks;
 };
 
 // Becomes a Type::kFrame event.
@@ -44,7 +46,7 @@ struct Report {
     if (head.target.empty()) return;
     if (heads.size() == heads_used) heads.emplace_back();
     edges.back().head = static_cast<int32_t>(heads_used);
-    heads[heads_used++] = head;
+    (heads[heads_used++] = head).marks.NoteTarget(head.method, head.target);
   }
 
   void Clear() {

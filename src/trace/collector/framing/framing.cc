@@ -9,6 +9,7 @@
 #include "trace/collector/framing/excerpt_rings.h"
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/notes.h"
+#include "trace/collector/links/links.h"
 #include "trace/collector/programs.h"
 #include "trace/event/socket_delay.h"
 
@@ -39,7 +40,9 @@ class Framers : public Extension {
   Framers(const CollectorOptions& options, Catalog& catalog)
       : catalog_(catalog),
         ring_bytes_(std::max(std::bit_ceil(options.ring_bytes) / 2, kSmallestRing)),
-        notes_(catalog, [this] { return NewId(*programs_); }, options.name_routes) {}
+        notes_(
+            catalog, [this] { return NewId(*programs_); }, options.name_routes),
+        links_(catalog) {}
 
   void Prepare(trace_bpf& programs) override {
     programs.rodata->excerpt_mask = ring_bytes_ - 1;
@@ -57,6 +60,7 @@ class Framers : public Extension {
     if (harvest.hole_end != 0) {
       hole_end_ = harvest.hole_end;
       ++holes_;
+      links_.requests().NoteMissed(hole_end_);
     }
     if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
@@ -66,8 +70,12 @@ class Framers : public Extension {
         Frame(event);
         continue;
       }
+      if (event.type == Type::kServes && !links_.Admit(event, events_)) [[unlikely]]
+        continue;
       events_.push_back(event);
-      if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event.object);
+      if (!held_.empty() && event.op == Op::kWrite && event.type == Type::kExit) [[unlikely]]
+        ReleaseLink(event);
+      if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event);
       if (event.type == Type::kSocket) [[unlikely]]
         NoteReport(event);
       if (MayEndReply(event) && event.object != 0) [[unlikely]]
@@ -78,13 +86,14 @@ class Framers : public Extension {
     harvest.hurry = rings_->Release();
     if (harvest.progress < next_tick_) return;
     next_tick_ = harvest.progress + kSecond;
-    Tick();
+    Tick(harvest.progress);
   }
 
  private:
-  void NoteClose(Id socket) {
-    const auto found = connections_.find(socket);
+  void NoteClose(const Event& event) {
+    const auto found = connections_.find(event.object);
     if (found == connections_.end()) return;
+    if (found->second.accepted) links_.requests().EndAll(event.object, event.time);
     found->second.closed = true;
     found->second.used = ticks_;
   }
@@ -196,12 +205,38 @@ class Framers : public Extension {
       events_.push_back(
           {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
     events_.push_back(event);
+    if (edge.framing == Framing::kHttp1 || edge.framing == Framing::kHttp2)
+      Link(event, edge, connection.accepted);
     if (edge.head < 0 || event.op != Op::kRead) return;
     const RequestHead& head = report_.heads[edge.head];
     for (const Id id : {notes_.EndpointOf(head, edge.framing), notes_.TraceOf(head)}) {
       if (id == 0) continue;
       events_.push_back({event.time, event.thread, event.object, id, event.value, Type::kNote});
     }
+  }
+
+  void Link(const Event& frame, const Edge& edge, bool accepted) {
+    const links::Marks* marks = edge.head >= 0 ? &report_.heads[edge.head].marks : nullptr;
+    const std::optional<Event> link = links_.Take(frame, accepted, marks);
+    if (!link) return;
+    if ((frame.flags & kFrameInTls) && edge.stream == 0) {
+      held_[frame.object] = *link;
+    } else {
+      events_.push_back(*link);
+    }
+  }
+
+  void ReleaseLink(const Event& write) {
+    const auto held = held_.extract(write.object);
+    if (held.empty()) return;
+    Event& link = events_.emplace_back(held.mapped());
+    link.time = write.time;
+    link.thread = write.thread;
+  }
+
+  void Forget(Id socket, Nanos now) {
+    links_.requests().Forget(socket, now);
+    held_.erase(socket);
   }
 
   // Of two sockets that share a word, one is copied as if undecided until its next transfer is
@@ -223,9 +258,10 @@ class Framers : public Extension {
     if (slot.load(std::memory_order_relaxed) != word) slot.store(word, std::memory_order_relaxed);
   }
 
-  void Tick() {
+  void Tick(Nanos now) {
     ++ticks_;
     notes_.Tick();
+    links_.Tick(now);
     size_t footprint = 0;
     std::vector<Id> passed_on;  // Perhaps.
     absl::erase_if(connections_, [&](auto& entry) {
@@ -237,6 +273,7 @@ class Framers : public Extension {
         passed_on.push_back(socket);
       if (connection.closed && idle > (owed ? kTicksToAnswer : 1)) {
         SetOrders(socket, 0);
+        Forget(socket, now);
         return true;
       }
       for (Layer& layer : connection.layers) {
@@ -247,11 +284,11 @@ class Framers : public Extension {
       return false;
     });
     SurveyConnections(*programs_, passed_on);
-    if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint);
+    if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint, now);
   }
 
   // Those that have been idle for longest go first.
-  void Shed(size_t footprint) {
+  void Shed(size_t footprint, Nanos now) {
     std::vector<std::pair<uint32_t, Id>> by_age;
     by_age.reserve(connections_.size());
     for (const auto& [socket, connection] : connections_)
@@ -265,6 +302,7 @@ class Framers : public Extension {
         layer.Evict();
       }
       SetOrders(socket, 0);
+      Forget(socket, now);
       if (too_many) connections_.erase(socket);
     }
   }
@@ -274,6 +312,9 @@ class Framers : public Extension {
   trace_bpf* programs_ = nullptr;
   std::optional<ExcerptRings> rings_;
   Notes notes_;
+  links::Links links_;
+  // By socket: the link of a call inside TLS, which begins only with the write that follows.
+  absl::flat_hash_map<Id, Event> held_;
   absl::flat_hash_map<Id, Connection> connections_;
   Report report_;
   std::vector<Event> events_;

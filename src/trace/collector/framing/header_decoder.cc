@@ -63,6 +63,7 @@ void HeaderDecoder::BeginBlock() {
   fields_.request.target.clear();
   fields_.request.traceparent.clear();
   fields_.request.is_grpc.reset();
+  fields_.request.marks = {};
   fields_.status = 0;
   fields_.grpc_status.reset();
   fields_.length.reset();
@@ -114,8 +115,11 @@ void HeaderDecoder::Note(std::string_view name, std::string_view value) {
   if (name == "grpc-message" && !value.empty() && fields_.candidate)
     fields_.candidate->explained = true;
   if (value.size() == kTraceparentBytes &&
-      (name == "traceparent" || (name.empty() && value.starts_with("00-"))))
+      (name == "traceparent" || (name.empty() && value.starts_with("00-")))) {
     fields_.request.traceparent = value;
+    name = "traceparent";
+  }
+  fields_.request.marks.NoteHeader(name, value);
 }
 
 void HeaderDecoder::NoteUnnamed(std::string_view value) {

@@ -13,13 +13,17 @@ constexpr std::string_view kVersion = "HTTP/1.";
 
 absl::string_view ForAbsl(std::string_view text) { return {text.data(), text.size()}; }
 
+std::string_view Stripped(std::string_view text) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace(ForAbsl(text));
+  return {stripped.data(), stripped.size()};
+}
+
 // The value, if the line is the header `name`, which ends in its colon.
 std::optional<std::string_view> ValueOf(std::string_view line, std::string_view name) {
   if (line.size() < name.size() || line[name.size() - 1] != ':' ||
       !absl::StartsWithIgnoreCase(ForAbsl(line), ForAbsl(name)))
     return std::nullopt;
-  const absl::string_view value = absl::StripAsciiWhitespace(ForAbsl(line.substr(name.size())));
-  return std::string_view(value.data(), value.size());
+  return Stripped(line.substr(name.size()));
 }
 
 bool StartsWithNumber(std::string_view text, int base, uint64_t& number) {
@@ -31,7 +35,9 @@ bool StartsWithNumber(std::string_view text, int base, uint64_t& number) {
 size_t OtherHeaders(std::string_view text) {
   for (size_t at = 0;;) {
     const char first = at < text.size() ? absl::ascii_tolower(text[at]) : '\n';
-    if (first == 'c' || first == 't' || first == 'u' || first == '\r' || first == '\n') return at;
+    if (first == 'c' || first == 't' || first == 'u' || first == '\r' || first == '\n' ||
+        links::Marks::MayMatter(text.substr(at)))
+      return at;
     const size_t end = text.find('\n', at);
     if (end == text.npos) return at;
     at = end + 1;
@@ -234,6 +240,7 @@ class Http1 : public OrderedFramer {
     line.remove_prefix(length + 1);
     head_.target = line.substr(0, line.find(' '));
     head_.traceparent.clear();
+    head_.marks = {};
     return true;
   }
 
@@ -252,6 +259,8 @@ class Http1 : public OrderedFramer {
       message.chunked = absl::EndsWithIgnoreCase(ForAbsl(*coding), "chunked");
     if (message.code == 0) {
       if (const auto parent = ValueOf(line, "traceparent:")) head_.traceparent = *parent;
+      if (const size_t colon = line.find(':'); colon != line.npos)
+        head_.marks.NoteHeader(line.substr(0, colon), Stripped(line.substr(colon + 1)));
     } else if (const auto type = ValueOf(line, "content-type:")) {
       message.events = type->starts_with("text/event-stream");
     } else if (const auto protocol = ValueOf(line, "upgrade:")) {

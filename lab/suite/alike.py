@@ -1,0 +1,146 @@
+"""Event loops that hold many requests of one size, whose calls no timing or size tells apart.
+
+Only the scenarios named `traced` send a trace header.
+"""
+
+import json
+import time
+
+from lab.grade.truth import append_lines
+from lab.suite import proxies
+from lab.suite.middle import SERVICES
+from lab.suite.patterns import on_node, proxied
+from lab.suite.proxies import FRONT
+from lab.suite.run import Run, free_address
+
+LIMITED = "limit_req zone=all burst=2000;"
+KEPT = 'proxy_pass http://kept; proxy_http_version 1.1; proxy_set_header Connection "";'
+CHECKED = f"{LIMITED} auth_request /check; proxy_pass http://store;"
+
+
+def _command(run: Run, role: str, host: str, **settings: object) -> list[object]:
+    truth = run.folder / f"{role}.truth.jsonl"
+    append_lines(truth, [])
+    config = {"role": role, "host": host, "truth": str(truth), "seed": run.seed, **settings}
+    return ["node", SERVICES / "alike.js", json.dumps(config)]
+
+
+def _serve(run: Run, role: str, host: str, **settings: object) -> str:
+    address = free_address()
+    return run.serve(host, host, address, *_command(run, role, host, listen=address, **settings))
+
+
+def store(run: Run, **settings: object) -> str:
+    return _serve(run, "store", "store", **settings)
+
+
+def shop(run: Run, **settings: object) -> str:
+    return _serve(run, "shop", FRONT, peer=store(run), **settings)
+
+
+def load(run: Run, front: str, **settings: object) -> None:
+    settings = {"peer": front, "requests": 2000, "clients": 32, **settings}
+    if run.spawn("load", _command(run, "load", FRONT, **settings)).wait(120) != 0:
+        raise RuntimeError(f"requests failed: {(run.folder / 'load.log').read_text()}")
+    time.sleep(0.2)  # For calls that outlast their replies.
+
+
+def nginx(run: Run, location: str, listen: str = "", **of_store: object) -> str:
+    address, back = free_address(), store(run, **of_store)
+    servers = f"""
+        access_log off;
+        proxy_cache_path {run.scratch}/cache keys_zone=cache:1m;
+        limit_req_zone $server_port zone=all:1m rate=600r/s;
+        upstream store {{ server {back}; }}
+        upstream kept {{ server {back}; keepalive 64; }}
+        server {{
+          listen {address} {listen};
+          location /check {{ proxy_pass http://store; }}
+          location / {{ {location} }}
+        }}"""
+    return proxies.start_nginx(run, address, servers)
+
+
+@proxied
+def nginx_limits_the_rate(run: Run) -> None:
+    load(run, nginx(run, f"{LIMITED} {KEPT}"))
+
+
+@proxied
+def nginx_checks_first(run: Run) -> None:
+    load(run, nginx(run, CHECKED))
+
+
+@proxied
+def nginx_checks_a_crowd_traced(run: Run) -> None:
+    load(run, nginx(run, CHECKED), clients=200, traced=True)
+
+
+@proxied
+def nginx_checks_with_no_lengths(run: Run) -> None:
+    load(run, nginx(run, CHECKED, no_length=True))
+
+
+@proxied
+def nginx_follows_redirects(run: Run) -> None:
+    load(run, nginx(run, f"{LIMITED} proxy_pass http://store/moved/;"))
+
+
+@proxied
+def nginx_refreshes_its_cache(run: Run) -> None:
+    cache = "proxy_cache cache; proxy_cache_valid 1s; proxy_cache_use_stale updating;"
+    passing = f"proxy_cache_background_update on; {LIMITED} proxy_pass http://store;"
+    load(run, nginx(run, f"{cache} {passing}"), requests=3000)
+
+
+@proxied
+def nginx_checks_streams(run: Run) -> None:
+    load(run, nginx(run, f"{LIMITED} auth_request /check; {KEPT}", "http2"), http2=True)
+
+
+@proxied
+def nginx_calls_a_related_path(run: Run) -> None:
+    load(run, nginx(run, "proxy_pass http://store/item/$cookie_user;"))
+
+
+@proxied
+def nginx_mirrors(run: Run) -> None:
+    load(run, nginx(run, f"mirror /check; {KEPT}"))
+
+
+@proxied
+def haproxy_queues(run: Run) -> None:
+    load(run, proxies.haproxy(run, [store(run)], threads=2, server="maxconn 12"))
+
+
+@proxied
+def haproxy_queues_with_no_cookies(run: Run) -> None:
+    load(run, proxies.haproxy(run, [store(run)], threads=2, server="maxconn 12"), anonymous=True)
+
+
+@proxied
+def haproxy_queues_traced(run: Run) -> None:
+    load(run, proxies.haproxy(run, [store(run)], threads=2, server="maxconn 12"), traced=True)
+
+
+@proxied
+def haproxy_calls_a_related_path(run: Run) -> None:
+    """Some calls have the path of another request in hand, and nothing else of theirs."""
+    rules = "http-request set-path /item/000%[rand(9)]", "http-request del-header cookie"
+    load(run, proxies.haproxy(run, [store(run)], more=rules))
+
+
+@proxied
+def haproxy_sends_a_proxy_line(run: Run) -> None:
+    back = store(run, proxied=True)
+    load(run, proxies.haproxy(run, [back], 2, "send-proxy", "tcp", splice=False), fresh=True)
+
+
+@on_node
+def node_varies_its_calls_traced(run: Run) -> None:
+    load(run, shop(run), traced=True)
+
+
+@on_node
+def node_varies_its_calls(run: Run) -> None:
+    load(run, shop(run, styles=2))

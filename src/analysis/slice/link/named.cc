@@ -1,0 +1,127 @@
+#include "analysis/slice/link/named.h"
+
+#include <optional>
+
+#include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/framing/outbound.h"
+#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/link/inputs.h"
+#include "analysis/slice/work/calls.h"
+#include "trace/event/serves.h"
+
+namespace stitch::slice {
+namespace {
+
+Rule RuleOf(const Event& event) {
+  switch (static_cast<Witness>(event.flags)) {
+    case Witness::kPointer:
+      return Rule::kPointer;
+    case Witness::kUniqueId:
+      return Rule::kUniqueId;
+    case Witness::kContent:
+      return Rule::kContent;
+    default:
+      return Rule::kOldestAlike;
+  }
+}
+
+// Null if the request is over and filed, and nothing if the event names none for sure.
+std::optional<OpenHop*> NamedHop(Host& host, const Event& event) {
+  Object* client = host.objects.Find(event.position);
+  if (client == nullptr || !client->info.accepted) return std::nullopt;
+  Socket& socket = client->socket;
+  const auto stream = static_cast<uint32_t>(event.value);
+  OpenHop* last = host.hops.Find(socket.hop);
+  if (stream != 0) {
+    if (!ByMessage(socket)) return std::nullopt;
+    return last != nullptr && last->stream == stream ? last : HopOfStream(host, socket, stream);
+  }
+  const size_t open = socket.exchanges.size();
+  if (RuleOf(event) == Rule::kPointer) {
+    // A relay of bytes knows only the connection, and may connect before anything is asked.
+    if (last == nullptr || last->stream != 0 || open > 1 || Multiplexed(host, socket))
+      return std::nullopt;
+    return last;
+  }
+  if (event.syscall < open) return host.hops.Find(socket.exchanges[open - 1 - event.syscall].hop);
+  return event.syscall == 0 && last != nullptr && !last->serving ? last : nullptr;
+}
+
+// Whether the thread's own order is the better guide to what led up to its call.
+bool WorksInSequence(const Thread& thread) {
+  return thread.link.serving == 1 || (thread.link.serving == 0 && !thread.link.loops &&
+                                      thread.link.replies && !thread.link.reads_requests);
+}
+
+const Event* NamingAhead(const Host& host, const Thread& thread, Id connection, bool framed) {
+  int begun = 0;
+  for (const Event& event : LookAhead(host).subspan(1)) {
+    if (event.thread != thread.id) continue;
+    if (event.object != connection) return nullptr;
+    if (event.type == Type::kServes) return &event;
+    if (event.type == Type::kFrame && (event.flags & kFrameBegins) && (framed || ++begun > 1))
+      return nullptr;
+  }
+  return nullptr;
+}
+
+// The call was taken for another request's, or for none's.
+void Correct(Host& host, Thread& thread, OpenCall& call, OpenHop* hop, Rule rule) {
+  Job* job = host.jobs.Find(call.job);
+  OpenHop* guess = HopOf(host, *job);
+  Job* first = hop != nullptr ? host.jobs.Find(hop->job) : nullptr;
+  // A pool's worker has been at the request since it was woken, as its reply would show.
+  if (hop != nullptr && guess == nullptr && job->edge.rule == Rule::kPoolTurn &&
+      WorksInSequence(thread) && BeganAfter(host, *job, *hop))
+    return Attach(host, *job, first, rule);
+  if (IsTask(thread) || job->hop || !job->children.empty() || job->calls.back() != call.self)
+    return MoveCall(host, call, AddJob(host, thread, first, rule));
+  if (job->calls.size() > 1) job = &SplitJob(host, *job, call);
+  Attach(host, *job, first, rule);
+  job->edge = rule;
+  job->link = {};
+  if (guess == nullptr || !guess->serving) return;
+  Job& bereft = *host.jobs.Find(guess->job);
+  if (Thread* reader = bereft.children.empty() ? host.threads.Find(guess->reader) : nullptr)
+    RestoreInput(host, *reader, bereft);
+}
+
+}  // namespace
+
+Job* JobForNamedCall(Host& host, Thread& thread, const Object& connection, bool framed) {
+  if (!thread.link.named || WorksInSequence(thread)) return nullptr;
+  const Event* naming = NamingAhead(host, thread, connection.id, framed);
+  const OpenHop* hop = naming != nullptr ? NamedHop(host, *naming).value_or(nullptr) : nullptr;
+  if (hop == nullptr) return nullptr;
+  Job* input = FindInput(host, thread, 0, [&](Job& job) { return HopOf(host, job) == hop; });
+  if (input != nullptr) input->link.ticket = 0;
+  if (input != nullptr && !input->hop) return input;
+  return &AddJob(host, thread, host.jobs.Find(hop->job), RuleOf(*naming));
+}
+
+void TakeServes(Host& host, Thread& thread, Object& connection, const Event& event) {
+  thread.link.named = true;
+  OpenCall* call = LastCall(host, connection.socket);
+  if (call == nullptr || call->call.start <= host.last_gap) return;
+  // Its answer may have been read by now, but if long ago, the write began no call.
+  if (call->call.end != 0 && call->call.end < thread.entered) return;
+  const std::optional<OpenHop*> named = NamedHop(host, event);
+  if (!named) return;
+  OpenHop* const hop = *named;
+  Job& job = *host.jobs.Find(call->job);
+  Edge edge = RuleOf(event);
+  const bool agrees = HopOf(host, job) == hop;
+  // Where two proofs differ, neither is one.
+  if (!agrees && job.parent && job.edge.Proves() && (IsTask(thread) || !thread.link.loops)) {
+    if (!edge.Proves()) return;
+    edge.candidates = 2;
+  }
+  call->plan.named = {};
+  if (!agrees) Correct(host, thread, *call, hop, edge.rule);
+  call->plan.named = {hop != nullptr ? hop->self : Ref<OpenHop>(), edge};
+  // A connection that was opened before the request came is no part of its call.
+  if (hop != nullptr && call->call.start < hop->read)
+    call->plan.call.time = call->call.start = std::max(thread.entered, hop->read);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,54 @@
+#include "analysis/slice/link/verdict.h"
+
+#include "analysis/slice/link/observer.h"
+#include "analysis/slice/link/relays.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr std::array kRuleNames = {
+    "unknown", "sequence",   "pool_turn",    "pipe",         "reply",     "runtime",
+    "pointer", "unique_id",  "content",      "oldest_alike", "pace",      "timer",
+    "no_mark", "connection", "other_thread", "swap",         "hand_back", "errand",
+    "wake",    "owed",       "fork",         "after_reply",  "dealt",     "assigned"};
+static_assert(kRuleNames.size() == static_cast<size_t>(Rule::kAssigned) + 1);
+
+thread_local LinkObserver link_observer = nullptr;
+
+// How long a request may still be in a queue after its client has gone.
+constexpr Nanos kAbandonedFor = 5 * kSecond;
+
+// Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
+// pool's worker that drops a request leaves no mark between that one and its next.
+bool MayProve(const Process& process, const OpenHop& open) {
+  const bool pooled = open.writer != open.reader;
+  return process.link.moves == 0 && !MayRelay(process, open) &&
+         !(pooled && process.link.abandoned != 0 &&
+           process.link.abandoned > open.read - kAbandonedFor);
+}
+
+}  // namespace
+
+void ObserveLinks(LinkObserver observer) { link_observer = observer; }
+
+bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
+              Nanos end, Nanos hop_end) {
+  const bool named = call.plan.named.hop == hop.self;
+  if (link_observer != nullptr) [[unlikely]] {
+    const Rule rule = named ? call.plan.named.edge.rule : job.edge.rule;
+    link_observer(call.call, kRuleNames[static_cast<size_t>(rule)]);
+  }
+  // A worker may keep the id of a request that is over.
+  if (named && call.plan.named.edge.Proves())
+    return call.plan.named.edge.rule == Rule::kPointer || call.call.start <= hop_end;
+  // A runtime's word holds for a call that was still out when the request's client left.
+  const bool left = (hop.flags & kHopNoReply) && job.edge.rule == Rule::kRuntime;
+  return job.edge.Proves() && (hop.reader >= kFirstTaskId || MayProve(process, hop)) &&
+         job.link.confirmed && call.call.answered && (left ? call.call.start : end) <= hop_end;
+}
+
+bool HasHiddenSteps(const Process& process, const OpenHop& hop) {
+  return hop.reader < kFirstTaskId && (process.link.uses_uring || Migrates(process));
+}
+
+}  // namespace stitch::slice
