@@ -44,6 +44,7 @@ def graphs():
         {
             "id": f"graph-{request}",
             "latency_ns": 800,
+            "complete": True,
             "tiers": {"front": 300, "back": 500},
             "blame": [{"kind": "cpu", "ns": 800}],
             "hops": [
@@ -69,6 +70,23 @@ def test_planted_wrong_join_fails(truth, graphs):
     first[1], second[1] = second[1], first[1]
     second[1]["evidence"] = "inferred"
     assert faults(truth, graphs) == (0, 2, 1, 0)
+
+
+def test_a_graph_that_lacks_a_callee_is_false_only_without_a_doubt(truth, graphs):
+    for graph in graphs:
+        graph["hops"].pop()
+    graphs[0]["complete"] = False
+    counts = score_graphs(truth, graphs).counts
+    assert (counts["complete"], counts["false_complete"]) == (1, 1)
+
+
+@pytest.mark.parametrize("origin, invented", [("outside", 1), ("internal", 0), ("unknown", 0)])
+def test_a_callee_is_an_invented_request_only_if_it_is_said_to_be_from_outside(
+    truth, graphs, origin, invented
+):
+    callee = graphs[0]["hops"].pop() | {"parent": None}
+    graphs.append(graphs[0] | {"id": "callee", "hops": [callee], "origin": origin})
+    assert score_graphs(truth, graphs).counts["invented"] == invented
 
 
 def test_a_call_under_a_hop_that_the_truth_lacks_is_wrong_even_if_that_hung(truth, graphs):

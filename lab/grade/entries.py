@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from lab.grade.product import is_from_outside
 from lab.grade.truth import NO_REQUEST, Json, Truth
 
 
@@ -39,7 +40,11 @@ def compare_entries(truth: Truth, graphs: list[Json]) -> Entries:
     roots = [hop for hop in truth.hops if hop["parent"] is None and hop["request"] != NO_REQUEST]
     served = {hop["request"] for hop in roots}
     hosts = {hop["host"] for hop in roots}
-    listed = [graph["latency_ns"] for graph in graphs if graph["hops"][0]["host"] in hosts]
+    listed = [
+        graph["latency_ns"]
+        for graph in graphs
+        if graph["hops"][0]["host"] in hosts and is_from_outside(graph)
+    ]
     # A request that failed on a connection which its server had closed has reached no server.
     sent = [
         line for line in truth.clients.values() if line.get("ok", True) or line["request"] in served

@@ -6,6 +6,7 @@ from statistics import median
 from typing import Iterable, Optional
 
 from lab.grade.hops import HopIndex
+from lab.grade.product import is_from_outside
 from lab.grade.truth import NO_REQUEST, Json, Truth
 
 CASES_PER_FAULT = 2
@@ -17,6 +18,8 @@ class GraphScore:
 
     requests, exact: true requests, and those whose graph has just the true hops and parents.
     slow, slow_exact: the same for the slowest 1%.
+    complete: true requests whose graph has no doubts. false_complete: those that are not exact.
+    invented: true callees that are listed as requests from outside.
     links: true links. Each is right, wrong or missing. right_proven and wrong_proven are subsets.
     extra: linked hops that the truth does not have. split: one true hop given as several.
     spurious: graphs with no true hop.
@@ -78,6 +81,8 @@ class _Grader:
             return
         sound = all([self.add_hop(graph, twins, place) for place in range(len(twins))])
         root = twins[0]
+        if root is not None and root["parent"] is not None and is_from_outside(graph):
+            self.score.fault("invented", f"{graph['id']} is {_show(root)}")
         if root is None or root["parent"] is not None or root.get("optional"):
             return
         self.score.graph_of.setdefault(root["request"], graph)
@@ -127,6 +132,10 @@ class _Grader:
                     durations[request] = hop["end_mono_ns"] - hop["start_mono_ns"]
             if request in durations:  # Otherwise the run ended first, and its truth is partial.
                 self.count_missing(hops)
+        for request, graph in self.score.graph_of.items():
+            self.score.counts["complete"] += graph["complete"] and request in durations
+            if graph["complete"] and request in durations and request not in self.exact:
+                self.score.fault("false_complete", graph["id"])
         slow = sorted(durations, key=durations.__getitem__)[len(durations) * 99 // 100 :]
         self.score.counts.update(
             requests=len(durations),

@@ -25,9 +25,18 @@ class Source:
     def lines(self, *command: str) -> list[Json]:
         return [json.loads(line) for line in self.text(*command, "--json").splitlines()]
 
+    def graphs(self) -> list[Json]:
+        """Of every origin. A build that is compared with may be older than that flag."""
+        flags = ["--origin=all"] if "--origin" in self.text("requests", "--help") else []
+        return self.lines("requests", *flags)
+
     def one(self, *command: str) -> Json:
         answer: Json = json.loads(self.text(*command, "--json"))
         return answer
+
+
+def is_from_outside(graph: Json) -> bool:
+    return bool(graph.get("origin", "outside") == "outside")
 
 
 def time_range(from_ns: int, to_ns: int) -> str:

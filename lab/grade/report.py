@@ -13,6 +13,7 @@ from lab.grade.truth import Truth
 from lab.grade.verdict import Verdict, judge, requests_blamed_on
 
 FAULTS = "wrong", "wrong_proven", "missing", "missing_root", "extra", "split", "spurious"
+STATEMENTS = "false_complete", "invented"
 NOTES = "bad_sums", "lost", "changed_by_clocks"
 
 
@@ -40,10 +41,11 @@ class Report:
         counts = self.counts
         parts = [
             f"{percent(counts['exact'], counts['requests'])} of {counts['requests']} exact",
+            f"{percent(counts['complete'], counts['requests'])} complete",
             f"slowest {counts['slow_exact']}/{counts['slow']}",
             f"{percent(counts['right_proven'], counts['links'])} of links proven",
             f"unknown {percent(counts['unknown_ns'], counts['total_ns'])}",
-            *(f"{counts[name]} {name}" for name in FAULTS + NOTES if counts[name]),
+            *(f"{counts[name]} {name}" for name in FAULTS + STATEMENTS + NOTES if counts[name]),
         ]
         if self.latency_gap_ns is not None:
             parts.append(f"client sees {self.latency_gap_ns / 1000:+.0f} us")
@@ -61,7 +63,7 @@ class Report:
 
 
 def grade(truth: Truth, source: Source, *why_flags: str) -> Report:
-    graphs = source.lines("requests")
+    graphs = source.graphs()
     score = score_graphs(truth, graphs)
     audit = source.one("audit")
     counts = score.counts + score_holders(truth, score.graph_of)

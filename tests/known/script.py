@@ -1,8 +1,10 @@
 """What every script shares. test_scripts.py gives each its own namespaces and working folder.
 
-A script ends in `verdict`. With CONTROL=1 most leave their bug's trigger out.
+A script ends in `verdict`. With CONTROL=1 most leave their bug's trigger out. With REPLAY=1 it
+starts nothing, and judges the recordings and the facts that an earlier run kept: see lab/corpus.
 """
 
+import ast
 import os
 import signal
 import subprocess
@@ -19,6 +21,7 @@ STITCH, LAB = str(BIN / "stitch"), str(BIN / "stitch-lab")
 ROOT = Path(__file__).resolve().parents[2]
 DIR = os.getcwd()
 CONTROL = bool(os.environ.get("CONTROL"))
+LIVE = not os.environ.get("REPLAY")
 
 _began = time.monotonic()
 _processes = []
@@ -78,6 +81,15 @@ def write(name, text):
     Path(f"{name}.new").write_text(text)
     os.rename(f"{name}.new", name)
     return os.path.abspath(name)
+
+
+def keep(facts):
+    """Stores what the clients saw beside the recordings. It must be made of plain values."""
+    Path("recordings/facts.txt").write_text(repr(facts))
+
+
+def kept():
+    return ast.literal_eval(Path("recordings/facts.txt").read_text())
 
 
 def listening(port):

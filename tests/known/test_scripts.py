@@ -4,8 +4,6 @@ To add one, put a line in SCRIPTS. Once its bug is mended, take away its OPEN.
 """
 
 import os
-import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from lab.suite.job import ISOLATE, ROOT
+from lab.corpus.scripts import run_live
 from tests.known.mark import expect, known_bug
 from tests.known.outcome import BROKEN, HELD
 
@@ -258,22 +256,9 @@ SCRIPTS = [
 
 
 def run(name, seconds):
-    """Whatever the script leaves running ends with its PID namespace."""
-    limit = ["timeout", "--signal=KILL", str(seconds)]
-    shell = ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
-    python = [sys.executable, "-B", Path(__file__).parent / f"{name}.py"]
     began = time.monotonic()
     with tempfile.TemporaryDirectory() as folder:
-        os.chmod(folder, 0o777)  # Some servers refuse to run as root.
-        done = subprocess.run(
-            [*ISOLATE, *shell, *limit, *python],
-            cwd=folder,
-            env=os.environ | {"PYTHONPATH": str(ROOT), "STITCH_CONFIG": "", "TMPDIR": folder},
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            errors="replace",
-        )
+        done = run_live(name, Path(folder), seconds)
     return done.returncode, done.stdout, time.monotonic() - began
 
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import need, verdict, write
+from tests.known.script import LIVE, need, verdict, write
 
 APP = """
 import http.client, os, socket
@@ -33,18 +33,19 @@ while all([link.recv(999) for link in links]):
 TIMES = 50
 
 rig = Rig()
-rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
-rig.host("shop", [sys.executable, write("shop.py", APP)], 8001)
-home, cart = (http.client.HTTPConnection("127.0.0.1", 8001) for _ in range(2))
-home.connect()
-cart.request("GET", "/cart")
-cart.getresponse().read()
-for _ in range(TIMES):
-    time.sleep(0.02)
-    home.request("GET", "/home")
+if LIVE:
+    rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
+    rig.host("shop", [sys.executable, write("shop.py", APP)], 8001)
+    home, cart = (http.client.HTTPConnection("127.0.0.1", 8001) for _ in range(2))
+    home.connect()
     cart.request("GET", "/cart")
-    home.getresponse().read()
     cart.getresponse().read()
+    for _ in range(TIMES):
+        time.sleep(0.02)
+        home.request("GET", "/home")
+        cart.request("GET", "/cart")
+        home.getresponse().read()
+        cart.getresponse().read()
 found = [r for r in rig.requests() if r.get("endpoint") == "GET /cart"][1:]
 need(len(found) == TIMES, f"{len(found)} requests")
 wrong = sum(r["complete"] and len(r["hops"]) == 1 for r in found)

@@ -8,7 +8,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import need, verdict, write
+from tests.known.script import LIVE, need, verdict, write
 
 APP = """
 import http.client, os, socket
@@ -28,15 +28,16 @@ while all([link.recv(999) for link in links]):
 TIMES = 50
 
 rig = Rig()
-rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
-rig.host("shop", [sys.executable, write("shop.py", APP)], 8001)
-links = [http.client.HTTPConnection("127.0.0.1", 8001) for _ in range(2)]
-for _ in range(TIMES):
-    for link in links:
-        link.request("GET", "/")
-    for link in links:
-        link.getresponse().read()
-    time.sleep(0.02)
+if LIVE:
+    rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
+    rig.host("shop", [sys.executable, write("shop.py", APP)], 8001)
+    links = [http.client.HTTPConnection("127.0.0.1", 8001) for _ in range(2)]
+    for _ in range(TIMES):
+        for link in links:
+            link.request("GET", "/")
+        for link in links:
+            link.getresponse().read()
+        time.sleep(0.02)
 found = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop"]
 need(len(found) == 2 * TIMES, f"{len(found)} requests")
 wrong = sum(len(r["hops"]) != 2 for r in found)

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 STORE = """import http.server, time
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -26,13 +26,14 @@ async def main(): await (await asyncio.start_server(serve, "127.0.0.1", 8001)).s
 asyncio.run(main())"""
 
 rig = Rig()
-rig.host("store", [sys.executable, "-c", STORE], 8002)
-rig.host("front", [sys.executable, "-c", FRONT], 8001)
-for i in range(800):
-    if i == 500:
-        write("incident", "")
-    threading.Thread(target=get, args=[8001, "/item" if i % 30 else "/bad"]).start()
-    time.sleep(random.expovariate(50))
+if LIVE:
+    rig.host("store", [sys.executable, "-c", STORE], 8002)
+    rig.host("front", [sys.executable, "-c", FRONT], 8001)
+    for i in range(800):
+        if i == 500:
+            write("incident", "")
+        threading.Thread(target=get, args=[8001, "/item" if i % 30 else "/bad"]).start()
+        time.sleep(random.expovariate(50))
 held = [r for r in rig.requests() if r.get("endpoint") == "GET /item" and r["latency_ns"] > 4e7]
 need(len(held) > 30, f"only {len(held)} requests were held")
 blame = Counter()

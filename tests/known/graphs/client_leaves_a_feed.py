@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, median, ms
-from tests.known.script import CONTROL, need, run, verdict
+from tests.known.script import CONTROL, LIVE, need, run, verdict
 
 PLAIN, COUNT = bool(os.environ.get("PLAIN")), 20
 GO = """package main
@@ -54,21 +54,22 @@ setTimeout(() => link.destroy(), 700)"""
 
 run(*"openssl req -x509 -newkey rsa:2048 -nodes -keyout k.pem -out c.pem -subj /CN=a".split())
 rig = Rig()
-web = rig.go("web", GO)
-rig.host("web", [web, "plain" if PLAIN else "tls"], 8000)
-time.sleep(2)
-command = {
-    "node": ["node", "-e", NODE],
-    "go": [web],
-    "curl": "curl -sk -o /dev/null -m 0.7 --http2-prior-knowledge".split(),
-}[os.environ.get("CLIENT", "node")]
-clients = []
-for turn in range(COUNT):
-    url = f"http{'' if PLAIN else 's'}://127.0.0.1:8000/{('feed', 'events')[turn % 2]}"
-    clients.append(subprocess.Popen([*command, url]))
-    time.sleep(0.35)
-for client in clients:
-    client.wait()
+if LIVE:
+    web = rig.go("web", GO)
+    rig.host("web", [web, "plain" if PLAIN else "tls"], 8000)
+    time.sleep(2)
+    command = {
+        "node": ["node", "-e", NODE],
+        "go": [web],
+        "curl": "curl -sk -o /dev/null -m 0.7 --http2-prior-knowledge".split(),
+    }[os.environ.get("CLIENT", "node")]
+    clients = []
+    for turn in range(COUNT):
+        url = f"http{'' if PLAIN else 's'}://127.0.0.1:8000/{('feed', 'events')[turn % 2]}"
+        clients.append(subprocess.Popen([*command, url]))
+        time.sleep(0.35)
+    for client in clients:
+        client.wait()
 found = rig.requests()
 need(len(found) >= COUNT // 2, f"only {len(found)} are listed")
 failed = [each for each in found if each.get("failed")]

@@ -8,7 +8,7 @@ import http.client
 import subprocess
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, need, verdict, write
 
 APP = r"""
 #define _GNU_SOURCE
@@ -52,11 +52,14 @@ int main(int count, char** words) {
 
 subprocess.run(["gcc", "-O0", "-g", "-pthread", "-o", "shop", write("shop.c", APP)], check=True)
 rig = Rig()
-rig.host("shop", ["./shop", "0" if CONTROL else "1"], 8001)
-link = http.client.HTTPConnection("127.0.0.1", 8001)
-for _ in range(40):
-    get(0, link=link)
-holders = collections.Counter()
+if LIVE:
+    rig.host("shop", ["./shop", "0" if CONTROL else "1"], 8001)
+    link = http.client.HTTPConnection("127.0.0.1", 8001)
+    for _ in range(40):
+        get(0, link=link)
+    holders = collections.Counter()
+    keep(holders)
+holders = kept()
 for request in rig.requests():
     for row in request["blame"]:
         if row["kind"] == "lock":

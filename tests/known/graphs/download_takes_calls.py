@@ -8,7 +8,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 STORE = "require('http').createServer((q, r) => setTimeout(() => r.end('x'), 3)).listen(8002)"
 FRONT = f"""const http = require('http'), agent = new http.Agent({{keepAlive: true}});
@@ -24,14 +24,15 @@ http.createServer(async (q, r) => {{
 }}).listen(8001, '127.0.0.1')"""
 
 rig = Rig()
-rig.host("store", ["node", write("store.js", STORE)], 8002)
-rig.host("front", ["node", write("front.js", FRONT)], 8001)
-download = threading.Thread(target=get, args=[8001, "/file"])
-download.start()
-for _ in range(100):
-    time.sleep(0.03)
-    get(8001, "/order")
-download.join()
+if LIVE:
+    rig.host("store", ["node", write("store.js", STORE)], 8002)
+    rig.host("front", ["node", write("front.js", FRONT)], 8001)
+    download = threading.Thread(target=get, args=[8001, "/file"])
+    download.start()
+    for _ in range(100):
+        time.sleep(0.03)
+        get(8001, "/order")
+    download.join()
 found = rig.requests()
 longest = max(found, key=lambda request: request["latency_ns"])
 need(longest["latency_ns"] > 3e9, "the download is not listed")

@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, stop, verdict, write
+from tests.known.script import CONTROL, LIVE, stop, verdict, write
 
 DB = """require("http").createServer((q, r) => {
   if (!require("fs").existsSync("incident")) setTimeout(() => r.end("ok\\n"), 10);
@@ -39,14 +39,15 @@ def client():
 
 write("app.py", APP)
 rig = Rig()
-rig.host("db", rig.plain("db0", ["node", "-e", DB], 9000).pid)
-rig.host("web", rig.plain("web0", [sys.executable, "-m", "uvicorn", "app:asgi"], 8000).pid)
-for _ in range(4):
-    threading.Thread(target=client, daemon=True).start()
-    time.sleep(0.1)
-time.sleep(14)
-write("incident", "")
-time.sleep(9)
-stop(rig.hosts)
+if LIVE:
+    rig.host("db", rig.plain("db0", ["node", "-e", DB], 9000).pid)
+    rig.host("web", rig.plain("web0", [sys.executable, "-m", "uvicorn", "app:asgi"], 8000).pid)
+    for _ in range(4):
+        threading.Thread(target=client, daemon=True).start()
+        time.sleep(0.1)
+    time.sleep(14)
+    write("incident", "")
+    time.sleep(9)
+    stop(rig.hosts)
 (why,) = rig.ask("why")
 verdict(why["hung"] >= 4, f"{why['hung']} of 4 hang: {why['verdict']}")

@@ -6,7 +6,7 @@ CONTROL=1: the feed says that it is an event stream.
 import subprocess
 
 from tests.known.graphs.rig import Rig, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 NODE = r"""require("http2").createServer((request, reply) => {
   if (request.url == "/page") return reply.end("ok");
@@ -29,9 +29,10 @@ for (const start of [6010, 6520, 7030]) setTimeout(() => {
 setTimeout(process.exit, 22000)"""
 
 rig = Rig()
-rig.host("redis", ["redis-server", "--save", ""], 6379)
-rig.host("web", ["node", write("web.js", NODE)], 8000)
-subprocess.run(["node", "-e", CLIENT], check=True)
+if LIVE:
+    rig.host("redis", ["redis-server", "--save", ""], 6379)
+    rig.host("web", ["node", write("web.js", NODE)], 8000)
+    subprocess.run(["node", "-e", CLIENT], check=True)
 found = [request for request in rig.requests() if request["hops"][0]["tier"] == "web"]
 feeds = [round(ms(request)) for request in found if request.get("endpoint") == "GET /feed"]
 start = found[0]["start_ns"] / 1e9

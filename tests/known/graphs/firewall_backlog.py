@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 REQUESTS = 8
 BACK = """import socket, time
@@ -19,14 +19,15 @@ EDGE = """server { listen 127.0.0.1:8001;
     location / { proxy_pass http://127.0.2.1:8002; proxy_read_timeout 1s; } }"""
 
 rig = Rig()
-flags = [] if CONTROL else ["--behind-firewall=127.0.2.0/24"]
-rig.host("back", [sys.executable, "-c", BACK], 8002, flags)
-rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
-with ThreadPoolExecutor(REQUESTS) as pool:
-    for _ in range(REQUESTS):
-        pool.submit(get, 8001)
-        time.sleep(0.03)
-time.sleep(3 * REQUESTS)
+if LIVE:
+    flags = [] if CONTROL else ["--behind-firewall=127.0.2.0/24"]
+    rig.host("back", [sys.executable, "-c", BACK], 8002, flags)
+    rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
+    with ThreadPoolExecutor(REQUESTS) as pool:
+        for _ in range(REQUESTS):
+            pool.submit(get, 8001)
+            time.sleep(0.03)
+    time.sleep(3 * REQUESTS)
 entries = [request["hops"][0]["tier"] for request in rig.requests()]
 need(entries.count("edge") == REQUESTS, "not every request was traced")
 verdict(len(entries) == REQUESTS, f"{len(entries)} requests are listed for {REQUESTS}")

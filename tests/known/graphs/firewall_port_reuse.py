@@ -9,7 +9,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 RATE = 1000
 SLOW = """
@@ -23,21 +23,26 @@ EDGE = """server { listen 127.0.0.1:8001; keepalive_requests 999999;
     location /report { auth_request /check; proxy_pass http://127.0.0.1:8003; } }"""
 
 rig = Rig()
-flags = ["--name-routes", *([] if CONTROL else ["--behind-firewall=127.0.2.0/24"])]
-rig.plain("slow", [sys.executable, "-c", SLOW], 8003)
-rig.host("auth", rig.nginx("auth", "server { listen 127.0.2.1:8002; return 204; }"), 8002, flags)
-rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
-link, began, slow = http.client.HTTPConnection("127.0.0.1", 8001), time.time(), []
-for i in range(12 * RATE):
-    traced = {"headers": {"traceparent": f"00-{i + 1:032x}-{1:016x}-01"}}
-    if i % 50 == 0 and i < 8 * RATE:
-        slow.append(threading.Thread(target=get, args=[8001, "/report"], kwargs=traced))
-        slow[-1].start()
-    else:
-        get(8001, "/pay", link=link, **traced)
-    time.sleep(max(0, began + i / RATE - time.time()))
-for each in slow:
-    each.join()
+if LIVE:
+    flags = ["--name-routes", *([] if CONTROL else ["--behind-firewall=127.0.2.0/24"])]
+    rig.plain("slow", [sys.executable, "-c", SLOW], 8003)
+    rig.host(
+        "auth", rig.nginx("auth", "server { listen 127.0.2.1:8002; return 204; }"), 8002, flags
+    )
+    rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
+    link, began, slow = http.client.HTTPConnection("127.0.0.1", 8001), time.time(), []
+    for i in range(12 * RATE):
+        traced = {"headers": {"traceparent": f"00-{i + 1:032x}-{1:016x}-01"}}
+        if i % 50 == 0 and i < 8 * RATE:
+            slow.append(threading.Thread(target=get, args=[8001, "/report"], kwargs=traced))
+            slow[-1].start()
+        else:
+            get(8001, "/pay", link=link, **traced)
+        time.sleep(max(0, began + i / RATE - time.time()))
+    for each in slow:
+        each.join()
+    keep(slow)
+slow = kept()
 found = rig.requests()
 wrong = sum([hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2 for r in found)
 verdict(not wrong, f"{wrong} of {len(found)} graphs are wrong; {len(slow)} were slow")

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 BACK = r"""import socket, time
 server, rested = socket.create_server(("127.0.2.1", 8002), backlog=8), time.time()
@@ -25,10 +25,11 @@ EDGE = "server { listen 127.0.0.1:8001; location / { proxy_pass http://127.0.2.1
 
 Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("40000 40399")  # Of this namespace.
 rig = Rig()
-flags = ["--name-routes", *([] if CONTROL else ["--behind-firewall=127.0.2.0/24"])]
-rig.host("back", [sys.executable, "-c", BACK], 8002, flags)
-rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
-subprocess.run(["node", write("load.js", LOAD)], check=True)
+if LIVE:
+    flags = ["--name-routes", *([] if CONTROL else ["--behind-firewall=127.0.2.0/24"])]
+    rig.host("back", [sys.executable, "-c", BACK], 8002, flags)
+    rig.host("edge", rig.nginx("edge", EDGE), 8001, flags)
+    subprocess.run(["node", write("load.js", LOAD)], check=True)
 found = rig.requests()
 slow = sum(request["latency_ns"] > 9e8 for request in found)
 need(slow > 20, f"only {slow} connects were repeated")

@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 APP = """package main
 import ("net"; "net/http"; "time")
@@ -26,11 +26,12 @@ func main() {
 silent = socket.create_server(("127.0.0.1", 9000), backlog=0)
 fills_its_queue = socket.create_connection(("127.0.0.1", 9000))
 rig = Rig()
-rig.host("app", [rig.go("app", APP)], 8004)
-link = http.client.HTTPConnection("127.0.0.1", 8004)
-for _ in range(20):
-    get(8004, "/dial" if CONTROL else "/get", link=link)
-    time.sleep(0.05)
+if LIVE:
+    rig.host("app", [rig.go("app", APP)], 8004)
+    link = http.client.HTTPConnection("127.0.0.1", 8004)
+    for _ in range(20):
+        get(8004, "/dial" if CONTROL else "/get", link=link)
+        time.sleep(0.05)
 kinds = Counter(request["blame"][0]["kind"] for request in rig.requests())
 need(kinds.total() == 20, "not every request was traced")
 verdict(kinds["external"] >= 19, f"the first owners are {dict(kinds)}")

@@ -6,7 +6,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get, ms
-from tests.known.script import need, verdict
+from tests.known.script import LIVE, need, verdict
 
 APP = """package main
 import ("net"; "net/http"; "time")
@@ -36,9 +36,10 @@ peer = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 peer.bind(("127.0.0.1", 5353))
 threading.Thread(target=answer, args=[peer], daemon=True).start()
 rig = Rig()
-rig.host("app", [rig.go("app", APP)], 8002)
-for path in ["/connect", "/udp"] * 10:
-    get(8002, path)
+if LIVE:
+    rig.host("app", [rig.go("app", APP)], 8002)
+    for path in ["/connect", "/udp"] * 10:
+        get(8002, path)
 firsts = [r["blame"][0] for r in rig.requests() if ms(r) > 150]
 need(len(firsts) == 20, "not every request was traced")
 named = sum(row["kind"] == "external" and "peer" in row for row in firsts)

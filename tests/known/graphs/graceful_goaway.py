@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, median, ms
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 CASE, COUNT = os.environ.get("CASE", "crash"), 10
 GO = """package main
@@ -49,10 +49,13 @@ CLIENT = """for (let i = 0; i < %d; i++) setTimeout(() => {
 )
 
 rig = Rig()
-rig.host("db", ["node", "-e", DB], 9000)
-rig.host("web", [rig.go("web", GO)], 8000)
-time.sleep(2)
-seen = list(map(json.loads, subprocess.check_output(["node", "-e", CLIENT]).splitlines()))
+if LIVE:
+    rig.host("db", ["node", "-e", DB], 9000)
+    rig.host("web", [rig.go("web", GO)], 8000)
+    time.sleep(2)
+    seen = list(map(json.loads, subprocess.check_output(["node", "-e", CLIENT]).splitlines()))
+    keep(seen)
+seen = kept()
 found = [each for each in rig.requests() if each["hops"][0]["tier"] == "web"]
 failures = sum(status == 0 for status, _ in seen)
 failed = sum(bool(each.get("failed")) for each in found)

@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 SERVER = """import grpc, time, concurrent.futures as futures
 def watch(body, context):
@@ -28,9 +28,10 @@ os._exit(0)"""
     % CONTROL
 )
 rig = Rig()
-rig.host("web", [sys.executable, "-c", SERVER], 8000)
-for method in ["Watch", "Slow"] * 6:
-    subprocess.run([sys.executable, "-c", CLIENT, method])
+if LIVE:
+    rig.host("web", [sys.executable, "-c", SERVER], 8000)
+    for method in ["Watch", "Slow"] * 6:
+        subprocess.run([sys.executable, "-c", CLIENT, method])
 found = rig.requests()
 need(len(found) == 12, f"{len(found)} of 12 are listed")
 failed = [each["endpoint"] for each in found if each.get("failed")]

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 TYPE = "text/event-stream" if CONTROL else "application/x-ndjson"
 QUEUE = "require('http').createServer((q, r) => setTimeout(() => r.end('[]'), 5000)).listen(9000)"
@@ -27,10 +27,13 @@ setInterval(() => open++ < 16 && ask('/events'), 700);
 setTimeout(process.exit, 24000)"""
 
 rig = Rig()
-rig.plain("queue", ["node", "-e", QUEUE], 9000)
-rig.host("web", ["node", "-e", WEB], 8000)
-began = time.time()
-subprocess.run(["node", "-e", CLIENT], check=True)
+if LIVE:
+    rig.plain("queue", ["node", "-e", QUEUE], 9000)
+    rig.host("web", ["node", "-e", WEB], 8000)
+    began = time.time()
+    subprocess.run(["node", "-e", CLIENT], check=True)
+    keep(began)
+began = kept()
 rig.requests()
 spans = [f"--range={began + at}..{began + at + 1}" for at in range(4, 22, 2)]
 hung = [rig.ask("why", span)[0]["hung"] for span in spans]

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, draw, median, ms
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 APP = """package main
 import ("io"; "net/http"; "time"; "golang.org/x/net/http2"; "golang.org/x/net/http2/h2c")
@@ -25,26 +25,29 @@ TIMES = 10
 
 
 def test(rig):
-    rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
-    rig.host("shop", [rig.go("shop", APP)], 8001)
-    time.sleep(1)
-    took = [
-        1000
-        * float(
-            subprocess.check_output(
-                [
-                    "curl",
-                    "-so",
-                    "/dev/null",
-                    "-w",
-                    "%{time_total}",
-                    "--http1.1" if CONTROL else "--http2",
-                    "http://127.0.0.1:8001/pay",
-                ]
+    if LIVE:
+        rig.host("store", rig.nginx("store", "server { listen 127.0.0.1:8002; return 200; }"), 8002)
+        rig.host("shop", [rig.go("shop", APP)], 8001)
+        time.sleep(1)
+        took = [
+            1000
+            * float(
+                subprocess.check_output(
+                    [
+                        "curl",
+                        "-so",
+                        "/dev/null",
+                        "-w",
+                        "%{time_total}",
+                        "--http1.1" if CONTROL else "--http2",
+                        "http://127.0.0.1:8001/pay",
+                    ]
+                )
             )
-        )
-        for _ in range(TIMES)
-    ]
+            for _ in range(TIMES)
+        ]
+        keep(took)
+    took = kept()
     found = rig.requests()
     pay = [r for r in found if r.get("endpoint") == "GET /pay"]
     print(*map(draw, found[-2:]), sep="\n")

@@ -6,7 +6,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import err, need, verdict, write
+from tests.known.script import LIVE, err, need, verdict, write
 
 SERVER = r"""import os, socket, threading, time
 flooded, never = threading.Event(), threading.Event()
@@ -35,17 +35,18 @@ def traffic(seconds):
 
 
 rig = Rig()
-rig.host("web", [sys.executable, write("web.py", SERVER)], 8000, ["--ring-size=256K"])
-traffic(5)
-links = [send("/slow") for _ in range(5)]
-time.sleep(0.6)
-links += [send("/hang") for _ in range(3)]
-time.sleep(0.03)
-rig.hosts[0].send_signal(signal.SIGSTOP)
-send("/flood").recv(99)
-time.sleep(0.02)
-rig.hosts[0].send_signal(signal.SIGCONT)
-traffic(6)
+if LIVE:
+    rig.host("web", [sys.executable, write("web.py", SERVER)], 8000, ["--ring-size=256K"])
+    traffic(5)
+    links = [send("/slow") for _ in range(5)]
+    time.sleep(0.6)
+    links += [send("/hang") for _ in range(3)]
+    time.sleep(0.03)
+    rig.hosts[0].send_signal(signal.SIGSTOP)
+    send("/flood").recv(99)
+    time.sleep(0.02)
+    rig.hosts[0].send_signal(signal.SIGCONT)
+    traffic(6)
 end = max(request["start_ns"] for request in rig.requests()) / 1e9
 need("to a full ring" in err(rig.hosts[0]), "the ring did not fill")
 (why,) = rig.ask("why", f"--range={end - 3}..{end - 1}")

@@ -8,7 +8,7 @@ import subprocess
 import sys
 
 from tests.known.graphs.rig import Rig, ms
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, verdict, write
 
 BACK = """import socket, threading, time
 def serve(peer):
@@ -59,10 +59,11 @@ const rest = ms => new Promise(done => setTimeout(done, ms));
 })()"""
 
 rig = Rig()
-rig.host("back", [sys.executable, write("back.py", BACK)], 9000)
-by_go = os.environ.get("GO")
-rig.host("web", [rig.go("web", GO)] if by_go else ["node", write("web.js", NODE)], 8000)
-subprocess.run(["node", "-e", CLIENT], check=True)
+if LIVE:
+    rig.host("back", [sys.executable, write("back.py", BACK)], 9000)
+    by_go = os.environ.get("GO")
+    rig.host("web", [rig.go("web", GO)] if by_go else ["node", write("web.js", NODE)], 8000)
+    subprocess.run(["node", "-e", CLIENT], check=True)
 found = [request for request in rig.requests() if request["hops"][0]["tier"] == "web"]
 slow = [request for request in found if ms(request) > 1000]
 seen = sorted((r["endpoint"], round(ms(r) / 1000), r["blame"][0]["tier"]) for r in slow)

@@ -9,7 +9,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get, ms
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, verdict, write
 
 APP = """
 const cluster = require('cluster'), net = require('net'), http = require('http');
@@ -38,15 +38,16 @@ def ask(path, patience):
 
 
 rig = Rig()
-rig.host("shop", ["node", write("shop.js", APP)], 8001)
-time.sleep(1)
-plan = {100: ("/slow", 90), 101: ("/slow", 90), 102: ("/left", 20), 103: ("/drop", 90)}
-for turn in range(1500):
-    if turn in plan:
-        threading.Thread(target=ask, args=plan[turn]).start()
-    if turn < 400:
-        assert get(8001, "/fast")[0] == 200
-    time.sleep(0.047)
+if LIVE:
+    rig.host("shop", ["node", write("shop.js", APP)], 8001)
+    time.sleep(1)
+    plan = {100: ("/slow", 90), 101: ("/slow", 90), 102: ("/left", 20), 103: ("/drop", 90)}
+    for turn in range(1500):
+        if turn in plan:
+            threading.Thread(target=ask, args=plan[turn]).start()
+        if turn < 400:
+            assert get(8001, "/fast")[0] == 200
+        time.sleep(0.047)
 found = rig.requests()
 seen = sorted((r["endpoint"], round(ms(r) / 1000)) for r in found if ms(r) > 3000)
 start = found[0]["start_ns"] / 1e9

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, err, need, verdict
+from tests.known.script import CONTROL, LIVE, err, keep, kept, need, verdict
 
 DB = """require("http").createServer((q, r) =>
   setTimeout(() => r.end("1"), q.url == "/slow" ? 12000 : 2)).listen(9000)"""
@@ -34,18 +34,21 @@ def traffic(seconds):
 
 
 rig = Rig()
-rig.host("db", ["node", "-e", DB], 9000)
-rig.host("web", ["node", "-e", WEB], 8000, ["--ring-size=256K", "--name-routes"])
-traffic(5)
-began = time.time()
-for _ in range(3):
-    ask("/page", "/slow")
-traffic(2)
-if not CONTROL:
-    rig.hosts[1].send_signal(signal.SIGSTOP)
-    ask("/flood").wait()
-    rig.hosts[1].send_signal(signal.SIGCONT)
-traffic(11)
+if LIVE:
+    rig.host("db", ["node", "-e", DB], 9000)
+    rig.host("web", ["node", "-e", WEB], 8000, ["--ring-size=256K", "--name-routes"])
+    traffic(5)
+    began = time.time()
+    for _ in range(3):
+        ask("/page", "/slow")
+    traffic(2)
+    if not CONTROL:
+        rig.hosts[1].send_signal(signal.SIGSTOP)
+        ask("/flood").wait()
+        rig.hosts[1].send_signal(signal.SIGCONT)
+    traffic(11)
+    keep(began)
+began = kept()
 rig.requests()
 need(CONTROL or "to a full ring" in err(rig.hosts[1]), "the ring did not fill")
 (why,) = rig.ask("why", "--entry=web", f"--range={began + 8}..{began + 10}")

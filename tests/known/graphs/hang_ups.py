@@ -14,7 +14,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, median, ms
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 CASE, COUNT = os.environ.get("CASE", "shutdown"), 10
 GET = b"GET /a HTTP/1.1\r\nHost: a\r\n\r\n"
@@ -65,14 +65,19 @@ def ask():
 
 
 rig = Rig()
-by_node = CASE in ("shutdown", "mid_reply")
-rig.host(
-    "web", ["node", "-e", NODE] if by_node else [sys.executable, "-c", PYTHON, CASE, CONTROL], 8000
-)
-for _ in range(COUNT):
-    (client := threading.Thread(target=ask)).start()
-    time.sleep(0.7)
-client.join()
+if LIVE:
+    by_node = CASE in ("shutdown", "mid_reply")
+    rig.host(
+        "web",
+        ["node", "-e", NODE] if by_node else [sys.executable, "-c", PYTHON, CASE, CONTROL],
+        8000,
+    )
+    for _ in range(COUNT):
+        (client := threading.Thread(target=ask)).start()
+        time.sleep(0.7)
+    client.join()
+    keep(took)
+took = kept()
 found = rig.requests()
 made, failures = COUNT * (1 + (CASE == "unread")), COUNT * (CASE != "half_closed")
 failed = sum(bool(each.get("failed")) for each in found)

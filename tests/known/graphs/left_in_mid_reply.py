@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 COUNT, PAUSE = 30, 0.7
 BACK = r"""
@@ -37,13 +37,16 @@ def ask():
 
 
 rig = Rig()
-rig.host("back", [sys.executable, "-c", BACK, str(PAUSE)], 9000)
-passing = "proxy_pass http://127.0.0.1:9000; proxy_http_version 1.1; proxy_buffering off;"
-rig.host("gate", rig.nginx("gate", f"server {{ listen 8000; location / {{ {passing} }} }}"), 8000)
-for _ in range(COUNT):
-    threading.Thread(target=ask).start()
-    time.sleep(0.23)
-time.sleep(4 * PAUSE + 1)
+if LIVE:
+    rig.host("back", [sys.executable, "-c", BACK, str(PAUSE)], 9000)
+    passing = "proxy_pass http://127.0.0.1:9000; proxy_http_version 1.1; proxy_buffering off;"
+    rig.host(
+        "gate", rig.nginx("gate", f"server {{ listen 8000; location / {{ {passing} }} }}"), 8000
+    )
+    for _ in range(COUNT):
+        threading.Thread(target=ask).start()
+        time.sleep(0.23)
+    time.sleep(4 * PAUSE + 1)
 found = rig.requests()
 shapes = Counter((*(hop["tier"] for hop in each["hops"]), each["complete"]) for each in found)
 roots = Counter(each["hops"][0]["tier"] for each in found)

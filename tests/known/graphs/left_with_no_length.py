@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 COUNT = 30
 HEAD = r"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked" if CONTROL else "HTTP/1.0 200 OK"
@@ -28,12 +28,13 @@ class Handler(http.server.BaseHTTPRequestHandler):
 http.server.ThreadingHTTPServer(("127.0.0.1", 8001), Handler).serve_forever()"""
 
 rig = Rig()
-rig.host("back", [sys.executable, "-c", BACK], 8002)
-rig.host("front", [sys.executable, "-c", FRONT], 8001)
-for _ in range(COUNT):
-    threading.Thread(target=get, args=[8001]).start()
-    time.sleep(0.1)
-time.sleep(4)
+if LIVE:
+    rig.host("back", [sys.executable, "-c", BACK], 8002)
+    rig.host("front", [sys.executable, "-c", FRONT], 8001)
+    for _ in range(COUNT):
+        threading.Thread(target=get, args=[8001]).start()
+        time.sleep(0.1)
+    time.sleep(4)
 roots = Counter(each["hops"][0]["tier"] for each in rig.requests())
 need(roots["front"] == COUNT, f"{roots['front']} of {COUNT} requests are listed")
 verdict(roots["back"] == 0, f"{roots['back']} of {COUNT} callees are requests")

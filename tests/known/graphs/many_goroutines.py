@@ -8,7 +8,7 @@ The handler starts a goroutine for each of 2,000 items, eight at a time. CONTROL
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, verdict
 
 APP = """package main
 import ("net/http"; "os"; "strconv"; "sync"; "github.com/gomodule/redigo/redis")
@@ -39,12 +39,13 @@ ITEMS, TIMES = 1000 if CONTROL else 2000, 3
 
 
 def test(rig):
-    rig.host("redis", ["redis-server", "--port", "6379", "--save", ""], 6379)
-    rig.host("shop", [rig.go("shop", APP), str(ITEMS)], 8001)
-    time.sleep(1)
-    for _ in range(TIMES):
-        assert get(8001, "/batch")[0] == 200
-        time.sleep(0.5)
+    if LIVE:
+        rig.host("redis", ["redis-server", "--port", "6379", "--save", ""], 6379)
+        rig.host("shop", [rig.go("shop", APP), str(ITEMS)], 8001)
+        time.sleep(1)
+        for _ in range(TIMES):
+            assert get(8001, "/batch")[0] == 200
+            time.sleep(0.5)
     found = rig.requests()
     batches = [r for r in found if r["hops"][0]["tier"] == "shop"]
     assert len(batches) == TIMES

@@ -9,7 +9,7 @@ import time
 import pymysql
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, DIR, verdict, write
+from tests.known.script import CONTROL, DIR, LIVE, verdict, write
 
 BALANCER = """global
   nbthread 1
@@ -25,14 +25,15 @@ FLAGS = """--user=root --skip-grant-tables --skip-name-resolve --bind-address=12
     --innodb-log-file-size=4M --innodb-use-native-aio=0 --proxy-protocol-networks=*"""
 
 rig = Rig()
-os.mkdir("db")
-places = f"--datadir={DIR}/db", f"--socket={DIR}/db.sock"
-rig.host("db", ["mariadbd", "--no-defaults", *places, *FLAGS.split()], 3306)
-settings = write("haproxy.cfg", BALANCER % ("" if CONTROL else "send-proxy-v2"))
-rig.host("lb", ["haproxy", "-db", "-f", settings], 3307)
-for _ in range(50):
-    with pymysql.connect(host="127.0.0.1", port=3307, user="root") as database:
-        database.cursor().execute("select sleep(0.004)")
-    time.sleep(0.02)
+if LIVE:
+    os.mkdir("db")
+    places = f"--datadir={DIR}/db", f"--socket={DIR}/db.sock"
+    rig.host("db", ["mariadbd", "--no-defaults", *places, *FLAGS.split()], 3306)
+    settings = write("haproxy.cfg", BALANCER % ("" if CONTROL else "send-proxy-v2"))
+    rig.host("lb", ["haproxy", "-db", "-f", settings], 3307)
+    for _ in range(50):
+        with pymysql.connect(host="127.0.0.1", port=3307, user="root") as database:
+            database.cursor().execute("select sleep(0.004)")
+        time.sleep(0.02)
 strays = sum(r["hops"][0]["tier"] == "db" for r in rig.requests())
 verdict(strays <= 5, f"{strays} requests begin at the database, which only the balancer calls")

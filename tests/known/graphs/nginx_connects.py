@@ -6,7 +6,7 @@ Each must get its own callee, as `traceparent` tells. CONTROL=1: too few come to
 import subprocess
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 AUTH, REDIRECT = globals().get("AUTH", False), globals().get("REDIRECT", False)
 REQUESTS = 300 if CONTROL else 1600
@@ -27,9 +27,10 @@ PROXY = f"""server {{ listen 127.0.0.1:8001; location /check {{ {PASS} }}
     location / {{ {PASS} {"auth_request /check;" * AUTH} }} }}"""
 
 rig = Rig()
-rig.host("store", ["node", write("store.js", STORE)], 8002)
-rig.host("front", rig.nginx("front", LIMIT + PROXY), 8001)
-subprocess.run(["node", write("load.js", LOAD)], check=True)
+if LIVE:
+    rig.host("store", ["node", write("store.js", STORE)], 8002)
+    rig.host("front", rig.nginx("front", LIMIT + PROXY), 8001)
+    subprocess.run(["node", write("load.js", LOAD)], check=True)
 found = rig.requests()
 made = [request for request in found if request["hops"][0]["tier"] == "front"]
 need(len(made) == REQUESTS, f"{len(made)} requests were traced")

@@ -9,7 +9,7 @@ import os
 import time
 
 from tests.known.graphs.rig import Rig, draw, get
-from tests.known.script import CONTROL, DIR, verdict
+from tests.known.script import CONTROL, DIR, LIVE, verdict
 
 APP = """package main
 import ("database/sql"; "fmt"; "net/http"; "os"; _ "github.com/go-sql-driver/mysql")
@@ -27,29 +27,30 @@ COUNT = 200
 
 
 def test(rig):
-    app = rig.go("shop", APP)
-    os.mkdir("data")
-    rig.host(
-        "mariadb",
-        [
-            "mariadbd",
-            "--no-defaults",
-            f"--datadir={DIR}/data",
-            "--user=root",
-            "--skip-grant-tables",
-            "--bind-address=127.0.0.1",
-            f"--socket={DIR}/socket",
-            "--innodb-use-native-aio=0",
-            "--innodb-log-file-size=8M",
-        ],
-        3306,
-    )
-    rig.host("shop", [app, "true" if CONTROL else "false"], 8001)
-    time.sleep(1)
-    link = http.client.HTTPConnection("127.0.0.1", 8001)
-    for _ in range(COUNT):  # One at a time.
-        assert get(8001, link=link)[0] == 200
-        time.sleep(0.05)
+    if LIVE:
+        app = rig.go("shop", APP)
+        os.mkdir("data")
+        rig.host(
+            "mariadb",
+            [
+                "mariadbd",
+                "--no-defaults",
+                f"--datadir={DIR}/data",
+                "--user=root",
+                "--skip-grant-tables",
+                "--bind-address=127.0.0.1",
+                f"--socket={DIR}/socket",
+                "--innodb-use-native-aio=0",
+                "--innodb-log-file-size=8M",
+            ],
+            3306,
+        )
+        rig.host("shop", [app, "true" if CONTROL else "false"], 8001)
+        time.sleep(1)
+        link = http.client.HTTPConnection("127.0.0.1", 8001)
+        for _ in range(COUNT):  # One at a time.
+            assert get(8001, link=link)[0] == 200
+            time.sleep(0.05)
     found = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop"]
     assert len(found) == COUNT
     # All hosts share a clock, so a callee that ends after the next request began is that one's.

@@ -8,7 +8,7 @@ import time
 import grpc
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, verdict
 
 APP = """package main
 import ("net"; "strconv"; "google.golang.org/grpc"; "google.golang.org/grpc/metadata"
@@ -28,17 +28,18 @@ TIMES = 400
 
 
 def test(rig):
-    server = rig.plain("server", [rig.go("store", APP)], 8001)
-    if CONTROL:
-        rig.host("store", server.pid)
-    call = grpc.insecure_channel("127.0.0.1:8001").unary_unary("/shop.Store/Get")
-    call(b"")
-    if not CONTROL:
-        rig.host("store", server.pid)
-    time.sleep(1)
-    for _ in range(TIMES):
-        call(b"")  # Any status but OK would raise.
-        time.sleep(0.005)
+    if LIVE:
+        server = rig.plain("server", [rig.go("store", APP)], 8001)
+        if CONTROL:
+            rig.host("store", server.pid)
+        call = grpc.insecure_channel("127.0.0.1:8001").unary_unary("/shop.Store/Get")
+        call(b"")
+        if not CONTROL:
+            rig.host("store", server.pid)
+        time.sleep(1)
+        for _ in range(TIMES):
+            call(b"")  # Any status but OK would raise.
+            time.sleep(0.005)
     found = rig.requests()
     assert abs(len(found) - TIMES) < 5, len(found)
     failed = sum(bool(r.get("failed")) for r in found)

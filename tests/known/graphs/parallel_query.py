@@ -9,20 +9,21 @@ import time
 import psycopg2
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, verdict
 
 
 def test(rig):
-    rig.host("postgres", rig.postgres(), 5432)
-    database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
-    database.autocommit = True
-    cursor = database.cursor()
-    cursor.execute("create table rows as select generate_series(1, 1000000) a; analyze")
-    cursor.execute("set parallel_leader_participation = off")
-    cursor.execute(f"set max_parallel_workers_per_gather = {0 if CONTROL else 2}")
-    for _ in range(5):
-        cursor.execute("select count(*) from rows where md5(a::text) = 'x'")
-        time.sleep(0.2)
+    if LIVE:
+        rig.host("postgres", rig.postgres(), 5432)
+        database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
+        database.autocommit = True
+        cursor = database.cursor()
+        cursor.execute("create table rows as select generate_series(1, 1000000) a; analyze")
+        cursor.execute("set parallel_leader_participation = off")
+        cursor.execute(f"set max_parallel_workers_per_gather = {0 if CONTROL else 2}")
+        for _ in range(5):
+            cursor.execute("select count(*) from rows where md5(a::text) = 'x'")
+            time.sleep(0.2)
     queries = rig.requests()[-5:]
     kinds = collections.Counter()
     for request in queries:

@@ -8,7 +8,7 @@ byte is read.
 import time
 
 from tests.known.graphs.rig import Rig, get, ms
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, verdict, write
 
 APP = """
 const cluster = require('cluster'), net = require('net'), http = require('http');
@@ -32,10 +32,11 @@ TIMES = 20
 
 
 def test(rig):
-    rig.host("shop", ["node", write("shop.js", APP)], 8001)
-    time.sleep(1)
-    for path in ["/fast", "/slow"] * TIMES:
-        assert get(8001, path)[0] == 200
+    if LIVE:
+        rig.host("shop", ["node", write("shop.js", APP)], 8001)
+        time.sleep(1)
+        for path in ["/fast", "/slow"] * TIMES:
+            assert get(8001, path)[0] == 200
     found = rig.requests()
     fast = sum(r.get("endpoint") == "GET /fast" for r in found)
     slow = sum(r.get("endpoint") == "GET /slow" and ms(r) > 390 for r in found)

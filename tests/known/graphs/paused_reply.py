@@ -10,7 +10,7 @@ import time
 import psycopg2
 
 from tests.known.graphs.rig import Rig, draw, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict, write
 
 APP = """
 const http = require('http'), early = !process.env.CONTROL;
@@ -48,41 +48,46 @@ def curl(url):
 
 
 def test(rig):
-    rig.host("postgres", rig.postgres(), 5432)
-    rig.host("store", ["node", write("store.js", STORE)], 8002)
-    rig.host("node", ["node", write("app.js", APP)], 8001)
-    write("file", "x" * 300_000)
-    limit = "" if CONTROL else "limit_rate 100k;"
-    rig.host(
-        "nginx", rig.nginx("nginx", f"server {{ listen 127.0.0.1:8000; root .; {limit} }}"), 8000
-    )
-    database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
-    database.autocommit = True
-    cursor = database.cursor()
-
     def query(text):
         began = time.monotonic()
         cursor.execute(text)
         return 1000 * (time.monotonic() - began)
 
-    notice = "" if CONTROL else "drop table if exists nothing; "
-    slow_row = 1 if CONTROL else 200
-    cases = {
-        "Node.js, the page's head first": lambda: curl("http://127.0.0.1:8001/page"),
-        "Node.js, first event after 1 s": lambda: curl("http://127.0.0.1:8001/events"),
-        "Node.js, 103 and then 500": lambda: curl("http://127.0.0.1:8001/hints"),
-        "nginx, limit_rate": lambda: curl("http://127.0.0.1:8000/file"),
-        "PostgreSQL, a NOTICE first": lambda: query(notice + "select pg_sleep(1)"),
-        "PostgreSQL, a wait among the rows": lambda: query(
-            f"select repeat('x', 100), pg_sleep((i = {slow_row})::int) from generate_series(1,"
-            " 300) i"
-        ),
-    }
-    made = []
-    for name, case in cases.items():
-        for _ in range(TIMES):
-            made.append((name, case()))
-            time.sleep(0.2)
+    if LIVE:
+        rig.host("postgres", rig.postgres(), 5432)
+        rig.host("store", ["node", write("store.js", STORE)], 8002)
+        rig.host("node", ["node", write("app.js", APP)], 8001)
+        write("file", "x" * 300_000)
+        limit = "" if CONTROL else "limit_rate 100k;"
+        rig.host(
+            "nginx",
+            rig.nginx("nginx", f"server {{ listen 127.0.0.1:8000; root .; {limit} }}"),
+            8000,
+        )
+        database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
+        database.autocommit = True
+        cursor = database.cursor()
+
+        notice = "" if CONTROL else "drop table if exists nothing; "
+        slow_row = 1 if CONTROL else 200
+        cases = {
+            "Node.js, the page's head first": lambda: curl("http://127.0.0.1:8001/page"),
+            "Node.js, first event after 1 s": lambda: curl("http://127.0.0.1:8001/events"),
+            "Node.js, 103 and then 500": lambda: curl("http://127.0.0.1:8001/hints"),
+            "nginx, limit_rate": lambda: curl("http://127.0.0.1:8000/file"),
+            "PostgreSQL, a NOTICE first": lambda: query(notice + "select pg_sleep(1)"),
+            "PostgreSQL, a wait among the rows": lambda: query(
+                f"select repeat('x', 100), pg_sleep((i = {slow_row})::int) from generate_series(1,"
+                " 300) i"
+            ),
+        }
+        made = []
+        for name, case in cases.items():
+            for _ in range(TIMES):
+                made.append((name, case()))
+                time.sleep(0.2)
+        keep(made)
+    made = kept()
     found = rig.requests()
     strays = [r for r in found if r["hops"][0]["tier"] == "store"]
     found = [r for r in found if r not in strays]

@@ -9,31 +9,32 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, get, median, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict, write
 
 TIMES = 50
 
 
 def test(rig):
-    listen, send = ("", "") if CONTROL else ("proxy_protocol", "send-proxy-v2")
-    rig.host(
-        "nginx",
-        rig.nginx(
+    if LIVE:
+        listen, send = ("", "") if CONTROL else ("proxy_protocol", "send-proxy-v2")
+        rig.host(
             "nginx",
-            f"""server {{ listen 127.0.0.1:8001 {listen};
+            rig.nginx(
+                "nginx",
+                f"""server {{ listen 127.0.0.1:8001 {listen};
         listen 127.0.0.1:8002 http2 {listen}; location / {{ return 500; }} }}""",
-        ),
-        8001,
-    )
-    rig.plain(
-        "balancer",
-        [
-            "haproxy",
-            "-db",
-            "-f",
-            write(
-                "haproxy.cfg",
-                f"""defaults
+            ),
+            8001,
+        )
+        rig.plain(
+            "balancer",
+            [
+                "haproxy",
+                "-db",
+                "-f",
+                write(
+                    "haproxy.cfg",
+                    f"""defaults
   mode tcp
   timeout connect 5s
   timeout client 50s
@@ -45,23 +46,34 @@ listen two
   bind 127.0.0.1:9002
   server nginx 127.0.0.1:8002 {send}
 """,
-            ),
-        ],
-        9002,
-    )
-    for number in range(1, TIMES + 1):
-        assert get(9001, "/pay", headers={"traceparent": f"00-{number:032x}-{1:016x}-01"})[0] == 500
-        subprocess.run(
-            ["curl", "-so", "/dev/null", "--http2-prior-knowledge", "http://127.0.0.1:9002/pay"],
-            check=True,
+                ),
+            ],
+            9002,
         )
-    waited = []
-    for _ in range(10):  # A browser or a pool connects ahead.
-        link = http.client.HTTPConnection("127.0.0.1", 9001)
-        link.connect()
-        time.sleep(0.2)
-        waited.append(get(0, "/ahead", link=link)[1])
-        link.close()
+        for number in range(1, TIMES + 1):
+            assert (
+                get(9001, "/pay", headers={"traceparent": f"00-{number:032x}-{1:016x}-01"})[0]
+                == 500
+            )
+            subprocess.run(
+                [
+                    "curl",
+                    "-so",
+                    "/dev/null",
+                    "--http2-prior-knowledge",
+                    "http://127.0.0.1:9002/pay",
+                ],
+                check=True,
+            )
+        waited = []
+        for _ in range(10):  # A browser or a pool connects ahead.
+            link = http.client.HTTPConnection("127.0.0.1", 9001)
+            link.connect()
+            time.sleep(0.2)
+            waited.append(get(0, "/ahead", link=link)[1])
+            link.close()
+        keep(waited)
+    waited = kept()
     found = rig.requests()
     ahead = [r for r in found if r.get("endpoint") == "GET /ahead"]
     one, two = (

@@ -10,7 +10,7 @@ import time
 import psycopg2
 
 from tests.known.graphs.rig import Rig, draw, ms
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 TIMES = 5
 
@@ -28,36 +28,39 @@ def timed(action):
 
 
 def test(rig):
-    rig.host("postgres", rig.postgres(), 5432)
-    rig.host("redis", ["redis-server", "--port", "6379", "--save", ""], 6379)
-    cursors = []
-    for _ in range(2):
-        database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
-        database.autocommit = True
-        cursors.append(database.cursor())
-    listener, notifier = cursors
-    reader, writer = (socket.create_connection(("127.0.0.1", 6379)) for _ in range(2))
-    listener.execute("listen " + ("other" if CONTROL else "jobs"))
-    command(reader, "HELLO", "3")
-    command(reader, "CLIENT", "TRACKING", "ON")
-    time.sleep(0.5)
-    took = []
-    for _ in range(TIMES):
-        took.append(timed(lambda: listener.execute("select 1")))
-        took.append(
-            timed(
-                lambda: command(
-                    reader, "MGET", *(f"{'o' if CONTROL else 'k'}{n}" for n in range(40))
+    if LIVE:
+        rig.host("postgres", rig.postgres(), 5432)
+        rig.host("redis", ["redis-server", "--port", "6379", "--save", ""], 6379)
+        cursors = []
+        for _ in range(2):
+            database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
+            database.autocommit = True
+            cursors.append(database.cursor())
+        listener, notifier = cursors
+        reader, writer = (socket.create_connection(("127.0.0.1", 6379)) for _ in range(2))
+        listener.execute("listen " + ("other" if CONTROL else "jobs"))
+        command(reader, "HELLO", "3")
+        command(reader, "CLIENT", "TRACKING", "ON")
+        time.sleep(0.5)
+        took = []
+        for _ in range(TIMES):
+            took.append(timed(lambda: listener.execute("select 1")))
+            took.append(
+                timed(
+                    lambda: command(
+                        reader, "MGET", *(f"{'o' if CONTROL else 'k'}{n}" for n in range(40))
+                    )
                 )
             )
-        )
-        for number in range(40):
-            time.sleep(0.05)
-            took.append(timed(lambda: notifier.execute("notify jobs")))
-            took.append(timed(lambda: command(writer, "SET", f"k{number}", "1")))
-        time.sleep(1)
-        if not CONTROL:
-            reader.recv(65536)
+            for number in range(40):
+                time.sleep(0.05)
+                took.append(timed(lambda: notifier.execute("notify jobs")))
+                took.append(timed(lambda: command(writer, "SET", f"k{number}", "1")))
+            time.sleep(1)
+            if not CONTROL:
+                reader.recv(65536)
+        keep(took)
+    took = kept()
     found = rig.requests()
     slow = [r for r in found if ms(r) > max(took) + 100]
     for request in slow[-2:]:

@@ -7,7 +7,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, run, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, run, verdict, write
 
 GO = """package main
 import ("fmt"; "io"; "net/http"; "sync"; "time")
@@ -35,11 +35,14 @@ def app(_, start):
 """
 write("app.py", APP)
 rig = Rig()
-client = rig.go("client", GO)
-flags = "--threads=8", "-w2", f"--max-requests={0 if CONTROL else 200}"
-rig.host("web", [sys.executable, "-m", "gunicorn", *flags, "app:app"], 8000)
-time.sleep(1)
-seen = run(client).stdout.split()
+if LIVE:
+    client = rig.go("client", GO)
+    flags = "--threads=8", "-w2", f"--max-requests={0 if CONTROL else 200}"
+    rig.host("web", [sys.executable, "-m", "gunicorn", *flags, "app:app"], 8000)
+    time.sleep(1)
+    seen = run(client).stdout.split()
+    keep(seen)
+seen = kept()
 found = rig.requests()
 failed, errors = sum(bool(each.get("failed")) for each in found), seen.count("false")
 verdict(

@@ -4,7 +4,7 @@ CONTROL=1: it hangs up after an answer.
 """
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, run, verdict
+from tests.known.script import CONTROL, LIVE, need, run, verdict
 
 BACK = "require('http').createServer((q, r) => setTimeout(() => r.end(), 50)).listen(8011)"
 APP = """const http = require('http');
@@ -13,10 +13,13 @@ http.createServer((q, r) => http.get('http://127.0.0.1:' + process.argv[1], answ
 }).on('error', () => r.destroy())).listen(8001)"""
 
 rig = Rig()
-rig.plain("back", ["node", "-e", BACK], 8011)
-rig.host("app", ["node", "-e", APP, 8011 if CONTROL else 8099], 8001)
-for _ in range(6):
-    need(run("curl", "-s", "http://127.0.0.1:8001/").returncode in (52, 56), "it did not hang up")
+if LIVE:
+    rig.plain("back", ["node", "-e", BACK], 8011)
+    rig.host("app", ["node", "-e", APP, 8011 if CONTROL else 8099], 8001)
+    for _ in range(6):
+        need(
+            run("curl", "-s", "http://127.0.0.1:8001/").returncode in (52, 56), "it did not hang up"
+        )
 found = rig.requests()
 need(len(found) == 6, "not every request was traced")
 failed = sum(bool(request.get("failed")) for request in found)

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, run, verdict
+from tests.known.script import CONTROL, LIVE, need, run, verdict
 
 GO = """package main
 import ("crypto/tls"; "io"; "net/http"; "time")
@@ -28,12 +28,13 @@ SERVER = """server { listen 8000 ssl http2; ssl_certificate c.pem; ssl_certifica
 
 run(*"openssl req -x509 -newkey rsa:2048 -nodes -keyout k.pem -out c.pem -subj /CN=a".split())
 rig = Rig()
-client = rig.go("client", GO)
-rig.host("web", rig.nginx("web", SERVER), 8000)
-time.sleep(3)
-if not CONTROL:
-    threading.Timer(1, os.kill, (int(Path("web.pid").read_text()), signal.SIGHUP)).start()
-run(client)
+if LIVE:
+    client = rig.go("client", GO)
+    rig.host("web", rig.nginx("web", SERVER), 8000)
+    time.sleep(3)
+    if not CONTROL:
+        threading.Timer(1, os.kill, (int(Path("web.pid").read_text()), signal.SIGHUP)).start()
+    run(client)
 found = rig.requests()
 need(found and found[0].get("endpoint"), "no plaintext is seen")
 nameless = sum(not each.get("endpoint") for each in found)

@@ -7,7 +7,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get, median, ms
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, need, verdict
 
 APP = """import socket, sys, time
 server = socket.create_server(("127.0.0.1", 8005))
@@ -19,11 +19,14 @@ while True:
 """
 
 rig = Rig()
-rig.host("app", [sys.executable, "-c", APP, "Content-Length: 2\r\n" if CONTROL else ""], 8005)
-waited = []
-for _ in range(3):
-    waited.append(get(8005)[1])
-    time.sleep(0.7)
+if LIVE:
+    rig.host("app", [sys.executable, "-c", APP, "Content-Length: 2\r\n" if CONTROL else ""], 8005)
+    waited = []
+    for _ in range(3):
+        waited.append(get(8005)[1])
+        time.sleep(0.7)
+    keep(waited)
+waited = kept()
 found = rig.requests()
 need(len(found) == 3, "not every request was traced")
 listed, true = median(map(ms, found)), median(waited)

@@ -8,7 +8,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, draw, get
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 APP = """
 import http.client, os, urllib3
@@ -44,33 +44,34 @@ STORE = (
 
 
 def test(rig):
-    write("shop.py", APP)
-    write("loop.py", ASYNC_APP)
-    rig.host("store", ["node", write("store.js", STORE)], 8002)
-    rig.host(
-        "gunicorn", [sys.executable, "-m", "gunicorn", "-b", "127.0.0.1:8001", "shop:app"], 8001
-    )
-    rig.host(
-        "uvicorn",
-        [
-            sys.executable,
-            "-m",
+    if LIVE:
+        write("shop.py", APP)
+        write("loop.py", ASYNC_APP)
+        rig.host("store", ["node", write("store.js", STORE)], 8002)
+        rig.host(
+            "gunicorn", [sys.executable, "-m", "gunicorn", "-b", "127.0.0.1:8001", "shop:app"], 8001
+        )
+        rig.host(
             "uvicorn",
-            "--port",
-            "8003",
-            "--lifespan",
-            "off",
-            "--no-access-log",
-            "loop:app",
-        ],
-        8003,
-    )
-    time.sleep(1)
-    first, then = ["/one"] * 100, ["/two", "/one"] * 300
-    for port, paths in (8001, first + then), (8003, then + first if CONTROL else first + then):
-        for path in paths:  # One at a time.
-            assert get(port, path)[0] == 200
-            time.sleep(0.002)
+            [
+                sys.executable,
+                "-m",
+                "uvicorn",
+                "--port",
+                "8003",
+                "--lifespan",
+                "off",
+                "--no-access-log",
+                "loop:app",
+            ],
+            8003,
+        )
+        time.sleep(1)
+        first, then = ["/one"] * 100, ["/two", "/one"] * 300
+        for port, paths in (8001, first + then), (8003, then + first if CONTROL else first + then):
+            for path in paths:  # One at a time.
+                assert get(port, path)[0] == 200
+                time.sleep(0.002)
     found = rig.requests()
     figures, worst = [], 0
     for tier in "gunicorn", "uvicorn":

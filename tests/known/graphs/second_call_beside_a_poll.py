@@ -6,7 +6,7 @@ Each request must get its own callees, as `traceparent` tells. CONTROL=1: no lon
 import subprocess
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 STORE = """require('http').createServer((q, r) => setTimeout(() => r.end('x'), 5))
     .listen(8002, '127.0.0.1')"""
@@ -29,9 +29,10 @@ for (let i = 1; i <= 300; i++) {{
 }}"""
 
 rig = Rig()
-rig.host("store", ["node", write("store.js", STORE)], 8002)
-rig.host("front", ["node", write("front.js", FRONT)], 8001)
-subprocess.run(["node", write("load.js", LOAD)], check=True)
+if LIVE:
+    rig.host("store", ["node", write("store.js", STORE)], 8002)
+    rig.host("front", ["node", write("front.js", FRONT)], 8001)
+    subprocess.run(["node", write("load.js", LOAD)], check=True)
 found = rig.requests()
 need(len(found) == 300, f"{len(found)} requests were traced")
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import need, until, verdict, write
+from tests.known.script import LIVE, need, until, verdict, write
 
 STORE = """
 import os, socket
@@ -33,13 +33,14 @@ while link.recv(999):
 TIMES = 50
 
 rig = Rig()
-rig.host("store", [sys.executable, write("store.py", STORE)])
-until(lambda: os.path.exists("store.sock"), 30, "the store")
-rig.host("shop", [sys.executable, write("shop.py", SHOP)], 8001)
-link = http.client.HTTPConnection("127.0.0.1", 8001)
-for _ in range(TIMES):
-    get(0, link=link)
-    time.sleep(0.02)
+if LIVE:
+    rig.host("store", [sys.executable, write("store.py", STORE)])
+    until(lambda: os.path.exists("store.sock"), 30, "the store")
+    rig.host("shop", [sys.executable, write("shop.py", SHOP)], 8001)
+    link = http.client.HTTPConnection("127.0.0.1", 8001)
+    for _ in range(TIMES):
+        get(0, link=link)
+        time.sleep(0.02)
 found = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop"]
 need(len(found) == TIMES, f"{len(found)} requests")
 exact = sum(len(r["hops"]) == 2 and r["complete"] for r in found)

@@ -6,7 +6,7 @@ CONTROL=1: the feed says that it is an event stream.
 import subprocess
 
 from tests.known.graphs.rig import Rig, median, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 NODE = r"""require("http2").createServer((request, reply) => {
   if (request.url == "/page") return reply.end("ok");
@@ -27,8 +27,9 @@ for (let turn = 0; turn < 20; ++turn) setTimeout(() => {
 setTimeout(process.exit, 25000)"""
 
 rig = Rig()
-rig.host("web", ["node", write("web.js", NODE)], 8000)
-subprocess.run(["node", "-e", CLIENT], check=True)
+if LIVE:
+    rig.host("web", ["node", write("web.js", NODE)], 8000)
+    subprocess.run(["node", "-e", CLIENT], check=True)
 found = rig.requests()
 feeds = median(ms(each) for each in found if each.get("endpoint") == "GET /feed")
 start = found[0]["start_ns"] / 1e9

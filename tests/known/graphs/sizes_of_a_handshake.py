@@ -8,7 +8,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 CONNECTIONS, SIZES = 20, (300, 81 if CONTROL else 80, 200)
 SERVER = """import socket, time
@@ -20,12 +20,13 @@ while True:
             link.sendall(b"r" * 900)"""
 
 rig = Rig()
-rig.host("store", [sys.executable, write("store.py", SERVER)], 8001)
-for _ in range(CONNECTIONS):
-    with socket.create_connection(("127.0.0.1", 8001)) as link:
-        for size in SIZES:
-            link.sendall(b"q" * size)
-            link.recv(4096)
-            time.sleep(0.005)
+if LIVE:
+    rig.host("store", [sys.executable, write("store.py", SERVER)], 8001)
+    for _ in range(CONNECTIONS):
+        with socket.create_connection(("127.0.0.1", 8001)) as link:
+            for size in SIZES:
+                link.sendall(b"q" * size)
+                link.recv(4096)
+                time.sleep(0.005)
 made, listed = CONNECTIONS * len(SIZES), len(rig.requests())
 verdict(listed == made, f"{listed} of {made} requests are listed")

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, draw, median, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 APP = """
 body = bytes(24_000_000)
@@ -35,23 +35,30 @@ def download(port, path, size, header):
 
 
 def test(rig):
-    write("small", "x" * 1_000_000)
-    write("large", "x" * 24_000_000)
-    rig.host(
-        "nginx", rig.nginx("nginx", "server { listen 127.0.0.1:8001; root .; sendfile on; }"), 8001
-    )
-    write("files.py", APP)
-    rig.host(
-        "gunicorn", [sys.executable, "-m", "gunicorn", "-b", "127.0.0.1:8002", "files:app"], 8002
-    )
-    time.sleep(1)
-    with ThreadPoolExecutor(2) as clients:
-        for _ in range(TIMES):
-            small = clients.submit(
-                download, 8001, "/small", 1_000_000, "" if CONTROL else "Connection: close\r\n"
-            )
-            large = clients.submit(download, 8002 if CONTROL else 8001, "/large", 24_000_000, "")
-            assert 2900 < small.result() < 3300 and 2900 < large.result() < 3300
+    if LIVE:
+        write("small", "x" * 1_000_000)
+        write("large", "x" * 24_000_000)
+        rig.host(
+            "nginx",
+            rig.nginx("nginx", "server { listen 127.0.0.1:8001; root .; sendfile on; }"),
+            8001,
+        )
+        write("files.py", APP)
+        rig.host(
+            "gunicorn",
+            [sys.executable, "-m", "gunicorn", "-b", "127.0.0.1:8002", "files:app"],
+            8002,
+        )
+        time.sleep(1)
+        with ThreadPoolExecutor(2) as clients:
+            for _ in range(TIMES):
+                small = clients.submit(
+                    download, 8001, "/small", 1_000_000, "" if CONTROL else "Connection: close\r\n"
+                )
+                large = clients.submit(
+                    download, 8002 if CONTROL else 8001, "/large", 24_000_000, ""
+                )
+                assert 2900 < small.result() < 3300 and 2900 < large.result() < 3300
     found = rig.requests()
     small, large = (
         [r for r in found if r["endpoint"] == name] for name in ("GET /small", "GET /large")

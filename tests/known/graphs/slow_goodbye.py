@@ -8,7 +8,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, verdict, write
 
 STORE = """
 import socket, time
@@ -38,12 +38,13 @@ while link.recv(999):
 TIMES = 30
 
 rig = Rig()
-rig.host("store", [sys.executable, write("store.py", STORE)], 8002)
-rig.host("shop", [sys.executable, write("shop.py", SHOP)], 8001)
-link = http.client.HTTPConnection("127.0.0.1", 8001)
-for _ in range(TIMES):
-    get(0, link=link)
-    time.sleep(0.1)
+if LIVE:
+    rig.host("store", [sys.executable, write("store.py", STORE)], 8002)
+    rig.host("shop", [sys.executable, write("shop.py", SHOP)], 8001)
+    link = http.client.HTTPConnection("127.0.0.1", 8001)
+    for _ in range(TIMES):
+        get(0, link=link)
+        time.sleep(0.1)
 found = rig.requests()
 exact = sum(len(r["hops"]) == 2 and r["complete"] for r in found)
 verdict(exact == len(found) == TIMES, f"{exact} of {len(found)} graphs have their one callee")

@@ -11,7 +11,7 @@ import time
 import psycopg2
 
 from tests.known.graphs.rig import Rig, draw, get, median, ms
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 GO = """package main
 import ("io"; "net/http"; "time")
@@ -37,31 +37,32 @@ def parts():
 
 
 def test(rig):
-    rig.host("postgres", rig.postgres(), 5432)
-    rig.host("go", [rig.go("upload", GO)], 8001)
-    rig.host("node", ["node", write("echo.js", NODE)], 8002)
-    write("file", "x" * 2_000_000)  # From 1 MiB, curl sends `Expect: 100-continue` by itself.
-    database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
-    database.autocommit = True
-    cursor = database.cursor()
-    cursor.execute("create table lines (number int)")
-    for _ in range(TIMES):
-        subprocess.run(
-            [
-                "curl",
-                "-s",
-                *(["-H", "Expect:"] if CONTROL else []),
-                "--data-binary",
-                "@file",
-                "http://127.0.0.1:8001/upload",
-            ],
-            check=True,
-        )
-        get(8002, "/echo", "POST", body=parts())
-        if CONTROL:
-            cursor.execute("insert into lines select generate_series(1, 100000)")
-        else:
-            cursor.copy_from(io.StringIO("1\n" * 100_000), "lines")
+    if LIVE:
+        rig.host("postgres", rig.postgres(), 5432)
+        rig.host("go", [rig.go("upload", GO)], 8001)
+        rig.host("node", ["node", write("echo.js", NODE)], 8002)
+        write("file", "x" * 2_000_000)  # From 1 MiB, curl sends `Expect: 100-continue` by itself.
+        database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
+        database.autocommit = True
+        cursor = database.cursor()
+        cursor.execute("create table lines (number int)")
+        for _ in range(TIMES):
+            subprocess.run(
+                [
+                    "curl",
+                    "-s",
+                    *(["-H", "Expect:"] if CONTROL else []),
+                    "--data-binary",
+                    "@file",
+                    "http://127.0.0.1:8001/upload",
+                ],
+                check=True,
+            )
+            get(8002, "/echo", "POST", body=parts())
+            if CONTROL:
+                cursor.execute("insert into lines select generate_series(1, 100000)")
+            else:
+                cursor.copy_from(io.StringIO("1\n" * 100_000), "lines")
     found = rig.requests()
     made = {"go": TIMES, "node": TIMES, "postgres": TIMES + 1}
     listed = {tier: [r for r in found if r["hops"][0]["tier"] == tier] for tier in made}

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, draw, get, median, ms
-from tests.known.script import CONTROL, listening, until, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, listening, until, verdict, write
 
 APP = """
 const sleep = ms => new Promise(done => setTimeout(done, ms));
@@ -22,12 +22,15 @@ TIMES = 5
 
 
 def test(rig):
-    server = subprocess.Popen(["node", write("files.js", APP)])
-    until(lambda: listening(8001), 30, "the server")
-    rig.host("files", server.pid)
-    clients = ThreadPoolExecutor(TIMES)
-    downloads = [clients.submit(get, 8001, "/down") for _ in range(TIMES)]
-    time.sleep(5 if CONTROL else 0.5)
+    if LIVE:
+        server = subprocess.Popen(["node", write("files.js", APP)])
+        until(lambda: listening(8001), 30, "the server")
+        rig.host("files", server.pid)
+        clients = ThreadPoolExecutor(TIMES)
+        downloads = [clients.submit(get, 8001, "/down") for _ in range(TIMES)]
+        time.sleep(5 if CONTROL else 0.5)
+        keep(downloads)
+    downloads = kept()
     found = rig.requests()
     took = min(download.result()[1] for download in downloads)
     short = [r for r in found if r["complete"] and ms(r) < took - 500]

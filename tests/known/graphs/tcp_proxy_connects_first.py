@@ -8,7 +8,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 COUNT, HEADER = 60, globals().get("HEADER", False)
 WEB = r"""const reply = 'HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n';
@@ -38,12 +38,13 @@ def ask(path):
 
 
 rig = Rig()
-rig.host("web", ["node", "-e", WEB], 8000)
-rig.host("front", ["haproxy", "-db", "-f", write("haproxy.cfg", PROXY)], 8080)
-for turn in range(COUNT):
-    threading.Thread(target=ask, args=["/users" if CONTROL or turn % 3 else "/search"]).start()
-    time.sleep(0.11)
-time.sleep(1)
+if LIVE:
+    rig.host("web", ["node", "-e", WEB], 8000)
+    rig.host("front", ["haproxy", "-db", "-f", write("haproxy.cfg", PROXY)], 8080)
+    for turn in range(COUNT):
+        threading.Thread(target=ask, args=["/users" if CONTROL or turn % 3 else "/search"]).start()
+        time.sleep(0.11)
+    time.sleep(1)
 found = rig.requests()
 made = [each for each in found if each["hops"][0]["tier"] == "front"]
 wrong = sum([hop.get("endpoint") for hop in r["hops"][1:]] != [r.get("endpoint")] for r in made)

@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict, write
 
 APP = r"""
 #include <arpa/inet.h>
@@ -51,13 +51,18 @@ int main(int count, char** words) {
 
 
 def test(rig):
-    subprocess.run(["gcc", "-O1", "-g", "-pthread", "-o", "shop", write("shop.c", APP)], check=True)
-    rig.host("shop", ["./shop", "900" if CONTROL else "50"], 8001)
-    link, end = http.client.HTTPConnection("127.0.0.1", 8001), time.monotonic() + 8
-    while time.monotonic() < end:
-        get(0, link=link)
-        time.sleep(0.01)
-    holders = collections.Counter()
+    if LIVE:
+        subprocess.run(
+            ["gcc", "-O1", "-g", "-pthread", "-o", "shop", write("shop.c", APP)], check=True
+        )
+        rig.host("shop", ["./shop", "900" if CONTROL else "50"], 8001)
+        link, end = http.client.HTTPConnection("127.0.0.1", 8001), time.monotonic() + 8
+        while time.monotonic() < end:
+            get(0, link=link)
+            time.sleep(0.01)
+        holders = collections.Counter()
+        keep(holders)
+    holders = kept()
     for request in rig.requests():
         for row in request["blame"]:
             if row["kind"] == "lock":

@@ -7,16 +7,17 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, draw, ms
-from tests.known.script import CONTROL, need, verdict
+from tests.known.script import CONTROL, LIVE, need, verdict
 
 PSQL = f"psql -h 127.0.0.1 -U postgres -c 'set statement_timeout={0 if CONTROL else 500}'"
 
 rig = Rig()
-rig.host("postgres", rig.postgres(), 5432)
-time.sleep(1)
-subprocess.run(f"{PSQL} -c 'create table t (id int)'", shell=True, check=True)
-for _ in range(3):
-    subprocess.run(f"(seq 9000; sleep 1) | {PSQL} -c 'copy t from stdin'", shell=True)
+if LIVE:
+    rig.host("postgres", rig.postgres(), 5432)
+    time.sleep(1)
+    subprocess.run(f"{PSQL} -c 'create table t (id int)'", shell=True, check=True)
+    for _ in range(3):
+        subprocess.run(f"(seq 9000; sleep 1) | {PSQL} -c 'copy t from stdin'", shell=True)
 found = [request for request in rig.requests() if ms(request) > 400]
 need(len(found) >= 3, "not every copy was traced")
 print(*map(draw, found), sep="\n")

@@ -6,7 +6,7 @@ CONTROL=1: it has a length, so the client does not wait.
 import time
 
 from tests.known.graphs.rig import Rig, median, ms
-from tests.known.script import CONTROL, need, run, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, need, run, verdict
 
 APP = """package main
 import ("crypto/tls"; "os"; "time")
@@ -26,12 +26,15 @@ func main() {
 keys = "req -x509 -newkey rsa:2048 -nodes -subj /CN=app -keyout key.pem -out cert.pem"
 run("openssl", *keys.split()).check_returncode()
 rig = Rig()
-rig.host("app", [rig.go("server", APP), "Content-Length: 2\r\n" if CONTROL else ""], 8005)
-waited = []
-for _ in range(3):
-    time.sleep(1)
-    done = run("curl", "-sk", "-o/dev/null", "-w%{time_total}", "https://127.0.0.1:8005/")
-    waited.append(1000 * float(done.stdout))
+if LIVE:
+    rig.host("app", [rig.go("server", APP), "Content-Length: 2\r\n" if CONTROL else ""], 8005)
+    waited = []
+    for _ in range(3):
+        time.sleep(1)
+        done = run("curl", "-sk", "-o/dev/null", "-w%{time_total}", "https://127.0.0.1:8005/")
+        waited.append(1000 * float(done.stdout))
+    keep(waited)
+waited = kept()
 found = rig.requests()
 need(len(found) == 3, "not every request was traced")
 listed, true = median(map(ms, found)), median(waited)

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, draw, get
-from tests.known.script import CONTROL, DIR, verdict, write
+from tests.known.script import CONTROL, DIR, LIVE, verdict, write
 
 APP = """
 import socket, time
@@ -28,45 +28,49 @@ TIMES = 10
 
 
 def test(rig):
-    write("shop.py", APP)
-    address = "127.0.0.1:8002" if CONTROL else f"unix:{DIR}/shop.sock"
-    rig.plain("own-redis", ["redis-server", "--port", "6379", "--save", "", "--hz", "500"], 6379)
-    rig.host("shop", [sys.executable, "-m", "gunicorn", "-b", address, "shop:app"])
-    rig.host(
-        "edge",
-        rig.nginx(
-            "edge",
-            (
-                f"server {{ listen 127.0.0.1:8001; location / {{ proxy_pass http://{address}; "
-                "proxy_read_timeout 1s; } }"
-            ),
-        ),
-        8001,
-    )
-    port = 6380 if CONTROL else 6379
-    rig.host(
-        "elsewhere",
-        [
-            "unshare",
-            "--net",
-            "sh",
-            "-c",
-            (
-                f"ip link set lo up; redis-server --port {port} --save '' &"
-                f" sleep 1; redis-cli -p {port} -r 100 -i 0.2 get a"
-            ),
-        ],
-    )
-    time.sleep(2)
-    for _ in range(TIMES):
-        assert get(8001, "/cache")[0] == 200
-    with ThreadPoolExecutor(TIMES + 1) as clients:
-        clients.submit(get, 8001, "/stall")
-        time.sleep(0.1)
-        assert all(
-            reply[0] == 504 for reply in clients.map(lambda _: get(8001, "/behind"), range(TIMES))
+    if LIVE:
+        write("shop.py", APP)
+        address = "127.0.0.1:8002" if CONTROL else f"unix:{DIR}/shop.sock"
+        rig.plain(
+            "own-redis", ["redis-server", "--port", "6379", "--save", "", "--hz", "500"], 6379
         )
-    time.sleep(3.5)
+        rig.host("shop", [sys.executable, "-m", "gunicorn", "-b", address, "shop:app"])
+        rig.host(
+            "edge",
+            rig.nginx(
+                "edge",
+                (
+                    f"server {{ listen 127.0.0.1:8001; location / {{ proxy_pass http://{address}; "
+                    "proxy_read_timeout 1s; } }"
+                ),
+            ),
+            8001,
+        )
+        port = 6380 if CONTROL else 6379
+        rig.host(
+            "elsewhere",
+            [
+                "unshare",
+                "--net",
+                "sh",
+                "-c",
+                (
+                    f"ip link set lo up; redis-server --port {port} --save '' &"
+                    f" sleep 1; redis-cli -p {port} -r 100 -i 0.2 get a"
+                ),
+            ],
+        )
+        time.sleep(2)
+        for _ in range(TIMES):
+            assert get(8001, "/cache")[0] == 200
+        with ThreadPoolExecutor(TIMES + 1) as clients:
+            clients.submit(get, 8001, "/stall")
+            time.sleep(0.1)
+            assert all(
+                reply[0] == 504
+                for reply in clients.map(lambda _: get(8001, "/behind"), range(TIMES))
+            )
+        time.sleep(3.5)
     found = [r for r in rig.requests() if r["hops"][0]["tier"] == "edge"]
     behind, cache = (
         [r for r in found if r["endpoint"] == name] for name in ("GET /behind", "GET /cache")

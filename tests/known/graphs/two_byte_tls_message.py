@@ -8,7 +8,7 @@ import ssl
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, run, verdict, write
+from tests.known.script import CONTROL, LIVE, run, verdict, write
 
 APP = """
 const fs = require('fs');
@@ -19,15 +19,16 @@ require('tls').createServer(keys, link => link.on('data',
 TIMES = 20
 
 rig = Rig()
-certificate = "-newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test"
-run("openssl", "req", "-x509", *certificate.split()).check_returncode()
-rig.host("shop", ["node", write("shop.js", APP)], 8001)
-context = ssl.create_default_context(cafile="cert.pem")
-for _ in range(TIMES):
-    plain = socket.create_connection(("127.0.0.1", 8001))
-    with context.wrap_socket(plain, server_hostname="test") as link:
-        time.sleep(0.05)
-        link.sendall(b"x" * (20 if CONTROL else 2))
-        link.recv(99)
+if LIVE:
+    certificate = "-newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test"
+    run("openssl", "req", "-x509", *certificate.split()).check_returncode()
+    rig.host("shop", ["node", write("shop.js", APP)], 8001)
+    context = ssl.create_default_context(cafile="cert.pem")
+    for _ in range(TIMES):
+        plain = socket.create_connection(("127.0.0.1", 8001))
+        with context.wrap_socket(plain, server_hostname="test") as link:
+            time.sleep(0.05)
+            link.sendall(b"x" * (20 if CONTROL else 2))
+            link.recv(99)
 found = len(rig.requests())
 verdict(found == TIMES, f"{found} of {TIMES} requests are listed")

@@ -9,7 +9,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, spawn, verdict
+from tests.known.script import CONTROL, LIVE, need, spawn, verdict
 
 SERVER = """
 import http.server, os, time
@@ -26,17 +26,18 @@ NAMES = "left", "right"
 SPIN = "while [ ! -e go ]; do sleep 0.1; done; while :; do :; done"
 
 rig = Rig()
-for name in NAMES:
-    shutil.copy("/bin/sh", name)
-both = "".join(f"./{name} -c '{SPIN}' & " for name in NAMES)
-if not CONTROL:
-    spawn([*PIN, "sh", "-c", both + "wait"], "neighbours")
-start = (both if CONTROL else "") + 'exec "$@"'
-rig.host("app", [*PIN, "sh", "-c", start, "sh", sys.executable, "-c", SERVER], 8001)
-open("go", "w").close()
-time.sleep(0.5)
-for _ in range(12):
-    get(8001)
+if LIVE:
+    for name in NAMES:
+        shutil.copy("/bin/sh", name)
+    both = "".join(f"./{name} -c '{SPIN}' & " for name in NAMES)
+    if not CONTROL:
+        spawn([*PIN, "sh", "-c", both + "wait"], "neighbours")
+    start = (both if CONTROL else "") + 'exec "$@"'
+    rig.host("app", [*PIN, "sh", "-c", start, "sh", sys.executable, "-c", SERVER], 8001)
+    open("go", "w").close()
+    time.sleep(0.5)
+    for _ in range(12):
+        get(8001)
 found = rig.requests()
 need(len(found) == 12, "not every request was traced")
 fair = 0

@@ -4,7 +4,7 @@ CONTROL=1 leaves that call out. The client's latency is the same.
 """
 
 from tests.known.graphs.rig import Rig, draw, get, median
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, keep, kept, verdict, write
 
 APP = """
 const http = require('http');
@@ -21,9 +21,12 @@ TIMES = 50
 
 
 def test(rig):
-    rig.host("audit", ["node", write("audit.js", AUDIT)], 8002)
-    rig.host("shop", ["node", write("shop.js", APP)], 8001)
-    took = [get(8001)[1] for _ in range(TIMES)]
+    if LIVE:
+        rig.host("audit", ["node", write("audit.js", AUDIT)], 8002)
+        rig.host("shop", ["node", write("shop.js", APP)], 8001)
+        took = [get(8001)[1] for _ in range(TIMES)]
+        keep(took)
+    took = kept()
     found = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop"]
     assert len(found) == TIMES
     print(draw(found[-1]))

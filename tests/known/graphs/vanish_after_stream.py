@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict, write
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict, write
 
 APP = """
 const fs = require('fs'), sleep = ms => new Promise(done => setTimeout(done, ms));
@@ -42,23 +42,27 @@ def connect():
 
 
 def test(rig):
-    subprocess.run(
-        "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=test",
-        shell=True,
-        check=True,
-        capture_output=True,
-    )
-    rig.host("shop", ["node", write("shop.js", APP)], 8001)
-    link, first = connect()
-    get(0, "/stream", link=link)
-    for _ in range(TIMES):
-        time.sleep(0.02)
-        assert get(0, "/page", link=link)[0] == 200
-    uploaders = []
-    for _ in range(UPLOADS):
-        link, port = connect()
-        uploaders.append(port)
-        assert get(0, "/upload", "POST", link=link, body=parts())[0] == 200
+    if LIVE:
+        subprocess.run(
+            "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem"
+            " -subj /CN=test",
+            shell=True,
+            check=True,
+            capture_output=True,
+        )
+        rig.host("shop", ["node", write("shop.js", APP)], 8001)
+        link, first = connect()
+        get(0, "/stream", link=link)
+        for _ in range(TIMES):
+            time.sleep(0.02)
+            assert get(0, "/page", link=link)[0] == 200
+        uploaders = []
+        for _ in range(UPLOADS):
+            link, port = connect()
+            uploaders.append(port)
+            assert get(0, "/upload", "POST", link=link, body=parts())[0] == 200
+        keep([first, uploaders])
+    first, uploaders = kept()
     clients = [r["hops"][0]["client"] for r in rig.requests()]
     later = sum(client.endswith(first) for client in clients) - 1
     uploads = sum(any(client.endswith(port) for client in clients) for port in uploaders)

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 APP = """
 import asyncio
@@ -47,11 +47,12 @@ def client(seed):
 
 write("shop.py", APP)
 rig = Rig()
-rig.host("store", ["node", write("store.js", STORE)], 8002)
-flags = "--port=8001", "--lifespan=off", "--no-access-log"
-rig.host("shop", [sys.executable, "-m", "uvicorn", *flags, "shop:app"], 8001)
-with ThreadPoolExecutor(CLIENTS) as clients:
-    list(clients.map(client, range(CLIENTS)))
+if LIVE:
+    rig.host("store", ["node", write("store.js", STORE)], 8002)
+    flags = "--port=8001", "--lifespan=off", "--no-access-log"
+    rig.host("shop", [sys.executable, "-m", "uvicorn", *flags, "shop:app"], 8001)
+    with ThreadPoolExecutor(CLIENTS) as clients:
+        list(clients.map(client, range(CLIENTS)))
 whole = [r for r in rig.requests() if r["hops"][0]["tier"] == "shop" and r["complete"]]
 need(len(whole) > CLIENTS * TIMES / 2, f"only {len(whole)} requests are complete")
 wrong = sum(any(hop["trace_id"] != r["trace_id"] for hop in r["hops"]) for r in whole)

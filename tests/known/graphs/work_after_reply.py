@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, verdict
 
 BACK = r"""
 import socket, sys, threading, time
@@ -35,12 +35,13 @@ http.server.HTTPServer(("127.0.0.1", 8001), Handler).serve_forever()
 """
 
 rig = Rig()
-for tier, port in ("http", 8011), ("unknown", 8012):
-    rig.host(tier, [sys.executable, "-c", BACK, port, 0 if CONTROL else 1.5], port)
-rig.host("app", [sys.executable, "-c", APP], 8001)
-for _ in range(20):
-    get(8001, "/8011"), get(8001, "/8012")
-    time.sleep(0.1)
-time.sleep(3)
+if LIVE:
+    for tier, port in ("http", 8011), ("unknown", 8012):
+        rig.host(tier, [sys.executable, "-c", BACK, port, 0 if CONTROL else 1.5], port)
+    rig.host("app", [sys.executable, "-c", APP], 8001)
+    for _ in range(20):
+        get(8001, "/8011"), get(8001, "/8012")
+        time.sleep(0.1)
+    time.sleep(3)
 graphs = Counter(" > ".join(hop["tier"] for hop in request["hops"]) for request in rig.requests())
 verdict(graphs == {"app > http": 20, "app > unknown": 20}, f"the graphs are {dict(graphs)}")

@@ -12,25 +12,12 @@ import time
 import psycopg2
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, verdict
 
 TIMES = 10
 
 
 def test(rig):
-    rig.host("postgres", rig.postgres(), 5432)
-    rig.host(
-        "nginx",
-        rig.nginx(
-            "nginx",
-            (
-                "server { listen 127.0.0.1:8001; location / { return 200; } "
-                "location /pay { return 500; } }"
-            ),
-        ),
-        8001,
-    )
-
     def connect():
         database = psycopg2.connect(host="127.0.0.1", user="postgres", sslmode="disable")
         database.autocommit = True
@@ -44,34 +31,58 @@ def test(rig):
             return error.pgcode
         raise AssertionError(text)
 
-    (slow, slow_port), (own, own_port), (admin, _) = connect(), connect(), connect()
-    admin.execute(
-        "create table t (a int); create view v as select * from t where a > 0 with check option"
-    )
-    slow.execute("set statement_timeout = 50")
-    mistakes = (
-        ["select 1 / 0", "select nothing", "select 'a'::int"]
-        if CONTROL
-        else ["select (select generate_series(1, 2))", "insert into v values (-1)", "drop table t"]
-    )
-    codes = set()
-    for _ in range(TIMES):
-        rows = (
-            f"select repeat('x', {1 if CONTROL else 100}), pg_sleep(0.001) from generate_series(1,"
-            " 1000)"
+    if LIVE:
+        rig.host("postgres", rig.postgres(), 5432)
+        rig.host(
+            "nginx",
+            rig.nginx(
+                "nginx",
+                (
+                    "server { listen 127.0.0.1:8001; location / { return 200; } "
+                    "location /pay { return 500; } }"
+                ),
+            ),
+            8001,
         )
-        assert fails(slow, rows) == "57014"
-        codes |= {fails(own, text) for text in mistakes}
-        link = http.client.HTTPConnection("127.0.0.1", 8001)
-        get(8001, "/", link=link)
-        time.sleep(0.1)
-        assert (
-            get(
-                8001, "/pay", link=link, headers={"Cookie": "a=" + "x" * (30 if CONTROL else 3000)}
-            )[0]
-            == 500
+
+        (slow, slow_port), (own, own_port), (admin, _) = connect(), connect(), connect()
+        admin.execute(
+            "create table t (a int); create view v as select * from t where a > 0 with check option"
         )
-        link.close()
+        slow.execute("set statement_timeout = 50")
+        mistakes = (
+            ["select 1 / 0", "select nothing", "select 'a'::int"]
+            if CONTROL
+            else [
+                "select (select generate_series(1, 2))",
+                "insert into v values (-1)",
+                "drop table t",
+            ]
+        )
+        codes = set()
+        for _ in range(TIMES):
+            rows = (
+                f"select repeat('x', {1 if CONTROL else 100}), pg_sleep(0.001)"
+                " from generate_series(1,"
+                " 1000)"
+            )
+            assert fails(slow, rows) == "57014"
+            codes |= {fails(own, text) for text in mistakes}
+            link = http.client.HTTPConnection("127.0.0.1", 8001)
+            get(8001, "/", link=link)
+            time.sleep(0.1)
+            assert (
+                get(
+                    8001,
+                    "/pay",
+                    link=link,
+                    headers={"Cookie": "a=" + "x" * (30 if CONTROL else 3000)},
+                )[0]
+                == 500
+            )
+            link.close()
+        keep([codes, own_port, slow_port])
+    codes, own_port, slow_port = kept()
     found = rig.requests()
 
     def failed(test):

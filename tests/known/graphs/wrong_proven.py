@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.known.graphs.rig import Rig, draw, get
-from tests.known.script import verdict, write
+from tests.known.script import LIVE, verdict, write
 
 APP = """
 import com.sun.net.httpserver.HttpServer;
@@ -65,12 +65,13 @@ def client(seed, port):
 
 
 def test(rig):
-    rig.host("store", ["node", write("store.js", STORE)], 8002)
-    java = "java", "-Dsun.net.httpserver.nodelay=true", write("Shop.java", APP)
-    rig.host("shop", [*java, "8001"], 8001)
-    rig.host("apart", ["env", "CONTROL=1", *java, "8003"], 8003)
-    with ThreadPoolExecutor(6) as clients:
-        list(clients.map(client, range(6), [8001] * 3 + [8003] * 3))
+    if LIVE:
+        rig.host("store", ["node", write("store.js", STORE)], 8002)
+        java = "java", "-Dsun.net.httpserver.nodelay=true", write("Shop.java", APP)
+        rig.host("shop", [*java, "8001"], 8001)
+        rig.host("apart", ["env", "CONTROL=1", *java, "8003"], 8003)
+        with ThreadPoolExecutor(6) as clients:
+            list(clients.map(client, range(6), [8001] * 3 + [8003] * 3))
     found = rig.requests()
     proven = [(r, hop) for r in found for hop in r["hops"][1:] if hop["evidence"] == "proven"]
     assert sum(len(r["hops"]) > 1 for r in found) > 1600, "most calls are in no graph"

@@ -1,0 +1,89 @@
+"""Holds two builds' scores against each other."""
+
+from collections import Counter
+
+from lab.corpus.case import Score
+from lab.grade.report import percent
+from lab.suite.scenario import SCENARIOS
+
+Scores = dict[str, Score]
+
+# The counts that a change may not make worse, each with the sign of a gain.
+GUARDED = {
+    "held": 1,
+    "exact": 1,
+    "wrong_proven": -1,
+    "false_complete": -1,
+    "invented": -1,
+    "bad_sums": -1,
+}
+
+
+def changes(old: dict[str, int], new: dict[str, int], sign: int) -> list[str]:
+    """The gains, or with a sign of -1 the losses."""
+    found = [
+        f"{key} {old.get(key, 0)} -> {new.get(key, 0)}"
+        for key, gain in GUARDED.items()
+        if (new.get(key, 0) - old.get(key, 0)) * gain * sign > 0
+    ]
+    # Doubting everything must not pass for making no false statement.
+    before, after = (c.get("complete", 0) - c.get("false_complete", 0) for c in (old, new))
+    if (after - before) * sign * 100 > new.get("requests", 0):
+        found.append(f"rightly complete {before} -> {after}")
+    return found
+
+
+def _group(name: str) -> str:
+    group, _, run = name.partition("/")
+    return SCENARIOS[run.partition("-")[0]].shape.name.lower() if group == "scenarios" else group
+
+
+def _sums(scores: Scores) -> dict[str, Counter[str]]:
+    sums: dict[str, Counter[str]] = {}
+    for name, score in scores.items():
+        sums.setdefault(_group(name), Counter()).update(score["counts"])
+    return sums | {"all": sum(sums.values(), Counter[str]())}
+
+
+def _cells(counts: Counter[str]) -> list[str]:
+    return [
+        f"{counts['held']}/{counts['judged']}",
+        percent(counts["exact"], counts["requests"]),
+        percent(counts["requests"] - counts["complete"], counts["requests"]),
+        *(str(counts[key]) for key in ("false_complete", "wrong_proven", "invented", "cpu_ms")),
+    ]
+
+
+def _table(rows: list[list[str]]) -> str:
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+
+def _both(old: str, new: str) -> str:
+    return old if old == new else f"{old} -> {new}"
+
+
+def comparison(old: Scores, new: Scores) -> str:
+    lines = []
+    for word, sign in ("better", 1), ("WORSE", -1):
+        for name in new:
+            if found := changes(old[name]["counts"], new[name]["counts"], sign):
+                lines.append(f"{word} {name}: {', '.join(found)}")
+                if sign < 0 and found[0].startswith("held"):
+                    lines += [f"    was: {old[name]['detail']}", f"    now: {new[name]['detail']}"]
+    rows = [
+        [
+            "",
+            "right answers",
+            "exact",
+            "with doubts",
+            "falsely complete",
+            "wrong proven",
+            "invented",
+            "CPU ms",
+        ]
+    ]
+    before = _sums(old)
+    for group, counts in _sums(new).items():
+        rows.append([group, *map(_both, _cells(before[group]), _cells(counts))])
+    return "\n".join([*lines, "", _table(rows)])
