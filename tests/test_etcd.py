@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pytest
 from lab.cluster import STITCH, Cluster, Member, wait_until
 from lab.faults.harm import empty
 from lab.faults.load import Fleet, differences
+from tests.processes import free_port, running
 
 
 def etcdctl(member, *arguments):
@@ -147,6 +149,22 @@ def test_two_empty_members_found_no_cluster_beside_a_survivor(cluster, restarted
     for member in lost:
         wait_until(lambda: "waiting for a majority" in member.log.read_text(), "it to wait", 30)
         assert not (member.data / "member").exists()
+
+
+def test_a_survivor_is_seen_though_its_peers_port_speaks_no_grpc(tmp_path):
+    """As with etcd 3.6 and later. A file server stands in for the survivor."""
+    own, other = (f"127.0.0.{i}:{free_port()}" for i in (77, 78))
+    host, port = other.split(":")
+    peers = int(port) + 1
+    listed = [{"peerURLs": [f"http://{host}:{peers}"], "clientURLs": [f"http://{other}"]}]
+    (tmp_path / "members").write_text(json.dumps(listed))
+    server = [sys.executable, "-m", "http.server", "-b", host, "-d", tmp_path, str(peers)]
+    flags = f"--data={tmp_path}/data", f"--listen={own}", f"--members={own},{other}"
+    log = tmp_path / "log"
+    with running(server):
+        wait_until(lambda: socket.socket().connect_ex((host, peers)) == 0, "the stand-in")
+        with running([STITCH, "etcd", *flags, "--bootstrap-if-new"], stderr=log.open("w")):
+            wait_until(lambda: "waiting for a majority" in log.read_text(), "it to wait", 20)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

@@ -24,6 +24,7 @@
 #include "tools/launch/child.h"
 #include "tools/launch/etcd_admin.h"
 #include "tools/launch/etcd_door.h"
+#include "tools/launch/etcd_peer.h"
 
 namespace stitch {
 namespace {
@@ -203,25 +204,46 @@ bool SavedSnapshot(const fs::path& log) {
   return false;
 }
 
-// One that has had no majority since its own start answers only on its peers' port.
-bool WasFounded(const std::string& address, const Security& security) {
-  if (EtcdAdmin(address, security).Runs()) return true;
-  const auto [host, port] = SplitAddress(address);
-  const auto roll = EtcdAdmin(fmt::format("{}:{}", host, port + 1), security).List(kSecond);
-  return roll && std::ranges::any_of(*roll, &etcd::Member::client_urls_size);
+bool IsNewCluster(const EtcdMemberOptions& options) {
+  const auto was_founded = [&](const std::string& member) {
+    return member != options.listen &&
+           (EtcdAdmin(member, options.members.security).Runs() ||
+            std::ranges::any_of(AskForEtcdPeers(member, options.members.security),
+                                &EtcdPeer::has_served));
+  };
+  return !HasData(options) && std::ranges::none_of(options.members.addresses, was_founded);
 }
 
-bool IsNewCluster(const EtcdMemberOptions& options) {
-  return !HasData(options) && std::ranges::none_of(options.members.addresses, [&](auto& member) {
-    return WasFounded(member, options.members.security);
+// Whether this member's disk has it call too many of the others without TLS while it uses TLS, or
+// the reverse. Only a majority could change that.
+bool CallsPeersWrongly(const EtcdMemberOptions& options) {
+  const std::vector peers = AskForEtcdPeers(options.listen, options.members.security);
+  const auto wrong = std::ranges::count_if(peers, [&](const EtcdPeer& peer) {
+    const std::string address = AddressOf(peer.url);
+    return address != options.listen && peer.url != PeerUrl(address, options.members.security);
   });
+  return wrong > 0 && 2 * wrong >= std::ssize(peers);
+}
+
+// etcd ends with this process.
+[[noreturn]] void RefuseChangeOfTls(const Security& security) {
+  Log("these members began {} --certs, and can form no majority {} it. Stop the stitchers and all "
+      "members, and run this member's command once with --recover. Then start it, the others one "
+      "at a time, and the stitchers",
+      security.certs.empty() ? "with" : "without", security.certs.empty() ? "without" : "with");
+  _exit(1);
 }
 
 // Has this member promoted if it is a learner, which etcd allows once it has caught up. Then notes
 // its cluster.
 void AwaitVote(const EtcdMemberOptions& options) try {
   const auto& [members, security] = options.members;
-  for (; !EtcdHasQuorum(options.listen, security); std::this_thread::sleep_for(kRest)) {
+  // While etcd replays its log, it lists the members of long ago.
+  constexpr int kWrongListsBorne = 4;
+  for (int wrong = 0; !EtcdHasQuorum(options.listen, security);
+       std::this_thread::sleep_for(kRest)) {
+    wrong = CallsPeersWrongly(options) ? wrong + 1 : 0;
+    if (wrong == kWrongListsBorne) RefuseChangeOfTls(security);
     if (!EtcdAdmin(options.listen, security).Runs()) continue;
     for (const std::string& other : members) {
       if (other == options.listen) continue;
