@@ -71,9 +71,11 @@ groups:
           summary: "{{ $labels.instance }} runs but does not serve; its log says what it waits for"
       - alert: StitchDoesNotAnswer
         # The rules about requests, losses and the audit then lack their metrics, and stay quiet.
+        # The last clause is for replaced pods, whose instances are new.
         expr: |
           max by (job) (stitch_answering) == 0 and max by (job) (stitch_ready) == 1
           or max by (job) (up and on (job, instance) last_over_time(stitch_ready[1d])) == 0
+          or (min by (job) (up) == 0 and on (job) last_over_time(stitch_ready[1d]) unless on (job) stitch_ready)
         for: 2m
         labels: {severity: warning}
         annotations:

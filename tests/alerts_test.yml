@@ -85,6 +85,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="StitchDoesNotAnswer"}', value: 1}]
+  # A pod is replaced by one that never answers.
+  - interval: 1m
+    input_series:
+      - {series: 'stitch_ready{job="s", instance="old"}', values: 1x9 stale}
+      - {series: 'up{job="s", instance="old"}', values: 1x9 stale}
+      - {series: 'up{job="s", instance="new"}', values: _x10 0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="StitchDoesNotAnswer", job="s"}', value: 1}]
   # One stitcher cannot be scraped, and later neither can. Their job has another target too.
   - interval: 1m
     input_series:
