@@ -54,6 +54,7 @@ struct IngestTotals {
 struct ResultsHealth {
   std::optional<uint64_t> whole_in;  // The epoch in which no final result was seen to lack a copy.
   bool lost = false;                 // Apart from those that have none left, if this is set.
+  bool apart = false;  // Their copies are in different zones, if the members that stay are.
 };
 
 class ClusterView {
@@ -77,7 +78,7 @@ class ClusterView {
   // It reaches neither the meta store nor most members, so it cannot know what is final by now.
   virtual bool CutOff() const = 0;
 
-  // Sends this node's progress to the first live member now, and not with the next heartbeat.
+  // Sends this node's progress to the planner now, and not with the next heartbeat.
   virtual void ReportProgress() = 0;
 
   // Stores `next` as seal number `next.number()`, if the last seal is the one before, the epoch is
@@ -86,7 +87,7 @@ class ClusterView {
   virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                         std::function<void(bool moved)> done) = 0;
 
-  // On the first live member that does not drain: the furthest that any owner has reported, up to
+  // On the member that coordinates the join: the furthest that any owner has reported, up to
   // 200 ms ago, which never falls. Elsewhere in a large cluster it may be a window or two less.
   virtual Progress ProgressOf(const pb::Tenure& tenure) const = 0;
   // How far ReadRecords can serve a tenure here. Nothing unless this node owns it. After a change
