@@ -3,7 +3,9 @@
 
 #include "lab/sim/play_test.h"
 #include "query/answers/local_answerer.h"
+#include "trace/protocol/methods.h"
 #include "trace/ship/cluster_clock.h"
+#include "trace/ship/producer_test.h"
 
 namespace stitch::trials {
 namespace {
@@ -38,6 +40,79 @@ Nanos WorstError(Rig& rig, const Listener& listener, Nanos duration) {
     }
   }
   return worst;
+}
+
+// What some collectors' clocks did, as seen ten times a second.
+struct Drift {
+  Nanos within_an_epoch = 0;  // The furthest that two were apart.
+  Nanos mixed_for = 0;        // For how long their epochs differed.
+
+  void Watch(Rig& rig, const std::vector<const Listener*>& listeners, Nanos duration) {
+    for (; duration > 0; duration -= kSecond / 10) {
+      rig.world.RunFor(kSecond / 10);
+      std::map<uint32_t, std::set<Nanos>> times;
+      for (const Listener* one : listeners) {
+        if (const std::optional<Nanos> offset = one->clock.offset())
+          times[one->clock.EpochOf(*offset)].insert(one->loop.Steady() + *offset);
+      }
+      if (times.size() > 1) mixed_for += kSecond / 10;
+      for (const auto& [epoch, some] : times) {
+        within_an_epoch = std::max(within_an_epoch, *some.rbegin() - *some.begin());
+      }
+    }
+  }
+};
+
+TEST(WrongClocks, ThatAreSteppedForwardKeepCollectorsTogether) {
+  for (const auto& [nodes, step] : {std::pair(1, 800 * kMillisecond),
+                                    {1, 3 * kSecond},
+                                    {3, 3 * kSecond},
+                                    {1, kHour},
+                                    {3, 20 * kSecond}}) {
+    Play({.nodes = nodes, .duration = 2 * kSecond}, [step = step](Rig& rig, Checker&) {
+      std::vector<std::string> cluster;
+      for (const Rig::Server& server : rig.servers) cluster.push_back(server.machine.address());
+      std::vector<const Listener*> listeners;
+      for (int i = 1; i <= 6; ++i) listeners.push_back(&Listen(rig, cluster, i));
+      Drift drift;
+      drift.Watch(rig, listeners, 70 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.clock_error += step;
+      drift.Watch(rig, listeners, step < kClockDispute ? kSecond : 62 * kSecond);
+      listeners.push_back(&Listen(rig, cluster, 7));
+      drift.Watch(rig, listeners, 170 * kSecond);
+      EXPECT_LT(drift.within_an_epoch, kWindowLength / 2) << step;
+      EXPECT_LE(drift.mixed_for, step < kClockDispute ? 0 : 300 * kMillisecond) << step;
+      EXPECT_NEAR(WorstError(rig, *listeners[0], kSecond), step, 50 * kMillisecond);
+    });
+  }
+}
+
+TEST(WrongClocks, OfTwoThatReturnFromAStopKeepNewCollectorsWithTheOld) {
+  for (const auto& errors : {std::pair(-4, 0), {-3, 1}, {-25, 0}}) {
+    Play({.duration = 2 * kSecond}, [&](Rig& rig, Checker&) {
+      const std::vector<std::string> cluster{"node0", "node1", "node2"};
+      Producer::Start(rig.world.AddMachine("running"),
+                      {.cluster = cluster, .introduce = [](pb::OpenRequest& request) {
+                         request.mutable_origin()->set_version("this");
+                       }});
+      std::vector listeners{&Listen(rig, cluster, 1), &Listen(rig, cluster, 2)};
+      Drift drift;
+      drift.Watch(rig, listeners, 10 * kSecond);
+      for (Rig::Server& server : rig.servers) server.machine.Kill();
+      rig.servers[0].machine.clock_error += errors.first * kSecond;
+      rig.servers[1].machine.clock_error += errors.second * kSecond;
+      for (int i = 3; i < 9; ++i) listeners.push_back(&Listen(rig, cluster, i));
+      drift.Watch(rig, listeners, 30 * kSecond);
+      rig.servers[0].machine.Restart();
+      rig.servers[1].machine.Restart();
+      drift.Watch(rig, listeners, 25 * kSecond);
+      rig.servers[2].machine.Restart();
+      drift.Watch(rig, listeners, 25 * kSecond);
+      EXPECT_TRUE(listeners.back()->clock.offset());
+      EXPECT_LT(drift.within_an_epoch, kWindowLength / 2) << errors.first;
+      EXPECT_EQ(drift.mixed_for, 0) << errors.first;
+    });
+  }
 }
 
 TEST(WrongClocks, OfANewPairTheCollectorsSayWhichIsRight) {

@@ -8,6 +8,7 @@ namespace stitch::sim {
 
 FakeDisk::FakeDisk(const FakeDisk& other)
     : faults(other.faults),
+      made_at(other.made_at),
       scheduler_(other.scheduler_),
       folder_(other.folder_),
       history_(other.history_) {

@@ -38,6 +38,7 @@ class FakeDisk : public Disk {
   void Remove(const std::string& name) override;
   void SyncFolder() override;
   uint64_t FreeBytes() override;
+  Nanos BirthOf(const std::string& /*name*/) override { return made_at; }
 
   // Keeps a random part of what was not synced, perhaps with zeros in it.
   void LosePower();
@@ -46,6 +47,7 @@ class FakeDisk : public Disk {
   uint64_t UsedBytes() const;
 
   Faults faults;
+  Nanos made_at = 0;  // When its files were put on their machine.
 
  private:
   struct File {

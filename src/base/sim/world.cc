@@ -55,6 +55,7 @@ void Machine::Resume() {
 void Machine::ReplaceDisk(const FakeDisk& contents) {
   auto disk = std::make_shared<FakeDisk>(contents);
   disk->faults = disk_->faults;
+  disk->made_at = world_.now();
   Kill();
   disk_ = std::move(disk);
 }

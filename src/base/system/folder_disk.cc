@@ -231,6 +231,13 @@ class FolderDisk final : public Disk {
     posix_fadvise(Open(name, 0)->fd, 0, 0, POSIX_FADV_DONTNEED);
   }
 
+  Nanos BirthOf(const std::string& name) override {
+    const fs::path path = folder_.path / name;
+    struct statx status{};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0) Fail("examine", path, errno);
+    return status.stx_btime.tv_sec * kSecond + status.stx_btime.tv_nsec;
+  }
+
   uint64_t FreeBytes() override {
     std::error_code error;
     const fs::space_info space = fs::space(folder_.path, error);

@@ -23,6 +23,9 @@ void Amend(const pb::AccountRequest& request, pb::Ending ending, pb::Tenure& ten
   lost[static_cast<size_t>(Loss::kSpoolDamaged)] += damaged;
   lost[static_cast<size_t>(Loss::kSpoolFull)] += Beyond(request.made_events(), delivered + damaged);
   if (tenure.ending() == pb::SILENT) tenure.set_ending(ending);
+  if (tenure.first_window() == 0 && end.progress() == 0)
+    tenure.set_first_window(WindowOf(request.begin()));
+  if (tenure.succeeded_at() <= end.progress()) tenure.set_succeeded_at(request.succeeded_at());
   if (!IsDeath(tenure.ending()) && !tenure.death_counted()) lost[kUncleanEnd] = 1;
   std::ranges::transform(lost, known, lost.begin(), std::ranges::max);
   end.mutable_lost()->Assign(lost.begin(), lost.end());

@@ -10,8 +10,6 @@ namespace {
 
 // Batches may be kMaxClockLead early, so only a clock further behind the seal is surely wrong.
 constexpr Nanos kBehindTheSeal = kMaxClockLead + 2 * kClockTolerance;
-// Of elapsed time. Collectors can lose more than twice as much, so they keep up.
-constexpr Nanos kSlewDivisor = 50;
 constexpr size_t kMostWitnesses = 16;
 
 // The lower median of the clocks that the seal does not prove slow. A time that is too early only
@@ -41,13 +39,22 @@ Nanos Anchored(Nanos time, const std::vector<Nanos>& clocks) {
 
 }  // namespace
 
-void AgreedClock::NoteWitness(uint64_t machine, Nanos clock) {
+void AgreedClock::NoteWitness(uint64_t machine, Witness witness) {
   if (witnesses_.size() < kMostWitnesses || witnesses_.contains(machine))
-    witnesses_[machine] = clock;
+    witnesses_[machine] = witness;
 }
 
 void AgreedClock::Update(Evidence evidence, Nanos elapsed) {
+  const Nanos own = evidence.clocks[0];
   std::ranges::sort(evidence.clocks);
+  Agree(evidence, elapsed);
+  disputed_ = time_ && !confirmed_ && evidence.clocks.size() > 1;
+  // The others' clocks are read late, by a message's delay.
+  if (time_)
+    kept_.Update(std::abs(own - *time_) <= kClockTolerance ? own : *time_, evidence.kept, elapsed);
+}
+
+void AgreedClock::Agree(const Evidence& evidence, Nanos elapsed) {
   const Nanos clock = evidence.clocks[0];
   const auto before =
       std::exchange(lone_clock_, evidence.members == 1 ? std::optional(clock) : std::nullopt);
@@ -80,20 +87,24 @@ std::optional<Nanos> AgreedClock::Target(const Evidence& evidence) {
   confirmed_ |= std::ranges::count_if(clocks, [&](Nanos clock) {
                   return std::abs(clock - target) <= kClockDispute;
                 }) > 1;
-  const std::optional<Nanos> witnessed = confirmed_ ? std::nullopt : Witnessed(clocks);
+  const std::optional<Nanos> witnessed = confirmed_ ? std::nullopt : Witnessed(evidence);
   if (!witnessed || clocks.size() == 1 || *witnessed < evidence.sealed - kBehindTheSeal)
     return target;
   confirmed_ = true;
   return witnessed;
 }
 
-// One is not enough, since it may run on that member's machine.
-std::optional<Nanos> AgreedClock::Witnessed(const std::vector<Nanos>& clocks) const {
-  for (const Nanos clock : clocks) {
-    const auto agreeing = std::ranges::count_if(witnesses_, [&](const auto& witness) {
-      return witness.second >= clock - kClockDispute && witness.second <= clock + kClockDispute;
-    });
-    if (agreeing > 1 && 2 * agreeing > std::ssize(witnesses_)) return clock;
+std::optional<Nanos> AgreedClock::Witnessed(const Evidence& evidence) const {
+  for (const Nanos clock : evidence.clocks) {
+    int votes = 0;
+    for (const auto& [machine, witness] : witnesses_) {
+      // A collector on a member's machine has only that member's clock.
+      if (!witness.confirmed && std::ranges::count(evidence.machines, machine) > 0) continue;
+      const bool agrees =
+          witness.clock >= clock - kClockDispute && witness.clock <= clock + kClockDispute;
+      votes += agrees ? 1 : -1;
+    }
+    if (votes > 0) return clock;
   }
   return std::nullopt;
 }

@@ -2,22 +2,33 @@
 
 #include <gtest/gtest.h>
 
-#include "base/core/known_bug.h"
-
 namespace stitch {
 namespace {
 
 constexpr Nanos kRight = 1'000'000 * kSecond;
 constexpr Nanos kHour = 3600 * kSecond;
+constexpr uint32_t kEpoch = 7;
 
 class Agreement : public ::testing::Test {
  protected:
   std::optional<Nanos> Hear(size_t members, std::vector<Nanos> clocks,
                             std::vector<Nanos> told = {}) {
-    clock_.Update({members, std::move(clocks), std::move(told), sealed_}, kSecond);
+    clock_.Update({members, std::move(clocks), std::move(told), sealed_, {}, {}, machines_},
+                  kSecond);
     return clock_.time();
   }
+  KeptTime::Reading Tell(size_t members, std::vector<Nanos> clocks) {
+    Hear(members, std::move(clocks));
+    return *clock_.kept().reading();
+  }
+  // One on a member's machine, with the time that the cluster had before.
+  void HearRunningCollector(uint32_t epoch = kEpoch) {
+    machines_ = {1};
+    clock_.NoteWitness(1, {kRight, true});
+    clock_.kept().NoteCollector({kRight, epoch});
+  }
 
+  std::vector<uint64_t> machines_;
   AgreedClock clock_;
   Nanos sealed_ = kRight - 2 * kSecond;
 };
@@ -35,22 +46,23 @@ TEST_F(Agreement, CanBeReachedByHalfOfTheMembers) {
   EXPECT_TRUE(clock_.confirmed());
 }
 
-TEST_F(Agreement, OfTwoThatDifferTakesTwoMachinesOfCollectors) {
-  clock_.NoteWitness(1, kRight + kHour);
+TEST_F(Agreement, OfTwoThatDifferTakesACollectorOnAThirdMachine) {
+  machines_ = {1, 2};
+  clock_.NoteWitness(1, {kRight + kHour});
   EXPECT_EQ(Hear(2, {kRight + kHour, kRight}), kRight);
-  clock_.NoteWitness(2, kRight);
+  clock_.NoteWitness(2, {kRight});
   EXPECT_EQ(Hear(2, {kRight + kHour, kRight}), kRight);
-  EXPECT_FALSE(clock_.confirmed());
-  clock_.NoteWitness(3, kRight + kHour);
+  EXPECT_TRUE(clock_.disputed());
+  clock_.NoteWitness(3, {kRight + kHour});
   EXPECT_EQ(Hear(2, {kRight + kHour, kRight}), kRight + kHour);
   EXPECT_TRUE(clock_.confirmed());
+  EXPECT_FALSE(clock_.disputed());
 }
 
 TEST_F(Agreement, OfTwoThatDifferIsRightWithOneMachineOfCollectors) {
   sealed_ = 0;
-  clock_.NoteWitness(1, kRight);
-  KnownBug("a new pair goes by its slower clock",
-           [&] { EXPECT_EQ(Hear(2, {kRight - kHour, kRight}), kRight); });
+  clock_.NoteWitness(1, {kRight});
+  EXPECT_EQ(Hear(2, {kRight - kHour, kRight}), kRight);
 }
 
 TEST_F(Agreement, OutlastsThoseWhoMadeIt) {
@@ -78,19 +90,41 @@ TEST_F(Agreement, OfTwoThatAreNearIsTheOneThatIsNotBehindTheSeal) {
 
 TEST_F(Agreement, OfTwoIsRightIfOneFellBehindDuringAStop) {
   sealed_ = kRight - kHour;
-  KnownBug("it starts from the slower clock, while collectors have the earlier time",
-           [&] { EXPECT_EQ(Hear(3, {kRight - 4 * kSecond, kRight}), kRight); });
+  for (const Nanos lag : {4 * kSecond, 600 * kSecond}) {
+    clock_ = {};
+    HearRunningCollector();
+    EXPECT_NEAR(Tell(3, {kRight - lag, kRight}).time, kRight, kSecond / kSlewDivisor);
+    EXPECT_EQ(clock_.kept().reading()->epoch, kEpoch);
+  }
 }
 
-TEST_F(Agreement, OfTwoThatAreBothWrongIsNotAhead) {
-  KnownBug("the slow one is behind the seal, so the fast one counts",
-           [&] { EXPECT_LE(Hear(3, {kRight - 3 * kSecond, kRight + kSecond}), kRight); });
+TEST_F(Agreement, OfTwoThatAreBothWrongMakesNoStep) {
+  HearRunningCollector();
+  EXPECT_NEAR(Tell(3, {kRight - 3 * kSecond, kRight + kSecond}).time, kRight,
+              kSecond / kSlewDivisor);
 }
 
 TEST_F(Agreement, RisesNoFasterThanCollectorsFollowTogether) {
-  EXPECT_EQ(Hear(1, {kRight}), kRight);
-  KnownBug("it follows a step at once, and each collector at its own moment",
-           [&] { EXPECT_LT(Hear(1, {kRight + 2 * kSecond}), kRight + kSecond / 2); });
+  HearRunningCollector();
+  EXPECT_EQ(Tell(1, {kRight}).time, kRight);
+  EXPECT_LT(Tell(1, {kRight + 2 * kSecond}).time, kRight + kSecond / 2);
+  for (int second = 0; second < 100; ++second) Tell(1, {kRight + 2 * kSecond});
+  EXPECT_EQ(clock_.kept().reading()->time, kRight + 2 * kSecond);
+  EXPECT_EQ(clock_.kept().reading()->epoch, kEpoch);
+}
+
+TEST_F(Agreement, NumbersEachStepUnlessItTakesTheLastOneBack) {
+  HearRunningCollector();
+  EXPECT_EQ(Tell(1, {kRight + kHour}).epoch, kEpoch + 1);
+  EXPECT_EQ(Tell(1, {kRight}).epoch, kEpoch);
+  EXPECT_EQ(Tell(1, {kRight + 2 * kHour}).epoch, kEpoch + 2);
+}
+
+TEST_F(Agreement, OfALoneStitcherReturnsToItsCollectorsTimeAfterASuspension) {
+  clock_.kept().NoteTold();
+  Tell(1, {kRight - 3 * kSecond});
+  HearRunningCollector(1);
+  EXPECT_EQ(Tell(1, {kRight}).time, kRight);
 }
 
 TEST_F(Agreement, OwesNothingToTheFirstMember) {

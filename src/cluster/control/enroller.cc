@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/control/missing.h"
 #include "cluster/control/planner.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
@@ -15,18 +16,8 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kForwardTimeout = 3 * kSecond;
-constexpr Nanos kAsksAgainWithin = 5 * kSecond;
 constexpr Nanos kSettleRetry = 200 * kMillisecond;
-constexpr Nanos kLeastListening = 2 * kSecond;
-constexpr Nanos kUsualSealLag = 2 * kSecond;
-// The seal is less far behind after a plain failover.
-constexpr Nanos kOutage = 6 * kSecond;
-// When a link returns, a collector that has never reached the cluster may need this long to open
-// its stream. After a short outage its retries are closer together.
-constexpr Nanos kReconnection = 4 * kSecond;
-constexpr Nanos kShortestOutage = 2 * kSecond;
 constexpr Nanos kLongestReplay = 366 * 86400 * kSecond;
-constexpr size_t kMostApplicants = 2 * kMaxStreamsInACall;
 constexpr size_t kMostNeighbours = 15;
 // What is admitted at once must fit into one request to etcd, which takes 1.5 MiB.
 constexpr size_t kMostWaitingBytes = 256 << 10;
@@ -41,13 +32,12 @@ pb::OpenReply Reply(pb::OpenReply::Status status, const std::string& error = "")
 void Tell(const Network::Respond& respond, const pb::AccountReply& reply) { respond(Pack(reply)); }
 
 bool IsTooLong(const pb::Origin& origin) {
-  return origin.covers_size() + origin.within_size() > kMaxScopeHashes;
+  return origin.covers_size() + origin.within_size() > kMaxScopeHashes ||
+         origin.version().size() > kMaxNameBytes;
 }
 
-// Collectors of earlier releases do not tell.
 Window DefinedBy(const pb::OpenRequest::Stream& stream) {
-  const Nanos latest = stream.begin() + kDefinitionPeriod;
-  return WindowOf(stream.defined_by() == 0 ? latest : std::min(stream.defined_by(), latest)) + 1;
+  return WindowOf(std::min(stream.defined_by(), stream.begin() + kDefinitionPeriod)) + 1;
 }
 
 // None if they are too many.
@@ -96,13 +86,17 @@ class Admission {
         away_(away),
         placement_(PlacementOf(state, peers)) {
     for (pb::Tenure& tenure : *state.mutable_roster()) Index(tenure);
+    for (pb::Tenure& tenure : *state.mutable_former())
+      ever_by_host_[tenure.host()].push_back(&tenure);
   }
 
   pb::OpenReply Admit(const pb::OpenRequest& request) {
     if (std::optional<pb::OpenReply> refusal = Check(request)) return *refusal;
+    std::vector<const pb::OpenRequest::Stream*> added;
     for (const pb::OpenRequest::Stream& stream : request.streams()) {
-      if (NeedsTenure(request, stream)) Add(request, stream);
+      if (NeedsTenure(request, stream)) Add(request, *added.emplace_back(&stream));
     }
+    for (const pb::OpenRequest::Stream* stream : added) Follow(request, *stream);
     return Locate(request, state_, past_, [&](StreamId stream) {
       return open_.contains(stream) ? open_.at(stream) : nullptr;
     });
@@ -111,13 +105,14 @@ class Admission {
  private:
   void Index(pb::Tenure& tenure) {
     if (tenure.ending() == pb::NOT_ENDED) open_[tenure.stream()] = &tenure;
+    ever_by_host_[tenure.host()].push_back(&tenure);
     if (!tenure.has_origin()) return;
     by_boot_[tenure.origin().boot()].push_back(&tenure);
     by_host_[tenure.host()].push_back(&tenure);
   }
 
   static bool IsOwn(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
-    return request.has_origin() && std::ranges::count(request.inherited(), stream.stream()) == 0;
+    return request.has_origin() && !Inherits(request, stream.stream());
   }
 
   // A running collector's tenure that has the events of some process of the caller's, or null.
@@ -146,6 +141,7 @@ class Admission {
       if (other->ending() == pb::NOT_ENDED &&
           gone_by > peers_.reports().AcknowledgedOf(*other).progress()) {
         other->set_gone_by(gone_by);
+        other->set_may_have_clone(!IsSameMachine(request.origin(), other->origin()));
       } else if (other->ending() == pb::NOT_ENDED &&
                  (gone_by != 0 || RunsBeside(request, *other)) &&
                  other->origin().run() != request.origin().run()) {
@@ -220,22 +216,24 @@ class Admission {
     return std::nullopt;
   }
 
-  // Whether this cluster acknowledged the stream's earlier batches. Collectors before 0.3.0 do not
-  // tell. Theirs did, if it went away after this one's last sign of use and before its return.
-  bool CameFromHere(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) const {
-    if (stream.acknowledged_by() != 0) return stream.acknowledged_by() == state_.cluster();
-    return !request.refuse_sealed() && !stream.unsent() &&
-           std::max(state_.first_open_at(), away_.first) < stream.begin() &&
-           stream.begin() < away_.second;
+  // Notes on a host's earlier tenures where the time ends from which their events are missing.
+  void Follow(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
+    for (pb::Tenure* other : ever_by_host_[stream.host()]) {
+      const bool ended = other->ending() != pb::NOT_ENDED;
+      if (other->stream() == stream.stream()) {
+        other->set_went_on(ended);
+      } else if (!Inherits(request, stream.stream()) &&
+                 ((ended && !other->shares_name()) || other->gone_by() != 0 ||
+                  Inherits(request, other->stream())) &&
+                 other->succeeded_at() <= peers_.reports().AcknowledgedOf(*other).progress()) {
+        other->set_succeeded_at(stream.begin());
+      }
+    }
   }
 
   void Add(const pb::OpenRequest& request, const pb::OpenRequest::Stream& stream) {
     pb::Departure past = past_.at(stream.stream());
     if (past.ending() == pb::UNCLEAN_END) past = RetractDeath(stream.stream(), past, state_);
-    if (state_.first_open_at() == 0) {
-      const bool used_by_earlier_release = state_.roster_revision() > 0 && away_.first > 0;
-      state_.set_first_open_at(used_by_earlier_release ? 1 : peers_.Now());
-    }
     state_.set_roster_revision(state_.roster_revision() + 1);
     state_.set_collected(!request.refuse_sealed());
     pb::Tenure& tenure = *state_.add_roster();
@@ -243,12 +241,18 @@ class Admission {
     tenure.set_stream(stream.stream());
     tenure.set_host(stream.host());
     tenure.set_unsent(stream.unsent());
-    tenure.set_opened_by_heir(std::ranges::count(request.inherited(), stream.stream()) > 0);
+    tenure.set_opened_by_heir(Inherits(request, stream.stream()));
     tenure.set_shift(request.shift());
     tenure.set_death_counted(past.death_counted() || IsDeath(past.ending()));
-    const bool was_ours = past.ending() != pb::NOT_ENDED ||
-                          (CameFromHere(request, stream) && stream.begin() > state_.forgotten_by());
+    const bool was_ours =
+        past.ending() != pb::NOT_ENDED ||
+        (stream.acknowledged_by() == state_.cluster() && stream.begin() > state_.forgotten_by());
     tenure.set_follows_loss(was_ours && stream.first_sequence() > past.end().next_sequence());
+    // Only a cluster that was put back forgets a stream.
+    if (tenure.follows_loss() && past.ending() == pb::NOT_ENDED && away_.first < stream.begin() &&
+        stream.begin() < away_.second) {
+      NoteRestore(away_.first, away_.second, state_);
+    }
     pb::Mark& start = *tenure.mutable_start();
     start = past.end();
     if (stream.first_sequence() > start.next_sequence() &&
@@ -274,6 +278,7 @@ class Admission {
     } else if (stream.has_origin()) {
       Inherit(request, stream, tenure);
     }
+    tenure.set_version(tenure.origin().version());
     placement_.PlaceNew(tenure);
     Index(tenure);
   }
@@ -285,6 +290,7 @@ class Admission {
   const std::pair<Nanos, Nanos> away_;
   Placement placement_;
   std::map<StreamId, const pb::Tenure*> open_;
+  std::map<std::string, std::vector<pb::Tenure*>> ever_by_host_;  // Former ones too.
   // The tenures that have an origin.
   std::map<uint64_t, std::vector<pb::Tenure*>> by_boot_;
   std::map<std::string, std::vector<pb::Tenure*>> by_host_;
@@ -298,10 +304,9 @@ struct Enroller::Round {
   Departures past;
 };
 
-Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers)
-    : loop_(loop), network_(network), control_(control), peers_(peers) {
-  peers.reports().OnReturn(std::bind_front(&Enroller::NoteReturn, this));
-  control.OnState([this] { NoteBacklogs(); });
+Enroller::Enroller(Loop& loop, Network& network, Control& control, Peers& peers,
+                   Newcomers& newcomers)
+    : loop_(loop), network_(network), control_(control), peers_(peers), newcomers_(newcomers) {
   Serve<pb::OpenRequest>(network, kOpenMethod, [this](auto request, auto, auto respond) {
     Receive(std::move(request), std::move(respond));
   });
@@ -395,63 +400,23 @@ void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
 
 // When the meta store returns, the seal of all that has waited must not come before these opens.
 Network::Respond Enroller::Expect(const pb::OpenRequest& request, Network::Respond respond) {
-  std::vector<StreamId> streams;
+  std::vector<std::pair<StreamId, Nanos>> streams;
   for (const pb::OpenRequest::Stream& stream : request.streams()) {
-    if (applicants_.size() >= kMostApplicants && !applicants_.contains(stream.stream())) continue;
-    applicants_[streams.emplace_back(stream.stream())] = {WindowOf(stream.begin()), loop_.Steady()};
+    streams.emplace_back(stream.stream(), stream.begin());
+    newcomers_.Expect(stream.stream(), stream.begin());
   }
-  return [this, streams = std::move(streams), respond = std::move(respond)](Message message) {
-    if (Unpack<pb::OpenReply>(message).value_or(pb::OpenReply()).status() != pb::OpenReply::RETRY) {
-      for (const StreamId stream : streams) applicants_.erase(stream);
+  return [this, streams = std::move(streams), live = request.has_origin(),
+          respond = std::move(respond)](Message message) {
+    const auto status = Unpack<pb::OpenReply>(message).value_or(pb::OpenReply()).status();
+    for (const auto& [stream, begin] : streams) {
+      if (status != pb::OpenReply::RETRY) {
+        newcomers_.Forget(stream);
+      } else if (live) {
+        newcomers_.PassOn(stream, begin);
+      }
     }
     respond(std::move(message));
   };
-}
-
-bool Enroller::Expects(const pb::Seal& next) {
-  const pb::Seal& seal = control_.seal();
-  // A node that takes over the seal after an outage has yet to hear who was asking meanwhile.
-  // One that has just started may have missed a short outage of all stitchers.
-  const Nanos usual = loop_.Steady() - made_at_ < kOutage ? kUsualSealLag : kOutage;
-  if (std::exchange(proposed_seal_, next.number()) < seal.number() &&
-      peers_.Now() - StartOf(seal.sealed_before()) > usual &&
-      !std::ranges::all_of(control_.state().roster(), &pb::Tenure::replayed)) {
-    // A collector may have to try every member before one hears it.
-    const Nanos round = (control_.state().members_size() + 1) * kOpenPeriod;
-    listens_until_ = loop_.Steady() + std::clamp(round, kLeastListening, kAsksAgainWithin);
-  }
-  if (AwaitsReconnections(next) || loop_.Steady() < listens_until_) return true;
-  std::erase_if(applicants_, [&](const auto& entry) {
-    const pb::Tenure* tenure = control_.TenureOf(entry.first);
-    return (tenure && tenure->ending() == pb::NOT_ENDED) ||
-           loop_.Steady() - entry.second.asked_at > kAsksAgainWithin;
-  });
-  return std::ranges::any_of(applicants_, [&](const auto& entry) {
-    return std::max(entry.second.first_window, control_.seal().read_before()) < next.read_before();
-  });
-}
-
-// Others may have been behind the same link, and have started meanwhile.
-void Enroller::NoteReturn(Nanos outage) {
-  if (outage < kShortestOutage) return;
-  reconnected_by_ = std::max(reconnected_by_, loop_.Steady() + std::min(outage, kReconnection));
-}
-
-void Enroller::NoteBacklogs() {
-  const uint64_t seen = std::exchange(seen_revision_, control_.state().roster_revision());
-  for (const pb::Tenure& tenure : std::views::reverse(control_.state().roster())) {
-    if (!started_ || tenure.id() <= seen) break;
-    if (tenure.has_origin() && !tenure.opened_by_heir())
-      NoteReturn(peers_.Now() - StartOf(tenure.first_window() + 1));
-  }
-}
-
-// However many hosts come and go, no seal waits for longer than for one.
-bool Enroller::AwaitsReconnections(const pb::Seal& next) {
-  const Nanos now = loop_.Steady();
-  if (now >= reconnected_by_ || next.read_before() <= control_.seal().read_before()) return false;
-  if (held_seal_.first != next.number()) held_seal_ = {next.number(), now};
-  return now - held_seal_.second < kReconnection;
 }
 
 void Enroller::Next() {

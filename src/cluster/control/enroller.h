@@ -5,12 +5,12 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <vector>
 
 #include "cluster/control/accountant.h"
 #include "cluster/control/control.h"
+#include "cluster/control/newcomers.h"
 #include "cluster/control/peers.h"
 #include "trace/protocol/ingest.pb.h"
 
@@ -18,12 +18,9 @@ namespace stitch {
 
 class Enroller {
  public:
-  Enroller(Loop& loop, Network& network, Control& control, Peers& peers);
+  Enroller(Loop& loop, Network& network, Control& control, Peers& peers, Newcomers& newcomers);
 
   void Start();
-  // Whether a stream with events that `next` would pass may be asking for a tenure, or be about
-  // to, and has none yet.
-  bool Expects(const pb::Seal& next);
 
  private:
   struct Call {
@@ -32,17 +29,10 @@ class Enroller {
     pb::OpenReply reply;
   };
   struct Round;
-  struct Applicant {
-    Window first_window = 0;
-    Nanos asked_at = 0;
-  };
 
   void Receive(pb::OpenRequest request, Network::Respond respond);
   Network::Respond Expect(const pb::OpenRequest& request, Network::Respond respond);
   std::string FaultOf(const pb::OpenRequest& request) const;
-  void NoteReturn(Nanos outage);
-  void NoteBacklogs();
-  bool AwaitsReconnections(const pb::Seal& next);
   void NoteSuccession(const pb::OpenRequest& request);
   void SettleReplaced();
   void Next();
@@ -52,17 +42,12 @@ class Enroller {
   Network& network_;
   Control& control_;
   Peers& peers_;
+  Newcomers& newcomers_;
   Accountant accountant_{control_, peers_};
   const Nanos made_at_ = loop_.Steady();
   Nanos sealed_at_start_ = 0;
   bool started_ = false;
-  uint64_t proposed_seal_ = 0;  // The latest that this node has tried.
-  Nanos listens_until_ = 0;
-  uint64_t seen_revision_ = 0;  // Of the roster.
-  Nanos reconnected_by_ = 0;
-  std::pair<uint64_t, Nanos> held_seal_;  // The latest that has waited for that, and since when.
   bool running_ = false;
-  std::map<StreamId, Applicant> applicants_;
   std::deque<StreamId> replaced_;  // Their deaths are yet to be counted, the first's right now.
   std::vector<Call> waiting_;
   size_t waiting_bytes_ = 0;

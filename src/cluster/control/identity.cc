@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "base/core/log.h"
 #include "cluster/store/record_format.h"
 
 namespace stitch {
@@ -10,11 +11,24 @@ namespace {
 
 constexpr const char* kFile = "identity";
 constexpr const char* kDraft = "identity.new";
+constexpr std::string_view kMark = "born-";
 constexpr size_t kMaxFileBytes = 4096;
 constexpr uint64_t kRoomToUpgrade = 128 << 10;
 
 bool Exists(Disk& disk, std::string_view name) {
   return std::ranges::any_of(disk.List(), [&](const auto& entry) { return entry.name == name; });
+}
+
+std::string MarkOf(Disk& disk, const std::string& file) {
+  return fmt::format("{}{}", kMark, disk.BirthOf(file));
+}
+
+// Empty if there is none.
+std::string FindMark(Disk& disk) {
+  for (const Disk::Entry& file : disk.List()) {
+    if (file.name.starts_with(kMark)) return file.name;
+  }
+  return "";
 }
 
 // Earlier releases set no room aside, and results expire only once the node runs. So on a full file
@@ -60,6 +74,19 @@ void SaveIdentity(Disk& disk, const pb::Identity& identity) {
   disk.Sync(kDraft);
   disk.Rename(kDraft, kFile);
   disk.SyncFolder();
+}
+
+void MarkFolder(Disk& disk) try {
+  std::string file = FindMark(disk);
+  if (file.empty()) disk.Append(file = "born.new", {});
+  if (const std::string mark = MarkOf(disk, file); mark != file) disk.Rename(file, mark);
+} catch (const Error& error) {
+  Log("cannot mark the data folder: {}", error.what());
+}
+
+bool IsCopiedFolder(Disk& disk) {
+  const std::string file = FindMark(disk);
+  return !file.empty() && file != MarkOf(disk, file);
 }
 
 }  // namespace stitch

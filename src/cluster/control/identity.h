@@ -18,4 +18,9 @@ std::optional<pb::Identity> LoadIdentity(Disk& disk);
 // Replaces the file atomically and durably.
 void SaveIdentity(Disk& disk, const pb::Identity& identity);
 
+// Leaves an empty file that has its own time of birth in its name. A copy of it is born later.
+// A disk that fails is left without one.
+void MarkFolder(Disk& disk);
+bool IsCopiedFolder(Disk& disk);
+
 }  // namespace stitch

@@ -31,7 +31,7 @@ void Reports::Note(const pb::Report& report) {
     known.set_ending(report.ending());
     const bool has_sent = known.acknowledged().next_sequence() > 0;
     if (report.silence() < known.silence() && has_sent && !tenure->replayed())
-      on_return_(known.silence() - report.silence());
+      on_return_(known.silence() - report.silence(), known.complete_before());
     known.set_silence(report.silence());
     known.set_slowed(report.slowed());
     if (report.load() != 0) known.set_load(report.load());

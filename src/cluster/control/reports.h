@@ -13,8 +13,9 @@ class Reports {
   // `on_progress` is called when some tenure has completed a window.
   Reports(Control& control, Task on_progress);
 
-  // `listener` is told for how long a live host had been silent, when that ends.
-  void OnReturn(std::function<void(Nanos)> listener) { on_return_ = std::move(listener); }
+  // `listener` is told for how long a live host had been silent, when that ends, and the first
+  // window that it had yet to pass.
+  void OnReturn(std::function<void(Nanos, Window)> listener) { on_return_ = std::move(listener); }
   // Merges a report, of this node's or another's.
   void Note(const pb::Report& report);
   // The furthest progress reported, with the rest of the report of the latest epoch.
@@ -39,7 +40,7 @@ class Reports {
 
   Control& control_;
   Task on_progress_;
-  std::function<void(Nanos)> on_return_ = [](Nanos) {};
+  std::function<void(Nanos, Window)> on_return_ = [](Nanos, Window) {};
   std::unordered_map<TenureId, pb::Report> reports_;
   std::unordered_map<TenureId, uint64_t> active_in_;  // The latest epoch in which each was.
   pb::Overview overview_;

@@ -15,6 +15,12 @@ Counts ToCounts(const google::protobuf::RepeatedField<uint64_t>& field) {
   return counts;
 }
 
+bool HasLosses(const pb::Tenure& ended) {
+  IngestTotals totals;
+  AddToTotals(ended, ended.end(), totals);
+  return totals.lost != ClusterLossCounts{};
+}
+
 }  // namespace
 
 std::string AddressOf(const pb::ControlState& state, NodeId node) {
@@ -71,10 +77,9 @@ void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& t
 }
 
 void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
-  IngestTotals totals;
-  AddToTotals(tenure, tenure.end(), totals);
-  const bool meant = tenure.ending() == pb::CLOSED || tenure.ending() == pb::RETIRED;
-  if (meant && totals.lost == ClusterLossCounts{}) return;
+  const bool whole =
+      tenure.ending() == pb::CLOSED || (tenure.ending() == pb::RETIRED && tenure.went_on());
+  if (whole && !HasLosses(tenure)) return;
   // A successor may yet prove that a silent one's collector is gone.
   if (tenure.ending() == pb::SILENT && tenure.has_origin()) {
     tenure.mutable_origin()->clear_within();
@@ -91,6 +96,18 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
     former.erase(std::ranges::min_element(former, {}, &pb::Tenure::left_at));
   }
   InsertById(former, std::move(tenure));
+}
+
+bool IsShown(const pb::Tenure& former) {
+  return !former.hidden() && (former.ending() != pb::RETIRED || HasLosses(former));
+}
+
+bool HideFormer(const std::string& host, pb::ControlState& state) {
+  bool any = false;
+  for (pb::Tenure& former : *state.mutable_former()) {
+    if (former.host() == host && IsShown(former)) former.set_hidden(any = true);
+  }
+  return any;
 }
 
 IngestTotals DepartedTotals(const pb::ControlState& state) {

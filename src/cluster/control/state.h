@@ -88,6 +88,10 @@ std::string EndingName(pb::Ending ending);
 void AddToTotals(const pb::Tenure& tenure, const pb::Mark& mark, IngestTotals& totals);
 // Keeps a tenure that is off the roster in sight, if it was given up or lost events.
 void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state);
+// Whether `status` lists such a tenure among the hosts. The others tell only what is missing.
+bool IsShown(const pb::Tenure& former);
+// Returns whether any of the host's was shown.
+bool HideFormer(const std::string& host, pb::ControlState& state);
 IngestTotals DepartedTotals(const pb::ControlState& state);
 LossCounts LostAt(const pb::Mark& mark);
 

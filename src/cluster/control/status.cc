@@ -1,6 +1,10 @@
 #include "cluster/control/status.h"
 
+#include <fmt/core.h>
+
 #include <map>
+
+#include "cluster/control/missing.h"
 
 namespace stitch {
 namespace {
@@ -16,6 +20,13 @@ std::string StateName(const pb::Tenure& tenure, const Peers& peers) {
   return tenure.retiring() ? "retiring" : "open";
 }
 
+// A collector from before 0.4.0 does not tell, but each release had its own batches.
+std::string VersionOf(const pb::Tenure& tenure, const pb::Mark& acknowledged) {
+  const uint32_t batches = acknowledged.batch_version();
+  if (!tenure.version().empty() || !tenure.has_origin() || batches == 0) return tenure.version();
+  return fmt::format("0.{}.0", batches - 1);
+}
+
 void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& tenure,
                   pb::ClusterStatus::Host& host) {
   const pb::ControlState& state = control.state();
@@ -29,6 +40,8 @@ void DescribeHost(const Control& control, const Peers& peers, const pb::Tenure& 
   const pb::Mark& acknowledged = peers.reports().AcknowledgedOf(tenure);
   AddToTotals(tenure, acknowledged, totals);
   host.set_missed_switches(acknowledged.missed_switches());
+  host.set_version(VersionOf(tenure, acknowledged));
+  host.set_blind(acknowledged.blind());
   host.set_acknowledged(totals.acknowledged);
   host.mutable_lost()->Assign(totals.lost.begin(), totals.lost.end());
   if (tenure.left_at() != 0) return host.set_progress(tenure.end().progress());
@@ -65,7 +78,10 @@ Nanos FinalBacklog(const Control& control, const Peers& peers) {
 pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Nanos now) {
   const pb::ControlState& state = control.state();
   pb::ClusterStatus status;
+  status.set_cluster(state.cluster());
   status.set_now(now);
+  status.set_clock_disputed(peers.clock().disputed());
+  *status.mutable_missing() = ListMissing(state);
   status.set_epoch(state.epoch());
   status.set_copies(CopiesOf(state));
   status.set_meta_store_writable(control.reachable());
@@ -83,7 +99,7 @@ pb::ClusterStatus DescribeCluster(const Control& control, const Peers& peers, Na
     ++followed[tenure.follower()];
   }
   for (const pb::Tenure& tenure : state.former()) {
-    DescribeHost(control, peers, tenure, *status.add_hosts());
+    if (IsShown(tenure)) DescribeHost(control, peers, tenure, *status.add_hosts());
   }
   for (const pb::Member& member : state.members()) {
     const pb::Beat& beat = peers.BeatOf(member.id());

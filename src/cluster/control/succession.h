@@ -6,6 +6,13 @@
 
 namespace stitch {
 
+// Whether the stream is in the caller's spool.
+bool Inherits(const pb::OpenRequest& request, StreamId stream);
+
+// For two runs with one host name: whether the later cannot be on a clone of the other's machine.
+// With a collector of 0.3.0, the name must do.
+bool IsSameMachine(const pb::Origin& a, const pb::Origin& b);
+
 // Whether the caller and the collector of `other` trace some process in common.
 bool Overlaps(const pb::OpenRequest& request, const pb::Tenure& other);
 

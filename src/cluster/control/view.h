@@ -86,6 +86,9 @@ class ClusterView {
   // If `done` gets false the seal may have moved all the same: seal() will show it.
   virtual void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                         std::function<void(bool moved)> done) = 0;
+  // A collector that is not on the roster may yet bring this window, so MoveSeal refuses a seal
+  // that has read it: see newcomers.h.
+  virtual Window FirstAwaitedWindow() = 0;
 
   // On the member that coordinates the join: the furthest that any owner has reported, up to
   // 200 ms ago, which never falls. Elsewhere in a large cluster it may be a window or two less.

@@ -76,6 +76,8 @@ void Copy::Push(Blob blob, const BatchHeader& header) {
   batch.after.set_events(received().events() + header.events);
   batch.after.mutable_lost()->Assign(header.lost.begin(), header.lost.end());
   batch.after.set_missed_switches(header.missed_switches);
+  batch.after.set_blind(header.blind);
+  batch.after.set_batch_version(header.version);
   batch.after.set_last(header.last);
   batch.after.set_progress(header.progress + header.clock_offset);
   if (!batches_.empty())

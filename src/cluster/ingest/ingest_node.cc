@@ -3,6 +3,7 @@
 #include "base/core/error.h"
 #include "base/core/log.h"
 #include "cluster/control/identity.h"
+#include "cluster/control/missing.h"
 #include "cluster/control/status.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -31,7 +32,9 @@ IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta
              {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
       membership_(loop, network, control_, peers_, options),
       planner_(loop, control_, peers_),
-      enroller_(loop, network, control_, peers_),
+      newcomers_(loop, network, control_, peers_),
+      enroller_(loop, network, control_, peers_, newcomers_),
+      time_service_(loop, network, control_, peers_),
       ingest_(loop, disk, network, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
@@ -48,6 +51,7 @@ IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta
 void IngestNode::Boot(Disk& disk, Task ready) {
   struct Start {
     pb::Identity identity;
+    bool copied = false;
     std::string error;
   };
   const auto start = std::make_shared<Start>();
@@ -60,12 +64,14 @@ void IngestNode::Boot(Disk& disk, Task ready) {
       } else {
         SaveIdentity(disk, start->identity);
       }
+      start->copied = IsCopiedFolder(disk);
+      if (!start->copied) MarkFolder(disk);
       ingest_.Recover(start->identity.node());
     } catch (const Error& error) {
       start->error = fmt::format("cannot use the data folder: {}", error.what());
     }
   };
-  const auto serve = [this, ready] {
+  const auto serve = [this, start, &disk, ready] {
     if (control_.stopped()) return;
     // A meta store that was recovered may lack a seal that only an owner had seen.
     if (ingest_.IsAheadOfTheSeal() && control_.doubt() == 0) {
@@ -79,7 +85,9 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     ingest_.Start(membership_.incarnation());
     peers_.Start(membership_.incarnation());
     planner_.Start();
+    newcomers_.Start();
     enroller_.Start();
+    if (start->copied) ReportCopiedFolder(disk, seal().sealed_before());
     informed_by_ = loop_.Steady() + kReportPatience;
     AwaitReports();
     ready();
@@ -88,6 +96,17 @@ void IngestNode::Boot(Disk& disk, Task ready) {
     if (!start->error.empty()) return control_.Stop(true, start->error);
     control_.Start(start->identity);
     membership_.Join(serve);
+  });
+}
+
+void IngestNode::ReportCopiedFolder(Disk& disk, Window sealed_before) {
+  const auto note = [=, this](Control::Edit& edit) {
+    NoteCopiedFolder(self(), sealed_before, Now(), edit.state);
+    return true;
+  };
+  control_.Update(note, [=, this, &disk](bool ok) {
+    if (ok) return loop_.Offload(Loop::Pool::kDisk, [&disk] { MarkFolder(disk); }, [] {});
+    loop_.After(kSecond, [=, this, &disk] { ReportCopiedFolder(disk, sealed_before); });
   });
 }
 
@@ -212,7 +231,7 @@ void IngestNode::Notify() {
 
 void IngestNode::MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                           std::function<void(bool)> done) {
-  if (enroller_.Expects(next)) return loop_.Post([done] { done(false); });
+  if (next.read_before() > FirstAwaitedWindow()) return loop_.Post([done] { done(false); });
   if (control_.doubt() != 0) return RuleOutLostSeal([done] { done(false); });
   control_.MoveSeal(std::move(next), epoch, roster_revision, std::move(done));
 }

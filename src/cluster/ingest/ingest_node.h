@@ -5,6 +5,7 @@
 #include "cluster/control/enroller.h"
 #include "cluster/control/membership.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/time_service.h"
 #include "cluster/control/view.h"
 #include "cluster/ingest/ingest_plane.h"
 
@@ -42,6 +43,7 @@ class IngestNode : public ClusterView {
   void ReportProgress() override { peers_.TellPlanner(); }
   void MoveSeal(pb::Seal next, uint64_t epoch, uint64_t roster_revision,
                 std::function<void(bool)> done) override;
+  Window FirstAwaitedWindow() override { return newcomers_.FirstAwaitedWindow(); }
   Progress ProgressOf(const pb::Tenure& tenure) const override { return peers_.ProgressOf(tenure); }
   std::optional<Progress> LocalProgress(TenureId tenure) const override {
     return ingest_.LocalProgress(tenure);
@@ -72,6 +74,7 @@ class IngestNode : public ClusterView {
 
  private:
   void Boot(Disk& disk, Task ready);
+  void ReportCopiedFolder(Disk& disk, Window sealed_before);
   void Describe(pb::Beat& beat) const;
   void Notify();
   bool MissesMost() const;
@@ -90,7 +93,9 @@ class IngestNode : public ClusterView {
   Peers peers_;
   Membership membership_;
   Planner planner_;
+  Newcomers newcomers_;
   Enroller enroller_;
+  TimeService time_service_;
   IngestPlane ingest_;
   std::vector<Task> listeners_;
   bool ready_ = false;

@@ -9,7 +9,6 @@ namespace stitch {
 namespace {
 
 constexpr Nanos kTickInterval = 50 * kMillisecond;
-constexpr Nanos kTimeToForm = 60 * kSecond;
 constexpr uint64_t kTicksWhileResting = 4;
 constexpr Nanos kRelayTimeout = 3 * kSecond;
 
@@ -29,20 +28,6 @@ IngestPlane::IngestPlane(Loop& loop, Disk& disk, Network& network, Control& cont
   control.OnSeal([this] { replicas_.FollowSeal(); });
   Serve<pb::RawRequest>(network, kRawMethod, [this](auto request, auto, auto respond) {
     started() ? raw_.Read(request, respond) : respond({});
-  });
-  const Nanos formed_by = loop.Steady() + (options.lone ? 0 : kTimeToForm);
-  Serve<pb::ClockRequest>(network, kClockMethod, [&, formed_by](auto request, auto, auto respond) {
-    if (request.machine() != 0 && request.wall_clock() > 0) {
-      peers.clock().NoteWitness(request.machine(), request.wall_clock() - loop.Steady());
-    }
-    // No reply at all, since released collectors would take an empty one for 1970.
-    if (!peers.clock().time()) return;
-    pb::ClockReply reply;
-    reply.set_unconfirmed(!peers.clock().confirmed());
-    reply.set_forming(loop.Steady() < formed_by);
-    reply.set_now(peers.Now());
-    reply.set_secret(control.state().secret());
-    respond(Pack(reply));
   });
   Serve<pb::AppendRequest>(network, kAppendMethod, [this](auto request, auto parts, auto respond) {
     Append(request, parts, std::move(respond), false);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/core/error.h"
+#include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -31,6 +32,13 @@ Nanos ClusterTimeOf(const BatchHeader& header) {
     throw Error("its time is out of range");
   }
   return time;
+}
+
+bool MayBeClone(const pb::AppendRequest& request, const pb::Tenure& tenure) {
+  pb::Origin heir;
+  if (request.has_heir_machine()) heir.set_machine(request.heir_machine());
+  return request.has_heir() &&
+         (request.heir() != tenure.host() || !IsSameMachine(heir, tenure.origin()));
 }
 
 }  // namespace
@@ -95,8 +103,7 @@ void Intake::Append(const pb::AppendRequest& request, const std::vector<Bytes>& 
     // Or this node is no longer the owner, in which case its proposal is void.
     Close(pb::COPIES_LOST);
   } else if (request.unclean_end()) {
-    const bool clone = request.has_heir() && request.heir() != tenure_.host();
-    if (!clone || tenure_.opened_by_heir()) Close(pb::UNCLEAN_END);
+    if (!MayBeClone(request, tenure_) || tenure_.opened_by_heir()) Close(pb::UNCLEAN_END);
   } else if (request.damaged_before() > copy_.received().next_sequence()) {
     Close(pb::SPOOL_DAMAGED);
   }
@@ -207,7 +214,8 @@ void Intake::WatchSilence() {
   silence_ += elapsed;
   // An end that cannot be recorded would only shut out a host that returns.
   if (!context_.control.reachable()) return;
-  if (tenure_.gone_by() > copy_.received().progress() && silence_ >= kLastWords) {
+  if (tenure_.gone_by() > copy_.received().progress() && !tenure_.may_have_clone() &&
+      silence_ >= kLastWords) {
     Close(pb::REPLACED);
   } else if (silence_ >= context_.options.silence_limit ||
              (silence_ >= context_.options.pressed_silence_limit &&

@@ -1,9 +1,8 @@
 // Live collectors that die, or whose spools fail: each event arrives or is counted as lost, once.
 #include <gmock/gmock.h>
 
-#include "base/core/compress.h"
-#include "base/core/known_bug.h"
 #include "base/runtime/unreadable.h"
+#include "cluster/control/missing.h"
 #include "cluster/ingest/rig_test.h"
 #include "trace/protocol/cluster_network.h"
 #include "trace/protocol/methods.h"
@@ -12,23 +11,29 @@
 namespace stitch {
 namespace {
 
+using ::testing::ElementsAre;
+
 constexpr Nanos kLimit = 20 * kSecond;
+constexpr Nanos kUptime = 100 * kSecond;
 constexpr uint64_t kEventsOfASecond = 10 * Producer::kEvents;
 
 class Losses : public ::testing::TestWithParam<uint64_t> {
  protected:
-  Losses() { host_.steady_origin = 100 * kSecond; }
+  Losses() { host_.steady_origin = kUptime; }
 
   Producer& Start(sim::Machine& host, uint64_t spool_bytes = 1 << 30) {
-    const auto introduce = [this, run = ++runs_, boot = boot_,
+    const auto introduce = [this, run = ++runs_, boot = boot_, machine = machine_, booted = booted_,
+                            started = kUptime + rig_.world.now(),
                             scope = scope_](pb::OpenRequest& request) {
       request.mutable_origin()->set_boot(boot);
       request.mutable_origin()->set_run(run);
-      request.mutable_origin()->set_started(run);
+      request.mutable_origin()->set_machine(machine);
+      request.mutable_origin()->set_started(started);
       request.mutable_origin()->add_covers(scope);
       request.mutable_origin()->add_within(scope);
       for (const uint64_t other : also_running_) request.mutable_census()->add_runs(other);
-      request.mutable_census()->set_taken_at(rig_.world.now());
+      request.mutable_census()->set_taken_at(booted ? rig_.world.now() - *booted
+                                                    : kUptime + rig_.world.now());
       request.mutable_census()->add_runs(run);
     };
     return Producer::Start(host, {.cluster = {"node0", "node1", "node2"},
@@ -38,6 +43,11 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
   }
   Producer& producer() { return host_.program<Producer>(); }
 
+  // The next collector's kernel starts now.
+  void Boot() {
+    ++boot_;
+    booted_ = rig_.world.now();
+  }
   void CutOff(const std::string& host = "host") {
     for (int i = 0; i < rig_.nodes(); ++i) rig_.world.blocked.emplace(host, rig_.node(i).address());
   }
@@ -94,14 +104,14 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     Start(clone).next.host = name;
     return clone;
   }
-  void OpenAsOldCollectors() {
-    rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
-      if (method != kOpenMethod) return;
-      const std::optional<uint64_t> cluster = TakeStamp(message);
-      auto open = *Unpack<pb::OpenRequest>(message);
-      for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
-      message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
-    };
+  Nanos Now() const { return sim::kEpoch + rig_.world.now(); }
+  // It covers that time, and little more.
+  static auto IsMissing(const std::string& host, const std::string& reason, Nanos from, Nanos to) {
+    using namespace ::testing;
+    constexpr Nanos kDelay = 20 * kMillisecond;  // Of the message that tells a collector the time.
+    return AllOf(Property(&pb::Missing::host, host), Property(&pb::Missing::reason, reason),
+                 Property(&pb::Missing::from, AllOf(Le(from), Gt(from - 2 * kSecond))),
+                 Property(&pb::Missing::to, AllOf(Ge(to - kDelay), Lt(to + 2 * kSecond))));
   }
   struct Backup {
     std::deque<sim::FakeDisk> disks;
@@ -136,6 +146,8 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
   Rig rig_{{.seed = GetParam(), .hosts = 0, .node = {.silence_limit = kLimit}}};
   sim::Machine& host_ = rig_.world.AddMachine("host");
   uint64_t boot_ = 1;
+  uint64_t machine_ = 1;
+  std::optional<Nanos> booted_;
   uint64_t scope_ = 1;
   std::vector<uint64_t> also_running_;
   uint64_t runs_ = 0;
@@ -220,17 +232,45 @@ TEST_P(Losses, ADeathCountsOnceIfItsSpoolIsLostOrTurnsUpLater) {
   EXPECT_LE(Uncounted(), kEventsOfASecond + Producer::kEvents);
 }
 
-TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveANumber) {
+TEST_P(Losses, OfACollectorThatIsDestroyedWithItsSpoolHaveAHostAndATime) {
   Start(host_);
   rig_.world.RunFor(3 * kSecond);
   CutOff();
+  const Nanos cut = Now();
   rig_.world.RunFor(5 * kSecond);
   Kill();
   host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  if (GetParam() % 2 == 1) {
+    rig_.world.RunFor(kLimit);
+    EXPECT_THAT(ListMissing(rig_.state()), ElementsAre(IsMissing("host", "silent", cut, 0)));
+  }
+  const Nanos next = Now();
   Conclude();
-  ASSERT_EQ(Lost(Loss::kUncleanEnd), 1);
-  KnownBug("it is one unclean_end, with no number of events",
-           [&] { EXPECT_LE(Uncounted(), kEventsOfASecond); });
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+  EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("host", "unclean_end", cut, next)));
+}
+
+TEST_P(Losses, NothingIsMissingOfAHostThatReturnsWithAllItsEvents) {
+  RunCutOff(2 * kLimit);
+  Conclude();
+  EXPECT_EQ(status_.missing_size(), 0);
+}
+
+// With every other seed only its spool knows of it, and otherwise only the cluster.
+TEST_P(Losses, ADeathBeforeTheFirstBatchIsCounted) {
+  if (GetParam() % 2 == 0) CutOff();
+  const Nanos began = Now();
+  BatchHeader first = Start(host_).next;
+  first.begin = first.progress;
+  producer().shipper.Enroll({first});
+  rig_.world.RunFor(Producer::kPeriod - kMillisecond);
+  Kill();
+  if (GetParam() % 2 == 1) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(3 * kSecond);
+  const Nanos next = Now();
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+  EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("host", "unclean_end", began, next)));
 }
 
 TEST_P(Losses, WhatARestoreFromBackupTakesAwayIsCounted) {
@@ -308,70 +348,6 @@ TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
   Restore(backup);
   Conclude();
   EXPECT_EQ(status_.acknowledged(), made_);
-}
-
-// It does not say which cluster it comes from. The last two seeds give it another one.
-TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
-  OpenAsOldCollectors();
-  rig_.world.RunFor(3 * kSecond);
-  const Backup unused = BackUp();
-  Conclude();
-  host_.Kill();
-  const Backup backup = BackUp();
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  if (GetParam() == 3) {
-    // This cluster has long run beside its own.
-    pb::OpenRequest request;
-    request.set_version(kIngestVersion);
-    request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
-    request.mutable_streams(0)->set_first_sequence(7);
-    rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
-    rig_.world.RunFor(kSecond);
-    ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
-    EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
-    return;
-  }
-  Restore(GetParam() == 2 ? unused : backup);
-  Conclude();
-  EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
-}
-
-TEST_P(Losses, AlsoIfTheBackupIsOfAnEarlierRelease) {
-  OpenAsOldCollectors();
-  Conclude();
-  host_.Kill();
-  Backup backup = BackUp();
-  for (auto& [key, entry] : backup.etcd.entries) {
-    if (key < StateLog::ChangeKey(0) || key > StateLog::ChangeKey(UINT64_MAX)) continue;
-    std::string bytes;
-    Decompress(entry.value, 1 << 20, bytes);
-    pb::StateChange change;
-    ASSERT_TRUE(change.ParseFromString(bytes));
-    change.mutable_head()->clear_first_open_at();
-    entry.value = Compress(change.SerializeAsString());
-  }
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  Restore(backup);
-  Conclude();
-  EXPECT_EQ(status_.acknowledged(), made_);
-}
-
-TEST_P(Losses, NorIsItIfThisClusterWasSealingWhenItsOwnWentAway) {
-  Start(host_);
-  rig_.world.RunFor(5 * kSecond);
-  pb::OpenRequest request;
-  request.set_version(kIngestVersion);
-  request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
-  request.mutable_streams(0)->set_first_sequence(7);
-  rig_.world.RunFor(3 * kSecond);
-  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
-  rig_.world.RunFor(5 * kSecond);
-  rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
-  rig_.world.RunFor(kSecond);
-  ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
-  EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
 }
 
 TEST_P(Losses, ABackupThatIsPutBackOverNewerFilesIsRefused) {
@@ -527,16 +503,22 @@ TEST_P(Losses, TheReceiptOfACloneCountsNothingTwice) {
   EXPECT_EQ(Lost(Loss::kUncleanEnd), 0);
 }
 
-TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveANumberAfterARestore) {
-  rig_.world.RunFor(3 * kSecond);
-  const Backup backup = BackUp();
+TEST_P(Losses, OfAClosedStreamWhoseSpoolIsGoneHaveATimeAfterARestore) {
   Conclude();
+  host_.Kill();
+  const Nanos sealed = StartOf(rig_.sealed_before());
+  const Backup backup = BackUp();
+  // Neither a restart of all nor one folder that is moved is a restore.
+  rig_.node(0).ReplaceDisk(rig_.node(0).disk());
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  Conclude();
+  EXPECT_EQ(status_.missing_size(), 0);
   host_.Kill();
   host_.ReplaceDisk(sim::FakeDisk(rig_.world));
   Restore(backup);
+  const Nanos restored = Now();
   Conclude();
-  KnownBug("with no receipt, a restore loses a closed stream's events with no count",
-           [&] { EXPECT_EQ(status_.acknowledged(), made_); });
+  EXPECT_THAT(status_.missing(), ElementsAre(IsMissing("", "restore", sealed, restored)));
 }
 
 TEST_P(Losses, SoIsAStreamThatBeganAfterTheBackup) {
@@ -928,18 +910,52 @@ TEST_P(Losses, TheSealWaitsForAnOriginalThatIsCutOffThoughItsCloneRuns) {
   EXPECT_EQ(status_.acknowledged(), made_);
 }
 
+// With every other seed nothing names either machine.
 TEST_P(Losses, TheSealWaitsForAnOriginalWhoseCloneHasItsName) {
+  machine_ = GetParam() % 2;
   const StreamId stream = Start(host_).stream;
   rig_.world.RunFor(3 * kSecond);
   CutOff();
   rig_.world.RunFor(kSecond);  // Until what was on its way has arrived.
-  ++boot_;
-  sim::Machine& clone = StartClone("host");
+  Boot();
+  machine_ *= 2;
+  // Its image has the spool, or an empty one.
+  sim::Machine& clone = GetParam() < 2 ? StartClone("host") : rig_.world.AddMachine("clone");
+  if (!clone.up()) Start(clone);
   rig_.world.RunFor(8 * kSecond);
+  rig_.world.blocked.clear();
+  rig_.world.RunFor(5 * kSecond);
   Close(clone);
   Conclude();
-  KnownBug("a clone of the same name ends the stream of an original that is cut off",
-           [&] { EXPECT_EQ(TenuresOf(stream), 1); });
+  EXPECT_EQ(TenuresOf(stream), 1);
+  EXPECT_THAT(status_.lost(), ::testing::Each(0));
+}
+
+// With every other seed it has lost its spool.
+TEST_P(Losses, ButNotForOneWhoseMachineHasRebooted) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  Kill();
+  if (GetParam() % 2 == 0) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(kSecond);
+  Boot();
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
+  EXPECT_EQ(rig_.state().roster_size(), 0);
+}
+
+TEST_P(Losses, AMachineThatAnotherHasReplacedCountsAsDeadAtTheSilenceLimit) {
+  Start(host_);
+  rig_.world.RunFor(3 * kSecond);
+  Kill();
+  if (GetParam() % 2 == 0) host_.ReplaceDisk(sim::FakeDisk(rig_.world));
+  rig_.world.RunFor(kSecond);
+  Boot();
+  ++machine_;
+  Start(host_);
+  rig_.world.RunFor(kLimit);
+  Conclude();
+  EXPECT_EQ(Lost(Loss::kUncleanEnd), 1);
 }
 
 TEST_P(Losses, AnHeirDeliversItsSpoolThoughACloneHasEndedTheStream) {

@@ -89,12 +89,14 @@ TEST(Trap4, AHighMarkOutlivesItsData) {
   ASSERT_TRUE(rig.Finish());
   rig.world.RunFor(10 * kSecond);
   for (int i = 0; i < rig.nodes(); ++i) {
-    EXPECT_EQ(rig.node(i).disk().List().size(), 1) << "only the identity is left";
+    EXPECT_EQ(rig.node(i).disk().List().size(), 2)
+        << "only the identity and the folder's mark are left";
     rig.node(i).Restart();
   }
   rig.world.RunUntil([&] { return rig.Whole(); }, 10 * kSecond);
+  rig.world.RunFor(250 * kMillisecond);  // For the beat with which they agree on the time.
   const auto reply = rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, rig.OpenRequestOf(0));
-  ASSERT_EQ(reply.status(), pb::OpenReply::OK);
+  ASSERT_EQ(reply.status(), pb::OpenReply::OK) << reply.error();
   EXPECT_EQ(reply.streams(0).owner(), "");
   EXPECT_EQ(reply.streams(0).next_sequence(), rig.hosts[0].batches.size());
   EXPECT_TRUE(rig.Finish());

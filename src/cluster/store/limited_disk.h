@@ -29,6 +29,7 @@ class LimitedDisk final : public Disk {
   void Remove(const std::string& name) override;
   void SyncFolder() override { disk_.SyncFolder(); }
   uint64_t FreeBytes() override { return disk_.FreeBytes(); }
+  Nanos BirthOf(const std::string& name) override { return disk_.BirthOf(name); }
   void Uncache(const std::string& name) override { disk_.Uncache(name); }
 
   // The most by which a write would have passed the limit since the last call.

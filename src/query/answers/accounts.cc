@@ -1,10 +1,12 @@
 // The answers about the service itself: the audit and the status.
+#include "query/answers/accounts.h"
+
 #include <algorithm>
 
 #include "query/answers/answers.h"
 #include "query/answers/json_writer.h"
 #include "query/answers/parameters.h"
-#include "trace/protocol/admin.pb.h"
+#include "trace/event/sight.h"
 
 namespace stitch {
 namespace {
@@ -19,6 +21,15 @@ void WriteLost(JsonWriter& json, const auto& counts) {
       json.Field(i < std::ssize(kLossNames) ? kLossNames[i] : "copies_lost",
                  i < std::ssize(counts) ? counts[i] : 0);
     }
+  });
+}
+
+void WriteMissing(JsonWriter& json, const std::vector<Missing>& list) {
+  json.Objects("missing", list, [&](const Missing& missing) {
+    json.Optional("host", missing.host)
+        .Optional("from_ns", missing.from)
+        .Optional("to_ns", missing.to)
+        .Field("reason", missing.reason);
   });
 }
 
@@ -49,6 +60,7 @@ void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now)
   json.Field("host", host.host())
       .Field("stream", fmt::format("{:016x}", host.stream()))
       .Field("state", host.state())
+      .Optional("version", host.version())
       .Optional("owner", host.owner())
       .Optional("follower", host.follower())
       .Field("copies", host.copies())
@@ -62,6 +74,11 @@ void WriteHost(JsonWriter& json, const pb::ClusterStatus::Host& host, Nanos now)
       .Field("bytes_per_second", host.bytes_per_second());
   WriteLost(json, host.lost());
   json.Field("missed_switches", host.missed_switches());
+  std::vector<std::string_view> blind;
+  for (const BlindSpot& spot : kBlindSpots) {
+    if ((host.blind() & BitOf(spot.id)) != 0) blind.push_back(spot.name);
+  }
+  json.Values("blind", blind);
 }
 
 std::vector<std::string_view> OfAnotherRelease(const pb::ClusterStatus& status) {
@@ -76,6 +93,13 @@ std::vector<std::string_view> OfAnotherRelease(const pb::ClusterStatus& status) 
 }
 
 }  // namespace
+
+std::vector<Missing> MissingOf(const google::protobuf::RepeatedPtrField<pb::Missing>& list) {
+  std::vector<Missing> all;
+  for (const pb::Missing& one : list)
+    all.push_back({one.host(), one.from(), one.to(), one.reason()});
+  return all;
+}
 
 Page AnswerAudit(Results& results, const Question& question, Nanos now) {
   const Parameters none(question, {}, now);
@@ -106,6 +130,7 @@ Page AnswerAudit(Results& results, const Question& question, Nanos now) {
                 })
         .Field("open", static_cast<int64_t>(audit.acknowledged - settled.count));
     WriteLost(json, lost);
+    WriteMissing(json, audit.missing);
     json.Field("balanced", balanced).Field("caught_up", audit.caught_up);
   });
   return page;
@@ -117,7 +142,9 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
   JsonWriter json(page.lines);
   json.Line([&] {
     json.Field("answered_by", fmt::format("{:016x}", status.answered_by()))
+        .Field("cluster_id", fmt::format("{:016x}", status.cluster()))
         .Field("now_ns", status.now())
+        .Field("clock_disputed", status.clock_disputed())
         .Field("epoch", status.epoch())
         .Field("copies", status.copies())
         .Field("meta_store_reachable", status.meta_store_reachable())
@@ -134,6 +161,7 @@ Page AnswerStatus(const pb::ClusterStatus& status, const Question& question) {
         .Optional("final_before_ns", status.final_before())
         .Field("acknowledged", status.acknowledged());
     WriteLost(json, status.lost());
+    WriteMissing(json, MissingOf(status.missing()));
     std::vector<std::string_view> late;
     for (const auto& host : status.hosts()) {
       if (host.holds_up()) late.push_back(host.host());

@@ -37,9 +37,8 @@ uint64_t LostEvents(const LossCounts& lost) {
 
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent) {
   std::set<std::string> hosts;
-  for (const auto& [host, windows] : extent.absences) {
-    if (std::max(windows.begin, range.begin) >= std::min(windows.end, range.end)) continue;
-    hosts.insert(host.empty() ? "(unnamed)" : host);
+  for (const Absence& absence : extent.absences(range)) {
+    hosts.insert(absence.host.empty() ? "(unnamed)" : absence.host);
   }
   return {hosts.begin(), hosts.end()};
 }

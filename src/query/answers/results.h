@@ -26,9 +26,11 @@ struct WindowInfo {
 
 // Final windows that were sealed without a host.
 struct Absence {
-  std::string host;  // Empty if its name is no longer kept.
+  std::string host;  // Empty where 0.3.0 has made one of several.
   WindowRange windows;
 };
+// Lists those that meet a range.
+using AbsencesIn = std::function<std::vector<Absence>(WindowRange)>;
 
 struct Extent {
   WindowRange windows;      // From the oldest that is kept to the newest with a result.
@@ -38,8 +40,17 @@ struct Extent {
   bool live = false;        // A stream is open, so the latest minute is the default range.
   bool draining = false;    // Some events are not settled yet, even if every stream has ended.
   bool deserted = false;    // Collectors were sending, and all have ended or been given up.
-  std::vector<Absence> absences;
-  Window upgraded_at = 0;  // Earlier windows may have been sliced by another release.
+  AbsencesIn absences = [](WindowRange) { return std::vector<Absence>(); };
+  Window upgraded_at = 0;   // Earlier windows may have been sliced by another release.
+  Window bounded_from = 0;  // In earlier windows, a percentile may pass the slowest request.
+};
+
+// A time from which events may be missing, in a number that nothing knows.
+struct Missing {
+  std::string host;  // Empty: any.
+  Nanos from = 0;    // 0 if it is not known, like the next.
+  Nanos to = 0;
+  std::string reason;
 };
 
 struct Audit {
@@ -48,6 +59,7 @@ struct Audit {
   LossCounts lost{};          // As the streams last reported.
   bool caught_up = false;     // Every stream has ended and every window is final.
   uint64_t copies_lost = 0;   // Acknowledged, and then destroyed: sealed ones may be among them.
+  std::vector<Missing> missing;
 };
 
 // Every live stitcher has answered, and none has these windows.

@@ -19,7 +19,7 @@ constexpr uint64_t kMaxColumns = 2000;
 constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
 
 // Earlier releases let a percentile pass the slowest request, and what they called final stands.
-bool IsBounded(Window begin, const Extent& extent) { return begin >= extent.upgraded_at; }
+bool IsBounded(Window begin, const Extent& extent) { return begin >= extent.bounded_from; }
 
 void WriteLatencies(JsonWriter& json, const Outcomes& outcomes, bool bounded) {
   const Histogram& latencies = outcomes.histogram;

@@ -77,6 +77,7 @@ void Cluster(const Json& status, Exposition& out) {
   }
   std::map<std::string, double> lags;  // A host may have had several streams.
   std::set<std::string> given_up;
+  std::set<std::pair<std::string, std::string>> blind;
   size_t short_of_copies = 0;
   size_t slowed = 0;
   for (const Json& host : status["hosts"]) {
@@ -84,6 +85,7 @@ void Cluster(const Json& status, Exposition& out) {
     slowed += host["slowed"] ? 1 : 0;
     if (host["lag_ns"].is_null()) continue;
     lags[host["host"]] = std::max(lags[host["host"]], Seconds(host["lag_ns"]));
+    for (const Json& spot : host.value("blind", Json::array())) blind.emplace(host["host"], spot);
     short_of_copies += host["copies"] < status["copies"] ? 1 : 0;
   }
   out.Family("streams_short_of_copies", "Open streams with fewer copies than are promised.")
@@ -92,6 +94,8 @@ void Cluster(const Json& status, Exposition& out) {
   for (const auto& [host, lag] : lags) out.Sample("host", host, lag);
   out.Family("hosts_slowed", "Hosts whose batches are taken or sliced more slowly than they come.")
       .Sample(slowed);
+  out.Family("host_blind", "1 for each thing that a host's collector cannot see.");
+  for (const auto& [host, spot] : blind) out.Sample(Json{{"host", host}, {"what", spot}}, 1);
   out.Family("host_given_up", "1 for a host that was given up as silent and has not returned.");
   for (const std::string& host : given_up) {
     if (!lags.contains(host)) out.Sample("host", host, 1);

@@ -2,10 +2,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "query/answers/words.h"
 #include "query/report/report.h"
 #include "query/report/table.h"
+#include "trace/event/sight.h"
 
 namespace stitch {
 namespace {
@@ -30,6 +32,25 @@ std::string Reasons(const Json& counts) {
     if (count != 0) parts.push_back(CountText(count) + " " + reason);
   }
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+// The latest of an answer's losses that have no number.
+std::string MissingText(const Json& answer) {
+  constexpr size_t kRows = 10;
+  const Json all = answer.value("missing", Json::array());
+  if (all.empty()) return "";
+  const size_t earlier = all.size() - std::min(all.size(), kRows);
+  const auto time = [](const Json& ns) { return ns.is_null() ? "-" : TimeText(ns); };
+  Table table("<<<<");
+  table.Add({"HOST", "FROM", "TO", "REASON"});
+  for (size_t i = earlier; i < all.size(); ++i) {
+    const Json& host = all[i].at("host");
+    table.Add({host.is_null() ? "(any)" : Cell(host), time(all[i].at("from_ns")),
+               time(all[i].at("to_ns")), Cell(all[i].at("reason"))});
+  }
+  return fmt::format(
+      "\nAn unknown number of events may be missing:\n{}{}", table.Text(),
+      earlier == 0 ? "" : fmt::format("and {} earlier; --json lists all\n", earlier));
 }
 
 std::string SizeText(double bytes) {
@@ -82,6 +103,22 @@ std::string LostText(const Json& host) {
                      CountText(missed));
 }
 
+std::string BlindText(const Json& hosts) {
+  std::string text;
+  for (const BlindSpot& spot : kBlindSpots) {
+    std::set<std::string> names;
+    for (const Json& host : hosts) {
+      if (!host.at("lag_ns").is_null() &&
+          std::ranges::count(host.value("blind", std::vector<std::string>()), spot.name) > 0) {
+        names.insert(host.at("host").get<std::string>());
+      }
+    }
+    if (names.empty()) continue;
+    text += fmt::format("{} cannot see {}: {}.\n", NameList(Json(names)), spot.unseen, spot.remedy);
+  }
+  return text.empty() ? "" : "\n" + text;
+}
+
 // Those that need attention come first.
 std::string Hosts(const Json& all) {
   std::multimap<std::tuple<bool, bool, Nanos>, const Json*, std::greater<>> hosts;
@@ -92,16 +129,16 @@ std::string Hosts(const Json& all) {
                    lag / kSecond),
         &host);
   }
-  Table table("<<><>>><");
-  table.Add({"HOST", "STATE", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
+  Table table("<<<><>>><");
+  table.Add({"HOST", "STATE", "VERSION", "LAG", "OWNER", "COPIES", "EVENTS", "RATE", "LOST"});
   size_t rows = 0;
   for (const auto& [rank, entry] : hosts) {
     if (++rows > kHostRows) break;
     const Json& host = *entry;
-    table.Add({Cell(host.at("host")), StateText(host), DurationCell(host.at("lag_ns")),
-               Cell(host.at("owner")), CountText(host.at("copies")),
-               CountText(host.at("acknowledged")), SizeText(host.at("bytes_per_second")) + "/s",
-               LostText(host)});
+    table.Add({Cell(host.at("host")), StateText(host), Cell(host.value("version", Json())),
+               DurationCell(host.at("lag_ns")), Cell(host.at("owner")),
+               CountText(host.at("copies")), CountText(host.at("acknowledged")),
+               SizeText(host.at("bytes_per_second")) + "/s", LostText(host)});
   }
   if (all.size() <= kHostRows) return table.Text();
   return fmt::format("{}and {} more; --json lists all\n", table.Text(), all.size() - kHostRows);
@@ -136,13 +173,14 @@ std::string AuditText(std::string_view line) {
   const uint64_t destroyed = lost.value("copies_lost", uint64_t{0});
   lost.erase("copies_lost");
   return fmt::format(
-      "{}\n\n{}\nLost before reaching a stitcher: {}\n{}",
+      "{}\n\n{}\nLost before reaching a stitcher: {}\n{}{}",
       audit.at("balanced") ? "The audit balances: every acknowledged event is accounted for."
                            : "The audit does NOT balance: events are missing or counted twice.",
       table.Text(), Reasons(lost),
       destroyed == 0
           ? ""
-          : fmt::format("Lost with the stitchers' disks: up to {}\n", CountText(destroyed)));
+          : fmt::format("Lost with the stitchers' disks: up to {}\n", CountText(destroyed)),
+      MissingText(audit));
 }
 
 bool Balances(std::string_view line) { return Json::parse(line).at("balanced"); }
@@ -155,6 +193,9 @@ std::string StatusText(std::string_view line) {
   facts.Add({"stitchers",
              fmt::format("{} of {} live, keeping {} of each batch", live, status.at("nodes").size(),
                          status.at("copies") == 1 ? "one copy" : "two copies")});
+  if (status.contains("cluster_id")) facts.Add({"cluster id", Cell(status.at("cluster_id"))});
+  if (status.value("clock_disputed", false))
+    facts.Add({"clocks", "disagree, and nothing says which is right: set them. Times may be off"});
   if (status.at("meta_store_reachable") == false)
     facts.Add({"etcd", "unreachable from this stitcher: if from all, no window can become final"});
   else if (status.at("meta_store_writable") == false)
@@ -183,8 +224,9 @@ std::string StatusText(std::string_view line) {
   facts.Add({"events", CountText(status.at("acknowledged")) + " acknowledged"});
   facts.Add({"lost", Reasons(status.at("lost"))});
   return fmt::format(
-      "{}\n{}\n{}", facts.Text(), Nodes(status.at("nodes")),
-      status.at("hosts").empty() ? "No collector is connected.\n" : Hosts(status.at("hosts")));
+      "{}\n{}\n{}{}{}", facts.Text(), Nodes(status.at("nodes")),
+      status.at("hosts").empty() ? "No collector is connected.\n" : Hosts(status.at("hosts")),
+      BlindText(status.at("hosts")), MissingText(status));
 }
 
 }  // namespace stitch

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <unistd.h>
 
 #include <memory>
@@ -22,6 +23,15 @@ struct Options {
   Sender::Options sender{.live = true};
 };
 
+uint64_t ParseClusterId(const std::string& text) {
+  uint64_t id = 0;
+  if (text.size() != 16 || !absl::SimpleHexAtoi(text, &id) || id == 0) {
+    throw CLI::ValidationError("--cluster-id",
+                               "give the 16 hexadecimal digits that `stitch status` shows");
+  }
+  return id;
+}
+
 int Collect(Options options) {
   Collector collector(options.collector);
   if (options.sender.spool.empty()) options.sender.spool = DefaultSpool(collector.host());
@@ -38,6 +48,7 @@ int Collect(Options options) {
     if (!told.empty() && told != secret) SaveSecret(secret_file, secret = told);
     return secret;
   });
+  collector.OnBegin(std::bind_front(&Sender::Begin, &sender));
   int exit_code = 0;
   try {
     exit_code = collector.Run([&](std::string batch) {
@@ -61,21 +72,24 @@ int Collect(Options options) {
   return exit_code;
 }
 
-const Command kCollect(30, "collect", "Trace this host into a cluster",
-                       [](CLI::App& command) -> Command::Run {
-                         auto options = std::make_shared<Options>();
-                         AddClusterFlags(command, options->sender.cluster)->required();
-                         command.add_option("--spool", options->sender.spool,
-                                            "Where batches wait for the cluster");
-                         AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
-                                     "Past this, new batches are dropped and counted")
-                             ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
-                         AddCollectorFlags(command, options->collector);
-                         command.footer(
-                             "Example:\n  stitch collect --cluster 127.0.0.1:7400 --tier web "
-                             "--cgroup /sys/fs/cgroup/system.slice/nginx.service");
-                         return [options] { return Collect(*options); };
-                       });
+const Command kCollect(
+    30, "collect", "Trace this host into a cluster", [](CLI::App& command) -> Command::Run {
+      auto options = std::make_shared<Options>();
+      AddClusterFlags(command, options->sender.cluster)->required();
+      command.add_option_function<std::string>(
+          "--cluster-id",
+          [options](const std::string& id) { options->sender.cluster_id = ParseClusterId(id); },
+          "Send only to the cluster with this id, which `stitch status` shows");
+      command.add_option("--spool", options->sender.spool, "Where batches wait for the cluster");
+      AddSizeFlag(command, "--spool-size", options->sender.spool_bytes,
+                  "Past this, new batches are dropped and counted")
+          ->check(CLI::Range(kLeastSpool, uint64_t{1} << 50).description(""));
+      AddCollectorFlags(command, options->collector);
+      command.footer(
+          "Example:\n  stitch collect --cluster 127.0.0.1:7400 --tier web "
+          "--cgroup /sys/fs/cgroup/system.slice/nginx.service");
+      return [options] { return Collect(*options); };
+    });
 
 }  // namespace
 }  // namespace stitch

@@ -80,10 +80,14 @@ class Claims : public Extension {
     if (!secret_.empty()) Lock({.byte = ByteOf(kAnyCollector)}, F_RDLCK);
   }
 
+  bool HasCompany() {
+    if (!has_company_) has_company_ = IsTaken({.byte = ByteOf(kAnyCollector)});
+    return *has_company_;
+  }
+
   // Whether a new process must be claimed at once, since another collector may have it too.
   bool MayBeShared(const thread_record& thread) {
-    if (!has_company_) has_company_ = IsTaken({.byte = ByteOf(kAnyCollector)});
-    if (*has_company_ && early_claims_++ < kEarlyClaims) return true;
+    if (HasCompany() && early_claims_++ < kEarlyClaims) return true;
     // One that has lived for long before it is first seen may have come from another scope.
     return static_cast<Nanos>(thread.age) > kTickTime && IsTaken({.byte = ByteOf(thread.identity)});
   }
@@ -123,8 +127,10 @@ class Claims : public Extension {
   }
 
   void Claim(uint64_t identity, Process& process) {
-    if (process.state != kNew || claims_ == kMostClaims) return;
+    if (process.state != kNew) return;
     process.byte = ByteOf(identity);
+    // With no room for a claim, it still gives way to another's.
+    if (claims_ >= kMostClaims && !(HasCompany() && IsTaken(process))) return;
     // If two lock at once then both give way, and one of them is first at a later try.
     Lock(process, F_RDLCK);
     if (!IsTaken(process)) {

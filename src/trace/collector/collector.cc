@@ -122,13 +122,21 @@ int Collector::Run(const BatchSink& sink) {
 }
 
 int Collector::Trace(const BatchSink& sink) {
-  Batcher batcher(FirstHeader(host_), *catalog_, sink);
-  probe_->Trace(scope_);
+  BatchHeader first = FirstHeader(host_);
+  begin_(first);
+  first.begin = SteadyClock();
+  Batcher batcher(first, *catalog_, sink);
   watch_.AskBeforePassing([this](int signal) {
     return probe_ ? std::optional(probe_->SignalsOwed(signal)) : std::nullopt;
   });
-  Log("tracing as host {}", host_);
-  watch_.StartCommand();
+  try {
+    probe_->Trace(scope_);
+    Log("tracing as host {}", host_);
+    watch_.StartCommand();
+  } catch (const Error&) {
+    batcher.Close();  // The cluster may already wait for it.
+    throw;
+  }
   while (!(exit_code_ = watch_.Wait(harvest_.hurry ? poll_time_ / 4 : poll_time_))) {
     try {
       Step(batcher);

@@ -27,6 +27,9 @@ class Collector {
   // endpoints are reported.
   void UseSecret(std::function<std::string()> source) { secret_source_ = std::move(source); }
 
+  // `begin` is told of the stream before anything is traced, so that no death goes uncounted.
+  void OnBegin(std::function<void(const BatchHeader&)> begin) { begin_ = std::move(begin); }
+
   // For the sink: each id is defined again at its next use, as after a drop.
   void DefineAgain();
 
@@ -52,6 +55,7 @@ class Collector {
   std::shared_ptr<Labeler> labeler_ = std::make_shared<Labeler>();
   bool abandoned_ = false;
   std::function<std::string()> secret_source_ = [] { return std::string(); };
+  std::function<void(const BatchHeader&)> begin_ = [](const BatchHeader&) {};
   Harvest harvest_;
   std::optional<int> exit_code_;
   Nanos epoch_began_ = 0;

@@ -13,6 +13,7 @@ inline constexpr uint32_t kIngestVersion = 1;
 
 inline constexpr std::string_view kClusterMethod = "ingest.cluster";
 inline constexpr std::string_view kClockMethod = "ingest.clock";
+inline constexpr std::string_view kExpectMethod = "ingest.expect";
 inline constexpr std::string_view kOpenMethod = "ingest.open";
 inline constexpr std::string_view kAppendMethod = "ingest.append";
 inline constexpr std::string_view kAccountMethod = "ingest.account";

@@ -26,10 +26,15 @@ Allegiance::Allegiance(Loop& loop, Network& network, const std::vector<std::stri
           network, [this] { return cluster_; }, std::bind_front(&Allegiance::MeetStranger, this)) {}
 
 void Allegiance::Recall(const pb::Home& home, std::function<void(const std::string&)> misdirected) {
-  if (home.cluster() == 0) return;
+  if (home.cluster() == 0 || pinned_) return;
   Join(home.cluster(), {.addresses = {home.addresses().begin(), home.addresses().end()},
                         .members = home.members()});
   misdirected_ = std::move(misdirected);
+}
+
+void Allegiance::Pin(ClusterId cluster) {
+  Join(cluster, {});
+  pinned_ = true;
 }
 
 pb::Home Allegiance::home() const {
@@ -77,7 +82,7 @@ void Allegiance::Heard(const std::string& address) {
 
 void Allegiance::MeetStranger(const std::string& address) {
   if (complaints_.Due(loop_.Steady())) Log("the stitcher at {} is of another cluster", address);
-  if (roll_calls_.Due(loop_.Steady())) CallRoll();
+  if (!pinned_ && roll_calls_.Due(loop_.Steady())) CallRoll();
 }
 
 void Allegiance::CallRoll() {

@@ -28,6 +28,8 @@ class Allegiance final : public Network {
   // Starts out with the cluster of an earlier process. If that still runs while the seeds name
   // another elsewhere, `misdirected` is told so, in words for a user.
   void Recall(const pb::Home& home, std::function<void(const std::string&)> misdirected);
+  // Goes to that cluster and never to another. Call it before Recall.
+  void Pin(ClusterId cluster);
   pb::Home home() const;
 
   void Call(const std::string& address, Lane lane, std::string_view method, Message request,
@@ -68,6 +70,7 @@ class Allegiance final : public Network {
   ClusterId cluster_ = 0;
   std::set<std::string> addresses_;  // At which our cluster has answered.
   uint32_t members_ = 0;
+  bool pinned_ = false;
   bool tentative_ = false;  // It was all that answered at first, and has never had most seeds.
   bool hasty_ = false;      // The roll call that is under way may yet choose another.
   // Set until the recalled cluster has taken a call.

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/core/known_bug.h"
 #include "base/sim/world.h"
 
 namespace stitch {
@@ -112,15 +111,24 @@ TEST_F(Collector, SendsNothingToALargerStrangerThatOnlyAnswersSooner) {
   EXPECT_THAT(TakersWithin(5 * kSecond), ElementsAre(kOurs));
 }
 
-TEST_F(Collector, WaitsForNoSilentSeedThatItKnowsByAnotherName) {
+TEST_F(Collector, ThatIsGivenAnIdWaitsForNoSilentSeed) {
   Serve("ab", kOurs, 3);
   world_.Find("b")->Pause();
   Start({"a", "b"});
   Allegiance& network = host_.program<Allegiance>();
+  network.Pin(kOurs);
   network.Call("a", Network::Lane::kBulk, "ingest.take", {}, kSecond, [](const auto&) {});
   world_.RunFor(kSecond / 2);
-  KnownBug("it waits a second for that seed, and the seal goes on",
-           [&] { EXPECT_THAT(takers_, ElementsAre(kOurs)); });
+  EXPECT_THAT(takers_, ElementsAre(kOurs));
+}
+
+TEST_F(Collector, ThatIsGivenAnIdNeverGoesToAnotherCluster) {
+  Serve("abc", kOther, 3);
+  Start({"a", "b", "c"});
+  host_.program<Allegiance>().Pin(kOurs);
+  EXPECT_THAT(TakersWithin(3 * Allegiance::kPatience), IsEmpty());
+  Serve("c", kOurs, 1);
+  EXPECT_THAT(TakersWithin(2 * kSecond), ElementsAre(kOurs));
 }
 
 TEST_F(Collector, GoesOnIntoARebuiltClusterAtOnce) {

@@ -1,6 +1,7 @@
 #include "trace/ship/cluster_clock.h"
 
 #include "base/core/log.h"
+#include "trace/event/window.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -17,10 +18,13 @@ constexpr Nanos kTimeout = 1 * kSecond;
 // confirmed time, it waits only so long for more.
 constexpr Nanos kGrace = 50 * kMillisecond;
 constexpr Nanos kLongestDoubt = 60 * kSecond;
+// By then every collector has heard of a step, so all take it at once.
+constexpr Nanos kStepNotice = kPeriod + 2 * kTimeout;
 // Changes smaller than this are noise.
 constexpr Nanos kDeadBand = 1 * kMillisecond;
 
-Nanos LowerMedian(std::vector<Nanos> values) {
+template <typename T>
+T LowerMedian(std::vector<T> values) {
   std::ranges::sort(values);
   return values[(values.size() - 1) / 2];
 }
@@ -43,11 +47,15 @@ void ClusterClock::Measure() {
   pb::ClockRequest request;
   request.set_wall_clock(loop_.Wall());
   request.set_machine(machine_);
+  if (offset_) request.set_kept_time(loop_.Steady() + *offset_);
+  request.set_epoch(epoch_);
+  request.set_confirmed(confirmed_);
   for (const std::string& address : addresses) {
     network_.Call(address, Network::Lane::kControl, kClockMethod, Pack(request), kTimeout,
                   [this, round, address](std::optional<Message> message) {
                     if (const auto reply = Unpack<pb::ClockReply>(message)) {
-                      round->samples.push_back(reply->now() - loop_.Steady());
+                      round->samples.push_back({reply->now() - loop_.Steady(), reply->epoch(),
+                                                loop_.Steady() - reply->epoch_age()});
                       if (!reply->unconfirmed()) round->confirmed.push_back(round->samples.back());
                       if (!reply->unconfirmed() && !offset_) {
                         directory_.BeginWith(address);
@@ -65,15 +73,18 @@ void ClusterClock::Measure() {
   }
 }
 
+bool ClusterClock::IsUnlikely(const Round& round) const {
+  const Nanos time = loop_.Steady() + LowerMedian(round.samples).offset;
+  return round.confirmed.empty() && std::abs(time - loop_.Wall()) > kClockDispute;
+}
+
 // A rise is followed at once and takes twenty times as long to undo. So one clock that agrees with
 // nothing here is given time to be corrected, or outvoted by the stitchers that have yet to start.
 bool ClusterClock::Doubts(const Round& round) {
-  const auto disputes = [time = LowerMedian(round.samples)](Nanos other) {
-    return std::abs(time - other) > kClockDispute;
-  };
-  const bool others_may_come = doubting_since_ || round.others_may_come;
-  if (!round.confirmed.empty() || !disputes(loop_.Wall() - loop_.Steady()) ||
-      !(offset_ ? disputes(*offset_) : others_may_come)) {
+  const bool may_change =
+      offset_ ? std::abs(LowerMedian(round.samples).offset - *offset_) > kClockDispute
+              : doubting_since_ || round.others_may_come;
+  if (!IsUnlikely(round) || !may_change) {
     doubting_since_.reset();
     return false;
   }
@@ -90,13 +101,50 @@ bool ClusterClock::Doubts(const Round& round) {
 void ClusterClock::Conclude(Round& round) {
   if (std::exchange(round.over, true)) return;
   for (const std::string& address : round.awaited) directory_.Shun(address);
-  if (!round.samples.empty() && !Doubts(round)) {
-    rounds_.push_back(LowerMedian(round.confirmed.empty() ? round.samples : round.confirmed));
-    if (rounds_.size() > kRoundsKept) rounds_.pop_front();
-    offset_ = LowerMedian({rounds_.begin(), rounds_.end()});
-    if (measured_) std::exchange(measured_, nullptr)();
+  missed_ = round.samples.empty();
+  if (!missed_) Take(round);
+  MeasureBy(loop_.Steady() + Jitter(loop_, kPeriod) - kFirstPeriod);
+}
+
+void ClusterClock::MeasureBy(Nanos due) {
+  loop_.After(Jitter(loop_, kFirstPeriod), [this, due] {
+    const bool unsettled = rounds_.size() < 3 || stepping_ || missed_;
+    unsettled || loop_.Steady() >= due ? Measure() : MeasureBy(due);
+  });
+}
+
+void ClusterClock::Take(const Round& round) {
+  const bool confirmed = !round.confirmed.empty();
+  const Sample told = LowerMedian(confirmed ? round.confirmed : round.samples);
+  const bool doubts = Doubts(round);
+  const uint64_t number = ++taken_;
+  stepping_ = epoch_ != 0 && told.epoch != 0 && told.epoch != epoch_ &&
+              std::abs(told.offset - *offset_) > kWindowLength;
+  if (stepping_) {
+    const Nanos due = told.epoch_began + (IsUnlikely(round) ? kLongestDoubt : kStepNotice);
+    return loop_.After(std::max<Nanos>(due - loop_.Steady(), 0), [=, this] {
+      if (number != taken_) return;
+      Log("the cluster's time steps by {:+} s", (told.offset - *offset_) / kSecond);
+      offset_ = told.offset;
+      rounds_ = {told.offset};
+      epoch_ = told.epoch;
+      confirmed_ = confirmed;
+    });
   }
-  loop_.After(Jitter(loop_, rounds_.size() < 3 ? kFirstPeriod : kPeriod), [this] { Measure(); });
+  if (doubts) return;
+  rounds_.push_back(told.offset);
+  if (rounds_.size() > kRoundsKept) rounds_.pop_front();
+  offset_ = LowerMedian(std::vector(rounds_.begin(), rounds_.end()));
+  epoch_ = told.epoch;
+  confirmed_ = confirmed;
+  if (measured_) std::exchange(measured_, nullptr)();
+}
+
+uint32_t ClusterClock::EpochOf(Nanos clock_offset) const {
+  // It is still falling towards the time, or its host was suspended. A round never errs high.
+  const bool adrift =
+      clock_offset - *offset_ > kWindowLength || rounds_.back() - clock_offset > 2 * kWindowLength;
+  return adrift && epoch_ != 0 ? kAdrift : epoch_;
 }
 
 Nanos NextClockOffset(Nanos previous, Nanos measured, const BatchHeader& header) {

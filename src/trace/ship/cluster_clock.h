@@ -13,6 +13,9 @@ namespace stitch {
 
 class ClusterClock {
  public:
+  // The epoch of a host that knows that it is out of step. The cluster never has it.
+  static constexpr uint32_t kAdrift = UINT32_MAX;
+
   // `measured` is called once, after the first measurement. `machine` is as in ClockRequest.
   ClusterClock(Loop& loop, Network& network, Directory& directory, Task measured,
                uint64_t machine = 0);
@@ -20,21 +23,36 @@ class ClusterClock {
   // Cluster time less monotonic time. It errs low, by one message's delay, so that a host never
   // claims to have passed an instant that the cluster has not.
   std::optional<Nanos> offset() const { return offset_; }
+  // For a batch with that offset: the epoch of the cluster's time, unless it is far from that time.
+  uint32_t EpochOf(Nanos clock_offset) const;
+  // A stitcher has not answered. If all are restarting, they soon need to hear the time from here.
+  void NoteSilence() { missed_ = true; }
 
   // The cluster's secret, which comes with the time. Empty until a stitcher has told it.
   const std::string& secret() const { return secret_; }
 
  private:
+  struct Sample {
+    Nanos offset = 0;
+    uint32_t epoch = 0;
+    Nanos epoch_began = 0;  // On the monotonic clock.
+
+    auto operator<=>(const Sample&) const = default;
+  };
   struct Round {
     std::set<std::string> awaited;
-    std::vector<Nanos> samples;
-    std::vector<Nanos> confirmed;  // Those of them that rest on more than one clock.
+    std::vector<Sample> samples;
+    std::vector<Sample> confirmed;  // Those of them that rest on more than one clock.
     bool others_may_come = false;
     bool over = false;
   };
 
   void Measure();
   void Conclude(Round& round);
+  void Take(const Round& round);
+  void MeasureBy(Nanos due);
+  // Whether the round rests on one clock, and that is far from this host's.
+  bool IsUnlikely(const Round& round) const;
   bool Doubts(const Round& round);
 
   Loop& loop_;
@@ -44,6 +62,11 @@ class ClusterClock {
   const uint64_t machine_;
   std::deque<Nanos> rounds_;
   std::optional<Nanos> offset_;
+  uint32_t epoch_ = 0;
+  bool confirmed_ = false;
+  bool stepping_ = false;  // The latest round told of a step, which is not yet due.
+  uint64_t taken_ = 0;     // Counts the rounds that were answered.
+  bool missed_ = false;
   std::optional<Nanos> doubting_since_;
   std::string secret_;
 };

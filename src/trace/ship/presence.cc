@@ -31,6 +31,20 @@ std::string FirstLine(const fs::path& path) {
   return line;
 }
 
+// The firmware's id, or where there is none, the least fixed address of a network card. Unlike
+// /etc/machine-id, neither is copied with a disk. 0 if there is neither.
+uint64_t MachineId() {
+  std::string id = FirstLine("/sys/class/dmi/id/product_uuid");
+  if (!id.empty()) return HashBytes(id);
+  std::error_code none;
+  for (const fs::path& card : fs::directory_iterator("/sys/class/net", none)) {
+    if (!fs::exists(card / "device", none) || FirstLine(card / "addr_assign_type") != "0") continue;
+    const std::string address = FirstLine(card / "address");
+    if (id.empty() || address < id) id = address;
+  }
+  return id.empty() ? 0 : HashBytes(id);
+}
+
 // Of a cgroup or a namespace: the same in every container. Zeros if there is no such file.
 struct stat StatOf(const fs::path& path) {
   struct stat status{};
@@ -174,13 +188,17 @@ bool ListRuns(int file, off_t begin, off_t end, pb::Census& census) {
 
 }  // namespace
 
+uint64_t BootId() { return HashBytes(FirstLine("/proc/sys/kernel/random/boot_id")); }
+
 Presence::Presence(const Traced& traced)
     : shared_file_(open("/proc/self/ns/user", O_RDONLY | O_CLOEXEC), "open /proc/self/ns/user") {
   std::random_device random;
   const off_t run = std::uniform_int_distribution<off_t>(1, kRunsBefore - 1)(random);
   const flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = run, .l_len = 1};
   Must(fcntl(shared_file_.get(), F_OFD_SETLK, &lock), "lock a byte of /proc/self/ns/user");
-  origin_.set_boot(HashBytes(FirstLine("/proc/sys/kernel/random/boot_id")));
+  origin_.set_boot(BootId());
+  origin_.set_machine(MachineId());
+  origin_.set_version(STITCH_VERSION);
   origin_.set_run(run);
   origin_.set_started(SteadyClock());
   DescribeScope(traced, origin_);

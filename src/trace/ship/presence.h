@@ -13,6 +13,9 @@
 
 namespace stitch {
 
+// Stands for this boot of this kernel.
+uint64_t BootId();
+
 class Presence {
  public:
   // What the collector traces: a cgroup, or else a process and its descendants, or else its own PID

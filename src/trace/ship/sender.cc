@@ -4,6 +4,7 @@
 
 #include <future>
 #include <list>
+#include <thread>
 
 #include "base/core/error.h"
 #include "base/core/log.h"
@@ -15,6 +16,9 @@ namespace {
 constexpr Nanos kFirstContactLimit = 30 * kSecond;
 constexpr Nanos kInterruptedPatience = 5 * kSecond;
 constexpr Nanos kRecheckPeriod = 100 * kMillisecond;
+// Tracing begins after so long, even if the stream is known to neither.
+constexpr Nanos kRosterPatience = 250 * kMillisecond;
+constexpr Nanos kSpoolPatience = kSecond;
 
 QueuedBatch Checked(std::string batch) {
   BatchHeader header = ReadBatchHeader(batch);
@@ -31,6 +35,7 @@ class Sender::Impl {
         network_(OpenClientNetwork(*loop_, options.cluster)),
         disk_(options.spool.empty() ? nullptr : OpenDisk(options.spool)) {
     Shipper::Options shipping{.cluster = options.cluster.addresses,
+                              .cluster_id = options.cluster_id,
                               .spool_bytes = options.spool_bytes,
                               .memory_bytes = options.memory_bytes,
                               .live = options.live,
@@ -131,6 +136,18 @@ Sender::~Sender() = default;
 void Sender::Enroll(const std::vector<BatchHeader>& firsts) {
   impl_->loop().Await([&] { impl_->shipper().Enroll(firsts); });
   impl_->Until([&] { return impl_->shipper().enrolled(); });
+}
+
+void Sender::Begin(const BatchHeader& first) {
+  Shipper& shipper = impl_->shipper();
+  impl_->loop().Await([&] { shipper.Enroll({first}); });
+  // A refusal is left for the first offer to tell.
+  const auto settled = [&, since = SteadyClock()] {
+    const Nanos waited = SteadyClock() - since;
+    return shipper.failure() || waited > kSpoolPatience ||
+           (shipper.spool_idle() && (shipper.enrolled() || waited > kRosterPatience));
+  };
+  while (!impl_->loop().Get(settled)) std::this_thread::sleep_for(std::chrono::milliseconds(2));
 }
 
 bool Sender::Acknowledged(const BatchHeader& header) {

@@ -22,6 +22,7 @@ class Sender {
  public:
   struct Options {
     ClusterAccess cluster;
+    uint64_t cluster_id = 0;  // As in Shipper::Options.
     // Batches that the cluster does not take at once wait here, and outlive the process: the next
     // Sender on this folder finishes their streams. Empty: they wait in memory only.
     std::filesystem::path spool;
@@ -44,6 +45,10 @@ class Sender {
   // Takes the header of each one's first batch. Optional: a first batch does the same for its
   // stream.
   void Enroll(const std::vector<BatchHeader>& firsts);
+
+  // The same for a live stream that is about to begin. It waits only a moment, until the spool and
+  // the cluster know of the stream, so that even a death before the first batch is counted.
+  void Begin(const BatchHeader& first);
 
   // Whether the cluster is known to have this batch. Its first answer to a batch tells how far an
   // earlier process came.

@@ -13,6 +13,9 @@ constexpr Nanos kTickPeriod = 250 * kMillisecond;
 constexpr uint64_t kTicksPerReckoning = 4;
 constexpr Nanos kReceiptsTimeout = 4 * kSecond;
 constexpr Nanos kReceiptsPause = 3 * kSecond;
+// Longer than it may put off a doubtful time. One that cannot hear holds the seal for no longer.
+constexpr Nanos kLongestAnnouncement = 70 * kSecond;
+constexpr size_t kAnnouncedTo = 5;
 // A wall clock that has moved so far against the monotonic one was set.
 constexpr Nanos kClockStep = kSecond;
 
@@ -21,12 +24,17 @@ constexpr Nanos kClockStep = kSecond;
 Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
     : loop_(loop),
       options_(std::move(options)),
+      any_cluster_(network),
       network_(loop, network, options_.cluster,
                [this] {
                  if (spool_) spool_->NoteAgain();
                }),
       directory_(loop, network_, options_.cluster,
-                 {options_.silent, std::bind_front(&Shipper::OpenRefused, this),
+                 {[this](const std::string& address) {
+                    if (clock_) clock_->NoteSilence();
+                    options_.silent(address);
+                  },
+                  std::bind_front(&Shipper::OpenRefused, this),
                   std::bind_front(&Shipper::Introduce, this)}),
       context_{loop, network_, directory_} {
   context_.gather_bytes = std::min(options_.memory_bytes, options_.spool_bytes) / 4;
@@ -40,6 +48,10 @@ Shipper::Shipper(Loop& loop, Network& network, Disk* spool, Options options)
   context_.broken = [this](StreamId stream, const std::string& why) {
     Refused(fmt::format("stream {:016x} cannot go on: {}", stream, why));
   };
+  context_.started = [this] {
+    return clock_ && clock_->offset() ? started_ + *clock_->offset() : 0;
+  };
+  if (options_.cluster_id != 0) network_.Pin(options_.cluster_id);
   pb::OpenRequest introduction;
   options_.introduce(introduction);
   origin_ = introduction.origin();
@@ -112,6 +124,7 @@ void Shipper::Forward(Source& source, BatchHeader header, const QueuedBatch& ori
     if (const std::optional<Nanos> measured = clock_->offset()) {
       const Nanos previous = source.clock_offset.value_or(source.uplink->early().offset);
       source.clock_offset = NextClockOffset(previous, *measured, header);
+      header.epoch = clock_->EpochOf(*source.clock_offset);
     }
     header.clock_offset = source.clock_offset.value_or(0);
   }
@@ -136,7 +149,23 @@ Uplink& Shipper::StartUplink(BatchHeader first) {
     early = {clock_->offset().value_or(loop_.Wall() - loop_.Steady()), clock_->offset().has_value(),
              options_.clock, origin_};
   }
-  return uplinks_.emplace_back(context_, first, early);
+  Uplink& uplink = uplinks_.emplace_back(context_, first, early);
+  Announce();
+  return uplink;
+}
+
+void Shipper::Announce() {
+  const Nanos age = loop_.Steady() - started_;
+  if (uplinks_.empty() || !context_.joining() || was_refused_ || age > kLongestAnnouncement) return;
+  pb::ExpectRequest request;
+  request.set_stream(uplinks_.back().stream());
+  request.set_age(age);
+  // A stranger that hears this only seals a few seconds later.
+  const ClusterId cluster = context_.cluster();
+  const Message message = cluster == 0 ? Pack(request) : Stamped(Pack(request), cluster);
+  for (const std::string& address : directory_.Pick(kAnnouncedTo)) {
+    any_cluster_.Tell(address, Network::Lane::kControl, kExpectMethod, message, kSecond);
+  }
 }
 
 void Shipper::SettleEarlyOffsets() {
@@ -173,6 +202,7 @@ void Shipper::DipIntoReserve() {
 }
 
 void Shipper::Tick() {
+  if (ticks_ % (kOpenPeriod / kTickPeriod) == 0) Announce();
   const Nanos by_wall = loop_.Wall() - loop_.Steady();
   for (Uplink& uplink : uplinks_) {
     uplink.backlog().Spill(loop_.Steady() - kSpillAfter);
@@ -227,6 +257,7 @@ void Shipper::Introduce(pb::OpenRequest& request) const {
 }
 
 void Shipper::OpenRefused(const pb::OpenReply& reply) {
+  was_refused_ = true;
   if (!reply.duplicate()) return Refused(reply.error());
   GiveUp(reply.error());
 }

@@ -28,6 +28,7 @@ class Shipper {
  public:
   struct Options {
     std::vector<std::string> cluster;
+    ClusterId cluster_id = 0;  // If it is given, nothing goes to any other cluster.
     uint64_t spool_bytes = uint64_t{512} << 20;
     uint64_t memory_bytes = uint64_t{16} << 20;  // For all streams together.
     // The batches' times are on the loop's steady clock, and their `clock_offset` is set here. A
@@ -87,6 +88,8 @@ class Shipper {
   void SettleEarlyOffsets();
   Nanos OffsetOfInherited(const Uplink& uplink) const;
   void Tick();
+  // Has the seal wait for our own streams that are not on the roster yet.
+  void Announce();
   void ShowReceipts();
   void Show(std::vector<pb::Receipt> receipts);
   void Introduce(pb::OpenRequest& request) const;
@@ -98,6 +101,7 @@ class Shipper {
   Loop& loop_;
   const Options options_;
   std::optional<Spool> spool_;
+  Network& any_cluster_;
   Allegiance network_;
   Directory directory_;
   std::optional<ClusterClock> clock_;
@@ -108,6 +112,7 @@ class Shipper {
   pb::Origin origin_;
   const Nanos started_ = loop_.Steady();
   uint64_t ticks_ = 0;
+  bool was_refused_ = false;
   // A restore may have taken away streams that had ended. It shows at a start, or in that the
   // cluster has lost our own stream.
   bool receipts_due_ = true;

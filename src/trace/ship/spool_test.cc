@@ -12,7 +12,7 @@ namespace {
 
 TEST(Spool, AnotherVersionIsRefusedAndNotTakenForDamage) {
   WireWriter note;
-  note.Raw("STSPOOL\x03");
+  note.Raw("STSPOOL\x04");
   note.Fixed(Nanos{5});
   const uint64_t checksum = HashBytes(note.view());
   for (const bool sound : {true, false}) {
@@ -32,7 +32,7 @@ TEST(Spool, AnotherVersionIsRefusedAndNotTakenForDamage) {
   }
 }
 
-// Both releases refuse to start on a sound note of any version but 1.
+// Earlier releases refuse to start on a sound note of a later version.
 TEST(Spool, NoBatchIsWrittenWithoutANoteThatStopsOlderCollectors) {
   sim::World world(1);
   sim::Machine& host = world.AddMachine("host");
@@ -49,7 +49,7 @@ TEST(Spool, NoBatchIsWrittenWithoutANoteThatStopsOlderCollectors) {
   const Bytes note = host.disk().Read("00000000000000ab.measured", 0, 4096);
   ASSERT_GE(note.size(), 24);
   const std::string_view body = note.view().substr(0, note.size() - 8);
-  EXPECT_TRUE(body.starts_with("STSPOOL\x02"));
+  EXPECT_TRUE(body.starts_with("STSPOOL\x03"));
   EXPECT_EQ(WireReader(note.view().substr(body.size())).Fixed<uint64_t>(), HashBytes(body));
 }
 

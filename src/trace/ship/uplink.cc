@@ -265,6 +265,7 @@ void Uplink::Append(const std::deque<QueuedBatch>& oldest) {
   request.set_first_sequence(backlog_.next_sequence());
   request.set_unclean_end(seems_dead_);
   if (on_other_kernel_) request.set_heir(context_.host);
+  if (on_other_kernel_ && machine_) request.set_heir_machine(*machine_);
   if (!oldest.empty() && oldest.front().header.sequence > backlog_.next_sequence()) {
     request.set_damaged_before(oldest.front().header.sequence);
   }
@@ -401,6 +402,7 @@ void Uplink::TakeAsOrphan(const pb::AppendReply& reply) {
       pb::OpenRequest self;
       context_.introduce(self);
       on_other_kernel_ = self.origin().boot() != early_.origin.boot();
+      if (self.origin().has_machine()) machine_ = self.origin().machine();
       if (!on_other_kernel_ && std::ranges::count(self.census().runs(), early_.origin.run()) > 0) {
         return LeaveToItsMaker();
       }
@@ -426,6 +428,7 @@ void Uplink::LeaveToItsMaker() {
 
 void Uplink::Account() {
   if (busy_) return;
+  if (!MayEnd()) return Pause(kRetryPause);  // It needs this host's name, and the time.
   const Reckoning reached = reckoning();
   pb::AccountRequest request;
   request.set_stream(stream_);
@@ -434,6 +437,9 @@ void Uplink::Account() {
   request.set_spooled_events(reached.spooled_events);
   request.set_made_events(reached.made_events);
   request.mutable_lost()->Assign(reached.lost.begin(), reached.lost.end());
+  if (early_.origin.started() != 0) request.set_begin(early_.origin.started() + early_.offset);
+  request.set_succeeded_at(upcoming_ ? upcoming_->begin + OffsetOf(*upcoming_)
+                                     : context_.started());
   busy_ = true;
   context_.network.Call(context_.directory.Pick(1)[0], Network::Lane::kControl, kAccountMethod,
                         Pack(request), kTimeout, [this](const std::optional<Message>& answer) {

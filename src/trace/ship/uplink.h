@@ -18,6 +18,7 @@ class Uplink {
     uint64_t gather_bytes = 0;          // With more in memory, no batch waits for company.
     std::string host;                   // For a stream of which no batch is left to tell it.
     std::function<uint64_t()> cluster;  // The id of the one that calls go to.
+    std::function<Nanos()> started;     // When this process did, in cluster time. 0 if unknown.
     std::function<void(pb::OpenRequest&)> introduce;  // As in Shipper::Options.
     // Whether the process's own stream has yet to get on the roster.
     std::function<bool()> joining;
@@ -141,7 +142,8 @@ class Uplink {
   bool may_straggle_ = false;
   bool seems_dead_ = false;
   bool on_other_kernel_ = false;
-  bool left_open_ = false;  // The cluster did not take our word for its end.
+  std::optional<uint64_t> machine_;  // This process's, as in its Origin.
+  bool left_open_ = false;           // The cluster did not take our word for its end.
 };
 
 }  // namespace stitch

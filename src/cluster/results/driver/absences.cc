@@ -1,24 +1,28 @@
 #include "cluster/results/driver/absences.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "analysis/join/lost_callers.h"
+#include "cluster/results/store/absence_pages.h"
 
 namespace stitch::results {
 namespace {
 
-using Absences = google::protobuf::RepeatedPtrField<wire::Absence>;
-
-void Add(const pb::Tenure& tenure, WindowRange windows, Absences& absences) {
+void Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
   absence.set_tenure(tenure.id());
   absence.set_host(tenure.host());
   *absence.mutable_windows() = ToWire(windows);
 }
 
-void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, Absences& absences) {
+void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceList& absences) {
   WindowRange windows{WindowOf(tenure.end().progress()), now};
   // The other endings come from a collector that is there again.
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
     windows.end += join::kLostCallerWindows;
+  }
+  if (tenure.left_at() != 0 && tenure.succeeded_at() != 0) {
+    windows.end = std::min(windows.end, WindowOf(tenure.succeeded_at()) + 1);
   }
   // Here what came before the end is missing too.
   if (tenure.destroyed_events() > 0) {
@@ -36,14 +40,15 @@ bool WasForgotten(const pb::Tenure& tenure, const pb::ControlState& state) {
              tenure.id();
 }
 
-Window PresentAgain(const wire::Absence& absence, const pb::ControlState& state) {
+Window PresentAgain(const wire::Absence& absence, const std::vector<const pb::Tenure*>& of_host) {
   Window first = absence.windows().end();
   Window end = first;
-  for (const pb::Tenure& later : state.roster()) {
+  for (const pb::Tenure* tenure : of_host) {
+    const pb::Tenure& later = *tenure;
     // A spool's stream may be opened after its successor's.
     const bool follows =
         later.id() > absence.tenure() || later.first_window() > absence.windows().begin();
-    if (!follows || later.host() != absence.host() || later.first_window() > first) continue;
+    if (!follows || later.first_window() > first) continue;
     first = later.first_window();
     // Unless it goes on where the other ended, it has seen only a part of its first window.
     end = std::max(first + (first > absence.windows().begin()), later.defined_by());
@@ -51,19 +56,35 @@ Window PresentAgain(const wire::Absence& absence, const pb::ControlState& state)
   return end;
 }
 
-void MergeOldest(Absences& absences) {
-  const WindowRange first = FromWire(absences[0].windows());
-  const WindowRange second = FromWire(absences[1].windows());
-  absences.erase(absences.begin());
-  absences[0].clear_host();
-  *absences[0].mutable_windows() =
-      ToWire(WindowRange{std::min(first.begin, second.begin), std::max(first.end, second.end)});
+// With no records to wait for, it may have left the roster before any seal saw its end.
+bool SentNothing(const pb::Tenure& former) {
+  return former.first_window() != 0 && !former.went_on() &&
+         former.end().next_sequence() == former.start().next_sequence();
+}
+
+// Moves those that can neither change nor be noted again to a page, once they fill one.
+void Settle(const pb::ControlState& state, wire::Catalog& catalog) {
+  AbsenceList& absences = *catalog.mutable_absences();
+  const auto settled = [&](const wire::Absence& absence) {
+    const pb::Tenure* former = FindById(state.former(), absence.tenure());
+    return absence.windows().end() <= EndOf(catalog) &&
+           !FindById(state.roster(), absence.tenure()) && !(former && SentNothing(*former));
+  };
+  EraseIf(absences, [&](const wire::Absence& absence) {
+    const WindowRange kept{catalog.floors().kept(), kEndOfTime};
+    return Empty(Overlap(FromWire(absence.windows()), kept)) && settled(absence);
+  });
+  if (std::ranges::count_if(absences, settled) < kPageAbsences) return;
+  AbsenceList page;
+  std::copy_if(absences.begin(), absences.end(), RepeatedPtrFieldBackInserter(&page), settled);
+  EraseIf(absences, settled);
+  *catalog.add_absence_pages() = PageOf(std::move(page));
 }
 
 }  // namespace
 
 void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) {
-  Absences& absences = *catalog.mutable_absences();
+  AbsenceList& absences = *catalog.mutable_absences();
   for (const pb::Tenure& tenure : state.former()) {
     const auto follows = [&](const pb::Tenure& other) {
       return other.host() == tenure.host() && other.id() > tenure.id();
@@ -78,13 +99,17 @@ void NoteEarlierAbsences(const pb::ControlState& state, wire::Catalog& catalog) 
 
 void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& catalog) {
   const Window sealed_before = EndOf(catalog);
-  Absences& absences = *catalog.mutable_absences();
+  AbsenceList& absences = *catalog.mutable_absences();
+  // The first window of each of a tenure's absences: one may come before it, and one after.
+  absl::flat_hash_map<TenureId, absl::InlinedVector<Window, 2>> begins;
+  for (const wire::Absence& absence : absences) {
+    begins[absence.tenure()].push_back(absence.windows().begin());
+  }
   for (const pb::Tenure& tenure : state.roster()) {
     if (AwaitsDisk(tenure)) continue;
     const auto noted = [&](bool before_it) {
-      return std::ranges::any_of(absences, [&](const wire::Absence& absence) {
-        return absence.tenure() == tenure.id() &&
-               (absence.windows().begin() < tenure.first_window()) == before_it;
+      return std::ranges::any_of(begins[tenure.id()], [&](Window begin) {
+        return (begin < tenure.first_window()) == before_it;
       });
     };
     if (tenure.ending() != pb::NOT_ENDED && tenure.ending() != pb::CLOSED && !noted(false)) {
@@ -94,18 +119,20 @@ void NoteAbsences(const pb::ControlState& state, Window now, wire::Catalog& cata
       Add(tenure, {sealed_before, tenure.first_window()}, absences);
     }
   }
+  for (const pb::Tenure& tenure : state.former()) {
+    if (SentNothing(tenure) && !begins.contains(tenure.id()))
+      Begin(tenure, sealed_before, WindowOf(tenure.left_at()), absences);
+  }
+  absl::flat_hash_map<std::string_view, std::vector<const pb::Tenure*>> by_host;
   for (wire::Absence& absence : absences) {
     if (absence.windows().end() <= sealed_before) continue;
-    absence.mutable_windows()->set_end(std::max(PresentAgain(absence, state), sealed_before));
+    if (by_host.empty()) {
+      for (const pb::Tenure& tenure : state.roster()) by_host[tenure.host()].push_back(&tenure);
+    }
+    const Window end = PresentAgain(absence, by_host[absence.host()]);
+    absence.mutable_windows()->set_end(std::max(end, sealed_before));
   }
-  const auto on_roster = [&](const wire::Absence& absence) {
-    return FindById(state.roster(), absence.tenure()) != nullptr;
-  };
-  EraseIf(absences, [&](const wire::Absence& absence) {
-    const WindowRange kept{catalog.floors().kept(), kEndOfTime};
-    return Empty(Overlap(FromWire(absence.windows()), kept)) && !on_roster(absence);
-  });
-  while (absences.size() > kMostAbsences && !on_roster(absences[0])) MergeOldest(absences);
+  Settle(state, catalog);
 }
 
 }  // namespace stitch::results

@@ -6,9 +6,6 @@
 
 namespace stitch::results {
 
-// Beyond this many, the oldest lose their hosts' names, since every seal carries them all.
-inline constexpr int kMostAbsences = 256;
-
 // Brings the absences up to date, before `catalog` is extended. A host whose stream broke off is
 // absent until it has a tenure again or counts as one that was never traced. What the
 // catalog says of its final windows stays.

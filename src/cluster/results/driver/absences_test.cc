@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/results/store/absence_pages.h"
+
 namespace stitch::results {
 namespace {
 
@@ -14,6 +16,7 @@ class Absences : public ::testing::Test {
     tenure.set_first_window(first);
     tenure.set_ending(ending);
     tenure.mutable_end()->set_progress(StartOf(last));
+    tenure.mutable_end()->set_next_sequence(last != 0);
     return tenure;
   }
   void Seal(Window before) {
@@ -110,15 +113,48 @@ TEST_F(Absences, OfAHostThatWasGivenUpLastUntilItReturnsOrForAnHour) {
   EXPECT_EQ(Absent(1), std::pair(20L, 52L + WindowOf(3600 * kSecond)));
 }
 
-TEST_F(Absences, LoseOnlyTheirNamesWhenThereAreTooMany) {
-  for (Window window = 10; window < 10 * (kMostAbsences + 5); window += 10) {
-    Add("a", window, pb::RETIRED, window + 1);
+TEST_F(Absences, StayAsTheyWereSealedHoweverManyFollow) {
+  constexpr Window kEnd = 30 * kPageAbsences + 100;
+  for (Window window = 10; window < kEnd; window += 10) {
+    Add(std::to_string(window), window, pb::UNCLEAN_END, window + 1);
+    Add(std::to_string(window), window + 3, pb::CLOSED);
     Seal(window + 10);
     state_.clear_roster();
   }
-  EXPECT_EQ(catalog_.absences_size(), kMostAbsences);
-  EXPECT_EQ(catalog_.absences(0).host(), "");
-  EXPECT_EQ(Absent(0), std::pair(11L, 61L));
+  const std::vector<std::string> parts = SerializeInPages(catalog_);
+  EXPECT_LT(parts.back().size(), 1000) << "this part is written with every seal";
+  const AbsencesIn absences = FinalAbsences(ParseCatalog(SerializeCatalog(catalog_)));
+  for (Window window = 10; window < kEnd; window += 10) {
+    ASSERT_EQ(absences({window + 4, window + 11}).size(), 0);
+    ASSERT_EQ(absences({window + 1, window + 2}).at(0).host, std::to_string(window));
+  }
+  wire::Floors floors;
+  floors.set_kept(kEnd / 2);
+  Expire(catalog_, floors);
+  EXPECT_EQ(catalog_.absence_pages_size(), 2);
+}
+
+TEST_F(Absences, OfAWholeFleetAreNotWrittenAgainWithEachSeal) {
+  for (int i = 0; i < 5000; ++i) Add("web-" + std::to_string(i), 10, pb::SILENT, 20);
+  Seal(50);
+  state_.clear_roster();
+  const std::vector<std::string> before = SerializeInPages(catalog_);
+  catalog_ = ParseCatalog(SerializeCatalog(catalog_));
+  Seal(60);
+  const std::vector<std::string> after = SerializeInPages(catalog_);
+  EXPECT_TRUE(after[0] == before[0]);
+  EXPECT_LT(after.back().size(), 1000);
+  EXPECT_EQ(FinalAbsences(catalog_)({59, 60}).size(), 5000);
+}
+
+TEST_F(Absences, IncludeAHostThatLeftTheRosterWithNoBatch) {
+  Seal(10);
+  Add("a", 20, pb::REPLACED).set_left_at(StartOf(33));
+  state_.mutable_former()->Swap(state_.mutable_roster());
+  Add("a", 30, pb::NOT_ENDED);
+  for (const Window before : {25, 50, 60}) Seal(before);
+  ASSERT_EQ(catalog_.absences_size(), 1);
+  EXPECT_EQ(Absent(0), std::pair(20L, 31L));
 }
 
 }  // namespace

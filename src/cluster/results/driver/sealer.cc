@@ -72,7 +72,7 @@ void Sealer::DropPending() {
 void Sealer::HandOver() {
   if (!handover_) handover_.emplace(context_, changed_);
   if (auto catalog = handover_->Poke(); catalog && !proposal_) {
-    NoteEarlierAbsences(context_.view.state(), *catalog);
+    if (catalog->release() == 0) NoteEarlierAbsences(context_.view.state(), *catalog);
     Offer(*catalog, 0);
   }
   if (proposal_) Resolve();
@@ -82,7 +82,10 @@ void Sealer::Propose() {
   const pb::ControlState& state = context_.view.state();
   const std::vector<wire::Stretch>& all = pending_.all();
   size_t final = 0;
+  const Window awaited = context_.view.FirstAwaitedWindow();
   while (final < pending_.Sound() && all[final].whole_in() == state.epoch()) {
+    // No window waits for the deadline of a later stretch.
+    if (final > 0 && all[final].read_before() > awaited) break;
     if (all[final++].drained()) break;  // So that the seals show where the join was drained.
   }
   const std::pair versions(pending_.version(), lanes_.dropped());
@@ -112,6 +115,7 @@ void Sealer::Offer(wire::Catalog catalog, Window read_before) {
   const pb::ControlState& state = context_.view.state();
   catalog.set_version(catalog.version() + 1);
   catalog.set_release(state.format());
+  if (!catalog.has_bounded_from()) catalog.set_bounded_from(catalog.seam().own_from());
   proposal_ = std::make_shared<Proposal>();
   proposal_->seal.set_number(catalog.version());
   proposal_->seal.set_sealed_before(EndOf(catalog));

@@ -6,7 +6,9 @@
 #include "cluster/control/options.h"
 #include "cluster/control/view.h"
 #include "cluster/results/query/gatherer.h"
+#include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/heads.h"
+#include "query/answers/accounts.h"
 
 namespace stitch {
 
@@ -42,10 +44,8 @@ Extent ExtentOf(const Gatherer& gatherer) {
   // The seam is made a while after the upgrade.
   extent.upgraded_at =
       sealed.release() == kClusterFormat ? sealed.seam().own_from() : extent.final_before;
-  for (const wire::Absence& absence : sealed.absences()) {
-    extent.absences.push_back(
-        {absence.host(), Overlap(FromWire(absence.windows()), {0, extent.final_before})});
-  }
+  extent.bounded_from = sealed.has_bounded_from() ? sealed.bounded_from() : extent.final_before;
+  extent.absences = FinalAbsences(sealed);
   return extent;
 }
 
@@ -304,6 +304,7 @@ Audit ClusterResults::GetAudit() {
       audit.copies_lost = reply.lost(kCopiesLost);
     std::copy_n(reply.lost().begin(), std::min<size_t>(reply.lost_size(), audit.lost.size()),
                 audit.lost.begin());
+    audit.missing = MissingOf(reply.missing());
     return audit;
   });
 }

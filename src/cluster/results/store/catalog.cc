@@ -8,17 +8,23 @@
 #include "analysis/join/piece.h"
 #include "base/core/error.h"
 #include "base/core/hash.h"
+#include "cluster/control/state.h"
+#include "cluster/results/store/absence_pages.h"
 #include "cluster/results/store/window_set.h"
 
 namespace stitch::results {
 namespace {
 
-constexpr uint32_t kFormat = 3;
+constexpr uint32_t kFormat = 4;
+// The state's format in 0.3.0, which knew of only one upgrade.
+constexpr uint32_t kFirstBoundedRelease = 3;
 // More than there are windows in four weeks. At about 11 bytes each, they fill a reply of etcd.
 constexpr int kMaxEras = 5'000'000;
 // An era itself decides whether it begins a page, so the pages stay when earlier eras expire.
 constexpr uint64_t kUsualPageEras = 4096;
 constexpr int kMostPageEras = 32768;
+// More are a page too, so that a seal writes them only if they have changed.
+constexpr int kFewAbsences = 32;
 
 Window FloorOf(const Catalogs& catalogs, Category category, bool provisional) {
   const Window sealed_before = EndOf(catalogs.sealed);
@@ -100,6 +106,12 @@ wire::Catalog ParseCatalog(std::string_view payload) {
   catalog.clear_era_ids();
   catalog.clear_era_partitions();
   catalog.clear_era_lengths();
+  if (!catalog.packed_absences().empty()) {
+    *catalog.mutable_absences() = UnpackAbsences(catalog.packed_absences());
+    catalog.clear_packed_absences();
+  }
+  if (catalog.release() == kFirstBoundedRelease && !catalog.has_bounded_from())
+    catalog.set_bounded_from(catalog.seam().own_from());
   return catalog;
 }
 
@@ -110,6 +122,15 @@ std::string SerializeCatalog(wire::Catalog catalog) {
 std::vector<std::string> SerializeInPages(wire::Catalog catalog) {
   std::vector<std::string> parts;
   wire::Catalog page;
+  for (wire::AbsencePage& absences : *catalog.mutable_absence_pages()) {
+    *page.add_absence_pages() = std::move(absences);
+    parts.push_back(std::exchange(page, {}).SerializeAsString());
+  }
+  catalog.clear_absence_pages();
+  if (catalog.absences_size() > kFewAbsences) {
+    page.set_packed_absences(PackAbsences(std::exchange(*catalog.mutable_absences(), {})));
+    parts.push_back(std::exchange(page, {}).SerializeAsString());
+  }
   for (const wire::Era& era : catalog.eras()) {
     if (page.era_ids_size() == kMostPageEras ||
         (!page.era_ids().empty() && Mix(era.id(), era.windows().begin()) % kUsualPageEras == 0)) {
@@ -190,8 +211,10 @@ Ledger LedgerOf(const wire::Stretch& stretch) {
 
 bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
   auto& eras = *catalog.mutable_eras();
+  auto& pages = *catalog.mutable_absence_pages();
   const Window crowded =
-      eras.size() > kMaxEras ? eras[eras.size() - kMaxEras].windows().begin() : 0;
+      std::max(eras.size() > kMaxEras ? eras[eras.size() - kMaxEras].windows().begin() : 0,
+               pages.size() > kMaxAbsencePages ? pages[0].windows().end() : 0);
   wire::Floors allowed;
   allowed.set_kept(std::clamp(wanted.kept(), crowded, EndOf(catalog)));
   allowed.set_graphs(std::min(wanted.graphs(), EndOf(catalog)));
@@ -200,6 +223,7 @@ bool Expire(wire::Catalog& catalog, const wire::Floors& wanted) {
   int gone = 0;
   while (gone + 1 < eras.size() && eras[gone].windows().end() <= catalog.floors().kept()) ++gone;
   eras.DeleteSubrange(0, gone);
+  EraseIf(pages, [&](const auto& page) { return page.windows().end() <= catalog.floors().kept(); });
   return true;
 }
 

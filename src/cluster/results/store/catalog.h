@@ -29,7 +29,7 @@ bool Raise(wire::Floors& floors, const wire::Floors& other);
 wire::Catalog ParseCatalog(std::string_view payload);
 std::string SerializeCatalog(wire::Catalog catalog);
 // The same in parts, which read as one when they are put together. All but the last have only old
-// eras, and mostly stay the same from one seal to the next.
+// eras or absences, and mostly stay the same from one seal to the next.
 std::vector<std::string> SerializeInPages(wire::Catalog catalog);
 // One past the last final window, and past the last pending one. 0 if there is none.
 Window EndOf(const wire::Catalog& catalog);

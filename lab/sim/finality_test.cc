@@ -1,0 +1,89 @@
+// When results become final, and that nothing changes them afterwards.
+#include <gtest/gtest.h>
+
+#include "lab/sim/play_test.h"
+#include "query/answers/local_answerer.h"
+
+namespace stitch::trials {
+namespace {
+
+// Every question about six seconds.
+std::map<std::string, std::string> AskAll(Rig& rig, Nanos from) {
+  const Rig::Server& home = *rig.AnyReady();
+  ClusterResults results = rig.Reader(home);
+  LocalAnswerer answerer(results, {}, 1, [&] { return home.node().Now(); });
+  const auto seconds = [first = from / kSecond](int begin, int end) {
+    return fmt::format("{}..{}", first + begin, first + end);
+  };
+  std::map<std::string, std::string> answers;
+  const auto ask = [&](const std::string& label, const Question& question) {
+    const Page page = answerer.Ask(question);
+    answers[label] = page.lines + page.note;
+  };
+  for (const char* name : {"windows", "requests", "why", "blame"}) {
+    ask(name, {name, {{"range", seconds(3, 6)}}});
+  }
+  ask("baseline", {"why", {{"range", seconds(3, 6)}, {"baseline", seconds(0, 3)}}});
+  ask("at", {"why", {{"at", std::to_string(from / kSecond + 6)}}});
+  ask("heatmap", {"heatmap", {{"range", seconds(0, 6)}}});
+  answers["heatmap"].erase(0, answers["heatmap"].find("sealed_without"));  // The rest is of now.
+  return answers;
+}
+
+TEST(FinalAnswers, StayTheSameThroughDeathsAnUpgradeAndTheEndOfAllStreams) {
+  Play({.duration = 30 * kSecond, .node = {.silence_limit = 8 * kSecond}}, [](Rig& rig, Checker&) {
+    const Nanos from = rig.now() + 3 * kSecond;
+    rig.world.RunFor(14 * kSecond);
+    const auto sealed = AskAll(rig, from);
+    const auto compare = [&](const char* after) {
+      for (const auto& [label, answer] : AskAll(rig, from)) {
+        ASSERT_EQ(answer.find("\"final\":false"), std::string::npos) << label;
+        EXPECT_TRUE(answer == sealed.at(label))
+            << label << " has changed after " << after << ": " << answer.substr(0, 3000) << " was "
+            << sealed.at(label).substr(0, 3000);
+      }
+    };
+    rig.hosts[0].lag = 3600 * kSecond;
+    for (int i = 0; i < 300; ++i) rig.OpenAndDie(fmt::format("pod-{}", i));
+    rig.world.RunFor(5 * kSecond);
+    compare("hosts fell silent");
+    rig.world.RunFor(25 * kSecond);
+    compare("all streams ended");
+    for (Rig::Server& server : rig.servers) {
+      NodeOptions options = rig.options().node;
+      options.address = server.machine.address();
+      ++options.format;
+      server.machine.Kill();
+      server.machine.Start([options](sim::Process& process) {
+        return std::make_shared<Stitcher>(process, process.disk(), process, process, options);
+      });
+    }
+    rig.world.RunFor(10 * kSecond);
+    compare("an upgrade");
+  });
+}
+
+TEST(FinalAnswers, WaitOnlyOnceForNewcomersWhileHostsKeepReturning) {
+  constexpr Nanos kStall = 3400 * kMillisecond;
+  Play({.duration = 45 * kSecond}, [](Rig& rig, Checker& checker) {
+    rig.world.RunFor(6 * kSecond);
+    Nanos oldest = 0;
+    const auto watch = [&](Nanos duration) {
+      for (; duration > 0; duration -= kSecond / 10) {
+        rig.world.RunFor(kSecond / 10);
+        oldest = std::max(oldest, rig.now() - rig.servers[0].node().Status().final_before());
+      }
+    };
+    for (int turn = 0; turn < 10; ++turn) {
+      rig.hosts[turn % 2].lag = 3600 * kSecond;
+      watch(kStall);
+      rig.hosts[turn % 2].lag = 0;
+      watch(400 * kMillisecond);
+    }
+    EXPECT_LT(oldest, 2 * kStall + 2 * kSecond);
+    checker.Conclude();
+  });
+}
+
+}  // namespace
+}  // namespace stitch::trials

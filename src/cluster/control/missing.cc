@@ -1,0 +1,64 @@
+#include "cluster/control/missing.h"
+
+#include <map>
+
+namespace stitch {
+namespace {
+
+constexpr size_t kUncleanEnd = static_cast<size_t>(Loss::kUncleanEnd);
+constexpr int kMostRestores = 8;
+
+// Empty if the number of all its events is known.
+std::string ReasonOf(const pb::Tenure& tenure) {
+  if (tenure.ending() == pb::NOT_ENDED || tenure.went_on()) return "";
+  if (IsDeath(tenure.ending()) || LostAt(tenure.end())[kUncleanEnd] > 0)
+    return EndingName(pb::UNCLEAN_END);
+  const bool given_up = tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED;
+  return given_up ? EndingName(tenure.ending()) : "";
+}
+
+}  // namespace
+
+google::protobuf::RepeatedPtrField<pb::Missing> ListMissing(const pb::ControlState& state) {
+  std::map<StreamId, const pb::Tenure*> latest;
+  for (const auto* tenures : {&state.former(), &state.roster()}) {
+    for (const pb::Tenure& tenure : *tenures) latest[tenure.stream()] = &tenure;
+  }
+  auto list = state.restores();
+  for (const auto& [stream, tenure] : latest) {
+    const std::string reason = ReasonOf(*tenure);
+    if (reason.empty()) continue;
+    pb::Missing& missing = *list.Add();
+    missing.set_host(tenure->host());
+    const Nanos progress = tenure->end().progress();
+    missing.set_from(progress != 0 ? progress : StartOf(tenure->first_window()));
+    if (tenure->succeeded_at() >= missing.from()) missing.set_to(tenure->succeeded_at());
+    missing.set_reason(reason);
+  }
+  std::ranges::sort(list, {}, &pb::Missing::from);
+  return list;
+}
+
+void NoteRestore(Nanos from, Nanos to, pb::ControlState& state) {
+  auto& restores = *state.mutable_restores();
+  if (!restores.empty() && from < restores.rbegin()->to()) return;  // It is the same one.
+  if (restores.size() == kMostRestores) restores.erase(restores.begin());
+  pb::Missing& restore = *restores.Add();
+  restore.set_from(from);
+  restore.set_to(to);
+  restore.set_reason("restore");
+}
+
+void NoteCopiedFolder(NodeId node, Window sealed_before, Nanos now, pb::ControlState& state) {
+  if (state.copied_at() != sealed_before) state.clear_copied();
+  state.set_copied_at(sealed_before);
+  if (std::ranges::count(state.copied(), node) == 0) state.add_copied(node);
+  if (2 * state.copied_size() <= state.members_size()) return;
+  state.clear_copied();
+  // If nothing was sealed since an earlier restore, this one covers it.
+  EraseIf(*state.mutable_restores(),
+          [&](const pb::Missing& restore) { return restore.to() > StartOf(sealed_before); });
+  NoteRestore(StartOf(sealed_before), now, state);
+}
+
+}  // namespace stitch

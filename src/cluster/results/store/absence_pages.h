@@ -1,0 +1,25 @@
+// Final windows name the hosts that they lack for as long as they are kept, and every seal carries
+// that record. So most of it is in packed pages, which are written once and unpacked when asked
+// for.
+#pragma once
+
+#include "cluster/results/results.pb.h"
+#include "query/answers/results.h"
+
+namespace stitch::results {
+
+using AbsenceList = google::protobuf::RepeatedPtrField<wire::Absence>;
+
+inline constexpr int kPageAbsences = 512;
+// Beyond this, some megabytes, the oldest windows expire together with their page.
+inline constexpr int kMaxAbsencePages = 1024;
+
+std::string PackAbsences(AbsenceList absences);
+// Throws Error.
+AbsenceList UnpackAbsences(std::string_view packed);
+wire::AbsencePage PageOf(AbsenceList absences);
+
+// Those of the catalog's final windows.
+AbsencesIn FinalAbsences(const wire::Catalog& sealed);
+
+}  // namespace stitch::results
