@@ -23,7 +23,6 @@ def test_requests_can_be_picked_by_where_they_went(recordings, cluster):
     for flag, passes in {
         f"--host={last['host']}": lambda hops: any(hop["host"] == last["host"] for hop in hops),
         f"--client={root['client']}": lambda hops: hops[0]["client"] == root["client"],
-        "--tier=nothing": lambda hops: False,
         "--failed": lambda hops: hops[0].get("failed"),
     }.items():
         for source in (["--input", recordings], ["--cluster", cluster.address]):
@@ -40,7 +39,30 @@ def test_why_can_be_asked_of_one_host(recordings, cluster):
     windows = range(why["range"]["from_ns"] // 500_000_000, why["range"]["to_ns"] // 500_000_000)
     there = [r for r in requests if any(hop["host"] == culprit for hop in r["hops"])]
     assert why["range"]["requests"] == sum(int(r["id"][:-16], 16) in windows for r in there)
-    assert "passed through there" in cluster.json("why", "--host=nothing")["note"]
+
+
+@pytest.mark.parametrize(
+    "command, flag, nearest",
+    [
+        ("windows", "--entry=Gateway", "gateway"),
+        ("stacks", "--entry=gate", "gateway"),
+        ("requests", "--tier=ledgers", "ledger"),
+        ("why", "--host=Order_2", "order-2"),
+    ],
+)
+def test_a_name_that_nothing_has_gets_the_nearest(recordings, cluster, command, flag, nearest):
+    for source in (["--input", recordings], ["--cluster", cluster.address]):
+        assert f": {nearest}" in stitch(command, *source, flag, code=1)
+
+
+def test_incidents_lists_what_why_tells(recordings, cluster):
+    why = cluster.json("why")
+    for source in (["--input", recordings], ["--cluster", cluster.address]):
+        (incident,) = lines("incidents", *source)
+        for field in ("state", "began_ns", "ended_ns", "entry", "endpoint"):
+            assert incident[field] == why[field]
+        assert incident["verdict"].startswith(why["verdict"])
+        assert "held by compactor" in stitch("incidents", *source)
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,9 @@ Sort SortOf(const Owner& owner) { return {LastTier(owner.route), owner.endpoint,
 // Nothing has woken it, so nothing says what for. It is most often a connection of a pool.
 bool IsBareWait(const Owner& owner) { return owner.kind == Kind::kWait && !HasHolder(owner); }
 
+// As a server waits for news.
+bool IsIdle(const Owner& owner) { return owner.kind == Kind::kSleep || IsBareWait(owner); }
+
 // A wait for a worker, or for a thread that awaits a peer.
 std::optional<Place> PoolOf(const Owner& owner) {
   const bool for_a_caller = owner.kind == Kind::kWait && IsRemote(owner.doing);
@@ -299,6 +302,16 @@ Hang AddHungRequests(const Traffic& traffic, const Period& baseline, Period& ran
     if (now[sort] <= 2 * usual[sort] || root->hops == 0) continue;
     const Nanos age = root->ns / static_cast<Nanos>(root->hops);
     std::map<Owner, double> ends = open.EndsOf(root);
+    const std::string_view endpoint = root->owner.endpoint;
+    if (!endpoint.empty() && usual[sort] == 0 && !range.profile.endpoints.contains(endpoint) &&
+        !baseline.profile.endpoints.contains(endpoint) &&
+        baseline.profile.entries.contains(LastTier(root->owner.route)) &&
+        std::ranges::all_of(ends, [](const auto& end) { return IsIdle(end.first); })) {
+      Hang::Untold& untold = hang.untold ? *hang.untold : hang.untold.emplace(endpoint);
+      untold.requests += untold.endpoint == endpoint ? root->hops : 0;
+      untold.longest = std::max(untold.longest, root->longest);
+      continue;
+    }
     // A backlog that still moves is told better by those that came through it.
     if (Moves(finished, range.profile, root->owner.endpoint, age, now[sort])) {
       std::erase_if(ends, [](const auto& end) { return end.first.kind != Kind::kLock; });

@@ -8,6 +8,13 @@
 namespace stitch {
 
 struct Hang {
+  // Requests that only idle, for an endpoint of which none has ever ended. They may be long polls.
+  struct Untold {
+    std::string_view endpoint;
+    uint64_t requests = 0;
+    Nanos longest = 0;
+  };
+
   uint64_t requests = 0;
   Nanos longest = 0;
   Nanos mean_age = 0;
@@ -15,6 +22,7 @@ struct Hang {
   // host have hung for as long, `stuck_beside` is where most of them lead. No edge joins the two.
   Place unexplained;
   Place stuck_beside;
+  std::optional<Untold> untold;  // These are not among `requests`.
 };
 
 // HangStarts and AddHungRequests take only the hangs that pass through the period's `through`.

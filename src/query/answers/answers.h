@@ -12,6 +12,7 @@ class ClusterStatus;
 }
 
 Page AnswerWhy(Results& results, const Question& question, Nanos now);
+Page AnswerIncidents(Results& results, const Question& question, Nanos now);
 // A page of a list ends when it is full, or soon after `page_time`.
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
                     Nanos page_time = 2 * kSecond);

@@ -3,9 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
 
-#include <nlohmann/json.hpp>
-
-#include "analysis/explain/workload_test.h"
+#include "query/answers/fake_results_test.h"
 #include "query/answers/local_answerer.h"
 #include "query/answers/parameters.h"
 #include "query/answers/request_json.h"
@@ -16,90 +14,21 @@ namespace stitch {
 namespace {
 
 using ::testing::AllOf;
+using testing::Between;
+using testing::Calls;
 using ::testing::ContainsRegex;
+using testing::FakeResults;
 using ::testing::HasSubstr;
+using testing::Json;
 using ::testing::MatchesRegex;
 using ::testing::Not;
+using testing::Seconds;
 using testing::Workload;
-using Json = nlohmann::json;
 
 const Workload kCalm{.rate = 300};
 const Workload kLocked{.rate = 300, .hold = 150 * kMillisecond};
 const Workload kBusy{.rate = 1000};
 const Workload kBurst{.rate = 1000, .hold = 25 * kMillisecond, .hold_period = 100 * kMillisecond};
-
-// Heads and summaries, and no graphs.
-class FakeResults : public Results {
- public:
-  FakeResults& Add(const Workload& workload, double from, double to) {
-    workload.Run(from, to, [&](const Request& request) {
-      auto& [head, summary] = windows_[request.id.window];
-      ++head.requests;
-      head.latencies.Add(request);
-      summary.Add(request);
-    });
-    extent.windows = {windows_.begin()->first, windows_.rbegin()->first + 1};
-    extent.final_before = extent.windows.end - 4;
-    return *this;
-  }
-  // A nightly job's calls straight to the last tier, as slow as `latency`.
-  FakeResults& AddBatch(double rate, Nanos latency, double from, double to) {
-    Workload batch{.workers = 1000, .rate = rate, .seed = 9};
-    batch.trouble = [&](Nanos, Request& request) {
-      request.nodes[0].hop.tier = "batch";
-      Workload::Spend(request, 2, {latency, Kind::kDisk, 0});
-    };
-    return Add(batch, from, to);
-  }
-  // Hops of `tier` that wait for a lock all that time.
-  FakeResults& AddHang(std::string_view tier, int hops, double from, double to,
-                       const Route& route = {}, Kind kind = Kind::kLock) {
-    const WindowRange windows = Workload::Windows(from, to);
-    extent.windows.end = std::max(extent.windows.end, windows.end);
-    for (Window window = windows.begin + 1; window < windows.end; ++window) {
-      const Segment wait{.duration = StartOf(window + 1 - windows.begin), .kind = kind};
-      for (int hop = 0; hop < hops; ++hop) {
-        Hop open{.host = tier, .tier = tier, .segments = {wait}};
-        open.route = route;
-        windows_[window].second.AddOpenHop(window, open);
-      }
-    }
-    return *this;
-  }
-  Json Why(std::map<std::string, std::string> parameters = {}) {
-    return Json::parse(
-        AnswerWhy(*this, {"why", std::move(parameters)}, StartOf(extent.windows.end)).lines);
-  }
-
-  Extent GetExtent() override { return extent; }
-  std::vector<WindowInfo> Windows(WindowRange range,
-                                  const EntryLatencies::Wanted& wanted = {}) override {
-    std::vector<WindowInfo> infos;
-    for (const auto& [window, stored] : windows_) {
-      if (window >= range.begin && window < range.end)
-        infos.push_back({window, true, stored.first});
-    }
-    for (WindowInfo& info : infos) info.head.latencies.KeepEndpoints(wanted);
-    return infos;
-  }
-  Summary Summarize(WindowRange range) override {
-    Summary merged;
-    for (const WindowInfo& info : Windows(range))
-      merged.Merge(windows_[info.window].second.Encode());
-    return merged;
-  }
-  std::vector<Bytes> Graphs(Window, bool) override { return {}; }
-  std::optional<Bytes> Graph(RequestId) override { return std::nullopt; }
-  Audit GetAudit() override { return audit; }
-
-  Extent extent{.live = true};
-  Audit audit;
-
- private:
-  std::map<Window, std::pair<PieceHead, Summary>> windows_;
-};
-
-double Seconds(const Json& time) { return 1.0 * (time.get<Nanos>() - Workload::kStart) / kSecond; }
 
 TEST(Why, ComparesALiveClustersLatestMinuteWithTheCalmBeforeTheIncident) {
   const Json why = FakeResults().Add(kCalm, 0, 70).Add(kLocked, 70, 160).Why();
@@ -246,10 +175,6 @@ TEST(Why, PointsToOneBurstThatIsLostInARangeAndExplainsItWhenAsked) {
   EXPECT_EQ(
       results.Why({{"range", note.substr(range, note.size() - range - 1)}})["causes"][0]["kind"],
       "lock");
-}
-
-std::string Between(double from, double to) {
-  return fmt::format("{:.2f}..{:.2f}", from + Workload::kStart / 1e9, to + Workload::kStart / 1e9);
 }
 
 TEST(Why, KeepsAdjacentPeriodsApart) {
@@ -464,13 +389,6 @@ TEST(Why, NamesAHangThatHasOutlastedTheLookBack) {
   EXPECT_EQ(Seconds(why["began_ns"]), 30);
 }
 
-// So many requests a second to one endpoint, each with `extra` at the disk.
-Workload Calls(const Route& route, double rate, Nanos extra = 0) {
-  return {.workers = 1000, .rate = rate, .seed = route.id, .trouble = [=](Nanos, Request& request) {
-            request.nodes[0].hop.route = route;
-            Workload::Spend(request, 2, {extra, Kind::kDisk, 0});
-          }};
-}
 const Route kRead{1, "GET /read"};
 const Route kPay{2, "POST /pay"};
 

@@ -1,17 +1,25 @@
-// All that `why` has to say. Names are views into the Inquiry that found it.
+// An incident with its explanation. Names are views into the Inquiry that found it.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "analysis/detect/incident.h"
 #include "analysis/explain/verdict.h"
-#include "query/answers/lookout.h"
 
 namespace stitch {
 
+// An entry tier whose traffic has stopped.
+struct Silence : Incident {
+  bool is_outage() const { return steady && !unseen; }
+  std::string_view entry() const { return *traffic.entry; }
+
+  bool unseen = false;  // Its host is late or was given up, or its caller: requests may go on.
+};
+
 struct Finding {
-  bool rose() const { return about.test.is_rise() && !about.of_failures; }
+  bool rose() const { return about.test.is_rise() && !about.of_failures(); }
   bool is_down() const { return silence && silence->is_outage(); }
   // That is the latest news.
   bool stopped() const { return is_down() && (!about.test.is_rise() || about.ended); }
@@ -20,21 +28,20 @@ struct Finding {
     return about.traffic.entry.value_or(entries.size() == 1 ? entries[0] : "");
   }
 
-  Suspicion about;
+  Incident about;
   double percentile = 99;
-  Verdict verdict;  // It has causes only if the percentile rose beyond noise.
+  Verdict verdict;                  // It has causes only if the percentile rose beyond noise.
+  std::optional<Incident> failing;  // Its range need not be the rise's.
   std::optional<Failures> failures;
-  std::optional<Window> failures_ended;
-  Window failures_until = 0;              // The end of their range, which need not be the rise's.
   bool failures_first = false;            // They are the greater news.
   std::vector<std::string_view> entries;  // Of both periods, the busiest first.
-  std::vector<Suspicion> others;          // Rises at other times or entry tiers.
+  std::vector<Finding> others;            // Incidents at other times or places.
   std::optional<Silence> silence;         // Unless its requests hang.
-  std::vector<Silence> other_outages;
-  std::optional<Window> unseen_since;  // Its entry tier has been silent, and a host there late.
-  std::string_view through;            // The host or tier, if only its requests were asked about.
-  std::optional<Window> stale_since;   // The end of the results, if hosts should have gone on.
-  std::optional<Window> lost_before;   // The results of a possible calm are lost.
+  std::optional<Window> unseen_since;     // Its entry tier has been silent, and a host there late.
+  std::string through;                    // The host or tier, if it is of only its requests.
+  std::optional<Window> stale_since;      // The end of the results, if hosts should have gone on.
+  std::optional<Window> lost_before;      // The results of a possible calm are lost.
+  std::optional<Hang::Untold> untold;     // Open requests that may or may not hang.
   uint64_t lost_events = 0;
   double more_flow = 1;  // How many times more of the range had traffic than of the baseline.
   double of_mix = 0;     // The first cause's part of the time of the endpoint that changed the mix.

@@ -2,30 +2,76 @@
 
 #include <fmt/format.h>
 
-#include <numbers>
+#include <ranges>
 
+#include "analysis/detect/periods.h"
 #include "query/answers/sentence.h"
 #include "query/answers/words.h"
 
 namespace stitch {
 namespace {
 
+constexpr size_t kNamesListed = 20;
+constexpr double kManyUnseen = 0.1;  // Of the requests' statuses.
+
+std::string WorkAt(const Site& site) {
+  if (site.sort == Site::kHost) return fmt::format("requests to {} on {}", site.tier, site.name);
+  return fmt::format("calls from {}{}{}", site.tier, site.name.empty() ? "" : " to ", site.name);
+}
+
+std::string SiteText(const Incident& rise) {
+  if (!rise.site) return "";
+  const auto latency = [&](const Outcomes& of) {
+    return DurationText(of.histogram.Percentile(rise.gauge.percentile));
+  };
+  return fmt::format("; for {}, p{} went from about {} to {}", WorkAt(*rise.site),
+                     rise.gauge.percentile, latency(rise.usual), latency(rise.now));
+}
+
+std::string_view OriginText(Origin origin) {
+  if (origin == Origin::kOutside) return "";
+  return origin == Origin::kInternal
+             ? "; these are calls that traced servers made for no known request"
+             : "; these requests may be calls of a host that is not reporting";
+}
+
+// Statuses have only now begun to show, so nothing tells whether these failures are new.
+std::optional<double> FailuresWithNoBaseline(const Finding& finding) {
+  const Gauge gauge = Gauge::Of(Fate::kError);
+  const Gauge::Share now = gauge.ShareIn(finding.about.now);
+  const bool so = !finding.failures && now.hits >= Policy::kLeastHarmed &&
+                  now.value() >= Policy::kShareSlack && finding.about.usual.unseen > 0 &&
+                  gauge.ShareIn(finding.about.usual).trials < Policy::kLeastRequests;
+  return so ? std::optional(now.value()) : std::nullopt;
+}
+
 std::string FailureText(const Finding& finding) {
+  const Incident& failing = *finding.failing;
   const Failures& failures = *finding.failures;
-  const bool over = finding.failures_ended && finding.tells_end;
-  std::string text = fmt::format(
-      "{} of {} {}{}, against {} before", Percent(failures.range),
-      failures.endpoint.empty() ? "requests" : EndpointText(failures.endpoint),
-      over ? "failed" : "fail",
-      over && finding.rose() ? " until " + TimeText(StartOf(*finding.failures_ended)) : "",
-      failures.baseline == 0 ? "none" : Percent(failures.baseline));
+  const bool over = failing.ended && finding.tells_end;
+  const double now = failing.site ? failing.gauge.ShareIn(failing.now).value() : failures.range;
+  const double usual =
+      failing.site ? failing.gauge.ShareIn(failing.usual).value() : failures.baseline;
+  std::string verb = over ? "failed" : "fail";
+  if (failing.kind == Incident::Kind::kRefusals) {
+    verb = fmt::format(
+        "{} refused with a client error{}", over ? "were" : "are",
+        failing.now.refusal == 0 ? "" : fmt::format(" such as {}", CodeText(failing.now.refusal)));
+  }
+  std::string text =
+      fmt::format("{} of {} {}{}, against {} before", Percent(now),
+                  failing.site                ? WorkAt(*failing.site)
+                  : failures.endpoint.empty() ? "requests"
+                                              : EndpointText(failures.endpoint),
+                  verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "",
+                  usual == 0 ? "none" : Percent(usual));
   const std::string cause = FailureCause(failures);
   return cause.empty() ? text : fmt::format("{}; {}", text, cause);
 }
 
 // The entry tier may well go on serving others.
 bool IsOfAPart(const Finding& finding) {
-  return !finding.through.empty() && finding.through != finding.silence->entry;
+  return !finding.through.empty() && finding.through != finding.silence->entry();
 }
 
 std::string SilenceText(const Finding& finding) {
@@ -34,8 +80,8 @@ std::string SilenceText(const Finding& finding) {
   return fmt::format("request{}{} has {} at {} since {}",
                      of_it ? " to " + EndpointText(*endpoint) : "",
                      IsOfAPart(finding) ? fmt::format(" through {}", finding.through) : "",
-                     finding.silence->unseen ? "been seen" : "finished", finding.silence->entry,
-                     TimeText(StartOf(finding.silence->since)));
+                     finding.silence->unseen ? "been seen" : "finished", finding.silence->entry(),
+                     TimeText(StartOf(finding.silence->range.begin)));
 }
 
 std::string CalmText(const Finding& finding) {
@@ -51,8 +97,12 @@ std::string CalmText(const Finding& finding) {
       return fmt::format("{}, from {} and {} requests: too few slow ones to tell", both,
                          CountText(verdict.range.requests), CountText(verdict.baseline.requests));
     case RiseTest::Result::kWithinNoise:
-      if (finding.about.test.height < std::numbers::ln2) break;
+      if (finding.about.test.height < Policy::kTwofold) break;
       return both + ": higher, but too brief or too like earlier moments to tell from noise";
+    case RiseTest::Result::kSmallRise:
+      return both + ": a small rise, though more than noise";
+    case RiseTest::Result::kFall:
+      return both + ": it fell";
     default:
       break;
   }
@@ -60,11 +110,11 @@ std::string CalmText(const Finding& finding) {
 }
 
 std::string When(const Finding& finding) {
-  const Suspicion& about = finding.about;
+  const Incident& about = finding.about;
   std::string text;
-  if (about.times > 1) {
-    text = fmt::format("; it has come {} times, about every {}", about.times,
-                       DurationText(StartOf(about.period)));
+  if (!about.earlier.empty()) {
+    text = fmt::format("; it has come {} times, about every {}", about.earlier.size() + 1,
+                       DurationText(StartOf(PeriodOf(about.earlier, about.range))));
   }
   if (about.began && *about.began < about.range.begin) {
     text += fmt::format("; it began at {}, {} {}", TimeText(StartOf(*about.began)),
@@ -80,6 +130,22 @@ std::string When(const Finding& finding) {
 
 std::vector<std::string> DoubtsOf(const Finding& finding) {
   std::vector<std::string> doubts = CauseDoubts(finding);
+  const Outcomes& now = finding.about.now;
+  if (const auto share = FailuresWithNoBaseline(finding)) {
+    doubts.push_back(fmt::format(
+        "{} of requests with a visible status fail, and none had one before", Percent(*share)));
+  } else if (!finding.about.test.is_rise() && now.unseen > kManyUnseen * now.histogram.Count()) {
+    doubts.push_back(
+        fmt::format("errors would not show for {} of requests, whose status was not visible",
+                    Percent(1.0 * now.unseen / now.histogram.Count())));
+  }
+  if (const auto& untold = finding.untold) {
+    doubts.push_back(fmt::format(
+        "{} has {} open for up to {} and none has ended yet, so they may be long polls or a hang",
+        EndpointText(untold->endpoint),
+        untold->requests == 1 ? "1 request" : CountText(untold->requests) + " requests",
+        DurationText(untold->longest)));
+  }
   if (finding.silence && !finding.stopped()) doubts.push_back("no " + SilenceText(finding));
   if (finding.stale_since)
     doubts.push_back("there is no result since " + TimeText(StartOf(*finding.stale_since)));
@@ -102,7 +168,7 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
 
 std::string Sentence(const Finding& finding) {
   std::vector<std::string> parts;
-  if (finding.rose()) parts.push_back(RiseText(finding) + When(finding));
+  if (finding.rose()) parts.push_back(RiseText(finding) + SiteText(finding.about) + When(finding));
   if (finding.failures) {
     parts.insert(finding.failures_first ? parts.begin() : parts.end(),
                  FailureText(finding) + (finding.rose() ? "" : When(finding)));
@@ -115,10 +181,25 @@ std::string Sentence(const Finding& finding) {
                     SilenceText(finding), Count(finding.silence->per_second),
                     IsOfAPart(finding) ? "one of them" : "it"));
   }
-  const std::string text =
-      parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
+  std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
+  text += OriginText(*finding.about.traffic.origin);
   const std::vector<std::string> doubts = DoubtsOf(finding);
   return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
+}
+
+std::string_view StateOf(const Finding& finding) {
+  if (finding.stopped()) return "stopped";
+  if (finding.rose()) return finding.verdict.hang.requests > 0 ? "hang" : "rise";
+  if (finding.failures) return "failures";
+  const bool blind = (finding.silence && finding.silence->steady) || finding.stale_since ||
+                     finding.lost_before || FailuresWithNoBaseline(finding) ||
+                     (finding.untold && finding.untold->requests >= Policy::kSeveralHung) ||
+                     finding.about.test.result == RiseTest::Result::kTooLittleData;
+  return blind ? "too_little_data" : "calm";
+}
+
+std::string Listed(std::span<const std::string_view> names) {
+  return Printable(fmt::to_string(fmt::join(names | std::views::take(kNamesListed), ", ")));
 }
 
 }  // namespace stitch

@@ -13,4 +13,9 @@ std::vector<std::string> DoubtsOf(const Finding& finding);
 
 std::string Sentence(const Finding& finding);
 
+// calm, rise, hang, failures, stopped or too_little_data.
+std::string_view StateOf(const Finding& finding);
+
+std::string Listed(std::span<const std::string_view> names);  // The first few.
+
 }  // namespace stitch

@@ -1,58 +1,38 @@
 #pragma once
 
-#include <map>
-
-#include "query/answers/finding.h"
-#include "query/answers/traffic_sums.h"
+#include "query/answers/examiner.h"
 
 namespace stitch {
 
-// Takes the greatest of what a Lookout suspects, and explains it from summaries.
+// The incidents that bear on one question: fetched, ranked, and told once each.
 class Inquiry {
  public:
-  Inquiry(Results& results, const Extent& extent, const Asked& asked)
-      : results_(results),
-        extent_(extent),
-        asked_(asked),
-        lookout_(results, extent, asked),
-        gathered_(results, extent,
-                  asked.traffic.endpoint ? TrafficSums::kWork : TrafficSums::kUnaskedWork) {}
+  Inquiry(Results& results, const Extent& extent, const Asked& asked);
 
-  // Throws NotFound for an entry tier or endpoint that had no requests while others did.
-  Finding Find();
+  // The greatest, with the others beside it. Or else the comparison that shows none.
+  Finding Why();
+  // The `most` greatest, oldest first.
+  std::vector<Finding> Incidents(size_t most);
 
-  // The hosts that provisional windows of the range lack.
-  std::vector<std::string> WaitingFor(WindowRange range);
-  Window sought() const { return lookout_.sought(); }
+  SeriesReader& reader() { return reader_; }
 
  private:
-  void CheckNames();
-  void CheckEndpointGoesOn(WindowRange range) const;
-  void Fetch(std::initializer_list<WindowRange> ranges);
-  Period Read(WindowRange range, const Traffic& traffic);
-  void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
-  void NoteWhatIsLeftOut(Finding& finding) const;
-  Finding Examine(const Suspicion& suspicion, double percentile);
-  void TurnToThePresent(Finding& finding);
-  bool MayBeHeldBack(const Silence& silence);
-  void AddSilences(const std::vector<Finding>& hangs, Finding& finding);
-  bool IsBeforeTheRecent(WindowRange range) const;
-  WindowRange End() const;                // Where a hang would show.
-  std::vector<HangStart> OpenAtTheEnd();  // Those that the question allows.
-  std::vector<Finding> Hangs();
-  bool IsPlainHang(const Finding& finding);
-  std::optional<Finding> HangOfCallees(const Traffic& traffic, Window start);
-  void AddTheRest(std::vector<Suspicion> rises, const std::vector<Finding>& hangs,
-                  Finding& finding);
-  void AddHints(const std::vector<Finding>& hangs, Finding& finding);
+  std::vector<Incident> Ranked(std::vector<Incident> incidents) const;
+  std::vector<Finding> Events(std::vector<Incident> incidents, size_t most_examined);
+  Finding TakeEvent(std::vector<Incident>& pending);
+  void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
+  void SplitWhereItsCauseWent(Finding& finding, std::vector<Incident>& pending);
+  void AddHints(Finding& finding);
+  void AddWhatIsUnheard(Finding& finding);
 
   Results& results_;
   Extent extent_;
   Asked asked_;
-  Lookout lookout_;
-  TrafficSums gathered_;
-  std::map<std::pair<Window, Window>, Summary> summaries_;  // By the ends of their ranges.
-  std::optional<std::vector<WindowInfo>> provisional_;      // Of the range, without their heads.
+  SeriesReader reader_;
+  Examiner examiner_;
+  std::vector<Incident> incidents_;
+  bool splits_ = false;  // A rise that goes on is cut in two where its cause changed.
+  std::string blip_;     // The greatest, as a note.
 };
 
 }  // namespace stitch

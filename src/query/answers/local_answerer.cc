@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "query/answers/answers.h"
+#include "query/answers/known_names.h"
 #include "query/answers/words.h"
 #include "trace/protocol/admin.pb.h"
 
@@ -10,11 +11,13 @@ namespace stitch {
 
 Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},         {"show", AnswerShow},      {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit},    {"extent", AnswerExtent},
-      {"blame", AnswerBlame},     {"samples", AnswerSamples}};
+      {"why", AnswerWhy},         {"show", AnswerShow},       {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit},     {"extent", AnswerExtent},
+      {"blame", AnswerBlame},     {"samples", AnswerSamples}, {"incidents", AnswerIncidents}};
   const Nanos now = now_();
   bookmarks_.Expire(now);
+  if (question.name == "requests" || answers.contains(question.name))
+    CheckNames(results_, question);
   if (question.name == "requests") {
     lists_.acquire();
     const absl::Cleanup release = [this] { lists_.release(); };

@@ -1,15 +1,17 @@
-// Reads the question `why`, and writes its answer.
+// Reads the questions `why` and `incidents`, and writes their answers.
 #include <algorithm>
 #include <cmath>
 #include <functional>
 #include <numeric>
 #include <ranges>
 
+#include "analysis/detect/periods.h"
 #include "query/answers/answers.h"
 #include "query/answers/cause_json.h"
 #include "query/answers/cut_off.h"
 #include "query/answers/finding_text.h"
 #include "query/answers/inquiry.h"
+#include "query/answers/known_names.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
@@ -22,6 +24,8 @@ namespace {
 
 constexpr size_t kEndpointsListed = 32;
 constexpr Window kLongIncident = 30 * kMinuteWindows;
+constexpr Window kListed = 60 * kMinuteWindows;  // On a live cluster, by default.
+constexpr size_t kMostIncidents = 100;
 
 // Both were widened to whole windows. The one that they share may hold the incident's first burst,
 // so it is the range's.
@@ -29,7 +33,8 @@ WindowRange Beside(WindowRange baseline, WindowRange range) {
   if (baseline.end <= range.begin || baseline.begin >= range.end) return baseline;
   const Window before = range.begin - baseline.begin;
   const Window after = baseline.end - range.end;
-  if (std::max(before, after) <= 0) return baseline;
+  if (std::max(before, after) <= 0)
+    return before == 0 && after == 0 ? WindowRange{range.begin, range.begin} : baseline;
   return before >= after ? WindowRange{baseline.begin, range.begin}
                          : WindowRange{range.end, baseline.end};
 }
@@ -64,16 +69,6 @@ void GoBackTo(Window end, Extent& extent) {
   extent.live = true;
 }
 
-std::string_view StateOf(const Finding& finding) {
-  if (finding.stopped()) return "stopped";
-  if (finding.rose()) return finding.verdict.hang.requests > 0 ? "hang" : "rise";
-  if (finding.failures) return "failures";
-  const bool blind = (finding.silence && finding.silence->steady) || finding.stale_since ||
-                     finding.lost_before ||
-                     finding.about.test.result == RiseTest::Result::kTooLittleData;
-  return blind ? "too_little_data" : "calm";
-}
-
 void WriteTime(JsonWriter& json, const char* key, std::optional<Window> window) {
   json.Optional(key, StartOf(window.value_or(0)));
 }
@@ -90,12 +85,22 @@ void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdi
   });
 }
 
+void WriteSite(JsonWriter& json, const std::optional<Site>& site) {
+  if (!site) return;
+  json.Object("site", [&] {
+    json.Field("tier", site->tier)
+        .Optional(site->sort == Site::kHost ? "host" : "callee", site->name);
+  });
+}
+
 void WriteCounts(JsonWriter& json, const Finding& finding) {
   if (const std::optional<Cause>& more = finding.verdict.more_calls) WriteCalls(json, *more);
   if (const std::optional<Failures>& failures = finding.failures) {
     json.Object("failures", [&] {
       WriteFailures(json, *failures);
-      WriteTime(json, "ended_ns", finding.failures_ended);
+      WriteTime(json, "ended_ns", finding.failing->ended);
+      json.Field("refusals", finding.failing->kind == Incident::Kind::kRefusals);
+      WriteSite(json, finding.failing->site);
     });
   } else {
     json.Field("failures", nullptr);
@@ -116,34 +121,36 @@ void WriteCounts(JsonWriter& json, const Finding& finding) {
                });
 }
 
-void WriteOthers(JsonWriter& json, const Finding& finding) {
-  const auto write = [&](const Traffic& traffic, WindowRange range, std::string_view what) {
-    const std::string_view entry = traffic.entry.value_or("");
-    json.Optional("entry", entry)
-        .Optional("endpoint", traffic.endpoint.value_or(""))
-        .Field("from_ns", StartOf(range.begin))
-        .Field("to_ns", StartOf(range.end))
-        .Field("text", fmt::format("{} at {}", what, entry));
-  };
-  const size_t rises = finding.others.size();
-  json.Objects("others", std::views::iota(size_t{0}, rises + finding.other_outages.size()),
-               [&](size_t i) {
-                 if (i >= rises) {
-                   const Silence& outage = finding.other_outages[i - rises];
-                   write({outage.entry}, {outage.since, outage.until}, "requests have stopped");
-                   json.Field("per_second", Rounded(outage.per_second));
-                   return;
-                 }
-                 const Suspicion& other = finding.others[i];
-                 write(other.traffic, other.range,
-                       other.of_hang       ? "requests hang"
-                       : other.of_failures ? "failures rose"
-                                           : fmt::format("p{} rose", finding.percentile));
-               });
+// An event lasts as long as its delays or its failures do.
+void WriteIncident(JsonWriter& json, const Finding& finding) {
+  const Incident& about = finding.about;
+  const Incident& failing = finding.failing ? *finding.failing : about;
+  json.Optional("entry", about.traffic.entry.value_or(""))
+      .Optional("endpoint", about.traffic.endpoint.value_or(""))
+      .Field("origin", kOriginNames[static_cast<size_t>(*about.traffic.origin)])
+      .Field("from_ns", StartOf(about.range.begin))
+      .Field("to_ns", StartOf(about.range.end));
+  WriteTime(json, "began_ns", std::min(about.lasted().begin, failing.lasted().begin));
+  WriteTime(json, "ended_ns",
+            about.ended && failing.ended ? std::max(about.ended, failing.ended) : std::nullopt);
+  WriteSite(json, about.site);
+  // Beyond the first few, `why` explains none.
+  if (finding.entries.empty() && !finding.silence && finding.verdict.causes.empty()) return;
+  json.Field("state", StateOf(finding)).Field("verdict", Sentence(finding));
+}
+
+void WriteOther(JsonWriter& json, const Finding& other) {
+  const std::array<std::string, 5> texts = {fmt::format("p{} rose", other.percentile),
+                                            "failures rose", "refusals rose", "requests hang",
+                                            "requests have stopped"};
+  WriteIncident(json, other);
+  json.Field("text",
+             fmt::format("{} at {}", texts[static_cast<size_t>(other.about.kind)], other.entry()));
+  if (other.silence) json.Field("per_second", Rounded(other.silence->per_second));
 }
 
 void WriteFinding(JsonWriter& json, const Finding& finding) {
-  const Suspicion& about = finding.about;
+  const Incident& about = finding.about;
   const Verdict& verdict = finding.verdict;
   json.Field("verdict", Sentence(finding))
       .Field("state", StateOf(finding))
@@ -152,6 +159,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
       .Field("percentile", finding.percentile)
       .Optional("entry", about.traffic.entry.value_or(""))
       .Optional("endpoint", about.traffic.endpoint.value_or(""))
+      .Field("origin", kOriginNames[static_cast<size_t>(*about.traffic.origin)])
       .Values("entries", finding.entries)
       .Field("coverage", Rounded(verdict.coverage))
       .Field("rise_ns", verdict.rise)
@@ -159,11 +167,15 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
       .Field("hung", verdict.hang.requests);
   WriteTime(json, "began_ns", about.test.is_rise() ? about.began : std::nullopt);
   WriteTime(json, "ended_ns", about.ended);
-  if (about.times > 1) json.Field("times", about.times).Field("period_ns", StartOf(about.period));
+  WriteSite(json, about.site);
+  if (!about.earlier.empty()) {
+    json.Field("times", about.earlier.size() + 1)
+        .Field("period_ns", StartOf(PeriodOf(about.earlier, about.range)));
+  }
   if (const std::optional<Silence>& silence = finding.silence; finding.is_down()) {
     json.Object("stopped", [&] {
-      json.Field("entry", silence->entry)
-          .Field("since_ns", StartOf(silence->since))
+      json.Field("entry", silence->entry())
+          .Field("since_ns", StartOf(silence->range.begin))
           .Field("per_second", Rounded(silence->per_second));
     });
   }
@@ -171,7 +183,7 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   WriteSide(json, "baseline", about.baseline, verdict.baseline);
   json.Objects("causes", verdict.causes, [&](const Cause& cause) { WriteCause(json, cause); });
   WriteCounts(json, finding);
-  WriteOthers(json, finding);
+  json.Objects("others", finding.others, [&](const Finding& other) { WriteOther(json, other); });
   if (const auto since = finding.stale_since ? finding.stale_since : finding.unseen_since)
     json.Field("unheard_since_ns", StartOf(*since));
   json.Field("lost_events", finding.lost_events);
@@ -180,9 +192,10 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
 // So will a baseline that is sought after it, up to `sought`.
 bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
-  const Suspicion& about = finding.about;
+  const Incident& about = finding.about;
   if (about.range.end < std::min(extent.windows.begin, extent.final_before)) return true;
-  const Window end = std::max({about.range.end, about.baseline.end, finding.failures_until,
+  const Window end = std::max({about.range.end, about.baseline.end,
+                               finding.failing ? finding.failing->range.end : 0,
                                std::min(sought, extent.windows.end)});
   const bool growing = extent.live || extent.draining;
   return about.range.begin < about.range.end && end <= extent.final_before &&
@@ -209,7 +222,10 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     asked.range = Kept(*range, extent, note);
   if (const auto baseline = parameters.Range("baseline", extent.windows)) {
     asked.baseline = Kept(*baseline, extent, note);
+    const Window given = Length(*asked.baseline);
     if (asked.range) asked.baseline = Beside(*asked.baseline, *asked.range);
+    if (given > 0 && Length(*asked.baseline) == 0)
+      AddNote(note, "The baseline is the range itself.");
   }
 
   if (known_from) {
@@ -239,8 +255,15 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
     if (!has_graphs) KeepWhatHasGraphs(asked, extent, note);
   }
   Inquiry inquiry(picks ? selected : results, extent, asked);
-  Finding finding = inquiry.Find();
-  finding.through = asked.host.empty() ? asked.tier : asked.host;
+  Finding finding = inquiry.Why();
+  SeriesReader& reader = inquiry.reader();
+  if (!finding.rose()) {
+    if (endpoint && !finding.failures)
+      CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
+    finding.verdict.causes.clear();
+    finding.verdict.mix.reset();
+    finding.verdict.more_calls.reset();
+  }
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
     finding.lost_before = known_from;
   // With no collector left, the last incident is worth telling, but a calm says nothing of now.
@@ -258,9 +281,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   for (const WindowRange used : {finding.about.range, finding.about.baseline}) {
     NoteAbsences(used, extent, note);
   }
-  const bool final =
-      !known_from && (asked.of_the_past ? extent.windows.end <= final_before
-                                        : IsFinal(finding, inquiry.sought(), extent));
+  const bool final = !known_from && (asked.of_the_past ? extent.windows.end <= final_before
+                                                       : IsFinal(finding, reader.sought(), extent));
   // The extent moves on, so a final answer may not quote it.
   const bool empty = finding.verdict.range.requests + finding.verdict.hang.requests == 0;
   if (empty && !final && extent.windows.begin < extent.windows.end) {
@@ -273,7 +295,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   json.Line([&] {
     WriteFinding(json, finding);
     json.Field("final", final)
-        .Values("waiting_for", inquiry.WaitingFor(finding.about.range))
+        .Values("waiting_for", reader.WaitingFor(finding.about.range))
         .Values("sealed_without", SealedWithout(finding.about.range, extent))
         .Optional("note", note);
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
@@ -327,6 +349,43 @@ Page AnswerWhy(Results& results, const Question& question, Nanos now) {
       known_from = std::min(std::max(unknown.windows.end, least), asked_from);
     }
   }
+}
+
+Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "percentile", "entry", "endpoint"}, now);
+  const std::optional<std::string> entry = parameters.Text("entry");
+  const std::optional<std::string> endpoint = parameters.Text("endpoint");
+  Asked asked{{entry, endpoint}, parameters.Percentile()};
+  Extent extent = results.GetExtent();
+  Page page;
+  const WindowRange all = RangeToList(results, parameters, extent, page.note);
+  if (parameters.Text("range")) {
+    asked.range = all;
+  } else if (extent.live) {
+    asked.range = Common(all, {all.end - kListed, all.end});
+  }
+  std::optional<Inquiry> inquiry;
+  try {
+    inquiry.emplace(results, extent, asked);
+  } catch (const ResultsUnknown&) {
+    if (!asked.range) throw;
+    extent.windows.begin = asked.range->begin;
+    AddNote(page.note, "Some earlier results cannot be read, so what began before is missing.");
+    inquiry.emplace(results, extent, asked);
+  }
+  std::vector<Finding> incidents = inquiry->Incidents(kMostIncidents);
+  if (incidents.size() >= kMostIncidents)
+    AddNote(page.note, fmt::format("Only the {} greatest are listed.", kMostIncidents));
+  JsonWriter json(page.lines);
+  for (Finding& each : incidents) {
+    each.tells_end = true;
+    json.Line([&] {
+      WriteIncident(json, each);
+      json.Field("baseline_from_ns", StartOf(each.about.baseline.begin))
+          .Field("baseline_to_ns", StartOf(each.about.baseline.end));
+    });
+  }
+  return page;
 }
 
 }  // namespace stitch

@@ -22,5 +22,8 @@ std::string RequestRow(std::string_view brief_line);
 inline constexpr std::string_view kWindowsHeading =
     "START                     STATE        REQUESTS       P50       P99  DIGEST\n";
 std::string WindowRow(std::string_view line);
+inline constexpr std::string_view kIncidentsHeading =
+    "BEGAN                     ENDED                     STATE     ENTRY: VERDICT\n";
+std::string IncidentRow(std::string_view line);
 
 }  // namespace stitch

@@ -1,4 +1,4 @@
-// why, requests, show, windows, audit and status.
+// why, incidents, requests, show, windows, audit and status.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -106,6 +106,24 @@ Examples:
   };
 }
 
+Command::Run DeclareIncidents(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, IncidentRow);
+  printer->AddRange();
+  printer->AddParameter("percentile", "P", "The percentile to watch; by default 99");
+  printer->AddEntry();
+  printer->AddParameter("endpoint", "NAME", "Only requests for this endpoint, by its name or id");
+  command.footer(
+      R"(With no --range, it takes a live cluster's latest hour, or the last two of recordings.
+
+Example:
+  stitch incidents --cluster 127.0.0.1:7400 --range -1d..now)");
+  return [=] {
+    if (printer->Print(kIncidentsHeading).empty() && !printer->json())
+      fmt::print("No incident was found.\n");
+    return 0;
+  };
+}
+
 Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
@@ -154,6 +172,7 @@ Command::Run DeclareStatus(CLI::App& command) {
 }
 
 const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
+const Command kIncidents(1, "incidents", "List incidents with their causes", DeclareIncidents);
 const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
 const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);
 const Command kWindows(4, "windows", "List time windows, final or provisional", DeclareWindows);

@@ -1,7 +1,7 @@
 // A scan. For each of a ladder of heights, the stretches whose blocks are over it on average are
 // candidates. On average, so that a lock that is held for long every few seconds is one incident.
 // The clearest go through the test for noise, against what came before them.
-#include "analysis/explain/periods.h"
+#include "analysis/detect/periods.h"
 
 #include <algorithm>
 #include <bit>
@@ -9,24 +9,6 @@
 
 namespace stitch {
 namespace {
-
-constexpr std::array kLadder = {0.15, 0.25, 0.4, 0.65, 1.0, 1.6, 2.6, 4.2};
-constexpr Window kLongestLull = 10 * kSecond / kWindowLength;
-constexpr size_t kLullBlocks = 3;  // If that is more. The next four are in blocks too.
-constexpr size_t kLeastCalm = 2;
-constexpr size_t kEnoughCalm = 20;
-constexpr size_t kMostUsual = 360;
-constexpr size_t kMostLooks = 120;
-constexpr size_t kCandidatesTested = 24;
-constexpr double kLeastScore = 1;
-constexpr double kBriefRise = 16;   // Blocks times height, as of 4 s at seven times the calm.
-constexpr double kPauseHeight = 2;  // Seven times the calm.
-constexpr Window kLongestPeriod = 90 * kSecond / kWindowLength;
-constexpr double kCertain = 100;  // A surprise that passes any bar.
-constexpr Window kBaselineWindows = 60 * kSecond / kWindowLength;
-constexpr Window kAtOnce = kSecond / kWindowLength;
-constexpr double kOutage = 0.25;       // So much more of the requests fail in one.
-constexpr double kTrafficBegins = 25;  // Times the rate before.
 
 double Quantile(std::vector<double> levels, double part) {
   const auto at = levels.begin() + static_cast<ptrdiff_t>((levels.size() - 1) * part);
@@ -63,8 +45,18 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
   const double calm =
       SetOutagesApart().value_or(CalmLevel({levels_.begin() + early, levels_.end()}));
   // A slow start has nothing before it to be tested against, and is no baseline either.
-  for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, kLeastCalm); ++at) {
+  for (size_t at = 0, end = 0; at < levels_.size() && at <= std::max(end, Policy::kLeastCalm);
+       ++at) {
     if (levels_[at] > calm + 1) std::fill_n(marks_.begin(), end = at + 1, Mark::kApart);
+  }
+  // Nor is a warm-up, which is less slow but lasts, and ends in a calm that lasts too.
+  const auto warm =
+      std::ranges::search_n(levels_, Policy::kLullBlocks, calm + Policy::kLadder[1], std::less());
+  if (const auto cold = warm.begin() - levels_.begin();
+      !warm.empty() && std::cmp_greater_equal(cold, Policy::kLeastWarmUp) &&
+      *std::min_element(levels_.begin(), levels_.begin() + Policy::kLeastWarmUp) >
+          calm + Policy::kLadder[1]) {
+    std::fill_n(marks_.begin(), cold, Mark::kApart);
   }
   std::vector<Stretch> found;
   // An earlier rise may hide a later one until it has been found itself.
@@ -75,8 +67,8 @@ History::History(TimeBlocks blocks, const Gauge& gauge, double searches)
       if (std::ranges::count(marks, Mark::kCalm) != std::ssize(marks)) continue;
       const RiseTest test = Test(stretch);
       if (!test.is_rise()) continue;
-      std::ranges::fill(marks,
-                        marks.size() * test.height < kBriefRise ? Mark::kBrief : Mark::kApart);
+      std::ranges::fill(
+          marks, marks.size() * test.height < Policy::kBriefRise ? Mark::kBrief : Mark::kApart);
       found.push_back(stretch);
     }
   }
@@ -104,7 +96,7 @@ std::optional<double> History::SetOutagesApart() {
     const bool failed = fails(blocks_[begin]);
     while (end < blocks_.size() && fails(blocks_[end]) == failed) ++end;
     const Outcomes run = SumOf(blocks_.subspan(begin, end - begin));
-    if (run.histogram.Count() < kLeastRequests) continue;
+    if (run.histogram.Count() < Policy::kLeastRequests) continue;
     if (failed) {
       failing.emplace_back(Stretch{begin, end}, run);
     } else {
@@ -115,11 +107,11 @@ std::optional<double> History::SetOutagesApart() {
   const auto share = [](const Outcomes& of) { return 1.0 * of.failed / of.histogram.Count(); };
   if (sound_levels.empty()) return std::nullopt;
   const double calm = CalmLevel(sound_levels);
-  std::erase_if(failing,
-                [&](const auto& run) { return share(run.second) < share(sound) + kOutage; });
+  std::erase_if(
+      failing, [&](const auto& run) { return share(run.second) < share(sound) + Policy::kOutage; });
   for (const auto& [stretch, outcomes] : failing) {
     for (size_t at = stretch.begin; at < stretch.end; ++at) {
-      if (levels_[at] < calm + kLadder[0]) marks_[at] = Mark::kApart;
+      if (levels_[at] < calm + Policy::kLadder[0]) marks_[at] = Mark::kApart;
     }
   }
   return failing.empty() ? std::nullopt : std::optional(calm);
@@ -151,8 +143,8 @@ size_t History::TooEarlyForSlowRequests() const {
   if (slow == blocks_.end() || !gauge_.is_latency()) return 0;
   const Window came = slow->windows.begin - WindowOf(slow->outcomes.slowest);
   const size_t index = slow - blocks_.begin();
-  const bool matters = levels_[index] > CalmLevel(levels_) + kPauseHeight;
-  return matters && std::abs(came - blocks_.front().windows.begin) <= kAtOnce ? index : 0;
+  const bool matters = levels_[index] > CalmLevel(levels_) + Policy::kPauseHeight;
+  return matters && std::abs(came - blocks_.front().windows.begin) <= kSecondWindows ? index : 0;
 }
 
 WindowRange History::WindowsOf(const Stretch& stretch) const {
@@ -164,8 +156,8 @@ std::vector<History::Stretch> History::LatestPauses(double calm) const {
   std::vector<Stretch> pauses;
   for (size_t at = 0; at < levels_.size(); ++at) {
     const double height = levels_[at] - calm;
-    if (height < kPauseHeight) continue;
-    if (pauses.empty() || at > pauses.back().end + kLullBlocks) pauses.push_back({at});
+    if (height < Policy::kPauseHeight) continue;
+    if (pauses.empty() || at > pauses.back().end + Policy::kLullBlocks) pauses.push_back({at});
     pauses.back().end = at + 1;
     pauses.back().score = std::max(pauses.back().score, height);
   }
@@ -174,7 +166,7 @@ std::vector<History::Stretch> History::LatestPauses(double calm) const {
   std::erase_if(pauses, [&](const Stretch& one) { return std::abs(one.score - latest) > 1; });
   auto first = pauses.end() - 1;
   while (first != pauses.begin() &&
-         WindowsOf(*first).begin - WindowsOf(first[-1]).end <= kLongestPeriod) {
+         WindowsOf(*first).begin - WindowsOf(first[-1]).end <= Policy::kLongestPeriod) {
     --first;
   }
   return {first, pauses.end()};
@@ -186,7 +178,8 @@ void History::FindRecurrence(double calm) {
   const std::vector<Stretch> pauses = LatestPauses(calm);
   if (pauses.size() < 2) return;
   const WindowRange all = WindowsOf({pauses.front().begin, pauses.back().end});
-  Rise rise{WindowsOf(pauses.back()), {}, all.begin, static_cast<int>(pauses.size())};
+  Rise rise{WindowsOf(pauses.back()), {}, all.begin};
+  for (size_t i = 0; i + 1 < pauses.size(); ++i) rise.earlier.push_back(WindowsOf(pauses[i]));
   const auto is_in_it = [&](const Rise& each) {
     return each.windows.begin < all.end && all.begin < each.windows.end;
   };
@@ -211,7 +204,7 @@ void History::FindRecurrence(double calm) {
     rises_.insert(std::ranges::lower_bound(rises_, all.begin, {}, &Rise::began), rise);
     return;
   }
-  rise.test = Test(pauses.back(), kCertain);
+  rise.test = Test(pauses.back(), Policy::kCertain);
   if (regular && rise.test.is_rise()) usual_pause_ = {rise, *CalmBefore(rise.windows)};
   marks_ = marks;
 }
@@ -228,10 +221,11 @@ std::vector<History::Stretch> History::Candidates(double calm) const {
   };
   const auto all = static_cast<double>(levels_.size());
   const WindowRange block = blocks_[blocks_.size() / 2].windows;
-  const size_t lull = std::max<size_t>(kLongestLull / (block.end - block.begin), kLullBlocks);
+  const size_t lull =
+      std::max<size_t>(Policy::kLongestLull / (block.end - block.begin), Policy::kLullBlocks);
   std::vector<Stretch> found;
-  for (const double height : kLadder) {
-    for (size_t begin = kLeastCalm; begin < levels_.size();) {
+  for (const double height : Policy::kLadder) {
+    for (size_t begin = Policy::kLeastCalm; begin < levels_.size();) {
       size_t end = begin;
       double best = 0;
       double sum = 0;
@@ -253,24 +247,25 @@ std::vector<History::Stretch> History::Candidates(double calm) const {
   const auto key = [](const Stretch& one) { return std::tuple(-one.score, one.begin, one.end); };
   std::ranges::sort(found, {}, key);
   found.erase(std::ranges::unique(found, {}, key).begin(), found.end());
-  std::erase_if(found, [](const Stretch& one) { return one.score < kLeastScore; });
-  found.resize(std::min(found.size(), kCandidatesTested));
+  std::erase_if(found, [](const Stretch& one) { return one.score < Policy::kLeastScore; });
+  found.resize(std::min(found.size(), Policy::kCandidatesTested));
   return found;
 }
 
 // The latest run of calm blocks that is long enough, or else the longest.
 TimeBlocks History::CalmUntil(size_t end, Window length) const {
   TimeBlocks longest;
-  for (size_t at = end; at > 0 && longest.size() < kEnoughCalm;) {
+  for (size_t at = end; at > 0 && longest.size() < Policy::kEnoughCalm;) {
     if (marks_[at - 1] != Mark::kCalm) {
       --at;
       continue;
     }
     const size_t last = at;
-    const Window earliest = blocks_[last - 1].windows.end - std::max(length, kBaselineWindows);
+    const Window earliest =
+        blocks_[last - 1].windows.end - std::max(length, Policy::kBaselineWindows);
     // Sparse traffic needs longer.
     while (at > 0 && marks_[at - 1] == Mark::kCalm &&
-           (blocks_[at - 1].windows.begin >= earliest || last - at < kEnoughCalm)) {
+           (blocks_[at - 1].windows.begin >= earliest || last - at < Policy::kEnoughCalm)) {
       --at;
     }
     if (last - at > longest.size()) longest = blocks_.subspan(at, last - at);
@@ -280,7 +275,7 @@ TimeBlocks History::CalmUntil(size_t end, Window length) const {
 
 double History::SurpriseOf(const Stretch& stretch) const {
   std::vector<double> usual;
-  for (size_t at = stretch.begin; at > 0 && usual.size() < kMostUsual; --at) {
+  for (size_t at = stretch.begin; at > 0 && usual.size() < Policy::kMostUsual; --at) {
     if (marks_[at - 1] != Mark::kApart)
       usual.insert(usual.end(), 1 + blocks_[at - 1].stalled, levels_[at - 1]);
   }
@@ -291,18 +286,19 @@ double History::SurpriseOf(const Stretch& stretch) const {
 RiseTest History::Test(const Stretch& stretch, double surprise) const {
   const TimeBlocks range = blocks_.subspan(stretch.begin, stretch.end - stretch.begin);
   const TimeBlocks calm = CalmUntil(stretch.begin, 0);
-  if (surprise < 1 || calm.size() < kLeastCalm) return {};
+  if (surprise < 1 || calm.size() < Policy::kLeastCalm) return {};
   const Outcomes now = SumOf(range);
   Outcomes before = SumOf(calm);
   // A slow request that is no part of the calm still shows that such requests are not new.
   for (const TimeBlock& block : blocks_.first(stretch.begin))
     before.slowest = std::max(before.slowest, block.outcomes.slowest);
   // The real traffic has begun, and what came before was only probes.
-  if (ArrivalsPerWindow(range) > kTrafficBegins * ArrivalsPerWindow(calm) &&
+  if (ArrivalsPerWindow(range) > Policy::kTrafficBegins * ArrivalsPerWindow(calm) &&
       HasNewEndpoints(range, calm)) {
     return {};
   }
-  return TestRise(gauge_, now, before, surprise, searches_ * std::min(blocks_.size(), kMostLooks));
+  return TestRise(gauge_, now, before, surprise,
+                  searches_ * std::min(blocks_.size(), Policy::kMostLooks));
 }
 
 std::optional<WindowRange> History::CalmBefore(WindowRange range) const {

@@ -9,6 +9,15 @@
 
 namespace stitch {
 
+inline constexpr std::array kAllOrigins = {Origin::kOutside, Origin::kInternal, Origin::kUnknown};
+
+constexpr Window Length(WindowRange range) { return range.end - range.begin; }
+constexpr bool Meet(WindowRange a, WindowRange b) { return a.begin < b.end && b.begin < a.end; }
+constexpr WindowRange Common(WindowRange a, WindowRange b) {
+  const Window begin = std::max(a.begin, b.begin);
+  return {begin, std::max(begin, std::min(a.end, b.end))};
+}
+
 struct TimeBlock {
   WindowRange windows;
   Outcomes outcomes;
@@ -38,6 +47,16 @@ inline Outcomes SumOf(TimeBlocks blocks) {
 // There must be one.
 inline WindowRange WindowsOf(TimeBlocks blocks) {
   return {blocks.front().windows.begin, blocks.back().windows.end};
+}
+
+// With `shorter` blocks in place of those that they overlap.
+inline Timeline Spliced(Timeline blocks, TimeBlocks shorter) {
+  if (shorter.empty()) return blocks;
+  const WindowRange windows = WindowsOf(shorter);
+  std::erase_if(blocks, [&](const TimeBlock& block) { return Meet(block.windows, windows); });
+  const auto at = blocks.begin() + std::ssize(BlocksIn(blocks, {INT64_MIN, windows.begin}));
+  blocks.insert(at, shorter.begin(), shorter.end());
+  return blocks;
 }
 
 // There must be one. Requests count where they end, and all that a stall held up end at once.

@@ -4,9 +4,13 @@
 #include <optional>
 #include <vector>
 
-#include "analysis/explain/noise.h"
+#include "analysis/detect/noise.h"
 
 namespace stitch {
+
+inline Window PeriodOf(std::span<const WindowRange> earlier, WindowRange latest) {
+  return earlier.empty() ? 0 : (latest.begin - earlier[0].begin) / std::ssize(earlier);
+}
 
 struct Rise {
   WindowRange windows;
@@ -14,9 +18,9 @@ struct Rise {
   // Before `windows`, if its first requests took seconds, or it is a pause that recurs. That has
   // the windows of its latest time.
   Window began = windows.begin;
-  int times = 1;
+  std::vector<WindowRange> earlier{};
 
-  Window period() const { return times > 1 ? (windows.begin - began) / (times - 1) : 0; }
+  Window period() const { return PeriodOf(earlier, windows); }
 };
 
 // The rises of one timeline, and the calm between them.

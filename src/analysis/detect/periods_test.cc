@@ -1,4 +1,4 @@
-#include "analysis/explain/periods.h"
+#include "analysis/detect/periods.h"
 
 #include <gmock/gmock.h>
 
@@ -64,7 +64,8 @@ TEST(History, FindsAStepWhereverItIs) {
 void Fail(Timeline& timeline, Window begin, Window end, Nanos latency, double part = 1) {
   for (Window window = begin; window < end; ++window) {
     Outcomes& outcomes = timeline[window].outcomes = {};
-    for (int i = 0; i < 200; ++i) outcomes.Add(latency, i < 200 * part ? Fate::kError : Fate::kFine);
+    for (int i = 0; i < 200; ++i)
+      outcomes.Add(latency, i < 200 * part ? Fate::kError : Fate::kFine);
   }
 }
 
@@ -183,7 +184,7 @@ TEST(History, FindsWhenRequestsBeganToFail) {
   Timeline timeline = Make(60, During(0, 0));
   for (TimeBlock& block : timeline)
     block.outcomes.failed = block.windows.begin < 50 ? block.windows.begin % 3 : 40;
-  const History history(timeline, Gauge::Failures());
+  const History history(timeline, Gauge::Of(Fate::kError));
   ASSERT_EQ(history.rises().size(), 1);
   EXPECT_THAT(history.rises()[0].windows, ::testing::FieldsAre(50, 60));
 }

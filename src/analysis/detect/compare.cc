@@ -1,0 +1,155 @@
+#include "analysis/detect/compare.h"
+
+#include "analysis/detect/detect.h"
+#include "analysis/detect/periods.h"
+
+namespace stitch {
+namespace {
+
+Incident Compare(const Timeline& timeline, const Gauge& gauge, const Searched& searched,
+                 const Search& search, bool open) {
+  const WindowRange range = search.range;
+  Incident compared{Incident::KindOf(gauge), gauge, searched.traffic, range,
+                    search.baseline.value_or(WindowRange{range.begin, range.begin})};
+  if (!search.baseline) {
+    const History history(timeline, gauge, searched.searches);
+    if (open && BlocksIn(timeline, {0, range.begin}).size() < Policy::kEnoughCalm &&
+        !timeline.empty()) {
+      compared.range.begin = timeline[timeline.size() / 2].windows.begin;
+      compared.note = "No stretch stands out, so the range is the later half.";
+    }
+    const auto rise = std::ranges::find_if(
+        history.rises(), [&](const Rise& each) { return Meet(each.windows, range); });
+    const TimeBlocks after = BlocksIn(timeline, {range.end, INT64_MAX});
+    if (const auto calm = history.CalmBefore(compared.range)) {
+      compared.baseline = *calm;
+    } else if (rise != history.rises().end()) {
+      compared.baseline = *history.CalmBefore(rise->windows);
+      compared.range.begin = compared.baseline.end;
+      compared.note = "Nothing precedes the range, so its own calm start is the baseline.";
+    } else if (const TimeBlocks before = BlocksIn(timeline, {0, compared.range.begin});
+               !before.empty()) {
+      compared.baseline = WindowsOf(before);
+    } else if (!after.empty()) {
+      compared.baseline = WindowsOf(after);
+      compared.note = "Nothing precedes the range, so the baseline follows it.";
+    }
+  }
+  const TimeBlocks now = BlocksIn(timeline, compared.range);
+  const TimeBlocks usual = BlocksIn(timeline, compared.baseline);
+  compared.test = TestChange(gauge, now, usual, searched.searches * (open ? kMinuteWindows : 1));
+  std::tie(compared.now, compared.usual) = std::pair(SumOf(now), SumOf(usual));
+  return compared;
+}
+
+// `parts` are the incidents of its own series, in order.
+void Date(Incident& whole, const Timeline& timeline, std::span<const Incident> parts,
+          const Search& search) {
+  const Incident& first = parts.front();
+  const Incident& last = std::ranges::max(parts, {}, [](auto& each) { return each.range.end; });
+  if (!search.baseline) whole.began = first.began;
+  if (!search.baseline && first.began < whole.baseline.begin + Length(whole.baseline) / 2 &&
+      first.earlier.empty()) {
+    std::tie(whole.baseline, whole.usual) = std::pair(first.baseline, first.usual);
+    whole.test = TestRise(whole.gauge, whole.now, whole.usual, first.test.z * first.test.z / 2, 1);
+  }
+  whole.precision = first.precision;
+  // What is left may be slow too, if less so.
+  const TimeBlocks rest = BlocksIn(timeline, {last.range.end, search.range.end});
+  if (!TestRise(whole.gauge, rest, BlocksIn(timeline, whole.baseline), 1).is_rise())
+    whole.ended = last.ended;
+}
+
+}  // namespace
+
+std::vector<Incident> OverTheRange(const Series& series, const Search& search,
+                                   std::vector<Incident> incidents) {
+  std::vector<Incident> found;
+  for (const Searched& searched : TrafficsOf(series.total, search)) {
+    const Timeline all = series.main().Of(searched.traffic);
+    for (const Gauge& gauge : GaugesOf(all, search.percentile)) {
+      const Timeline timeline = gauge.Seen(all);
+      Incident whole = Compare(timeline, gauge, searched, search, false);
+      std::vector<Incident> parts;
+      std::ranges::copy_if(incidents, std::back_inserter(parts), [&](const Incident& each) {
+        return each.kind == whole.kind && each.gauge.fate == gauge.fate &&
+               each.traffic == whole.traffic;
+      });
+      if (!parts.empty()) Date(whole, timeline, parts, search);
+      whole.Weigh();
+      if (whole.test.is_rise() && whole.test.height >= searched.least_height)
+        found.push_back(std::move(whole));
+    }
+  }
+  std::erase_if(incidents, [&](const Incident& each) {
+    const auto has_it = [&](const Incident& whole) {
+      return each.kind == whole.kind && each.traffic.entry == whole.traffic.entry;
+    };
+    return each.kind < Incident::Kind::kHang &&
+           (Length(Common(each.range, search.range)) < Policy::kLull ||
+            std::ranges::any_of(found, has_it));
+  });
+  std::ranges::move(incidents, std::back_inserter(found));
+  return found;
+}
+
+Incident CompareMain(const Series& series, const Search& search, bool open) {
+  const std::vector<Searched> all = TrafficsOf(series.total, search);
+  const Searched main = all.empty() ? Searched{search.traffic} : all.front();
+  return Compare(series.main().Of(main.traffic), Gauge::Latency(search.percentile), main, search,
+                 open);
+}
+
+std::optional<Incident> UsualPause(const Series& series, const Search& search,
+                                   const Incident& main) {
+  const Timeline timeline = series.main().Of(main.traffic);
+  const History history(timeline, main.gauge);
+  const auto& pause = history.usual_pause();
+  if (search.baseline || !pause || pause->latest.windows.end <= search.range.begin)
+    return std::nullopt;
+  return Incident{.gauge = main.gauge,
+                  .traffic = main.traffic,
+                  .range = pause->latest.windows,
+                  .baseline = pause->calm,
+                  .test = pause->latest.test,
+                  .earlier = pause->latest.earlier};
+}
+
+std::optional<Nanos> FallSince(const Series& series, const Incident& main) {
+  const Timeline timeline = series.main().Of(main.traffic);
+  const TimeBlocks range = BlocksIn(timeline, main.range);
+  if (std::ssize(range) < Policy::kLongestLull) return std::nullopt;
+  const Outcomes last = SumOf(range.last(Policy::kLongestLull));
+  const std::vector<double> levels = main.gauge.Levels(BlocksIn(timeline, main.baseline));
+  const auto slow = std::ranges::count_if(
+      levels, [&](double level) { return level >= main.gauge.Level(last) + Policy::kTwofold; });
+  if (2 * slow <= std::ssize(levels)) return std::nullopt;
+  return last.histogram.Percentile(main.gauge.percentile, last.slowest);
+}
+
+std::optional<Incident> Remainder(const Series& series, const Incident& rise, Window begin) {
+  const Scale* earlier = series.ShortestOver(rise.baseline);
+  const Scale* later = series.ShortestOver(rise.range);
+  if (earlier == nullptr || later == nullptr) return std::nullopt;
+  const Gauge& gauge = rise.gauge;
+  const Timeline before = earlier->Of(rise.traffic);
+  const Timeline timeline = later->Of(rise.traffic);
+  const TimeBlocks blocks = BlocksIn(timeline, {begin, rise.range.end});
+  Incident rest = rise;
+  rest.test = TestRise(gauge, blocks, BlocksIn(before, rise.baseline), 1);
+  const double level = gauge.Level(blocks);
+  // A backlog that drains is best told by what brought it about.
+  if (!rest.test.is_rise() ||
+      gauge.Level(blocks.last(blocks.size() / 3 + 1)) < level - Policy::kDyingAway) {
+    return std::nullopt;
+  }
+  // The first may hold the last requests of what came before.
+  const auto slow = std::find_if(blocks.begin() + 1, blocks.end(), [&](const TimeBlock& block) {
+    return gauge.Level(block.outcomes) >= level - rest.test.height / 2;
+  });
+  const bool lull = slow != blocks.begin() + 1 && slow != blocks.end();
+  rest.began = rest.range.begin = lull ? slow->windows.begin : begin;
+  return rest.test.height > Policy::kOver * rise.test.height ? std::optional(rest) : std::nullopt;
+}
+
+}  // namespace stitch

@@ -1,0 +1,191 @@
+#include "analysis/detect/detect.h"
+
+#include <cmath>
+
+#include "analysis/detect/local.h"
+#include "analysis/detect/rises.h"
+
+namespace stitch {
+namespace {
+
+// A server that is stopped fails the requests that it has in hand, and no more. Its long polls all
+// end at once, and none is older than they get.
+bool IsOnlyItsEnd(const Incident& rise, const Timeline& timeline, const Search& search) {
+  if (timeline.empty() || rise.range.begin < timeline.back().windows.end - kSecondWindows)
+    return false;
+  if (rise.of_failures()) {
+    const double in_hand = ArrivalsPerWindow(timeline) * rise.now.slowest / kWindowLength;
+    return rise.gauge.ShareIn(rise.now).hits <= Policy::kInHand * in_hand + Policy::kFewInHand;
+  }
+  const auto as_long = [&](const TimeBlock& block) {
+    const Nanos slowest = block.outcomes.slowest;
+    return slowest >= kSecond && rise.now.slowest <= Policy::kAboutAsLong * slowest;
+  };
+  return (search.cut_off || timeline.back().windows.end + Policy::kLull <= search.range.end) &&
+         std::ranges::count_if(BlocksIn(timeline, {INT64_MIN, rise.range.begin}), as_long) >=
+             Policy::kOften;
+}
+
+// Open requests are slow ones that have not ended yet.
+std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, double percentile) {
+  Incident hang{Incident::Kind::kHang, Gauge::Latency(percentile), open.traffic, open.range,
+                open.baseline,         {RiseTest::Result::kRise},  open.start};
+  const auto [hung, age] = std::pair(open.hang.requests, open.hang.mean_age);
+  if (hung == 0) return std::nullopt;
+  // Where nothing has ever finished, there is nothing to take a hang for.
+  if (series.main().BusyWindowsIn({0, INT64_MAX}) == 0 && Length(open.baseline) == 0) return hang;
+  const Scale* earlier = series.ShortestOver(open.baseline);
+  const Timeline past = earlier == nullptr ? Timeline() : earlier->Of(open.usual);
+  const TimeBlocks usual = BlocksIn(past, open.baseline);
+  const Scale& recent = series.main();
+  Outcomes now = SumOf(BlocksIn(recent.Of(open.traffic), open.range));
+  now.histogram.Add(age, hung);
+  // As evidence they count in each block that they have lasted, but toward the percentile once.
+  const Window blocks = std::clamp<Window>(WindowOf(age) / recent.span, 1, Policy::kRangeBlocks);
+  const double surprise =
+      Surprise(std::vector(blocks, hang.gauge.Level(now)), hang.gauge.Levels(usual));
+  now.histogram.Add(now.histogram.Percentile(percentile), hung * (blocks - 1));
+  Outcomes before = hang.usual = SumOf(usual);
+  const uint64_t known = before.histogram.Count();
+  const bool far_longer = age >= Policy::kFarLonger * before.slowest;
+  while (far_longer && known >= Policy::kFewestBeforeAHang &&
+         before.histogram.Count() < Policy::kLeastRequests) {
+    before += hang.usual;
+  }
+  if (const RiseTest test = TestRise(hang.gauge, now, before, surprise, series.open.size());
+      test.is_rise()) {
+    hang.test = test;
+    hang.Weigh();
+    return hang;
+  }
+  // Too few hang to move the percentile, but they are several, and nothing usual takes so long.
+  hang.gauge.percentile = 100;
+  const bool plain = far_longer && known >= Policy::kLeastRequests &&
+                     hung >= Policy::kSeveralHung && age >= Policy::kPlainHang;
+  return plain ? std::optional(hang) : std::nullopt;
+}
+
+// Its servers may be gone, or its clients.
+std::optional<Incident> StopOf(const Series& series, const Scale& past, const Traffic& traffic,
+                               Window end) {
+  const Scale& recent = series.scales.front();
+  const Timeline latest = recent.Of(traffic);
+  const Timeline timeline = Spliced(past.Of(traffic), latest);
+  const WindowRange busy = WindowsOf(timeline);
+  const Window silent = *series.heard_until - busy.end;
+  const auto as_long = [&](const TimeBlock& one, const TimeBlock& next) {
+    return 2 * (next.windows.begin - one.windows.end) >= silent;
+  };
+  const double rate = ArrivalsPerWindow(latest.empty() ? timeline : latest);
+  if (silent < Policy::kLongestLull || silent * rate < Policy::kMissedRequests ||
+      std::ranges::adjacent_find(timeline, as_long) != timeline.end()) {
+    return std::nullopt;
+  }
+  // The same requests have another origin once a caller is traced, or is no longer heard from.
+  for (const Origin origin : {Origin::kInternal, Origin::kUnknown}) {
+    const Timeline other = past.Of({traffic.entry, traffic.endpoint, origin});
+    const auto rate_in = [&, blocks = Spliced(other, recent.Of({traffic.entry, traffic.endpoint,
+                                                                origin}))](WindowRange range) {
+      return 1.0 * SumOf(BlocksIn(blocks, range)).histogram.Count() / Length(range);
+    };
+    if (2 * (rate_in({busy.end, *series.heard_until}) - rate_in(busy)) >= rate) return std::nullopt;
+  }
+  return Incident{.kind = Incident::Kind::kStop,
+                  .traffic = traffic,
+                  .range = {busy.end, end},
+                  .baseline = {std::max(busy.begin, busy.end - Policy::kBaselineWindows), busy.end},
+                  .began = busy.end,
+                  .per_second = rate * kSecondWindows,
+                  .steady = 2 * Length(busy) >= past.BusyWindowsIn({0, busy.end})};
+}
+
+void AddStops(const Series& series, const Search& search, std::vector<Incident>& found) {
+  const Scale* past = &series.scales.front();
+  for (const Scale& each : series.scales) {
+    if (each.span <= Policy::kSilenceSpan && each.from < past->from) past = &each;
+  }
+  std::set<Traffic> traffics;
+  for (const Scale::Block& block : past->blocks) {
+    for (const EntryLatencies::Entry& entry : block.latencies.entries()) {
+      if (!search.traffic.endpoint) traffics.insert({entry.name});
+      for (const auto& endpoint : entry.endpoints) {
+        if (search.traffic.endpoint) traffics.insert({entry.name, endpoint.name});
+      }
+    }
+  }
+  for (const Traffic& traffic : traffics) {
+    if (!search.traffic.Has(*traffic.entry, traffic.endpoint.value_or("")) ||
+        !(search.among.empty() || search.among.contains(traffic))) {
+      continue;
+    }
+    if (const auto stop = StopOf(series, *past, traffic, search.range.end)) found.push_back(*stop);
+  }
+}
+
+}  // namespace
+
+// Length counts for as much again as the harm that comes with it, but only up to ten seconds.
+void Incident::Weigh() {
+  const auto length = static_cast<double>(std::max<Window>(Length(range), 1));
+  const double counted = std::min<double>(length, Policy::kLongestLull);
+  rank = test.weight * std::cbrt(counted * counted / length);
+}
+
+std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& search) {
+  const Traffic& asked = search.traffic;
+  const double minor = asked.entry || asked.endpoint ? 0 : Policy::kMinorEntry;
+  const uint64_t all = heads.Only({}).Of({}).Count();
+  std::vector<Searched> traffics;
+  double requests = 0;
+  for (const Origin origin : kAllOrigins) {
+    const uint64_t beside = origin == Origin::kOutside ? heads.CountOf(origin) : all;
+    for (const EntryLatencies::Entry& entry : heads.entries(origin)) {
+      const uint64_t of_entry = entry.histogram.Count();
+      const auto add = [&](const Traffic& traffic, uint64_t own) {
+        if (!search.among.empty() && !search.among.contains(traffic)) return;
+        traffics.push_back({traffic, own, 1, of_entry < minor * beside ? Policy::kMinorHeight : 0});
+        requests += own;
+      };
+      if (asked.entry.value_or(entry.name) != entry.name) continue;
+      if (!asked.endpoint) add({entry.name, {}, origin}, of_entry);
+      for (const EntryLatencies::Endpoint& endpoint : entry.endpoints) {
+        const uint64_t own = endpoint.histogram.Count();
+        if (asked.endpoint ? IsCalled(endpoint.name, *asked.endpoint) : own < of_entry)
+          add({entry.name, endpoint.name, origin}, own);
+      }
+    }
+  }
+  // Half of the chance of a false alarm is shared out evenly, and half by requests.
+  for (Searched& each : traffics)
+    each.searches = 2 / (1.0 / traffics.size() + each.requests / requests);
+  std::ranges::sort(traffics, {}, [](const Searched& each) {
+    return std::tuple(each.traffic.endpoint.has_value(), each.traffic.origin != Origin::kOutside,
+                      ~each.requests, each.traffic);
+  });
+  return traffics;
+}
+
+std::vector<Incident> Detect(const Series& series, const Search& search) {
+  std::vector<Incident> found;
+  for (const Searched& searched : TrafficsOf(series.total, search)) {
+    const Tracks tracks(series, [&](const Scale& scale) { return scale.Of(searched.traffic); });
+    for (const Gauge& gauge : GaugesOf(tracks.Over(search.range.begin), search.percentile)) {
+      for (Incident& rise : tracks.Rises(gauge, search, searched.searches)) {
+        rise.traffic = searched.traffic;
+        if (rise.test.height >= searched.least_height &&
+            !IsOnlyItsEnd(rise, tracks.Over(rise.range.begin), search)) {
+          found.push_back(std::move(rise));
+        }
+      }
+    }
+  }
+  if (search.sites) std::ranges::move(LocalRises(series, search), std::back_inserter(found));
+  for (const OpenRequests& open : series.open) {
+    if (const auto hang = HangOf(series, open, search.percentile)) found.push_back(*hang);
+  }
+  if (series.heard_until) AddStops(series, search, found);
+  std::ranges::stable_sort(found, {}, &Incident::began);
+  return found;
+}
+
+}  // namespace stitch

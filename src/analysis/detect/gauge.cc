@@ -1,0 +1,78 @@
+#include "analysis/detect/gauge.h"
+
+#include <cmath>
+
+namespace stitch {
+
+Gauge Gauge::Of(Fate fate, TimeBlocks blocks) {
+  Gauge gauge{.fate = fate};
+  double trials = 0;
+  double windows = 0;
+  for (const TimeBlock& block : blocks) {
+    trials += gauge.ShareIn(block.outcomes).trials;
+    windows += Length(block.windows);
+  }
+  gauge.slack =
+      std::min(Policy::kShareSlack, Policy::kSlackFailures * (windows + 1) / (trials + 1));
+  return gauge;
+}
+
+Gauge::Share Gauge::ShareIn(const Fates& fates, uint64_t requests) const {
+  const auto without = [&](uint64_t some) { return requests - std::min(some, requests); };
+  const uint64_t no_status = fates.unseen + fates.dropped;
+  switch (fate) {
+    case Fate::kError:
+      return {fates.failed - fates.dropped, without(no_status)};
+    case Fate::kDropped:
+      return {fates.dropped, without(fates.older)};
+    case Fate::kRefused:
+      return {fates.refused, without(no_status + fates.older)};
+    default:
+      return {0, requests};
+  }
+}
+
+Timeline Gauge::Seen(Timeline timeline) const {
+  std::erase_if(timeline, [&](const auto& block) { return ShareIn(block.outcomes).trials == 0; });
+  return timeline;
+}
+
+double Gauge::Level(const Outcomes& outcomes) const {
+  return std::log(slack + (is_latency() ? 1.0 * outcomes.histogram.Percentile(percentile)
+                                        : ShareIn(outcomes).value()));
+}
+
+std::vector<double> Gauge::Levels(TimeBlocks blocks) const {
+  std::vector<double> levels;
+  levels.reserve(blocks.size());
+  for (const TimeBlock& block : blocks) levels.push_back(Level(block.outcomes));
+  return levels;
+}
+
+std::vector<double> Gauge::Trials(TimeBlocks blocks) const {
+  std::vector<double> levels;
+  for (const TimeBlock& block : blocks)
+    levels.insert(levels.end(), 1 + block.stalled, Level(block.outcomes));
+  return levels;
+}
+
+double Gauge::Harmed(const Outcomes& range, const Outcomes& baseline) const {
+  const int slow = Histogram::BucketOf(baseline.histogram.Percentile(percentile)) + 1;
+  const auto share = [&](const Outcomes& of) {
+    return is_latency() ? Share{of.histogram.CountFrom(slow), of.histogram.Count()} : ShareIn(of);
+  };
+  return (share(range).value() - share(baseline).value()) * share(range).trials;
+}
+
+std::vector<Gauge> GaugesOf(TimeBlocks blocks, double percentile) {
+  std::vector<Gauge> gauges = {Gauge::Latency(percentile)};
+  Fates all;
+  for (const TimeBlock& block : blocks) all += block.outcomes;
+  for (const Fate fate : kIllFates) {
+    if (Gauge{.fate = fate}.ShareIn(all, 0).hits >= Policy::kLeastHarmed)
+      gauges.emplace_back(Gauge::Of(fate, blocks)).percentile = percentile;
+  }
+  return gauges;
+}
+
+}  // namespace stitch

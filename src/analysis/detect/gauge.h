@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "analysis/detect/policy.h"
+#include "analysis/detect/timeline.h"
+
+namespace stitch {
+
+// What may rise: a percentile of latency, or the share of requests that meet some fate.
+struct Gauge {
+  struct Share {
+    double value() const { return trials > 0 ? 1.0 * hits / trials : 0; }
+
+    uint64_t hits = 0;
+    uint64_t trials = 0;  // The requests in which it would have shown.
+  };
+
+  static Gauge Latency(double percentile) { return {percentile}; }
+  // With many requests in each of the blocks, a smaller share counts.
+  static Gauge Of(Fate fate, TimeBlocks blocks = {});
+
+  bool is_latency() const { return fate == Fate::kFine; }
+  Share ShareIn(const Fates& fates, uint64_t requests) const;
+  Share ShareIn(const Outcomes& of) const { return ShareIn(of, of.histogram.Count()); }
+  // Without the blocks in which it could not be seen.
+  Timeline Seen(Timeline timeline) const;
+
+  // On a log scale that flattens out below what anyone would notice.
+  double Level(const Outcomes& outcomes) const;
+  double Level(TimeBlocks blocks) const { return Level(SumOf(blocks)); }
+  std::vector<double> Levels(TimeBlocks blocks) const;
+  // The same, with a level also for each block of a stall, in which no request could end.
+  std::vector<double> Trials(TimeBlocks blocks) const;
+  // How many more of the range's requests were slow, or failed, than the baseline would have it.
+  double Harmed(const Outcomes& range, const Outcomes& baseline) const;
+
+  double percentile = 99;
+  Fate fate = Fate::kFine;
+  double slack = Policy::kLatencySlack;
+};
+
+inline constexpr std::array kIllFates = {Fate::kError, Fate::kDropped, Fate::kRefused};
+
+// That of latency, and one for each ill fate that the blocks have.
+std::vector<Gauge> GaugesOf(TimeBlocks blocks, double percentile);
+
+}  // namespace stitch

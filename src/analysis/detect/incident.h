@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "analysis/detect/noise.h"
+
+namespace stitch {
+
+// Something is worse in `range` than in `baseline`. Names are views into its Series.
+struct Incident {
+  enum class Kind : uint8_t { kSlow, kFailures, kRefusals, kHang, kStop };
+
+  static Kind KindOf(const Gauge& gauge) {
+    if (gauge.is_latency()) return Kind::kSlow;
+    return gauge.fate == Fate::kRefused ? Kind::kRefusals : Kind::kFailures;
+  }
+  bool of_failures() const { return kind == Kind::kFailures || kind == Kind::kRefusals; }
+  WindowRange lasted() const { return {began.value_or(range.begin), ended.value_or(range.end)}; }
+  // Sets `rank` by its height, and less by its harm and its length.
+  void Weigh();
+
+  Kind kind = Kind::kSlow;
+  Gauge gauge;
+  Traffic traffic;
+  WindowRange range;
+  WindowRange baseline;
+  RiseTest test{};
+  std::optional<Window> began{};
+  std::optional<Window> ended{};
+  std::optional<Site> site{};  // If it shows on this host or edge. It then has no entry tier.
+  Outcomes now{};              // Of the two periods.
+  Outcomes usual{};
+  double rank = 0;
+  Window precision = 1;  // Of `began`.
+  std::vector<WindowRange>
+      earlier{};            // If it is a pause that recurs. The range is its latest time.
+  std::string_view note{};  // How the periods were chosen, if that needs saying.
+  // Of a stop: its rate before, and whether it had traffic for most of the time, unlike a job.
+  double per_second = 0;
+  bool steady = false;
+};
+
+// Which incidents are wanted.
+struct Search {
+  Traffic traffic;          // Of any origin.
+  std::set<Traffic> among;  // Unless empty, no other traffic.
+  double percentile = 99;
+  WindowRange range;                    // Those that reach into it.
+  std::optional<WindowRange> baseline;  // In place of the calm before each.
+  bool sites = true;
+  bool cut_off = false;  // The streams have ended, and with them the requests that were open.
+};
+
+}  // namespace stitch

@@ -1,0 +1,222 @@
+#include "analysis/detect/rises.h"
+
+#include <ranges>
+
+#include "analysis/detect/periods.h"
+
+namespace stitch {
+namespace {
+
+using Track = Tracks::Track;
+
+double Halfway(const Incident& rise) { return rise.gauge.Level(rise.usual) + rise.test.height / 2; }
+
+auto Above(const Gauge& gauge, double level) {
+  return [=](const TimeBlock& block) { return gauge.Level(block.outcomes) > level; };
+}
+
+// Shorter blocks have had enough of the same calm before it, and their word stands.
+bool WasJudgedIn(const Track& shorter, const Incident& rise) {
+  const TimeBlocks before = BlocksIn(shorter.timeline, {shorter.from, *rise.began});
+  if (before.size() < Policy::kJudgingCalm)
+    return !before.empty() && rise.baseline.begin >= shorter.from;
+  const auto slow = std::ranges::count_if(before, Above(rise.gauge, Halfway(rise)));
+  return 2 * slow < std::ssize(before);
+}
+
+// Latency drifts with the hour, so what is under twofold must have come as a step. Nor are the busy
+// hours of each day or week an incident, unless one has lasted since then.
+bool IsDrift(const Incident& rise, const Track& own, std::span<const Track> all) {
+  const Gauge& gauge = rise.gauge;
+  const TimeBlocks before = BlocksIn(own.timeline, rise.baseline);
+  const TimeBlocks after = BlocksIn(own.timeline, rise.range);
+  const double step =
+      gauge.Level(after.first(std::min<size_t>(after.size(), 2))) -
+      std::ranges::min(gauge.Levels(before.last(std::min<size_t>(before.size(), 2))));
+  if (rise.test.height < Policy::kTwofold && own.span > Policy::kLongestLull &&
+      step < Policy::kStep * rise.test.height) {
+    return true;
+  }
+  const auto slow = Above(gauge, std::max(Halfway(rise), gauge.Level(rise.now) - Policy::kTwofold));
+  return std::ranges::any_of(std::array{1, 7}, [&](int days) {
+    const Window then = rise.range.end - kMinuteWindows * 1440 * days;
+    const auto track = std::ranges::find_if(all, [&](auto& each) { return each.from <= then; });
+    if (track == all.end() || own.span <= Policy::kLongestLull) return false;
+    const Window later = then + track->span;
+    return std::ranges::any_of(BlocksIn(track->timeline, {then - 2 * track->span, later}), slow) &&
+           !std::ranges::all_of(BlocksIn(track->timeline, {later, rise.range.end}), slow);
+  });
+}
+
+// So short a calm may be from before the service was in use, or lie between two usual pauses.
+bool IsTooShort(TimeBlocks calm, const Incident& rise, const Track& shortest) {
+  const Timeline& now = shortest.timeline;
+  return now.empty() || rise.usual.histogram.Count() * (100 - rise.gauge.percentile) < 100 ||
+         ArrivalsPerWindow(now) > Policy::kLikeLoad * ArrivalsPerWindow(calm) ||
+         std::ranges::count_if(now, Above(rise.gauge, Halfway(rise))) <
+             Policy::kMuchOfTheTime * now.size();
+}
+
+// Shorter blocks tell when a rise ended, and in long ones two rises with a true calm between them
+// are one. Returns whether anything is left of it.
+bool Settle(Incident& rise, std::span<const Track> shorter, std::span<const Incident> known) {
+  const double halfway = Halfway(rise);
+  Window end = rise.range.end + rise.precision;
+  for (const Incident& other : known) {
+    if (!Meet(other.lasted(), rise.lasted())) continue;
+    if (other.began <= AroundItsStart(rise).end + Policy::kLongestLull) return false;
+    if (rise.gauge.Level(other.usual) < halfway &&
+        Length(other.baseline) >= Policy::kBaselineWindows - Policy::kLongestLull) {
+      rise.range.end = end = std::min(end, other.baseline.begin);
+    }
+  }
+  for (const Track& track : shorter | std::views::reverse) {
+    if (track.from >= rise.range.end || track.timeline.empty()) break;
+    if (track.from <= AroundItsStart(rise).begin) Redate(rise, track.timeline, track.span);
+    const auto blocks = BlocksIn(track.timeline, {rise.range.begin, end}) | std::views::reverse;
+    const auto last = std::ranges::find_if(blocks, Above(rise.gauge, halfway));
+    rise.range.end = end = last == blocks.end() ? track.from : last->windows.end;
+  }
+  return Length(rise.range) > 0;
+}
+
+// Sparse traffic may simply not have been heard from, and a rise that comes and goes may be back.
+std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now, Window pause) {
+  const Window end = rise.range.end;
+  const Window calm = std::ssize(BlocksIn(track.timeline, {end, now})) * track.span;
+  const bool over = calm >= Policy::kLull / 2 && end + Policy::kLull + 2 * pause <= now;
+  return over ? std::optional(end) : std::nullopt;
+}
+
+// A few lucky requests make a usual slow path look new. They do show the middle request, though. If
+// that rose later, and what came before is no rise by itself, the incident began then.
+void DistrustAThinBaseline(Incident& rise, TimeBlocks blocks, double searches) {
+  const double tail = rise.usual.histogram.Count() * (1 - rise.gauge.percentile / 100);
+  if (!rise.gauge.is_latency() || tail >= Policy::kThinTail) return;
+  const Gauge middle = Gauge::Latency(50);
+  const History history(blocks, middle, searches);
+  for (const Rise& later : history.rises()) {
+    const TimeBlocks between = BlocksIn(blocks, {rise.range.begin, later.began});
+    if (!Meet(later.windows, rise.range) || later.began < rise.range.begin + Policy::kLull ||
+        TestRise(rise.gauge, between, BlocksIn(blocks, rise.baseline), searches * blocks.size())
+            .is_rise()) {
+      continue;
+    }
+    rise.range = later.windows;
+    rise.began = later.began;
+    rise.baseline = *history.CalmBefore(later.windows);
+    const auto [now, usual] =
+        std::pair(BlocksIn(blocks, rise.range), BlocksIn(blocks, rise.baseline));
+    std::tie(rise.now, rise.usual) = std::pair(SumOf(now), SumOf(usual));
+    rise.test = TestRise(rise.gauge, now, usual, 1);
+    if (!rise.test.is_rise()) std::tie(rise.gauge, rise.test) = std::pair(middle, later.test);
+    return;
+  }
+}
+
+void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, const Search& search,
+              double searches, std::vector<Incident>& found) {
+  const Track& track = tracks[index];
+  const auto shorter = tracks.first(index);
+  const History history(track.timeline, gauge, searches);
+  for (const Rise& each : history.rises()) {
+    if (!Meet({each.began, each.windows.end + track.span - 1}, search.range)) continue;
+    TimeBlocks calm = BlocksIn(track.timeline, *history.CalmBefore(each.windows));
+    // It may have begun late in the last block.
+    if (track.span > 1 && calm.size() > 1) calm = calm.first(calm.size() - 1);
+    Incident rise{Incident::KindOf(gauge), gauge,     {},        each.windows,
+                  WindowsOf(calm),         each.test, each.began};
+    rise.now = SumOf(BlocksIn(track.timeline, rise.range));
+    rise.usual = SumOf(calm);
+    rise.precision = track.span;
+    rise.earlier = each.earlier;
+    if (index == 0) DistrustAThinBaseline(rise, track.timeline, searches);
+    rise.Weigh();
+    if (index > 0) {
+      const auto judged = [&](const Track& other) {
+        return other.span < track.span && WasJudgedIn(other, rise);
+      };
+      const bool usual_by_now = !each.earlier.empty() && rise.range.begin >= shorter.back().from;
+      if (usual_by_now || std::ranges::any_of(shorter, judged) || IsDrift(rise, track, tracks) ||
+          (track.span == shorter.back().span && IsTooShort(calm, rise, shorter.front())) ||
+          !Settle(rise, shorter, found)) {
+        continue;
+      }
+    }
+    const Track& at_its_end = *std::ranges::find_if(
+        tracks, [&](const Track& other) { return other.from <= rise.range.end; });
+    const Window pause = std::max(each.period(), track.span > 1 ? Policy::kLull / 2 : 0);
+    rise.ended = EndOf(rise, at_its_end, search.range.end, pause);
+    found.push_back(std::move(rise));
+  }
+}
+
+}  // namespace
+
+Tracks::Tracks(const Series& series, const std::function<Timeline(const Scale&)>& timeline_in) {
+  for (const Scale& scale : series.scales) {
+    Timeline timeline = timeline_in(scale);
+    // What has come since a long pause may be a part of one long block, so it keeps its short ones.
+    if (const Track* first = tracks_.empty() ? nullptr : tracks_.data();
+        first != nullptr && !first->timeline.empty() &&
+        first->timeline[0].windows.begin >= first->from + Policy::kBaselineWindows / 2) {
+      timeline = Spliced(std::move(timeline), first->timeline);
+    }
+    tracks_.push_back({scale.span, scale.from, std::move(timeline)});
+  }
+  if (series.start.empty()) return;
+  // A short calm after an install is lost in the first of the long blocks.
+  Track last = tracks_.back();
+  for (const Scale& scale : series.start)
+    last.timeline = Spliced(std::move(last.timeline), timeline_in(scale));
+  tracks_.push_back(std::move(last));
+}
+
+const Timeline& Tracks::Over(Window from) const {
+  return std::find_if(
+             tracks_.begin(), tracks_.end() - 1,
+             [&](const Track& track) { return track.from <= from && !track.timeline.empty(); })
+      ->timeline;
+}
+
+std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
+                                    double searches) const {
+  std::vector<Track> seen;
+  if (!gauge.is_latency()) {
+    for (const Track& track : tracks_)
+      seen.push_back({track.span, track.from, gauge.Seen(track.timeline)});
+  }
+  std::span<const Track> tracks = gauge.is_latency() ? tracks_ : seen;
+  while (!tracks.empty() && tracks[0].timeline.empty()) tracks = tracks.subspan(1);
+  std::vector<Incident> found;
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    if (index == 0 || tracks[index].from < tracks[0].from)
+      AddRises(tracks, index, gauge, search, searches, found);
+  }
+  std::erase_if(found, [&](const Incident& rise) { return !Meet(rise.lasted(), search.range); });
+  if (!search.baseline || found.empty()) return found;
+  const Outcomes given = SumOf(BlocksIn(tracks[0].timeline, *search.baseline));
+  for (Incident& rise : found)
+    std::tie(rise.baseline, rise.usual) = std::pair(*search.baseline, given);
+  std::erase_if(found, [&](const Incident& rise) {
+    return gauge.Level(rise.now) < gauge.Level(given) + Policy::kLeastHeight;
+  });
+  return found;
+}
+
+WindowRange AroundItsStart(const Incident& rise) {
+  return {std::max(rise.baseline.end, *rise.began - rise.precision), *rise.began + rise.precision};
+}
+
+void Redate(Incident& rise, TimeBlocks blocks, Window span) {
+  const double slow = std::min(Halfway(rise), rise.gauge.Level(rise.usual) + 1);
+  blocks = BlocksIn(blocks, AroundItsStart(rise));
+  const auto first = std::ranges::find_if(blocks, Above(rise.gauge, slow));
+  rise.precision = span;
+  if (first == blocks.end()) return;
+  if (rise.range.begin == rise.began && first->windows.begin < rise.range.end)
+    rise.range.begin = first->windows.begin;
+  rise.began = first->windows.begin;
+}
+
+}  // namespace stitch

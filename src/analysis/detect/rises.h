@@ -1,0 +1,39 @@
+// The one rule for baselines: a rise is set against the last calm before it, in the shortest blocks
+// that show both. So its age decides only how long those blocks are.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "analysis/detect/incident.h"
+#include "analysis/detect/series.h"
+
+namespace stitch {
+
+// One traffic, host or edge at each scale.
+class Tracks {
+ public:
+  struct Track {
+    Window span = 1;
+    Window from = 0;
+    Timeline timeline;
+  };
+
+  Tracks(const Series& series, const std::function<Timeline(const Scale&)>& timeline_in);
+
+  // Those that reach into the search's range. They name no traffic yet.
+  std::vector<Incident> Rises(const Gauge& gauge, const Search& search, double searches) const;
+
+  // In the shortest blocks that go back to `from`, or else the longest.
+  const Timeline& Over(Window from) const;
+
+ private:
+  std::vector<Track> tracks_;
+};
+
+// Dates a rise by shorter blocks, each of `span`, than those in which it was found.
+void Redate(Incident& rise, TimeBlocks blocks, Window span);
+// Where its start lies.
+WindowRange AroundItsStart(const Incident& rise);
+
+}  // namespace stitch

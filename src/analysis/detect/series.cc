@@ -1,0 +1,76 @@
+#include "analysis/detect/series.h"
+
+namespace stitch {
+namespace {
+
+uint64_t EndpointBits(const EntryLatencies& latencies, const Traffic& traffic) {
+  if (traffic.endpoint) return 1;
+  uint64_t bits = 0;
+  for (const EntryLatencies::Entry& entry : latencies.EntriesOf(traffic)) {
+    if (traffic.entry.value_or(entry.name) != entry.name) continue;
+    for (const auto& endpoint : entry.endpoints) bits |= uint64_t{1} << endpoint.id % 64;
+  }
+  return bits;
+}
+
+// Requests come evenly during a stall, so the middle one waits for half of it. One slow request of
+// sparse traffic is no stall.
+Window StalledBlocks(const Histogram& latencies, Window gap, Window span) {
+  if (gap < span) return 0;
+  const Window waited = std::min(gap, WindowOf(2 * latencies.Percentile(50)));
+  return std::min(waited / span, static_cast<Window>(latencies.Count() / 2));
+}
+
+}  // namespace
+
+Timeline Scale::Of(const Traffic& traffic) const {
+  Timeline timeline;
+  for (const Block& block : blocks) {
+    Outcomes outcomes = block.latencies.OutcomesOf(traffic);
+    if (outcomes.histogram.Count() == 0) continue;
+    const Window gap = timeline.empty() ? 0 : block.windows.begin - timeline.back().windows.end;
+    const Window stalled = StalledBlocks(outcomes.histogram, gap, span);
+    timeline.push_back(
+        {block.windows, std::move(outcomes), EndpointBits(block.latencies, traffic), stalled});
+  }
+  return timeline;
+}
+
+bool Scale::Covers(WindowRange range) const {
+  Window covered = 0;
+  for (const WindowRange each : read) covered += Length(Common(each, range));
+  return covered == Length(range);
+}
+
+EntryLatencies Scale::SumOver(WindowRange range) const {
+  EntryLatencies sum;
+  for (const Block& block : blocks) {
+    if (Meet(block.windows, range)) sum += block.latencies;
+  }
+  return sum;
+}
+
+Window Scale::BusyWindowsIn(WindowRange range) const {
+  WindowRange busy{range.end, range.begin};
+  for (const auto& [windows, latencies, sites] : blocks) {
+    const auto has = [&](Origin origin) { return !latencies.entries(origin).empty(); };
+    if (windows.begin >= range.begin && windows.begin < range.end &&
+        std::ranges::any_of(kAllOrigins, has)) {
+      busy = {std::min(busy.begin, windows.begin), windows.end};
+    }
+  }
+  return std::max<Window>(Length(busy), 0);
+}
+
+const Scale* Series::ShortestOver(WindowRange range) const {
+  const Scale* shortest = nullptr;
+  for (const auto* list : {&scales, &start, &closeups}) {
+    for (const Scale& each : *list) {
+      if (each.Covers(range) && (shortest == nullptr || each.span < shortest->span))
+        shortest = &each;
+    }
+  }
+  return shortest;
+}
+
+}  // namespace stitch

@@ -1,0 +1,315 @@
+#include "query/answers/examiner.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "analysis/detect/periods.h"
+#include "query/answers/reading.h"
+#include "query/answers/selection.h"
+
+namespace stitch {
+namespace {
+
+std::vector<std::string_view> BusiestFirst(const std::map<std::string_view, uint64_t>& counts) {
+  std::vector<std::string_view> names;
+  std::ranges::copy(counts | std::views::keys, std::back_inserter(names));
+  std::ranges::sort(names, {}, [&](auto name) { return std::pair(~counts.at(name), name); });
+  return names;
+}
+
+bool IsAt(const Owner& owner, const Site& site) {
+  if (site.sort == Site::kHost) return owner.host == site.name || owner.felt.host == site.name;
+  return site.sort == Site::kPeer
+             ? owner.label == site.name
+             : owner.route.find(site.tier + kRouteEnd + site.name + kRouteEnd) != owner.route.npos;
+}
+
+}  // namespace
+
+bool HasCallee(const Profile& profile, std::string_view tier) {
+  return std::ranges::any_of(profile.endpoints | std::views::values, [&](const auto& endpoint) {
+    return std::ranges::any_of(endpoint.calls | std::views::keys, [&](std::string_view route) {
+      return LastTier(route) == tier && std::ranges::count(route, kRouteEnd) > 1;
+    });
+  });
+}
+
+// Those that are not at hand yet are fetched together.
+void Examiner::Fetch(std::initializer_list<WindowRange> ranges) {
+  std::vector<WindowRange> missing;
+  std::ranges::copy_if(ranges, std::back_inserter(missing), [&](WindowRange range) {
+    return !summaries_.contains({range.begin, range.end});
+  });
+  if (missing.empty()) return;
+  std::vector<Summary> fetched = results_.SummarizeEach(missing);
+  for (size_t i = 0; i < missing.size(); ++i) {
+    summaries_.try_emplace({missing[i].begin, missing[i].end}, std::move(fetched[i]));
+  }
+}
+
+Period Examiner::Read(WindowRange range, const Traffic& traffic) {
+  Fetch({range});
+  const Summary& summary = summaries_.at({range.begin, range.end});
+  const Scale& main = reader_.series().main();
+  const Scale* shortest = main.Covers(range) ? reader_.series().ShortestOver(range) : nullptr;
+  Period period{range, summary.Read(traffic), shortest ? shortest->BusyWindowsIn(range) : 0,
+                asked_.tier, asked_.host};
+  if (traffic.endpoint || period.profile.entries.size() > 1) period.whole = &summary;
+  period.final_before = extent_.final_before;
+  period.part_read = asked_.part_read(range);
+  FillIn(summary, traffic, period);
+  const EntryLatencies heads = HeadsOver(range);
+  const auto slowest = [&](const Traffic& part, const Histogram& latencies) {
+    const Outcomes outcomes = heads.OutcomesOf(part);
+    return outcomes.histogram.Count() < latencies.Count() ? INT64_MAX : outcomes.slowest;
+  };
+  period.profile.slowest = slowest(traffic, period.profile.latencies);
+  for (auto& [name, endpoint] : period.profile.endpoints)
+    endpoint.slowest = slowest({traffic.entry, name, traffic.origin}, endpoint.latencies);
+  return period;
+}
+
+// With many endpoints or entry tiers, the summary has some of their requests under no name.
+void Examiner::FillIn(const Summary& summary, const Traffic& traffic, Period& period) {
+  const Summary* own = &summary;
+  if (const TrafficSums::Sum* sum = gathered_.Gather(summary, period.windows, traffic)) {
+    if (sum->summary) {
+      own = &*sum->summary;
+      Profile profile = own->Read(traffic);
+      period.profile.latencies = std::move(profile.latencies);
+      period.profile.bands = std::move(profile.bands);
+      period.profile.endpoints = std::move(profile.endpoints);
+      period.profile.stacks.merge(profile.stacks);
+    }
+    if (sum->found < sum->requests) {
+      period.part_read *= 1.0 * sum->found / sum->requests;
+      return;
+    }
+  }
+  if (!traffic.endpoint && period.profile.latencies.Count() > 0 && own->MayLack({.endpoint = ""}))
+    period.counts = gathered_.CountEach(period.windows, traffic.entry);
+}
+
+EntryLatencies Examiner::HeadsOver(WindowRange range) const {
+  const Scale* shortest = reader_.series().ShortestOver(range);
+  return shortest == nullptr ? EntryLatencies() : shortest->SumOver(range);
+}
+
+// The part of the time from its first request to its last that is not in a pause of the traffic.
+double Examiner::FlowingPartOf(const Traffic& traffic, WindowRange range) const {
+  constexpr double kPauseRequests = 20;  // That would have come in it.
+  const Scale* shortest = reader_.series().ShortestOver(range);
+  const Timeline timeline = shortest == nullptr ? Timeline() : shortest->Of(traffic);
+  const TimeBlocks busy = BlocksIn(timeline, range);
+  if (busy.empty()) return 1;
+  const double all = shortest->BusyWindowsIn(range);
+  const auto requests = static_cast<double>(SumOf(busy).histogram.Count());
+  double flowing = all;
+  for (size_t i = 1; i < busy.size(); ++i) {
+    const Window gap = busy[i].windows.begin - busy[i - 1].windows.end;
+    const bool stall = busy[i].outcomes.slowest >= StartOf(gap) / 2;
+    if (!stall && gap * requests >= kPauseRequests * all) flowing -= gap;
+  }
+  return flowing / all;
+}
+
+WindowRange Examiner::End() const {
+  const WindowRange range = reader_.search().range;
+  return {std::max(range.begin, range.end - kOpenWindows), range.end};
+}
+
+std::vector<HangStart> Examiner::OpenAtTheEnd() {
+  std::vector<HangStart> starts = HangStarts(Read(End(), {""}));
+  std::erase_if(starts, [&](const HangStart& each) {
+    return !asked_.traffic.Has(*each.traffic.entry, each.traffic.endpoint.value_or(""));
+  });
+  return starts;
+}
+
+// An open hop has no origin yet. And where no request has entered, its callers may only be untraced
+// for now, so those that passed through it until then tell what is usual.
+bool Examiner::FindWhatIsUsual(OpenRequests& open) {
+  const Window until = std::min(open.start, open.range.begin);
+  const Series& series = reader_.series();
+  const Scale& before = reader_.CloseUp({until - Policy::kLookBack, until}, 1);
+  const auto has_calm = [&](const Traffic& traffic) {
+    const auto calm = History(before.Of(traffic), Gauge::Latency(asked_.percentile))
+                          .CalmBefore({until, until + Length(open.range)});
+    open.usual = traffic;
+    open.baseline = calm.value_or(WindowRange{until, until});
+    return calm.has_value();
+  };
+  for (const Origin origin : kAllOrigins) {
+    if (has_calm({open.traffic.entry, open.traffic.endpoint, origin})) {
+      open.traffic.origin = origin;
+      return true;
+    }
+  }
+  for (const EntryLatencies::Entry& caller : series.total.entries()) {
+    const Window last = series.main().Of({caller.name}).back().windows.end;
+    if (last <= open.start + kOpenWindows && has_calm({caller.name}) &&
+        HasCallee(Read(open.baseline, open.usual).profile, *open.traffic.entry)) {
+      return true;
+    }
+  }
+  return series.main().BusyWindowsIn({0, INT64_MAX}) == 0;
+}
+
+// An endpoint may have too few of its tier's requests to move their percentile, even if all hang.
+std::vector<OpenRequests> Examiner::CountOpen() {
+  std::vector<OpenRequests> all;
+  std::array<size_t, 2> tried{};
+  for (const auto& [traffic, start] : OpenAtTheEnd()) {
+    if (const size_t of = traffic.endpoint ? 1 : 0; ++tried[of] > Policy::kHangsTried[of]) continue;
+    OpenRequests open{traffic, start, reader_.search().range,
+                      asked_.baseline.value_or(WindowRange{}), traffic};
+    if (reader_.searching()) open.range.begin = std::max(start, open.range.end - kMinuteWindows);
+    if (!asked_.baseline && !FindWhatIsUsual(open)) {
+      if (start <= open.range.begin) continue;
+      open.range.begin = start;  // Nothing precedes the range, but its own start may be calm.
+      if (!FindWhatIsUsual(open)) continue;
+    }
+    Fetch({open.range, open.baseline});
+    Period range = Read(open.range, open.traffic);
+    open.hang = AddHungRequests(open.traffic, Read(open.baseline, open.traffic), range);
+    all.push_back(open);
+  }
+  return all;
+}
+
+std::string_view Examiner::EntryOf(const Site& site) {
+  const std::vector<Searched> entries = TrafficsOf(reader_.series().total, {});
+  std::map<std::string_view, uint64_t> requests;
+  if (!entries.empty()) requests[*entries[0].traffic.entry] = 0;
+  if (reader_.series().total.entries().size() > 1) {
+    const Period period = Read(reader_.search().range, {});
+    for (const Profile::Endpoint& endpoint : period.profile.endpoints | std::views::values) {
+      for (const auto& [route, calls] : endpoint.calls) {
+        if (LastTier(route) == site.tier) requests[route.substr(0, route.find(kRouteEnd))] += calls;
+      }
+    }
+  }
+  return requests.empty() ? "" : BusiestFirst(requests)[0];
+}
+
+Finding Examiner::Examine(const Incident& incident) {
+  return incident.site && incident.kind == Incident::Kind::kSlow
+             ? ExamineSite(incident)
+             : ExamineAt(incident, incident.gauge.percentile);
+}
+
+Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
+  Fetch({incident.range, incident.baseline, End()});
+  Period range = Read(incident.range, incident.traffic);
+  const Period baseline = Read(incident.baseline, incident.traffic);
+  const auto is_open = [&](const HangStart& hang) {
+    return hang.traffic.entry == incident.traffic.entry && hang.start < incident.range.end;
+  };
+  range.hang_is_over =
+      incident.range.end < End().end && std::ranges::none_of(OpenAtTheEnd(), is_open);
+  std::map<std::string_view, uint64_t> entries = range.profile.entries;
+  for (const auto& [name, count] : baseline.profile.entries) entries[name] += count;
+  Verdict verdict = Explain(incident.traffic, range, baseline, percentile);
+  const double of_mix =
+      verdict.mix && !verdict.causes.empty() && !verdict.causes[0].calls
+          ? PartOfItsTime(range.profile, verdict.mix->endpoint.name, verdict.causes[0].owner)
+          : 0;
+  return {.about = incident,
+          .percentile = percentile,
+          .verdict = std::move(verdict),
+          .entries = BusiestFirst(entries),
+          .through = std::string(asked_.host.empty() ? asked_.tier : asked_.host),
+          .lost_events = reader_.LostEventsIn(incident.range),
+          .more_flow = FlowingPartOf(incident.traffic, incident.range) /
+                       FlowingPartOf(incident.traffic, incident.baseline),
+          .of_mix = of_mix,
+          .live = extent_.live && !asked_.range && !asked_.of_the_past,
+          .tells_end = extent_.live || extent_.deserted || asked_.range,
+          .note = std::string(incident.note)};
+}
+
+// The few requests that a site slows are mostly the slowest of their entry tier, and sums explain
+// those. Where others are as slow, the graphs of those that went through it are read.
+Finding Examiner::ExamineSite(const Incident& incident) {
+  const Site& site = *incident.site;
+  const double asked = asked_.percentile;
+  const Nanos now = incident.now.histogram.Percentile(asked);
+  const Nanos rise = now - incident.usual.histogram.Percentile(asked);
+  Fetch({incident.range, incident.baseline});
+  const double slow = 100.0 *
+                      incident.now.histogram.CountFrom(Histogram::BucketOf(now - rise / 2)) /
+                      (1 + Read(incident.range, incident.traffic).profile.latencies.Count());
+  double percentile = asked;
+  for (const double higher : {99.5, 99.9, 99.95, 99.99, 99.995, 99.999}) {
+    if (100 - percentile > slow / 2) percentile = std::max(percentile, higher);
+  }
+  Finding finding = ExamineAt(incident, percentile);
+  const std::vector<Cause>& causes = finding.verdict.causes;
+  if (!causes.empty() &&
+      (2 * finding.verdict.rise >= rise ||
+       (IsAt(causes[0].owner, site) && causes[0].share >= Policy::kScatteredShare)))
+    return finding;
+
+  finding.through = site.sort == Site::kPeer ? site.tier : site.name;
+  Selector selector;
+  (site.sort == Site::kHost ? selector.host : selector.tier) = finding.through;
+  SelectedResults selected(results_, extent_, selector, 0);
+  const auto pick = [&](WindowRange range) {
+    Period period{range, picked_.emplace_back(selected.Summarize(range)).Read(incident.traffic)};
+    period.hang_is_over = true;
+    period.part_read = selected.PartRead(range);
+    return period;
+  };
+  const Period range = pick(incident.range);
+  Period baseline = pick(incident.baseline);
+  // Graphs expire before sums do. Back then it was like the other hosts.
+  if (baseline.profile.latencies.Count() == 0) baseline = Read(incident.baseline, incident.traffic);
+  finding.percentile = asked;
+  finding.verdict = Explain(incident.traffic, range, baseline, asked);
+  return finding;
+}
+
+// Summaries count failures among all requests, and heads among those that could show one.
+void Examiner::AddFailures(const Incident& failing, Finding& finding) {
+  Fetch({failing.range, failing.baseline});
+  Traffic traffic{failing.traffic.entry, asked_.traffic.endpoint, failing.traffic.origin};
+  finding.failing = failing;
+  Failures& failures = finding.failures.emplace();
+  if (failing.kind == Incident::Kind::kFailures) {
+    failures = DescribeFailures(Read(failing.range, traffic), Read(failing.baseline, traffic));
+  } else {
+    failures.endpoint = failing.traffic.endpoint.value_or("");
+  }
+  if (failing.site &&
+      (failures.tier.empty() || (failures.host.empty() && failing.site->sort == Site::kHost &&
+                                 failures.tier == failing.site->tier))) {
+    const Site& site = *sites_.insert(*failing.site).first;
+    failures.tier = site.sort == Site::kCallee ? site.name : site.tier;
+    if (site.sort == Site::kHost) failures.host = site.name;
+  }
+  if (!failures.endpoint.empty()) traffic.endpoint = failures.endpoint;
+  const Outcomes now = OutcomesOf(HeadsOver(failing.range), traffic);
+  const Outcomes usual = OutcomesOf(HeadsOver(failing.baseline), traffic);
+  const Gauge& gauge = failing.gauge;
+  if (gauge.fate == Fate::kRefused ||
+      (gauge.fate == Fate::kError && now.unseen + usual.unseen > 0)) {
+    failures.range = gauge.ShareIn(now).value();
+    failures.baseline = gauge.ShareIn(usual).value();
+  }
+}
+
+void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
+  const Incident& about = finding.about;
+  gathered_.NoteShortfall(about.range, about.traffic, "range", finding.note);
+  gathered_.NoteShortfall(about.baseline, about.traffic, "baseline", finding.note);
+  const EntryLatencies& heads = reader_.series().total;
+  NoteLimits(heads, {about.traffic.entry, about.traffic.endpoint.value_or("")}, finding.note);
+  if (reader_.left_out_endpoints() && !asked_.traffic.endpoint && !finding.rose()) {
+    AddNote(finding.note,
+            fmt::format("Of an entry tier's endpoints, the {} with most of its requests, time and "
+                        "failures are searched one by one. For another, give --endpoint.",
+                        EndpointWatch::kMost));
+  }
+}
+
+}  // namespace stitch

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "query/answers/finding.h"
+#include "query/answers/series_reader.h"
+#include "query/answers/traffic_sums.h"
+
+namespace stitch {
+
+// Whether any of the profile's requests had a callee in that tier.
+bool HasCallee(const Profile& profile, std::string_view tier);
+
+// Reads the summaries of one question, and has incidents explained from them. The names in what it
+// returns are valid as long as it is.
+class Examiner {
+ public:
+  Examiner(Results& results, const Extent& extent, const Asked& asked, SeriesReader& reader)
+      : results_(results),
+        extent_(extent),
+        asked_(asked),
+        reader_(reader),
+        gathered_(results, extent,
+                  asked.traffic.endpoint ? TrafficSums::kWork : TrafficSums::kUnaskedWork) {}
+
+  Period Read(WindowRange range, const Traffic& traffic);
+  // At the range's end, for Series::open.
+  std::vector<OpenRequests> CountOpen();
+  // The one from which most requests get there.
+  std::string_view EntryOf(const Site& site);
+
+  Finding Examine(const Incident& incident);
+  void AddFailures(const Incident& failing, Finding& finding);
+  void NoteWhatIsLeftOut(Finding& finding) const;
+
+ private:
+  void Fetch(std::initializer_list<WindowRange> ranges);
+  void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
+  EntryLatencies HeadsOver(WindowRange range) const;
+  double FlowingPartOf(const Traffic& traffic, WindowRange range) const;
+  WindowRange End() const;                // Where a hang would show.
+  std::vector<HangStart> OpenAtTheEnd();  // Those that the question allows.
+  bool FindWhatIsUsual(OpenRequests& open);
+  Finding ExamineAt(const Incident& incident, double percentile);
+  Finding ExamineSite(const Incident& incident);
+
+  Results& results_;
+  const Extent& extent_;
+  const Asked& asked_;
+  SeriesReader& reader_;
+  TrafficSums gathered_;
+  std::map<std::pair<Window, Window>, Summary> summaries_;  // By the ends of their ranges.
+  std::deque<Summary> picked_;                              // Of the requests through one site.
+  std::set<Site> sites_;                                    // That findings name.
+};
+
+}  // namespace stitch

@@ -1,0 +1,307 @@
+#include <gmock/gmock.h>
+
+#include "query/answers/fake_results_test.h"
+#include "query/answers/local_answerer.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::AllOf;
+using testing::Between;
+using testing::Calls;
+using ::testing::ContainsRegex;
+using testing::FakeResults;
+using ::testing::HasSubstr;
+using testing::Json;
+using ::testing::Not;
+using testing::Seconds;
+using ::testing::ThrowsMessage;
+using testing::Workload;
+
+const Route kRead{1, "GET /read"};
+const Route kPay{2, "POST /pay"};
+
+Workload With(Workload workload, const std::function<void(Nanos, Request&)>& more) {
+  workload.trouble = [=, usual = workload.trouble](Nanos now, Request& request) {
+    usual(now, request);
+    more(now, request);
+  };
+  return workload;
+}
+
+Workload Sleeping(const Workload& workload, Nanos ms) {
+  return With(workload, [=](Nanos, Request& request) {
+    Workload::Spend(request, 1, {ms * kMillisecond, Kind::kSleep, 0});
+  });
+}
+
+// So many tenths of the requests get that reply.
+Workload Answering(const Workload& workload, int tenths, Status status, Code code = 0) {
+  return With(workload, [=](Nanos now, Request& request) {
+    if (now % 10 >= tenths) return;
+    request.nodes[0].hop.status = status;
+    request.nodes[0].hop.code = code;
+  });
+}
+
+std::vector<Json> Incidents(FakeResults& results,
+                            std::map<std::string, std::string> parameters = {}) {
+  std::istringstream lines(AnswerIncidents(results, {"incidents", std::move(parameters)},
+                                           StartOf(results.extent.windows.end))
+                               .lines);
+  std::vector<Json> incidents;
+  for (std::string line; std::getline(lines, line);) incidents.push_back(Json::parse(line));
+  return incidents;
+}
+
+TEST(Incidents, ARiseOfUnderTwofoldLastsUntilItEnds) {
+  const Workload usual = Calls(kRead, 6, 60 * kMillisecond);
+  FakeResults results;
+  results.Add(usual, 0, 90);
+  double now = 90;
+  for (const double length : {200, 238, 245, 300, 630, 650, 1500, 5200, 9000}) {
+    results.Add(Sleeping(usual, 40), std::exchange(now, 90 + length), 90 + length);
+    for (const Json& why : {results.Why(), results.Why({{"range", "-1m..now"}})}) {
+      ASSERT_EQ(why["state"], "rise") << length << why["verdict"];
+      EXPECT_EQ(why["causes"][0]["kind"], "sleep");
+      EXPECT_NEAR(Seconds(why["began_ns"]), 90, 2) << length;
+      EXPECT_EQ(why["ended_ns"], nullptr) << length;
+    }
+  }
+  EXPECT_NEAR(Seconds(results.Add(usual, now, now + 20).Why()["ended_ns"]), now, 2);
+  EXPECT_EQ(results.Add(usual, now + 20, now + 200).Why()["state"], "calm");
+}
+
+TEST(Incidents, ASlowDriftIsNone) {
+  FakeResults results;
+  for (int minute = 0; minute < 120; ++minute)
+    results.Add(Calls(kRead, 6, (180 + minute) * kMillisecond / 3), 60 * minute, 60 * minute + 60);
+  EXPECT_EQ(results.Why()["state"], "calm");
+}
+
+TEST(Incidents, AWarmUpIsNoBaseline) {
+  const Workload usual = Calls(kRead, 100, 60 * kMillisecond);
+  FakeResults results;
+  results.Add(Calls(kRead, 100, 110 * kMillisecond), 0, 20).Add(usual, 20, 40);
+  const Json why = results.Add(Sleeping(usual, 40), 40, 55).Why();
+  ASSERT_EQ(why["state"], "rise");
+  EXPECT_GE(Seconds(why["baseline"]["from_ns"]), 20);
+}
+
+TEST(Incidents, TwoInARangeStayTwo) {
+  const Workload usual = Calls(kRead, 50);
+  FakeResults results;
+  results.Add(usual, 0, 90).Add(Calls(kRead, 50, 200 * kMillisecond), 90, 150);
+  results.Add(usual, 150, 270).Add(Sleeping(usual, 30), 270, 310);
+  const Json why = results.Why({{"range", "-5m..now"}});
+  EXPECT_EQ(why["causes"][0]["kind"], "sleep");
+  EXPECT_EQ(Seconds(why["began_ns"]), 270);
+  EXPECT_NEAR(Seconds(why["others"][0]["ended_ns"]), 150, 1);
+
+  const auto check = [](const std::vector<Json>& both, double slack) {
+    ASSERT_EQ(both.size(), 2);
+    EXPECT_THAT(both[0]["verdict"], HasSubstr("waiting for the disk"));
+    EXPECT_NEAR(Seconds(both[0]["began_ns"]), 90, 1);
+    EXPECT_NEAR(Seconds(both[0]["ended_ns"]), 150, slack);
+    EXPECT_THAT(both[1]["verdict"], HasSubstr("sleeping"));
+    EXPECT_EQ(both[1]["state"], "rise");
+    EXPECT_EQ(both[1]["entry"], "gateway");
+  };
+  check(Incidents(results), 1);
+  EXPECT_EQ(Incidents(results).back()["ended_ns"], nullptr);
+  check(Incidents(results.Add(usual, 310, 2000)), 4);
+  EXPECT_EQ(Incidents(results, {{"range", Between(200, 400)}}).size(), 1);
+}
+
+TEST(Incidents, PausesWithUnlikeCausesDoNotRecur) {
+  const Workload usual = Calls(kRead, 200);
+  FakeResults results;
+  results.Add(usual, 0, 100).Add(Calls(kRead, 200, 200 * kMillisecond), 100, 103);
+  results.Add(usual, 103, 130).Add(Sleeping(usual, 200), 130, 133).Add(usual, 133, 145);
+  EXPECT_THAT(results.Why()["verdict"], Not(HasSubstr("times")));
+  EXPECT_EQ(Incidents(results).size(), 2);
+}
+
+TEST(Incidents, ASecondCauseAtAnotherEndpointIsTold) {
+  const auto others = [](const Workload& paying) {
+    FakeResults results;
+    results.Add(Calls(kRead, 200), 0, 30).Add(Calls(kPay, 40), 0, 30);
+    return results.Add(Calls(kRead, 200, 300 * kMillisecond), 30, 45)
+        .Add(paying, 30, 45)
+        .Why()["others"];
+  };
+  const Json second = others(Sleeping(Calls(kPay, 40), 30));
+  ASSERT_EQ(second.size(), 1);
+  EXPECT_THAT(second[0]["verdict"], ContainsRegex("POST /pay rose .* sleeping"));
+  EXPECT_EQ(others(Calls(kPay, 40, 100 * kMillisecond)), Json::array());
+}
+
+TEST(Why, TellsAFallASmallRiseAndNoBaselineFromNoise) {
+  FakeResults results;
+  results.Add(Calls(kRead, 300, 600 * kMillisecond), 0, 30)
+      .Add(Calls(kRead, 300, 100 * kMillisecond), 30, 90);
+  results.Add(Calls(kRead, 300, 116 * kMillisecond), 90, 150);
+  const auto why = [&](double range, double baseline) {
+    return results.Why(
+        {{"range", Between(range, range + 25)}, {"baseline", Between(baseline, baseline + 25)}});
+  };
+  EXPECT_THAT(why(35, 2)["verdict"], HasSubstr(": it fell"));
+  EXPECT_THAT(why(100, 35)["verdict"], HasSubstr(": a small rise"));
+  EXPECT_THAT(why(62, 35)["verdict"], HasSubstr(": no rise beyond noise"));
+  EXPECT_EQ(why(35, 35)["state"], "too_little_data");
+}
+
+TEST(Incidents, ANewFloodOfRefusalsIsOne) {
+  const auto why = [](int before, Code code) {
+    const auto refusing = [&](int tenths) {
+      return Answering(Calls(kPay, 100), tenths, Status::kClientError, code);
+    };
+    return FakeResults().Add(refusing(before), 0, 30).Add(refusing(4), 30, 45).Why();
+  };
+  EXPECT_EQ(why(0, 429)["state"], "failures");
+  EXPECT_THAT(why(0, 429)["verdict"],
+              ContainsRegex("^[34].% of .* are refused .* 429, against none"));
+  EXPECT_EQ(why(4, 429)["state"], "calm");
+  EXPECT_EQ(why(0, 404)["state"], "calm");
+}
+
+TEST(Why, CountsFailuresOnlyAmongStatusesThatWereSeen) {
+  const Workload unseen = Answering(Calls({}, 900), 10, Status::kUnknown);
+  const Workload failing = Answering(Calls({}, 100), 5, Status::kFailed);
+  const Json blind = FakeResults().Add(unseen, 0, 30).Why();
+  EXPECT_EQ(blind["state"], "calm");
+  EXPECT_THAT(blind["verdict"], HasSubstr("errors would not show for 100% of requests"));
+
+  const Json upgraded = FakeResults().Add(unseen, 0, 70).Add(failing, 70, 90).Why();
+  EXPECT_EQ(upgraded["failures"], nullptr);
+  EXPECT_EQ(upgraded["state"], "too_little_data");
+
+  const Json some =
+      FakeResults().Add(unseen, 0, 40).Add(Calls({}, 100), 0, 20).Add(failing, 20, 40).Why();
+  EXPECT_NEAR(some["failures"]["range"], 0.5, 0.05);
+}
+
+TEST(Why, SeesHangUpsWhereItSeesNoStatus) {
+  const Workload unseen = Answering(Calls({}, 200), 10, Status::kUnknown);
+  const Workload dropping =
+      With(Answering(unseen, 3, Status::kFailed), [](Nanos now, Request& request) {
+        if (now % 10 < 3) request.nodes[0].hop.outcome = Outcome::kServerClosed;
+      });
+  EXPECT_NEAR(FakeResults().Add(unseen, 0, 20).Add(dropping, 20, 40).Why()["failures"]["range"],
+              0.3, 0.05);
+}
+
+TEST(Incidents, AreFoundInEveryOrigin) {
+  for (const Origin origin : {Origin::kInternal, Origin::kUnknown}) {
+    const Workload usual = With(Calls(kPay, 50), [=](Nanos, Request& one) { one.origin = origin; });
+    FakeResults results;
+    const Json why = results.Add(Calls(kRead, 200), 0, 40)
+                         .Add(usual, 0, 25)
+                         .Add(Sleeping(usual, 40), 25, 40)
+                         .Why();
+    ASSERT_EQ(why["state"], "rise");
+    EXPECT_EQ(why["origin"], kOriginNames[static_cast<size_t>(origin)]);
+    EXPECT_EQ(why["causes"][0]["kind"], "sleep");
+  }
+}
+
+TEST(Incidents, TrafficThatGetsAnotherOriginHasNotStopped) {
+  const Workload usual = Calls(kPay, 50);
+  const Workload moved = With(usual, [](Nanos, Request& one) { one.origin = Origin::kUnknown; });
+  EXPECT_NE(FakeResults().Add(usual, 0, 40).Add(moved, 40, 70).Why()["state"], "stopped");
+}
+
+TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
+  const auto why = [](Kind kind) {
+    return FakeResults()
+        .Add(Calls(kRead, 100), 0, 40)
+        .AddHang("gateway", 60, 20, 40, {3, "GET /poll"}, kind)
+        .Why();
+  };
+  EXPECT_EQ(why(Kind::kSleep)["state"], "too_little_data");
+  EXPECT_THAT(why(Kind::kSleep)["verdict"],
+              HasSubstr("GET /poll has 60 requests open for up to 20 s"));
+  EXPECT_EQ(why(Kind::kLock)["state"], "hang");
+}
+
+// Of so many ledgers, one has `trouble`.
+Workload Fleet(int ledgers, const std::function<void(Request&)>& trouble = {}) {
+  return {
+      .workers = 1000, .ledgers = ledgers, .rate = 3000, .trouble = [=](Nanos, Request& request) {
+        const Nanos before = request.latency;
+        if (trouble && request.nodes[2].hop.host == "ledger-7") trouble(request);
+        request.nodes[1].hop.calls[0].end =
+            request.nodes[2].hop.segments[0].duration + request.latency - before;
+      }};
+}
+
+TEST(Fleet, OneSlowHostIsAnIncidentThoughItMovesNoPercentile) {
+  FakeResults results;
+  results.Add(Fleet(600), 0, 40)
+      .Add(Fleet(600,
+                 [](Request& request) {
+                   Workload::Spend(request, 2, {40 * kMillisecond, Kind::kDisk, 0});
+                 }),
+           40, 70);
+  for (const Json& why : {results.Why(), results.Why({{"range", "-20s..now"}})}) {
+    ASSERT_EQ(why["state"], "rise");
+    EXPECT_EQ(why["site"]["host"], "ledger-7");
+    EXPECT_THAT(why["verdict"], HasSubstr("on ledger-7 waiting for the disk"));
+    EXPECT_NEAR(Seconds(why["began_ns"]), 40, 4);
+    EXPECT_EQ(why["ended_ns"], nullptr);
+  }
+  const std::vector<Json> list = Incidents(results.Add(Fleet(600), 70, 90));
+  ASSERT_EQ(list.size(), 1);
+  EXPECT_NEAR(Seconds(list[0]["ended_ns"]), 70, 4);
+}
+
+TEST(Fleet, OneHostThatFailsEverythingIsAnIncidentAmongUsualFailures) {
+  const auto fails = [](Request& request) {
+    for (Node& node : request.nodes) node.hop.status = Status::kFailed;
+  };
+  const auto usually = [&](Nanos now, Request& request) {
+    if (now % 50 == 0) fails(request);
+  };
+  FakeResults results;
+  const Json why = results.Add(With(Fleet(600), usually), 0, 60)
+                       .Add(With(Fleet(600, fails), usually), 60, 90)
+                       .Why();
+  ASSERT_EQ(why["state"], "failures");
+  EXPECT_THAT(why["verdict"], ContainsRegex("^100% of requests to ledger on ledger-7 fail"));
+  EXPECT_EQ(why["failures"]["host"], "ledger-7");
+}
+
+TEST(Fleet, CallsThatBeginToFailAreAnIncidentThoughNoRequestShowsIt) {
+  const Workload usual = Answering(Calls({}, 100), 10, Status::kUnknown);
+  const Workload dead =
+      With(usual, [](Nanos, Request& request) { request.nodes[2].hop.calls[0].answered = false; });
+  const Json why = FakeResults().Add(usual, 0, 30).Add(dead, 30, 45).Why();
+  EXPECT_THAT(why["verdict"], ContainsRegex("% of calls from ledger .*fail, against none"));
+  EXPECT_EQ(why["others"], Json::array());
+}
+
+TEST(Filters, ThatNameNothingGetTheNearestNames) {
+  FakeResults results;
+  results.Add(Calls(kPay, 20), 0, 10).Add(Calls(kRead, 20), 0, 100).AddBatch(50, 0, 0, 5);
+  LocalAnswerer answerer(results);
+  const auto refused = [&](const char* question, const char* filter, const char* name,
+                           const char* nearest) {
+    EXPECT_THAT(
+        [&] { answerer.Ask({question, {{filter, name}}}); },
+        ThrowsMessage<NotFound>(AllOf(HasSubstr(name), HasSubstr(std::string(": ") + nearest))))
+        << question;
+  };
+  for (const char* question : {"why", "incidents", "requests", "windows", "heatmap", "blame"}) {
+    refused(question, "entry", "Gateway", "gateway");
+    refused(question, "endpoint", "/pay", "POST /pay");
+    EXPECT_NO_THROW(answerer.Ask({question, {{"entry", "batch"}}})) << "it is only idle";
+  }
+  for (const char* question : {"why", "requests"}) {
+    refused(question, "tier", "legder", "ledger");
+    refused(question, "host", "ledger1", "ledger-");
+    EXPECT_NO_THROW(answerer.Ask({question, {{"host", "ledger-1"}}}));
+  }
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,176 @@
+#include "query/answers/series_reader.h"
+
+#include "analysis/detect/rises.h"
+#include "query/answers/reading.h"
+#include "query/answers/traffic_sums.h"
+
+namespace stitch {
+namespace {
+
+constexpr Window kLongestSpan = 32768;
+constexpr Window kFirstBlocks = 4;  // Of the results, which are read again in shorter ones.
+
+Window SpanFor(const Asked& asked) {
+  if (!asked.range) return 1;
+  const Window range = Length(*asked.range);
+  const Window baseline = asked.baseline ? Length(*asked.baseline) : range;
+  Window span = 1;
+  for (; span < kLongestSpan; span *= kSpanFactor) {
+    const bool few = std::min(range, baseline) < Policy::kLeastPeriodBlocks * kSpanFactor * span;
+    if (std::max(range, baseline) <= span * Policy::kRangeBlocks * (few ? 2 * kSpanFactor : 1))
+      break;
+  }
+  return span;
+}
+
+}  // namespace
+
+SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& asked)
+    : results_(results),
+      extent_(extent),
+      searching_(!asked.range && !(asked.baseline && extent.live)),
+      search_{.traffic = asked.traffic,
+              .among = asked.among,
+              .percentile = asked.percentile,
+              .baseline = asked.baseline,
+              .sites = !asked.traffic.endpoint && asked.tier.empty() && asked.host.empty(),
+              .cut_off = searching_ && !extent.live} {
+  const auto [first, end] = extent.windows;
+  const Window latest = extent.live ? kMinuteWindows : Policy::kLongestScan;
+  WindowRange& range = search_.range;
+  range = asked.range.value_or(WindowRange{std::max(first, end - latest), end});
+  if (asked.baseline && !asked.range && asked.baseline->end < end)
+    range.begin = std::max(range.begin, asked.baseline->end);
+  const bool looks_back = !asked.baseline && (asked.range || extent.live);
+  const Window horizon =
+      std::max(first, range.begin - (looks_back ? std::max(Policy::kLookBack, Length(range)) : 0));
+
+  Scale main = ReadMain(asked, horizon);
+  if (watch_.left_out_any()) {
+    // Again, with the endpoints that matter most.
+    const Summary last = results.Summarize(Common(range, {range.end - kOpenWindows, range.end}));
+    std::set<std::string_view> wanted = {asked.traffic.endpoint.value_or("")};
+    for (const OpenWait& wait : last.Read({""}).open) wanted.insert(wait.owner.endpoint);
+    EntryLatencies all;
+    for (const WindowRange read : main.read) all += HeadsOf(results, read, AnyEndpoint);
+    watch_ = EndpointWatch(all.Only({}), wanted);
+    main = ReadMain(asked, horizon);
+  }
+  for (Window span = 1; span < main.span && !asked.baseline; span *= kSpanFactor) {
+    Read(series_.scales.emplace_back(span),
+         {std::max(horizon, (range.end / span - 2 * Policy::kRangeBlocks) * span), range.end});
+  }
+  series_.main_scale = series_.scales.size();
+  series_.total = main.SumOver({0, INT64_MAX});
+  series_.scales.push_back(std::move(main));
+  ReadLonger();
+  // A late host holds back the seal, but not the other hosts' results.
+  if (extent.live && range.end >= end && range.begin < end)
+    series_.heard_until = std::max(extent.final_before, end - kOpenWindows);
+}
+
+Scale SeriesReader::ReadMain(const Asked& asked, Window horizon) {
+  const WindowRange range = search_.range;
+  Scale main{SpanFor(asked)};
+  infos_.clear();
+  if (const auto& baseline = asked.baseline) {
+    Read(main, Common(*baseline, {0, range.begin}));
+    Read(main, Common(*baseline, {range.end, INT64_MAX}));
+  }
+  const Window cut = main.span == 1 ? horizon : range.begin;
+  Read(main, {horizon, cut});
+  Read(main, {cut, range.end}, &infos_);
+  if (!searching_ && !asked.baseline && main.BusyWindowsIn({horizon, range.begin}) == 0) {
+    sought_ = range.end + kMinuteWindows;
+    Read(main, {range.end, std::min(extent_.windows.end, sought_)});
+  }
+  return main;
+}
+
+// All that has been read may be one incident. So ever longer stretches are read in ever longer
+// blocks.
+void SeriesReader::ReadLonger() {
+  const Window first = extent_.windows.begin;
+  const Window end = search_.range.end;
+  const Scale& main = series_.main();
+  Window reached = search_.baseline ? first : std::min(main.from, end);
+  for (Window span = main.span * kSpanFactor; span <= kLongestSpan; span *= kSpanFactor) {
+    const Window begin = std::max(first, (end / span - Policy::kPastBlocks) * span);
+    if (begin < reached) {
+      Read(series_.scales.emplace_back(span), {reached = begin, end});
+    } else if (span == kSpanFactor && search_.sites) {
+      Scale& scale = series_.scales.emplace_back(span);
+      for (const WindowRange read : main.read) Read(scale, read);
+    }
+  }
+  if (search_.baseline || reached > first || main.from <= first) return;
+  for (Window span = series_.scales.back().span; span > 1; span /= kSpanFactor) {
+    Read(series_.start.emplace_back(span / kSpanFactor),
+         {first, std::min((first / span + kFirstBlocks) * span, end)});
+  }
+}
+
+void SeriesReader::Read(Scale& scale, WindowRange range, std::vector<WindowInfo>* infos) {
+  if (range.begin >= range.end) return;
+  scale.read.push_back(range);
+  scale.from = std::min(scale.from, range.begin);
+  const auto add = [&](WindowInfo& info) {
+    Sites sites = info.head.latencies.TakeSites();
+    scale.blocks.push_back({Common({info.window, info.window + scale.span}, range),
+                            std::move(info.head.latencies),
+                            scale.span > 1 ? std::move(sites) : Sites()});
+    if (infos != nullptr) infos->push_back(std::move(info));
+    return true;
+  };
+  const auto watched = std::bind_front(&EndpointWatch::Admits, &watch_);
+  if (scale.span == 1) {
+    ForEachWindow(results_, range, add, kFirstPart, watched);
+  } else {
+    std::vector<WindowInfo> totals = results_.Totals(range, scale.span, watched);
+    std::ranges::for_each(totals, add);
+  }
+  const auto begin = [](const Scale::Block& block) { return block.windows.begin; };
+  if (!std::ranges::is_sorted(scale.blocks, {}, begin)) std::ranges::sort(scale.blocks, {}, begin);
+}
+
+const Scale& SeriesReader::CloseUp(WindowRange range, Window span) {
+  range = Common(range, {extent_.windows.begin, search_.range.end});
+  const Scale* known = series_.ShortestOver(range);
+  if (known != nullptr && known->span == span) return *known;
+  Read(series_.closeups.emplace_back(span), range);
+  return series_.closeups.back();
+}
+
+void SeriesReader::Sharpen(Incident& rise) {
+  while (rise.precision > 1 && rise.began && !rise.site) {
+    const Window span = rise.precision / kSpanFactor;
+    Redate(rise, CloseUp(AroundItsStart(rise), span).Of(rise.traffic), span);
+  }
+}
+
+uint64_t SeriesReader::LostEventsIn(WindowRange range) const {
+  uint64_t lost = 0;
+  for (const WindowInfo& info : infos_) {
+    if (Meet({info.window, info.window + series_.main().span}, range))
+      lost += LostEvents(info.head.ledger.lost);
+  }
+  return lost;
+}
+
+std::vector<std::string> SeriesReader::WaitingFor(WindowRange range) {
+  if (series_.main().span > 1 && !provisional_) {
+    ForEachWindow(results_, Common(search_.range, {extent_.final_before, INT64_MAX}),
+                  [&infos = provisional_.emplace()](WindowInfo& info) {
+                    infos.push_back({.window = info.window, .waiting_for = info.waiting_for});
+                    return true;
+                  });
+  }
+  std::set<std::string> hosts;
+  for (const WindowInfo& info : provisional_ ? *provisional_ : infos_) {
+    if (info.window >= range.begin && info.window < range.end)
+      hosts.insert(info.waiting_for.begin(), info.waiting_for.end());
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+}  // namespace stitch

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "analysis/detect/detect.h"
+#include "query/answers/asked.h"
+#include "query/answers/endpoint_watch.h"
+#include "query/answers/results.h"
+
+namespace stitch {
+
+// Reads the heads that one question's search needs.
+class SeriesReader {
+ public:
+  SeriesReader(Results& results, const Extent& extent, const Asked& asked);
+
+  Series& series() { return series_; }
+  const Series& series() const { return series_; }
+  const Search& search() const { return search_; }
+  bool searching() const { return searching_; }  // The range is left open.
+  // If nothing precedes the range, the end of what is read after it for a baseline. Else 0.
+  Window sought() const { return sought_; }
+  bool left_out_endpoints() const { return watch_.left_out_any(); }
+
+  // Blocks of `span` over `range`.
+  const Scale& CloseUp(WindowRange range, Window span);
+  // Makes the start of a rise that was found in long blocks as exact as the series allow.
+  void Sharpen(Incident& rise);
+
+  uint64_t LostEventsIn(WindowRange range) const;
+  // The hosts that provisional windows of the range lack.
+  std::vector<std::string> WaitingFor(WindowRange range);
+
+ private:
+  Scale ReadMain(const Asked& asked, Window horizon);
+  void ReadLonger();
+  void Read(Scale& scale, WindowRange range, std::vector<WindowInfo>* infos = nullptr);
+
+  Results& results_;
+  Extent extent_;
+  bool searching_;
+  Search search_;
+  Window sought_ = 0;
+  EndpointWatch watch_;
+  Series series_;
+  std::vector<WindowInfo> infos_;  // Of the main scale. Both lack latencies.
+  std::optional<std::vector<WindowInfo>> provisional_;
+};
+
+}  // namespace stitch

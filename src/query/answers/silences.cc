@@ -1,0 +1,108 @@
+#include "query/answers/silences.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "query/answers/finding_text.h"
+#include "query/answers/reading.h"
+
+namespace stitch {
+namespace {
+
+constexpr Window kCallerWindows = 120 * kMinuteWindows;  // The join may know a caller for so long.
+
+bool IsCalledFrom(const Profile& profile, std::string_view tier,
+                  const std::vector<std::string>& hosts) {
+  return std::ranges::any_of(profile.bands | std::views::values, [&](const Profile::Band& band) {
+    return std::ranges::any_of(band.rows, [&](const auto& row) {
+      return std::ranges::count(hosts, row.owner.host) > 0 &&
+             band.hops.contains(fmt::format("{}{}{}", row.owner.route, tier, kRouteEnd));
+    });
+  });
+}
+
+// The tier has only stopped being an entry. Others call it now, or its callees take its place since
+// it is no longer traced.
+bool GoesOnElsewhere(const Silence& silence, const Period& before, const Period& now) {
+  // They may have had clients of their own all along.
+  const auto at_callees = [&](const Profile& profile) {
+    double sum = 0;
+    for (const auto& [entry, requests] : profile.entries)
+      sum += HasCallee(before.profile, entry) ? requests : 0;
+    return sum;
+  };
+  const double own = before.PerSecond(at_callees(before.profile));
+  const double gain = now.PerSecond(at_callees(now.profile)) - own;
+  const double chance = std::sqrt(own * now.PerSecond(1));
+  return HasCallee(now.profile, silence.entry()) ||
+         (2 * gain >= silence.per_second && gain > Policy::kDeviations * chance);
+}
+
+// A caller of that tier turned late as the silence began. Requests from its address then count as
+// its calls until they are final.
+bool MayBeHeldBack(const Silence& silence, std::vector<std::string> late, Results& results,
+                   const Extent& extent, Examiner& examiner) {
+  const Window since = silence.range.begin;
+  if (late.empty() || since + kLateWindows < extent.final_before) return false;
+  for (const WindowInfo& info : results.Windows({since - kLateWindows, since - kLateWindows + 1})) {
+    for (const std::string& host : info.waiting_for) std::erase(late, host);
+  }
+  const WindowRange before = Common({since - kCallerWindows, since}, extent.windows);
+  return !late.empty() && IsCalledFrom(examiner.Read(before, {}).profile, silence.entry(), late);
+}
+
+}  // namespace
+
+std::vector<Silence> SilencesOf(std::span<const Incident> incidents, Results& results,
+                                const Extent& extent, SeriesReader& reader, Examiner& examiner) {
+  std::vector<Silence> silences;
+  for (const Incident& stop : incidents) {
+    const auto hangs_there = [&](const Incident& other) {
+      return other.kind == Incident::Kind::kHang && other.traffic.entry == stop.traffic.entry;
+    };
+    if (stop.kind != Incident::Kind::kStop || std::ranges::any_of(incidents, hangs_there)) continue;
+    Silence silence{stop};
+    const Window end = stop.range.end;
+    const Period before = examiner.Read(stop.baseline, {silence.entry()});
+    // A small gain beside much other traffic shows only in a longer time.
+    const auto shows_in = [&](Window length) {
+      return GoesOnElsewhere(silence, before,
+                             examiner.Read(Common(stop.range, {end - length, end}), {}));
+    };
+    if (std::ranges::any_of(std::array{kOpenWindows, Policy::kLongestLull, kMinuteWindows},
+                            shows_in))
+      continue;
+    const auto late = reader.WaitingFor({reader.search().range.begin, end - kLateWindows});
+    std::vector<std::string> missing = SealedWithout(stop.range, extent);
+    missing.insert(missing.end(), late.begin(), late.end());
+    for (const auto& [index, band] : before.profile.bands) {
+      silence.unseen |= std::ranges::any_of(band.rows, [&](const auto& row) {
+        return TierOf(row.owner) == silence.entry() &&
+               std::ranges::count(missing, row.owner.host) > 0;
+      });
+    }
+    silence.unseen = silence.unseen || MayBeHeldBack(silence, late, results, extent, examiner);
+    silences.push_back(std::move(silence));
+  }
+  std::ranges::stable_sort(silences, std::greater(), [](const Silence& each) {
+    return std::pair(each.steady, each.per_second);
+  });
+  return silences;
+}
+
+void AddSilences(std::span<const Silence> silences, Finding& finding) {
+  std::vector<std::string_view> stopped_too;
+  for (const Silence& silence : silences) {
+    if (silence.unseen && silence.entry() == finding.entry()) finding.unseen_since = silence.began;
+    if (finding.is_down() && silence.is_outage()) {
+      finding.others.push_back({.about = silence, .silence = silence});
+      stopped_too.push_back(silence.entry());
+    } else if (!finding.silence || silence.is_outage()) {
+      finding.silence = silence;
+    }
+  }
+  if (stopped_too.empty()) return;
+  AddNote(finding.note, fmt::format("Requests have also stopped at {}.", Listed(stopped_too)));
+}
+
+}  // namespace stitch
