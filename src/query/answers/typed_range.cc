@@ -91,8 +91,7 @@ Nanos ParseTime(const std::string& name, const std::string& text, Nanos now, abs
   if (!time || *time > absl::FromUnixNanos(kLatest)) {
     throw UsageError(
         "{}: \"{}\" is not a time; use one like 08:00, 2027-01-05 08:00, now, -5m, RFC 3339 or "
-        "Unix "
-        "seconds",
+        "Unix seconds, and for a range two of them, as in 08:00..08:05",
         name, Printable(text));
   }
   return absl::ToUnixNanos(std::max(*time, absl::UnixEpoch()));
@@ -102,10 +101,32 @@ std::string Trimmed(const std::string& text) {
   return std::string(absl::StripAsciiWhitespace(text));
 }
 
+// 06:05-06:06 is a range. What follows the dash is a zone only where it is written like one, and is
+// not also a time shortly after.
+std::optional<std::pair<std::string, std::string>> SplitAtDash(const std::string& text) {
+  static const std::regex pattern(
+      R"((.*\d:\d\d(?:\.\d+)?)( *(?:-|–|—|to) *)((?:[\d-]{10}[T ]+)?\d?\d:\d\d.*))");
+  static const std::regex zone(R"((0\d|1[0-2]):[03]0)");
+  std::smatch parts;
+  if (text.size() > 2 * kLongestTime || !std::regex_match(text, parts, pattern))
+    return std::nullopt;
+  const std::optional<Civil> from = SplitCivil(parts[1]);
+  const std::optional<Civil> to = SplitCivil(parts[3]);
+  if (!from || !to) return std::nullopt;
+  if (parts[2].str().ends_with('-') && std::regex_match(parts[3].str(), zone)) {
+    const auto begin = from->On("1970-01-01");
+    const bool soon = begin && (*to->On("1970-01-02") - *begin) % kDay < kDay / 4;
+    const bool rfc3339 = !from->date.empty() && std::ranges::count(parts[1].str(), ':') > 1;
+    if (rfc3339 || parts[2] != "-" || !soon) return std::nullopt;
+  }
+  return std::pair(parts[1].str() + (from->offset.empty() ? to->offset : ""), parts[3].str());
+}
+
 // A lone time stands for the range from then until now.
 std::pair<std::string, std::string> SplitEnds(const std::string& text) {
   const size_t dots = text.find("..");
-  if (dots == std::string::npos) return {Trimmed(text), "now"};
+  if (dots == std::string::npos)
+    return SplitAtDash(Trimmed(text)).value_or(std::pair(Trimmed(text), "now"));
   return {Trimmed(text.substr(0, dots)), Trimmed(text.substr(dots + 2))};
 }
 

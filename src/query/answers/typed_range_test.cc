@@ -28,6 +28,16 @@ TEST(TypedRange, TakesTimesAsPeopleTypeThem) {
   EXPECT_EQ(Read("2027-01-04..2027-01-05"), "01-04T00:00 01-05T00:00");
 }
 
+TEST(TypedRange, TwoTimesWithADashAreARangeAndNoZone) {
+  for (const char* text : {"09:55-10:00", "9:55 - 10:00", "09:55:00 – 10:00:00", "09:55 to 10:00",
+                           "2027-01-06 09:55-10:00", "2027-01-06 09:55:00 – 10:00:00 UTC"}) {
+    EXPECT_EQ(Read(text), "01-06T09:55 01-06T10:00") << text;
+  }
+  EXPECT_EQ(Read("06:05-06:06"), "01-06T06:05 01-06T06:06");
+  for (const char* zoned : {"2027-01-06T03:55:00-06:00", "03:55 -06:00", "08:55-01:00"})
+    EXPECT_EQ(Read(zoned), "01-06T09:55 01-06T10:00") << zoned;
+}
+
 TEST(TypedRange, ATimeOfDayIsTheLastOneThatHasData) {
   EXPECT_EQ(Read("00:00..23:59"), "01-06T00:00 01-06T23:59");
   EXPECT_EQ(Read("14:00..14:05"), "01-05T14:00 01-05T14:05");
