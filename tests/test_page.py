@@ -97,7 +97,7 @@ def test_a_link_shows_the_same_on_another_stitcher(page, cluster, url):
     page.click("Permalink")
     page.see("a", "Clear selection")
     same_elsewhere(".verdict")
-    page.click("00:00:0")
+    page.find("td a[href*=request]").click()
     page.click("Earlier")
     same_elsewhere(".details")
 
@@ -281,3 +281,42 @@ def test_a_causes_container_reason_and_calls_are_shown(page, url):
     page.open_with(url, add)
     page.see(".cause[open] .chain", re.escape(HOSTILE) + ", pid 44 inside.*Reason.*memory reclaim")
     page.see(".cause[open] .chip", "^Calls to db: 300 a request, was 1$")
+
+
+def test_the_list_of_incidents_leads_to_a_verdict_and_nothing_passes_for_live(page, url):
+    page.open(f"{url}#range={START + 3}..{START + 5}")
+    page.see(".banner", "no host is sending, so nothing is known since 2026-01-01 00:00:1")
+    page.see(".incidents li", "00:00:06.*compactor")
+    page.find(".incidents a").click()
+    page.see("h1", "compactor")
+
+
+def test_a_tiers_box_finds_its_requests_in_the_range_and_the_filter_stays_there(page, url):
+    page.open(url)
+    page.find(".tier.culprit").click()
+    page.see(".card p", "found in .*00:00:06")
+    page.click("Latency")
+    page.see("h1", "compactor")
+    assert "tier=" not in page.driver.current_url
+
+
+def test_back_from_a_request_returns_to_where_the_reader_was(page, url):
+    with page.as_phone():
+        page.open(url)
+        page.see("td a[href*=request]")
+        page.script("scrollTo(0, 900); document.querySelector('td a[href*=request]').click()")
+        page.see(".waterfall")
+        page.driver.back()
+        page.see("td a[href*=request]")
+        assert page.script("return scrollY") == 900
+
+
+def test_a_request_shows_its_origin_doubts_and_outcomes(page, url):
+    mark = """const parse = JSON.parse, marks = {origin: 'internal', outcome: 'server_closed'};
+        JSON.parse = text => parse(text, (key, value) =>
+            key === 'doubts' && text.includes('"hops"') ? ['missing_callee'] : marks[key] ?? value);"""
+    page.open_with(url, mark)
+    page.click("Open a request")
+    page.see(".waterfall .chip", "server closed")
+    assert {"Internal", "missing callee"} <= set(page.texts(".bar .chip"))
+    page.see(".card", "^Calls that did not succeed.*server closed")

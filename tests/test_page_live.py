@@ -47,6 +47,7 @@ def test_a_permalink_asks_the_same_question_as_of_its_time(live):
     live.script("[...document.querySelectorAll('a')].find(a => a.text == 'Permalink').click()")
     wait_until(lambda: "Final" in live.texts(".verdict .chip"), "a final verdict", 30)
     assert "at=" in live.driver.current_url and "range=" not in live.driver.current_url
+    live.see(".banner", "the verdict as of")
     shown = live.see("h1", "compactor"), live.texts(".sides")
     live.await_refresh("why")
     assert (live.see("h1"), live.texts(".sides")) == shown

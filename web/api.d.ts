@@ -101,7 +101,16 @@ interface OtherRise extends Period {
   text: string;
 }
 
+interface Incident extends Period {
+  state: string;
+  began_ns: number;
+  ended_ns: number|null;
+  entry: string|null;
+  verdict: string;
+}
+
 interface Why {
+  origin?: string;
   hung: number;
   state?: string;
   endpoint?: string|null;
@@ -110,7 +119,7 @@ interface Why {
   at_ns?: number;
   stopped?: {entry: string, since_ns: number, per_second: number};
   doubts?: string[];
-  failures?: Change|null;
+  failures?: Change&{ended_ns: number | null}|null;
   endpoints?: EndpointRow[];
   others?: OtherRise[];
   entry: string|null;
@@ -161,10 +170,16 @@ interface Stretch extends Owner {
   offset_ns: number;
 }
 
-interface Hop {
+interface Ending {
+  failed?: boolean;
+  outcome?: string;
+  code?: string;
+  operation?: string;
+}
+
+interface Hop extends Ending {
   unit?: string;
   endpoint?: string;
-  failed?: boolean;
   host: string;
   tier: string;
   parent: number|null;
@@ -175,10 +190,10 @@ interface Hop {
   start_mono_ns: number;
   end_mono_ns: number;
   offset_ns: number;
-  flags: string[];
+  doubts?: string[];
   link: ByteRange;
   threads: {thread: string, tid: number}[];
-  calls: (ByteRange&{answered: boolean})[];
+  calls: (ByteRange&Ending&{answered: boolean, server: string|null})[];
   segments: (Stretch&{call: number | null})[];
 }
 
@@ -197,6 +212,8 @@ interface Graph {
   start_ns: number;
   latency_ns: number;
   complete: boolean;
+  origin?: string;
+  doubts?: string[];
   final: boolean;
   events: number;
   tiers: Counts;

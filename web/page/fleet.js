@@ -2,7 +2,7 @@
 import {ask, askStatus} from './api.js';
 import {card, chip, el, fact, meter, set, table} from './dom.js';
 import {count, counted, duration, percent, scaled, size, someOf, total, words} from './format.js';
-import {BEHIND_NS, clusterBanners, isBehind, lateHosts, waitsForCluster} from './health.js';
+import {BEHIND_NS, clusterBanners, isBehind, isCrippled, lateHosts, waitsForCluster} from './health.js';
 import {remember} from './route.js';
 import {slot} from './slot.js';
 
@@ -32,13 +32,16 @@ const losses = (lost) => Object.entries(lost)
 /** @type {(status: Status, rates: Counts) => HTMLElement} */
 function overview(status, rates) {
   const {hosts, nodes, copies, now_ns, final_before_ns} = status;
-  const streaming = hosts.filter(isStreaming);
+  const streaming =
+      hosts.filter(host => isStreaming(host) && !(isCrippled(status) && isBehind(host)));
   const late = lateHosts(status);
   const known = Object.keys(rates).length > 0;
   return el(
       'div.view', clusterBanners(status),
       status.repairing &&
-          el('div.banner.warn', 'Some data may have only one copy. It is being copied again.'),
+          el('div.banner.warn', 'Some data may have only one copy. ',
+             isCrippled(status) ? 'It will be copied again once more stitchers are up.' :
+                                  'It is being copied again.'),
       late.length > 0 &&
           el('div.banner.warn', `Results stay provisional because they wait for ${someOf(late)}.`),
       el('section.card.tiles',
@@ -87,8 +90,9 @@ function hostList(status, filter, pick) {
   const {hosts} = status;
   if (hosts.length === 0)
     return el(
-        'p.muted', 'No host has connected. Start one with ',
-        el('code', 'stitch collect --cluster ADDR'), '.');
+        'p.muted',
+        status.final_before_ns ? 'No host is connected now. ' : 'No host has connected. ',
+        'Start one with ', el('code', 'stitch collect --cluster ADDR'), '.');
   const collator = new Intl.Collator('en', {numeric: true});
   const matching = hosts.filter(({host}) => matches(host, filter))
                        .sort((a, b) => collator.compare(a.host, b.host));

@@ -8,14 +8,22 @@ export const BEHIND_NS = 3e9;
 export const isBehind = (host) => (host.lag_ns ?? 0) > BEHIND_NS;
 
 /**
+ * Too few stitchers are up to take or copy anything.
+ * @param {Status} status
+ */
+export function isCrippled({nodes, copies}) {
+  const live = nodes.filter(node => node.live).length;
+  return live < copies || 2 * live <= nodes.length;
+}
+
+/**
  * A host also falls behind when the cluster cannot take its events. That is not its fault.
  * @type {(host: Host, status: Status) => boolean}
  */
-export function waitsForCluster(host, {nodes, copies}) {
-  const live = nodes.filter(node => node.live).map(node => node.address);
-  const crippled = live.length < copies || 2 * live.length <= nodes.length;
+export function waitsForCluster(host, status) {
+  const live = status.nodes.filter(node => node.live).map(node => node.address);
   return isBehind(host) &&
-      (crippled || !!host.slowed || host.state === 'recovering' ||
+      (isCrippled(status) || !!host.slowed || host.state === 'recovering' ||
        [host.owner, host.follower].some(node => node && !live.includes(node)));
 }
 

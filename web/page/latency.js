@@ -2,9 +2,10 @@
 import {ask, askList, askStatus} from './api.js';
 import {button, card, chip, el, field, form, link, menu, set} from './dom.js';
 import {caveat, requestList} from './find.js';
-import {days, duration, rangeText, typedRange} from './format.js';
+import {clock, day, days, duration, rangeText, typedRange} from './format.js';
 import {clusterBanners, lateHosts} from './health.js';
 import {HeatmapChart, heatmapKey} from './heatmap.js';
+import {incidentList} from './incidents.js';
 import {changed, go} from './route.js';
 import {slot} from './slot.js';
 import {tierMap} from './tiers.js';
@@ -12,6 +13,7 @@ import {causes, endpoints, verdict} from './verdict.js';
 
 const SLOWEST = 8;
 const STALE_NS = 6e9;
+const INCIDENTS_MS = 10000;  // They are listed again so often, or when the verdict changes.
 const DAY_NS = 86400e9;
 const FILTERS = ['endpoint', 'tier', 'host'];
 const SPANS = [
@@ -30,7 +32,9 @@ const including = (options, value, text) =>
 function menus({span = '', percentile = '', entry = ''}, live, entries) {
   const tiers = [['', 'Automatic'], ...entries.filter(Boolean).map(name => [name, name])];
   return [
-    menu('Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span, span => go({span})),
+    menu(
+        'Show', including(live ? SPANS : [['', 'All']], span, 'Custom'), span,
+        span => go({span, at: ''})),
     menu(
         'Explain', including(PERCENTILES, percentile, `p${percentile}`), percentile,
         percentile => go({percentile})),
@@ -94,14 +98,43 @@ function staleness(map, status) {
   return age > STALE_NS ? age : 0;
 }
 
-/** @type {(age: number, status: Status|null) => import('./dom.js').Child} */
-function banners(age, status) {
+/** @type {(ns: number) => string} */
+const moment = (ns) => `${day(ns)} ${clock(ns)} UTC`;
+
+/**
+ * `at` is the moment as of which the verdict is given, if that is not now.
+ * @type {(map: Heatmap|undefined, status: Status|null, at: number) => import('./dom.js').Child}
+ */
+function banners(map, status, at) {
+  const age = map ? staleness(map, status) : 0;
+  const ended = map && status && !map.live && age === 0 && map.newest_ns > map.oldest_ns;
+  const fleet = link(changed({view: 'fleet'}), 'a.way-out', 'See the fleet');
   return [
     ...clusterBanners(status),
-    age > 0 &&
-        el('div.banner.warn', `Not live: the newest result is ${duration(age)} old.`,
-           link(changed({view: 'fleet'}), 'a.way-out', 'See the fleet'))
+    age > 0 && el('div.banner.warn', `Not live: the newest result is ${duration(age)} old.`, fleet),
+    ended &&
+        el('div.banner.warn',
+           `Not live: no host is sending, so nothing is known since ${moment(map.newest_ns)}.`,
+           fleet),
+    at > 0 &&
+        el('div.banner.plain', `This is the verdict as of ${moment(at)}.`,
+           link(changed({at: '', span: ''}), 'a.way-out', 'Go to the present'))
   ];
+}
+
+/**
+ * A span that shows the periods, if the map does not.
+ * @type {(map: Heatmap, why: Why) => string}
+ */
+function spanAround(map, {range, baseline}) {
+  if (range.requests === 0 || range.from_ns >= map.from_ns) return '';
+  const length = range.to_ns - range.from_ns;
+  const near = baseline.requests > 0 && Math.abs(range.from_ns - baseline.from_ns) < 50 * length;
+  const from_ns = Math.min(range.from_ns, near ? baseline.from_ns : Infinity);
+  const to_ns = Math.max(range.to_ns, near ? baseline.to_ns : 0);
+  const margin = (to_ns - from_ns) / 4;
+  const text = rangeText({from_ns: from_ns - margin, to_ns: to_ns + margin});
+  return to_ns + margin < map.newest_ns ? text : text.replace(/\.\..*/, '..');
 }
 
 /**
@@ -161,7 +194,11 @@ export function latencyView(route) {
   const chart = new HeatmapChart((name, period) => go({[name]: rangeText(period)}));
   let listed = '';                // The final range whose slowest requests and tiers are shown.
   let shown = route.entry ?? '';  // The entry tier, or none for all together.
-  let age = 0;
+  /** @type {Heatmap|undefined} */
+  let drawn;
+  let around = '';  // The span that shows a range which the latest results leave behind.
+  let asOf = 0;
+  let incidents = {key: '', at: 0};
   const slots = {
     banners: slot(el('div.view'), banners),
     verdict: slot(el('div'), verdict),
@@ -175,6 +212,7 @@ export function latencyView(route) {
             rows.length > 0 && card('Endpoints', endpoints(rows))),
     tiers: slot(el('div'), tierMap),
     slowest: slot(el('div'), slowest),
+    incidents: slot(el('div'), incidentList),
   };
   const hint = el('span.muted.mouse', 'Drag to explain a range. Shift-drag to set the baseline.');
   const empty = set(welcome(), {hidden: true});
@@ -184,6 +222,7 @@ export function latencyView(route) {
             el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
             chart.element, el('div.bar', heatmapKey(), hint),
             el('div.bar', periods(route, chart), slots.actions.element)),
+         slots.incidents.element,
          el('div.columns',
             el('div.view', card('Causes of the rise', slots.causes.element),
                card('Tiers', slots.tiers.element)),
@@ -211,18 +250,32 @@ export function latencyView(route) {
     listed = why.final ? scope.range : '';
   }
 
+  /** @type {(why: Why, map: Heatmap, signal: AbortSignal) => Promise<void>} */
+  async function showIncidents({state, began_ns, ended_ns}, map, signal) {
+    const key = `${state} ${began_ns} ${ended_ns}`;
+    if (map.to_ns <= map.from_ns ||
+        (key === incidents.key && Date.now() < incidents.at + INCIDENTS_MS))
+      return;
+    const {percentile, entry, endpoint} = route;
+    const {rows} =
+        await askList('incidents', {range: rangeText(map), percentile, entry, endpoint}, signal);
+    slots.incidents.show(rows, map.live && map.to_ns > map.newest_ns - STALE_NS);
+    incidents = {key, at: Date.now()};
+  }
+
   /** @param {AbortSignal} signal */
   async function refresh(signal) {
     const {span, range, baseline, at, percentile, entry, endpoint, tier, host} = route;
     // The cluster's troubles are shown even if they keep it from answering the rest.
     const checked = askStatus(signal).then(status => {
-      slots.banners.show(age, status);
+      slots.banners.show(drawn, status, asOf);
       return status;
     });
     const explained =
         ask('why', {range, baseline, at, percentile, entry, endpoint, tier, host}, signal);
     /** @type {() => Promise<Heatmap>} */
-    const mapOfEntry = () => ask('heatmap', {range: span, entry: shown, endpoint}, signal);
+    const mapOfEntry = () =>
+        ask('heatmap', {range: span || around, entry: shown, endpoint}, signal);
     const mapped = mapOfEntry();
     // The map is drawn even if the verdict is refused, so that another range can be dragged.
     await Promise.allSettled([mapped, explained, checked]);
@@ -230,8 +283,8 @@ export function latencyView(route) {
     let map = await mapped;
     results.hidden = map.newest_ns <= map.oldest_ns;
     empty.hidden = !results.hidden;
-    age = staleness(map, status);
-    slots.banners.show(age, status);
+    drawn = map;
+    slots.banners.show(map, status, asOf);
     chart.show(map, {});
     /** @type {Why} */
     const why = await explained;
@@ -241,8 +294,14 @@ export function latencyView(route) {
       listed = '';
       if (map.entry || map.entries.length > 1) map = await mapOfEntry();
     }
+    if (range && !span && spanAround(map, why)) {
+      around = spanAround(map, why);
+      map = await mapOfEntry();
+    }
+    asOf = at ? why.at_ns ?? Date.parse(at) * 1e6 : 0;
+    slots.banners.show(map, status, asOf);
     chart.show(map, {baseline: why.baseline, range: why.range});
-    const present = !at && (!range || why.range.to_ns > map.newest_ns - STALE_NS);
+    const present = !at && (!range || Math.abs(why.range.to_ns - map.newest_ns) < STALE_NS);
     slots.verdict.show(why, {...map, live: map.live && present}, status ? lateHosts(status) : []);
     const moves = map.to_ns > map.newest_ns - STALE_NS;
     slots.date.show(map, status, map.live && present && moves, unfiltered(route));
@@ -250,7 +309,7 @@ export function latencyView(route) {
     slots.actions.show(route, map, why);
     slots.causes.show(why, map.live && present);
     slots.endpoints.show(why.endpoints ?? []);
-    await showDetails(why, signal);
+    await Promise.all([showDetails(why, signal), showIncidents(why, map, signal)]);
     return true;
   }
   return {

@@ -56,6 +56,7 @@ class Refresher {
   giveUpAt = Infinity;
   attempt = new AbortController();
   again = true;
+  top = 0;  // Where the reader had scrolled to, on coming back.
   /** @type {Partial<ApiError>|null} */
   error = null;
   banner = slot(set(el('div.banner.bad'), {role: 'alert'}), () => this.problem());
@@ -97,7 +98,7 @@ class Refresher {
 
   showState() {
     const pausing = this.again && textIsSelected();
-    if (pausing) {
+    if (pausing || document.hidden) {
       this.dueAt = Math.max(this.dueAt, Date.now());
       this.giveUpAt = Date.now() + GIVE_UP_MS;
     }
@@ -115,6 +116,7 @@ class Refresher {
     const name = document.activeElement?.getAttribute('name');
     main.ariaBusy = 'false';
     fill(main, this.banner.element, this.paused, this.view.element);
+    if (this.top) scrollTo(0, this.top);
     if (name) document.getElementsByName(name)[0]?.focus();
   }
 
@@ -173,7 +175,11 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       trace_id: '',
       client: '',
       failed: '',
-      slower_than: ''
+      slower_than: '',
+      ...name === 'find' && view !== 'find' &&
+          {
+            endpoint: '', entry: '', tier: '', host: ''
+          }
     };
     return link(
         changed({view, ...own}), name === (view || 'latency') ? 'a.tab.current' : 'a.tab', text);
@@ -193,12 +199,22 @@ function show() {
       route.view === 'fleet' || route.view === 'find' ? route.view :
                                                         'latency';
   const view = VIEWS[name](route);
-  if (!document.title.startsWith(view.title)) scrollTo(0, 0);
+  const moved = !document.title.startsWith(view.title);
+  const top = moved ? history.state?.top ?? 0 : 0;
+  if (moved) scrollTo(0, 0);
   document.title = `${view.title} · stitch`;
   tabs.show(name);
   refresher = new Refresher(view, showing.signal, refresher);
+  refresher.top = top;
   refresher.run();
 }
 
+// The browser would restore the position before the view has its height again.
+history.scrollRestoration = 'manual';
+addEventListener('click', () => history.replaceState({top: scrollY}, ''), true);
+// Timers sleep in a hidden tab, so what has passed is not the stitcher's delay.
+document.addEventListener('visibilitychange', () => {
+  if (refresher) refresher.dueAt = Math.max(refresher.dueAt, Date.now());
+});
 addEventListener('hashchange', show);
 show();

@@ -2,6 +2,7 @@
 import {ask, download} from './api.js';
 import {button, card, chip, el, fact, meter, set, table} from './dom.js';
 import {count, counted, day, duration, instant, percent} from './format.js';
+import {doubtChips, endingChip, originChip} from './marks.js';
 import {doing, evidenceChip, holderDoing, holderRole, kindClass, kindLabel, lockName, threadName, tierBar, tierLabel, unitName} from './owners.js';
 import {currentRoute, remember} from './route.js';
 import {slot} from './slot.js';
@@ -14,15 +15,14 @@ const MOST_BLAMED = 12;
 function heading(request, save, failure) {
   const {latency_ns: latency, hops} = request;
   const tiers = Object.entries(request.tiers).sort((a, b) => b[1] - a[1]);
-  const chips =
-      el('div.chips', finalChip(request.final),
-         request.complete ? chip('plain', 'Complete') :
-                            chip('warn', 'Incomplete', 'A part is missing or was still running.'),
-         request.failed && chip('bad', 'Failed'), chip('plain', counted(hops.length, 'hop')),
-         chip('plain', counted(request.events, 'event')),
-         el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
-         el('code.muted', request.id),
-         request.trace_id && el('code.muted', `trace ${request.trace_id}`));
+  const chips = el(
+      'div.chips', finalChip(request.final), originChip(request.origin),
+      request.complete ? chip('plain', 'Complete') : chip('warn', 'Incomplete'),
+      doubtChips(request.doubts), endingChip(hops[0]), chip('plain', counted(hops.length, 'hop')),
+      chip('plain', counted(request.events, 'event')),
+      el('span.muted', `${day(request.start_ns)} ${instant(request.start_ns)} UTC`),
+      el('code.muted', request.id),
+      request.trace_id && el('code.muted', `trace ${request.trace_id}`));
   return el(
       'section.card',
       el('h1',
@@ -128,15 +128,15 @@ function blame({blame, latency_ns: latency}) {
   const rest = blame.slice(MOST_BLAMED);
   const rows = table(blame.slice(0, MOST_BLAMED), {
     '>Time': row => duration(row.ns),
-    'Share': row => [meter(row.ns / latency, kindClass(row.kind)), ' ', percent(row.ns / latency)],
     'Kind': row => kindLabel(row.kind),
-    'Tier': row => row.tier,
     'Host': row => [row.host, ' ', el('span.muted', row.unit)],
-    'Thread': threadName,
-    'Lock or peer': row => lockName(row) || row.peer,
-    'Where': row => [row.function, row.reason].filter(Boolean).join(', '),
     'Holder': row =>
         row.holder && [threadName(row.holder), ' ', el('span.muted', holderDoing(row.holder))],
+    'Lock or peer': row => lockName(row) || row.peer,
+    'Where': row => [row.function, row.reason].filter(Boolean).join(', '),
+    'Tier': row => row.tier,
+    'Thread': threadName,
+    'Share': row => [meter(row.ns / latency, kindClass(row.kind)), ' ', percent(row.ns / latency)],
   });
   // Light rows may together outweigh the first, as those of a lock's many holders do.
   /** @type {Map<string, number>} */
@@ -151,6 +151,21 @@ function blame({blame, latency_ns: latency}) {
   const others = `and ${count(rest.length)} more, ${
       duration(d3.sum(rest.map(row => row.ns)))} in all${heavy.join('')}`;
   return card('Blame', rows, rest.length > 0 && el('p.muted', others));
+}
+
+/**
+ * A call that was refused or never answered has no hop, and so no row in the waterfall.
+ * @param {Graph} request
+ */
+function troubledCalls({hops}) {
+  const calls =
+      hops.flatMap(hop => hop.calls.filter(call => endingChip(call)).map(call => ({hop, call})));
+  return calls.length > 0 && card('Calls that did not succeed', table(calls, {
+                                    'From': ({hop}) => hop.host,
+                                    'To': ({call}) => call.server,
+                                    'Ended': ({call}) => endingChip(call),
+                                    'Operation': ({call}) => call.operation,
+                                  }));
 }
 
 /**
@@ -208,7 +223,7 @@ export function requestView(route) {
       el('div.view'),
       () =>
           [heading(waterfall.request, save, failure), path(waterfall, choice),
-           blame(waterfall.request)]);
+           troubledCalls(waterfall.request), blame(waterfall.request)]);
 
   async function save() {
     failure =

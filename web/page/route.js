@@ -35,5 +35,5 @@ export function go(changes) {
  * @param {Route} changes
  */
 export function remember(changes) {
-  history.replaceState(null, '', changed(changes));
+  history.replaceState(history.state, '', changed(changes));
 }

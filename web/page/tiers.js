@@ -1,6 +1,6 @@
 // The map of tiers: who calls whom, where a request's time goes, and the way to the first cause.
 import {el} from './dom.js';
-import {callsText, count, duration} from './format.js';
+import {callsText, count, duration, rangeText} from './format.js';
 import {tierColour} from './owners.js';
 import {changed} from './route.js';
 
@@ -12,6 +12,10 @@ const BOX = {
 const GAP = {
   x: 84,
   y: 14
+};
+const LABEL = {
+  width: 50,
+  height: 14
 };
 const NAME_LENGTH = 16;
 const UNTRACED = '(untraced)';
@@ -92,8 +96,8 @@ function place(tiers) {
   };
 }
 
-/** @type {(svg: any, call: Call, guilty: boolean, label: string) => void} */
-function drawCall(svg, {from, to}, guilty, label) {
+/** @type {(svg: any, call: Call, guilty: boolean, label: string, taken: number[][]) => void} */
+function drawCall(svg, {from, to}, guilty, label, taken) {
   const [x0, y0, x1, y1] =
       [from.x + BOX.width, from.y + BOX.height / 2, to.x - 7, to.y + BOX.height / 2];
   // A call that does not lead to the next column dips under the boxes in its way.
@@ -102,17 +106,31 @@ function drawCall(svg, {from, to}, guilty, label) {
   group.append('path').attr(
       'd', `M${x0},${y0}C${x0 + 40},${y0 + dip} ${x1 - 40},${y1 + dip} ${x1},${y1}`);
   group.append('polygon').attr('points', `${x1},${y1 - 4} ${x1 + 7},${y1} ${x1},${y1 + 4}`);
-  group.append('text')
-      .attr('x', (x0 + x1) / 2)
-      .attr('y', (y0 + y1) / 2 + 0.75 * dip - 6)
-      .text(label);
+  // At the first point along it that no box or other label has. The lightest calls may get none.
+  const free =
+      [0.5, 0.7, 0.3, 0.85, 0.15]
+          .map(t => {
+            const [a, b, c, d] = [(1 - t) ** 3, 3 * t * (1 - t) ** 2, 3 * t * t * (1 - t), t ** 3];
+            return [
+              a * x0 + b * (x0 + 40) + c * (x1 - 40) + d * x1,
+              a * y0 + b * (y0 + dip) + c * (y1 + dip) + d * y1 - 10
+            ];
+          })
+          .find(
+              ([x, y]) => taken.every(
+                  ([left, top, width, height]) => 2 * Math.abs(x - left) >= width + LABEL.width ||
+                      2 * Math.abs(y - top) >= height + LABEL.height));
+  if (free) {
+    taken.push([...free, LABEL.width, LABEL.height]);
+    group.append('text').attr('x', free[0]).attr('y', free[1] + 4).text(label);
+  }
   group.append('title').text(`${from.name} calls ${to.name}`);
 }
 
-/** @type {(svg: any, tier: Tier, role: string, label: string) => void} */
-function drawTier(svg, {name, x, y}, role, label) {
+/** @type {(svg: any, tier: Tier, role: string, label: string, range: string) => void} */
+function drawTier(svg, {name, x, y}, role, label, range) {
   const box = svg.append('a')
-                  .attr('href', isTraced(name) ? changed({view: 'find', tier: name}) : null)
+                  .attr('href', isTraced(name) ? changed({view: 'find', tier: name, range}) : null)
                   .attr('class', `tier ${role}`)
                   .attr('transform', `translate(${x},${y})`);
   box.append('rect').attr('width', BOX.width).attr('height', BOX.height).attr('rx', 7);
@@ -157,24 +175,27 @@ export function tierMap(blame, why, requests, which) {
                   .style('min-width', `${0.8 * width}px`);
   /** @param {number} ns */
   const mean = (ns) => duration(ns / Math.max(requests, 1));
-  for (const call of all.calls.filter(({from, to}) => tiers.includes(from) && tiers.includes(to))) {
-    drawCall(
-        svg, call,
-        route.some((name, i) => name === call.from.name && route[i + 1] === call.to.name),
-        call.ns ? mean(call.ns) : 'its holder');
-  }
+  /** @type {(call: Call) => number} */
+  const guilt = ({from, to}) =>
+      +route.some((name, i) => name === from.name && route[i + 1] === to.name);
+  // The middle and the size of each box and label.
+  const taken =
+      tiers.map(({x, y}) => [x + BOX.width / 2, y + BOX.height / 2, BOX.width, BOX.height]);
+  const calls = all.calls.filter(({from, to}) => tiers.includes(from) && tiers.includes(to));
+  for (const call of calls.sort((a, b) => guilt(b) - guilt(a) || b.ns - a.ns))
+    drawCall(svg, call, guilt(call) > 0, call.ns ? mean(call.ns) : 'its holder', taken);
   for (const tier of tiers) {
     const role = tier.name === route[route.length - 1] ? 'guilty culprit' :
         route.includes(tier.name)                      ? 'guilty' :
                                                          '';
     const time = `${mean(tier.own)}${isTraced(tier.name) ? ' own' : ''}`;
-    drawTier(svg, tier, role, tier.total ? time : 'waited for');
+    drawTier(svg, tier, role, tier.total ? time : 'waited for', rangeText(why.range));
   }
   const hidden = all.tiers.length - tiers.length;
   return [
     el('div.scroll.tiers', svg.node()),
     el('small', 'Mean time of a request in each tier, and in each call', which && `, ${which}`, '.',
-       route.length > 0 && ' Red leads to the first cause.',
+       route.length > 0 && ` Red leads to the first cause: ${route.join(' › ')}.`,
        cause?.calls && ` Its calls: ${callsText(cause.calls)}.`,
        hidden > 0 && ` ${count(hidden)} lighter tiers are left out.`),
   ];

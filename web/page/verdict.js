@@ -2,6 +2,7 @@
 import {chip, el, fact, link, meter, set, table} from './dom.js';
 import {flameGraph} from './flame.js';
 import {callsText, clock, counted, day, days, duration, during, percent, rangeText, scaled, someOf} from './format.js';
+import {originChip} from './marks.js';
 import {withLinks} from './notes.js';
 import {chain, evidenceChip, kindClass} from './owners.js';
 import {changed} from './route.js';
@@ -19,6 +20,7 @@ function trust(why, map, late) {
   const awaited = why.waiting_for.filter(host => late.includes(host));
   return el('div.chips', [
     finalChip(why.final),
+    originChip(why.origin),
     !!why.began_ns &&
         chip(
             map.live && !why.ended_ns ? 'bad' : 'plain',
@@ -64,9 +66,11 @@ export function verdict(why, map, late) {
         el('div', days(side) !== day(map.to_ns) && `${days(side)} `, during(side)),
         counted(side.requests, 'request')
       ]);
+  const over = !why.stopped && why.ended_ns && why.failures?.ended_ns !== null;
+  const tone =
+      why.causes.length || why.failures || why.stopped ? `.rise${over ? '.over' : ''}` : '';
   return el(
-      why.causes.length || why.failures || why.stopped ? 'section.card.verdict.rise' :
-                                                         'section.card.verdict',
+      `section.card.verdict${tone}`,
       el('div', el('h1', withLinks(why.verdict)), trust(why, map, late),
          (why.doubts ?? [])
              .filter(doubt => !why.verdict.includes(doubt))
@@ -122,7 +126,7 @@ function causeBody(
 
 /** @type {Record<string, string>} */
 const NO_CAUSE = {
-  too_little_data: 'There are too few requests to tell.',
+  too_little_data: 'Too little was seen to tell.',
   failures: 'Requests fail more often, and are no slower.',
   stopped: 'No request finishes, so none can be explained.',
   calm: 'There is no rise beyond noise to explain.',

@@ -1,6 +1,7 @@
 // One request's hops against time. What is on the critical path is solid, and the rest is faint.
 import {button, chip, cssPercent, el, fill, set, styled} from './dom.js';
-import {count, duration, words} from './format.js';
+import {count, duration} from './format.js';
+import {doubtChips, endingChip} from './marks.js';
 import {doing, holderDoing, holderRole, kindClass, threadName, tierLabel} from './owners.js';
 
 const MOST_ROWS = 200;
@@ -85,11 +86,10 @@ export class Waterfall {
            this.steps[index].map(step => this.step(step, choice)));
     const label =
         el('div.label', tierLabel(hop.tier), el('b', hop.host),
-           hop.endpoint && el('span.muted', hop.endpoint), hop.failed && chip('bad', 'failed'),
+           hop.endpoint && el('span.muted', hop.endpoint), endingChip(hop),
            el('span.muted',
               [hop.unit, ...hop.threads.map(({thread}) => thread)].filter(Boolean).join(', ')),
-           hop.evidence !== 'proven' && chip('warn', hop.evidence),
-           hop.flags.map(flag => chip('warn', words(flag))));
+           hop.evidence !== 'proven' && chip('warn', hop.evidence), doubtChips(hop.doubts));
     const row = el(
         index === choice.hop ? 'div.row.chosen' : 'div.row',
         styled(label, {paddingLeft: `${14 * depth + 6}px`}), track, el('div.number', duration(ns)));
