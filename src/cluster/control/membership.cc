@@ -34,10 +34,7 @@ pb::AdminReply Retire(const pb::RetireRequest& request, pb::ControlState& state,
   }
   // Retiring a host that is gone takes it out of `status`.
   if (!found && request.up_to_tenure() == 0) {
-    const int before = state.former_size();
-    EraseIf(*state.mutable_former(),
-            [&](const pb::Tenure& tenure) { return tenure.host() == request.host(); });
-    found = changed = state.former_size() != before;
+    found = changed = HideFormer(request.host(), state);
   }
   pb::AdminReply reply = Reply(found ? pb::AdminReply::STARTED : pb::AdminReply::ABSENT);
   reply.set_roster_revision(state.roster_revision());

@@ -192,7 +192,11 @@ void Peers::CompareClocks() {
     if (const Nanos lag = peer.beat.clock_lag())
       evidence.made_up.push_back(evidence.clocks.back() + lag);
     if (const Nanos told = peer.beat.cluster_clock()) evidence.told.push_back(peer.Reading(told));
+    if (const Nanos kept = peer.beat.kept_time())
+      evidence.kept.push_back({peer.Reading(kept), peer.beat.clock_epoch()});
+    evidence.machines.push_back(peer.beat.machine());
   }
+  evidence.machines.push_back(control_.options().machine);
   slowest_clock_ = std::ranges::min(evidence.clocks);
   clock_.Update(std::move(evidence), now - std::exchange(compared_at_, now));
   const Nanos error = own - clock_.time().value_or(own);
@@ -207,9 +211,9 @@ void Peers::CompareClocks() {
 }
 
 Nanos Peers::Now() const {
-  const std::optional<Nanos> offset = clock_.time() ? clock_.time() : slowest_clock_;
+  if (clock_.time()) return loop_.Steady() + clock_.kept().reading()->time;
   const Nanos wall = loop_.Wall();
-  const Nanos time = offset ? loop_.Steady() + *offset : wall;
+  const Nanos time = slowest_clock_ ? loop_.Steady() + *slowest_clock_ : wall;
   return std::abs(wall - time) <= kClockTolerance ? wall : time;
 }
 
@@ -343,6 +347,11 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
   beat.set_clock_lag(control_.seen().clock_lag());
   beat.set_steady_clock(loop_.Steady());
   if (clock_.confirmed()) beat.set_cluster_clock(beat.steady_clock() + clock_.time().value_or(0));
+  if (const KeptTime& kept = clock_.kept(); kept.in_use()) {
+    beat.set_kept_time(beat.steady_clock() + kept.reading()->time);
+    beat.set_clock_epoch(kept.reading()->epoch);
+  }
+  beat.set_machine(control_.options().machine);
   *beat.mutable_effort() = meter_.effort();
   const Nanos now = WatchedUntil();
   for (const NodeId id : doubtful_) {

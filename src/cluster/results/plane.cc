@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "cluster/control/missing.h"
 #include "cluster/results/driver/join_worker.h"
 #include "cluster/results/driver/publisher.h"
 #include "cluster/results/driver/sealer.h"
@@ -131,6 +132,7 @@ class ResultsPlane::Plane {
       reply.set_acknowledged(totals->acknowledged);
       reply.mutable_lost()->Assign(totals->lost.begin(), totals->lost.end());
       *reply.mutable_sealed() = sealed;
+      *reply.mutable_missing() = ListMissing(context_.view.state());
       reply.set_caught_up(CaughtUp(context_.view, sealed));
       respond(Pack(reply));
     });

@@ -20,6 +20,7 @@
 #include "trace/collector/secret.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
+#include "trace/ship/presence.h"
 
 namespace stitch {
 namespace {
@@ -86,6 +87,7 @@ int RunStitcher(Flags flags) {
     flags.http.certs = flags.security.certs;
   }
   std::atomic<int> exit_code = 0;
+  flags.node.machine = BootId();
   flags.node.lone = flags.etcd.empty();
   flags.node.on_misconfigured = [&] { exit_code = 2; };
   std::atomic<bool> damaged = false;
