@@ -48,7 +48,7 @@ uint64_t RequestsIn(const Summary& summary) {
 
 uint64_t RequestsIn(const std::vector<WindowInfo>& windows) {
   uint64_t requests = 0;
-  for (const WindowInfo& info : windows) requests += info.head.requests;
+  for (const WindowInfo& info : windows) requests += info.head.latencies.CountOf(Origin::kOutside);
   return requests;
 }
 

@@ -64,7 +64,7 @@ class Observer {
     return oldest;
   }
 
-  // Besides the promises: every request that was ever shown is a request in the end.
+  // Besides the promises: every request that was ever shown as from outside is so in the end.
   void Conclude() {
     checker_.Conclude();
     ClusterResults results = Reader();
@@ -100,7 +100,9 @@ class Observer {
   static void AddRequests(Results& results, WindowRange windows, std::set<uint64_t>& hashes) {
     for (Window window = windows.begin; window < windows.end; ++window) {
       for (const Bytes& graphs : results.Graphs(window, false)) {
-        ForEachRequest(graphs.view(), [&](const Request& one) { hashes.insert(one.id.hash); });
+        ForEachRequest(graphs.view(), [&](const Request& one) {
+          if (one.origin == Origin::kOutside) hashes.insert(one.id.hash);
+        });
       }
     }
   }

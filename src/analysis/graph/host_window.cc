@@ -32,57 +32,25 @@ void LoadBundle(std::string_view bytes, WireWriter& hops, LabelWriter& label_wri
   for (const Label& label : labels.all()) label_writer.IndexOf(label.number, label.text);
 }
 
-void PutHiatus(const Hiatus& hiatus, WireWriter& out) {
-  out.Varint(hiatus.habits.size());
-  for (const Habit& habit : hiatus.habits) {
-    EncodeEndpoint(habit.server, out);
-    out.Fixed(habit.port);
-  }
-  out.Varint(hiatus.gap_windows);
-  out.Varint(hiatus.closed_at);
-  out.Fixed(hiatus.host);
-  out.Varint(hiatus.connections.size());
-  for (const uint64_t connection : hiatus.connections) out.Fixed(connection);
-}
-
-Hiatus GetHiatus(WireReader& in) {
-  Hiatus hiatus;
-  hiatus.habits.resize(in.Count());
-  for (Habit& habit : hiatus.habits) habit = {DecodeEndpoint(in), in.Fixed<uint16_t>()};
-  if (!in.done()) hiatus.gap_windows = in.Varint();
-  if (in.done()) return hiatus;
-  hiatus.closed_at = static_cast<Nanos>(in.Varint());
-  hiatus.host = in.Fixed<uint64_t>();
-  hiatus.connections.resize(in.Count());
-  for (uint64_t& connection : hiatus.connections) connection = in.Fixed<uint64_t>();
-  return hiatus;
-}
-
 }  // namespace
 
 HostWindow HostWindow::Decode(std::string_view bytes) {
   WireReader in(bytes);
-  ReadVersion(in, kOldestVersion, kVersion, "a host window");
+  const uint8_t version = ReadVersion(in, kOldestVersion, kVersion, "a host window");
   HostWindow window;
   window.ledger = DecodeLedger(in);
   window.servers.resize(in.Count());
   for (Endpoint& server : window.servers) server = DecodeEndpoint(in);
   window.dialled.resize(in.Count());
   for (Dialled& dialled : window.dialled) dialled = {in.Fixed<uint64_t>(), DecodeEndpoint(in)};
+  if (version > 4) {
+    for (auto* section : {&window.attendance, &window.uses, &window.specimens})
+      *section = in.String();
+  }
   window.open_calls = in.String();
   window.bundle = in.String();
   if (!in.done()) window.trails = in.String();
-  if (!in.done()) window.hiatus = GetHiatus(in);
   return window;
-}
-
-std::string HostWindow::WithHiatus(std::string_view bytes, const Hiatus& hiatus) {
-  const HostWindow was = Decode(bytes);
-  WireWriter out;
-  out.Raw({bytes.begin(), was.bundle.end()});
-  out.String(was.trails);
-  PutHiatus(hiatus, out);
-  return out.Take();
 }
 
 std::string HostWindow::WithHops(std::string_view bytes, const Ledger& ledger,
@@ -117,19 +85,16 @@ void HostWindowWriter::AddTrail(const Hop& trail, const PackedSegments& segments
   PackedHop::Encode(trail, segments, trail_labels_, trails_);
 }
 
-void HostWindowWriter::SetGap(Hiatus hiatus, uint64_t windows) {
-  hiatus_ = std::move(hiatus);
-  hiatus_.gap_windows = windows;
-}
-
 bool HostWindowWriter::empty() const {
-  return hops_.size() + open_calls_.size() + trails_.size() + hiatus_.gap_windows == 0 &&
+  return hops_.size() + open_calls_.size() + trails_.size() + attendance_.size() + uses_.size() ==
+             0 &&
          ledger_ == Ledger();
 }
 
 std::string HostWindowWriter::Finish() {
   WireWriter out;
-  out.Open(kMostHeadBytes + open_calls_.size() + hops_.size() + labels_.size() + trails_.size() +
+  out.Open(kMostHeadBytes + attendance_.size() + uses_.size() + specimens_.size() +
+           open_calls_.size() + hops_.size() + labels_.size() + trails_.size() +
            trail_labels_.size());
   Encode(out);
   ledger_ = {};
@@ -140,7 +105,7 @@ std::string HostWindowWriter::Finish() {
   labels_.Clear();
   if (trails_.size() > 0) trail_labels_.Clear();
   trails_.Clear();
-  hiatus_ = {};
+  for (WireWriter* section : {&attendance_, &uses_, &specimens_}) section->Clear();
   return out.Take();
 }
 
@@ -156,7 +121,9 @@ void HostWindowWriter::Load(WireReader& in) {
   ledger_ = window.ledger;
   servers_ = std::move(window.servers);
   dialled_ = std::move(window.dialled);
-  hiatus_ = std::move(window.hiatus);
+  attendance_.Raw(window.attendance);
+  uses_.Raw(window.uses);
+  specimens_.Raw(window.specimens);
   open_calls_.Raw(window.open_calls);
   LoadBundle(window.bundle, hops_, labels_);
   if (!window.trails.empty()) LoadBundle(window.trails, trails_, trail_labels_);
@@ -193,12 +160,11 @@ void HostWindowWriter::Encode(WireWriter& out) const {
     out.Fixed(dialled.connection);
     EncodeEndpoint(dialled.server, out);
   }
-  out.String(open_calls_.view());
+  for (const WireWriter* section : {&attendance_, &uses_, &specimens_, &open_calls_}) {
+    out.String(section->view());
+  }
   PutBundle(hops_, labels_, out);
   if (trails_.size() > 0) PutBundle(trails_, trail_labels_, out);
-  if (hiatus_.gap_windows == 0) return;
-  if (trails_.size() == 0) out.String({});
-  PutHiatus(hiatus_, out);
 }
 
 }  // namespace stitch

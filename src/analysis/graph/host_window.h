@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/graph/bundle.h"
 #include "analysis/graph/hop.h"
 #include "analysis/graph/ledger.h"
@@ -22,41 +23,19 @@ struct Dialled {
   Endpoint server;
 };
 
-// A host that serves at `server` has called this port. If that has no port of its own, it is the
-// address that the host called from.
-struct Habit {
-  Endpoint server;
-  uint16_t port = 0;
-
-  bool operator==(const Habit&) const = default;
-};
-
-// A host's events are missing from here on, for a gap or because its stream ends. It may well go on
-// calling, so the join is told whom.
-struct Hiatus {
-  std::vector<Habit> habits;
-  uint64_t gap_windows = 0;  // How many the gap touches, from this one on. 0 for a stream's end.
-  // If it has ended with its last batch: the cluster time up to which its hops have all its calls.
-  Nanos closed_at = 0;
-  uint64_t host = 0;  // A hash of its name.
-  // Those that it has open over loopback, where an address does not tell who is calling.
-  std::vector<uint64_t> connections;
-
-  bool operator==(const Hiatus&) const = default;
-};
-
 // The parts of an encoded host window, as views into it.
 struct HostWindow {
   Ledger ledger;
   std::vector<Endpoint> servers;  // Where this stream's hops were received, AsKnownTo it.
   std::vector<Dialled> dialled;   // One for each of the first few servers that they called.
+  std::string_view attendance;    // For Attendance::Decode, or empty.
+  std::string_view uses;          // For ConnectionUse::Decode.
+  std::string_view specimens;     // For WireReader::Fixed<Specimen>.
   std::string_view open_calls;    // For CallRange::Decode.
   std::string_view bundle;        // Its hops. The tag of one that is still open is 1, and else 0.
   std::string_view trails;        // A bundle too, or empty: see Lead.
-  Hiatus hiatus;
 
-  // These throw Error. The first is for the end of a stream.
-  static std::string WithHiatus(std::string_view bytes, const Hiatus& hiatus);
+  // These throw Error.
   static std::string WithHops(std::string_view bytes, const Ledger& ledger,
                               std::string_view bundle);
   static HostWindow Decode(std::string_view bytes);
@@ -89,11 +68,12 @@ class HostWindowWriter {
   // Events that arrived, those that the slicer settled as unmatched, and losses.
   Ledger& ledger() { return ledger_; }
 
-  // A gap begins here, or goes on, and touches so many windows.
-  void SetGap(Hiatus hiatus, uint64_t windows);
+  // These three tell who called the hops that no call covers.
+  void SetAttendance(const Attendance& attendance) { attendance.Encode(attendance_); }
+  void AddUse(const ConnectionUse& use) { use.Encode(uses_); }
+  void AddSpecimen(const Specimen& specimen) { specimens_.Fixed(specimen); }
 
   bool empty() const;
-  const std::vector<Endpoint>& servers() const { return servers_; }
 
   // The encoded window. The writer is empty afterwards.
   std::string Finish();
@@ -111,12 +91,14 @@ class HostWindowWriter {
   Ledger ledger_;
   std::vector<Endpoint> servers_;
   std::vector<Dialled> dialled_;
+  WireWriter attendance_;
+  WireWriter uses_;
+  WireWriter specimens_;
   WireWriter open_calls_;
   WireWriter hops_;
   LabelWriter labels_;
   WireWriter trails_;
   LabelWriter trail_labels_;
-  Hiatus hiatus_;
 };
 
 }  // namespace stitch

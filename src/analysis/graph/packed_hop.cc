@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/graph/fields.h"
 #include "analysis/graph/hop_layout.h"
 #include "base/core/error.h"
@@ -211,14 +212,19 @@ uint64_t PackedHop::Fingerprint() const {
 PackedHop::Outline PackedHop::outline() const {
   const std::string_view bytes = padded();
   HopReader in(bytes);
-  const Opening opening(in, labels());
+  Opening opening(in, labels());
+  in.Varint();
+  Endpoint client;
+  in.Read(client);
+  const Endpoint server = DecodeEndpoint(opening.place);
   const std::string_view calls(bytes_.data() + (opening.ranges.data() - bytes.data()),
                                opening.ranges.size());
   return {{opening.link, opening.checksum, calls},
           {opening.events, opening.checksum},
           WrappingSum(opening.start, static_cast<Nanos>(opening.label.number)),
           opening.duration,
-          opening.flags()};
+          opening.flags(),
+          GuiseOf(opening.place.String(), client, server)};
 }
 
 void PackedHop::Decode(Hop& hop) const {

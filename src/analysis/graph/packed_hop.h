@@ -115,6 +115,7 @@ class PackedHop {
     Nanos cluster_start = 0;
     Nanos duration = 0;
     uint8_t flags = 0;
+    uint32_t guise = 0;  // Of its client.
   };
   Outline outline() const;
 

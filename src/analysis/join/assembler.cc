@@ -1,7 +1,11 @@
 #include "analysis/join/assembler.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
+#include "analysis/graph/doubts.h"
+#include "analysis/graph/fields.h"
 #include "analysis/join/blame.h"
 #include "analysis/join/graphs.h"
 
@@ -28,7 +32,7 @@ struct Rank {
   auto operator<=>(const Rank&) const = default;
 };
 
-std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks, Window window) {
+void KeepForLong(std::vector<Rank> ranks, Window window, std::vector<uint32_t>& kept) {
   const auto at = [&](size_t index) { return ranks.begin() + std::min(index, ranks.size()); };
   const size_t slow =
       std::min(kLeastSlow, 1 + ranks.size() / kFewSlowOneIn) + ranks.size() / kSlowOneIn;
@@ -36,10 +40,17 @@ std::vector<uint32_t> KeptForLong(std::vector<Rank> ranks, Window window) {
       ranks.size() >= kSmallPiece || window % kSmallTypicalOneIn == 0 ? kTypical : 0;
   std::ranges::partial_sort(ranks, at(slow), std::greater());
   std::ranges::partial_sort(at(slow), at(slow + typical), ranks.end(), {}, &Rank::hash);
-  std::vector<uint32_t> kept;
   std::ranges::transform(at(0), at(slow + typical), std::back_inserter(kept), &Rank::request);
-  std::ranges::sort(kept);
-  return kept;
+}
+
+using Guises = absl::InlinedVector<Guise, 2>;
+
+// A host that is not reporting may call ports that it never did. But on the server's own machine
+// an address tells no process from another.
+Guises GuisesOf(const Hop& hop) {
+  const Guise exact = GuiseOf(hop.host, hop.client, hop.server);
+  if (IsNextDoor(hop.client, hop.server)) return {exact};
+  return {exact, GuiseOf(hop.host, hop.client, kAnyPort)};
 }
 
 // Some of a forest's requests, on their way into one piece.
@@ -47,36 +58,38 @@ class Group {
  public:
   void Add(uint32_t index, const Request& request, const Tree& tree, PieceBuilder& piece) {
     piece.Add(request, tree.Fingerprint());
-    ranks_.emplace_back() = {request.latency, tree.hash, index};
+    all_.push_back(index);
+    ranks_[static_cast<size_t>(tree.origin)].emplace_back() = {request.latency, tree.hash, index};
     piece_ = &piece;
   }
 
   void Store(Window window, const Forest& forest, const Findings& findings) {
-    if (ranks_.empty()) return;
-    std::vector<uint32_t> all;
-    std::ranges::transform(ranks_, std::back_inserter(all), &Rank::request);
-    const std::vector<uint32_t> kept = KeptForLong(std::move(ranks_), window);
+    if (all_.empty()) return;
+    std::vector<uint32_t> kept;
+    for (std::vector<Rank>& ranks : ranks_) KeepForLong(std::move(ranks), window, kept);
+    std::ranges::sort(kept);
     std::vector<uint32_t> rest;
-    std::ranges::set_difference(all, kept, std::back_inserter(rest));
+    std::ranges::set_difference(all_, kept, std::back_inserter(rest));
     piece_->SetGraphs(StoreRequests(kept, window, forest, findings),
                       rest.empty() ? Bytes() : StoreRequests(rest, window, forest, findings));
   }
 
  private:
-  std::vector<Rank> ranks_;
+  std::vector<uint32_t> all_;
+  std::array<std::vector<Rank>, kOriginNames.size()> ranks_;
   PieceBuilder* piece_ = nullptr;
 };
 
 class Assembler {
  public:
   Assembler(Window window, std::span<const std::string_view> bundles, size_t older,
-            std::span<const uint32_t> called, const Run& run, const TracedServers& servers,
-            const LostCallers& lost_callers, TopologyLearner* learner, PieceBuilders& pieces)
+            std::span<const RootNote> notes, const Run& run, const TracedServers& servers,
+            const Suspects& suspects, TopologyLearner* learner, PieceBuilders& pieces)
       : window_(window),
-        called_(called),
+        notes_(notes),
         run_(run),
         servers_(servers),
-        lost_callers_(lost_callers),
+        suspects_(suspects),
         learner_(learner),
         known_(learner != nullptr && run.drafts ? &learner->known() : nullptr),
         pieces_(pieces),
@@ -84,6 +97,7 @@ class Assembler {
         forest_(bundles, older) {}
 
   void AssembleAll() {
+    if (forest_.size() != notes_.size()) throw Error("a join partition lacks some of its roots");
     for (uint32_t index = 0; index < forest_.size(); ++index) Assemble(index);
     for (Group* group : {&ordinary_, &whole_, &held_}) group->Store(window_, forest_, findings_);
     if (!run_.drafts) return;
@@ -106,23 +120,28 @@ class Assembler {
       learner_->Add(request, !run_.drafts);
     }
     for (const PackedHop hop : tree.left_out) piece_.Book(hop, Unmatched::kOverLimit);
-    if (HasLostCaller(request.nodes.front().hop)) {
-      for (const Tree::Branch& branch : tree.branches) {
-        if (!branch.open) piece_.Book(branch.hop, Unmatched::kUnclaimed);
-      }
-      return left_.push_back(index);
-    }
+    const RootNote& note = notes_[index];
+    const Nanos began = WrappingSum(request.nodes[0].hop.start, request.nodes[0].hop.clock_offset);
+    const Guises guises = note.origin ? Guises() : GuisesOf(request.nodes[0].hop);
+    tree.origin = note.origin ? *note.origin : OriginOf(guises, {began, began});
+    // Its beginning may have been listed already, or have been a call's.
+    if (tree.origin == Origin::kOutside && request.nodes[0].hop.doubts.Has(Doubt::kStartUnseen))
+      tree.origin = Origin::kUnknown;
+    if (tree.origin != Origin::kOutside) findings_.origins.emplace_back(index, tree.origin);
     const bool callee_expected = FindUnserved(index, request, tree);
     blamer_.Blame(tree, window_);
     if (!run_.drafts) return ordinary_.Add(index, request, tree, piece_);
     // A root that is called, or from an earlier window, had an open caller, whose host may be late.
     // One that is truncated may be so only because its host was presumed to have ended.
     const Hop& root = request.nodes.front().hop;
-    if (forest_.RootIsOlder(index) || std::ranges::binary_search(called_, index) ||
-        (root.flags & kHopTruncated) != 0 || (known_ != nullptr && learner_->MayHaveCaller(root))) {
+    const bool outside = tree.origin == Origin::kOutside;
+    if (forest_.RootIsOlder(index) || note.called || (root.flags & kHopTruncated) != 0 ||
+        (outside && !note.origin && known_ != nullptr && learner_->MayHaveCaller(root))) {
       held_.Add(index, request, tree, pieces_.Of(window_, Piece::kHeld));
-    } else if (tree.in_one_window && BeganIn(root) >= window_ - 1 && !callee_expected &&
-               tree.lost.empty() && tree.left_out.empty()) {
+    } else if (outside && tree.in_one_window && WindowOf(began) >= window_ - 1 &&
+               !callee_expected && tree.lost.empty() && tree.left_out.empty() &&
+               OriginOf(guises, {StartOf(window_ - 1), StartOf(window_ + 1)}) == Origin::kOutside) {
+      untraced_.insert(guises.begin(), guises.end());
       Guard(request);
       return whole_.Add(index, request, tree, WholePiece());
     } else {
@@ -131,13 +150,12 @@ class Assembler {
     left_.push_back(index);
   }
 
-  static Window BeganIn(const Hop& hop) { return WindowOf(hop.start + hop.clock_offset); }
-
-  bool HasLostCaller(const Hop& root) const {
-    return !lost_callers_.empty() && std::ranges::any_of(CallerKeys(root), [&](uint64_t key) {
-      return lost_callers_.Contains(key, {root.start + root.clock_offset}, window_,
-                                    run_.Visible(window_), servers_);
-    });
+  Origin OriginOf(const Guises& guises, TimeSpan began) const {
+    for (const Guise guise : guises) {
+      if (const Origin origin = suspects_.OriginOf(guise, began); origin != Origin::kOutside)
+        return origin;
+    }
+    return Origin::kOutside;
   }
 
   // Returns whether some other call with no callee went to a server that was once traced.
@@ -185,9 +203,7 @@ class Assembler {
         range.Encode(loose_);
       }
     }
-    const Hop& first = request.nodes.front().hop;
-    for (const uint64_t key : CallerKeys(first)) untraced_.insert(key);
-    const Link root = first.link;
+    const Link root = request.nodes.front().hop.link;
     out.Fixed(root.connection);
     out.Fixed(root.position);
     PutStream(root, out);
@@ -195,10 +211,10 @@ class Assembler {
   }
 
   const Window window_;
-  const std::span<const uint32_t> called_;
+  const std::span<const RootNote> notes_;
   const Run& run_;
   const TracedServers& servers_;
-  const LostCallers& lost_callers_;
+  const Suspects& suspects_;
   TopologyLearner* const learner_;
   const Topology* const known_;  // Null unless the run drafts.
   PieceBuilders& pieces_;
@@ -217,15 +233,15 @@ class Assembler {
 
 }  // namespace
 
-void AssembleRequests(std::vector<Parcel> parcels, std::span<const uint32_t> called, const Run& run,
-                      const TracedServers& servers, const LostCallers& lost_callers,
+void AssembleRequests(std::vector<Parcel> parcels, std::span<const RootNote> notes, const Run& run,
+                      const TracedServers& servers, const Suspects& suspects,
                       TopologyLearner* learner, PieceBuilders& pieces) {
   const auto rest = std::ranges::partition(parcels, &Parcel::older);
   std::vector<std::string_view> bundles;
   bundles.reserve(parcels.size());
   for (const Parcel& parcel : parcels) bundles.push_back(parcel.bundles.view());
-  Assembler(parcels.front().window, bundles, parcels.size() - rest.size(), called, run, servers,
-            lost_callers, learner, pieces)
+  Assembler(parcels.front().window, bundles, parcels.size() - rest.size(), notes, run, servers,
+            suspects, learner, pieces)
       .AssembleAll();
 }
 

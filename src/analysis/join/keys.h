@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "analysis/graph/attendance.h"
 #include "analysis/graph/link_time.h"
 #include "analysis/graph/packed_hop.h"
 #include "base/core/hash.h"
@@ -47,11 +48,6 @@ inline CallId IdOf(const CallRange& call, Window window) {
   const uint64_t bytes = Mix(call.link.connection, uint64_t{call.size} << 32 | call.link.position);
   const uint64_t time = link_time::IsTimed(call.link) ? Mix(call.link.stream) : 0;
   return Mix(bytes + window + time) | uint64_t{1} << 63;
-}
-
-inline uint64_t ServerKey(const Endpoint& server) {
-  return HashBytes({reinterpret_cast<const char*>(server.address.data()), server.address.size()},
-                   server.port);
 }
 
 }  // namespace stitch::join

@@ -43,7 +43,7 @@ void Matcher::AddResidue(const Residue& residue) {
     marks_[{mark.link.connection, mark.link.position, mark.window}] = mark.fate;
   }
   for (const SeenServer& server : residue.servers) servers_.Add(server);
-  for (const LostCaller& caller : residue.lost_callers) lost_callers_.Add(caller);
+  origins_.Load(residue);
   Append(residue_.recent_covers, residue.recent_covers);
   Append(residue_.lingering_covers, residue.lingering_covers);
   Append(residue_.spent, residue.spent);
@@ -60,13 +60,16 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
   std::vector<Root> roots;
   for (Window window = run.windows.begin; window <= run.last(); ++window) {
     if (undecided_.empty()) {
-      const Window next = unread_.empty() ? run.last() : unread_.begin()->first - run.lookahead;
+      Window next = unread_.empty() ? run.last() : unread_.begin()->first - run.lookahead;
+      const auto read = keys_by_window_.lower_bound(window);
+      if (read != keys_by_window_.end()) next = std::min(next, read->first);
       window = std::clamp(next, window, run.last());
     }
     while (!unread_.empty() && unread_.begin()->first <= run.Visible(window)) {
       auto records = unread_.extract(unread_.begin());
       Read(records.key(), std::move(records.mapped()));
     }
+    origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);
     Shed(window, roots);
   }
@@ -129,13 +132,15 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
   std::vector<Probe> probes;
   for (const Share& share : keys.shares) {
     for (const uint64_t server : share.servers) servers_.Add({server, window});
-    for (WireReader in(share.lost_callers); !in.done();) lost_callers_.Add(in.Fixed<LostCaller>());
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
     for (WireReader in(share.calls); !in.done();) {
       const CallRange call = CallRange::Decode(in);
       AddCovers(call, IdOf(call, window), window, covers);
     }
   }
+  origins_.Read(window, keys.shares, keys.open_hops);
+  // It must not see aliases, which other partitions do not have yet.
+  origins_.Examine(window, keys.shares, keys.hops, servers_);
   FindAliases(keys, probes);
 
   callers_.Retire(window - 1, {});
@@ -192,8 +197,12 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
   std::erase_if(undecided_, [&](HeldHop* held) {
     if (held->window() > window && !flush) return false;
     Purpose purpose = BookAs(Unmatched::kUnclaimed);
+    const std::optional<Origin> origin =
+        origins_.OriginOf(held->key.link.connection, std::max(window, held->window()));
     if (held->key.guard()) {
-      if (held->window() != window || open_calls.Find(held->key.link)) throw Contradiction();
+      if (held->window() != window || origin == Origin::kInternal ||
+          open_calls.Find(held->key.link))
+        throw Contradiction();
       purpose = kGuard;
     } else if (held->fate.state == Fate::kPending) {
       // One that waits until the horizon is booked by its home.
@@ -201,8 +210,8 @@ void Matcher::Decide(const Run& run, Window window, std::vector<Root>& roots) {
       purpose = held->key.set_up() ? BookAs(Unmatched::kSetUp) : kRoot;
     }
     held->fate.state = Fate::kSettled;
-    roots.emplace_back() = {held, window, purpose,
-                            run.drafts && were_open.Find(held->key.link) != nullptr};
+    roots.emplace_back() = {
+        held, window, purpose, {origin, run.drafts && were_open.Find(held->key.link) != nullptr}};
     return true;
   });
 }
@@ -297,16 +306,17 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   return nullptr;
 }
 
-void Matcher::CheckUntraced(const Run& run) const {
+void Matcher::CheckUntraced(const Run& run, const std::map<Window, Suspects>& suspects) const {
   for (const WindowKeys& keys : windows_) {
     if (!run.Reaches(keys.window)) continue;
     for (const Share& share : keys.shares) {
       for (WireReader in(share.untraced); !in.done();) {
         const auto key = in.Fixed<uint64_t>();
         const Window visible = run.Visible(keys.window);
-        if (servers_.Contains(key, keys.window, visible) ||
-            lost_callers_.Contains(key, {StartOf(keys.window - 1), StartOf(keys.window + 1)},
-                                   keys.window, visible, servers_)) {
+        const TimeSpan began{StartOf(keys.window - 1), StartOf(keys.window + 1)};
+        if (std::in_range<Guise>(key)
+                ? suspects.at(run.Booking(keys.window)).OriginOf(key, began) != Origin::kOutside
+                : servers_.Contains(key, keys.window, visible)) {
           throw Contradiction();
         }
       }
@@ -321,13 +331,17 @@ void Matcher::Leave(const Run& run, bool with_servers, PieceBuilders& pieces) co
     for (const Share& share : keys.shares) {
       remainder.probes.Raw(share.probes);
       remainder.open_calls.Raw(share.open_calls);
+      remainder.uses.Raw(share.uses);
+      remainder.specimens.Raw(share.specimens);
+      if (with_servers) remainder.attendances.Raw(share.attendances);
     }
   }
   if (!with_servers) return;
-  lost_callers_.ForEach([&](const LostCaller& caller) {
-    if (caller.window != run.Booking(caller.window)) return;
-    pieces[caller.window].remainder().lost_callers.Fixed(caller);
-  });
+  for (const Sighting& sighting : origins_.sightings().all()) {
+    // The others are made again, from the specimens.
+    if (sighting.met == 0 || sighting.window != run.Booking(sighting.window)) continue;
+    pieces[sighting.window].remainder().sightings.Fixed(sighting);
+  }
   servers_.ForEachIn(run.windows, [&](const SeenServer& server) {
     pieces[server.window].remainder().servers.Fixed(server.key);
   });
@@ -347,6 +361,7 @@ void Matcher::Close(const Run& run) {
   });
   keys_by_window_.clear();
   frontier_ = run.windows.end;
+  origins_.Close(frontier_);
 }
 
 // A few waiting hops must not keep all the bytes of their window alive.
@@ -361,7 +376,7 @@ void Matcher::Compact(WindowKeys& keys) {
   keys.hops.shrink_to_fit();
 }
 
-Residue Matcher::Save() const {
+Residue Matcher::Save(bool with_servers) const {
   Residue residue;
   for (const WindowKeys& keys : windows_) {
     for (const HeldHop& held : keys.hops) {
@@ -375,18 +390,15 @@ Residue Matcher::Save() const {
     }
   }
   callers_.Save(frontier_, residue);
-  servers_.Save(frontier_, residue);
-  lost_callers_.ForEach([&](const LostCaller& caller) {
-    if (caller.window < frontier_) residue.lost_callers.push_back(caller);
-  });
-  std::ranges::sort(residue.lost_callers);
+  if (with_servers) servers_.Save(frontier_, residue);
+  origins_.Save(frontier_, with_servers, residue);
   return residue;
 }
 
 bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && windows_.empty(); }
 
 size_t Matcher::MemoryBytes() const {
-  size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes();
+  size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes() + origins_.MemoryBytes();
   const auto add = [&](const std::vector<Bytes>& buffers) {
     for (const Bytes& buffer : buffers) bytes += buffer.size();
   };

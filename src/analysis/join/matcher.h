@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "analysis/join/callers.h"
-#include "analysis/join/lost_callers.h"
 #include "analysis/join/message.h"
+#include "analysis/join/origins.h"
 #include "analysis/join/piece_builder.h"
 #include "analysis/join/run.h"
 #include "analysis/join/share.h"
@@ -24,8 +24,7 @@ struct Root {
   const HeldHop* held = nullptr;  // Valid until Matcher::Close.
   Window window = 0;
   Purpose purpose = kRoot;
-  // Only in drafts: its own window has an open call to it, whose host may lack the next window.
-  bool called = false;
+  RootNote note;
 };
 
 // Holds the keys of the hops on one partition's connections, and gives each its parent or makes it
@@ -56,19 +55,19 @@ class Matcher {
   const HeldHop* FindOpenHop(const CallRange& call, Window window) const;
   void Spend(const SpentCall& call) { callers_.Spend(call); }
   TracedServers& servers() { return servers_; }
-  LostCallers& lost_callers() { return lost_callers_; }
+  Origins& origins() { return origins_; }
   // Other addresses of traced servers, which only this partition has found so far.
   std::vector<SeenServer> TakeAliases() { return std::exchange(aliases_, {}); }
 
-  // Once all aliases are known. Throws Contradiction if a whole request called a traced server,
-  // or came from a lost caller.
-  void CheckUntraced(const Run& run) const;
+  // Once all aliases and sightings are known. Throws Contradiction if a whole request called a
+  // traced server, or may not be from outside.
+  void CheckUntraced(const Run& run, const std::map<Window, Suspects>& suspects) const;
   // Adds all that it has of the run's windows to their remainders, except for the hops' keys.
   void Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const;
   // Frees the hops that are settled or have expired.
   void Close(const Run& run);
 
-  Residue Save() const;
+  Residue Save(bool with_servers) const;
   bool idle() const;
   size_t MemoryBytes() const;
 
@@ -108,7 +107,7 @@ class Matcher {
   std::vector<const HeldHop*> settled_before_;          // During a run: ones that were added again.
   Callers callers_;
   TracedServers servers_;
-  LostCallers lost_callers_;
+  Origins origins_;
   std::vector<SeenServer> aliases_;
 };
 

@@ -9,7 +9,7 @@
 namespace stitch::join {
 namespace {
 
-constexpr uint8_t kVersion = 3;
+constexpr uint8_t kVersion = 4;
 
 [[noreturn]] void Damaged() { throw Error("a message between join partitions is damaged"); }
 
@@ -93,6 +93,7 @@ void Mail::Read(const Bytes& message, const Run& run, size_t partitions) {
   for (size_t left = in.Count(); left > 0; --left) {
     aliases.push_back({in.Fixed<uint64_t>(), reader.GetWindow()});
   }
+  for (size_t left = in.Count(); left > 0; --left) sightings.push_back(in.Fixed<Sighting>());
   ReadPulls({in.String(), run, partitions}, pulls);
   ReadFetches({in.String(), run, partitions}, fetches);
   while (!in.done()) {
@@ -137,8 +138,9 @@ void MessageWriter::Add(const Fetch& fetch) {
   fetches_.Varint(fetch.hop);
 }
 
-Bytes MessageWriter::Finish(std::span<const SeenServer> aliases, std::string_view parcels) {
-  if (!asks() && aliases.empty() && parcels.empty()) return {};
+Bytes MessageWriter::Finish(std::span<const SeenServer> aliases,
+                            std::span<const Sighting> sightings, std::string_view parcels) {
+  if (!asks() && aliases.empty() && sightings.empty() && parcels.empty()) return {};
   Concatenation message;
   WireWriter& fields = message.fields();
   fields.Fixed(kVersion);
@@ -147,6 +149,8 @@ Bytes MessageWriter::Finish(std::span<const SeenServer> aliases, std::string_vie
     fields.Fixed(alias.key);
     fields.Signed(alias.window - first_);
   }
+  fields.Varint(sightings.size());
+  for (const Sighting& sighting : sightings) fields.Fixed(sighting);
   message.String(pulls_.view());
   message.String(fetches_.view());
   message.Raw(parcels);

@@ -74,6 +74,7 @@ struct Parcel {
 // Appended to by each message that is read.
 struct Mail {
   std::vector<SeenServer> aliases;
+  std::vector<Sighting> sightings;
   std::vector<Pull> pulls;
   std::vector<Fetch> fetches;
   std::vector<Parcel> parcels;
@@ -117,7 +118,8 @@ class MessageWriter {
   // It has a pull or a fetch, so its reader will have more to send.
   bool asks() const { return pulls_.size() + fetches_.size() > 0; }
   // Returns the whole message, or nothing if it would say nothing. The writer can be used again.
-  Bytes Finish(std::span<const SeenServer> aliases, std::string_view parcels);
+  Bytes Finish(std::span<const SeenServer> aliases, std::span<const Sighting> sightings,
+               std::string_view parcels);
 
  private:
   Window first_;

@@ -71,9 +71,10 @@ Partition::Assembly Partition::Close(std::span<const Bytes> inbox) {
   STITCH_CHECK(state.puller);
   const join::Run run = state.puller->run();
   auto parcels = state.puller->Finish(inbox);
-  auto called = state.puller->TakeCalled();
+  auto notes = state.puller->TakeNotes();
   state.puller.reset();
-  state.matcher.CheckUntraced(run);
+  auto suspects = state.matcher.origins().TakeSuspects(run);
+  state.matcher.CheckUntraced(run, suspects);
   // Every partition knows the same servers.
   if (run.drafts) state.matcher.Leave(run, state.index == 0, state.pieces);
   // These come first, so that the requests are put together in the memory that they free.
@@ -81,29 +82,24 @@ Partition::Assembly Partition::Close(std::span<const Bytes> inbox) {
   state.lots.Close(run, state.pieces);
   state.trails.Close(run, state.pieces);
   auto pieces = std::make_shared<join::PieceBuilders>(std::exchange(state.pieces, {}));
-  Assembly assembly = [run, parcels = std::move(parcels), called = std::move(called),
-                       servers = state.matcher.servers(), lost = state.matcher.lost_callers(),
+  Assembly assembly = [run, parcels = std::move(parcels), notes = std::move(notes),
+                       servers = state.matcher.servers(), suspects = std::move(suspects),
                        pieces = std::move(pieces)](TopologyLearner* learner) mutable {
     for (auto& [window, some] : parcels) {
-      join::AssembleRequests(std::move(some), called[window], run, servers, lost, learner, *pieces);
+      join::AssembleRequests(std::move(some), notes[window], run, servers, suspects[window],
+                             learner, *pieces);
     }
     return pieces->Finish();
   };
-  state.matcher.lost_callers().Forget(run.windows.end, state.matcher.servers());
   state.matcher.servers().Forget(run.windows.end);
   return assembly;
 }
 
 Partition::Saved Partition::Save() const {
   STITCH_CHECK(!state_->puller);
-  join::Residue residue = state_->matcher.Save();
+  join::Residue residue = state_->matcher.Save(state_->index == 0);
   state_->lots.Save(residue);
   state_->trails.Save(residue);
-  // Every partition knows the same servers.
-  if (state_->index != 0) {
-    residue.servers.clear();
-    residue.lost_callers.clear();
-  }
   return {Bytes(residue.Encode()),
           residue.Digest() + state_->lots.Digest() + state_->trails.Digest()};
 }

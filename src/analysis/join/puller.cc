@@ -63,11 +63,16 @@ size_t Puller::MemoryBytes() const {
 void Puller::Receive(std::span<const Bytes> inbox) {
   for (const Bytes& message : inbox) mail_.Read(message, run_, outbox_.size());
   for (const SeenServer& alias : std::exchange(mail_.aliases, {})) matcher_.servers().Add(alias);
+  for (const Sighting& one : std::exchange(mail_.sightings, {})) matcher_.origins().Add(one);
 }
 
 void Puller::Start(const Root& root) {
-  const uint32_t index = root.purpose == kRoot ? requests_[root.window]++ : 0;
-  if (root.called && root.purpose == kRoot) called_[root.window].push_back(index);
+  uint32_t index = 0;
+  if (root.purpose == kRoot) {
+    std::vector<RootNote>& notes = notes_[root.window];
+    index = notes.size();
+    notes.push_back(root.note);
+  }
   Claim(*root.held, {index_, index}, root.window, root.purpose, 0);
 }
 
@@ -191,6 +196,7 @@ Partition::Outbox Puller::EndRound() {
   lots_.Pack(outbox_.size());
 
   const std::vector<SeenServer> aliases = matcher_.TakeAliases();
+  const std::vector<Sighting> sightings = matcher_.origins().TakeNews();
   Partition::Outbox outbox;
   for (size_t to = 0; to < outbox_.size(); ++to) {
     parcels_.Clear();
@@ -199,7 +205,7 @@ Partition::Outbox Puller::EndRound() {
     trails_.Ship(to, writer);
     writer.End();
     outbox.asks |= outbox_[to].asks();
-    outbox.messages.push_back(outbox_[to].Finish(aliases, parcels_.view()));
+    outbox.messages.push_back(outbox_[to].Finish(aliases, sightings, parcels_.view()));
   }
   trails_.EndRound();
   mail_.Read(std::exchange(outbox.messages[index_], {}), run_, outbox_.size());

@@ -27,8 +27,8 @@ class Puller {
   Partition::Outbox Step(std::span<const Bytes> inbox);
   // The parcels that hold this partition's requests, by window.
   std::map<Window, std::vector<Parcel>> Finish(std::span<const Bytes> inbox);
-  // The indexes, in order, of each window's requests whose roots are `called`.
-  std::map<Window, std::vector<uint32_t>> TakeCalled() { return std::move(called_); }
+  // One for each of those requests.
+  std::map<Window, std::vector<RootNote>> TakeNotes() { return std::move(notes_); }
 
   const Run& run() const { return run_; }
   size_t MemoryBytes() const;
@@ -53,8 +53,7 @@ class Puller {
   PieceBuilders& pieces_;
   Buckets<Matcher::Child> children_;
   bool many_wait_ = false;
-  std::map<Window, uint32_t> requests_;  // How many there are.
-  std::map<Window, std::vector<uint32_t>> called_;
+  std::map<Window, std::vector<RootNote>> notes_;
   Mail mail_;
   std::vector<MessageWriter> outbox_;
   WireWriter parcels_;  // For one partition at a time, so that it stays in the cache.

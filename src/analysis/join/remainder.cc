@@ -7,11 +7,12 @@
 namespace stitch::join {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 
 auto SectionsOf(auto& all) {
-  return std::array{&all.servers, &all.untraced, &all.probes, &all.open_calls,
-                    &all.guards,  &all.bundles,  &all.trails, &all.lost_callers};
+  return std::array{&all.servers,   &all.untraced, &all.probes,   &all.open_calls,
+                    &all.guards,    &all.bundles,  &all.trails,   &all.attendances,
+                    &all.sightings, &all.uses,     &all.specimens};
 }
 
 }  // namespace

@@ -26,15 +26,17 @@ namespace join {
 
 template <typename Section>
 struct RemainderOf {
-  Section servers;  // Each a ServerKey. These are traced,
-  Section
-      untraced;  // and whole requests count on these not to be, or not to be lost callers' keys.
-  Section lost_callers;  // Each a LostCaller.
-  Section probes;        // For WireReader::Fixed<Probe>.
-  Section open_calls;    // For CallRange::Decode.
-  Section guards;        // Each the root's link, and a string of the calls that might get a callee.
-  Section bundles;       // Tagged as in a host window.
-  Section trails;        // Bundles of all that the window has.
+  Section servers;      // Each a ServerKey. These are traced,
+  Section untraced;     // and whole requests count on these not to be, or not to be suspect guises.
+  Section attendances;  // These four are as in a share.
+  Section sightings;
+  Section uses;
+  Section specimens;
+  Section probes;      // For WireReader::Fixed<Probe>.
+  Section open_calls;  // For CallRange::Decode.
+  Section guards;      // Each the root's link, and a string of the calls that might get a callee.
+  Section bundles;     // Tagged as in a host window.
+  Section trails;      // Bundles of all that the window has.
   Ledger ledger;
 };
 

@@ -11,7 +11,7 @@ namespace join {
 namespace {
 
 constexpr uint8_t kOldestVersion = 2;
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 
 void Put(const Fate& fate, Window window, WireWriter& out) {
   out.Fixed(fate.state);
@@ -71,19 +71,24 @@ void Get(WireReader& in, SpentCall& spent) {
 void Put(const SeenServer& server, WireWriter& out) { out.Fixed(server.key); }
 void Get(WireReader& in, SeenServer& server) { server.key = in.Fixed<uint64_t>(); }
 
-void Put(const LostCaller& caller, WireWriter& out) {
-  out.Fixed(caller.key);
-  out.Fixed(caller.server);
-  out.Varint(caller.gap_windows);
-  out.Fixed(caller.host);
-  out.Varint(caller.closed_at);
+void Put(const KnownClient& client, WireWriter& out) {
+  out.Fixed(client.connection);
+  out.Varint(client.process);
 }
-void Get(WireReader& in, LostCaller& caller) {
-  caller.key = in.Fixed<uint64_t>();
-  caller.server = in.Fixed<uint64_t>();
-  caller.gap_windows = in.Varint();
-  caller.host = in.Fixed<uint64_t>();
-  caller.closed_at = static_cast<Nanos>(in.Varint());
+void Get(WireReader& in, KnownClient& client) {
+  client.connection = in.Fixed<uint64_t>();
+  client.process = in.Varint();
+}
+
+void Put(const Sighting& sighting, WireWriter& out) {
+  out.Fixed(sighting.stream);
+  out.Fixed(sighting.guise);
+  out.Varint(sighting.met);
+}
+void Get(WireReader& in, Sighting& sighting) {
+  sighting.stream = in.Fixed<StreamId>();
+  sighting.guise = in.Fixed<Guise>();
+  sighting.met = in.Varint();
 }
 
 template <typename Item>
@@ -135,19 +140,22 @@ uint64_t Residue::Digest() const {
   add(lingering_covers);
   add(spent);
   add(servers);
-  add(lost_callers);
-  return digest;
+  add(clients);
+  add(sightings);
+  return digest + (roll.empty() ? 0 : HashBytes(roll));
 }
 
 std::string Residue::Encode() const {
-  size_t items = trails.size() + lost_callers.size();
+  size_t items = trails.size() + clients.size() + sightings.size() + roll.size();
   ForEachList(*this, [&](const auto& list) { items += list.size(); });
   if (items == 0) return {};
   WireWriter out;
   out.Fixed(kVersion);
   ForEachList(*this, [&](const auto& list) { PutAll(list, out); });
   PutAll(trails, out);
-  PutAll(lost_callers, out);
+  PutAll(clients, out);
+  PutAll(sightings, out);
+  out.String(roll);
   return out.Take();
 }
 
@@ -155,10 +163,13 @@ Residue Residue::Decode(std::string_view bytes) {
   Residue residue;
   if (bytes.empty()) return residue;
   WireReader in(bytes);
-  ReadVersion(in, kOldestVersion, kVersion, "the join's residue");
+  const uint8_t version = ReadVersion(in, kOldestVersion, kVersion, "the join's residue");
   ForEachList(residue, [&](auto& list) { GetAll(in, list); });
   if (!in.done()) GetAll(in, residue.trails);
-  if (!in.done()) GetAll(in, residue.lost_callers);
+  if (version < 5) return residue;
+  GetAll(in, residue.clients);
+  GetAll(in, residue.sightings);
+  residue.roll = in.String();
   return residue;
 }
 
@@ -167,8 +178,8 @@ Residue Residue::Decode(std::string_view bytes) {
 std::vector<Bytes> SplitResidue(const Bytes& residue, LotName origin, size_t partitions) {
   using namespace join;
   const Residue whole = Residue::Decode(residue.view());
-  std::vector<Residue> parts(partitions,
-                             {.servers = whole.servers, .lost_callers = whole.lost_callers});
+  std::vector<Residue> parts(
+      partitions, {.servers = whole.servers, .sightings = whole.sightings, .roll = whole.roll});
   const auto part = [&](uint64_t connection) -> Residue& {
     return parts[PartitionOf(connection, partitions)];
   };
@@ -192,6 +203,7 @@ std::vector<Bytes> SplitResidue(const Bytes& residue, LotName origin, size_t par
   for (const Cover& cover : whole.lingering_covers) {
     part(cover.connection).lingering_covers.push_back(cover);
   }
+  for (const KnownClient& one : whole.clients) part(one.connection).clients.push_back(one);
   for (const SpentCall& spent : whole.spent) part(spent.connection).spent.push_back(spent);
 
   std::vector<Bytes> shares;

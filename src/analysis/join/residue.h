@@ -7,6 +7,7 @@
 
 #include "analysis/join/cover_index.h"
 #include "analysis/join/held_hop.h"
+#include "analysis/join/sightings.h"
 
 namespace stitch::join {
 
@@ -30,17 +31,11 @@ struct SeenServer {
   Window window = 0;
 };
 
-// A way to know a host's calls, from the window in which its stream ended or had a gap.
-struct LostCaller {
-  uint64_t key = 0;  // One of CallerKeys. Or the host itself, which marks each of its gaps.
-  // ServerKey of its own, which shows when it is traced again. 0 if that time is known.
-  uint64_t server = 0;
+// A connection whose client is a traced process.
+struct KnownClient {
+  uint64_t connection = 0;
+  TracedName process = 0;
   Window window = 0;
-  uint64_t gap_windows = 0;  // With a `server`, the most. Then 0 stands for kLostCallerWindows.
-  uint64_t host = 0;         // For a stream's end: as in Hiatus, like the next.
-  Nanos closed_at = 0;
-
-  auto operator<=>(const LostCaller&) const = default;
 };
 
 struct WindowBytes {
@@ -57,7 +52,9 @@ struct Residue {
   std::vector<SpentCall> spent;
   std::vector<SeenServer> servers;
   std::vector<WindowBytes> trails;  // Bundles.
-  std::vector<LostCaller> lost_callers;
+  std::vector<KnownClient> clients;
+  std::vector<Sighting> sightings;
+  std::string roll;
 
   // Of all but the bundles. It adds up over partitions, however many there are.
   uint64_t Digest() const;

@@ -6,7 +6,6 @@
 #include "analysis/graph/fields.h"
 #include "analysis/join/concatenation.h"
 #include "analysis/join/keys.h"
-#include "analysis/join/lost_callers.h"
 #include "analysis/join/trails.h"
 #include "base/core/version.h"
 
@@ -14,7 +13,7 @@ namespace stitch {
 namespace join {
 namespace {
 
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 
 // A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
 // large as it.
@@ -31,8 +30,8 @@ Share Share::Decode(std::string_view bytes) {
   Share share{{static_cast<uint32_t>(in.Varint()), in.Varint()}};
   share.servers.resize(in.Count());
   for (uint64_t& server : share.servers) server = in.Fixed<uint64_t>();
-  share.lost_callers = in.String();
-  for (auto* section : {&share.probes, &share.calls, &share.open_calls, &share.keys, &share.guards,
+  for (auto* section : {&share.attendances, &share.sightings, &share.uses, &share.specimens,
+                        &share.probes, &share.calls, &share.open_calls, &share.keys, &share.guards,
                         &share.untraced, &share.trails}) {
     *section = in.String();
   }
@@ -55,7 +54,7 @@ void Splitter::Add(const HostWindow& host) {
   for (const Dialled& dialled : host.dialled) {
     To(dialled.connection).probes.Fixed(Probe{dialled.connection, ServerKey(dialled.server)});
   }
-  for (const LostCaller& caller : LostCallersOf(host.hiatus, window_)) lost_callers_.Fixed(caller);
+  AddContacts(host.attendance, host.uses, host.specimens);
   AddOpenCalls(host.open_calls);
   AddBundles(host.bundle, true);
   AddTrails(host.trails);
@@ -64,7 +63,8 @@ void Splitter::Add(const HostWindow& host) {
 void Splitter::Add(const Remainder& remainder) {
   ledger_ += remainder.ledger;
   for (WireReader in(remainder.servers); !in.done();) servers_.push_back(in.Fixed<uint64_t>());
-  lost_callers_.Raw(remainder.lost_callers);
+  AddContacts(remainder.attendances, remainder.uses, remainder.specimens);
+  sightings_.Raw(remainder.sightings);
   sections_[origin_.home].untraced.Raw(remainder.untraced);
   for (WireReader in(remainder.probes); !in.done();) {
     const auto probe = in.Fixed<Probe>();
@@ -90,6 +90,19 @@ void Splitter::AddTrails(std::string_view bundles) {
   SplitTrails(bundles, partitions);
 }
 
+void Splitter::AddContacts(std::string_view attendances, std::string_view uses,
+                           std::string_view specimens) {
+  attendances_.Raw(attendances);
+  for (WireReader in(uses); !in.done();) {
+    const ConnectionUse use = ConnectionUse::Decode(in);
+    use.Encode(To(use.connection).uses);
+  }
+  for (WireReader in(specimens); !in.done();) {
+    const auto specimen = in.Fixed<Specimen>();
+    To(specimen.connection).specimens.Fixed(specimen);
+  }
+}
+
 void Splitter::AddOpenCalls(std::string_view calls) {
   for (WireReader in(calls); !in.done();) {
     const CallRange call = CallRange::Decode(in);
@@ -105,7 +118,7 @@ void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
     const PackedHop::Outline outline = hop.outline();
     const uint8_t bits = WeightBits(hop, AddCalls(outline.calls, with_calls)) |
                          (outline.flags & kHopSetUp ? HopKey::kSetUp : 0);
-    AddKey(outline.link, bits, outline.calls);
+    AddKey(outline.link, outline.guise, bits, outline.calls);
   });
 }
 
@@ -127,14 +140,15 @@ void Splitter::AddOpenHop(PackedHop hop) {
     const Call& call = open_hop_.calls[index];
     CallRange{call.link, call.size, call.answered}.Encode(awaited_);
   }
-  AddKey(open_hop_.link, HopKey::kOpen, awaited_.view());
+  AddKey(open_hop_.link, 0, HopKey::kOpen, awaited_.view());
 }
 
-void Splitter::AddKey(Link link, uint8_t bits, std::string_view calls) {
+void Splitter::AddKey(Link link, Guise guise, uint8_t bits, std::string_view calls) {
   Sections& to = To(link.connection);
   to.keys.Varint(tag_.id - std::exchange(to.last_id, tag_.id));
   to.keys.Fixed(link.connection);
   to.keys.Fixed(link.position);
+  to.keys.Fixed(guise);
   const bool more = !calls.empty() || link.stream != 0;
   to.keys.Fixed<uint8_t>(bits | (more ? HopKey::kHasCalls : 0));
   PutStream(link, to.keys);
@@ -150,18 +164,19 @@ std::vector<Bytes> Splitter::Finish() {
   head.Varint(origin_.lot);
   head.Varint(servers_.size());
   for (const uint64_t server : servers_) head.Fixed(server);
-  head.String(lost_callers_.view());
+  head.String(attendances_.view());
+  head.String(sightings_.view());
   WireWriter ledger;
   EncodeLedger(ledger_, ledger);
 
   std::vector<Bytes> shares;
-  for (const auto& [probes, calls, open_calls, keys, guards, untraced, trails, last_id] :
-       sections_) {
+  for (const auto& [uses, specimens, probes, calls, open_calls, keys, guards, untraced, trails,
+                    last_id] : sections_) {
     Concatenation share;
     share.Raw(head.view());
-    size_t records = 0;
+    size_t records = servers_.size() + attendances_.size() + sightings_.size();
     for (const WireWriter* section :
-         {&probes, &calls, &open_calls, &keys, &guards, &untraced, &trails}) {
+         {&uses, &specimens, &probes, &calls, &open_calls, &keys, &guards, &untraced, &trails}) {
       records += section->size();
       share.String(section->view());
     }
@@ -170,8 +185,7 @@ std::vector<Bytes> Splitter::Finish() {
       share.Raw(ledger.view());
       for (const std::string_view bundles : bundles_) share.Raw(bundles);
     }
-    shares.push_back(home || records + servers_.size() + lost_callers_.size() > 0 ? share.Finish()
-                                                                                  : Bytes());
+    shares.push_back(home || records > 0 ? share.Finish() : Bytes());
   }
   return shares;
 }

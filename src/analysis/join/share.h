@@ -27,6 +27,7 @@ struct HopKey {
   Link link;
   std::string_view calls;  // For CallRange::Decode. Of an open hop, only the one that it awaits.
   uint32_t id = 0;         // In its lot.
+  Guise guise = 0;         // Of its client, unless it is open.
   uint8_t bits = 0;
 
   bool open() const { return bits & kOpen; }
@@ -40,6 +41,7 @@ struct HopKey {
   [[gnu::always_inline]] void ReadNext(WireReader& in) {
     id += in.Varint();
     link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+    guise = in.Fixed<Guise>();
     bits = in.Fixed<uint8_t>();
     calls = bits & kHasCalls ? GetStreamAndRanges(in, link) : std::string_view();
   }
@@ -70,7 +72,10 @@ struct LotTag {
 struct Share {
   LotName origin;
   std::vector<uint64_t> servers;  // ServerKey. Every partition gets them all.
-  std::string_view lost_callers;  // For WireReader::Fixed<LostCaller>. Likewise.
+  std::string_view attendances;   // For Attendance::Decode. Likewise.
+  std::string_view sightings;     // For WireReader::Fixed<Sighting>. Likewise.
+  std::string_view uses;          // For ConnectionUse::Decode.
+  std::string_view specimens;     // For WireReader::Fixed<Specimen>.
   std::string_view probes;        // For WireReader::Fixed<Probe>.
   std::string_view calls;         // For CallRange::Decode.
   std::string_view open_calls;    // Likewise.
@@ -99,6 +104,8 @@ class Splitter {
 
  private:
   struct Sections {
+    WireWriter uses;
+    WireWriter specimens;
     WireWriter probes;
     WireWriter calls;
     WireWriter open_calls;
@@ -110,17 +117,19 @@ class Splitter {
   };
 
   Sections& To(uint64_t connection);
+  void AddContacts(std::string_view attendances, std::string_view uses, std::string_view specimens);
   void AddOpenCalls(std::string_view calls);
   void AddBundles(std::string_view bundles, bool with_calls);
   size_t AddCalls(std::string_view calls, bool send);
   void AddOpenHop(PackedHop hop);
-  void AddKey(Link link, uint8_t bits, std::string_view calls);
+  void AddKey(Link link, Guise guise, uint8_t bits, std::string_view calls);
 
   const Window window_;
   const LotName origin_;
   std::vector<Sections> sections_;
   std::vector<uint64_t> servers_;
-  WireWriter lost_callers_;
+  WireWriter attendances_;
+  WireWriter sightings_;
   Ledger ledger_;
   std::vector<std::string_view> bundles_;
   LotTag tag_;  // Of the latest hop.

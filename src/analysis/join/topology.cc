@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "analysis/join/keys.h"
+#include "analysis/graph/attendance.h"
 
 namespace stitch {
 namespace {
@@ -17,7 +17,7 @@ class Service {
 
   Fact Called() const { return Mix(key_, 1); }
   Fact Entered() const { return Mix(key_, 2); }
-  Fact CalledByClient() const { return Mix(key_, join::ServerKey({client_.address})); }
+  Fact CalledByClient() const { return Mix(key_, ServerKey({client_.address})); }
   Fact EnteredByClient() const { return Mix(CalledByClient(), 2); }
 
  private:
@@ -26,11 +26,11 @@ class Service {
 };
 
 // That a traced host has this address.
-Fact Inside(const Endpoint& endpoint) { return Mix(join::ServerKey({endpoint.address}), 3); }
+Fact Inside(const Endpoint& endpoint) { return Mix(ServerKey({endpoint.address}), 3); }
 
 }  // namespace
 
-bool Topology::IsTraced(const Endpoint& server) const { return Has(join::ServerKey(server)); }
+bool Topology::IsTraced(const Endpoint& server) const { return Has(ServerKey(server)); }
 
 std::vector<Fact> Topology::All() const {
   std::vector<Fact> facts(recent_.begin(), recent_.end());
@@ -74,7 +74,7 @@ void TopologyLearner::Add(const Request& request, bool final) {
     // A caller on the same host is missing only from the last window that a late host has sent.
     // That is too seldom to hold back the roots of a service that takes requests from outside.
     if (caller.host == node.hop.host) continue;
-    Note(join::ServerKey(caller.calls[node.call].server));
+    Note(ServerKey(caller.calls[node.call].server));
     Note(service.CalledByClient());
   }
 }

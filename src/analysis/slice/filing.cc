@@ -22,6 +22,8 @@ namespace {
 constexpr Nanos kSettlingTime = 2 * kMillisecond;
 // More windows than this are open at once only when the mapping to cluster time jumps.
 constexpr Window kMaxOpenWindows = 8;
+// A clock that moves by more between two batches was stepped.
+constexpr Nanos kLargestSlew = kWindowLength / 2;
 constexpr size_t kPartsOfALargeHop = 1024;
 // A part is about this many bytes of a window. The limit is some 200,000 ordinary hops.
 constexpr size_t kBytesPerPart = 10;
@@ -30,6 +32,16 @@ constexpr size_t kMaxParts = 1 << 22;
 }  // namespace
 
 void Filing::Follow(const BatchHeader& header) {
+  const Nanos begin = header.begin + header.clock_offset;
+  if (!vigil_.watching()) {
+    // A slicer that starts in the middle of a stream lacks the definitions of its sockets.
+    const bool blind = host_name_.empty() && header.sequence > 0;
+    vigil_.Begin(std::max(begin + (blind ? kDefinitionPeriod : 0), StartOf(next_)));
+  } else if (std::abs(header.clock_offset - clock_offset_) > kLargestSlew) {
+    vigil_.Pause({header.begin + clock_offset_, begin});
+  }
+  stream_ = header.stream;
+  epoch_ = header.epoch;
   host_name_ = header.host;
   clock_offset_ = header.clock_offset;
 }
@@ -65,7 +77,8 @@ HostWindowWriter& Filing::WriterOf(Window window) {
 }
 
 size_t Filing::MemoryBytes() const {
-  return writers_.size() * std::max(parts_, last_parts_) * kBytesPerPart + outreach_.MemoryBytes();
+  return writers_.size() * std::max(parts_, last_parts_) * kBytesPerPart +
+         host_.contacts.MemoryBytes();
 }
 
 void Filing::Stamp(Hop& hop) const {
@@ -76,11 +89,12 @@ void Filing::Stamp(Hop& hop) const {
 }
 
 void Filing::NoteAbsence(Interval gap) {
-  const Window first = WindowAt(gap.begin);
-  const Window last = WindowAt(gap.end);
-  if (last <= absent_through_) return;
-  absent_through_ = last;
-  WriterOf(first).SetGap(DescribeHiatus({&host_name_, 1}), last - first + 1);
+  vigil_.Pause({gap.begin + clock_offset_, gap.end + clock_offset_});
+}
+
+void Filing::NoteEnd(bool gone) {
+  ending_ = true;
+  if (!gone) vigil_.End(host_.now + clock_offset_);
 }
 
 void Filing::BookLoss(Nanos time, const LossCounts& lost) {
@@ -95,13 +109,13 @@ void Filing::File(OpenHop& open) {
   parts_ += 8 + hop->calls.size() * 4 + builder_.segments().count;
   if (parts_ > kMaxParts) return Unmatch(host_, Unmatched::kOverLimit, hop->events);
   Stamp(*hop);
-  for (const Call& call : hop->calls) {
-    if (call.size > 0 && !IsUnix(call.server)) outreach_.NoteCalledPort(call.server.port, next_);
-  }
   const Window window =
       std::min(WindowOf(hop->end + clock_offset_ + shift_), next_ + kMaxOpenWindows - 1);
   WriterOf(window).AddHop(*hop, builder_.segments());
   for (Window earlier = next_; earlier < window; ++earlier) {
+    if (WindowOf(hop->start + clock_offset_) <= earlier) {
+      WriterOf(earlier).AddUse({hop->link.connection, ConnectionUse::kServing});
+    }
     for (const Call& call : hop->calls) {
       if (call.size > 0 && WindowOf(call.start + clock_offset_) <= earlier) {
         WriterOf(earlier).AddOpenCall(link_time::StampedOpen(call, clock_offset_), call.size);
@@ -233,6 +247,7 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   for (const Stuck& stuck : FindStuckHops(host_)) add(builder_.Peek(stuck));
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {
+    if (hop.start < until) writer.AddUse({hop.link.connection, ConnectionUse::kServing});
     if (hop.writer != 0 && !hop.streaming && hop.end > hop.start &&
         host_.now - hop.end > kLatestFiling && hop.request != Request::kNone)
       add(builder_.PeekLate(hop));
@@ -240,10 +255,22 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   for (const Unread& request : FindUnreadRequests(host_)) add(builder_.Peek(request));
 }
 
+void Filing::Attend(HostWindowWriter& writer) {
+  Contacts& contacts = host_.contacts;
+  contacts.Tell(next_, writer);
+  const bool gone = ending_ && vigil_.watching();
+  const bool jumps = WindowAt(host_.now) > next_ + kMaxOpenWindows;
+  const bool missed = (contacts.calls_out() && !jumps) || vigil_.has_news();
+  std::vector<TimeSpan> watches = vigil_.Take(next_, gone || !contacts.calls_out());
+  if (writer.empty() && (watches.empty() || !missed)) return;
+  writer.SetAttendance(
+      {stream_, epoch_, gone, std::move(watches), contacts.TakePortrait(next_, ending_)});
+}
+
 void Filing::Emit(std::vector<SlicedWindow>& out) {
   HostWindowWriter& writer = WriterOf(next_);
   writer.ledger() += std::exchange(host_.ledger, {});
-  for (const Endpoint& server : writer.servers()) outreach_.NoteServer(server, next_);
+  Attend(writer);
   if (!writer.empty()) out.push_back({next_, Bytes(writer.Finish())});
   // The buffers go to the back, to be used again.
   writers_.push_back(std::move(writer));
@@ -266,7 +293,10 @@ void Filing::EmitAll(std::vector<SlicedWindow>& out) {
   const auto pending = [&] {
     return host_.ledger != Ledger() || !std::ranges::all_of(writers_, &HostWindowWriter::empty);
   };
-  while (pending()) Emit(out);
+  // So far the join hears how the stream's watch ended, even if nothing else is left to say.
+  const Window last = std::min(WindowAt(host_.now), next_ + kMaxOpenWindows);
+  const bool followed = !host_name_.empty();
+  while (pending() || (followed && next_ <= last)) Emit(out);
   next_ = std::max(next_, WindowOf(host_.now + clock_offset_) + 1);
 }
 

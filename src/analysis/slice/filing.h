@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "analysis/graph/host_window.h"
-#include "analysis/slice/outreach.h"
 #include "analysis/slice/path/hop_builder.h"
 #include "analysis/slice/slicer.h"
 #include "analysis/slice/stored/carry.h"
+#include "analysis/slice/vigil.h"
 
 namespace stitch::slice {
 
@@ -38,18 +38,13 @@ class Filing {
   void EmitDue(std::vector<SlicedWindow>& out);
   void EmitAll(std::vector<SlicedWindow>& out);
 
-  // The host's events are missing for this time, which begins no earlier than `host.now`. The join
-  // is told whom it may have called.
+  // The host's events are missing for this time, which begins no earlier than `host.now`.
   void NoteAbsence(Interval gap);
   void BookLoss(Nanos time, const LossCounts& lost);
 
-  void NoteOutbound(const ObjectInfo& socket) {
-    outreach_.NoteConnection(socket.local, socket.remote.port, next_);
-  }
-  // `neighbours` are the hosts that share its loopback addresses.
-  Hiatus DescribeHiatus(std::span<const std::string> neighbours) const {
-    return outreach_.Describe(host_, host_name_, neighbours);
-  }
+  // Before EmitAll, at the stream's end. It is `gone` if nothing that it traced runs on.
+  void NoteEnd(bool gone);
+
   // The end of the window that what happens at `time` is filed in, on the host's clock.
   Nanos WindowEnd(Nanos time) const { return StartOf(WindowAt(time) + 1) - clock_offset_; }
   Nanos clock_offset() const { return clock_offset_; }
@@ -59,7 +54,7 @@ class Filing {
   template <typename Archive>
   void Transfer(Archive& archive) {
     archive(next_, writers_, host_name_, clock_offset_, parts_, last_parts_);
-    archive(outreach_, absent_through_, taken_over_);
+    archive(stream_, epoch_, vigil_, taken_over_);
   }
 
  private:
@@ -69,6 +64,7 @@ class Filing {
   void FileTrail(Hop& trail);
   void Stamp(Hop& hop) const;
   void AddNotices(HostWindowWriter& writer, Nanos until);
+  void Attend(HostWindowWriter& writer);
   void Emit(std::vector<SlicedWindow>& out);
   HostWindowWriter& WriterOf(Window window);
 
@@ -82,9 +78,11 @@ class Filing {
   // Hops, calls and segments filed since the last window was emitted, and in the stretch before.
   size_t parts_ = 0;
   size_t last_parts_ = 0;
-  Outreach outreach_;
-  Window absent_through_ = -1;  // As far as the join was told.
-  Nanos taken_over_ = -1;       // From another release.
+  StreamId stream_ = 0;
+  uint32_t epoch_ = 0;
+  Vigil vigil_;
+  bool ending_ = false;
+  Nanos taken_over_ = -1;  // From another release.
 };
 
 }  // namespace stitch::slice

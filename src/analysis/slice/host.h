@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/graph/ledger.h"
+#include "analysis/slice/contacts.h"
 #include "analysis/slice/framing/state.h"
 #include "analysis/slice/link/state.h"
 #include "analysis/slice/path/state.h"
@@ -116,6 +117,7 @@ struct Host {
   IdTable<Object> objects;
   IdTable<Process> processes;
   Samples samples;
+  Contacts contacts;
   HostPath path;
   HostTasks tasks;
   Pool<OpenHop> hops;

@@ -50,6 +50,7 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
   if (!IsConnection(object.info)) return;
   object.info.accepted ? ExitReply(host, thread, object, event) : ExitCall(host, object, event);
   NoteWrite(host, thread, object, event);
+  host.contacts.NoteWrite(object.info, thread.info, host.now);
 }
 
 void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
@@ -65,6 +66,7 @@ void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
     return;
   }
   if (!IsConnection(object.info)) return;
+  host.contacts.NoteRead(object.info, thread.info, host.now);
   NoteRead(host, thread, object, event);
   object.info.accepted ? ReadRequest(host, thread, object, event)
                        : ReadAnswer(host, thread, object, event);
@@ -353,6 +355,7 @@ template <size_t... place>
 }  // namespace
 
 void Define(Host& host, const Batch& batch) {
+  host.contacts.Follow(batch.header, batch.threads);
   for (const ThreadInfo& info : batch.threads) {
     Thread& thread = host.threads[info.id];
     const bool vetted = thread.info.name == info.name;

@@ -35,17 +35,6 @@ std::span<const Marker> FirstRun(std::span<const Marker> events, Nanos until, bo
   return {events.begin(), end};
 }
 
-// Only a host that serves can be seen to be traced again.
-void TellOfEnd(const Hiatus& hiatus, Window window, std::vector<SlicedWindow>& windows) {
-  const auto serves = [](const Habit& habit) { return habit.server.port != 0; };
-  if (std::ranges::none_of(hiatus.habits, serves)) return;
-  auto at = std::ranges::lower_bound(windows, window, {}, &SlicedWindow::window);
-  if (at == windows.end() || at->window != window) {
-    at = windows.insert(at, {window, Bytes(HostWindowWriter().Finish())});
-  }
-  at->records = Bytes(HostWindow::WithHiatus(at->records.view(), hiatus));
-}
-
 bool RunsAnything(const slice::Host& host) {
   bool runs = false;
   host.threads.ForEach([&](const slice::Thread& thread) {
@@ -68,7 +57,7 @@ struct Slicer::State {
   // This part of the losses that the header tells and that are not booked yet, rounded up.
   LossCounts TakeLosses(const BatchHeader& header, Nanos part = 1, Nanos whole = 1);
   // It is `closed` if it has had its last batch.
-  void Finish(bool closed, std::span<const std::string> neighbours, std::vector<SlicedWindow>& out);
+  void Finish(bool closed, std::vector<SlicedWindow>& out);
   slice::carry::Carry HandOver() const;
   void TakeOver(const slice::carry::Carry& carry);
   // Differs between releases, and between builds whose states have other fields.
@@ -122,16 +111,13 @@ void Slicer::State::Push(std::string_view bytes, std::vector<SlicedWindow>& out)
   filing.BookLoss(std::max(header.begin, host.last_gap), TakeLosses(header));
   AdvanceTo(header.progress, out);
   slice::Tidy(host);
-  if (header.last) Finish(true, {}, out);
+  if (header.last) Finish(true, out);
 }
 
 void Slicer::State::Consume(const MarkedBatch& batch, slice::MarkerQueue& queue,
                             std::vector<SlicedWindow>& out) {
   const BatchHeader& header = batch.markers.header;
   slice::Define(host, batch.markers);
-  for (const ObjectInfo& object : batch.markers.objects) {
-    if (object.kind == ObjectKind::kTcp && !object.accepted) filing.NoteOutbound(object);
-  }
   const Companions* const companions = queue.companions();
   uint64_t serial = header.stream + header.first_event;
   const auto is_late = [&](Nanos time) { return time + header.clock_offset < StartOf(first); };
@@ -212,20 +198,11 @@ LossCounts Slicer::State::TakeLosses(const BatchHeader& header, Nanos part, Nano
   return taken;
 }
 
-void Slicer::State::Finish(bool closed, std::span<const std::string> neighbours,
-                           std::vector<SlicedWindow>& out) {
-  const Nanos whole_until = slice::FirstUnplacedCall(host) + filing.clock_offset();
+void Slicer::State::Finish(bool closed, std::vector<SlicedWindow>& out) {
   filing.FileEverything(Unmatched::kBackground);
   slice::SettleLooseEvents(host);
-  const Window open = filing.next_window();
-  std::vector<SlicedWindow> rest;
-  filing.EmitAll(rest);
-  if (filing.next_window() > open && (!closed || RunsAnything(host))) {
-    Hiatus hiatus = filing.DescribeHiatus(neighbours);
-    if (closed) hiatus.closed_at = std::max<Nanos>(whole_until, 1);
-    TellOfEnd(hiatus, closed ? filing.next_window() - 1 : open, rest);
-  }
-  std::ranges::move(rest, std::back_inserter(out));
+  filing.NoteEnd(closed && !RunsAnything(host));
+  filing.EmitAll(out);
   ended = true;
 }
 
@@ -305,8 +282,8 @@ void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
   state_->Push(batch, out);
 }
 
-void Slicer::Truncate(std::vector<SlicedWindow>& out, std::span<const std::string> neighbours) {
-  if (!state_->ended) state_->Finish(false, neighbours, out);
+void Slicer::Truncate(std::vector<SlicedWindow>& out, std::span<const std::string>) {
+  if (!state_->ended) state_->Finish(false, out);
 }
 
 void Slicer::ShiftFiling(Nanos shift) { state_->filing.set_shift(shift); }

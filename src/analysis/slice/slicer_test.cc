@@ -109,53 +109,6 @@ TEST(Slicer, BooksOnlyNewLosses) {
   EXPECT_EQ(Sliced(out).ledger.lost, LossCounts{15});
 }
 
-// What the join is told if the stream breaks off a second after this trace.
-std::vector<Habit> LastHabits(Trace& trace, Nanos end) {
-  std::vector<std::string> batches = trace.At(end + kSecond / kUnit).Encode();
-  batches.pop_back();
-  Slicer slicer(0);
-  std::vector<SlicedWindow> windows;
-  for (const std::string& batch : batches) slicer.Push(batch, windows);
-  slicer.Truncate(windows);
-  std::vector<Habit> habits;
-  for (const SlicedWindow& window : windows) {
-    std::ranges::copy(HostWindow::Decode(window.records.view()).hiatus.habits,
-                      std::back_inserter(habits));
-  }
-  return habits;
-}
-
-TEST(Slicer, AStreamThatBreaksOffTellsWhereItCalledFrom) {
-  Trace trace;
-  const Id thread = trace.Thread("gateway");
-  const Id in = trace.Inbound(80, 1);
-  const Id out = trace.Outbound(5432, 7);
-  trace.At(10).Receive(thread, in).Write(thread, out).At(20).Receive(thread, out).Write(thread, in);
-  trace.At(5 * kSecond / kUnit).Receive(thread, in).Write(thread, in);
-  EXPECT_EQ(LastHabits(trace, 5 * kSecond / kUnit),
-            (std::vector<Habit>{{{{1}, 80}, 5432}, {{{7}}, 5432}}));
-}
-
-TEST(Slicer, ItTellsThatOfEveryPodOfALargeNode) {
-  Trace trace;
-  const Id thread = trace.Thread("pods");
-  std::vector<Habit> called;
-  Nanos now = 0;
-  for (uint8_t pod = 1; pod <= 110; ++pod) {
-    const Id in = trace.Inbound(80, pod);
-    trace.At(now += 10).Receive(thread, in);
-    for (uint16_t port = 9000; port < 9020; ++port) {
-      const Id out = trace.Outbound(port, pod);
-      trace.At(now += 10).Write(thread, out).At(now += 10).Receive(thread, out);
-      called.push_back({{{pod}}, port});
-    }
-    trace.Write(thread, in);
-  }
-  const std::vector<Habit> habits = LastHabits(trace, now);
-  std::erase_if(called, [&](const Habit& habit) { return std::ranges::count(habits, habit) > 0; });
-  EXPECT_EQ(called.size(), 0);
-}
-
 TEST(Slicer, AJumpOfYearsCutsWhatWasOpen) {
   Trace trace;
   const Id thread = trace.Thread("server");

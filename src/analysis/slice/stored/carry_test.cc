@@ -75,6 +75,7 @@ TEST(Carry, OnlyTheHopsThatWereOpenAreInDoubt) {
   for (size_t i = 0; i < sliced.hops.size(); ++i) {
     EXPECT_EQ(Spent(sliced.hops[i], Kind::kLock, "holder"), 20'000);
     EXPECT_EQ(sliced.hops[i].calls.size(), 1);
+    EXPECT_EQ(sliced.hops[i].doubts.Has(Doubt::kCarried), i == 2);
   }
 }
 

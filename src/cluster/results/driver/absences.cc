@@ -2,11 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "analysis/join/lost_callers.h"
 #include "cluster/results/store/absence_pages.h"
 
 namespace stitch::results {
 namespace {
+
+// A host that was given up and has not returned is named for so long.
+constexpr Window kLongestAbsence = WindowOf(3600 * kSecond);
 
 void Add(const pb::Tenure& tenure, WindowRange windows, AbsenceList& absences) {
   wire::Absence& absence = *absences.Add();
@@ -19,7 +21,7 @@ void Begin(const pb::Tenure& tenure, Window sealed_before, Window now, AbsenceLi
   WindowRange windows{WindowOf(tenure.end().progress()), now};
   // The other endings come from a collector that is there again.
   if (tenure.ending() == pb::SILENT || tenure.ending() == pb::RETIRED) {
-    windows.end += join::kLostCallerWindows;
+    windows.end += kLongestAbsence;
   }
   if (tenure.left_at() != 0 && tenure.succeeded_at() != 0) {
     windows.end = std::min(windows.end, WindowOf(tenure.succeeded_at()) + 1);

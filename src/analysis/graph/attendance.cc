@@ -1,0 +1,56 @@
+#include "analysis/graph/attendance.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint8_t kGone = 1;
+constexpr uint8_t kHasPortrait = 2;
+
+}  // namespace
+
+void Portrait::Encode(WireWriter& out) const {
+  out.Varint(names.size());
+  for (const auto& [name, since] : names) {
+    out.Fixed(name);
+    out.Signed(since);
+  }
+  out.Varint(guises.size());
+  for (const Guise guise : guises) out.Fixed(guise);
+}
+
+Portrait Portrait::Decode(WireReader& in) {
+  constexpr Window kLast = WindowOf(INT64_MAX);
+  Portrait portrait;
+  portrait.names.resize(in.Count());
+  for (Traced& traced : portrait.names) {
+    traced = {in.Fixed<TracedName>(), std::clamp(in.Signed(), -kLast, kLast)};
+  }
+  portrait.guises.resize(in.Count());
+  for (Guise& guise : portrait.guises) guise = in.Fixed<Guise>();
+  return portrait;
+}
+
+void Attendance::Encode(WireWriter& out) const {
+  out.Fixed(stream);
+  out.Fixed<uint8_t>((gone ? kGone : 0) | (portrait ? kHasPortrait : 0));
+  out.Varint(epoch);
+  out.Varint(watches.size());
+  for (const auto& [since, until] : watches) {
+    out.Fixed(since);
+    out.Fixed(until);
+  }
+  if (portrait) portrait->Encode(out);
+}
+
+Attendance Attendance::Decode(WireReader& in) {
+  Attendance attendance{in.Fixed<StreamId>()};
+  const auto bits = in.Fixed<uint8_t>();
+  attendance.gone = bits & kGone;
+  attendance.epoch = in.Varint();
+  attendance.watches.resize(in.Count());
+  for (TimeSpan& watch : attendance.watches) watch = {in.Fixed<Nanos>(), in.Fixed<Nanos>()};
+  if (bits & kHasPortrait) attendance.portrait = Portrait::Decode(in);
+  return attendance;
+}
+
+}  // namespace stitch

@@ -1,0 +1,118 @@
+// What a stream says of itself, so that the join can tell who called a hop that no call covers:
+// docs/formats/hops.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/core/hash.h"
+#include "base/core/wire.h"
+#include "trace/event/batch.h"
+#include "trace/event/endpoint.h"
+#include "trace/event/window.h"
+
+namespace stitch {
+
+inline uint64_t ServerKey(const Endpoint& server) {
+  return HashBytes({reinterpret_cast<const char*>(server.address.data()), server.address.size()},
+                   server.port);
+}
+
+// What a caller looks like to its callee: a hash of its address and of the port that it calls.
+using Guise = uint32_t;
+inline constexpr uint16_t kAnyPort = 0;
+
+// `host` is where the address is seen.
+inline Guise GuiseOf(std::string_view host, const Endpoint& client, uint16_t port) {
+  return ServerKey({AsKnownTo(host, {client.address}).address, port});
+}
+// A Unix socket has a name in place of a port.
+inline Guise GuiseOf(std::string_view host, const Endpoint& client, const Endpoint& server) {
+  return IsUnix(server) ? ServerKey(AsKnownTo(host, server)) : GuiseOf(host, client, server.port);
+}
+// Whether the client's address says nothing but that it is on the server's own machine.
+inline bool IsNextDoor(const Endpoint& client, const Endpoint& server) {
+  return client.address == server.address || IsLocal(client);
+}
+
+// A hash of a host's name with one of its tiers or processes. It outlasts the host's collector.
+using TracedName = uint32_t;
+
+// What a stream traces, and how its servers' calls look.
+struct Portrait {
+  struct Traced {
+    TracedName name = 0;
+    Window since = 0;
+
+    bool operator==(const Traced&) const = default;
+  };
+
+  void Encode(WireWriter& out) const;
+  static Portrait Decode(WireReader& in);
+
+  std::vector<Traced> names;
+  std::vector<Guise> guises;
+};
+
+// [since, until) in cluster time.
+struct TimeSpan {
+  static constexpr Nanos kOpenEnd = INT64_MAX;
+
+  Nanos since = 0;
+  Nanos until = kOpenEnd;
+
+  bool operator==(const TimeSpan&) const = default;
+};
+
+// A stream whose servers make calls has one in every window that it watched, so the join needs no
+// word of its end. Any other has one only when it has something to say, and leaves its watch open.
+struct Attendance {
+  void Encode(WireWriter& out) const;
+  // Throws Error.
+  static Attendance Decode(WireReader& in);
+
+  StreamId stream = 0;
+  uint32_t epoch = 0;  // As in BatchHeader.
+  bool gone = false;   // All that it traced has ended.
+  // The times in which it saw all that its processes wrote, up to the window's end. Each keeps its
+  // `since` from one window to the next.
+  std::vector<TimeSpan> watches;
+  std::optional<Portrait> portrait;  // When it has changed, and now and then.
+};
+
+// A connection that a host used in a window.
+struct ConnectionUse {
+  enum Side : uint8_t {
+    kCalledByServer,  // A process that serves requests used it as a client.
+    kCalledByOther,   // So did `process`, which this stream has not seen serving.
+    kServing,         // A hop on it is open at the window's end.
+  };
+
+  void Encode(WireWriter& out) const {
+    out.Fixed(connection);
+    out.Fixed(side);
+    if (side == kCalledByOther) out.Fixed(process);
+  }
+  static ConnectionUse Decode(WireReader& in) {
+    ConnectionUse use{in.Fixed<uint64_t>(), in.Fixed<Side>()};
+    if (use.side == kCalledByOther) use.process = in.Fixed<TracedName>();
+    return use;
+  }
+
+  uint64_t connection = 0;
+  Side side = kCalledByServer;
+  TracedName process = 0;
+};
+
+// A connection on which one of a stream's servers had an answer. The hop at its other end shows
+// what the stream's calls look like once addresses are translated.
+struct Specimen {
+  uint64_t connection = 0;
+  StreamId stream = 0;
+  uint64_t server = 0;  // Its ServerKey, or 0 if it is next door.
+  uint64_t guise = 0;   // As the caller expects it.
+};
+
+}  // namespace stitch

@@ -1,0 +1,165 @@
+#include "analysis/join/origins.h"
+
+#include <algorithm>
+
+#include "analysis/graph/fields.h"
+
+namespace stitch::join {
+namespace {
+
+// A call that was made just outside a watch may seem to arrive this far inside it, by its time on
+// the way and the usual error of two clocks. More would doubt requests whose callers were watched.
+constexpr Nanos kSlack = 25 * kMillisecond;
+
+}  // namespace
+
+Origin Suspects::OriginOf(Guise guise, TimeSpan began) const {
+  if (never_met_.contains(guise)) return Origin::kInternal;
+  const auto found = unwatched_.find(guise);
+  const auto touches = [&](const TimeSpan& time) {
+    return time.since <= WrappingSum(began.until, kSlack) &&
+           WrappingDifference(began.since, kSlack) < time.until;
+  };
+  const bool unwatched = found != unwatched_.end() && std::ranges::any_of(found->second, touches);
+  return unwatched ? Origin::kUnknown : Origin::kOutside;
+}
+
+void Origins::Load(const Residue& residue) {
+  for (const auto& [connection, process, window] : residue.clients) {
+    clients_[window][connection] = process;
+  }
+  for (const Sighting& sighting : residue.sightings) sightings_.Add(sighting);
+  if (!residue.roll.empty()) roll_ = settled_roll_ = Roll::Decode(residue.roll);
+}
+
+void Origins::Read(Window window, std::span<const Share> shares,
+                   std::span<const HeldHop> open_hops) {
+  std::string& attendances = unsettled_[window];
+  Clients& clients = clients_[window];
+  const Clients& before = clients_[window - 1];
+  clients.reserve(before.size());
+  const auto add = [&](uint64_t connection, TracedName process) {
+    TracedName& known = clients.try_emplace(connection, process).first->second;
+    known = std::min(known, process);
+  };
+  // A client is remembered for as long as its call or its callee is open, though it may have left.
+  const auto keep = [&](uint64_t connection) {
+    if (const auto found = before.find(connection); found != before.end()) {
+      add(connection, found->second);
+    }
+  };
+  for (const Share& share : shares) {
+    attendances += share.attendances;
+    for (WireReader in(share.sightings); !in.done();) sightings_.Add(in.Fixed<Sighting>());
+    for (WireReader in(share.uses); !in.done();) {
+      const auto [connection, side, process] = ConnectionUse::Decode(in);
+      side == ConnectionUse::kServing ? keep(connection) : add(connection, process);
+    }
+    for (WireReader in(share.open_calls); !in.done();) keep(CallRange::Decode(in).link.connection);
+  }
+  for (const HeldHop& held : open_hops) keep(held.key.link.connection);
+  roll_.Add(window, attendances);
+}
+
+// It reads one window alone, so that reading it again after a restart finds the same.
+void Origins::Examine(Window window, std::span<const Share> shares, std::span<const HeldHop> hops,
+                      const TracedServers& servers) {
+  std::vector<Specimen> specimens;
+  absl::flat_hash_map<uint64_t, std::optional<Guise>> seen;
+  for (const Share& share : shares) {
+    for (WireReader in(share.specimens); !in.done();) {
+      seen[specimens.emplace_back(in.Fixed<Specimen>()).connection];
+    }
+  }
+  if (specimens.empty()) return;
+  for (const HeldHop& held : hops) {
+    const auto found = seen.find(held.key.link.connection);
+    if (found == seen.end() || held.key.guard()) continue;
+    found->second = std::max(found->second.value_or(0), held.key.guise);
+  }
+  const auto note = [&](const Sighting& sighting) {
+    if (sightings_.Add(sighting)) news_.push_back(sighting);
+  };
+  for (const auto& [connection, stream, server, expected] : specimens) {
+    const std::optional<Guise> guise = seen[connection];
+    if (guise) note({stream, *guise, 1, window});
+    if (server != 0 && (guise || servers.SeenIn({server, window}))) {
+      note({stream, static_cast<Guise>(expected), guise ? 1U : 0U, window});
+    }
+  }
+}
+
+void Origins::CallRoll(Window window, Window visible) {
+  absent_names_.clear();
+  for (const Absentee& absentee : absentees_[window] = roll_.Absentees(window, visible)) {
+    for (const Portrait::Traced& traced : absentee.portrait->names) {
+      absent_names_.insert(traced.name);
+    }
+  }
+}
+
+std::optional<Origin> Origins::OriginOf(uint64_t connection, Window window) const {
+  std::optional<Origin> origin;
+  for (auto at = clients_.lower_bound(window - kSkewWindows);
+       at != clients_.end() && at->first <= window + kSkewWindows; ++at) {
+    const auto found = at->second.find(connection);
+    if (found == at->second.end()) continue;
+    // A server may be deep in requests that it read under its last collector.
+    if (found->second == kServer || absent_names_.contains(found->second)) return Origin::kInternal;
+    origin = Origin::kOutside;
+  }
+  return origin;
+}
+
+std::map<Window, Suspects> Origins::TakeSuspects(const Run& run) {
+  std::map<Window, Suspects> all;
+  for (const auto& [window, absentees] : std::exchange(absentees_, {})) {
+    Suspects& suspects = all[window];
+    const std::vector<Guise> never_met = sightings_.NeverMet(window, run.Visible(window));
+    suspects.never_met_.insert(never_met.begin(), never_met.end());
+    for (const auto& [stream, portrait, unwatched] : absentees) {
+      if (unwatched.empty()) continue;
+      std::vector<Guise> guises = sightings_.Of(stream, window, run.Visible(window));
+      guises.insert(guises.end(), portrait->guises.begin(), portrait->guises.end());
+      for (const Guise guise : guises) {
+        std::ranges::copy(unwatched, std::back_inserter(suspects.unwatched_[guise]));
+      }
+    }
+  }
+  return all;
+}
+
+void Origins::Close(Window frontier) {
+  while (!unsettled_.empty() && unsettled_.begin()->first < frontier) {
+    const auto attendances = unsettled_.extract(unsettled_.begin());
+    settled_roll_.Add(attendances.key(), attendances.mapped());
+  }
+  clients_.erase(clients_.begin(), clients_.lower_bound(frontier - kSkewWindows));
+  sightings_.Forget(frontier);
+}
+
+void Origins::Save(Window frontier, bool with_streams, Residue& residue) const {
+  for (const auto& [window, clients] : clients_) {
+    if (window >= frontier) break;
+    for (const auto& [connection, process] : clients) {
+      residue.clients.push_back({connection, process, window});
+    }
+  }
+  std::ranges::sort(residue.clients, {}, [](const KnownClient& client) {
+    return std::pair(client.window, client.connection);
+  });
+  if (!with_streams) return;
+  std::ranges::copy_if(sightings_.all(), std::back_inserter(residue.sightings),
+                       [&](const Sighting& sighting) { return sighting.window < frontier; });
+  residue.roll = settled_roll_.Encode();
+}
+
+size_t Origins::MemoryBytes() const {
+  size_t bytes = 2 * (roll_.MemoryBytes() + sightings_.all().size() * sizeof(Sighting));
+  for (const auto& [window, clients] : clients_) {
+    bytes += clients.capacity() * sizeof(Clients::value_type);
+  }
+  return bytes;
+}
+
+}  // namespace stitch::join

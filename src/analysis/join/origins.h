@@ -1,0 +1,90 @@
+// Says where a request came from, when no call covers its root: docs/join.md.
+//
+// Each host tells of every connection that its processes used as clients, whether or not it knows
+// for which request. That is proof. Without it the client is untraced, unless it looks like a
+// stream that was not watching.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "analysis/graph/outcome.h"
+#include "analysis/join/held_hop.h"
+#include "analysis/join/residue.h"
+#include "analysis/join/roll.h"
+#include "analysis/join/run.h"
+#include "analysis/join/sightings.h"
+#include "analysis/join/traced_servers.h"
+
+namespace stitch::join {
+
+// What matching has found out about a root's caller.
+struct RootNote {
+  std::optional<Origin> origin;  // If a host has told of calling on its connection.
+  // Only in drafts: its own window has an open call to it, whose host may lack the next window.
+  bool called = false;
+};
+
+// What the guises of one window's roots say, where no host has told of their connections.
+class Suspects {
+ public:
+  // For a hop that began within `began`.
+  Origin OriginOf(Guise guise, TimeSpan began) const;
+
+ private:
+  friend class Origins;
+
+  absl::flat_hash_map<Guise, std::vector<TimeSpan>> unwatched_;
+  absl::flat_hash_set<Guise> never_met_;
+};
+
+// One partition's part. It has the connections of its own shards, and all streams.
+class Origins {
+ public:
+  // These two throw Error. Residues come first, and then windows in order.
+  void Load(const Residue& residue);
+  void Read(Window window, std::span<const Share> shares, std::span<const HeldHop> open_hops);
+  // Looks for the other ends of that window's specimens.
+  void Examine(Window window, std::span<const Share> shares, std::span<const HeldHop> hops,
+               const TracedServers& servers);
+
+  // Those that only this partition has made so far, and the others'.
+  std::vector<Sighting> TakeNews() { return std::exchange(news_, {}); }
+  void Add(const Sighting& sighting) { sightings_.Add(sighting); }
+  const Sightings& sightings() const { return sightings_; }
+
+  // Before the roots of a window are decided, when just the windows up to `visible` are read.
+  void CallRoll(Window window, Window visible);
+  // Nothing if no host has told of calling on that connection at about that time.
+  std::optional<Origin> OriginOf(uint64_t connection, Window window) const;
+
+  // Once all sightings are known. It has an entry for each call of the roll in the run.
+  std::map<Window, Suspects> TakeSuspects(const Run& run);
+  // The windows before `frontier` are settled. Save gives what those have left.
+  void Close(Window frontier);
+  void Save(Window frontier, bool with_streams, Residue& residue) const;
+
+  size_t MemoryBytes() const;
+
+ private:
+  // The process that calls on each connection, or kServer.
+  using Clients = absl::flat_hash_map<uint64_t, TracedName>;
+  static constexpr TracedName kServer = 0;
+
+  std::map<Window, Clients> clients_;
+  Roll roll_;
+  Roll settled_roll_;
+  std::map<Window, std::string> unsettled_;  // The attendances that only the first of those has.
+  Sightings sightings_;
+  std::vector<Sighting> news_;
+  std::map<Window, std::vector<Absentee>> absentees_;  // During a run.
+  absl::flat_hash_set<TracedName> absent_names_;       // At the last call of the roll.
+};
+
+}  // namespace stitch::join

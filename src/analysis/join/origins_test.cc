@@ -1,0 +1,238 @@
+// Where the hops at a back end come from, around the times in which a gateway is watched.
+#include "analysis/join/origins.h"
+
+#include <gtest/gtest.h>
+
+#include "analysis/graph/doubts.h"
+#include "analysis/join/testing.h"
+
+namespace stitch {
+namespace {
+
+using enum Origin;
+using Found = std::map<Window, Origin>;
+
+constexpr StreamId kFirst = 1, kNext = 2;
+constexpr TracedName kGateway = 99, kOtherTier = 98;
+constexpr Endpoint kBack{{2}, 5432};
+constexpr Endpoint kFromGateway{{7}, 40'000};
+constexpr Endpoint kFromUser{{8}, 40'000};
+constexpr Endpoint kFromNat{{9}, 40'000};
+constexpr Endpoint kLoopback{.port = 5432};
+
+// The connection of the hop that ends in that window.
+uint64_t ConnectionIn(Window window) { return Mix(window); }
+
+class Origins : public ::testing::Test {
+ protected:
+  void Tell(Window window, const auto& write) {
+    HostWindowWriter writer;
+    write(writer);
+    records_[window].emplace_back(writer.Finish());
+  }
+  void Watch(StreamId stream, WindowRange windows, TracedName name = kGateway, uint32_t epoch = 0) {
+    for (Window window = windows.begin; window < windows.end; ++window) {
+      Attendance told{stream, epoch, false, {{StartOf(windows.begin), StartOf(window + 1)}}};
+      if (window == windows.begin) told.portrait = {{{name, window}}};
+      if (window == windows.begin && stream == kFirst) {
+        told.portrait->guises = {GuiseOf("", kFromGateway, kBack),
+                                 GuiseOf("", kFromGateway, kAnyPort)};
+      }
+      Tell(window, [&](HostWindowWriter& writer) { writer.SetAttendance(told); });
+    }
+  }
+  void Use(Window window, ConnectionUse use) {
+    Tell(window, [&](HostWindowWriter& writer) { writer.AddUse(use); });
+  }
+  // The gateway has had an answer on that connection, and knows of no request for it.
+  void Hear(Window window, uint64_t connection) {
+    Tell(window, [&](HostWindowWriter& writer) {
+      writer.AddUse({connection});
+      writer.AddSpecimen({connection, kFirst, ServerKey(kBack), GuiseOf("", kFromGateway, kBack)});
+    });
+  }
+  void Serve(Window window, const Hop& like, std::optional<Window> began = {}) {
+    testing::HopBuilder builder(like.host.empty() ? "back" : like.host, {ConnectionIn(window)},
+                                StartOf(began.value_or(window)) + kWindowLength / 2);
+    Hop& hop = builder.Spend(Kind::kCpu, 10).hop();
+    hop.client = like.client;
+    hop.server = like.server.port == 0 ? kBack : like.server;
+    hop.doubts = like.doubts;
+    Tell(window, [&](HostWindowWriter& writer) { writer.AddHop(hop); });
+  }
+  void Call(std::initializer_list<Window> windows, std::optional<Window> began = {}) {
+    for (const Window window : windows) Serve(window, {.client = kFromGateway}, began);
+  }
+
+  // The same whether they are joined at once, or from residues by changing numbers of partitions.
+  Found Requests() {
+    const Found at_once = RequestsInSteps(records_.rbegin()->first + 1);
+    const Window long_step = 1 + records_.rbegin()->first / 1000;
+    EXPECT_EQ(RequestsInSteps(long_step), at_once);
+    EXPECT_EQ(RequestsInSteps(7 * long_step), at_once);
+    return at_once;
+  }
+
+  static void AddShown(const std::vector<Piece>& pieces, Found& found) {
+    for (const Piece& piece : pieces) {
+      if (piece.role == Piece::kHeld) continue;
+      ForEachRequest(piece.slow_graphs.view(), [&](const Request& request) {
+        found[piece.window] = request.origin;
+        EXPECT_EQ(request.complete, request.origin == kOutside);
+        EXPECT_EQ(piece.head.latencies.CountOf(request.origin), 1);
+      });
+    }
+  }
+
+  std::map<Window, std::vector<Bytes>> records_;
+
+ private:
+  Found RequestsInSteps(Window step) {
+    Found found;
+    std::vector<Bytes> residues;
+    for (Window begin = 0; begin <= records_.rbegin()->first; begin += step) {
+      LocalJoin join(1 + begin % 3, kSkewWindows);
+      join.AddResidues(residues);
+      for (const auto& [window, some] : records_) {
+        if (window >= begin && window < begin + step + kSkewWindows) join.AddRecords(window, some);
+      }
+      AddShown(join.Settle({begin, begin + step}, false), found);
+      residues = join.Residues();
+    }
+    return found;
+  }
+};
+
+TEST_F(Origins, AServersCallForNoRequestIsInternalAndALoadGeneratorsIsNot) {
+  Use(9, {ConnectionIn(10), ConnectionUse::kCalledByServer});
+  Use(21, {ConnectionIn(20), ConnectionUse::kCalledByServer});
+  Use(30, {ConnectionIn(30), ConnectionUse::kCalledByOther, 5});
+  Call({10, 20, 30, 40});
+  EXPECT_EQ(Requests(), (Found{{10, kInternal}, {20, kInternal}, {30, kOutside}, {40, kOutside}}));
+}
+
+TEST_F(Origins, ACalleeStaysInternalLongAfterItsClientHasLeft) {
+  Use(10, {ConnectionIn(50), ConnectionUse::kCalledByServer});
+  for (Window window = 10; window < 50; ++window)
+    Use(window, {ConnectionIn(50), ConnectionUse::kServing});
+  Call({50}, 10);
+  EXPECT_EQ(Requests(), (Found{{50, kInternal}}));
+}
+
+TEST_F(Origins, WhatBeganBetweenTwoCollectorsIsUnknownHoweverLongThatTakes) {
+  Watch(kFirst, {0, 10});
+  Watch(kNext, {300, 600});
+  Call({9, 10, 299, 300, 590});
+  Call({40}, 5);
+  Call({340}, 290);
+  Serve(100, {.client = kFromUser});
+  EXPECT_EQ(Requests(), (Found{{9, kOutside},
+                               {10, kUnknown},
+                               {40, kOutside},
+                               {100, kOutside},
+                               {299, kUnknown},
+                               {300, kOutside},
+                               {340, kUnknown},
+                               {590, kOutside}}));
+}
+
+TEST_F(Origins, SoIsWhatBeganInAGapOrInWindowsWhoseCopiesAreLost) {
+  Watch(kFirst, {0, 10});
+  Watch(kFirst, {20, 60});
+  Call({5, 10, 19, 23});
+  Call({40}, 18);
+  EXPECT_EQ(Requests(),
+            (Found{{5, kOutside}, {10, kUnknown}, {19, kUnknown}, {23, kOutside}, {40, kUnknown}}));
+}
+
+TEST_F(Origins, AProcessIsAServerIfItWasOneUnderItsLastCollector) {
+  Watch(kFirst, {0, 10});
+  Watch(kNext, {14, 40});
+  Use(20, {ConnectionIn(20), ConnectionUse::kCalledByOther, kGateway});
+  Call({20});
+  EXPECT_EQ(Requests(), (Found{{20, kInternal}}));
+}
+
+TEST_F(Origins, ACollectorOfOtherProcessesRelievesNobody) {
+  Watch(kFirst, {0, 10});
+  Watch(kNext, {12, 60}, kOtherTier);
+  Watch(3, {1, 60});
+  Call({30});
+  EXPECT_EQ(Requests(), (Found{{30, kUnknown}}));
+}
+
+TEST_F(Origins, AMissingHostMayCallAnyPortForADay) {
+  Watch(kFirst, {0, 10});
+  Serve(20, {.client = kFromGateway, .server = {{3}, 6379}});
+  const Window hours = WindowOf(5 * 3600 * kSecond), day = join::kRememberedWindows + 100;
+  Watch(kNext, {day - 40, day + 5}, kOtherTier);
+  Call({hours, day});
+  EXPECT_EQ(Requests(), (Found{{20, kUnknown}, {hours, kUnknown}, {day, kOutside}}));
+}
+
+TEST_F(Origins, ButNotIfATracedClientAtItsAddressMadeTheCall) {
+  Watch(kFirst, {0, 10});
+  Use(20, {ConnectionIn(20), ConnectionUse::kCalledByOther, 5});
+  Call({20});
+  EXPECT_EQ(Requests(), (Found{{20, kOutside}}));
+}
+
+TEST_F(Origins, ItIsKnownByItsTranslatedAddressToo) {
+  Watch(kFirst, {0, 10});
+  Hear(5, ConnectionIn(5));
+  for (const Window window : {5, 7, 400}) Serve(window, {.client = kFromNat});
+  Serve(401, {.client = kFromNat, .server = {{3}, 443}});
+  EXPECT_EQ(Requests(), (Found{{5, kInternal}, {7, kOutside}, {400, kUnknown}, {401, kOutside}}));
+}
+
+TEST_F(Origins, AndOverLoopbackAtTheHostsThatItHasReached) {
+  Watch(kFirst, {0, 10});
+  Hear(5, ConnectionIn(5));
+  for (const Window window : {5, 20}) Serve(window, {.client = kLoopback, .server = kLoopback});
+  Serve(21, {.host = "far", .client = kLoopback, .server = kLoopback});
+  EXPECT_EQ(Requests(), (Found{{5, kInternal}, {20, kUnknown}, {21, kOutside}}));
+}
+
+TEST_F(Origins, BehindAFirewallThatChangesEveryKeyItsCalleesAreInternal) {
+  Watch(kFirst, {0, 40});
+  Hear(5, 12345);
+  Call({5, 6});
+  Serve(7, {.client = kFromUser});
+  EXPECT_EQ(Requests(), (Found{{5, kInternal}, {6, kInternal}, {7, kOutside}}));
+}
+
+TEST_F(Origins, WhileClocksAreOfTwoEpochsItsCalleesAreUnknown) {
+  Watch(kFirst, {0, 60}, kGateway, 1);
+  Watch(kNext, {20, 30}, kOtherTier, 2);
+  Call({10, 25, 40});
+  Serve(26, {.client = kFromUser});
+  EXPECT_EQ(Requests(), (Found{{10, kOutside}, {25, kUnknown}, {26, kOutside}, {40, kOutside}}));
+}
+
+TEST_F(Origins, SoIsARootWhoseStartWasNotSeen) {
+  Serve(5, {.client = kFromUser, .doubts = {Doubts::Bit(Doubt::kStartUnseen)}});
+  EXPECT_EQ(Requests(), (Found{{5, kUnknown}}));
+}
+
+TEST_F(Origins, WhileAHostIsLateTheyAreShownAsUnknownAndThenDecided) {
+  Watch(kFirst, {0, 20});
+  Use(12, {ConnectionIn(12), ConnectionUse::kCalledByServer});
+  auto late = std::exchange(records_, {});
+  for (Window window = 0; window < 10; ++window) records_.insert(late.extract(window));
+  Call({12, 14});
+  LocalJoin draft(2, kSkewWindows), again(3, kSkewWindows);
+  for (const auto& [window, some] : records_) draft.AddRecords(window, some);
+  Topology topology;
+  const std::vector<Piece> pieces = draft.Settle({0, 18}, false, &topology, true);
+  Found provisional, final;
+  AddShown(pieces, provisional);
+  EXPECT_EQ(provisional, (Found{{12, kUnknown}, {14, kUnknown}}));
+
+  for (const Piece& piece : pieces) again.AddRecords(piece.window, {}, {&piece.remainder, 1});
+  for (const auto& [window, some] : late) again.AddRecords(window, some);
+  AddShown(again.Settle({0, 18}, false), final);
+  EXPECT_EQ(final, (Found{{12, kInternal}, {14, kOutside}}));
+}
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,167 @@
+#include "analysis/join/roll.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace stitch::join {
+namespace {
+
+// Two streams that have had one name at the same time for longer trace different processes.
+constexpr Window kLongestHandover = 4;
+constexpr Window kForgetOneIn = 16;
+
+// No request that ends in `window` began earlier.
+Nanos EarliestStart(Window window) { return StartOf(window - kHorizonWindows - kSkewWindows); }
+
+// Takes `watch` out of the times, which are in order.
+void Subtract(const TimeSpan& watch, std::vector<TimeSpan>& times) {
+  if (watch.since >= watch.until) return;
+  const auto first = std::ranges::upper_bound(times, watch.since, {}, &TimeSpan::until);
+  const auto end = std::ranges::lower_bound(first, times.end(), watch.until, {}, &TimeSpan::since);
+  if (first == end) return;
+  const TimeSpan before{first->since, watch.since};
+  const TimeSpan after{watch.until, end[-1].until};
+  auto at = times.erase(first, end);
+  for (const TimeSpan& left : {after, before}) {
+    if (left.since < left.until) at = times.insert(at, left);
+  }
+}
+
+}  // namespace
+
+void Roll::Stream::Add(Window window, Attendance attendance) {
+  for (const TimeSpan& watch : attendance.watches) {
+    const auto known = std::ranges::find(watches, watch.since, &TimeSpan::since);
+    if (known != watches.end()) {
+      *known = watch;
+      continue;
+    }
+    // Its end was lost.
+    if (!watches.empty() && watches.back().until == TimeSpan::kOpenEnd) {
+      watches.back().until = StartOf(heard + 1);
+    }
+    watches.push_back(watch);
+  }
+  std::erase_if(watches,
+                [&](const TimeSpan& watch) { return watch.until < EarliestStart(window); });
+  heard = window;
+  gone = attendance.gone;
+  if (attendance.portrait) portrait = std::make_shared<Portrait>(std::move(*attendance.portrait));
+}
+
+void Roll::Add(Window window, std::string_view attendances) {
+  if (attendances.empty()) return;
+  uint64_t epoch = 0;
+  bool mixed = false;
+  for (WireReader in(attendances); !in.done();) {
+    Attendance attendance = Attendance::Decode(in);
+    if (epoch == 0) epoch = attendance.epoch;
+    mixed |= attendance.epoch != 0 && attendance.epoch != epoch;
+    Stream& stream = streams_[attendance.stream];
+    stream.Add(window, std::move(attendance));
+  }
+  if (mixed) {
+    const TimeSpan around{StartOf(window - kSkewWindows), StartOf(window + 1 + kSkewWindows)};
+    if (mixed_.empty() || mixed_.back().until < around.since) mixed_.push_back(around);
+    mixed_.back().until = around.until;
+  }
+  if (window % kForgetOneIn == 0) Forget(window);
+}
+
+std::vector<Absentee> Roll::Absentees(Window window, Window visible) const {
+  const Nanos earliest = EarliestStart(window);
+  const auto throughout = [&](const TimeSpan& watch) {
+    return watch.since <= earliest && WindowOf(watch.until) > visible;
+  };
+  std::vector<Absentee> absentees;
+  for (const auto& [id, stream] : streams_) {
+    if (mixed_.empty() && std::ranges::any_of(stream.watches, throughout)) continue;
+    absentees.push_back({id, stream.portrait, {{earliest}}});
+    for (const TimeSpan& watch : stream.watches) Subtract(watch, absentees.back().unwatched);
+  }
+  if (!absentees.empty()) ExcuseRelieved(absentees);
+  for (Absentee& absentee : absentees) {
+    std::erase_if(absentee.unwatched,
+                  [&](const TimeSpan& time) { return WindowOf(time.since) > visible; });
+    absentee.unwatched.insert(absentee.unwatched.end(), mixed_.begin(), mixed_.end());
+  }
+  return absentees;
+}
+
+// A stream is relieved by one that traced the same tier or process, before or after it.
+void Roll::ExcuseRelieved(std::vector<Absentee>& absentees) const {
+  struct Holder {
+    Absentee* absentee = nullptr;
+    WindowRange windows;
+  };
+  absl::flat_hash_map<TracedName, std::vector<Holder>> holders;
+  for (Absentee& absentee : absentees) {
+    const Window heard = streams_.at(absentee.stream).heard;
+    for (const auto& [name, since] : absentee.portrait->names) {
+      holders[name].push_back({&absentee, {since, heard}});
+    }
+  }
+  for (const auto& [id, other] : streams_) {
+    for (const auto& [name, since] : other.portrait->names) {
+      const auto found = holders.find(name);
+      if (found == holders.end()) continue;
+      for (const auto& [absentee, windows] : found->second) {
+        const Window together = std::min(windows.end, other.heard) - std::max(windows.begin, since);
+        if (absentee->stream == id || together > kLongestHandover) continue;
+        for (const TimeSpan& watch : other.watches) {
+          Subtract({std::max(watch.since, StartOf(since)), watch.until}, absentee->unwatched);
+        }
+      }
+    }
+  }
+}
+
+void Roll::Forget(Window now) {
+  // Requests are decided so far behind the latest window that has been read.
+  const Window oldest = now - kForgetOneIn;
+  std::erase_if(mixed_, [&](const TimeSpan& time) { return time.until < EarliestStart(oldest); });
+  for (const Absentee& absentee : Absentees(oldest, oldest)) {
+    const bool silent = streams_.at(absentee.stream).heard < oldest - kHorizonWindows;
+    if (silent && absentee.unwatched.empty()) streams_.erase(absentee.stream);
+  }
+  absl::erase_if(streams_, [&](const auto& entry) {
+    const Stream& stream = entry.second;
+    return stream.heard < oldest - (stream.gone ? 2 * kHorizonWindows : kRememberedWindows);
+  });
+}
+
+std::string Roll::Encode() const {
+  if (streams_.empty()) return {};
+  WireWriter out;
+  Attendance{.watches = mixed_}.Encode(out);
+  for (const auto& [id, stream] : streams_) {
+    Attendance{.stream = id, .gone = stream.gone, .watches = stream.watches}.Encode(out);
+    out.Signed(stream.heard);
+    stream.portrait->Encode(out);
+  }
+  return out.Take();
+}
+
+Roll Roll::Decode(std::string_view bytes) {
+  Roll roll;
+  WireReader in(bytes);
+  if (!in.done()) roll.mixed_ = Attendance::Decode(in).watches;
+  while (!in.done()) {
+    Attendance attendance = Attendance::Decode(in);
+    roll.streams_[attendance.stream] = {in.Signed(), attendance.gone, std::move(attendance.watches),
+                                        std::make_shared<Portrait>(Portrait::Decode(in))};
+  }
+  return roll;
+}
+
+size_t Roll::MemoryBytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, stream] : streams_) {
+    bytes += sizeof stream + stream.portrait->names.size() * sizeof(Portrait::Traced) +
+             stream.portrait->guises.size() * sizeof(Guise);
+  }
+  return bytes;
+}
+
+}  // namespace stitch::join

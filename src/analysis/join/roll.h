@@ -1,0 +1,58 @@
+// The roll call of streams: when each was watching its host, by its own word.
+//
+// Nobody need tell the join that a stream is missing. One that has died, lost events or copies, or
+// is only late, has just not said that it was there.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/attendance.h"
+
+namespace stitch::join {
+
+// A stream is remembered for so long after its last word. By then its addresses may be another's.
+inline constexpr Window kRememberedWindows = WindowOf(24 * 3600 * kSecond);
+
+// A stream whose processes may have made calls that nobody saw.
+struct Absentee {
+  StreamId stream = 0;
+  std::shared_ptr<const Portrait> portrait;
+  std::vector<TimeSpan> unwatched;  // In order. None if other streams stood in for it all the time.
+};
+
+class Roll {
+ public:
+  // All of a window's Attendances. Windows come in order. Throws Error.
+  void Add(Window window, std::string_view attendances);
+
+  // For the requests of `window`, once the windows up to `visible` have been added.
+  std::vector<Absentee> Absentees(Window window, Window visible) const;
+
+  // The same bytes for the same state, and none if it is empty.
+  std::string Encode() const;
+  static Roll Decode(std::string_view bytes);
+  size_t MemoryBytes() const;
+
+ private:
+  struct Stream {
+    void Add(Window window, Attendance attendance);
+
+    Window heard = 0;
+    bool gone = false;
+    std::vector<TimeSpan> watches;
+    std::shared_ptr<const Portrait> portrait = std::make_shared<Portrait>();
+  };
+
+  void ExcuseRelieved(std::vector<Absentee>& absentees) const;
+  void Forget(Window now);
+
+  absl::btree_map<StreamId, Stream> streams_;
+  // While hosts' clocks are of different epochs, a call and its callee may be in any two windows.
+  std::vector<TimeSpan> mixed_;
+};
+
+}  // namespace stitch::join

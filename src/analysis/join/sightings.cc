@@ -1,0 +1,63 @@
+#include "analysis/join/sightings.h"
+
+#include "analysis/join/roll.h"
+
+namespace stitch::join {
+namespace {
+
+// A sighting is news again in each hour, so that those which stop can be forgotten.
+Window HourOf(Window window) { return window - window % WindowOf(3600 * kSecond); }
+
+bool IsStale(const Sighting& sighting, Window now) {
+  return HourOf(sighting.window) < HourOf(now - kRememberedWindows) - WindowOf(3600 * kSecond);
+}
+
+bool Counts(const Sighting& sighting, Window window, Window visible) {
+  return sighting.window <= visible && !IsStale(sighting, window);
+}
+
+Sighting In(Window window, Sighting sighting) {
+  sighting.window = window;
+  return sighting;
+}
+
+}  // namespace
+
+bool Sightings::Add(const Sighting& sighting) {
+  const auto first = all_.lower_bound(In(HourOf(sighting.window), sighting));
+  return (first == all_.end() || *first > sighting) && all_.insert(sighting).second;
+}
+
+std::vector<Guise> Sightings::Of(StreamId stream, Window window, Window visible) const {
+  std::vector<Guise> guises;
+  for (auto at = all_.lower_bound({stream}); at != all_.end() && at->stream == stream; ++at) {
+    if (at->met != 0 && Counts(*at, window, visible)) guises.push_back(at->guise);
+  }
+  return guises;
+}
+
+std::vector<Guise> Sightings::NeverMet(Window window, Window visible) const {
+  std::vector<Guise> guises;
+  const Sighting* later = nullptr;
+  // Of each stream and guise, those that met come last.
+  for (auto at = all_.rbegin(); at != all_.rend(); ++at) {
+    if (!Counts(*at, window, visible)) continue;
+    const bool last = later == nullptr || later->stream != at->stream || later->guise != at->guise;
+    if (last && at->met == 0) guises.push_back(at->guise);
+    later = &*at;
+  }
+  return guises;
+}
+
+void Sightings::Forget(Window frontier) {
+  std::vector<Sighting> kept;
+  for (const Sighting& sighting : all_) {
+    if (IsStale(sighting, frontier)) continue;
+    const bool settled = sighting.window < frontier;
+    if (settled && !kept.empty() && In(0, kept.back()) == In(0, sighting)) kept.pop_back();
+    kept.push_back(settled ? In(HourOf(sighting.window), sighting) : sighting);
+  }
+  if (!std::ranges::equal(kept, all_)) all_ = {kept.begin(), kept.end()};
+}
+
+}  // namespace stitch::join

@@ -1,0 +1,129 @@
+#include "analysis/slice/contacts.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "analysis/graph/host_window.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxEntries = 4096;
+constexpr size_t kMaxCalls = 1 << 17;
+constexpr size_t kMaxSpecimens = 256;
+// Every partition of the join gets a portrait, so a large one is told less often.
+constexpr size_t kEntriesPerWindow = 64;
+// One that has not changed is told again for a join that has missed it.
+constexpr Window kRetellAfter = 32;
+
+}  // namespace
+
+bool Contacts::Recent::Note(uint32_t key, Window now) {
+  const auto at = std::ranges::lower_bound(entries, key, {}, &Entry::key);
+  if (at != entries.end() && at->key == key) {
+    at->last = now;
+    return false;
+  }
+  entries.insert(at, {key, now, now});
+  if (entries.size() > kMaxEntries)
+    entries.erase(std::ranges::min_element(entries, {}, &Entry::last));
+  return true;
+}
+
+bool Contacts::Recent::Has(uint32_t key) const {
+  return std::ranges::binary_search(entries, key, {}, &Entry::key);
+}
+
+void Contacts::Follow(const BatchHeader& header, std::span<const ThreadInfo> threads) {
+  stream_ = header.stream;
+  host_ = header.host;
+  clock_offset_ = header.clock_offset;
+  const Window now = WindowOf(header.begin + clock_offset_);
+  const std::string* last = nullptr;
+  for (const ThreadInfo& thread : threads) {
+    if (!thread.traced || (last != nullptr && *last == thread.tier)) continue;
+    last = &thread.tier;
+    changed_ |= names_.Note(HashBytes(thread.tier, HashBytes(host_)), now);
+  }
+}
+
+void Contacts::NoteRead(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now) {
+  if (!socket.accepted) return NoteCall(socket, thread, now, true);
+  const Window window = WindowOf(now + clock_offset_);
+  if (servers_.Note(thread.process, window) && !IsLocal(socket.local)) {
+    changed_ |= addresses_.Note(GuiseOf(host_, socket.local, kAnyPort), window);
+  }
+}
+
+void Contacts::NoteCall(const ObjectInfo& socket, const ThreadInfo& thread, Nanos now,
+                        bool answered) {
+  const Window window = WindowOf(now + clock_offset_);
+  uint32_t& recent = recent_calls_[socket.id % recent_calls_.size()];
+  if (recent < calls_.size()) {
+    Used& call = calls_[recent];
+    if (call.connection == socket.key && call.window == window && call.process == thread.process) {
+      call.answered |= answered;
+      return;
+    }
+  }
+  if (socket.key == 0 || calls_.size() == kMaxCalls) return;
+  recent = calls_.size();
+  calls_.push_back(
+      {socket.key, window, thread.process, thread.pid, socket.local, socket.remote, answered});
+}
+
+Guise Contacts::NoteServersCall(const Used& call, TracedName process) {
+  const Guise guise = GuiseOf(host_, call.local, call.remote);
+  changed_ |= names_.Note(process, call.window);
+  if (guises_.Note(guise, call.window)) {
+    changed_ = true;
+    if (!IsLocal(call.local)) addresses_.Note(GuiseOf(host_, call.local, kAnyPort), call.window);
+  }
+  return guise;
+}
+
+void Contacts::Tell(Window window, HostWindowWriter& writer) {
+  const uint64_t host = HashBytes(host_);
+  absl::flat_hash_set<Guise> sampled;
+  std::erase_if(calls_, [&](const Used& call) {
+    if (call.window > window) return false;
+    const TracedName process = Mix(host, call.pid) | 1;
+    if (!servers_.Has(call.process)) {
+      writer.AddUse({call.connection, ConnectionUse::kCalledByOther, process});
+      return true;
+    }
+    writer.AddUse({call.connection, ConnectionUse::kCalledByServer});
+    const Guise guise = NoteServersCall(call, process);
+    if (call.answered && sampled.size() < kMaxSpecimens && sampled.insert(guise).second) {
+      const uint64_t server = IsNextDoor(call.local, call.remote) ? 0 : ServerKey(call.remote);
+      writer.AddSpecimen({call.connection, stream_, server, guise});
+    }
+    return true;
+  });
+}
+
+std::optional<Portrait> Contacts::TakePortrait(Window window, bool last) {
+  const size_t entries = names_.entries.size() + guises_.entries.size() + addresses_.entries.size();
+  const auto pause = static_cast<Window>(1 + entries / kEntriesPerWindow);
+  if (window < told_ + pause * (changed_ ? 1 : kRetellAfter) && !(last && changed_)) return {};
+  told_ = window;
+  changed_ = false;
+  Portrait portrait;
+  for (const Recent::Entry& name : names_.entries) portrait.names.push_back({name.key, name.first});
+  if (!calls_out()) return portrait;
+  for (const Recent* some : {&guises_, &addresses_}) {
+    for (const Recent::Entry& guise : some->entries) portrait.guises.push_back(guise.key);
+  }
+  return portrait;
+}
+
+size_t Contacts::MemoryBytes() const {
+  size_t entries = 0;
+  for (const Recent* some : {&servers_, &addresses_, &names_, &guises_}) {
+    entries += some->entries.size();
+  }
+  return entries * sizeof(Recent::Entry) + calls_.capacity() * sizeof(Used);
+}
+
+}  // namespace stitch::slice
