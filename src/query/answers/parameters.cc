@@ -64,6 +64,16 @@ double Parameters::Percentile() const {
   return percentile;
 }
 
+std::optional<Origin> Parameters::Origins() const {
+  const std::string text = Text("origin").value_or("outside");
+  if (text == "all") return std::nullopt;
+  const auto name = std::ranges::find(kOriginNames, text);
+  if (name == kOriginNames.end()) {
+    throw UsageError("origin: \"{}\" is not outside, internal, unknown or all", Printable(text));
+  }
+  return static_cast<Origin>(name - kOriginNames.begin());
+}
+
 RequestId Parameters::Id() const {
   const std::string text = Text("id").value_or("");
   const std::optional<RequestId> id = ParseId(text);

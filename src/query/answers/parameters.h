@@ -20,6 +20,8 @@ class Parameters {
   std::optional<uint64_t> Count(const std::string& name, uint64_t most) const;
   std::optional<Nanos> Duration(const std::string& name) const;
   double Percentile() const;
+  // Outside by default, and nothing for all.
+  std::optional<Origin> Origins() const;
   RequestId Id() const;
   // The windows that overlap A..B. An end that is left out is that of `all`.
   std::optional<WindowRange> Range(const std::string& name, WindowRange all) const;

@@ -122,6 +122,7 @@ class RequestWriter {
     } else {
       json_.Objects("hops", OwnNodes(request_), [&](const Node& node) {
         WriteHop(node);
+        if (detail >= Detail::kCalls) WriteCalls(node);
         if (detail == Detail::kWaterfall) WriteHopDetail(node);
       });
     }
@@ -217,18 +218,9 @@ class RequestWriter {
         .Field("bytes", size);
   }
 
-  void WriteHopDetail(const Node& node) {
+  void WriteCalls(const Node& node) {
     const Hop& hop = node.hop;
     Index("call", node.call);
-    json_.Field("events", hop.events.count).Object("link", [&] {
-      WriteLink(hop.link, hop.request_size);
-    });
-    json_.Objects("threads", hop.actors | std::views::take(hop.workers), [&](const Actor& actor) {
-      json_.Field("thread", ShownThreadName(actor.name))
-          .Field("tid", actor.tid)
-          .Field("pid", actor.pid);
-      json_.IfAny("task", actor.task);
-    });
     json_.Objects("calls", hop.calls, [&](const Call& call) {
       WriteLink(call.link, call.size);
       Address("server", call.server);
@@ -238,6 +230,19 @@ class RequestWriter {
           .Field("evidence", Name(call.evidence));
       if (call.status != Status::kUnknown) json_.Field("failed", call.status == Status::kFailed);
       WriteEnding(json_, call.outcome, call.code, call.operation);
+    });
+  }
+
+  void WriteHopDetail(const Node& node) {
+    const Hop& hop = node.hop;
+    json_.Field("events", hop.events.count).Object("link", [&] {
+      WriteLink(hop.link, hop.request_size);
+    });
+    json_.Objects("threads", hop.actors | std::views::take(hop.workers), [&](const Actor& actor) {
+      json_.Field("thread", ShownThreadName(actor.name))
+          .Field("tid", actor.tid)
+          .Field("pid", actor.pid);
+      json_.IfAny("task", actor.task);
     });
     Nanos offset = node.offset;
     json_.Objects("segments", hop.segments, [&](const Segment& segment) {

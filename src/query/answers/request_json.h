@@ -17,6 +17,7 @@ void WriteOwner(JsonWriter& json, const Owner& owner, const Functions& functions
 enum class Detail : uint8_t {
   kBrief,  // Only the number of hops, and the largest row of blame.
   kBlame,
+  kCalls,  // Also each hop's calls.
   kWaterfall,
 };
 

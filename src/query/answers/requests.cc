@@ -34,6 +34,11 @@ std::string LineOf(const Request& request, bool final, Detail detail) {
   return line;
 }
 
+// Of all latencies, and with no regard to the selector.
+Outcomes OutcomesIn(const WindowInfo& info, const RequestFilter& filter) {
+  return info.head.latencies.OutcomesOf({.entry = filter.entry, .origin = filter.origin});
+}
+
 // How the graphs that were read fell short of their windows' counts.
 struct Shortfall {
   void operator|=(const Shortfall& other) {
@@ -53,7 +58,7 @@ Shortfall ForEachWithRequests(Results& results, std::span<const WindowInfo> wind
   const int bucket = Histogram::BucketOf(filter.least);
   filter.least = Histogram::LowerBound(bucket);
   const auto wanted = [&](const WindowInfo& info) {
-    return info.head.latencies.Of(filter.entry).CountFrom(bucket);
+    return OutcomesIn(info, filter).histogram.CountFrom(bucket);
   };
   const auto only_some = [&](const WindowInfo& info) { return wanted(info) < info.head.requests; };
   std::vector<Window> partly;
@@ -313,10 +318,10 @@ class SlowestSearch {
     Histogram all;
     for (WindowInfo& total : results_.Totals(range, length)) {
       if (selects && length == 1 && !std::ranges::binary_search(likely, total.window)) continue;
-      const Histogram latencies = total.head.latencies.Of(filter_.entry);
-      all += latencies;
-      const Nanos slowest = total.head.latencies.SlowestOf(filter_.entry);
-      if (latencies.Count() == 0 || slowest < filter_.least) continue;
+      const Outcomes outcomes = OutcomesIn(total, filter_);
+      all += outcomes.histogram;
+      const Nanos slowest = outcomes.slowest;
+      if (outcomes.histogram.Count() == 0 || slowest < filter_.least) continue;
       const WindowRange windows{std::max(total.window, range.begin),
                                 std::min(total.window + length, range.end)};
       total.window = windows.begin;
@@ -367,6 +372,21 @@ void NoteUnnamed(Results& results, WindowRange range, const std::string& name, s
   }
 }
 
+void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::string& note) {
+  std::vector<std::string> parts;
+  for (const auto& [origin, words] :
+       {std::pair(Origin::kInternal, "that traced servers made"),
+        std::pair(Origin::kUnknown, "whose caller may be a host that was not reporting")}) {
+    const uint64_t count = heads.OutcomesOf({.entry = entry, .origin = origin}).histogram.Count();
+    if (count > 0) parts.push_back(fmt::format("{} {}", CountText(count), words));
+  }
+  if (parts.empty()) return;
+  AddNote(
+      note,
+      fmt::format("Only requests from outside are listed. This time also has {}: see --origin all.",
+                  fmt::join(parts, ", and ")));
+}
+
 // Of the latest window that has any, since a request is mostly looked up soon after it was made.
 RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
   const Extent extent = results.GetExtent();
@@ -393,14 +413,18 @@ RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
                     Nanos page_time) {
-  const Parameters parameters(question,
-                              {"range", "slowest", "slower_than", "entry", "endpoint", "tier",
-                               "host", "client", "trace_id", "failed", "brief", "final", "after"},
-                              now);
+  const Parameters parameters(
+      question,
+      {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
+       "failed", "brief", "final", "after", "origin", "calls"},
+      now);
   const auto slowest = parameters.Count("slowest", kMaxSlowest);
-  const Detail detail = parameters.Switch("brief") ? Detail::kBrief : Detail::kBlame;
+  const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
+                        : parameters.Switch("calls") ? Detail::kCalls
+                                                     : Detail::kBlame;
   const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
-                             parameters.Text("entry"), SelectorOf(parameters)};
+                             parameters.Text("entry"), SelectorOf(parameters),
+                             parameters.Origins()};
   const Extent extent = results.GetExtent();
   Listing listing(results, bookmarks, filter, detail, now, page_time);
   if (const auto after = parameters.Text("after")) return listing.After(*after, extent);
@@ -428,7 +452,10 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   if (const auto& name = filter.selector.endpoint; name && !IsEndpointId(*name))
     NoteUnnamed(results, range, *name, note);
   std::string limits;
-  if (filter.entry) NoteLimits(HeadsOf(results, range, {}), {filter.entry}, limits);
+  const bool by_default = !parameters.Text("origin");
+  const EntryLatencies heads =
+      filter.entry || by_default ? HeadsOf(results, range, {}) : EntryLatencies();
+  if (filter.entry) NoteLimits(heads, {.entry = filter.entry, .origin = filter.origin}, limits);
   if (!limits.empty()) {
     AddNote(note, limits);
   } else if (page.lines.empty() && page.next.empty()) {
@@ -445,6 +472,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
                 "Without --name-routes, a name with an uncommon word is known only by its id.");
     }
   }
+  if (by_default) NoteOtherOrigins(heads, filter.entry, note);
   page.note = note;
   return page;
 }

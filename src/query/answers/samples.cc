@@ -51,7 +51,9 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
 Page AnswerSamples(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(question, {"range", "entry", "endpoint", "slower_than"}, now);
   const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
-                             parameters.Text("entry")};
+                             parameters.Text("entry"),
+                             {},
+                             Origin::kOutside};
   const auto endpoint = parameters.Text("endpoint");
   const Extent extent = results.GetExtent();
   Page page;

@@ -14,13 +14,15 @@ using RequestOutline = join::StoredRequests::Outline;
 
 struct RequestFilter {
   bool Passes(const RequestOutline& request) const {
-    return request.latency >= least && (!entry || request.entry == *entry);
+    return request.latency >= least && (!entry || request.entry == *entry) &&
+           origin.value_or(request.origin) == request.origin;
   }
   bool operator==(const RequestFilter&) const = default;
 
   Nanos least = 0;
   std::optional<std::string> entry;
   Selector selector;  // WindowRequests applies it, and Passes does not.
+  std::optional<Origin> origin;
 };
 
 // The requests of one window that pass a filter. None is decoded until it is asked for.

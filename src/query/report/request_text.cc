@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "analysis/graph/doubts.h"
 #include "query/answers/words.h"
 #include "query/report/report.h"
 #include "query/report/table.h"
@@ -49,24 +50,73 @@ std::vector<std::string> Bars(const Json& request) {
   return bars;
 }
 
+std::string LinkText(const Json& hop) {
+  std::string text = Cell(hop.at("evidence"));
+  for (const Json& doubt : hop.at("doubts")) text += ", " + Cell(doubt);
+  if (std::ranges::count(hop.at("flags"), Json("open")) > 0) text += ", open";
+  return text;
+}
+
+// What a hop or a call asked, and how that ended unless it went well.
+std::string OperationText(const Json& exchange) {
+  std::vector<std::string> parts;
+  if (exchange.contains("operation")) parts.push_back(Cell(exchange.at("operation")));
+  if (exchange.contains("code")) {
+    parts.push_back(Cell(exchange.at("code")));
+  } else if (exchange.value("failed", false)) {
+    parts.emplace_back("failed");
+  }
+  if (exchange.at("outcome") != "replied") parts.push_back(Cell(exchange.at("outcome")));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+// Such calls mostly have no hop, and so no row in the waterfall.
+std::string FailedCalls(const Json& request) {
+  Table table("<<><");
+  table.Add({"FAILED CALL FROM", "TO", "TIME", "OPERATION"});
+  size_t rows = 0;
+  for (const Json& hop : request.at("hops")) {
+    for (const Json& call : hop.at("calls")) {
+      const bool broke = call.at("outcome") != "replied" && call.at("outcome") != "unknown";
+      if ((broke || call.value("failed", false)) && ++rows <= kBlameRows) {
+        table.Add({Cell(hop.at("host")), Cell(call.at("server")), DurationCell(call.at("ns")),
+                   OperationText(call)});
+      }
+    }
+  }
+  if (rows > kBlameRows) table.Add({fmt::format("and {} more", rows - kBlameRows)});
+  return rows == 0 ? "" : "\n" + table.Text();
+}
+
+// A line for an origin other than outside, and one for each doubt.
+std::string Reservations(const Json& request) {
+  std::string text;
+  if (request.at("origin") == "internal") text = "Origin: a traced server called it.\n";
+  if (request.at("origin") == "unknown")
+    text = "Origin: unknown. Its caller or its start may have gone unseen.\n";
+  for (const auto& [name, meaning] : kDoubtTexts) {
+    if (std::ranges::count(request.at("doubts"), Json(name)) > 0)
+      text += fmt::format("Doubt: {} ({}).\n", meaning, name);
+  }
+  return text;
+}
+
 std::string Waterfall(const Json& request) {
   const Json& hops = request.at("hops");
   const std::vector<std::string> bars = Bars(request);
   std::vector<std::vector<size_t>> children(hops.size());
   for (size_t i = 1; i < hops.size(); ++i) children[hops[i].at("parent")].push_back(i);
-  Table table("<<><<");
-  table.Add({"HOST", "TIER", "TIME", "█ on the critical path", "LINK"});
+  Table table("<<><<<");
+  table.Add({"HOST", "TIER", "TIME", "█ on the critical path", "LINK", "OPERATION"});
   std::vector<std::pair<size_t, size_t>> pending = {{0, 0}};  // A hop and its depth.
   while (!pending.empty()) {
     const auto [index, depth] = pending.back();
     pending.pop_back();
     const Json& hop = hops[index];
-    std::string link = Cell(hop.at("evidence"));
-    for (const Json& flag : hop.at("flags")) link += ", " + Cell(flag);
     table.Add(
         {std::string(2 * depth, ' ') + Cell(hop.at("host")), Cell(hop.at("tier")),
          DurationText(hop.at("end_mono_ns").get<Nanos>() - hop.at("start_mono_ns").get<Nanos>()),
-         bars[index], link});
+         bars[index], LinkText(hop), OperationText(hop)});
     std::ranges::sort(children[index], std::greater(),
                       [&](size_t child) { return hops[child].at("offset_ns").get<Nanos>(); });
     for (const size_t child : children[index]) pending.emplace_back(child, depth + 1);
@@ -135,12 +185,13 @@ std::string ShowText(std::string_view line) {
   std::vector<std::string> tiers;
   for (const auto& [tier, ns] : request.at("tiers").items())
     tiers.push_back(tier + " " + DurationCell(ns));
-  return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n\n{}\n{}{}",
+  return fmt::format("Request {} took {} from {} ({}, {}, {} events)\nBy tier: {}\n{}\n{}{}\n{}{}",
                      Cell(request.at("id")), DurationCell(request.at("latency_ns")),
                      TimeText(request.at("start_ns")),
                      request.at("complete") ? "complete" : "incomplete",
                      request.at("final") ? "final" : "provisional", CountText(request.at("events")),
-                     fmt::join(tiers, ", "), Waterfall(request), Blame(request), Chains(request));
+                     fmt::join(tiers, ", "), Reservations(request), Waterfall(request),
+                     FailedCalls(request), Blame(request), Chains(request));
 }
 
 std::string RequestRow(std::string_view brief_line) {
@@ -151,10 +202,17 @@ std::string RequestRow(std::string_view brief_line) {
     mostly = fmt::format("{:>4} {} on {}", PercentCell(PartOf(request, top.at("ns"))),
                          Cell(top.at("kind")), Cell(top.at("host")));
   }
-  return fmt::format(
-      "{}  {}  {:>9}  {:>4}  {}{}{}\n", Cell(request.at("id")), TimeText(request.at("start_ns")),
-      DurationCell(request.at("latency_ns")), request.at("hop_count").get<size_t>(), mostly,
-      request.at("complete") ? "" : ", incomplete", request.at("final") ? "" : ", provisional");
+  std::string marks;
+  if (request.at("origin") != "outside") marks = ", origin " + Cell(request.at("origin"));
+  if (!request.at("complete")) {
+    marks += fmt::format(", incomplete ({})",
+                         Printable(fmt::to_string(fmt::join(
+                             request.at("doubts").get<std::vector<std::string>>(), ", "))));
+  }
+  return fmt::format("{}  {}  {:>9}  {:>4}  {}{}{}\n", Cell(request.at("id")),
+                     TimeText(request.at("start_ns")), DurationCell(request.at("latency_ns")),
+                     request.at("hop_count").get<size_t>(), mostly, marks,
+                     request.at("final") ? "" : ", provisional");
 }
 
 }  // namespace stitch

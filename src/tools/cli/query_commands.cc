@@ -129,6 +129,7 @@ Command::Run DeclareRequests(CLI::App& command) {
   printer->AddRange();
   printer->AddParameter("slowest", "N", "Only the N slowest, slowest first");
   printer->AddEntry();
+  printer->AddOrigin();
   printer->AddSlowerThan();
   printer->AddPlaces();
   printer->AddParameter("client", "ADDRESS",

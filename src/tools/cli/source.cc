@@ -39,6 +39,11 @@ void Source::AddEntry() {
   AddParameter("entry", "TIER", "Only requests that entered at this tier");
 }
 
+void Source::AddOrigin() {
+  AddParameter("origin", "WHICH",
+               "Whose requests: outside (the default), internal, unknown or all");
+}
+
 void Source::AddRange() {
   AddParameter("range", "A..B",
                "Such as 5m, 08:00..08:05, now-1h..now or '2027-01-06 08:00..08:05'");

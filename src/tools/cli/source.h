@@ -25,6 +25,7 @@ class Source {
   void AddId();
   void AddRange();
   void AddEntry();
+  void AddOrigin();
   void AddSlowerThan();
 
   // Connects, or stitches the recordings, at the first call.
