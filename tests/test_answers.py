@@ -294,10 +294,12 @@ def decode_spans(body):
         yield from ({**span, **names} for span in resource["scopeSpans"][0]["spans"])
 
 
+SERVER, CLIENT = 2, 3
+
+
 def test_otlp_spans_are_the_graphs(tools, cluster, requests):
     with receiver((503, b""), (429, b"")) as (url, taken):
         counts = json.loads(cluster.run("otlp", "--endpoint", url, "--header", "X-Key=a=b"))
-    assert counts == {"sent": sum(len(request["hops"]) for request in requests), "rejected": 0}
     traces = {}
     for path, headers, body in taken:
         assert (path, headers["X-Key"]) == ("/v1/traces", "a=b")
@@ -306,13 +308,16 @@ def test_otlp_spans_are_the_graphs(tools, cluster, requests):
     for span in decode_spans(b"".join(body for *_, body in taken)):  # Messages merge.
         traces.setdefault(base64.b64decode(span["traceId"]).hex(), {})[span["spanId"]] = span
     assert len(traces) == len(requests)
+    assert counts == {"sent": sum(map(len, traces.values())), "rejected": 0}
     for request in requests:
         spans, hops = traces[request["id"].zfill(32)], request["hops"]
         (root,) = (span for span in spans.values() if "parentSpanId" not in span)
         assert int(root["startTimeUnixNano"]) == request["start_ns"]
         assert int(root["endTimeUnixNano"]) == request["start_ns"] + request["latency_ns"]
         assert root["service.name"] == hops[0]["tier"] and root["events"]
-        children = [span for span in spans.values() if span is not root]
+        children = [span for span in spans.values() if span is not root and span["kind"] == SERVER]
+        for span in spans.values():
+            assert span is root or spans[span["parentSpanId"]]["kind"] != span["kind"]
         edges = [(spans[span["parentSpanId"]]["host.name"], span["host.name"]) for span in children]
         assert sorted(edges) == sorted((hops[h["parent"]]["host"], h["host"]) for h in hops[1:])
 

@@ -78,16 +78,17 @@ Refusal RefusalOf(const PostReply& reply, uint64_t spans) {
 struct Body {
   std::string bytes;
   size_t spans = 0;
+  size_t unsampled = 0;
 };
 
 // Requests that one thread turns into spans.
 struct Lot {
-  std::vector<Body> Encode() const {
+  std::vector<Body> Encode(bool with_unsampled) const {
     std::vector<Body> bodies;
     for (auto line = lines.begin(); line != lines.end();) {
-      SpanBatch batch;
+      SpanBatch batch(with_unsampled);
       while (line != lines.end() && batch.spans() < kBatchSpans) batch.Add(*line++);
-      bodies.push_back({batch.Encode(), batch.spans()});
+      bodies.push_back({batch.Encode(), batch.spans(), batch.left_out()});
     }
     return bodies;
   }
@@ -98,8 +99,13 @@ struct Lot {
 
 class Exporter {
  public:
-  Exporter(Answerer& answerer, const Receiver& receiver, Nanos patience, const Pause& pause)
-      : answerer_(answerer), receiver_(receiver), patience_(patience), pause_(pause) {}
+  Exporter(Answerer& answerer, const Receiver& receiver, const ExportOptions& options,
+           const Pause& pause)
+      : answerer_(answerer),
+        receiver_(receiver),
+        patience_(options.follow ? INT64_MAX : options.patience),
+        with_unsampled_(options.unsampled),
+        pause_(pause) {}
 
   // A span cannot be taken back, so only final windows go.
   // What has expired of a range that was `awaited` is missed.
@@ -137,8 +143,12 @@ class Exporter {
  private:
   void DeliverAll(const std::vector<Lot>& lots) {
     std::vector<std::vector<Body>> bodies(lots.size());
-    offline::InParallel(lots.size(), [&](size_t index) { bodies[index] = lots[index].Encode(); });
-    for (const Body& body : bodies | std::views::join) Deliver(body);
+    offline::InParallel(lots.size(),
+                        [&](size_t index) { bodies[index] = lots[index].Encode(with_unsampled_); });
+    for (const Body& body : bodies | std::views::join) {
+      counts_.unsampled += body.unsampled;
+      if (body.spans > 0) Deliver(body);
+    }
   }
 
   void Deliver(const Body& body) {
@@ -171,6 +181,7 @@ class Exporter {
   Answerer& answerer_;
   const Receiver& receiver_;
   Nanos patience_;
+  bool with_unsampled_;
   const Pause& pause_;
   std::minstd_rand random_{std::random_device()()};
   ExportCounts counts_;
@@ -296,12 +307,17 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter, co
 }  // namespace
 
 ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
-                        bool follow, Nanos patience, const Pause& pause) {
+                        const ExportOptions& options, const Pause& pause) {
+  const bool follow = options.follow;
   question.name = "requests";
-  Exporter exporter(answerer, receiver, follow ? INT64_MAX : patience, pause);
+  question.parameters["calls"] = "true";
+  // Or each second would bring a note of the others.
+  if (follow) question.parameters.emplace("origin", "outside");
+  Exporter exporter(answerer, receiver, options, pause);
   try {
     follow ? Follow(answerer, question, exporter, pause)
-           : ExportOnce(answerer, question, exporter, std::min(patience, kSealPatience), pause);
+           : ExportOnce(answerer, question, exporter, std::min(options.patience, kSealPatience),
+                        pause);
   } catch (const Stopped&) {
     follow ? LogLine("stopped with spans unsent") : exporter.Miss("stopped with spans unsent");
   }

@@ -10,9 +10,16 @@
 namespace stitch {
 
 struct ExportCounts {
-  uint64_t sent = 0;      // Spans that the receiver took.
-  uint64_t rejected = 0;  // Spans that it refused for good.
-  bool whole = true;      // Else some of what was asked for never left, and the log says why.
+  uint64_t sent = 0;       // Spans that the receiver took.
+  uint64_t rejected = 0;   // Spans that it refused for good.
+  uint64_t unsampled = 0;  // Requests that were left out, as their applications asked.
+  bool whole = true;       // Else some of what was asked for never left, and the log says why.
+};
+
+struct ExportOptions {
+  bool follow = false;
+  bool unsampled = false;  // As for a SpanBatch.
+  Nanos patience = 60 * kSecond;
 };
 
 // Waits for so long, and returns true if the export should stop.
@@ -22,6 +29,6 @@ using Pause = std::function<bool(Nanos)>;
 // final, and waits for the receiver and the cluster for as long as it takes. Without, it throws
 // Error when the receiver has failed for `patience`.
 ExportCounts ExportOtlp(Answerer& answerer, Question question, const Receiver& receiver,
-                        bool follow, Nanos patience, const Pause& pause);
+                        const ExportOptions& options, const Pause& pause);
 
 }  // namespace stitch

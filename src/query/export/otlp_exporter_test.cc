@@ -30,7 +30,7 @@ struct Export : ::testing::Test, Answerer {
   }
 
   ExportCounts Run(bool follow, const Pause& pause) {
-    return ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, follow, 60 * kSecond, pause);
+    return ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.follow = follow}, pause);
   }
 
   Nanos newest = kEnd;
@@ -51,7 +51,7 @@ TEST_F(Export, IsNotWholeIfRequestsExpire) {
 TEST_F(Export, IsNotWholeIfAPartOfItsRangeHasExpired) {
   answer = [] { return Page{.note = "All but the slow ones have expired."}; };
   EXPECT_FALSE(Run(false, never).whole);
-  EXPECT_TRUE(ExportOtlp(*this, {}, {}, false, kSecond, never).whole) << "all that is kept";
+  EXPECT_TRUE(ExportOtlp(*this, {}, {}, {.patience = kSecond}, never).whole) << "all that is kept";
   answer = [] { return Page(); };
   note = R"("Results from before then have expired.")";
   EXPECT_FALSE(Run(false, never).whole);
@@ -75,7 +75,7 @@ TEST_F(Export, IsNotWholeIfTheEndOfItsRangeHasNoResultsYet) {
 
 TEST_F(Export, IsNotWholeIfItsRangeHasYetToEnd) {
   const std::string range = RangeText({WindowOf(kBegin), WindowOf(kEnd + 60 * kSecond)});
-  EXPECT_FALSE(ExportOtlp(*this, {"", {{"range", range}}}, {}, false, kSecond, never).whole);
+  EXPECT_FALSE(ExportOtlp(*this, {"", {{"range", range}}}, {}, {.patience = kSecond}, never).whole);
 }
 
 TEST_F(Export, AFollowerIsNotWholeIfRequestsExpireBeforeItAsks) {

@@ -40,15 +40,14 @@ Command::Run DeclareStacks(CLI::App& command) {
 }
 
 Command::Run DeclareOtlp(CLI::App& command) {
-  struct Flags {
+  struct Flags : ExportOptions {
     Receiver receiver;
-    bool follow = false;
-    Nanos patience = 60 * kSecond;
   };
   auto flags = std::make_shared<Flags>();
   auto source = std::make_shared<Source>(command);
   source->AddRange();
   source->AddSlowerThan();
+  source->AddOrigin();
   command
       .add_option("--endpoint", flags->receiver.url,
                   "The receiver; with no path, /v1/traces is added")
@@ -64,6 +63,9 @@ Command::Run DeclareOtlp(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--follow", flags->follow, "Go on with each window as it becomes final")
       ->excludes("--input");
+  command.add_flag(
+      "--unsampled", flags->unsampled,
+      "Also send requests that the application did not sample, as traces of their own");
   AddDurationFlag(command, "--patience", flags->patience,
                   "Without --follow, give up on a receiver that fails for so long");
   command.footer(
@@ -76,8 +78,12 @@ Command::Run DeclareOtlp(CLI::App& command) {
     CheckReceiver(receiver);
     Answerer& answerer = source->Open();
     CatchStopSignals();
-    const ExportCounts counts = ExportOtlp(answerer, source->question(), receiver, flags->follow,
-                                           flags->patience, WaitForStop);
+    const ExportCounts counts =
+        ExportOtlp(answerer, source->question(), receiver, *flags, WaitForStop);
+    if (counts.unsampled > 0) {
+      Log("{} requests were left out, as their traces are not sampled; --unsampled sends them",
+          counts.unsampled);
+    }
     fmt::print("{{\"sent\":{},\"rejected\":{}}}\n", counts.sent, counts.rejected);
     return counts.rejected == 0 && counts.whole ? 0 : 1;
   };
