@@ -35,7 +35,13 @@ const std::vector<std::vector<std::string_view>> kPhrases = {
     {"\2\0\0\0\3a"sv, "\x22\0\0\0\n8.0.0-ssssssssssssssssssssssssssss"sv,
      "\x20\0\0\1ssssssssssssssssssssssssssssssss"sv, "\7\0\0\1\0\0\0\2\0\0\0"sv, "\1\0\0\0\1"sv,
      "\5\0\0\0\x19\1\0\0\0"sv, "\7\0\0\0\x18\1\0\0\0\0\0"sv, "\x0b\0\0\0\x12ssssssssss"sv,
-     "\0\0\0\3"sv, "\x16\3\1\0\1a"sv}};
+     "\0\0\0\3"sv, "\x16\3\1\0\1a"sv},
+    {"\x30\0\0\0\1\0\0\0\0\0\0\0\xdd\7\0\0"sv, "\x30\0\0\0\2\0\0\0\1\0\0\0\xdd\7\0\0"sv,
+     "\0\0\0\0\0\x1b\0\0\0"sv, "\2\0\0\0\1\4\0\0\0"sv, "\x12getMore\0"sv,
+     "\1ok\0\0\0\0\0\0\0\0\0"sv, "\3cursor\0\x20\0\0\0"sv, "\4writeErrors\0"sv, "\x10\x63ode\0"sv},
+    {"\0\0\0\x10\0\0\0\3\0\0\0\1\0\2ab\xff\xff\0\1"sv, "\0\0\0\x10"sv,
+     "\0\0\0\x09\0\0\0\1\0\2ab\0\0\0\0"sv, "\0\0\0\x18\0\0\0\1"sv, "\0\0\0\1\0\1t"sv,
+     "\x80\x80\x80"}};
 
 std::string Compose(FuzzedDataProvider& input, const std::vector<std::string_view>& phrases) {
   std::string bytes;

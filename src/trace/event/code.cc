@@ -25,6 +25,9 @@ std::string CodeText(Code code) {
   const uint32_t number = NumberOf(code);
   if (FamilyOf(code) == CodeFamily::kGrpc && number < kGrpc.size())
     return std::string("gRPC ") + kGrpc[number];
+  if (FamilyOf(code) == CodeFamily::kMongo) return "MongoDB error " + std::to_string(number);
+  if (FamilyOf(code) == CodeFamily::kKafka)
+    return "Kafka error " + std::to_string(static_cast<int16_t>(number));
   return std::to_string(number);
 }
 

@@ -8,7 +8,7 @@ namespace stitch {
 
 using Code = uint32_t;  // 0 for none.
 
-enum class CodeFamily : uint8_t { kHttp, kGrpc };
+enum class CodeFamily : uint8_t { kHttp, kGrpc, kMongo, kKafka };
 inline constexpr int kCodeNumberBits = 28;
 
 // So HTTP's codes stand as they are.

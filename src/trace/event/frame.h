@@ -10,14 +10,21 @@ namespace stitch {
 // How a connection's bytes divide into exchanges.
 enum class Framing : uint8_t {
   kUnknown,  // No frames are reported: an exchange is a turn from reading to writing.
-  kHttp1,    // The nth reply answers the nth request, as in the next two.
+  kHttp1,
   kRedis,
   kPostgres,
   kHttp2,  // An exchange is one stream id.
   kPush,   // Neither end answers the other: WebSocket, a subscription, replication.
+  kMongo,
+  kKafka,
 };
-inline constexpr std::array<std::string_view, 6> kFramingNames = {"unknown",  "http1", "redis",
-                                                                  "postgres", "http2", "push"};
+inline constexpr std::array<std::string_view, 8> kFramingNames = {
+    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka"};
+
+// Whether the nth reply answers the nth request.
+constexpr bool IsOrdered(Framing framing) {
+  return framing != Framing::kUnknown && framing != Framing::kHttp2 && framing != Framing::kPush;
+}
 
 // A Type::kFrame event marks an edge of one message on the socket `object`:
 //

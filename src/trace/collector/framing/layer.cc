@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "trace/collector/framing/sized_framer.h"
+
 namespace stitch::framing {
 namespace {
 
@@ -74,8 +76,9 @@ void Layer::CatchUp(const Transfer& transfer, Report& report) {
 }
 
 void Layer::Recognise(const Transfer& transfer) {
-  for (Recogniser* recognise : {RecogniseTls, RecogniseHttp1, RecognisePush, RecogniseRedis,
-                                RecognisePostgres, RecogniseMysql, RecogniseHttp2}) {
+  for (Recogniser* recognise :
+       {RecogniseTls, RecogniseHttp1, RecognisePush, RecogniseRedis, RecognisePostgres,
+        RecogniseMysql, RecogniseMongo, RecogniseKafka, RecogniseHttp2}) {
     framer_ = recognise(transfer, client_);
     tls_ = framer_ && recognise == RecogniseTls;
     if (framer_) return;

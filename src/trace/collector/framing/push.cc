@@ -16,6 +16,20 @@ bool IsNats(const Transfer& transfer) {
          end != head.npos && head[end - 1] >= '0' && head[end - 1] <= '9';
 }
 
+// A greeting, a heartbeat, or a whole frame with a method of version 0-9-1: its type, channel and
+// length, the method's class, and a fixed last byte. A publisher that waits for its confirmation is
+// followed to the broker like any other waiter.
+bool IsAmqp(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  if ((head.size() == 8 && head.starts_with("AMQP") && head[4] < 4) ||
+      head == "\x08\0\0\0\0\0\0\xce"sv)
+    return true;
+  if (head.size() < 12 || head[0] != 1) return false;
+  const size_t end = size_t{7} + BigEndian(head.substr(3, 4));
+  return end < head.size() && head[end] == '\xce' && head[7] == 0 &&
+         "\x0a\x14\x28\x32\x3c\x55\x5a"sv.find(head[8]) != head.npos;
+}
+
 // A standby's report of its progress, or the primary's keep-alive.
 bool IsPostgresReplication(const Transfer& transfer, Side client) {
   return transfer.head().starts_with(transfer.side == client ? "d\0\0\0\x26r"sv : "d\0\0\0\x16k"sv);
@@ -62,7 +76,7 @@ class Push : public Framer {
 }  // namespace
 
 std::unique_ptr<Framer> RecognisePush(const Transfer& transfer, Side client) {
-  if (IsNats(transfer) || IsPostgresReplication(transfer, client))
+  if (IsNats(transfer) || IsAmqp(transfer) || IsPostgresReplication(transfer, client))
     return std::make_unique<Push>(client, 0);
   return IsWebSocketFrame(transfer, client) ? std::make_unique<Push>(client, 3) : nullptr;
 }

@@ -1,0 +1,158 @@
+// Kafka. A request has its length, its kind and version, an id that the reply repeats, and the
+// client's name.
+#include <absl/strings/ascii.h>
+
+#include <utility>
+
+#include "trace/collector/framing/sized_framer.h"
+
+namespace stitch::framing {
+namespace {
+
+constexpr uint32_t kProduce = 0, kEndTransaction = 26, kMostKinds = 128, kMostVersions = 32;
+constexpr uint32_t kShortestMessage = 4, kLongestMessage = 1 << 28;
+constexpr uint32_t kNull = 0xffff;
+// From these versions of Produce on, lengths are varints, and topics are ids.
+constexpr uint32_t kCompact = 9, kTopicIds = 13;
+
+// Past the end of the bytes, every number is 0.
+class Fields {
+ public:
+  explicit Fields(std::string_view bytes) : rest_(bytes) {}
+
+  std::string_view Take(size_t bytes) {
+    whole_ &= bytes <= rest_.size();
+    return std::exchange(rest_, rest_.substr(std::min(bytes, rest_.size()))).substr(0, bytes);
+  }
+  uint32_t Number(size_t bytes) { return BigEndian(Take(bytes)); }
+  uint32_t Varint() {
+    const uint32_t low = Number(1);
+    return low < 128 ? low : low - 128 + (Varint() << 7);
+  }
+  uint32_t Count(bool compact) { return compact ? Varint() : Number(4); }
+  std::string_view String(bool compact) {
+    const uint32_t size = compact ? (Varint() - 1) & kNull : Number(2);
+    return Take(size == kNull ? 0 : size);
+  }
+  bool whole() const { return whole_; }
+
+ private:
+  std::string_view rest_;
+  bool whole_ = true;
+};
+
+struct Header {
+  explicit Header(Fields& fields)
+      : kind(fields.Number(2)),
+        version(fields.Number(2)),
+        id(fields.Number(4)),
+        client(fields.String(false)) {}
+
+  bool plausible() const { return kind < kMostKinds && version < kMostVersions; }
+
+  uint32_t kind, version, id;
+  std::string_view client;
+};
+
+// Small numbers alone could be any protocol's, so the client must have a name.
+bool IsHeader(std::string_view bytes) {
+  Fields fields(bytes);
+  const Header header(fields);
+  return fields.whole() && header.plausible() && header.client.size() >= 2 &&
+         std::ranges::all_of(header.client, absl::ascii_isprint);
+}
+
+uint32_t MessageLength(std::string_view bytes) {
+  const uint32_t rest = BigEndian(bytes);
+  return rest >= kShortestMessage && rest < kLongestMessage ? bytes.size() + rest : 0;
+}
+
+bool StartsWithRequest(std::string_view head) {
+  return head.size() > 4 && MessageLength(head.substr(0, 4)) != 0 && IsHeader(head.substr(4));
+}
+
+// The errors of a broker that is in trouble. The rest blame the client, or send it elsewhere.
+Status StatusOfError(uint32_t error) {
+  constexpr std::array<uint32_t, 7> kBrokers = {kNull, 5, 7, 8, 19, 20, 56};
+  if (error == 0) return Status::kOk;
+  return std::ranges::count(kBrokers, error) != 0 ? Status::kFailed : Status::kClientError;
+}
+
+class Kafka : public SizedFramer {
+ public:
+  explicit Kafka(Side client) : SizedFramer(Framing::kKafka, client) {}
+
+  // A broker reads the length by itself, and only the next read shows that it was one.
+  void Take(const Transfer& transfer, Report& report) override {
+    if (in_step() || transfer.side != client()) return SizedFramer::Take(transfer, report);
+    const std::string_view head = transfer.head();
+    if (transfer.size == kLengthBytes) {
+      length_ = BigEndian(head);
+      return;
+    }
+    const uint32_t length = std::max(std::exchange(length_, 0), transfer.size);
+    if (!StartsWithRequest(head) && IsHeader(head)) {
+      const uint32_t sent = __builtin_bswap32(length);
+      const Piece piece{0, {reinterpret_cast<const char*>(&sent), kLengthBytes}};
+      SizedFramer::Take({client(), transfer.position - kLengthBytes, kLengthBytes, {&piece, 1}},
+                        report);
+    }
+    SizedFramer::Take(transfer, report);
+  }
+
+ private:
+  // A kind has the low bits of the id, a bit that is always set, and above those 1 + the version of
+  // a Produce.
+  static constexpr uint32_t kIds = 1 << 16, kVersionUnit = 2 * kIds;
+
+  bool BeginsRequest(const Transfer& transfer) const override {
+    return transfer.size == kLengthBytes || StartsWithRequest(transfer.head());
+  }
+
+  uint32_t LengthOf(std::string_view bytes) const override { return MessageLength(bytes); }
+
+  // All but writes tend the connection or the group, or wait for records.
+  Question ReadQuestion(std::string_view start) override {
+    Fields fields(start.substr(kLengthBytes));
+    const Header header(fields);
+    if (!header.plausible()) return {};
+    const uint32_t kind = kIds + header.id % kIds;
+    if (header.kind != kProduce)
+      return {header.kind == kEndTransaction ? Asks::kRequest : Asks::kIncidental, kind};
+    if (header.version >= kCompact) fields.Varint();
+    if (header.version >= 3) fields.String(header.version >= kCompact);  // Its transaction.
+    const bool unacknowledged = fields.Number(2) == 0 && fields.whole();
+    return {unacknowledged ? Asks::kNothing : Asks::kRequest,
+            kind + (header.version + 1) * kVersionUnit};
+  }
+
+  // The status of a write is that of its first partition.
+  std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) override {
+    Fields fields(start.substr(kLengthBytes));
+    if (fields.Number(4) % kIds != kind % kIds && kind != 0) return std::nullopt;
+    if (kind < kVersionUnit) return Answer{};
+    const uint32_t version = kind / kVersionUnit - 1;
+    const bool compact = version >= kCompact;
+    if (compact) fields.Varint();
+    fields.Count(compact);
+    version >= kTopicIds ? fields.Take(16) : fields.String(compact);
+    fields.Count(compact);
+    fields.Number(4);
+    const uint32_t error = fields.Number(2);
+    if (!fields.whole()) return Answer{};
+    return Answer{StatusOfError(error), error == 0 ? 0 : MakeCode(CodeFamily::kKafka, error)};
+  }
+
+  uint32_t length_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Framer> RecogniseKafka(const Transfer& transfer, Side client) {
+  const bool kafka = transfer.side == client &&
+                     (StartsWithRequest(transfer.head()) ||
+                      (client == kIn && transfer.position != 0 && IsHeader(transfer.head())));
+  return kafka ? std::make_unique<Kafka>(client) : nullptr;
+}
+
+}  // namespace stitch::framing

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "trace/collector/framing/layer.h"
+
+namespace stitch::framing {
+
+// A server's end. What it reports is written as words: B, E, M and R for begins, ends, more and
+// reset, with the stream if any, and ! or ? after an end that failed or was the client's fault.
+class Server {
+ public:
+  std::string Reads(std::string_view bytes) { return Take(kIn, bytes); }
+  std::string Writes(std::string_view bytes) { return Take(kOut, bytes); }
+
+  // As the kernel copies a long one.
+  std::string WritesHeadAndTail(std::string_view bytes) {
+    const uint32_t tail = bytes.size() - TAIL_BYTES;
+    return Take(kOut, bytes.size(), {{0, bytes.substr(0, HEAD_BYTES)}, {tail, bytes.substr(tail)}});
+  }
+
+  std::string ReadsHead(std::string_view bytes) {
+    return Take(kIn, bytes.size(), {{0, bytes.substr(0, HEAD_BYTES)}});
+  }
+
+  // The edges of messages, if each byte is a transfer.
+  std::string ByteByByte(Side side, std::string_view bytes) {
+    std::string words;
+    for (size_t at = 0; at < bytes.size(); ++at) {
+      if (const std::string found = Take(side, bytes.substr(at, 1)); found != "control")
+        words += found;
+    }
+    return words;
+  }
+
+  std::string Take(Side side, uint32_t size, const std::vector<Piece>& pieces,
+                   std::optional<uint32_t> written = {}) {
+    layer.Take({side, layer.next_position(side), size, pieces, false, false, time, crowded},
+               written, report);
+    std::vector<std::string> words;
+    words.reserve(report.edges.size());
+    for (const Edge& edge : report.edges) words.push_back(Word(edge));
+    return fmt::format("{}", fmt::join(words, " "));
+  }
+
+  Layer layer{kIn};
+  Report report;
+  Nanos time = 0;
+  bool crowded = false;
+
+ private:
+  std::string Take(Side side, std::string_view bytes) {
+    return Take(side, bytes.size(), {{0, bytes}});
+  }
+
+  static std::string Word(const Edge& edge) {
+    if (edge.framing == Framing::kPush) return "push";
+    if ((edge.flags & kFrameLost) != 0) return "lost";
+    if ((edge.flags & kFrameControl) != 0)
+      return (edge.flags & kFrameGoodbye) != 0 ? "goodbye" : "control";
+    std::string word;
+    for (const auto& [bit, letter] :
+         {std::pair{kFrameBegins, 'B'}, {kFrameEnds, 'E'}, {kFrameMore, 'M'}, {kFrameReset, 'R'}}) {
+      if ((edge.flags & bit) != 0) word += letter;
+    }
+    if (edge.stream != 0) word += std::to_string(edge.stream);
+    if ((edge.flags & kFrameEnds) == 0) return word;
+    return word + (edge.status == Status::kFailed        ? "!"
+                   : edge.status == Status::kClientError ? "?"
+                                                         : "");
+  }
+};
+
+inline std::string Number(uint32_t number, int bytes) {
+  std::string text;
+  while (bytes-- > 0) text += static_cast<char>(number >> 8 * bytes);
+  return text;
+}
+
+}  // namespace stitch::framing
