@@ -67,7 +67,9 @@ guests: all
 
 # The README's known issues. Here a script that fails to show anything is an error, and not a skip.
 known: all test-deps
-	tools/install-packages suite firsts firsts-tickets
+	tools/install-packages suite firsts firsts-tickets brokers
+	tools/fetch-current mongodb
+	tools/fetch-current rabbitmq-server
 	tools/fetch-current go-nocgo
 	tools/fetch-test-tools
 	tools/build-release f5fd572

@@ -13,10 +13,11 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TypedDict
 
-from lab.cluster import STITCH
+from lab.cluster import STITCH, STITCH_LAB
 from lab.corpus.scripts import last_line, run_live, run_recorded
 from lab.grade.product import Source
 from lab.grade.report import grade
+from lab.grade.rules import score_rules
 from lab.grade.truth import Truth
 from lab.suite.job import ROOT, Job
 from lab.suite.scenario import SCENARIOS, Purpose
@@ -27,7 +28,7 @@ SEED = 1
 
 
 class Score(TypedDict):
-    counts: dict[str, int]  # Those of a Report, `judged`, `held` and `cpu_ms`.
+    counts: dict[str, int]  # Those of a Report, `judged`, `held`, `cpu_ms` and each RULE:COUNT.
     detail: str
 
 
@@ -71,6 +72,10 @@ def _cpu_ms(recordings: Path) -> int:
 
 def _score_scenario(scenario: str, recordings: Path) -> Score:
     report = grade(Truth.load(recordings), Source("--input", str(recordings)))
+    if b"links" in subprocess.check_output([STITCH_LAB, "--help"]).split():  # From 0.4.0 on.
+        report.counts.update(
+            {":".join(key): count for key, count in score_rules(recordings).items()}
+        )
     if SCENARIOS[scenario].purpose is Purpose.PATTERN:
         return Score(counts=dict(report.counts), detail=report.graph_line())
     counts = dict(report.counts, judged=1, held=int(report.verdict.right))

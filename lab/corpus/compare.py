@@ -63,6 +63,16 @@ def _both(old: str, new: str) -> str:
     return old if old == new else f"{old} -> {new}"
 
 
+def _rules(old: Counter[str], new: Counter[str]) -> list[list[str]]:
+    def cells(counts: Counter[str], rule: str) -> list[str]:
+        links = counts[f"{rule}:links"]
+        return [str(links), percent(links - counts[f"{rule}:wrong"], links)]
+
+    names = {key.partition(":")[0] for key in old + new if key.endswith(":links")}
+    rows = ([rule, *map(_both, cells(old, rule), cells(new, rule))] for rule in sorted(names))
+    return [["rule", "links", "right"], *rows]
+
+
 def comparison(old: Scores, new: Scores) -> str:
     lines = []
     for word, sign in ("better", 1), ("WORSE", -1):
@@ -86,4 +96,5 @@ def comparison(old: Scores, new: Scores) -> str:
     before = _sums(old)
     for group, counts in _sums(new).items():
         rows.append([group, *map(_both, _cells(before[group]), _cells(counts))])
-    return "\n".join([*lines, "", _table(rows)])
+    rules = _rules(before["all"], _sums(new)["all"])
+    return "\n".join([*lines, "", _table(rows), "", _table(rules)])

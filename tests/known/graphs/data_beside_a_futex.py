@@ -8,7 +8,7 @@ import http.client
 import subprocess
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, LIVE, keep, kept, need, verdict, write
+from tests.known.script import CONTROL, LIVE, need, verdict, write
 
 APP = r"""
 #define _GNU_SOURCE
@@ -57,9 +57,7 @@ if LIVE:
     link = http.client.HTTPConnection("127.0.0.1", 8001)
     for _ in range(40):
         get(0, link=link)
-    holders = collections.Counter()
-    keep(holders)
-holders = kept()
+holders = collections.Counter()
 for request in rig.requests():
     for row in request["blame"]:
         if row["kind"] == "lock":

@@ -6,7 +6,7 @@ import sys
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import LIVE, err, need, verdict, write
+from tests.known.script import LIVE, need, verdict, write
 
 SERVER = r"""import os, socket, threading, time
 flooded, never = threading.Event(), threading.Event()
@@ -48,6 +48,6 @@ if LIVE:
     rig.hosts[0].send_signal(signal.SIGCONT)
     traffic(6)
 end = max(request["start_ns"] for request in rig.requests()) / 1e9
-need("to a full ring" in err(rig.hosts[0]), "the ring did not fill")
+need(rig.ask("audit")[0]["lost"]["ring_full"], "the ring did not fill")
 (why,) = rig.ask("why", f"--range={end - 3}..{end - 1}")
 verdict(why["hung"] == 3, f"{why['hung']} of 3 hang")

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig
-from tests.known.script import CONTROL, LIVE, err, keep, kept, need, verdict
+from tests.known.script import CONTROL, LIVE, keep, kept, need, verdict
 
 DB = """require("http").createServer((q, r) =>
   setTimeout(() => r.end("1"), q.url == "/slow" ? 12000 : 2)).listen(9000)"""
@@ -50,6 +50,6 @@ if LIVE:
     keep(began)
 began = kept()
 rig.requests()
-need(CONTROL or "to a full ring" in err(rig.hosts[1]), "the ring did not fill")
+need(CONTROL or rig.ask("audit")[0]["lost"]["ring_full"], "the ring did not fill")
 (why,) = rig.ask("why", "--entry=web", f"--range={began + 8}..{began + 10}")
 verdict(why["hung"] == 3, f"{why['hung']} of 3 hang")

@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, LIVE, keep, kept, verdict, write
+from tests.known.script import CONTROL, LIVE, verdict, write
 
 APP = r"""
 #include <arpa/inet.h>
@@ -60,9 +60,7 @@ def test(rig):
         while time.monotonic() < end:
             get(0, link=link)
             time.sleep(0.01)
-        holders = collections.Counter()
-        keep(holders)
-    holders = kept()
+    holders = collections.Counter()
     for request in rig.requests():
         for row in request["blame"]:
             if row["kind"] == "lock":

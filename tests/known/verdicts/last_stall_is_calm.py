@@ -7,7 +7,7 @@ import threading
 import time
 
 from tests.known.graphs.rig import Rig, get
-from tests.known.script import CONTROL, stop, verdict
+from tests.known.script import CONTROL, LIVE, stop, verdict
 
 APP = """let stalled = false;
 require('http').createServer((q, r) => {
@@ -28,14 +28,15 @@ def load():
 
 threading.excepthook = lambda _: None
 rig = Rig()
-rig.host("node", rig.plain("server", ["node", "-e", APP], 8001).pid)
-start(load)
-time.sleep(1)
-if not CONTROL:
-    start(get, 8001, "/?slow")
-time.sleep(19)
-get(8001, "/stall")
-time.sleep(2.5)
-stop(rig.hosts)
+if LIVE:
+    rig.host("node", rig.plain("server", ["node", "-e", APP], 8001).pid)
+    start(load)
+    time.sleep(1)
+    if not CONTROL:
+        start(get, 8001, "/?slow")
+    time.sleep(19)
+    get(8001, "/stall")
+    time.sleep(2.5)
+    stop(rig.hosts)
 why = rig.ask("why")[0]
 verdict(why["state"] in ("rise", "hang"), f"{why['state']}: {why['verdict']}")
