@@ -97,7 +97,7 @@ TEST(Why, GivesNoPercentileAboveTheSlowestRequest) {
     EXPECT_LE(p99, kLatency);
     EXPECT_GT(p99, 0.99 * kLatency);
   }
-  results.extent.upgraded_at = results.extent.windows.end;
+  results.extent.bounded_from = results.extent.windows.end;
   EXPECT_GT(map()["p99_ns"], kLatency) << "as the release that made them final said";
 }
 
