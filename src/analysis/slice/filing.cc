@@ -4,9 +4,9 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/link_time.h"
-#include "analysis/slice/framing/lifetime.h"
-#include "analysis/slice/framing/one_way.h"
-#include "analysis/slice/gaps.h"
+#include "analysis/slice/exchange/gaps.h"
+#include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/link/one_way.h"
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/streaming.h"
 #include "analysis/slice/path/stuck.h"
@@ -102,7 +102,7 @@ void Filing::BookLoss(Nanos time, const LossCounts& lost) {
 }
 
 void Filing::File(OpenHop& open) {
-  EndAtGap(host_, open);
+  SettleHop(host_, open);
   const std::optional<Writing> reply = TakeReply(host_, open);
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;
@@ -204,7 +204,7 @@ void Filing::Shed() {
     Job& root = *host_.jobs.Find(std::get<Ref<Job>>(roots.back()));
     OpenHop* hop = host_.hops.Find(root.hop);
     if (hop != nullptr) {
-      hop->flags |= kHopTruncated;
+      hop->doubts.Add(Doubt::kEndUnseen);
       const bool shows_nothing = hop->serving && root.children.empty();
       CloseHop(host_, *hop);
       host_.closed.clear();
@@ -223,7 +223,7 @@ void Filing::FileEverything(Unmatched reason) {
   Reassign(host_, true);
   host_.hops.ForEach([&](OpenHop& hop) {
     if ((hop.serving || (hop.streaming && !hop.closed)) && hop.hung_up == 0)
-      hop.flags |= kHopTruncated;
+      hop.doubts.Add(Doubt::kEndUnseen);
     CloseHop(host_, hop);
     File(hop);
   });
@@ -248,9 +248,7 @@ void Filing::AddNotices(HostWindowWriter& writer, Nanos until) {
   // The join forgets an answered call after one window, unless it is told that the callee is open.
   host_.hops.ForEach([&](OpenHop& hop) {
     if (hop.start < until) writer.AddUse({hop.link.connection, ConnectionUse::kServing});
-    if (hop.writer != 0 && !hop.streaming && hop.end > hop.start &&
-        host_.now - hop.end > kLatestFiling && hop.request != Request::kNone)
-      add(builder_.PeekLate(hop));
+    if (IsLate(host_, hop)) add(builder_.PeekLate(hop));
   });
   for (const Unread& request : FindUnreadRequests(host_)) add(builder_.Peek(request));
 }

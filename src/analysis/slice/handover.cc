@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/inputs.h"
 
 namespace stitch::slice {
@@ -82,6 +83,7 @@ void Match(auto& both, Is<carry::Reply> auto& carried, auto& reply) {
   both(carried.position, reply.position);
   both(carried.flowed, reply.flowed);
   both(carried.delimited, reply.delimited);
+  both(carried.by_close, reply.by_close);
 }
 
 void Match(auto& both, Is<carry::Exchange> auto& carried, auto& exchange) {
@@ -101,20 +103,21 @@ void Match(auto& both, Is<carry::Connection> auto& carried, auto& socket) {
   both(carried.arrived, socket.arrived);
   both(carried.written, socket.written);
   both(carried.has_read, socket.has_read);
-  both(carried.overlapped, socket.overlapped);
+  both(carried.overlapped, socket.guesses.overlapped);
   both(carried.turn_over, socket.turn_over);
   both(carried.tls, socket.tls, kTlses);
   both(carried.hop, socket.hop);
-  both(carried.waiting, socket.waiting);
+  both(carried.waiting, socket.guesses.waiting);
   both(carried.replied, socket.replied);
   both(carried.calls, socket.calls);
-  both(carried.finished, socket.finished);
+  both(carried.finished, socket.left);
   both(carried.framer, socket.framer, kFramers);
   both(carried.framed, socket.framed);
   both(carried.unplaced, socket.unplaced);
   both(carried.exchanges, socket.exchanges);
   both(carried.records, socket.records);
   both(carried.reply, socket.reply);
+  both(carried.settled, socket.settled);
 }
 
 void Match(auto& both, Is<carry::Lock> auto& carried, auto& futex) {
@@ -137,7 +140,7 @@ void Match(auto& both, Is<carry::Object> auto& carried, auto& object) {
   both(carried.user, object.user);
   both(carried.closed, object.closed);
   both(carried.seen, object.seen);
-  both(carried.connection, object.socket);
+  both(carried.connection, SocketOf(object));
   both(carried.lock, object.futex);
   both(carried.piped, object.channel.written);
   both(carried.peer, object.channel.peer);
@@ -181,6 +184,12 @@ void Match(auto& both, Is<carry::Hop> auto& carried, auto& hop) {
   both(carried.end, hop.end);
   both(carried.hung_up, hop.hung_up);
   both(carried.let_go, hop.let_go);
+  both(carried.doubts, hop.doubts.bits);
+  both(carried.outcome, hop.outcome);
+  both(carried.code, hop.code);
+  both(carried.feed, hop.feed);
+  both(carried.parent_span, hop.parent_span);
+  both(carried.sampled, hop.sampled);
 }
 
 void Match(auto& both, Is<carry::Slice> auto& carried, auto& slice) {
@@ -220,6 +229,10 @@ void Match(auto& both, Is<carry::Call> auto& carried, auto& open) {
   both(carried.framed, open.framed);
   both(carried.set_up, open.set_up);
   both(carried.unfinished, open.unfinished);
+  both(carried.outcome, open.call.outcome);
+  both(carried.status, open.call.status);
+  both(carried.code, open.call.code);
+  both(carried.operation, open.operation);
 }
 
 void Match(auto& both, Is<carry::Gap> auto& carried, auto& gap) {
@@ -242,6 +255,7 @@ void Match(auto& both, Is<carry::Carry> auto& carried, auto& host) {
   both(carried.hops, host.hops);
   both(carried.jobs, host.jobs);
   both(carried.calls, host.calls);
+  both(carried.has_states, host.exchange.has_states);
 }
 
 struct Giver {
@@ -334,13 +348,18 @@ class Taker {
 void Index(const carry::Carry& carry, Taker& taker, Host& host) {
   host.jobs.ForEach([&](const Job& job) { host.slices += job.slices.size(); });
   host.objects.ForEach([&](Object& object) {
-    object.socket.listed = !object.socket.arrivals.empty();
-    if (object.socket.listed) host.unread.push_back(object.id);
+    if (SocketOf(object).left != 0) SocketOf(object).phase = Phase::kPeerLeft;
+    SocketOf(object).listed = !SocketOf(object).arrivals.empty();
+    if (SocketOf(object).listed) host.unread.push_back(object.id);
   });
   std::vector<OpenHop*> hops;
   host.hops.ForEach([&](OpenHop& hop) { hops.push_back(&hop); });
   std::ranges::sort(hops, {}, [](const OpenHop* hop) { return hop->self.serial; });
-  for (const OpenHop* hop : hops) {
+  for (OpenHop* hop : hops) {
+    // Releases before 0.4.0 had only these flags.
+    if (hop->flags & kHopTouchesGap) hop->doubts.Add(Doubt::kGap);
+    if (hop->flags & kHopTruncated) hop->doubts.Add(Doubt::kEndUnseen);
+    if (hop->flags & kHopUnsplit) hop->doubts.Add(Doubt::kUnsplit);
     if (hop->closed) host.closed.push_back({host.now, hop->self});
     if (!hop->serving) continue;
     Process& process = host.processes[hop->process];

@@ -6,7 +6,7 @@
 
 #include "analysis/graph/ledger.h"
 #include "analysis/slice/contacts.h"
-#include "analysis/slice/framing/state.h"
+#include "analysis/slice/exchange/state.h"
 #include "analysis/slice/link/state.h"
 #include "analysis/slice/path/state.h"
 #include "analysis/slice/pool.h"
@@ -56,11 +56,12 @@ struct Object {
   Id id = 0;
   Id user = 0;  // The process that last read it.
   bool closed = false;
+  uint32_t checked_for = 0;  // See NoteCheck in link/reassign.h.
   Nanos seen = 0;
   Swept swept;
   ObjectInfo info;
   SocketPath path;
-  Socket socket;
+  Connection connection;
   Futex futex;
   Channel channel;
   SocketTasks tasks;
@@ -71,15 +72,11 @@ struct Process {
   Nanos seen = 0;
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Nanos oldest_read = 0;              // Of its open hops, as of the last upkeep.
-  Nanos quiet_time = 0;               // Longer than the pauses seen within its replies.
   Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
   Passages passages;
   ProcessLink link;
   ProcessTasks tasks;
-  Nanos replying = 0;      // When it was last seen to have begun a reply and not ended it.
-  Nanos sent_message = 0;  // These three are for framing/passing.h.
-  Nanos forked = 0;
-  Id child = 0;
+  ProcessExchange exchange;
 };
 
 inline constexpr int kMovesToMigrate = 48;
@@ -118,6 +115,7 @@ struct Host {
   IdTable<Process> processes;
   Samples samples;
   Contacts contacts;
+  HostExchange exchange;
   HostPath path;
   HostTasks tasks;
   Pool<OpenHop> hops;
@@ -127,13 +125,12 @@ struct Host {
   size_t spans = 0;   // In all timelines, as of the last upkeep.
   uint32_t upkeeps = 0;
   uint64_t tickets = 0;
-  std::vector<Closed> closed;      // Hops that are yet to be filed, in order.
-  std::vector<Id> unread;          // Sockets that may have arrivals.
-  std::vector<Id> lone_ends;       // Of socket pairs whose other end has not been seen.
-  std::vector<NamedTrace> traces;  // The latest, by id.
-  std::vector<Interval> gaps;      // The latest, in order.
-  Nanos last_gap = -1;             // The end of the last.
-  Ledger ledger;                   // Not yet booked in a window.
+  std::vector<Closed> closed;  // Hops that are yet to be filed, in order.
+  std::vector<Id> unread;      // Sockets that may have arrivals.
+  std::vector<Id> lone_ends;   // Of socket pairs whose other end has not been seen.
+  std::vector<Interval> gaps;  // The latest, in order.
+  Nanos last_gap = -1;         // The end of the last.
+  Ledger ledger;               // Not yet booked in a window.
 };
 
 inline constexpr ptrdiff_t kLookAhead = 64;

@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "analysis/slice/framing/frames.h"
-#include "analysis/slice/framing/inbound.h"
-#include "analysis/slice/framing/messages.h"
-#include "analysis/slice/framing/outbound.h"
-#include "analysis/slice/framing/passing.h"
-#include "analysis/slice/framing/replies.h"
-#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/exchange/ends.h"
+#include "analysis/slice/exchange/framed/frames.h"
+#include "analysis/slice/exchange/framed/messages.h"
+#include "analysis/slice/exchange/framed/replies.h"
+#include "analysis/slice/exchange/inbound.h"
+#include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/socket.h"
+#include "analysis/slice/exchange/survey.h"
+#include "analysis/slice/exchange/unreported.h"
 #include "analysis/slice/link/handoff.h"
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/timers.h"
@@ -22,6 +24,7 @@
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch::slice {
 namespace {
@@ -72,17 +75,10 @@ void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
                        : ReadAnswer(host, thread, object, event);
 }
 
-void ExitEnd(Host& host, const Thread& thread, Object& object, const Event& event) {
-  ReadEnd(host, thread, object, event);
-  if (!object.info.accepted) ReadServersEnd(host, object.socket);
-}
-
-void Close(Host& host, Thread& thread, Object& object) {
-  // A descriptor that was inherited or passed on may be closed by a process that never used it.
-  object.closed |= object.user == thread.info.process || !object.info.accepted;
-  if (!IsConnection(object.info)) return;
+void Close(Host& host, Thread& thread, Object& object, const Event& event) {
+  if (!IsConnection(object.info)) return void(object.closed = true);
   if (object.path.unsent != Reason::kNone) CloseWithUnsent(host, object, thread.entered);
-  object.info.accepted ? CloseInbound(host, thread, object) : CloseOutbound(host, thread, object);
+  CloseDescriptor(host, thread, object, event);
 }
 
 void BeginCall(Thread& thread, const Event& event) {
@@ -154,22 +150,20 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
       if (thread.link.prompts.inherited + thread.link.prompts.taken != 0) [[unlikely]]
         NoteCheck(host, thread, event.object);
     } else if (Object* object = Touch(host, event.object)) {
-      if (event.flags & kEndsReply) [[unlikely]]
-        object->socket.reply.delimited = true;
-      event.value > 0 ? ExitRead(host, thread, *object, event)
-                      : ExitEnd(host, thread, *object, event);
+      if (event.value > 0) {
+        ExitRead(host, thread, *object, event);
+      } else if (IsConnection(object->info)) {
+        ReadEnd(host, thread, *object, event);
+      }
     }
   } else if constexpr (op == Op::kWrite) {
     if (Object* object = Touch(host, event.object)) ExitWrite(host, thread, *object, event);
   } else if constexpr (op == Op::kConnect) {
     Object* object = Touch(host, event.object);
-    const bool begun = event.value == 0 || event.value == -EINPROGRESS;
-    if (begun && object != nullptr && IsConnection(object->info)) Connect(host, thread, *object);
+    if (object != nullptr && IsConnection(object->info))
+      Connect(host, thread, *object, event.value);
   } else if constexpr (op == Op::kClose) {
-    if (Object* object = Touch(host, event.object)) {
-      if (event.flags & kEndsReply) EndReplyByClose(host, thread, object->socket);
-      Close(host, thread, *object);
-    }
+    if (Object* object = Touch(host, event.object)) Close(host, thread, *object, event);
   } else if constexpr (op == Op::kFileLock || op == Op::kFileUnlock) {
     Object* file = event.value == 0 ? Touch(host, event.object) : nullptr;
     if (file != nullptr && (op == Op::kFileLock || file->futex.acquirer == thread.id)) {
@@ -208,7 +202,7 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     Object& object = host.objects[event.object];
     // A read will follow, and a host may have too many connections to keep them all in the cache.
     Prefetch(object.path);
-    Prefetch(object.socket);
+    Prefetch(object.connection);
     return Arrive(host, object, event.position, {1, checksum});
   }
   thread.work.events += {1, checksum};
@@ -227,16 +221,24 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
     IsWholeTurn(host, *object, event) ? TakeWholeTurn(host, thread, *object, event)
                                       : TakeFrame(host, thread, *object, event);
   } else if constexpr (type == Type::kNote) {
-    if (const Object* object = host.objects.Find(event.object)) TakeNote(host, *object, event);
+    if (Object* object = host.objects.Find(event.object)) TakeNote(host, *object, event);
   } else if constexpr (type == Type::kSocket) {
-    NoteDelay(host, event);
+    Object* const object = host.objects.Find(event.object);
+    if (object == nullptr) return;
+    static_cast<SocketDelay>(event.flags) >= SocketDelay::kOpen ? TakeCounts(host, *object, event)
+                                                                : NoteDelay(host, event);
+  } else if constexpr (type == Type::kState) {
+    Object* const object = Touch(host, event.object);
+    if (object != nullptr && IsConnection(object->info)) TakeState(host, thread, *object, event);
+  } else if constexpr (type == Type::kCode) {
+    if (Object* object = host.objects.Find(event.object)) TakeCode(*object, event);
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteSharing(host, thread, event.object);
     NoteBirth(host.threads[event.object], thread, event.time);
     Fork(host, thread, host.threads[event.object]);
   } else if constexpr (type == Type::kExec) {
-    NoteExec(thread);
+    thread.parent = 0;
   } else if constexpr (type == Type::kEnd) {
     CloseSlice(host, thread);
     thread.work.job = {};

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "analysis/slice/archive.h"
+#include "analysis/slice/exchange/gaps.h"
 #include "analysis/slice/filing.h"
-#include "analysis/slice/gaps.h"
 #include "analysis/slice/handover.h"
 #include "analysis/slice/marker_queue.h"
 #include "analysis/slice/markers.h"

@@ -8,9 +8,11 @@
 #include <string>
 #include <vector>
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/host_window.h"
 #include "analysis/graph/packed_hop.h"
 #include "analysis/slice/slicer.h"
+#include "trace/event/socket_state.h"
 
 namespace stitch {
 
@@ -157,7 +159,7 @@ class Trace {
 
   // An outbound socket that never gets its connection.
   Id Unconnected() {
-    Outbound();
+    Outbound(9);
     objects_.back().key = 0;
     return ids_;
   }
@@ -211,6 +213,13 @@ class Trace {
   Trace& Poll(Id thread) { return Call(thread, Op::kPoll, 0, 1); }
   Trace& Arrive(Id socket, uint32_t size = 100) {
     return Add({.object = socket, .position = arrived_[socket] += size, .type = Type::kArrive});
+  }
+  Trace& State(Id socket, SocketState state, Id thread = 0) {
+    const bool survey = state >= SocketState::kAwaited;
+    const uint32_t written = written_[socket], arrived = arrived_[socket];
+    return Add({0, thread, socket, survey ? arrived : written,
+                static_cast<int32_t>(survey ? written : arrived - read_[socket]), Type::kState,
+                Op::kOther, static_cast<uint8_t>(state)});
   }
   Trace& Receive(Id thread, Id socket, int32_t size = 100) {
     return Arrive(socket, size).Read(thread, socket, size);

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include "analysis/slice/framing/lifetime.h"
+#include "analysis/slice/exchange/tidy.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
-#include "analysis/slice/path/unread.h"
 #include "analysis/slice/tasks/handles.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -49,25 +48,7 @@ Nanos FindHorizon(Host& host) {
     // Its endpoint's name is not defined again if no other request comes for it.
     if (Object* endpoint = host.objects.Find(hop.endpoint)) endpoint->seen = host.now;
   });
-  std::erase_if(host.unread, [&](Id id) {
-    Object* object = host.objects.Find(id);
-    if (object == nullptr) return true;
-    Socket& socket = object->socket;
-    const bool waiting = !socket.arrivals.empty() && !object->closed &&
-                         host.now - socket.arrivals[0].time < kDefinitionPeriod;
-    if (waiting) {
-      if (object->info.accepted) horizon = std::min(horizon, socket.arrivals[0].time);
-      return false;
-    }
-    Unmatch(host, Unmatched::kBackground, socket.events);
-    if (IsUnreadRequest(host, *object)) {
-      object->seen = host.now;
-      return false;
-    }
-    socket.listed = false;
-    return true;
-  });
-  return horizon;
+  return std::min(horizon, TidyUnread(host));
 }
 
 // A job with no request can only be claimed by one that was read before the job's last step. A
@@ -175,12 +156,6 @@ void TidyThreads(Host& host, Nanos horizon, Nanos seen_since, History& history) 
   }
 }
 
-size_t Listed(const Object& object) {
-  const Socket& socket = object.socket;
-  return socket.arrivals.size() + socket.waiting.size() + socket.calls.size() +
-         socket.exchanges.size() + socket.unframed.size() + object.channel.messages.size();
-}
-
 void TidyObjects(Host& host, Nanos horizon, History& history) {
   const Nanos cut_off = CutOff(host.objects, kMaxObjects);
   const bool crowded = host.objects.size() > kManyObjects;
@@ -197,15 +172,15 @@ void TidyObjects(Host& host, Nanos horizon, History& history) {
       listed += object.swept.listed;
       return false;
     }
-    const bool in_use = host.hops.Find(object.socket.hop) != nullptr ||
-                        (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
+    const bool in_use =
+        HasHop(host, object) || (object.info.kind == ObjectKind::kFutex && object.seen >= horizon);
     std::erase_if(object.channel.messages,
                   [&](const Message& message) { return host.jobs.Find(message.job) == nullptr; });
-    const size_t lists = Listed(object);
+    const size_t lists = Listed(object) + object.channel.messages.size();
     listed += lists;
     if ((quiet > lapse && !in_use) || object.seen <= cut_off ||
         (lists > 0 && listed > kMaxListed)) {
-      Unmatch(host, Unmatched::kBackground, object.socket.events);
+      LoosenArrivals(host, object);
       return true;
     }
     bool dormant = quiet > 0 && object.channel.messages.empty();
@@ -255,14 +230,13 @@ size_t EstimateMemory(const Host& host) {
          host.processes.size() * sizeof(Process) + host.hops.capacity() * sizeof(OpenHop) +
          host.jobs.capacity() * sizeof(Job) + host.calls.capacity() * sizeof(OpenCall) +
          host.slices * sizeof(Slice) + host.samples.size() * sizeof(Sample) +
-         host.traces.size() * sizeof(NamedTrace) + host.path.readings.capacity() * sizeof(Reading) +
-         3 * host.spans * sizeof(Span);
+         host.exchange.traces.size() * sizeof(NamedTrace) +
+         host.path.readings.capacity() * sizeof(Reading) + 3 * host.spans * sizeof(Span);
 }
 
 void SettleLooseEvents(Host& host) {
   host.threads.ForEach([&](Thread& thread) { Loosen(host, thread); });
-  host.objects.ForEach(
-      [&](Object& object) { Unmatch(host, Unmatched::kBackground, object.socket.events); });
+  host.objects.ForEach([&](Object& object) { LoosenArrivals(host, object); });
 }
 
 }  // namespace stitch::slice

@@ -1,6 +1,7 @@
 """HTTP/2 replies begin, and then wait 13 s for a back end. Feeds beside them idle on purpose.
 
-Only the former are hangs, and they last until their end. GO=1: the server is Go's, not Node's.
+Only the former are hangs, and all that end by themselves last until then.
+GO=1: the server is Go's, not Node's.
 """
 
 import os
@@ -70,6 +71,8 @@ seen = sorted((r["endpoint"], round(ms(r) / 1000), r["blame"][0]["tier"]) for r 
 start = min(request["start_ns"] for request in found) / 1e9
 (why,) = rig.ask("why", "--entry=web", f"--range={start + 14}..{start + 15.5}")
 verdict(
-    why["hung"] == 3 and seen == [("GET /left", 5, "back")] + 2 * [("GET /page", 13, "back")],
+    why["hung"] == 3
+    and [one[:2] for one in seen[:2]] == [("GET /events", 13), ("GET /grpc", 13)]
+    and seen[2:] == [("GET /left", 5, "back")] + 2 * [("GET /page", 13, "back")],
     f"{why['hung']} of 3 hang; the slow requests are {seen}",
 )

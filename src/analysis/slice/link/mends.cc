@@ -130,7 +130,7 @@ Job& LastTurn(Host& host, Process& process, Job& job, OpenHop& hop) {
   const auto calls = static_cast<int32_t>(job.calls.size() - older);
   const Usual usual = OnlyHabitsOf(process, hop).turn_calls;
   const bool surplus = usual.RulesOut(calls) && calls > usual.value && usual.value > 0;
-  if (surplus || (older > 0 && !usual.Fits(calls))) hop.flags |= kHopUnsplit;
+  if (surplus || (older > 0 && !usual.Fits(calls))) hop.doubts.Add(Doubt::kAmbiguous);
   const size_t kept = surplus ? usual.value : calls;
   if (kept == job.calls.size()) return job;
   return SplitJob(host, job, *host.calls.Find(job.calls[job.calls.size() - kept]));
@@ -161,7 +161,7 @@ void SettleUnplaced(Host& host, Thread& loop, Process& process, OpenHop& hop) {
         std::max(process.link.unplaced, host.calls.Find(part.calls[0])->call.start);
     Attach(host, part, &first, Rule::kOwed);
   }
-  if (process.link.unplaced >= hop.read) hop.flags |= kHopUnsplit;
+  if (process.link.unplaced >= hop.read) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
 }  // namespace stitch::slice

@@ -2,9 +2,7 @@
 
 #include <optional>
 
-#include "analysis/slice/framing/exchanges.h"
-#include "analysis/slice/framing/outbound.h"
-#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/work/calls.h"
 #include "trace/event/serves.h"
@@ -29,21 +27,18 @@ Rule RuleOf(const Event& event) {
 std::optional<OpenHop*> NamedHop(Host& host, const Event& event) {
   Object* client = host.objects.Find(event.position);
   if (client == nullptr || !client->info.accepted) return std::nullopt;
-  Socket& socket = client->socket;
   const auto stream = static_cast<uint32_t>(event.value);
-  OpenHop* last = host.hops.Find(socket.hop);
+  OpenHop* last = LastHop(host, *client);
   if (stream != 0) {
-    if (!ByMessage(socket)) return std::nullopt;
-    return last != nullptr && last->stream == stream ? last : HopOfStream(host, socket, stream);
+    if (!ByMessage(*client)) return std::nullopt;
+    return last != nullptr && last->stream == stream ? last : HopOfStream(host, *client, stream);
   }
-  const size_t open = socket.exchanges.size();
   if (RuleOf(event) == Rule::kPointer) {
     // A relay of bytes knows only the connection, and may connect before anything is asked.
-    if (last == nullptr || last->stream != 0 || open > 1 || Multiplexed(host, socket))
-      return std::nullopt;
+    if (last == nullptr || last->stream != 0 || HasSeveralOpen(host, *client)) return std::nullopt;
     return last;
   }
-  if (event.syscall < open) return host.hops.Find(socket.exchanges[open - 1 - event.syscall].hop);
+  if (OpenHop* open = OpenHopBefore(host, *client, event.syscall)) return open;
   return event.syscall == 0 && last != nullptr && !last->serving ? last : nullptr;
 }
 
@@ -101,7 +96,7 @@ Job* JobForNamedCall(Host& host, Thread& thread, const Object& connection, bool 
 
 void TakeServes(Host& host, Thread& thread, Object& connection, const Event& event) {
   thread.link.named = true;
-  OpenCall* call = LastCall(host, connection.socket);
+  OpenCall* call = LastCall(host, connection);
   if (call == nullptr || call->call.start <= host.last_gap) return;
   // Its answer may have been read by now, but if long ago, the write began no call.
   if (call->call.end != 0 && call->call.end < thread.entered) return;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <ranges>
 
-#include "analysis/slice/framing/replies.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
@@ -293,8 +293,7 @@ Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
     thread.link.own_timer = true;
     thread.link.timer_peer = outgoing.connection.info.remote;
   }
-  if (Migrates(process))
-    return DealCall(host, thread, process, outgoing.connection.socket.checked_for);
+  if (Migrates(process)) return DealCall(host, thread, process, outgoing.connection.checked_for);
   if (TakesTasks(host, thread)) {
     if (Job* job = JobForHelper(host, thread, outgoing.connection.info.remote)) return job;
   }

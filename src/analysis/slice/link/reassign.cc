@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "analysis/slice/framing/outbound.h"
-#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/planner.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/work/calls.h"
@@ -73,9 +72,9 @@ bool IsFixed(const Job& job) {
 
 // Whether a pool's worker makes the call and waits for the answer itself. Its reply says whose
 // that is, however the process's other connections are used.
-bool IsWorkersOwn(const Process& process, const Thread& thread, const Socket& socket) {
+bool IsWorkersOwn(const Process& process, const Thread& thread, const Object& connection) {
   return thread.link.replies && !thread.link.reads_requests && !thread.link.streams &&
-         !ByMessage(socket) && !Migrates(process);
+         !ByMessage(connection) && !Migrates(process);
 }
 
 class Settlement {
@@ -180,7 +179,8 @@ class Settlement {
     Process& process = host_->processes[hop.process];
     Habits* own = KeepHabits(process, &hop);
     Outlines& outlines = (own != nullptr ? *own : process.link.habits).outlines;
-    if (hop.plan.rivals >= kManyRivals && outlines.Doubts(outline)) hop.flags |= kHopUnsplit;
+    if (hop.plan.rivals >= kManyRivals && outlines.Doubts(outline))
+      hop.doubts.Add(Doubt::kAmbiguous);
     outlines.Note(outline);
   }
 
@@ -244,10 +244,10 @@ void StampRequest(Host& host, Thread& thread, Process& process, OpenHop& hop) {
   planning->hops.push_back(hop.self);
 }
 
-void StampCall(Host& host, Thread& thread, Socket& socket, OpenCall& call) {
-  const uint32_t checked_for = std::exchange(socket.checked_for, 0);
+void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call) {
+  const uint32_t checked_for = std::exchange(connection.checked_for, 0);
   Process& process = host.processes[thread.info.process];
-  if (!NeedsPlanning(host, process) || IsWorkersOwn(process, thread, socket)) return;
+  if (!NeedsPlanning(host, process) || IsWorkersOwn(process, thread, connection)) return;
   if (process.link.planning.empty()) {
     Planning& planning = process.link.planning.emplace_back();
     for (const Ref<OpenHop> ref : process.serving) {
@@ -270,11 +270,11 @@ void StampCall(Host& host, Thread& thread, Socket& socket, OpenCall& call) {
 
 void NoteCheck(Host& host, Thread& thread, Id connection) {
   Object* object = host.objects.Find(connection);
-  if (object == nullptr || object->info.accepted || object->socket.framer != Framer::kTurns) return;
-  const OpenCall* last = LastCall(host, object->socket);
+  if (object == nullptr || object->info.accepted || !TakesTurns(*object)) return;
+  const OpenCall* last = LastCall(host, *object);
   if (last != nullptr && (last->call.end == 0 || last->plan.answer.thread == thread.id)) return;
   Prompts& prompts = thread.link.prompts;
-  object->socket.checked_for = prompts.in_hand;
+  object->checked_for = prompts.in_hand;
   if (last != nullptr && last->plan.answer.serial != 0 && !thread.link.reads_requests)
     prompts.inherited = prompts.in_hand = last->plan.answer.serial;
 }

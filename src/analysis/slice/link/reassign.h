@@ -9,7 +9,7 @@ namespace stitch::slice {
 
 // Each of these notes a step of the thread's, if its process is such a one.
 void StampRequest(Host& host, Thread& thread, Process& process, OpenHop& hop);
-void StampCall(Host& host, Thread& thread, Socket& socket, OpenCall& call);
+void StampCall(Host& host, Thread& thread, Object& connection, OpenCall& call);
 void StampAnswer(Host& host, Thread& thread, Process& process, OpenCall& call);
 void StampReply(Host& host, Thread& thread, OpenHop& hop);
 

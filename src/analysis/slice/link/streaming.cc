@@ -4,8 +4,9 @@
 #include <tuple>
 #include <vector>
 
-#include "analysis/slice/framing/replies.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/inputs.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -32,7 +33,9 @@ Job* FindStreamedAnswer(Host& host, const Thread& thread, const OpenHop& hop) {
   // A download goes on at its own pace, so it shows nothing of a call that the loop has slept on.
   // That is rather one that another request left behind its reply.
   const bool others_replied = thread.link.freed > hop.end;
-  if (fresh != nullptr || (others_replied && HasItsOwnPace(host, thread, hop))) return fresh;
+  if (fresh != nullptr) return fresh;
+  const Flow flow = FlowOf(host, hop);
+  if (others_replied && flow.steady && (flow.bounded || thread.link.rang)) return nullptr;
   return FindInput(host, thread, 0, fits);
 }
 

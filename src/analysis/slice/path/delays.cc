@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "analysis/slice/gaps.h"
 #include "analysis/slice/path/transfers.h"
 #include "trace/event/socket_delay.h"
 
@@ -94,7 +93,7 @@ void NoteDelay(Host& host, const Event& event) {
       return trouble(KeyOfPort(info.local));
     case SocketDelay::kOpen:
     case SocketDelay::kEnded:
-      return TakeSurvey(host, *object, event);
+      return;
   }
 }
 

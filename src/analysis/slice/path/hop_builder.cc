@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "analysis/slice/framing/socket.h"
-#include "analysis/slice/link/relays.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/routes.h"
+#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/stops.h"
 #include "analysis/slice/path/transfers.h"
@@ -28,11 +28,9 @@ constexpr Nanos kLatestClose = 10 * kMillisecond;
 // It never had a connection, and its hop went on without it. A client may also leave a dial behind
 // since an idle connection came first, but that is soon.
 bool IsUnansweredConnect(const Call& call, Nanos hop_end) {
-  return !call.answered && call.link.connection == 0 && call.reason == Reason::kNone &&
+  return !call.answered && call.link.connection == 0 && call.outcome != Outcome::kRefused &&
          std::min(call.end, hop_end) - call.start >= kShortestConnectTimeout;
 }
-// How long a request may still be in a queue after its client has gone.
-constexpr Nanos kAbandonedFor = 5 * kSecond;
 
 // Who would have replied. A dispatcher would not, so one of its workers stands for them all.
 Id LikelyWriter(Host& host, const OpenHop& open) {
@@ -43,21 +41,19 @@ Id LikelyWriter(Host& host, const OpenHop& open) {
              : open.reader;
 }
 
-// Whether what the hop's threads did can have been for nothing else, as far as the process goes. A
-// pool's worker that drops a request leaves no mark between that one and its next.
-bool MayProve(const Process& process, const OpenHop& open) {
-  const bool pooled = open.writer != open.reader;
-  return process.link.moves == 0 && !MayRelay(process, open) &&
-         !(pooled && process.link.abandoned != 0 &&
-           process.link.abandoned > open.read - kAbandonedFor);
-}
-
 // Whether the hop is over in the middle of the call's answer, so that its callee may end much
 // later. A subscription is cut off at both ends alike.
-bool LeavesItsCallee(const Host& host, const OpenHop& open, const OpenCall& made) {
-  const bool subscription = open.end == open.replied && host.now - open.replied >= kLongestMessage;
+bool LeavesItsCallee(const OpenHop& open, const OpenCall& made) {
   return made.sequel == Sequel::kLeft ||
-         (made.sequel != Sequel::kNone && open.closed && !subscription);
+         (made.sequel != Sequel::kNone && open.closed && !open.doubts.Has(Doubt::kSubscription));
+}
+
+// The flags of earlier releases each stand for several doubts.
+uint8_t FlagsOf(Doubts doubts) {
+  const auto any = [&](auto... some) { return (doubts.Has(some) || ...); };
+  using enum Doubt;
+  return (any(kGap) ? kHopTouchesGap : 0) | (any(kStartUnseen, kEndUnseen) ? kHopTruncated : 0) |
+         (any(kUnsplit, kOutOfStep, kFramesLost, kHiddenSteps, kAmbiguous) ? kHopUnsplit : 0);
 }
 
 bool TouchesGap(const Host& host, const Work& work) {
@@ -99,6 +95,7 @@ Hop* HopBuilder::Take(OpenHop& open) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
+  hop_.doubts = open.doubts;
   Gather(open);
 
   const bool unanswered = (open.flags & kHopNoReply) && open.status != Status::kFailed;
@@ -129,6 +126,7 @@ Hop& HopBuilder::Peek(const Stuck& stuck) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags;
+  hop_.doubts = open.doubts;
   if (worker != nullptr && !stuck.queued) {
     Job* job = LiveJob(host_, worker->work.job);
     const bool same = job != nullptr || worker->work.resumed == 0;
@@ -148,6 +146,7 @@ Hop& HopBuilder::PeekLate(OpenHop& open) {
   work_.slices.clear();
   calls_.clear();
   hop_.flags = open.flags | kHopSetUp;
+  hop_.doubts = open.doubts;
   return FinishPeek(open);
 }
 
@@ -164,19 +163,21 @@ Hop& HopBuilder::FinishPeek(OpenHop& open, Nanos answered) {
 }
 
 Hop& HopBuilder::Peek(const Unread& request) {
-  const auto& [info, socket] = std::tie(request.object->info, request.object->socket);
-  const uint32_t position = socket.has_read ? socket.read : 0;
+  const ObjectInfo& info = request.object->info;
+  const auto& arrivals = ArrivalsAt(*request.object);
+  const uint32_t position = FirstUnread(*request.object);
   work_.end = host_.now;
   work_.last_thread = request.reader->id;
   work_.slices.clear();
   calls_.clear();
   hop_.flags = 0;
+  hop_.doubts = {};
   Describe({.reader = request.reader->id,
             .link = {info.key, position},
-            .request_size = socket.arrivals.back().end - position,
+            .request_size = arrivals.back().end - position,
             .client = info.remote,
             .server = info.local,
-            .start = socket.arrivals[0].time,
+            .start = arrivals[0].time,
             .read = host_.now},
            false);
   PackShares();
@@ -189,7 +190,7 @@ Hop& HopBuilder::Peek(const Unread& request) {
 void HopBuilder::Gather(const OpenHop& open) {
   const Process& process = host_.processes[open.process];
   const bool by_tasks = open.reader >= kFirstTaskId;
-  if (!by_tasks && (process.link.uses_uring || Migrates(process))) hop_.flags |= kHopUnsplit;
+  if (HasHiddenSteps(process, open)) hop_.doubts.Add(Doubt::kHiddenSteps);
   const Thread* reader = host_.threads.Find(open.reader);
   const bool on_loop = !by_tasks && reader != nullptr && reader->link.juggles;
   for (const Job* job : tree_) {
@@ -203,17 +204,15 @@ void HopBuilder::Gather(const OpenHop& open) {
       const OpenCall& made = *host_.calls.Find(ref);
       const Call& call = made.call;
       // What a loop does after a reply is as likely to be its own business.
-      if (call.start < open.read || (on_loop && call.start > work_.end)) continue;
+      if (call.start < open.read || (on_loop && call.start > work_.end && !made.plan.named.Binds()))
+        continue;
       const bool out = call.end == 0 || (made.unfinished && !open.closed && work_.end == host_.now);
       const Nanos end = out ? std::max(call.start, work_.end) : call.end;
-      if (OnlySetsUp(made) && (end == call.start || call.answered)) continue;
-      if (made.shared) hop_.flags |= kHopUnsplit;
-      // A runtime's word holds for a call that was still out when the request's client left.
-      const bool left = (open.flags & kHopNoReply) && job->edge.rule == Rule::kRuntime;
-      const bool forced = job->edge.Proves() && (by_tasks || MayProve(process, open)) &&
-                          job->link.confirmed && call.answered &&
-                          (left ? call.start : end) <= work_.end;
-      calls_.emplace_back() = {&made, end, forced};
+      if (OnlySetsUp(made) && (end == call.start || call.answered) &&
+          call.outcome != Outcome::kRefused)
+        continue;
+      if (made.shared) hop_.doubts.Add(Doubt::kUnsplit);
+      calls_.emplace_back() = {&made, end, IsProven(process, open, *job, made, end, work_.end)};
     }
   }
 }
@@ -248,15 +247,25 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
     return std::tie(call.start, call.link.connection, call.link.position, made.end,
                     made.open->thread);
   });
-  if (TouchesGap(host_, work_)) hop_.flags |= kHopTouchesGap;
+  if (TouchesGap(host_, work_)) hop_.doubts.Add(Doubt::kGap);
+  if (!hop_.doubts.empty()) hop_.flags |= FlagsOf(hop_.doubts);
   hop_.calls.clear();
   work_.call_threads.clear();
   for (const auto& [made, end, forced] : calls_) {
     Call& call = hop_.calls.emplace_back(made->call);
     call.end = end;
     if (made->set_up) call.size = 0;
-    if (LeavesItsCallee(host_, open, *made)) call.answered = false;
-    if (IsUnansweredConnect(call, work_.end) && WasGivenUp(*made)) call.reason = Reason::kNoAnswer;
+    if (LeavesItsCallee(open, *made)) {
+      call.answered = false;
+      if (call.outcome == Outcome::kUnknown) call.outcome = Outcome::kClientLeft;
+    } else if (call.answered) {
+      if (call.outcome == Outcome::kUnknown) call.outcome = Outcome::kReplied;
+    } else if (IsUnansweredConnect(call, work_.end) && WasGivenUp(*made)) {
+      call.outcome = Outcome::kRefused;
+      call.reason = Reason::kNoAnswer;
+    }
+    if (const Object* asked = made->operation != 0 ? host_.objects.Find(made->operation) : nullptr)
+      call.operation = {asked->info.key, asked->info.label};
     // The calls must stay in the order of their starts.
     const bool alone =
         hop_.calls.size() == calls_.size() || calls_[hop_.calls.size()].open->call.start >= end;
@@ -271,7 +280,11 @@ void HopBuilder::Describe(const OpenHop& open, bool follow) {
   hop_.request_size = open.request_size;
   hop_.stream = open.stream;
   hop_.status = open.status;
+  hop_.outcome = open.outcome;
+  hop_.code = open.code;
   hop_.trace = open.trace;
+  hop_.parent_span = open.parent_span;
+  hop_.sampled = open.sampled;
   const Object* endpoint = host_.objects.Find(open.endpoint);
   hop_.route = {open.route, endpoint != nullptr ? std::string_view(endpoint->info.label) : ""};
   hop_.evidence = open.evidence;

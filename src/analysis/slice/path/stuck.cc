@@ -6,10 +6,9 @@
 #include <span>
 
 #include "analysis/graph/host_window.h"
-#include "analysis/slice/framing/one_way.h"
-#include "analysis/slice/framing/replies.h"
-#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -26,23 +25,6 @@ bool LooksIdle(const Thread& thread, const Job* job) {
          (job == nullptr &&
           (thread.sched.state == State::kWait || thread.sched.state == State::kPipe ||
            thread.sched.state == State::kPoll));
-}
-
-// On a multiplexed connection, any write since the hop was read may have held its reply.
-bool MayHaveItsReply(Host& host, const OpenHop& hop) {
-  const Object* connection = hop.flags & kHopUnsplit ? host.objects.Find(hop.socket) : nullptr;
-  return connection != nullptr && connection->socket.replied > hop.last_read;
-}
-
-// A server with no call out may be pacing its reply, or waiting for more from its client.
-bool MayPauseOnPurpose(Host& host, const OpenHop& hop) {
-  if (CallOut(host, hop) != nullptr) return false;
-  const Thread* writer = host.threads.Find(hop.writer);
-  const bool listens = writer != nullptr && !writer->link.juggles &&
-                       (writer->link.drained == hop.socket ||
-                        (writer->op == Op::kRead && writer->object == hop.socket));
-  return listens || hop.request == Request::kPartial ||
-         host.now - std::max(hop.end, hop.last_read) < kLongestMessage;
 }
 
 // The thread that wrote last, if it has turned to nothing else.
@@ -87,8 +69,8 @@ void FindUnreadAnswers(Host& host, std::span<Stuck> stuck) {
   absl::flat_hash_map<uint64_t, Nanos> arrived;  // By connection.
   for (const Id id : host.unread) {
     const Object* object = host.objects.Find(id);
-    if (object == nullptr || object->info.accepted || object->socket.arrivals.empty()) continue;
-    const Nanos time = object->socket.arrivals[0].time;
+    if (object == nullptr || object->info.accepted || ArrivalsAt(*object).empty()) continue;
+    const Nanos time = ArrivalsAt(*object)[0].time;
     if (host.now - time >= kLongestPickUp) arrived[object->info.key] = time;
   }
   for (Stuck& entry : stuck) {
@@ -106,12 +88,6 @@ void FindUnreadAnswers(Host& host, std::span<Stuck> stuck) {
 }
 
 }  // namespace
-
-bool IsAwaited(Host& host, const OpenHop& hop) {
-  if ((hop.flags & kHopTouchesGap) || !AsksForReply(hop)) return false;
-  return hop.serving ? LetGoAt(host, hop) == 0 && !MayHaveItsReply(host, hop)
-                     : HangsInReply(host, hop) && !MayPauseOnPurpose(host, hop);
-}
 
 std::vector<Stuck> FindStuckHops(Host& host) {
   std::vector<Stuck> stuck;

@@ -7,17 +7,12 @@
 
 namespace stitch::slice {
 
-inline constexpr Nanos kStuckAfter = 500 * kMillisecond;
-
 struct Stuck {
   OpenHop* hop = nullptr;
   const Thread* worker = nullptr;
   bool queued = false;  // No worker has taken it. `worker` is one of those that could.
   Nanos answered = 0;   // Since when only its loop has kept it from its call's answer, or 0.
 };
-
-// Its client is owed a reply, and has had none, or for long no more of it.
-bool IsAwaited(Host& host, const OpenHop& hop);
 
 // The oldest and the newest of each endpoint. A pool's worker names its request only by replying,
 // so until then the requests are dealt to the busy workers in order.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "analysis/slice/framing/socket.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/work/jobs.h"
@@ -87,7 +87,7 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
   if (time - hop.start < kLongWait || object.info.key == 0) return;
   HostPath& path = host.path;
   const Writing writing = LastWrite(object, hop.writer, time);
-  if ((ByMessage(object.socket) || !Extend(path.replies, writing, hop.start)) &&
+  if ((ByMessage(object) || !Extend(path.replies, writing, hop.start)) &&
       path.replies.size() < kMaxReplies &&
       Spend(host, path.for_replies, PriceOf(kTimePerReply, time - hop.start), time - hop.start)) {
     path.replies.push_back(writing);
@@ -95,7 +95,7 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
 }
 
 void NoteLateSend(Host& host, const Object& object, Nanos sent) {
-  const OpenHop* hop = object.info.accepted ? host.hops.Find(object.socket.hop) : nullptr;
+  const OpenHop* hop = object.info.accepted ? LastHop(host, object) : nullptr;
   if (hop == nullptr || hop->serving || hop->end - hop->start >= kLongWait ||
       sent - hop->start < kLongWait) {
     return;
@@ -112,8 +112,8 @@ void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   const OpenHop* request = nullptr;
   if (object.info.accepted) {
     // There the frames say whose reply it is.
-    if (ByMessage(object.socket)) return;
-    const OpenHop* hop = host.hops.Find(object.socket.hop);
+    if (ByMessage(object)) return;
+    const OpenHop* hop = LastHop(host, object);
     if (hop != nullptr && !hop->closed && hop->writer == thread.id) {
       // A set-up may never be filed.
       if (!(hop->flags & kHopSetUp)) return NoteReply(host, object, *hop, thread.entered);
@@ -130,7 +130,7 @@ void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   if (writing.time - writing.since < kLongWait) return;
   process.seen = process.wrote_late = host.now;
   // A broker's rests may all be short, and what it does after one has a cause of its own.
-  const bool messages = CarriesMessages(object.socket);
+  const bool messages = CarriesMessages(object);
   const Nanos busy = thread.entered - (messages ? thread.sched.dispatched : BusySince(thread));
   const Nanos length =
       std::min(std::max(busy, writing.time - object.path.wrote), writing.time - writing.since);

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "analysis/slice/host.h"
+#include "analysis/slice/connections.h"
 
 namespace stitch::slice {
 
@@ -16,7 +16,7 @@ inline constexpr Nanos kLongestPickUp = 50 * kMillisecond;
 // Before the read's arrivals are consumed.
 [[gnu::always_inline]] inline void NoteRead(Host& host, Thread& thread, Object& object,
                                             const Event& read) {
-  const auto& arrivals = object.socket.arrivals;
+  const auto& arrivals = ArrivalsAt(object);
   const Nanos arrived =
       arrivals.empty() ? std::min(host.now, thread.sched.woken) : arrivals.back().time;
   const bool answer = std::exchange(object.path.asker, 0) == thread.id;
@@ -43,12 +43,6 @@ void NoteReply(Host& host, const Object& object, const OpenHop& hop, Nanos time)
 // The same, for one that was quick to be written and has only left at `sent`.
 void NoteLateSend(Host& host, const Object& object, Nanos sent);
 
-// Whether the connection carries messages that answer nothing, as a broker's do. Its reader may
-// have waited long for one, however soon that follows the last.
-inline bool CarriesMessages(const Socket& socket) {
-  return socket.framer == Framer::kPush || socket.pushes != 0;
-}
-
 inline void NoteAsking(const Thread& thread, Object& object) {
   object.path.wrote = thread.entered;
   object.path.asker = thread.id;
@@ -61,7 +55,7 @@ inline void NoteAsking(const Thread& thread, Object& object) {
   object.path.position = write.position;
   object.path.size = write.value;
   if (thread.entered - std::min(object.path.wrote, BusySince(thread)) >= kLongWait ||
-      CarriesMessages(object.socket)) {
+      CarriesMessages(object)) {
     NoteLateWrite(host, thread, object);
   }
   NoteAsking(thread, object);

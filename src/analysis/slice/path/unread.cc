@@ -5,18 +5,10 @@
 #include <algorithm>
 
 #include "analysis/graph/host_window.h"
-#include "analysis/slice/gaps.h"
-#include "analysis/slice/path/stuck.h"
-#include "trace/event/endpoint.h"
-#include "trace/event/window.h"
+#include "analysis/slice/connections.h"
 
 namespace stitch::slice {
 namespace {
-
-// A connection that is reset before it is accepted is never seen to close.
-constexpr Nanos kLongestUnread = 60 * kSecond;
-// A caller that gave up looks for its callee in the next windows.
-constexpr Nanos kKeptAfterHangUp = 3 * kWindowLength;
 
 struct Server {
   absl::flat_hash_map<Id, Object*> users;  // By process: the connection that it used last.
@@ -76,35 +68,18 @@ void FindReaders(Host& host, Servers& servers) {
 
 }  // namespace
 
-bool IsUnreadRequest(const Host& host, const Object& object) {
-  const Socket& socket = object.socket;
-  if (socket.arrivals.empty() || !object.info.accepted || object.closed ||
-      IsNameless(object.info.local) || host.now - socket.arrivals[0].time > kLongestUnread ||
-      (socket.finished != 0 && host.now - socket.finished > kKeptAfterHangUp) ||
-      MayHaveEndedInAGap(host, socket.arrivals[0].time)) {
-    return false;
-  }
-  if (!socket.has_read) return socket.written == 0;
-  // Otherwise it must be the client's turn, on a connection that has had a reply.
-  const OpenHop* last = host.hops.Find(socket.hop);
-  return socket.replied != 0 && socket.replied <= socket.arrivals[0].time &&
-         (last == nullptr || !(last->serving || last->streaming)) && socket.finished == 0 &&
-         socket.framer != Framer::kPush && socket.pushes + socket.unanswered == 0 &&
-         socket.waiting.empty() && std::ranges::all_of(socket.exchanges, &Exchange::over);
-}
-
 std::vector<Unread> FindUnreadRequests(Host& host) {
   std::vector<Unread> unread;
   for (const Id id : host.unread) {
     const Object* object = host.objects.Find(id);
     if (object != nullptr && IsUnreadRequest(host, *object) &&
-        host.now - object->socket.arrivals[0].time >= kStuckAfter) {
+        host.now - ArrivalsAt(*object)[0].time >= kStuckAfter) {
       unread.push_back({object});
     }
   }
   if (unread.empty()) return unread;
   std::ranges::sort(unread, {}, [](const Unread& one) {
-    return std::pair(one.object->socket.arrivals[0].time, one.object->id);
+    return std::pair(ArrivalsAt(*one.object)[0].time, one.object->id);
   });
   unread.resize(std::min(unread.size(), kMostOpenHops));
   Servers servers;
@@ -115,7 +90,7 @@ std::vector<Unread> FindUnreadRequests(Host& host) {
     if (server.shared) continue;
     if (!server.busy.empty()) {
       one.reader = server.busy[server.dealt++ % server.busy.size()];
-    } else if (!one.object->socket.has_read) {
+    } else if (FirstUnread(*one.object) == 0) {
       // A server that is idle may ignore what else a client sends, but not its first request.
       one.reader = server.idle;
     }

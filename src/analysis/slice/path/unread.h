@@ -13,9 +13,6 @@ struct Unread {
   const Thread* reader = nullptr;  // One of those that could read it.
 };
 
-// Whether the socket has bytes that are most likely a request, whose client may still care.
-bool IsUnreadRequest(const Host& host, const Object& object);
-
 // The oldest first. They are dealt in order to the busy threads that read that server's requests.
 std::vector<Unread> FindUnreadRequests(Host& host);
 

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "analysis/slice/connections.h"
 #include "analysis/slice/sched/convoy.h"
 
 namespace stitch::slice {
@@ -148,9 +149,9 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
   }
   return std::ranges::any_of(host.unread, [&](Id id) {
     const Object* socket = host.objects.Find(id);
-    return socket != nullptr && !socket->closed && !socket->socket.arrivals.empty() &&
+    return socket != nullptr && !socket->closed && !ArrivalsAt(*socket).empty() &&
            (socket->user == loop.info.process || (socket->user == 0 && socket->info.accepted)) &&
-           host.now - socket->socket.arrivals[0].time >= kLongWait;
+           host.now - ArrivalsAt(*socket)[0].time >= kLongWait;
   });
 }
 

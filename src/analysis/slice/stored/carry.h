@@ -76,6 +76,7 @@ struct Reply {
   uint32_t position = 0;
   Nanos flowed = 0;
   bool delimited = false;
+  bool by_close = false;
 };
 
 struct Exchange {
@@ -109,6 +110,7 @@ struct Connection {
   std::vector<Exchange> exchanges;
   bool records = false;
   Reply reply;
+  bool settled = false;
 };
 
 struct Lock {
@@ -175,6 +177,12 @@ struct Hop {
   Nanos end = 0;
   Nanos hung_up = 0;
   Nanos let_go = 0;
+  uint32_t doubts = 0;
+  Outcome outcome = Outcome::kUnknown;
+  Code code = 0;
+  Nanos feed = 0;
+  uint64_t parent_span = 0;
+  bool sampled = true;
 };
 
 struct Slice {
@@ -214,6 +222,10 @@ struct Call {
   bool framed = false;
   bool set_up = false;
   bool unfinished = false;
+  Outcome outcome = Outcome::kUnknown;
+  Status status = Status::kUnknown;
+  Code code = 0;
+  Id operation = 0;
 };
 
 struct Gap {
@@ -248,6 +260,7 @@ struct Carry {
   std::vector<Hop> hops;
   std::vector<Job> jobs;
   std::vector<Call> calls;
+  bool has_states = false;
 };
 
 std::string Encode(const Carry& carry);

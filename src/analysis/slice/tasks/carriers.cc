@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <ranges>
 
+#include "analysis/slice/connections.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/tasks/charges.h"
 #include "analysis/slice/tasks/handles.h"
@@ -206,8 +207,8 @@ Nanos ReadySince(Host& host, Thread& task) {
   const Object* socket = host.objects.Find(task.task.awaited);
   // A datagram has no arrival, so its read takes this for one.
   if (socket != nullptr && socket->info.kind == ObjectKind::kOther) task.sched.woken = host.now;
-  const bool arrived = socket != nullptr && !socket->socket.arrivals.empty();
-  return arrived ? std::max(since, socket->socket.arrivals.front().time) : host.now;
+  const bool arrived = socket != nullptr && !ArrivalsAt(*socket).empty();
+  return arrived ? std::max(since, ArrivalsAt(*socket).front().time) : host.now;
 }
 
 void Mount(Host& host, Thread& carrier, Thread& task) {

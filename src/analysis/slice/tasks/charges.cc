@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "analysis/slice/framing/exchanges.h"
+#include "analysis/slice/connections.h"
 #include "analysis/slice/link/mends.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
@@ -157,7 +157,7 @@ void SettleDealt(Host& host, Thread& worker, const Thread& handler) {
 }
 
 void Serve(Host& host, Thread& task, Object* socket, uint32_t stream) {
-  OpenHop* hop = socket != nullptr ? HopOfStream(host, socket->socket, stream) : nullptr;
+  OpenHop* hop = socket != nullptr ? HopOfStream(host, *socket, stream) : nullptr;
   // A request that upgraded its connection is served before any task reads streams there.
   if (const OpenHop* parents = ServedBy(host, task);
       parents != nullptr && socket == nullptr && parents->stream == stream)
@@ -181,9 +181,8 @@ void Remember(std::vector<StreamClaim>& claims, StreamClaim claim) {
 
 // The stream's first frames may or may not have been written. Later messages change nothing.
 void Claim(Host& host, Object& socket, StreamClaim claim) {
-  const Exchange* exchange = FindExchange(socket.socket, claim.stream);
-  if (exchange == nullptr) return Remember(socket.tasks.claims, claim);
-  OpenCall* call = host.calls.Find(exchange->call);
+  if (!HasStream(socket, claim.stream)) return Remember(socket.tasks.claims, claim);
+  OpenCall* call = CallOfStream(host, socket, claim.stream);
   Job* job = host.jobs.Find(claim.job);
   if (call != nullptr && job != nullptr &&
       (!socket.tasks.claimed || HopOf(host, *host.jobs.Find(call->job)) == nullptr)) {
@@ -227,7 +226,7 @@ void NoteTaskReply(Host& host, Thread& task, const OpenHop& hop) {
   Object* connection = host.objects.Find(hop.socket);
   if (hop.stream != 0 || hop.handler != task.id || connection == nullptr) return;
   // It goes on with the next of a pipeline.
-  OpenHop* next = HopOfStream(host, connection->socket, 0);
+  OpenHop* next = HopOfStream(host, *connection, 0);
   if (next == nullptr || next == &hop) return;
   SetCharge(host, task, {next->job, Rule::kAfterReply}, Role::kHandler);
   next->handler = task.id;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "analysis/slice/work/jobs.h"
+
 namespace stitch::slice {
 namespace {
 
@@ -19,6 +21,7 @@ OpenCall& AddCall(Host& host, const Thread& thread, Job& job, Nanos start) {
   call.thread = thread.id;
   call.call.start = start;
   call.call.answered = false;
+  call.call.outcome = Outcome::kUnknown;
   job.calls.push_back(call.self);
   ++job.waiting;
   return call;
@@ -52,6 +55,24 @@ size_t CountCalls(const Host& host, const Job& job) {
   size_t count = job.calls.size();
   for (const Ref<Job> child : job.children) count += CountCalls(host, *host.jobs.Find(child));
   return count;
+}
+
+const OpenCall* CallOut(const Host& host, const OpenHop& hop) {
+  thread_local std::vector<Job*> tree;
+  CollectTree(host, *host.jobs.Find(hop.job), tree);
+  for (const Job* job : tree) {
+    if (job->waiting == 0) continue;
+    for (const Ref<OpenCall> ref : job->calls) {
+      const OpenCall* call = host.calls.Find(ref);
+      if (call->call.end == 0 && !call->incidental && !call->carries_on) return call;
+    }
+  }
+  return nullptr;
+}
+
+bool IsUnderWay(Host& host, const OpenCall& call) {
+  const OpenHop* hop = HopOf(host, *host.jobs.Find(call.job));
+  return hop == nullptr || hop->serving || hop->streaming;
 }
 
 Job& SplitJob(Host& host, Job& job, const OpenCall& from) {

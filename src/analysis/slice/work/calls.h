@@ -13,6 +13,10 @@ void MoveCall(Host& host, OpenCall& call, Job& job);
 
 // Those of the job and of all that are under it.
 size_t CountCalls(const Host& host, const Job& job);
+// A call of the hop's that has had no answer at all, and is no wait for work, nor its loop's own.
+const OpenCall* CallOut(const Host& host, const OpenHop& hop);
+// Whether the call's request, if it has one, has yet to end its reply.
+bool IsUnderWay(Host& host, const OpenCall& call);
 
 // A new job for no request, which takes this call, the later ones, and the work since the one
 // before.

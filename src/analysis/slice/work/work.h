@@ -1,6 +1,7 @@
 // Requests in progress on one host, and the work that is done for them.
 #pragma once
 
+#include "analysis/graph/doubts.h"
 #include "analysis/graph/hop.h"
 #include "analysis/slice/link/job_link.h"
 #include "analysis/slice/link/steps.h"
@@ -40,8 +41,10 @@ struct OpenCall {
   Nanos connected = 0;  // When `connect` returned, until the first write.
   bool shared =
       false;  // It overlapped another call on its connection, with no frames to part them.
-  bool framed = false;  // A frame has told of its request.
-  bool set_up = false;  // Frames have told that all its bytes so far only set its connection up.
+  bool framed = false;   // A frame has told of its request.
+  bool set_up = false;   // Frames have told that all its bytes so far only set its connection up.
+  bool expired = false;  // Its caller gave up on a timer.
+  Id operation = 0;      // The object that names what it asks.
   Leg plan;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;
@@ -88,16 +91,22 @@ struct OpenHop {
   Link link;
   uint32_t request_size = 0;
   Evidence evidence = Evidence::kProven;
-  uint8_t flags = 0;
+  uint8_t flags = 0;  // kHopSetUp and kHopNoReply. The others follow from `doubts`.
+  Outcome outcome = Outcome::kUnknown;
+  bool owed = false;       // No frame says that it needs a reply, but all its like have had one.
   bool serving = true;     // It has no reply and is not closed.
   bool closed = false;     // It takes no more bytes, and is about to be filed.
   bool streaming = false;  // Frames have begun its reply and not ended it.
   Request request = Request::kGuessed;
   Status status = Status::kUnknown;
+  Code code = 0;
+  Doubts doubts;
   uint32_t stream = 0;
   Id endpoint = 0;
   uint64_t route = 0;  // That object's key.
   TraceId trace{};
+  uint64_t parent_span = 0;
+  bool sampled = true;
 
   Endpoint client;
   Endpoint server;
@@ -106,11 +115,12 @@ struct OpenHop {
   Nanos last_read = 0;
   Nanos replied = 0;  // When frames began its reply.
   Nanos end = 0;
-  Nanos hung_up = 0;         // When its socket was closed with no reply.
+  Nanos hung_up = 0;  // When its socket was closed with no reply.
+  Nanos alerted = 0;  // When its server wrote what seemed to be TLS's goodbye, in place of a reply.
+  Nanos feed = 0;     // Since when its reply is one: see exchange/feeds.h.
   Nanos overtaken = kNever;  // By when a request that its reader read later had a reply.
-  Nanos let_go = 0;          // See one_way.h.
+  Nanos let_go = 0;          // See link/one_way.h.
   HopPlan plan;
-  Nanos let_down = 0;  // When one of its calls was last refused, closed on or timed out.
 };
 
 // Whether a client is owed a reply, as far as the hop's own bytes show.
@@ -120,9 +130,16 @@ inline bool AsksForReply(const OpenHop& hop) {
           (hop.request == Request::kPartial && hop.stream == 0));
 }
 
-// Frames have shown a whole request, in a protocol that answers each.
+// Whether its bytes may be of several requests, or its reply another's.
+inline bool MayHoldOthers(const OpenHop& hop) {
+  return hop.doubts.Has(Doubt::kUnsplit) || hop.doubts.Has(Doubt::kOutOfStep) ||
+         hop.doubts.Has(Doubt::kFramesLost);
+}
+
+// It is a whole request, in a protocol that answers each.
 inline bool IsSurelyOwedAReply(const OpenHop& hop) {
-  return hop.request == Request::kWhole && !(hop.flags & (kHopSetUp | kHopUnsplit));
+  return (hop.request == Request::kWhole || hop.owed) && !(hop.flags & kHopSetUp) &&
+         !MayHoldOthers(hop);
 }
 
 inline void ExpectNoMore(OpenCall& open) {

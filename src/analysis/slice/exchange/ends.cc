@@ -1,0 +1,200 @@
+#include "analysis/slice/exchange/ends.h"
+
+#include <cerrno>
+
+#include "analysis/slice/exchange/feeds.h"
+#include "analysis/slice/exchange/framed/exchanges.h"
+#include "analysis/slice/exchange/framed/replies.h"
+#include "analysis/slice/exchange/guessed/evidence.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
+#include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/survey.h"
+#include "analysis/slice/exchange/unreported.h"
+#include "analysis/slice/link/notes.h"
+#include "analysis/slice/link/one_way.h"
+#include "analysis/slice/path/delays.h"
+#include "trace/event/socket_state.h"
+
+namespace stitch::slice {
+namespace {
+
+// Clients expect a kept connection to be closed now and then, and send their request again. If it
+// has lost no more time than this, that is one request.
+constexpr Nanos kLongestUnnoticed = 200 * kMillisecond;
+constexpr size_t kMostDropped = 256;
+
+template <typename Visit>
+void ForEachHop(Host& host, const Socket& socket, Visit visit) {
+  const auto one = [&](Ref<OpenHop> ref) {
+    if (OpenHop* hop = host.hops.Find(ref); hop != nullptr && !hop->closed) visit(*hop);
+  };
+  one(socket.hop);
+  std::ranges::for_each(socket.guesses.waiting, one);
+  if (!ByMessage(socket)) return;
+  for (const Exchange& exchange : socket.exchanges) one(exchange.hop);
+}
+
+void EndUnanswered(Host& host, Thread* closer, Socket& socket, OpenHop& hop, Outcome outcome) {
+  if (hop.flags & kHopSetUp) return CloseHop(host, hop);
+  if (hop.request < Request::kPartial && NeededNoReply(host, socket, hop))
+    return Discard(host, hop);
+  if (hop.hung_up == 0) {
+    Conclude(hop, outcome);
+    if (outcome == Outcome::kServerClosed &&
+        (IsSurelyOwedAReply(hop) || SeemsOwedAReply(host, socket, hop)))
+      hop.status = Status::kFailed;
+  }
+  if (closer == nullptr || !ClaimForClose(host, *closer, hop)) return HangUp(host, hop);
+  hop.flags |= kHopNoReply;
+  CloseHop(host, hop);
+}
+
+// Whether the bytes that wait unread can only be a request, and their client waits for its reply.
+bool HoldsRequest(const Host& host, const Socket& socket) {
+  if (socket.arrivals.empty() || !IsClientsTurn(host, socket) || !TakesPlainTurns(host, socket) ||
+      PeerHasLeft(socket) || socket.mid_request ||
+      !MayBeRequest(socket, socket.arrivals.back().end - socket.read))
+    return false;
+  // With no frames, they may be the rest of a request that has just been refused.
+  return !socket.has_read || HasFrames(host, socket) ||
+         (socket.read == socket.arrived && host.now - socket.replied >= kAtOnce);
+}
+
+// This end has sent its FIN or a reset.
+void Leave(Host& host, Thread* closer, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  const auto state = static_cast<SocketState>(event.flags);
+  if (state == SocketState::kClosedAfter) NotePeer(host, socket, Phase::kPeerLeft);
+  const bool first = !PeerHasLeft(socket);
+  if (!object.info.accepted) return;  // A client may close its own side, and wait on.
+  if (object.path.unsent != Reason::kNone) CloseWithUnsent(host, object, host.now);
+  if (first) socket.phase = Phase::kSelfLeft;
+  if (WroteUnseen(host, object, event.position)) return LoseSight(host, socket);
+  StopReplying(host, closer, object, first ? Outcome::kServerClosed : Outcome::kClientLeft);
+  if (state == SocketState::kShutDown) return;
+  if (first && closer != nullptr && event.value > 0) DropUnread(host, *closer, object);
+  object.closed = true;
+}
+
+}  // namespace
+
+void NotePeer(Host& host, Socket& socket, Phase phase) {
+  const bool news = socket.phase < Phase::kAlerted && phase >= Phase::kAlerted;
+  socket.phase = std::max(socket.phase, phase);
+  if (!news) return;
+  socket.left = host.now;
+  ForEachHop(host, socket, [&](OpenHop& hop) {
+    if (hop.feed != 0) {
+      LeaveFeed(host, socket, hop);
+    } else if (socket.passing.since != 0 && socket.surveyed != 0 && hop.serving) {
+      // Its holder may never be seen to close.
+      Conclude(hop, Outcome::kClientLeft);
+      HangUp(host, hop);
+    }
+  });
+}
+
+void StopReplying(Host& host, Thread* closer, Object& object, Outcome outcome) {
+  Socket& socket = SocketOf(object);
+  socket.passing = {};
+  ForEachHop(host, socket, [&](OpenHop& hop) {
+    if (hop.feed != 0) return CloseFeed(host, socket, hop);
+    if (hop.serving || !socket.records) NoteFarewell(socket, hop);
+    if (hop.serving) return EndUnanswered(host, closer, socket, hop, outcome);
+    if (hop.streaming) EndReplyEarly(host, closer, socket, hop, outcome);
+    // A reply goes on until its last byte has left.
+    IsSending(host, object) ? HangUp(host, hop) : CloseHop(host, hop);
+  });
+}
+
+void DropUnread(Host& host, Thread& closer, Object& object) {
+  Socket& socket = SocketOf(object);
+  if (!HoldsRequest(host, socket)) return;
+  OpenHop& hop = OpenUnreadHop(host, closer, object, socket.arrivals[0].time);
+  hop.request_size = socket.arrivals.back().end - socket.read;
+  hop.request = Request::kWhole;
+  hop.status = Status::kFailed;
+  hop.outcome = Outcome::kDroppedUnread;
+  host.jobs.Find(hop.job)->events += std::exchange(socket.events, {});
+  socket.arrivals.clear();
+  if (socket.replied == 0 || host.now - hop.start >= kLongestUnnoticed) return CloseHop(host, hop);
+  hop.flags |= kHopNoReply;
+  hop.end = host.now;
+  StopServing(host, hop);
+  if (host.exchange.dropped.size() < kMostDropped) host.exchange.dropped.push_back(hop.self);
+}
+
+void NoteResending(Host& host, const Object& object, uint32_t size) {
+  bool found = false;
+  std::erase_if(host.exchange.dropped, [&](Ref<OpenHop> ref) {
+    OpenHop* hop = host.hops.Find(ref);
+    if (hop == nullptr) return true;
+    if (found || hop->request_size != size || hop->server != object.info.local ||
+        hop->client.address != object.info.remote.address)
+      return false;
+    hop->flags |= kHopSetUp;
+    return found = true;
+  });
+}
+
+void TakeState(Host& host, Thread& thread, Object& object, const Event& event) {
+  host.exchange.has_states = true;
+  Socket& socket = SocketOf(object);
+  switch (static_cast<SocketState>(event.flags)) {
+    case SocketState::kConnected:
+    case SocketState::kAbandoned:
+      return;
+    case SocketState::kRefused:
+      return Refuse(host, socket, Reason::kNone);
+    case SocketState::kUnanswered:
+      return Refuse(host, socket, Reason::kNoAnswer);
+    case SocketState::kPeerReset:
+    case SocketState::kTimedOut:
+      socket.settled = true;
+      [[fallthrough]];
+    case SocketState::kPeerClosed:
+      return NotePeer(host, socket, Phase::kPeerLeft);
+    case SocketState::kShutDown:
+    case SocketState::kClosed:
+    case SocketState::kClosedAfter:
+      socket.settled = true;
+      if (event.syscall != 0) thread.syscall = event.syscall;
+      return Leave(host, thread.id != 0 ? &thread : nullptr, object, event);
+    case SocketState::kAwaited:
+    case SocketState::kUnread:
+    case SocketState::kAnswered:
+      return TakeSurvey(host, object, event);
+  }
+}
+
+void ReadEnd(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  if (OpenHop* hop = host.hops.Find(socket.hop)) NoteListening(thread, *hop);
+  // A signal interrupted it. The kernel's own codes for a restart come after all others.
+  constexpr int kFirstRestartCode = 512;
+  if (event.value == -EINTR || event.value <= -kFirstRestartCode) return;
+  if (event.flags & kEndsReply) socket.reply.delimited = true;
+  NotePeer(host, socket, Phase::kEndRead);
+  if (!object.info.accepted) ReadServersEnd(host, socket, event.value);
+}
+
+void CloseDescriptor(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  if (!object.info.accepted) {
+    object.closed = true;
+    return CloseOutbound(host, thread, object);
+  }
+  if (!HasStates(host, object)) return GuessAtClose(host, thread, object, event);
+  const OpenHop* hop = host.hops.Find(socket.hop);
+  const bool own = (hop != nullptr ? hop->process : object.user) == thread.info.process;
+  if (!socket.settled) {
+    if (own) socket.passing.since = host.now;
+  } else if ((own || socket.passing.since != 0) && !std::exchange(object.closed, true)) {
+    StopReplying(host, &thread, object,
+                 PeerHasLeft(socket) ? Outcome::kClientLeft : Outcome::kServerClosed);
+    DropUnread(host, thread, object);
+  }
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,40 @@
+// How a connection ends, and with it the exchanges that it still has. Whichever end finishes first
+// decides their outcome:
+//
+//                     At a server                          At a client
+//   The peer first    client_left                          server_closed, or refused
+//   This end first    server_closed, or dropped_unread     client_left
+//
+// TCP's changes of state tell which. unreported.h stands in where there are none.
+#pragma once
+
+#include "analysis/slice/exchange/socket.h"
+
+namespace stitch::slice {
+
+// An event of Type::kState.
+void TakeState(Host& host, Thread& thread, Object& object, const Event& event);
+// A read found the connection closed or broken, or was interrupted.
+void ReadEnd(Host& host, Thread& thread, Object& object, const Event& event);
+// The thread has closed a descriptor of the connection. Others may remain.
+void CloseDescriptor(Host& host, Thread& thread, Object& object, const Event& event);
+
+// The peer has come as far as `phase`.
+void NotePeer(Host& host, Socket& socket, Phase phase);
+
+// The server writes a reply after its client has left. One that closes only its own side, and reads
+// on, does so as soon as it has asked.
+inline void NoteReplyToNobody(const Socket& socket, OpenHop& hop) {
+  if (hop.serving && socket.left - socket.last_arrival >= kAtOnce)
+    hop.outcome = Outcome::kClientLeft;
+}
+
+// The server writes no more. `closer` is null if it is not traced. `outcome` is kUnknown if nothing
+// shows whether its client had left.
+void StopReplying(Host& host, Thread* closer, Object& object, Outcome outcome);
+// The server closes with bytes unread. If they are a request, that has failed.
+void DropUnread(Host& host, Thread& closer, Object& object);
+// So many bytes have arrived, which may be such a request once more.
+void NoteResending(Host& host, const Object& object, uint32_t size);
+
+}  // namespace stitch::slice

@@ -1,0 +1,188 @@
+#include "analysis/slice/exchange/framed/frames.h"
+
+#include <algorithm>
+
+#include "analysis/slice/exchange/ends.h"
+#include "analysis/slice/exchange/framed/exchanges.h"
+#include "analysis/slice/exchange/framed/messages.h"
+#include "analysis/slice/exchange/framed/replies.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
+#include "analysis/slice/exchange/inbound.h"
+#include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/exchange/socket.h"
+#include "analysis/slice/link/notes.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxTraces = 1 << 16;
+
+// Whether a request that begins now shows that the connection does not take turns.
+bool Overlaps(const Host& host, const Object& object) {
+  const auto open = [&](const Exchange& exchange) {
+    if (!object.info.accepted) return exchange.overtaken == 0;
+    // A reply's frames are due until its write has returned.
+    const OpenHop* hop = host.hops.Find(exchange.hop);
+    return exchange.replying || (hop != nullptr && hop->serving);
+  };
+  return std::ranges::any_of(SocketOf(object).exchanges, open);
+}
+
+// An alert of TLS says that a client of HTTP has left, though its FIN may never be read. A GOAWAY
+// does not.
+void TakeGoodbye(Host& host, Socket& socket, Framing framing) {
+  if (framing != Framing::kHttp1 && framing != Framing::kHttp2) return;
+  const bool alert = framing == Framing::kHttp1 ||
+                     (socket.records && MayBeTlsAlert(socket.read - socket.read_begin));
+  NotePeer(host, socket, alert ? Phase::kAlerted : Phase::kGoingAway);
+}
+
+void TakeControl(Host& host, Object& object, const Event& frame) {
+  if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted)
+    TakeGoodbye(host, SocketOf(object), FrameDetail::Unpack(frame.syscall).framing);
+  if (SocketOf(object).framer != Framer::kTurns) return;
+  if ((frame.flags & kFrameGoodbye) && !std::exchange(SocketOf(object).guesses.notices, true))
+    SocketOf(object).guesses.overlapped = 0;
+  if (object.info.accepted) {
+    frame.op == Op::kRead ? ReadWasControl(host, SocketOf(object)) : NoteAside(host, object, frame);
+  } else {
+    frame.op == Op::kWrite ? CallWasControl(host, SocketOf(object), frame.flags & kFrameGoodbye)
+                           : AnswerWasControl(host, SocketOf(object));
+  }
+}
+
+// An HTTP/2 server sends its settings unasked, perhaps before its library has handed over the
+// preface. With no frames yet, that write has passed for a reply to the read that brought it.
+void UndoFirstTurn(Host& host, const Socket& socket) {
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && !hop->serving && !hop->closed && hop->request < Request::kPartial &&
+      hop->link.position < kLongestHandshake)
+    hop->flags |= kHopSetUp;
+}
+
+// The transfer is of an exchange whose start the framer has not seen. A server that sheds load may
+// well reply before it reads.
+void TakeStray(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = SocketOf(object);
+  const Code code = std::exchange(socket.code, 0);
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (frame.op == Op::kWrite && frame.position == 0 && !socket.has_read &&
+      !socket.arrivals.empty() && socket.arrivals[0].time > host.last_gap) {
+    hop = &OpenUnreadHop(host, thread, object, socket.arrivals[0].time);
+    hop->request_size = socket.arrivals.back().end;
+    NoteReplying(host, thread, *hop);
+    socket.replied = socket.framed = hop->replied = host.now;
+  } else if (hop != nullptr && !hop->closed) {
+    hop->doubts.Add(Doubt::kFramesLost);
+  }
+  if (hop == nullptr || hop->closed || code == 0) return;
+  hop->code = code;
+  hop->status = NumberOf(code) >= 500 ? Status::kFailed : Status::kClientError;
+}
+
+// A request that asked for HTTP/2 is answered as its first stream.
+void Upgrade(Host& host, Socket& socket) {
+  if (socket.exchanges.size() != 1) return;
+  Exchange& exchange = socket.exchanges.front();
+  exchange.stream = 1;
+  if (OpenHop* hop = host.hops.Find(exchange.hop)) hop->stream = exchange.stream;
+}
+
+}  // namespace
+
+// TakeWholeTurn must do the same for the frames that it takes. messages_test.cc compares the two.
+void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  Socket& socket = SocketOf(object);
+  if (!IsConnection(object.info)) return;
+  if ((frame.flags & kFrameLost) && (frame.flags & kFrameReset))
+    return TakeStray(host, thread, object, frame);
+  const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
+  // No size is needed to tell a handshake now.
+  socket.tls = frame.flags & kFrameInTls ? Tls::kYes : Tls::kNo;
+  socket.records = frame.flags & kFrameInTls;
+  if (framing != Framing::kUnknown && frame.op == Op::kWrite && (frame.flags & kFrameInTls))
+    socket.announced = !(frame.flags & (kFrameControl | kFrameLost));
+  if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
+  if (frame.flags & kFrameLost) return DropExchanges(host, object);
+  if (frame.position == 0) socket.idlings = kIdlingsToTrust;  // It is seen from its start.
+  if (frame.flags & kFrameControl) TakeControl(host, object, frame);
+  if (framing == Framing::kUnknown) return;
+  if (framing == Framing::kPush) {
+    DropExchanges(host, object);
+    socket.framer = Framer::kPush;
+    return;
+  }
+  if (socket.framer == Framer::kPush) socket.framer = Framer::kTurns;
+  socket.framed = host.now;
+  socket.guesses.overlapped = 0;
+  const bool request = (frame.op == Op::kRead) == object.info.accepted;
+  if (framing == Framing::kHttp2) {
+    if (socket.framer == Framer::kTurns && object.info.accepted && request && socket.records)
+      UndoFirstTurn(host, socket);
+    if (socket.framer == Framer::kTurns) Upgrade(host, socket);
+    socket.framer = Framer::kStreams;
+  } else if (socket.framer == Framer::kTurns && request && (frame.flags & kFrameBegins) &&
+             Overlaps(host, object)) {
+    socket.framer = Framer::kPipelined;
+  }
+  if (socket.idlings < kIdlingsToTrust && request && (frame.flags & kFrameBegins))
+    socket.idlings += !Overlaps(host, object);
+  if (ByMessage(socket)) {
+    NoteOverlap(host, thread);
+    if (request && !object.info.accepted)
+      StretchLastCall(host, socket, frame.flags & kFrameControl ? socket.written : frame.position);
+  }
+  if (frame.flags & kFrameControl) return;
+  // Two bytes of a body have the size of an alert.
+  if (request && socket.phase < Phase::kPeerLeft) Resume(socket);
+  if (object.info.accepted) {
+    request ? ReadRequestFrame(host, thread, object, frame)
+            : WriteReplyFrame(host, thread, object, frame);
+  } else {
+    request ? WriteCallFrame(host, thread, object, frame)
+            : ReadAnswerFrame(host, thread, object, frame);
+  }
+}
+
+void TakeNote(Host& host, Object& object, const Event& note) {
+  Socket& socket = SocketOf(object);
+  Object* named = host.objects.Find(note.position);
+  if (named != nullptr && named->info.kind != ObjectKind::kEndpoint) return;
+  if (named != nullptr) named->seen = host.now;
+  if (!object.info.accepted) {
+    Exchange* exchange = named != nullptr ? ExchangeOfRequest(socket, note) : nullptr;
+    if (exchange == nullptr) return;
+    exchange->operation = named->id;
+    if (OpenCall* call = host.calls.Find(exchange->call)) call->operation = named->id;
+    return;
+  }
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || hop->stream != static_cast<uint32_t>(note.value)) return;
+  if (named != nullptr) {
+    hop->endpoint = named->id;
+    hop->route = named->info.key;
+    return;
+  }
+  const std::vector<NamedTrace>& traces = host.exchange.traces;
+  const auto trace = std::ranges::lower_bound(traces, note.position, {}, &NamedTrace::id);
+  if (trace == traces.end() || trace->id != note.position) return;
+  hop->trace = trace->trace;
+  hop->parent_span = trace->parent_span;
+  hop->sampled = trace->sampled;
+}
+
+void TakeCode(Object& object, const Event& code) { SocketOf(object).code = code.position; }
+
+void DefineTrace(Host& host, const ObjectInfo& info) {
+  std::vector<NamedTrace>& traces = host.exchange.traces;
+  if (info.label.size() < sizeof(TraceId)) return;
+  if (traces.size() == kMaxTraces) traces.erase(traces.begin(), traces.begin() + kMaxTraces / 2);
+  auto place = std::ranges::lower_bound(traces, info.id, {}, &NamedTrace::id);
+  if (place == traces.end() || place->id != info.id) place = traces.insert(place, {info.id});
+  std::copy_n(info.label.begin(), sizeof(TraceId), place->trace.begin());
+  place->parent_span = info.key;
+  place->sampled = info.label.size() == sizeof(TraceId) || (info.label.back() & 1) != 0;
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,139 @@
+// Where the slicer must guess what a connection's bytes are.
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+
+#include "analysis/slice/trace_test.h"
+#include "base/core/known_bug.h"
+#include "trace/event/socket_delay.h"
+
+namespace stitch {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Nanos kSeconds = kSecond / kUnit;
+
+struct Guesses : testing::Test {
+  std::vector<Nanos> DurationsUpTo(Nanos end) {
+    std::vector<Nanos> durations;
+    for (const Hop& hop : trace.At(end).Slice().hops)
+      durations.push_back((hop.end - hop.start) / kUnit);
+    return durations;
+  }
+  Trace& LoopAt(Nanos time) { return trace.At(time).Poll(loop); }
+  // The loop reads a whole request, and sends its connection to another process.
+  void PassOn() {
+    trace.At(0).Receive(loop, client).Frame(loop, Framing::kHttp1, kFrameBegins | kFrameEnds);
+    trace.Add({0, loop, channel, 0, 9, Type::kExit, Op::kWrite, 0, SYS_sendmsg});
+    trace.At(10).Call(loop, Op::kClose, client).Poll(loop);
+  }
+  void Survey(Nanos second, SocketDelay state, int32_t written = 0) {
+    trace.At(second * kSeconds)
+        .Add({0, 0, client, 100, written, Type::kSocket, Op::kOther, static_cast<uint8_t>(state)});
+  }
+
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  const Id client = trace.Inbound(), other = trace.Inbound();
+  const Id channel = trace.Object(ObjectKind::kUnix);
+};
+
+TEST_F(Guesses, ARequestThatItsServerHangsUpOnHasFailed) {
+  trace.At(0).Receive(loop, client).Write(loop, client);
+  trace.At(1'000).Receive(loop, client).At(50'000).Call(loop, Op::kClose, client);
+  const Sliced sliced = trace.At(2 * kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_EQ(sliced.hops[1].status, Status::kFailed);
+}
+
+TEST_F(Guesses, TheSizesOfAHandshakeDoNotMakeOne) {
+  const auto requests = [](bool told) {
+    Trace plain;
+    const Id thread = plain.Thread("server"), socket = plain.Inbound();
+    plain.At(0).Receive(thread, socket, 300).At(10).Write(thread, socket, 900);
+    if (told) plain.Frame(thread, Framing::kUnknown, 0);
+    plain.At(20).Receive(thread, socket, 80).At(30).Write(thread, socket, 900);
+    return std::ranges::count(plain.At(kSeconds).Slice().hops, 0, &Hop::flags);
+  };
+  EXPECT_EQ(requests(true), 2);
+  const auto untold = requests(false);
+  KnownBug("with no byte read, plain requests pass for a handshake", [&] { EXPECT_EQ(untold, 2); });
+}
+
+TEST_F(Guesses, AMessageToAFeedIsARequestOnlyInDoubt) {
+  trace.At(10).Receive(loop, client).At(30).Write(loop, client).Poll(loop);
+  for (Nanos second = 1; second < 9; ++second)
+    trace.At(second * kSeconds).Write(loop, client).Poll(loop);
+  trace.At(6 * kSeconds + kSeconds / 2).Receive(loop, client).Poll(loop);
+  const Sliced sliced = trace.At(12 * kSeconds).Slice();
+  ASSERT_EQ(sliced.hops.size(), 2);
+  EXPECT_TRUE(sliced.hops[0].doubts.empty());
+  EXPECT_TRUE(sliced.hops[1].doubts.Has(Doubt::kGuessedBounds));
+}
+
+TEST_F(Guesses, EachOfSeveralStreamedRepliesHasItsRequest) {
+  constexpr size_t kRequests = 5;
+  Nanos now = 0;
+  for (size_t request = 0; request < kRequests; ++request) {
+    LoopAt(now += 1'000).Receive(loop, client, 40);
+    for (int part = 0; part < 40; ++part) LoopAt(now += 50'000).Write(loop, client);
+  }
+  const size_t listed = DurationsUpTo(now + 3 * kSeconds).size();
+  EXPECT_EQ(listed, kRequests);
+}
+
+TEST_F(Guesses, TheCallAfterACommandWithNoReplyIsNotProven) {
+  const Id pooled = trace.Outbound(3306);
+  LoopAt(10).Receive(loop, other);
+  LoopAt(12).Receive(loop, client).Write(loop, pooled);
+  LoopAt(20).Receive(loop, pooled).Write(loop, pooled, 9);
+  LoopAt(30).Write(loop, pooled);
+  LoopAt(40).Receive(loop, pooled).Write(loop, other);
+  const Sliced sliced = LoopAt(50).Write(loop, client).At(kSeconds).Slice();
+  ASSERT_FALSE(sliced.hops.at(1).calls.empty());
+  EXPECT_EQ(sliced.hops[1].calls.back().evidence, Evidence::kInferred);
+}
+
+TEST_F(Guesses, ARequestMayHangInTheProcessThatItWasPassedTo) {
+  PassOn();
+  const Id worker = trace.Thread("worker", 2);
+  trace.Read(worker, channel, 9).Lock(worker, trace.Object(ObjectKind::kFutex));
+  for (Nanos second = 1; second < 20; ++second) Survey(second, SocketDelay::kOpen);
+  Survey(20, SocketDelay::kEnded);
+  const Sliced sliced = trace.At(30 * kSeconds).Slice();
+  ASSERT_GT(sliced.open_hops.size(), 30);
+  EXPECT_LT(sliced.open_hops.back().end, kOrigin + 21 * kSecond);
+  EXPECT_THAT(DurationsUpTo(30 * kSeconds), ElementsAre(20 * kSeconds));
+}
+
+TEST_F(Guesses, ThatProcessMayReplyAfterAMinute) {
+  PassOn();
+  const Id worker = trace.Thread("worker", 2);
+  for (Nanos second = 1; second < 70; ++second) Survey(second, SocketDelay::kOpen);
+  trace.At(70 * kSeconds).Write(worker, client);
+  trace.Frame(worker, Framing::kHttp1, kFrameBegins | kFrameEnds);
+  EXPECT_THAT(DurationsUpTo(72 * kSeconds), ElementsAre(70 * kSeconds));
+}
+
+TEST_F(Guesses, OneThatIsNotTracedEndsTheHangByItsReply) {
+  PassOn();
+  Survey(1, SocketDelay::kOpen);
+  Survey(2, SocketDelay::kOpen, 100);
+  for (const Hop& hop : trace.At(20 * kSeconds).Slice().open_hops)
+    EXPECT_LE(hop.end, kOrigin + 2 * kSecond);
+}
+
+// A preview ends a resting stream where it stands, and an id sums the request's events.
+TEST_F(Guesses, APauseOfItsCollectorLeavesARequestItsId) {
+  trace.At(0).Receive(loop, client).At(10).Write(loop, client);
+  const Hop previewed = trace.Slice().hops.at(0);
+  ASSERT_EQ(previewed.flags, 0);
+  const Tally whole = trace.At(20).Write(loop, client).Slice().hops.at(0).events;
+  KnownBug("a paused collector's last request gets another id",
+           [&] { EXPECT_EQ(previewed.events, whole); });
+}
+
+}  // namespace
+}  // namespace stitch

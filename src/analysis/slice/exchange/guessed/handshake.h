@@ -1,0 +1,48 @@
+// Tells a TLS handshake by the sizes of its first three flights, since no payload is read. Both
+// ends of a connection apply the same test.
+#pragma once
+
+#include "analysis/slice/exchange/socket.h"
+
+namespace stitch::slice {
+
+// The record that mimics TLS 1.2, which some clients write by itself before the rest of a flight.
+inline constexpr uint32_t kChangeCipherSpecSize = 6;
+
+// A certificate makes the server's flight long, and a ticket for resuming makes the hello long.
+inline bool MayBeHellos(uint32_t client_hello, uint32_t server_flight) {
+  return client_hello >= 180 && client_hello <= 2500 && server_flight >= 130 &&
+         client_hello + server_flight >= 700;
+}
+
+inline bool MayBeHandshake(uint32_t client_hello, uint32_t server_flight,
+                           uint32_t client_finished) {
+  const bool hellos = MayBeHellos(client_hello, server_flight);
+  switch (client_finished) {
+    case 58:  // TLS 1.3 with SHA-256, then with the mimic record.
+    case 64:
+    case 74:  // With SHA-384.
+    case 80:
+    case 96:  // With Java's padding.
+      return hellos;
+    case 93:  // TLS 1.2 with X25519, then with P-256.
+    case 126:
+      return hellos && server_flight >= 700;
+    default:
+      return false;
+  }
+}
+
+inline bool MayBeTlsAlert(uint32_t size) { return size == 24 || size == 31; }
+
+// The client's first flight has been answered. If its second looks like the end of a handshake,
+// the first was no request.
+void DetectHandshake(Host& host, Socket& socket, const Event& event);
+
+// A hop that began with the end of a handshake is a request from the first byte past it.
+void SkipHandshake(const Socket& socket, OpenHop& hop, const Event& event, const Arrived& arrived);
+
+// The hop has had no answer but an alert, if that. So it was one too, if it has the size.
+void NoteFarewell(const Socket& socket, OpenHop& hop);
+
+}  // namespace stitch::slice

@@ -1,0 +1,140 @@
+#include "analysis/slice/exchange/inbound.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "analysis/slice/exchange/ends.h"
+#include "analysis/slice/exchange/feeds.h"
+#include "analysis/slice/exchange/framed/messages.h"
+#include "analysis/slice/exchange/framed/replies.h"
+#include "analysis/slice/exchange/guessed/evidence.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
+#include "analysis/slice/exchange/guessed/multiplex.h"
+#include "analysis/slice/exchange/guessed/trickles.h"
+#include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/exchange/socket.h"
+#include "analysis/slice/link/notes.h"
+
+namespace stitch::slice {
+
+void ReadRequest(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  NoteWork(thread);
+  if (socket.framer != Framer::kTurns) return ReadMessages(thread, socket, event);
+  const bool framed = socket.framed != 0;
+  if (!socket.has_read && event.position == 0 && socket.replied == 0 && !framed)
+    socket.tls = Tls::kPossible;
+  if (socket.tls == Tls::kPossible && socket.replied != 0) DetectHandshake(host, socket, event);
+  if (OpenHop* last = host.hops.Find(socket.hop)) {
+    last->owed = false;
+    if (last->alerted != 0 && !socket.arrivals.empty() &&
+        !MayBeTlsAlert(socket.arrivals.back().end - socket.arrived)) [[unlikely]]
+      TakeAlertForReply(host, *last);
+    if (last->feed != 0) [[unlikely]]
+      InterruptFeed(host, socket, *last);
+  }
+  if (!framed && ReadMultiplexed(host, thread, object, event)) return;
+  const Nanos before = socket.last_arrival;
+  const Arrived arrived = Consume(socket, thread, event);
+  if (socket.guesses.trickled) CheckTrickle(host, socket, before, arrived);
+  if (!framed && socket.guesses.unanswered >= kOneWayTurns) return;
+
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && !framed && arrived.first > socket.replied &&
+      hop->request_size < uint32_t{kSmallMessage} && IsRemainder(host, socket, *hop)) {
+    Discard(host, *hop);
+  }
+  if (hop == nullptr || !(hop->serving || IsMoreOfRequest(host, socket, *hop)) || arrived.skipped ||
+      hop->last_read <= host.last_gap || (!framed && WasOneWay(host, thread, *hop, arrived))) {
+    socket.guesses.may_resume |= socket.guesses.pushes == 0;
+    if (hop != nullptr) CloseHop(host, *hop);
+    hop = &OpenHopOn(host, thread, object, event.position, arrived.first);
+    if (arrived.skipped || (event.flags & kPositionUnsure)) hop->evidence = Evidence::kInferred;
+    if (framed || Pushes(socket) || socket.phase == Phase::kSelfLeft)
+      hop->request = Request::kExpected;
+    if (Pushes(socket)) hop->doubts.Add(Doubt::kGuessedBounds);
+  } else if (!framed && EndsAsStream(host, socket, *hop, event)) {
+    return;
+  }
+  // Input that still comes in on a connection older than the stream may have begun before that.
+  if (!framed && socket.replied == 0 && hop->link.position != 0 &&
+      host.now - hop->read > kPauseBetweenMessages)
+    hop->doubts.Add(Doubt::kStartUnseen);
+  socket.control_end = hop->request == Request::kNone ? event.position : hop->link.position;
+  if (hop->request == Request::kNone)
+    hop->request = framed ? Request::kExpected : Request::kGuessed;
+  SkipHandshake(socket, *hop, event, arrived);
+  if (!(hop->flags & kHopSetUp)) socket.handshake_end = 0;
+  hop->request_size = socket.read - hop->link.position;
+  TakeRequest(host, thread, socket, *hop);
+}
+
+void ReadWasControl(Host& host, Socket& socket) {
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop == nullptr || !hop->serving || hop->request >= Request::kPartial) return;
+  // Under TLS with no frames inside, a request may precede it. A record may be read in two parts.
+  constexpr int32_t kRecordHeader = 5;
+  const bool asked = hop->request == Request::kGuessed && !(hop->flags & kHopSetUp) &&
+                     Ahead(socket.read_begin, socket.control_end) > kRecordHeader;
+  if (asked) return;
+  hop->request = Request::kNone;
+  hop->flags |= kHopSetUp;
+  socket.handshake_end = socket.read;
+  ForgetInput(host, hop->job);
+}
+
+void EnterReply(Host& host, Thread& thread, Object& object) {
+  Socket& socket = SocketOf(object);
+  socket.guesses.unanswered = 0;
+  NoteWriting(host, thread);
+  if (socket.framer != Framer::kTurns) return;
+  if (!socket.guesses.waiting.empty()) return ReplyMultiplexed(host, thread, socket);
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && hop->feed != 0) [[unlikely]] {
+    NoteSpurt(host, socket, *hop);
+    hop->end = socket.replied = host.now;
+    return NoteLateReply(host, thread);
+  }
+  if (hop != nullptr && IsPush(host, thread, object, *hop)) return;
+  if (hop == nullptr || hop->closed) return NoteLateReply(host, thread);
+  if (IsAside(host, object, *hop)) return;
+  if (!hop->serving && hop->writer != thread.id && socket.framed == 0)
+    NoteSecondReply(host, thread, socket, *hop);
+  if (!socket.records) NoteFarewell(socket, *hop);
+  NoteSpurt(host, socket, *hop);
+  if (PeerHasLeft(socket)) [[unlikely]]
+    NoteReplyToNobody(socket, *hop);
+  NoteReplying(host, thread, *hop);
+  socket.replied = host.now;
+}
+
+void ExitReply(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  if (event.value > 0) socket.written = event.position + event.value;
+  if (event.value == -EPIPE || event.value == -ECONNRESET) NotePeer(host, socket, Phase::kPeerLeft);
+  // A body that the kernel encrypts passes no probe, so no frame will end it.
+  if (socket.records && (event.syscall == SYS_sendfile || event.syscall == SYS_splice))
+    socket.reply.delimited = false;
+  if (socket.framer != Framer::kTurns) return;
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (hop != nullptr && !hop->closed) {
+    if (hop->writer == thread.id && thread.slept && hop->end >= thread.entered) {
+      hop->end = std::max(hop->end, thread.sched.dispatched);
+      MarkOutput(host, thread, *host.jobs.Find(hop->job));
+    }
+    if (hop->request < Request::kPartial) CheckForFeed(host, socket, *hop, event.value);
+    return;
+  }
+  if (event.value <= 0) return;
+  if (socket.replied == 0) {
+    // The server speaks first.
+    Unmatch(host, Unmatched::kSetUp, thread.work.events);
+    thread.work.before_call = {};
+  } else if (hop == nullptr && socket.framed == 0 && !MayBeTlsAlert(event.value) &&
+             !Multiplexed(host, socket)) {
+    NoteUnasked(host, socket);
+    if (!Pushes(socket)) NotePause(host, thread, host.now - socket.replied);
+  }
+}
+
+}  // namespace stitch::slice

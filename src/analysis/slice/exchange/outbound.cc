@@ -1,0 +1,324 @@
+#include "analysis/slice/exchange/outbound.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "analysis/slice/exchange/framed/exchanges.h"
+#include "analysis/slice/exchange/framed/messages.h"
+#include "analysis/slice/exchange/guessed/handshake.h"
+#include "analysis/slice/exchange/socket.h"
+#include "analysis/slice/link/notes.h"
+#include "analysis/slice/work/calls.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr size_t kMaxCallsPerSocket = 64;
+// Where no state tells, a connect that is closed unused so soon was refused.
+constexpr Nanos kSlowestRefusal = 25 * kMillisecond;
+
+// Whether a write is more of the connection's last call.
+bool Continues(Host& host, const Thread& thread, const Socket& socket, const OpenCall& last) {
+  if (OnlySetsUp(last)) return MayContinueSetUp(host, thread, last);
+  if (last.call.start <= host.last_gap) return false;
+  if (!IsUnderWay(host, last)) return false;
+  const bool live = LiveJob(host, last.job) != nullptr;
+  if (last.framed && !socket.exchanges.empty() && socket.exchanges.back().call == last.self &&
+      (!socket.exchanges.back().asked || socket.exchanges.back().replying))
+    return true;
+  if (!live || last.call.end != 0 || (last.framed && socket.tls == Tls::kNo)) return false;
+  // With nothing else taken in since, the writer is still at the same message.
+  return thread.work.job == last.job || (!Multiplexed(host, socket) && HasNoNewInput(thread));
+}
+
+// A connection in the middle of a handshake is of no use to another request.
+Job* JobInHandshake(Host& host, const Thread& thread, const Socket& socket, const OpenCall& hello) {
+  if (socket.tls != Tls::kPossible || !MayBeHellos(hello.call.size, socket.read)) return nullptr;
+  return JobOfHandshake(host, thread, hello);
+}
+
+// Forgets the calls that a new one ends. One that still awaits its answer stays.
+void EndEarlierCalls(Host& host, Socket& socket) {
+  const auto over = [&](Ref<OpenCall> ref) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr) return true;
+    const Job* job = LiveJob(host, call->job);
+    if (job == nullptr || call->call.start <= host.last_gap) return true;
+    if (call->call.end != 0) return !call->shared || job->last > call->call.end + kMillisecond;
+    // An answer that has arrived, though nobody has read it yet, shows no overlap.
+    if (socket.has_read && socket.arrivals.empty() && socket.framed == 0) {
+      call->shared = true;
+      socket.guesses.overlapped = host.now;
+    }
+    return socket.calls.size() >= kMaxCallsPerSocket;
+  };
+  socket.calls.erase(std::remove_if(socket.calls.begin(), socket.calls.end(), over),
+                     socket.calls.end());
+}
+
+// Frames from inside TLS told of a request before the write that began its call.
+void BindAnnounced(Socket& socket, OpenCall& call) {
+  if (!std::exchange(socket.announced, false) || socket.exchanges.empty()) return;
+  socket.exchanges.back().call = call.self;
+  call.framed = true;
+  call.incidental = socket.exchanges.back().incidental;
+  call.operation = socket.exchanges.back().operation;
+}
+
+// Whether the thread closes the connection with no thought of an answer to the call, which was then
+// a goodbye or a notice.
+bool AwaitsNoAnswer(const Host& host, const Thread& thread, const Object& object,
+                    const OpenCall& open) {
+  return !open.framed && !open.call.answered && open.call.size - 1 < uint32_t{kSmallMessage} &&
+         SocketOf(object).phase != Phase::kEndRead &&
+         (!HasLookedFor(thread, object, open) || host.now - object.path.wrote < kAtOnce);
+}
+
+// The client's two flights of a TLS handshake were taken for calls. Like connecting, they are only
+// the start of the call that the next write makes.
+void MergeHandshake(Host& host, Socket& socket, OpenCall& finished) {
+  finished.call.size = 0;
+  OpenCall* hello = host.calls.Find(socket.guesses.first_call);
+  if (hello == nullptr || hello == &finished) return;
+  if (hello->job == finished.job) finished.call.start = hello->call.start;
+  RemoveCall(host, *hello);
+}
+
+// Whether the server may still be writing as the thread closes the connection. A caller that wanted
+// only the head, and closes at once, may just be ahead of the close that ends a short answer.
+bool LeavesInMidAnswer(const Host& host, const Thread& thread, const Socket& socket,
+                       const OpenCall& open) {
+  if (open.sequel == Sequel::kNone || PeerHasLeft(socket)) return false;
+  const Job* job = LiveJob(host, open.job);
+  return open.sequel != Sequel::kUntilClose || job == nullptr || HasPolledSince(thread, *job);
+}
+
+// Why a call has no whole answer, as its caller closes the connection.
+Outcome OutcomeAtClose(const Host& host, const Object& object, const OpenCall& open) {
+  const Socket& socket = SocketOf(object);
+  if (open.call.outcome != Outcome::kUnknown) return open.call.outcome;
+  if (object.info.key == 0) {
+    const bool refused = !HasStates(host, object) && host.now - open.call.start < kSlowestRefusal;
+    return refused ? Outcome::kRefused : Outcome::kUnknown;
+  }
+  if (PeerHasLeft(socket) && socket.arrivals.empty()) return Outcome::kServerClosed;
+  return open.call.size != 0 ? Outcome::kClientLeft : Outcome::kUnknown;
+}
+
+void GiveUp(Host& host, Thread& thread, Object& object, Ref<OpenCall> ref) {
+  OpenCall* open = host.calls.Find(ref);
+  if (open == nullptr || open->call.end != 0) return;
+  const Job& job = *host.jobs.Find(open->job);
+  if (job.process != 0 && job.process != thread.info.process) return;
+  if (AwaitsNoAnswer(host, thread, object, *open)) {
+    open->call.server = {};  // Its server may make no hop of it, so none is missed there.
+  } else {
+    open->call.outcome = OutcomeAtClose(host, object, *open);
+  }
+  open->expired = ActsOnTimer(thread);
+  EndWait(host, *open, thread.work.resumed != 0 ? thread.work.resumed : thread.entered);
+  NoteGivenUp(host, thread, *open);
+}
+
+}  // namespace
+
+OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
+  OpenCall& call = StartCall(host, thread, object, job, start);
+  call.shared = Multiplexed(host, SocketOf(object));
+  SocketOf(object).calls.push_back(call.self);
+  return call;
+}
+
+void TakeAnswer(Host& host, Thread& thread, Object& object, OpenCall& call, Nanos time,
+                bool first) {
+  EndWait(host, call, time);
+  if (first) host.jobs.Find(call.job)->events += std::exchange(SocketOf(object).events, {});
+  NoteAnswerRead(host, thread, object, call, first);
+}
+
+void Connect(Host& host, Thread& thread, Object& object, int32_t result) {
+  Socket& socket = SocketOf(object);
+  const bool begun = result == 0 || result == -EINPROGRESS;
+  // The change of state may come before the call returns.
+  const bool refused = (std::exchange(socket.settled, false) && object.info.key == 0) ||
+                       result == -ECONNREFUSED || result == -EHOSTUNREACH || result == -ETIMEDOUT;
+  if (!socket.calls.empty() || socket.has_read ||
+      !(begun || (refused && object.info.remote.port != 0)))
+    return;
+  Job* job = JobForCall(host, thread, {object});
+  if (job == nullptr) return;
+  OpenCall& call = BeginCall(host, thread, object, *job, thread.entered);
+  call.connected = host.now;
+  if (refused) Refuse(host, socket, result == -ETIMEDOUT ? Reason::kNoAnswer : Reason::kNone);
+  if (begun) return;
+  EndWait(host, call, host.now);
+  NoteGivenUp(host, thread, call);
+  socket.calls.clear();
+  socket.settled = false;
+}
+
+void Refuse(Host& host, Socket& socket, Reason reason) {
+  socket.settled = true;
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || open->call.size != 0) return;
+  open->call.outcome = Outcome::kRefused;
+  open->call.reason = reason;
+}
+
+void EnterCall(Host& host, Thread& thread, Object& object) {
+  Socket& socket = SocketOf(object);
+  socket.writer = thread.id;
+  if (socket.framed != 0) socket.guesses.unanswered = 0;
+  if (socket.framer != Framer::kTurns || socket.guesses.unanswered >= kOneWayTurns) return;
+  if (Multiplexed(host, socket) &&
+      IsPing(socket, SizeOfWrite(host, thread), socket.guesses.pings.written))
+    return;
+  // That call has long left the cache, and need not be looked at again.
+  if (std::exchange(socket.turn_over, false) && socket.exchanges.empty()) socket.calls.clear();
+  OpenCall* last = LastCall(host, socket);
+  if (last != nullptr && OnlySetsUp(*last) && DropSetUpOfAnother(host, thread, *last))
+    last = nullptr;
+  if (last != nullptr && Continues(host, thread, socket, *last)) {
+    NoteMoreOfCall(host, thread, *last);
+    return BindAnnounced(socket, *last);
+  }
+  if (!socket.has_read && socket.framed == 0 && ++socket.guesses.unanswered >= kOneWayTurns) return;
+  Job* job = last != nullptr ? JobInHandshake(host, thread, socket, *last) : nullptr;
+  EndEarlierCalls(host, socket);
+  if (job == nullptr) job = JobForCall(host, thread, {object});
+  if (job == nullptr) return socket.calls.clear();
+  BindAnnounced(socket, BeginCall(host, thread, object, *job, host.now));
+}
+
+void ExitCall(Host& host, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  if (event.value <= 0) return;
+  socket.write_begin = event.position;
+  socket.written = event.position + event.value;
+  if (socket.framer != Framer::kTurns) return WroteMessages(host, socket);
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || socket.guesses.unanswered >= kOneWayTurns) return;
+  Call& call = open->call;
+  open->set_up = false;
+  if (call.size == 0) {
+    call.link = {object.info.key, event.position};
+    if (socket.framed == 0 && socket.unplaced != 0) [[unlikely]] {
+      const uint32_t unanswered = std::exchange(socket.unplaced, 0);
+      if (socket.control_end == event.position) call.link.position = unanswered;
+    }
+    call.server = object.info.remote;
+  }
+  call.size = event.position + event.value - call.link.position;
+  if (event.flags & kPositionUnsure) call.evidence = Evidence::kInferred;
+
+  if (event.position == 0) {
+    if (!socket.has_read && socket.framed == 0) socket.tls = Tls::kPossible;
+    socket.guesses.first_call = open->self;
+  } else if (socket.tls == Tls::kPossible && socket.has_read &&
+             call.size != kChangeCipherSpecSize) {
+    socket.tls = MayBeHandshake(call.link.position, socket.read, call.size) ? Tls::kYes : Tls::kNo;
+    if (socket.tls == Tls::kYes) MergeHandshake(host, socket, *open);
+  } else if (socket.tls == Tls::kYes && !socket.records && !open->framed &&
+             MayBeTlsAlert(call.size)) {
+    call.size = 0;
+    EndWait(host, *open, call.start);
+  }
+}
+
+void CallWasControl(Host& host, Socket& socket, bool goodbye) {
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || open->framed ||
+      (open->call.link.position != socket.write_begin && socket.control_end != socket.write_begin))
+    return;
+  socket.control_end = socket.written;
+  open->set_up = true;
+  if (!goodbye) return;
+  // The connection may go on, for any request. Its server may then read these bytes with the next.
+  EndWait(host, *open, open->call.start);
+  socket.calls.clear();
+  if (socket.framed == 0) socket.unplaced = open->call.link.position;
+}
+
+void AnswerWasControl(Host& host, Socket& socket) {
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr) return;
+  if (OnlySetsUp(*open)) {
+    // Bytes that had an answer cannot be read together with the request.
+    open->call.size = 0;
+    socket.turn_over = false;
+  } else if (socket.first_answer) {
+    ResumeWait(host, *open);
+    ForgetInput(host, open->job);
+    socket.turn_over = false;
+  }
+}
+
+void ReadAnswer(Host& host, Thread& thread, Object& object, const Event& event) {
+  Socket& socket = SocketOf(object);
+  if (socket.framer != Framer::kTurns) {
+    NoteServerRead(host, thread);
+    return ReadMessages(thread, socket, event);
+  }
+  socket.first_answer = false;
+  const Arrived arrived = Consume(socket, thread, event);
+  socket.guesses.unanswered = 0;
+  if (Multiplexed(host, socket) && arrived.whole &&
+      IsPing(socket, event.value, socket.guesses.pings.read))
+    return;
+  NoteServerRead(host, thread);
+  NoteHeardFrom(host, thread, object, LastCall(host, socket) != nullptr);
+  // What follows the last frame of an answer was pushed.
+  const bool all_answered = socket.exchanges.empty() && HasFrames(host, socket);
+  bool oldest = true;
+  // Which of several calls an answer is for cannot be seen, so it may be for any made before it.
+  for (const Ref<OpenCall> ref : socket.calls) {
+    OpenCall* call = host.calls.Find(ref);
+    if (call == nullptr || (all_answered && call->framed && call->call.answered)) continue;
+    if (call->shared && !LiveJob(host, call->job)) continue;
+    // With several calls listed, the answer is for none made since it came, and for no plain call
+    // twice.
+    const bool several = call->shared || socket.calls.size() > 1;
+    if (several && (call->call.start > arrived.last ||
+                    (!call->shared && call->call.answered && ref != socket.calls.back())))
+      continue;
+    socket.first_answer = !std::exchange(call->call.answered, true);
+    socket.turn_over = !several && call->call.size != 0 && socket.tls == Tls::kNo;
+    TakeAnswer(host, thread, object, *call, arrived.last, std::exchange(oldest, false));
+  }
+}
+
+void ReadServersEnd(Host& host, Socket& socket, int32_t result) {
+  if (result == -ECONNREFUSED) return Refuse(host, socket, Reason::kNone);
+  const auto cut = [&](Ref<OpenCall> ref) {
+    OpenCall* open = host.calls.Find(ref);
+    if (open != nullptr && (open->call.end == 0 || open->sequel == Sequel::kDue) &&
+        open->call.outcome == Outcome::kUnknown)
+      open->call.outcome = Outcome::kServerClosed;
+  };
+  for (const Exchange& exchange : socket.exchanges) cut(exchange.call);
+  std::ranges::for_each(socket.calls, cut);
+}
+
+void CloseOutbound(Host& host, Thread& thread, Object& object) {
+  Socket& socket = SocketOf(object);
+  for (Exchange& exchange : socket.exchanges) {
+    // An answer that broke off, or stalled, has been awaited until now.
+    const bool awaited =
+        ReplyOf(socket, exchange).delimited && (PeerHasLeft(socket) || HasTimedOut(thread));
+    OpenCall* open = host.calls.Find(exchange.call);
+    if (open == nullptr) continue;
+    const bool left = LeavesInMidAnswer(host, thread, socket, *open);
+    if (open->sequel == Sequel::kDue) open->call.outcome = OutcomeAtClose(host, object, *open);
+    const bool whole = open->sequel == Sequel::kUntilClose && !left;
+    if (whole) open->call.outcome = Outcome::kReplied;
+    if (awaited && IsUnderWay(host, *open)) ResumeWait(host, *open);
+    ExpectNoMore(*open);
+    if (left) open->sequel = Sequel::kLeft;
+    GiveUp(host, thread, object, exchange.call);
+    // Its server has ended it, and not its caller.
+    if (exchange.replying && PeerHasLeft(socket)) open->call.answered = true;
+  }
+  for (const Ref<OpenCall> call : socket.calls) GiveUp(host, thread, object, call);
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,28 @@
+// What upkeep.h needs to keep the memory of connections bounded.
+#pragma once
+
+#include "analysis/slice/exchange/socket.h"
+
+namespace stitch::slice {
+
+// Stops watching sockets that have nothing left to read. Returns the earliest arrival that a
+// request may yet begin with.
+Nanos TidyUnread(Host& host);
+
+inline bool HasHop(const Host& host, const Object& object) {
+  return host.hops.Find(SocketOf(object).hop) != nullptr;
+}
+
+// The entries in all its lists.
+inline size_t Listed(const Object& object) {
+  const Socket& socket = SocketOf(object);
+  return socket.arrivals.size() + socket.guesses.waiting.size() + socket.calls.size() +
+         socket.exchanges.size() + socket.unframed.size();
+}
+
+// The events of its arrivals are of no request.
+inline void LoosenArrivals(Host& host, Object& object) {
+  Unmatch(host, Unmatched::kBackground, SocketOf(object).events);
+}
+
+}  // namespace stitch::slice

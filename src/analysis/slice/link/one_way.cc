@@ -1,0 +1,125 @@
+#include "analysis/slice/link/one_way.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "analysis/slice/work/jobs.h"
+#include "trace/event/window.h"
+
+namespace stitch::slice {
+namespace {
+
+constexpr Nanos kLookAfter = 50 * kMillisecond;
+
+// The time of the last step under `job`, or kNever while a call has no answer.
+Nanos LastStep(const Host& host, const Job& job) {
+  Nanos last = job.waiting > 0 ? kNever : job.last;
+  for (const Ref<Job> child : job.children) {
+    last = std::max(last, LastStep(host, *host.jobs.Find(child)));
+  }
+  return last;
+}
+
+// Since when a thread with no other request has been waiting for more on the hop's connection.
+Nanos ListeningSince(const Thread& reader, const OpenHop& hop, bool ready) {
+  if (reader.link.juggles) return 0;
+  if (reader.work.resumed != 0)
+    return ready || reader.link.drained == hop.socket ? reader.work.marked : 0;
+  const bool reads = reader.op == Op::kRead || reader.op == Op::kPeek;
+  return reads && reader.object == hop.socket ? reader.entered : 0;
+}
+
+bool AwaitsWork(Host& host, const Thread& thread, const Job* job) {
+  if (thread.ended) return true;
+  if (thread.sched.state == State::kWait) {
+    const Object* awaited = host.objects.Find(thread.object);
+    return awaited != nullptr && awaited->futex.feed;
+  }
+  return job == nullptr &&
+         (thread.sched.state == State::kPipe || thread.sched.state == State::kPoll);
+}
+
+struct Candidate {
+  OpenHop* hop = nullptr;
+  Nanos since = 0;
+};
+
+// The hops whose readers have gone on without them.
+std::vector<Candidate> FindCandidates(Host& host) {
+  std::vector<Candidate> candidates;
+  host.processes.ForEach([&](const Process& process) {
+    for (const Ref<OpenHop> ref : process.serving) {
+      OpenHop& hop = *host.hops.Find(ref);
+      if (host.now - hop.read < kLookAfter) break;
+      const Thread* reader = hop.let_go == 0 ? host.threads.Find(hop.reader) : nullptr;
+      // One that was held until its client left or its process died stays a request.
+      if (reader == nullptr || hop.hung_up - hop.read > kLookAfter + kFilingPeriod) continue;
+      if (reader->link.answered > hop.last_read) hop.overtaken = std::min(hop.overtaken, host.now);
+      const Nanos since =
+          hop.overtaken != kNever ? hop.last_read : ListeningSince(*reader, hop, false);
+      if (since != 0 && LastStep(host, *host.jobs.Find(hop.job)) != kNever) {
+        candidates.push_back({&hop, since});
+      }
+    }
+  });
+  return candidates;
+}
+
+}  // namespace
+
+void NoteListening(const Thread& thread, OpenHop& hop) {
+  // Where another thread may be at work on it, only a look at all of them can tell.
+  if (hop.serving && hop.reader == thread.id && thread.link.replies && thread.link.inbox == 0 &&
+      hop.let_go == 0) {
+    hop.let_go = ListeningSince(thread, hop, true);
+  }
+}
+
+void FindOneWayMessages(Host& host) {
+  const std::vector<Candidate> candidates = FindCandidates(host);
+  if (candidates.empty()) return;
+  // By process: when each worker that may be at a job was last free, and last awake.
+  absl::flat_hash_map<Id, std::vector<Interval>> busy;
+  absl::flat_hash_map<Id, std::vector<Nanos>> begun;  // When those that surely are at one began.
+  absl::flat_hash_set<const OpenHop*> held;
+  host.threads.ForEach([&](const Thread& thread) {
+    Job* job = LiveJob(host, thread.work.job);
+    if (thread.link.reads_requests ? thread.ended || thread.work.resumed != 0 ||
+                                         thread.op == Op::kRead || thread.op == Op::kPeek
+                                   : AwaitsWork(host, thread, job)) {
+      return;
+    }
+    if (job != nullptr) held.insert(HopOf(host, *job));
+    if (thread.link.reads_requests || thread.link.freed == 0) return;
+    if (job != nullptr || thread.work.resumed != 0)
+      begun[thread.info.process].push_back(thread.link.freed);
+    busy[thread.info.process].push_back(
+        {thread.link.freed, thread.sched.state == State::kWait ? thread.seen : host.now});
+  });
+  for (const auto& [hop, since] : candidates) {
+    // A pool takes requests in order. By the time that a later one had its reply this one had been
+    // taken, so a worker that has been free since does not have it, nor one that has slept all
+    // along.
+    const auto may_have_it = [&hop = *hop](const Interval& worker) {
+      return hop.overtaken == kNever || (worker.begin <= hop.overtaken && worker.end >= hop.read);
+    };
+    // A stream's reply may have been in another's write, so it takes more to hold one.
+    const auto took_it = [&hop = *hop](Nanos began) {
+      return began >= hop.read && began <= hop.overtaken;
+    };
+    const bool stream = MayHoldOthers(*hop) && hop->overtaken != kNever;
+    const bool in_pool = stream ? std::ranges::any_of(begun[hop->process], took_it)
+                                : std::ranges::any_of(busy[hop->process], may_have_it);
+    if (!held.contains(hop) && !in_pool) hop->let_go = since;
+  }
+}
+
+Nanos LetGoAt(const Host& host, const OpenHop& hop) {
+  if (hop.let_go == 0 || IsSurelyOwedAReply(hop)) return 0;
+  const Nanos last = LastStep(host, *host.jobs.Find(hop.job));
+  return last == kNever ? 0 : std::max(last, hop.let_go);
+}
+
+}  // namespace stitch::slice
