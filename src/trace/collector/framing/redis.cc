@@ -114,9 +114,16 @@ class Redis : public OrderedFramer {
     return StartsWithCommand(transfer);
   }
 
-  void Restart() override { request_ = reply_ = {}; }
+  void Restart() override {
+    request_ = reply_ = {};
+    about_to_push_ = false;
+  }
 
   bool StepRequest(Cursor& cursor, Report& report) override {
+    if (about_to_push_) {
+      cursor.Finish();
+      return report.control = true;
+    }
     Value& value = request_.value;
     if (value.string_left > 2 && value.strings <= words_.size()) {
       Word& word = words_[value.strings - 1];
@@ -139,7 +146,9 @@ class Redis : public OrderedFramer {
     if (!value.begun && (whole || (value.strings > 2 && !IsAnyOf(command, {"CLIENT"})))) {
       subscribed_ = Subscribes(command);
       if (subscribed_ || IsAnyOf(command, {"MONITOR", "PSYNC", "SYNC", "REPLCONF"})) {
-        StartPushing(cursor, report);
+        about_to_push_ = reply_owed() || reply_.value.begun;
+        if (!about_to_push_) StartPushing(cursor, report);
+        report.control |= about_to_push_;
         return true;
       }
       value.begun = true;
@@ -203,6 +212,7 @@ class Redis : public OrderedFramer {
     if (value.open != 0 || reply_.lines.inside()) return true;
     if (!value.unasked) Mark(cursor.position() - 1, kFrameEnds, value.status, report);
     value = {};
+    if (about_to_push_ && !reply_owed()) StartPushing(cursor, report);
     return true;
   }
 
@@ -255,6 +265,7 @@ class Redis : public OrderedFramer {
   Direction reply_;
   std::array<Word, 3> words_;  // The starts of the command's first strings.
   bool subscribed_ = false;
+  bool about_to_push_ = false;  // Once the earlier commands have had their replies.
   Replies replies_ = Replies::kOn;
 };
 
