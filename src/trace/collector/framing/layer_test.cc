@@ -537,8 +537,8 @@ TEST(Redis, AnEmptyLineIsNoCommand) {
 TEST(Redis, CommandsJustBeforeASubscriptionHaveTheirReplies) {
   Server server;
   server.Reads(Command({"SET", "a", "1"}) + Command({"SUBSCRIBE", "a"}));
-  KnownBug("commands that are sent with a subscription are not listed",
-           [&] { EXPECT_TRUE(server.Writes("+OK\r\n").starts_with("BE")); });
+  EXPECT_EQ(server.Writes("+OK\r\n"), "BE push");
+  EXPECT_EQ(server.Writes(Command({"message", "a", "b"})), "");
 }
 
 TEST(Redis, ASubscriptionAnswersNothingWhileItLasts) {
