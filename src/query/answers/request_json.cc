@@ -355,4 +355,11 @@ void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail d
   RequestWriter(json, request).Write(final, detail);
 }
 
+std::string RequestLine(const Request& request, bool final, Detail detail) {
+  std::string line;
+  JsonWriter json(line);
+  json.Line([&] { WriteRequest(json, request, final, detail); });
+  return line;
+}
+
 }  // namespace stitch

@@ -23,5 +23,6 @@ enum class Detail : uint8_t {
 
 // The fields of a request.
 void WriteRequest(JsonWriter& json, const Request& request, bool final, Detail detail);
+std::string RequestLine(const Request& request, bool final, Detail detail);
 
 }  // namespace stitch

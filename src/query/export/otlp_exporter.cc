@@ -11,6 +11,7 @@
 #include "query/answers/results.h"
 #include "query/answers/typed_range.h"
 #include "query/answers/words.h"
+#include "query/export/previews.h"
 #include "query/export/spans.h"
 #include "query/offline/workers.h"
 
@@ -97,6 +98,13 @@ struct Lot {
   size_t bytes = 0;
 };
 
+// Why a range is read.
+struct Errand {
+  bool awaited = false;  // What has expired of it is missed.
+  bool final = true;
+  bool last = true;  // It will not be read again.
+};
+
 class Exporter {
  public:
   Exporter(Answerer& answerer, const Receiver& receiver, const ExportOptions& options,
@@ -105,27 +113,34 @@ class Exporter {
         receiver_(receiver),
         patience_(options.follow ? INT64_MAX : options.patience),
         with_unsampled_(options.unsampled),
-        pause_(pause) {}
+        pause_(pause) {
+    if (options.provisional) previews_.emplace();
+  }
 
-  // A span cannot be taken back, so only final windows go.
-  // What has expired of a range that was `awaited` is missed.
-  void Send(Question question, WindowRange range, bool awaited) {
+  void Send(Question question, WindowRange range, Errand errand) {
     if (range.begin >= range.end) return;
     question.parameters["range"] = RangeText(range);
-    question.parameters["final"] = "true";
+    if (errand.final) question.parameters["final"] = "true";
+    if (previews_) previews_->Conclude(false);
     std::vector<Lot> lots(1);
     const auto add = [&](std::string_view line) {
+      if (previews_ && !previews_->Admit(line)) return;
       lots.back().bytes += lots.back().lines.emplace_back(line).size();
       if (lots.back().bytes < kLotBytes) return;
       if (lots.size() == kLotsAtOnce) DeliverAll(std::exchange(lots, {}));
       lots.emplace_back();
     };
     try {
-      ForEachLine(answerer_, question, add, [&](std::string_view note) { Note(note, awaited); });
+      ForEachLine(answerer_, question, add, [&](std::string_view note) {
+        if (errand.last) Note(note, errand.awaited);
+      });
     } catch (const Incomplete& error) {
-      Miss(error.what());
+      if (errand.last) Miss(error.what());
     }
     DeliverAll(lots);
+    if (!previews_) return;
+    previews_->Conclude(true);
+    if (errand.final) previews_->Forget(range.end);
   }
 
   void Note(std::string_view note, bool awaited) {
@@ -139,6 +154,8 @@ class Exporter {
   }
 
   const ExportCounts& counts() const { return counts_; }
+  bool provisional() const { return previews_.has_value(); }
+  uint64_t held_back() const { return previews_ ? previews_->held_back() : 0; }
 
  private:
   void DeliverAll(const std::vector<Lot>& lots) {
@@ -185,6 +202,7 @@ class Exporter {
   const Pause& pause_;
   std::minstd_rand random_{std::random_device()()};
   ExportCounts counts_;
+  std::optional<Previews> previews_;
 };
 
 // What the cluster has of the question's range.
@@ -193,6 +211,7 @@ struct Stretch {
 
   WindowRange windows;
   Window final_before = 0;
+  Window newest = 0;  // The end of all results.
   bool live = false;
   std::string note;
 };
@@ -204,17 +223,19 @@ Stretch StretchOf(Answerer& answerer, const Question& question) {
   const auto answer = nlohmann::json::parse(answerer.Ask(extent).lines);
   return {{WindowOf(answer["from_ns"]), WindowOf(answer["to_ns"])},
           WindowOf(answer["final_before_ns"]),
+          WindowOf(answer["newest_ns"]),
           answer["live"],
           answer["note"].is_null() ? "" : answer["note"]};
 }
 
-// Only final requests are exported, so a seal that stands still would look like no traffic.
+// Where only final requests are exported, a seal that stands still would look like no traffic.
 void SayWhyNothingIsFinal(Answerer& answerer) {
   const auto status = nlohmann::json::parse(answerer.Ask({"status"}).lines);
   if (status["meta_store_writable"] == false) {
     LogLine("nothing becomes final, and so nothing is exported: etcd is unreachable or full");
   } else if (const auto& late = status["waiting_for"]; !late.empty()) {
-    Log("the export waits for {} late hosts, such as {}", late.size(), late[0].dump());
+    Log("the export waits for {} late hosts, such as {}; --provisional would not", late.size(),
+        late[0].dump());
   } else if (status["overloaded"] == true) {
     LogLine("the export waits for stitchers that do not keep up");
   }
@@ -233,7 +254,7 @@ void SendAroundLosses(Answerer& answerer, const Question& question, Exporter& ex
                       Window& begin, Window end, bool awaited) {
   for (Window until = end; begin < end;) {
     try {
-      exporter.Send(question, {begin, until}, awaited);
+      exporter.Send(question, {begin, until}, {awaited});
       begin = std::exchange(until, end);
     } catch (const ResultsUnknown& unknown) {
       const WindowRange lost{std::max(unknown.windows.begin, begin),
@@ -253,6 +274,10 @@ void SendAroundLosses(Answerer& answerer, const Question& question, Exporter& ex
 void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter, Nanos patience,
                 const Pause& pause) {
   Stretch stretch = StretchOf(answerer, question);
+  const auto end_of_ready = [&](const Stretch& known) {
+    return exporter.provisional() ? std::max(known.final_before, known.newest) : known.final_before;
+  };
+  Window ready = end_of_ready(stretch);
   const bool bounded = question.parameters.contains("range");
   if (!stretch.note.empty()) exporter.Note(stretch.note, bounded);
   if (bounded && stretch.live) {
@@ -262,22 +287,58 @@ void ExportOnce(Answerer& answerer, const Question& question, Exporter& exporter
         ParseRange("range", question.parameters.at("range"), now, StretchOf(answerer, {}).windows);
     stretch.windows.end = std::max(stretch.windows.end, asked.end);
   }
-  const auto waits = [&] {
-    return std::max(stretch.final_before, stretch.windows.begin) < stretch.windows.end;
-  };
+  const auto waits = [&] { return std::max(ready, stretch.windows.begin) < stretch.windows.end; };
   for (Nanos waited = 0; bounded && waits() && waited < patience; waited += kWindowLength) {
     if (pause(kWindowLength)) throw Stopped();
     const Stretch all = StretchOf(answerer, {});
-    stretch.final_before = std::max(stretch.final_before, all.final_before);
+    ready = std::max(ready, end_of_ready(all));
     if (!all.live) stretch.windows.end = std::min(stretch.windows.end, all.windows.end);
   }
-  exporter.Send(question, stretch.Final(), bounded);
+  exporter.Send(question, {stretch.windows.begin, std::min(stretch.windows.end, ready)},
+                {.awaited = bounded, .final = !exporter.provisional()});
+  const auto leave = [&](const std::string& rest) {
+    bounded ? exporter.Miss(rest) : LogLine(rest);
+  };
+  if (const uint64_t held = exporter.held_back(); held > 0)
+    leave(fmt::format("{} requests are not whole yet, and were not sent", held));
   if (!waits()) return;
-  const std::string rest =
-      fmt::format("requests from {} on are not final yet, and were not sent",
-                  TimeText(StartOf(std::max(stretch.final_before, stretch.windows.begin))));
-  bounded ? exporter.Miss(rest) : LogLine(rest);
+  leave(fmt::format("requests from {} on are not final yet, and were not sent",
+                    TimeText(StartOf(std::max(ready, stretch.windows.begin)))));
 }
+
+// Reads each provisional window when it is new, and again whenever a late host has changed it.
+class Lookout {
+ public:
+  void Look(Answerer& answerer, const Question& question, Exporter& exporter, WindowRange range) {
+    digests_.erase(digests_.begin(), digests_.lower_bound(range.begin));
+    if (looks_++ % kLookBackOneIn != 0)
+      range.begin = std::max(range.begin, std::min(read_before_, range.end - kRecentWindows));
+    if (range.begin >= range.end) return;
+    std::map<Window, std::string> changed;
+    ForEachLine(
+        answerer, {"windows", {{"range", RangeText(range)}}},
+        [&](std::string_view line) {
+          const auto info = nlohmann::json::parse(line);
+          const Window window = WindowOf(info["start_ns"]);
+          if (info["digest"] != digests_[window]) changed[window] = info["digest"];
+        },
+        [](std::string_view) {});
+    for (auto& [window, digest] : changed) {
+      exporter.Send(question, {window, window + 1}, {.final = false, .last = false});
+      digests_[window] = std::move(digest);
+    }
+    read_before_ = range.end;
+  }
+
+ private:
+  // A dead host leaves some thousand windows provisional, and the old ones seldom change.
+  static constexpr Window kRecentWindows = 20;
+  static constexpr int kLookBackOneIn = 10;
+
+  std::map<Window, std::string> digests_;
+  Window read_before_ = 0;
+  uint64_t looks_ = 0;
+};
 
 void Follow(Answerer& answerer, const Question& question, Exporter& exporter, const Pause& pause) {
   constexpr int kStillSeconds = 5;
@@ -286,15 +347,21 @@ void Follow(Answerer& answerer, const Question& question, Exporter& exporter, co
   if (!first.note.empty()) LogLine(first.note);
   Window next = question.parameters.contains("range") ? first.windows.begin : first.Final().end;
   int still_seconds = 0;
+  Lookout lookout;
   do {
     Window oldest = next;
     try {
-      const WindowRange final = StretchOf(answerer, {}).Final();
+      const Stretch all = StretchOf(answerer, {});
+      const WindowRange final = all.Final();
       oldest = final.begin;
       still_seconds = final.end > next ? 0 : still_seconds + 1;
       // Left to the cluster, which says so if a part has expired while the receiver was away.
       SendAroundLosses(answerer, question, exporter, next, final.end, next >= first.Final().end);
-      if (still_seconds % kRepeatSeconds == kStillSeconds) SayWhyNothingIsFinal(answerer);
+      if (exporter.provisional()) {
+        lookout.Look(answerer, question, exporter, {std::max(next, oldest), all.windows.end});
+      } else if (still_seconds % kRepeatSeconds == kStillSeconds) {
+        SayWhyNothingIsFinal(answerer);
+      }
     } catch (const NotFound& error) {
       exporter.Miss(error.what());
       next = std::max(next, oldest);

@@ -1,4 +1,4 @@
-// Sends final requests to an OpenTelemetry receiver. It is a client of the cluster like any other,
+// Sends requests to an OpenTelemetry receiver. It is a client of the cluster like any other,
 // so a slow or dead receiver costs the stitchers nothing: what is unsent simply stays stored.
 #pragma once
 
@@ -18,7 +18,8 @@ struct ExportCounts {
 
 struct ExportOptions {
   bool follow = false;
-  bool unsampled = false;  // As for a SpanBatch.
+  bool provisional = false;  // Whole requests go before they are final.
+  bool unsampled = false;    // As for a SpanBatch.
   Nanos patience = 60 * kSecond;
 };
 

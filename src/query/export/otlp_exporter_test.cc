@@ -17,14 +17,15 @@ constexpr Nanos kEnd = kBegin + 60 * kSecond;
 struct Export : ::testing::Test, Answerer {
   Page Ask(const Question& question) override {
     if (question.name == "extent") {
-      return {
-          fmt::format(R"({{"from_ns":{},"to_ns":{},"final_before_ns":{},"live":true,"note":{}}})",
-                      kBegin, newest, final_before, note)};
+      return {fmt::format(R"({{"from_ns":{0},"to_ns":{1},"newest_ns":{1},"final_before_ns":{2},)"
+                          R"("live":true,"note":{3}}})",
+                          kBegin, newest, final_before, note)};
     }
     if (question.name == "status") {
       return {fmt::format(R"({{"now_ns":{},"results_lost":true,"nodes":[{{"live":{}}}]}})", kEnd,
                           all_live)};
     }
+    if (question.name == "windows") return {windows};
     lists.push_back(question);
     return answer();
   }
@@ -36,6 +37,7 @@ struct Export : ::testing::Test, Answerer {
   Nanos newest = kEnd;
   Nanos final_before = kEnd;
   std::string note = "null";
+  std::string windows;
   bool all_live = true;
   std::function<Page()> answer = [] { return Page(); };
   std::vector<Question> lists;
@@ -118,6 +120,29 @@ TEST_F(Export, AFollowerAsksAgainForARangeThatAStitcherLacked) {
   ASSERT_EQ(lists.size(), 2);
   EXPECT_EQ(lists[0].parameters, lists[1].parameters);
   EXPECT_EQ(lists[0].parameters["final"], "true");
+}
+
+TEST_F(Export, AProvisionalFollowerReadsAWindowWhenItIsNewChangedOrFinal) {
+  final_before = kEnd - kWindowLength;
+  std::vector<size_t> read;
+  const auto go_on = [&](Nanos) {
+    read.push_back(lists.size());
+    windows =
+        fmt::format(R"({{"start_ns":{},"digest":"{}"}})", kEnd - kWindowLength, read.size() / 3) +
+        "\n";
+    if (read.size() == 5) final_before = kEnd;
+    return read.size() == 7;
+  };
+  ExportOtlp(*this, {}, {}, {.follow = true, .provisional = true}, go_on);
+  ASSERT_EQ(read, (std::vector<size_t>{0, 1, 1, 2, 2, 3, 3}));
+  EXPECT_FALSE(lists[1].parameters.contains("final"));
+  EXPECT_TRUE(lists[2].parameters.contains("final"));
+}
+
+TEST_F(Export, AProvisionalRangeWaitsForNoSeal) {
+  final_before = kBegin;
+  EXPECT_TRUE(ExportOtlp(*this, {"", {{"range", "1m"}}}, {}, {.provisional = true}, never).whole);
+  EXPECT_EQ(lists.at(0).parameters["range"], RangeText({WindowOf(kBegin), WindowOf(kEnd)}));
 }
 
 }  // namespace

@@ -167,6 +167,7 @@ void SpanBatch::Add(std::string_view line) {
     span.set_span_id(span_id(number));
     span.set_start_time_unix_nano(request["start_ns"].get<Nanos>() + offset);
     span.set_end_time_unix_nano(span.start_time_unix_nano() + length);
+    if (!request["final"]) Set(span, "stitch.provisional", true);
     return span;
   };
   std::map<uint64_t, const Json*> callees;

@@ -63,6 +63,8 @@ Command::Run DeclareOtlp(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--follow", flags->follow, "Go on with each window as it becomes final")
       ->excludes("--input");
+  command.add_flag("--provisional", flags->provisional,
+                   "Send whole requests at once, marked as such, and wait for no late host");
   command.add_flag(
       "--unsampled", flags->unsampled,
       "Also send requests that the application did not sample, as traces of their own");

@@ -1,0 +1,33 @@
+// Which requests go before they are final. A span cannot be taken back, so each goes only once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string_view>
+#include <vector>
+
+#include "analysis/graph/request.h"
+
+namespace stitch {
+
+class Previews {
+ public:
+  // Takes a line of the question "requests". It is not to be sent if it has been, or if it is
+  // provisional and a late host may yet add to it.
+  bool Admit(std::string_view line);
+  // What has been admitted since the last call counts as sent only if it was `delivered`.
+  void Conclude(bool delivered);
+  // No request from before that window will come again.
+  void Forget(Window before);
+
+  uint64_t held_back() const { return held_back_; }
+
+ private:
+  // By the hash alone, since a request may move to a later window until it is final.
+  absl::flat_hash_map<uint64_t, Window> sent_;
+  std::vector<RequestId> admitted_;
+  Window forgotten_ = 0;
+  uint64_t held_back_ = 0;
+};
+
+}  // namespace stitch
