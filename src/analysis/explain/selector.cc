@@ -43,8 +43,8 @@ bool Selector::Passes(const Exchange& exchange) const {
   return (!failed || exchange.status == Status::kFailed) &&
          (!client || (exchange.client.address == client->address &&
                       (client->port == 0 || exchange.client.port == client->port))) &&
-         (!endpoint ||
-          (route.id != 0 && (route.name == *endpoint || route.id == EndpointId(*endpoint))));
+         (!endpoint || (route.id != 0 && (route.name == *endpoint || route.id == keyed_id ||
+                                          route.id == EndpointId(*endpoint))));
 }
 
 bool Selector::PassesHops(const Request& request) const {
@@ -57,7 +57,7 @@ bool Selector::PassesHops(const Request& request) const {
 
 std::vector<uint64_t> Selector::Keys() const {
   std::vector<uint64_t> keys;
-  if (endpoint) keys.push_back(Mix(kEndpoint, EndpointId(*endpoint)));
+  if (endpoint && keyed_id == 0) keys.push_back(Mix(kEndpoint, EndpointId(*endpoint)));
   if (tier) keys.push_back(HashBytes(*tier) + kTier);
   if (host) keys.push_back(HashBytes(*host) + kHost);
   if (client) keys.push_back(KeyOf(kClient, client->address, client->port));

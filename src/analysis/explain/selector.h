@@ -39,6 +39,7 @@ struct Selector {
   std::optional<Endpoint> client;  // With port 0, any port.
   std::optional<TraceId> trace;    // Of any hop, since a gateway may be the one that starts it.
   bool failed = false;
+  uint64_t keyed_id = 0;  // Another id of `endpoint`, if it has one.
 };
 
 // Makes a piece's index: a Bloom filter of its requests' keys. docs/formats/summary.md has the

@@ -234,5 +234,18 @@ TEST_F(Origins, WhileAHostIsLateTheyAreShownAsUnknownAndThenDecided) {
   EXPECT_EQ(final, (Found{{12, kInternal}, {14, kOutside}}));
 }
 
+// The host has sent window 0 and no more. The caller ends so early in window 1 that it left no open
+// call, and the service takes requests from outside too.
+TEST_F(Origins, ALateHostsLastWindowShowsItsLocalCalleeAsInternal) {
+  Serve(0, {.client = kLoopback, .server = kLoopback});
+  Use(0, {ConnectionIn(0), ConnectionUse::kCalledByServer});
+  LocalJoin join(1, kSkewWindows);
+  join.AddRecords(0, records_[0]);
+  Topology topology;
+  Found shown;
+  AddShown(join.Settle({0, 3}, false, &topology, true), shown);
+  EXPECT_EQ(shown, (Found{{0, kInternal}}));
+}
+
 }  // namespace
 }  // namespace stitch

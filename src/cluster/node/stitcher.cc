@@ -50,6 +50,8 @@ bool Stitcher::ready() const {
 
 ClusterId Stitcher::cluster() const { return planes_->ingest.cluster(); }
 
+std::string Stitcher::secret() const { return planes_->ingest.state().secret(); }
+
 Nanos Stitcher::Now() const { return planes_->ingest.Now(); }
 
 pb::ClusterStatus Stitcher::Status() const { return planes_->ingest.Status(); }

@@ -20,7 +20,8 @@ class Stitcher {
 
   bool ready() const;
   ClusterId cluster() const;
-  Nanos Now() const;  // By the cluster's clock.
+  std::string secret() const;  // Collectors key their ids with it.
+  Nanos Now() const;           // By the cluster's clock.
   // As this node last heard, which in a large cluster leaves out most hosts' counts. "query.status"
   // serves the whole.
   pb::ClusterStatus Status() const;

@@ -21,7 +21,7 @@ Page LocalAnswerer::Ask(const Question& question) {
   if (question.name == "requests") {
     lists_.acquire();
     const absl::Cleanup release = [this] { lists_.release(); };
-    return AnswerRequests(results_, bookmarks_, question, now_());
+    return AnswerRequests(results_, bookmarks_, question, now_(), kPageTime, keyed_id_);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {
     return at->second(results_, question, now);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <semaphore>
 
+#include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
 #include "query/answers/question.h"
 #include "query/answers/results.h"
@@ -21,8 +22,12 @@ class LocalAnswerer : public Answerer {
   // Recordings have no status. Lists of requests take much memory, so those beyond `lists` at once
   // wait their turn. `now` is the clock that the results are filed by.
   explicit LocalAnswerer(Results& results, GetStatus status = {}, int lists = 4,
-                         std::function<Nanos()> now = WallClock)
-      : results_(results), status_(std::move(status)), now_(std::move(now)), lists_(lists) {}
+                         std::function<Nanos()> now = WallClock, KeyedId keyed_id = {})
+      : results_(results),
+        status_(std::move(status)),
+        now_(std::move(now)),
+        keyed_id_(std::move(keyed_id)),
+        lists_(lists) {}
 
   Page Ask(const Question& question) override;
 
@@ -30,6 +35,7 @@ class LocalAnswerer : public Answerer {
   Results& results_;
   GetStatus status_;
   std::function<Nanos()> now_;
+  KeyedId keyed_id_;
   std::counting_semaphore<> lists_;
   Bookmarks bookmarks_;
 };

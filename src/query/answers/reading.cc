@@ -17,8 +17,8 @@ void NoteLateHosts(Results& results, WindowRange range, const Extent& extent, st
   for (const WindowInfo& info : results.Windows({last, last + 1})) {
     if (info.waiting_for.empty()) continue;
     AddNote(note,
-            fmt::format("Host {}{} late. A late host's requests are missing, and so are those from "
-                        "its address until it is known that they are not its calls.",
+            fmt::format("Host {}{} late. A late host's requests are missing. Those that may be its "
+                        "calls are of unknown origin, or held back.",
                         Printable(info.waiting_for[0]),
                         info.waiting_for.size() > 1 ? " and others are" : " is"));
   }
@@ -103,7 +103,11 @@ void WithRequest(Results& results, RequestId id,
     return ForEachRequest(graph->view(), [&](const Request& request) { visit(request, true); });
   }
   const Extent extent = results.GetExtent();
-  const std::optional<Bytes> graph = results.Graph(id);
+  std::optional<Bytes> graph = results.Graph(id);
+  // One that was shown while its collector paused may turn out to have ended a little later.
+  for (Window later = 1; !graph && later <= kSkewWindows; ++later) {
+    graph = results.Graph({id.window + later, id.hash});
+  }
   if (graph) {
     ForEachRequest(graph->view(), [&](const Request& request) {
       visit(request, request.id.window < extent.final_before);

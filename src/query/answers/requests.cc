@@ -27,13 +27,6 @@ constexpr Window kIndexesAtOnce = 4096;
 constexpr Nanos kTraceSearch = 5 * kSecond;
 constexpr uint64_t kMaxSlowest = 10'000;
 
-std::string LineOf(const Request& request, bool final, Detail detail) {
-  std::string line;
-  JsonWriter json(line);
-  json.Line([&] { WriteRequest(json, request, final, detail); });
-  return line;
-}
-
 // Of all latencies, and with no regard to the selector.
 Outcomes OutcomesIn(const WindowInfo& info, const RequestFilter& filter) {
   return info.head.latencies.OutcomesOf({.entry = filter.entry, .origin = filter.origin});
@@ -342,7 +335,7 @@ class SlowestSearch {
 
   void Add(const WindowRequests::One& request, bool final) {
     if (!filter_.Passes(request)) return;
-    slowest_[{-request.latency, request.id}] = LineOf(request.Decode(), final, detail_);
+    slowest_[{-request.latency, request.id}] = RequestLine(request.Decode(), final, detail_);
     if (slowest_.size() > count_) slowest_.erase(std::prev(slowest_.end()));
     if (slowest_.size() == count_) filter_.least = -slowest_.rbegin()->first.first;
   }
@@ -358,7 +351,21 @@ class SlowestSearch {
   std::map<std::pair<Nanos, RequestId>, std::string> slowest_;
 };
 
-// Collectors without --name-routes give a name with an uncommon word an id that no reader can tell.
+// The keyed id, if some requests have it and others the name itself, and else 0. So a reader cannot
+// try out names that no collector has sent.
+uint64_t IfInUse(uint64_t keyed_id, const std::string& name, Results& results, WindowRange range) {
+  if (range.begin >= range.end) return 0;
+  const EntryLatencies heads = HeadsOf(results, range, [&](std::string_view, const auto& each) {
+    return each.id == keyed_id || each.name == name;
+  });
+  bool keyed = false, named = false;
+  for (const EntryLatencies::Entry& entry : heads.EntriesOf(kAllTraffic)) {
+    for (const auto& endpoint : entry.endpoints) (endpoint.name == name ? named : keyed) = true;
+  }
+  return keyed && named ? keyed_id : 0;
+}
+
+// Recordings lack the secret, and so cannot tell which keyed id is that name's.
 void NoteUnnamed(Results& results, WindowRange range, const std::string& name, std::string& note) {
   const EntryLatencies sum = HeadsOf(results, range, AnyEndpoint);
   for (const EntryLatencies::Entry& entry : sum.entries()) {
@@ -412,7 +419,7 @@ RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
 }  // namespace
 
 Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& question, Nanos now,
-                    Nanos page_time) {
+                    Nanos page_time, const KeyedId& keyed_id) {
   const Parameters parameters(
       question,
       {"range", "slowest", "slower_than", "entry", "endpoint", "tier", "host", "client", "trace_id",
@@ -422,13 +429,19 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
   const Detail detail = parameters.Switch("brief")   ? Detail::kBrief
                         : parameters.Switch("calls") ? Detail::kCalls
                                                      : Detail::kBlame;
-  const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
-                             parameters.Text("entry"), SelectorOf(parameters),
-                             parameters.Origins()};
+  RequestFilter filter{parameters.Duration("slower_than").value_or(0), parameters.Text("entry"),
+                       SelectorOf(parameters), parameters.Origins()};
   const Extent extent = results.GetExtent();
+  const WindowRange asked = parameters.Range("range", extent.windows).value_or(extent.windows);
+  const auto& endpoint = filter.selector.endpoint;
+  const bool by_name = endpoint && !IsEndpointId(*endpoint);
+  if (by_name && keyed_id) {
+    const WindowRange kept{std::max(asked.begin, extent.windows.begin),
+                           std::min(asked.end, extent.windows.end)};
+    filter.selector.keyed_id = IfInUse(keyed_id(*endpoint), *endpoint, results, kept);
+  }
   Listing listing(results, bookmarks, filter, detail, now, page_time);
   if (const auto after = parameters.Text("after")) return listing.After(*after, extent);
-  const WindowRange asked = parameters.Range("range", extent.windows).value_or(extent.windows);
   if (parameters.Switch("final")) ListBounds{asked.end, asked.end}.RequireKnown(extent);
   std::string note;
   WindowRange range = RangeToList(results, parameters, extent, note);
@@ -449,8 +462,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
     AddNote(note, fmt::format("Of the requests before {}, all but the slow ones have expired.",
                               TimeText(StartOf(from))));
   }
-  if (const auto& name = filter.selector.endpoint; name && !IsEndpointId(*name))
-    NoteUnnamed(results, range, *name, note);
+  if (by_name && !keyed_id) NoteUnnamed(results, range, *endpoint, note);
   std::string limits;
   const bool by_default = !parameters.Text("origin");
   const EntryLatencies heads =
@@ -467,7 +479,7 @@ Page AnswerRequests(Results& results, Bookmarks& bookmarks, const Question& ques
               filter.selector.trace
                   ? "No request has that trace id. Only collectors with --name-routes send them."
                   : "No request matches.");
-      if (filter.selector.endpoint && !IsEndpointId(*filter.selector.endpoint))
+      if (by_name)
         AddNote(note,
                 "Without --name-routes, a name with an uncommon word is known only by its id.");
     }
@@ -483,7 +495,7 @@ Page AnswerShow(Results& results, const Question& question, Nanos now) {
   const std::optional<TraceId> trace = ParseTrace(parameters.Text("id").value_or(""));
   WithRequest(results, trace ? SlowestWithTrace(results, *trace) : parameters.Id(),
               [&](const Request& request, bool final) {
-                page.lines = LineOf(request, final, Detail::kWaterfall);
+                page.lines = RequestLine(request, final, Detail::kWaterfall);
                 const Window window = request.id.window;
                 if (final && !request.complete) {
                   NoteAbsences({window, window + 1}, results.GetExtent(), page.note);

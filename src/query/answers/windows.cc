@@ -31,6 +31,15 @@ void WriteLatencies(JsonWriter& json, const Outcomes& outcomes, bool bounded) {
       .Optional("p99_ns", latencies.Percentile(99, slowest));
 }
 
+void WriteOrigins(JsonWriter& json, const EntryLatencies& heads, Traffic traffic) {
+  json.Object("origins", [&] {
+    for (size_t origin = 0; origin < kOriginNames.size(); ++origin) {
+      traffic.origin = static_cast<Origin>(origin);
+      json.Field(kOriginNames[origin], OutcomesOf(heads, traffic).histogram.Count());
+    }
+  });
+}
+
 void WriteExtent(JsonWriter& json, WindowRange range, const Extent& extent,
                  const std::string& note) {
   json.Field("from_ns", StartOf(range.begin))
@@ -64,6 +73,7 @@ void WriteColumn(JsonWriter& json, const WindowInfo& column, const Traffic& traf
   const Outcomes outcomes = OutcomesOf(column.head.latencies, traffic);
   json.Field("start_ns", StartOf(column.window)).Field("final", column.final);
   WriteLatencies(json, outcomes, IsBounded(column.window, extent));
+  WriteOrigins(json, column.head.latencies, traffic);
   std::map<int, uint64_t> bands;
   outcomes.histogram.ForEach([&](int bucket, uint64_t count) { bands[bucket / 4] += count; });
   json.Array("cells", bands, [&](const auto& band) {
@@ -77,9 +87,10 @@ void WriteColumn(JsonWriter& json, const WindowInfo& column, const Traffic& traf
 }  // namespace
 
 Page AnswerWindows(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "endpoint", "after"}, now);
+  const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "after"}, now);
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
+  const Traffic traffic{entry, endpoint, parameters.Origins()};
   const Extent extent = results.GetExtent();
   Page page;
   WindowRange range;
@@ -97,7 +108,7 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
   JsonWriter json(page.lines);
   size_t listed = 0;
   const auto write = [&](const WindowInfo& info) {
-    NoteLimits(info.head.latencies, {entry, endpoint}, page.note);
+    NoteLimits(info.head.latencies, traffic, page.note);
     // The extent does not know which hosts a later seal has passed.
     const bool final = info.final && info.window < extent.final_before;
     json.Line([&] {
@@ -105,8 +116,9 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
           .Field("end_ns", StartOf(info.window + 1))
           .Field("final", final)
           .Field("digest", fmt::format("{:016x}", info.head.digest));
-      WriteLatencies(json, OutcomesOf(info.head.latencies, {entry, endpoint}),
+      WriteLatencies(json, OutcomesOf(info.head.latencies, traffic),
                      IsBounded(info.window, extent));
+      WriteOrigins(json, info.head.latencies, traffic);
       json.Field("events", info.head.ledger.arrived.count)
           .Field("lost", LostEvents(info.head.ledger.lost))
           .Values("waiting_for", info.waiting_for)
@@ -116,7 +128,7 @@ Page AnswerWindows(Results& results, const Question& question, Nanos now) {
     page.next = fmt::format("{:x}{}", info.window + 1, bounds.Text());
     return false;
   };
-  ForEachWindow(results, range, write, kFirstPart, EndpointOf({entry, endpoint}));
+  ForEachWindow(results, range, write, kFirstPart, EndpointOf(traffic));
   return page;
 }
 
@@ -134,9 +146,10 @@ Page AnswerExtent(Results& results, const Question& question, Nanos now) {
 
 Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   constexpr Window kOpenEnd = WindowOf(std::numeric_limits<Nanos>::max() / 2);
-  const Parameters parameters(question, {"range", "columns", "entry", "endpoint"}, now);
+  const Parameters parameters(question, {"range", "columns", "entry", "endpoint", "origin"}, now);
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
+  const Traffic traffic{entry, endpoint, parameters.Origins()};
   const auto most = static_cast<Window>(parameters.Count("columns", kMaxColumns).value_or(240));
   const Extent extent = results.GetExtent();
   std::string note;
@@ -146,7 +159,7 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
   // Columns stand at multiples of their width, so they stay put while a live range moves on.
   const Window step = ColumnWidth(range, most);
   EndpointWatch watch;
-  const EntryLatencies::Wanted of_endpoint = EndpointOf({entry, endpoint});
+  const EntryLatencies::Wanted of_endpoint = EndpointOf(traffic);
   std::vector<WindowInfo> columns =
       results.Totals(range, step, [&](std::string_view tier, const auto& each) {
         return watch.Admits(tier, each) || (of_endpoint && of_endpoint(tier, each));
@@ -160,8 +173,8 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     column.final &= std::min(column.window + step, asked ? asked->end : kOpenEnd) <= settled;
     all += column.head.latencies;
   }
-  const Outcomes outcomes = OutcomesOf(all, {entry, endpoint});
-  NoteLimits(all, {entry, endpoint}, note);
+  const Outcomes outcomes = OutcomesOf(all, traffic);
+  NoteLimits(all, traffic, note);
   if (watch.left_out_any()) {
     all = HeadsOf(results, range, AnyEndpoint);
     NoteLimits(all, {.endpoint = ""}, note);  // They are all listed.
@@ -175,15 +188,15 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
     json.Optional("entry", entry.value_or(""));
     const bool bounded = IsBounded(range.end - 1, extent);
     WriteLatencies(json, outcomes, bounded);
-    json.Objects("entries", all.entries(), [&](const auto& each) {
+    WriteOrigins(json, all, traffic);
+    json.Objects("entries", all.Only(traffic.origin).entries(), [&](const auto& each) {
       WriteLatencies(json.Field("entry", each.name), each, bounded);
       json.Objects("endpoints", each.endpoints, [&](const auto& its) {
         WriteLatencies(json.Field("endpoint", its.name), its, bounded);
       });
     });
-    json.Objects("columns", columns, [&](const WindowInfo& column) {
-      WriteColumn(json, column, {entry, endpoint}, extent);
-    });
+    json.Objects("columns", columns,
+                 [&](const WindowInfo& column) { WriteColumn(json, column, traffic, extent); });
   });
   return page;
 }

@@ -26,12 +26,7 @@ TEST(Report, ALockWithManyHoldersIsWhereMostOfTheTimeWent) {
         request, 0,
         {.duration = kMillisecond, .kind = Kind::kLock, .actor = 0, .lock = 0, .holder = holder});
   }
-  const auto line = [&](Detail detail) {
-    std::string text;
-    JsonWriter json(text);
-    json.Line([&] { WriteRequest(json, request, true, detail); });
-    return text;
-  };
+  const auto line = [&](Detail detail) { return RequestLine(request, true, detail); };
   EXPECT_THAT(RequestRow(line(Detail::kBrief)), ::testing::HasSubstr("96% lock on db-1"));
   EXPECT_THAT(ShowText(line(Detail::kWaterfall)),
               ::testing::ContainsRegex("85% +85 ms +lock +db +db-1"));

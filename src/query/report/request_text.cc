@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include "analysis/graph/doubts.h"
@@ -70,22 +71,42 @@ std::string OperationText(const Json& exchange) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
-// Such calls mostly have no hop, and so no row in the waterfall.
-std::string FailedCalls(const Json& request) {
-  Table table("<<><");
-  table.Add({"FAILED CALL FROM", "TO", "TIME", "OPERATION"});
-  size_t rows = 0;
-  for (const Json& hop : request.at("hops")) {
+// Those that no hop served have no row in the waterfall. Like ones are summed.
+std::string UnservedCalls(const Json& request) {
+  struct Sum {
+    bool failed = false;
+    Nanos ns = 0;
+    uint64_t calls = 0;
+
+    auto operator<=>(const Sum&) const = default;
+  };
+  const Json& hops = request.at("hops");
+  std::set<const Json*> served;
+  for (const Json& hop : hops | std::views::drop(1)) {
+    served.insert(
+        &hops.at(hop.at("parent").get<size_t>()).at("calls").at(hop.at("call").get<size_t>()));
+  }
+  using Names = std::array<std::string, 3>;
+  std::map<Names, Sum> sums;
+  for (const Json& hop : hops) {
     for (const Json& call : hop.at("calls")) {
-      const bool broke = call.at("outcome") != "replied" && call.at("outcome") != "unknown";
-      if ((broke || call.value("failed", false)) && ++rows <= kBlameRows) {
-        table.Add({Cell(hop.at("host")), Cell(call.at("server")), DurationCell(call.at("ns")),
-                   OperationText(call)});
-      }
+      const bool failed = call.at("outcome") != "replied" || call.value("failed", false);
+      const bool only_connects = call.at("bytes") == 0 && !failed;
+      if (served.contains(&call) || only_connects) continue;
+      Sum& sum = sums[{Cell(hop.at("host")), Cell(call.at("server")), OperationText(call)}];
+      sum = {failed, sum.ns + call.at("ns").get<Nanos>(), sum.calls + 1};
     }
   }
-  if (rows > kBlameRows) table.Add({fmt::format("and {} more", rows - kBlameRows)});
-  return rows == 0 ? "" : "\n" + table.Text();
+  if (sums.empty()) return "";
+  std::multimap<Sum, Names, std::greater<>> rows;
+  for (const auto& [names, sum] : sums) rows.emplace(sum, names);
+  Table table("<<>><");
+  table.Add({"CALLER", "PEER WITH NO HOP", "CALLS", "TIME", "OPERATION"});
+  for (const auto& [sum, names] : rows | std::views::take(kBlameRows)) {
+    table.Add({names[0], names[1], CountText(sum.calls), DurationText(sum.ns), names[2]});
+  }
+  if (rows.size() > kBlameRows) table.Add({fmt::format("and {} more", rows.size() - kBlameRows)});
+  return "\n" + table.Text();
 }
 
 // A line for an origin other than outside, and one for each doubt.
@@ -191,7 +212,7 @@ std::string ShowText(std::string_view line) {
                      request.at("complete") ? "complete" : "incomplete",
                      request.at("final") ? "final" : "provisional", CountText(request.at("events")),
                      fmt::join(tiers, ", "), Reservations(request), Waterfall(request),
-                     FailedCalls(request), Blame(request), Chains(request));
+                     UnservedCalls(request), Blame(request), Chains(request));
 }
 
 std::string RequestRow(std::string_view brief_line) {

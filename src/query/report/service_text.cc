@@ -154,6 +154,10 @@ std::string WindowRow(std::string_view line) {
   } else if (const Json& absent = window.at("sealed_without"); !absent.empty()) {
     hosts = "  without " + NameList(absent);
   }
+  for (const auto& [origin, count] : window.at("origins").items()) {
+    if (origin != "outside" && count > 0)
+      hosts += fmt::format("  origin {}: {}", origin, CountText(count));
+  }
   return fmt::format("{}  {:<11}  {:>8}  {:>8}  {:>8}  {}{}\n", TimeText(window.at("start_ns")),
                      window.at("final") ? "final" : "provisional", CountText(window.at("requests")),
                      DurationCell(window.at("p50_ns")), DurationCell(window.at("p99_ns")),

@@ -158,6 +158,7 @@ Command::Run DeclareWindows(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, WindowRow);
   printer->AddRange();
   printer->AddEntry();
+  printer->AddOrigin();
   command.footer("Example:\n  stitch windows --cluster 127.0.0.1:7400 --range -10s..now");
   return Printing(printer, kWindowsHeading);
 }

@@ -123,7 +123,10 @@ int RunStitcher(Flags flags) {
   LocalAnswerer answerer(
       results, [&] { return StatusOnceReady(*loop, *network, flags.node.address); },
       std::max<int>(flags.node.memory / kMemoryPerList, 1),
-      [&] { return loop->Get([&] { return node->Now(); }); });
+      [&] { return loop->Get([&] { return node->Now(); }); },
+      [&](std::string_view name) {
+        return KeyedHash(loop->Get([&] { return node->secret(); }), name);
+      });
   std::optional<QueryService> queries;
   loop->Await([&] { queries.emplace(*loop, *network, answerer); });
   const HttpServer http(flags.http, answerer,

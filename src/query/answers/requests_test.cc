@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "analysis/join/testing.h"
+#include "query/answers/fake_results_test.h"
+#include "query/answers/local_answerer.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::Json;
+
+constexpr Window kWindow = 100;
+
+// One window with the hops that a test serves.
+class Joined : public ::testing::Test, public testing::FakeResults {
+ protected:
+  void Serve(uint64_t connection, const Route& route = {}, uint64_t events = 1) {
+    testing::HopBuilder builder("web", {connection}, StartOf(kWindow));
+    builder.Spend(Kind::kCpu, 10).hop().route = route;
+    builder.hop().events = {events, events};
+    host.AddHop(builder);
+  }
+  void Settle(Window window = kWindow) {
+    const Bytes records(host.Finish());
+    LocalJoin join(1, kSkewWindows);
+    join.AddRecords(window, {&records, 1});
+    piece_ = join.Settle({window, window + 1}, false).at(0);
+    extent = {.windows = {kWindow, window + 1}, .final_before = window + 1};
+  }
+  std::vector<Json> Lines(const Question& question) {
+    std::vector<Json> lines;
+    ForEachLine(answerer, question, [&](auto line) { lines.push_back(Json::parse(line)); });
+    return lines;
+  }
+
+  std::vector<WindowInfo> Windows(WindowRange range, const EntryLatencies::Wanted&) override {
+    if (piece_.window < range.begin || piece_.window >= range.end) return {};
+    return {{piece_.window, true, piece_.head}};
+  }
+  std::vector<Bytes> Graphs(Window, bool) override {
+    if (piece_.other_graphs.empty()) return {piece_.slow_graphs};
+    return {piece_.slow_graphs, piece_.other_graphs};
+  }
+  std::optional<Bytes> Graph(RequestId id) override {
+    const auto found = FindRequest(piece_.slow_graphs.view(), id);
+    return found ? std::optional(Bytes(*found)) : std::nullopt;
+  }
+
+  static uint64_t Keyed(std::string_view name) { return HashBytes(name, 7); }
+
+  HostWindowWriter host;
+  LocalAnswerer answerer{*this, {}, 1, WallClock, Keyed};
+
+ private:
+  Piece piece_;
+};
+
+TEST_F(Joined, ListsAndCountsAreOfRequestsFromOutsideAndTellOfTheOthers) {
+  for (const uint64_t connection : {1, 2, 3}) Serve(connection);
+  host.AddUse({3, ConnectionUse::kCalledByServer});
+  Settle();
+  EXPECT_EQ(Lines({"requests"}).size(), 2);
+  EXPECT_THAT(answerer.Ask({"requests"}).note, HasSubstr("1 that traced servers made"));
+  for (const auto& [origin, count] : {std::pair("internal", 1), {"unknown", 0}, {"all", 3}}) {
+    EXPECT_EQ(Lines({"requests", {{"origin", origin}}}).size(), count);
+    EXPECT_EQ(Lines({"requests", {{"origin", origin}, {"slowest", "9"}}}).size(), count);
+    for (const char* name : {"windows", "heatmap"}) {
+      const Json counts = Lines({name, {{"origin", origin}}}).at(0);
+      EXPECT_EQ(counts["requests"], count);
+      EXPECT_EQ(counts["origins"], (Json{{"outside", 2}, {"internal", 1}, {"unknown", 0}}));
+    }
+  }
+  EXPECT_THROW(answerer.Ask({"requests", {{"origin", "abroad"}}}), UsageError);
+}
+
+// A preview ends a paused collector's stream where it stands.
+TEST_F(Joined, AnIdStillFindsARequestThatWentOnIntoTheNextWindow) {
+  Serve(1);
+  Settle();
+  const std::string id = Lines({"requests"}).at(0)["id"];
+  for (const Window window : {kWindow, kWindow + 1}) {
+    Serve(1, {}, 5);
+    Settle(window);
+    EXPECT_EQ(Lines({"show", {{"id", id}}}).at(0)["events"], 5);
+  }
+}
+
+TEST_F(Joined, ANameThatSomeCollectorSendsFindsItsKeyedIdAndAGuessDoesNot) {
+  Serve(1, {HashBytes("GET /quote"), "GET /quote"});
+  Serve(2, {Keyed("GET /quote")});
+  Serve(3, {Keyed("GET /users/alice")});
+  Settle();
+  EXPECT_EQ(Lines({"requests", {{"endpoint", "GET /quote"}}}).size(), 2);
+  Bookmarks bookmarks;
+  const Question guess{"requests", {{"endpoint", "GET /users/alice"}}};
+  EXPECT_EQ(AnswerRequests(*this, bookmarks, guess, 0, kSecond, Keyed).lines, "");
+}
+
+}  // namespace
+}  // namespace stitch
