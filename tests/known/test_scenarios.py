@@ -51,7 +51,6 @@ def test_p99_is_the_clients(tmp_path):
     expect(entries.p99_fits(), entries)
 
 
-@known_bug("behind a firewall that rewrites sequence numbers, callees count as requests")
 def test_firewall_makes_no_requests(tmp_path):
     script = """import pathlib, sys
 from lab.suite import machine, patterns, run

@@ -1,4 +1,4 @@
-"""After its collector was killed and restarted, a host's calls are `unclaimed` until it serves.
+"""After its collector was killed and restarted, a host's calls for no request must be listed.
 
 CONTROL=1: it serves one request after the restart.
 """
@@ -61,5 +61,5 @@ if CONTROL:
 time.sleep(2)
 open("job", "w").close()
 time.sleep(5)
-listed = len(cluster.lines(0, "requests?entry=shop"))
-verdict(listed == 20, f"{listed} of the job's 20 calls are requests")
+listed = len(cluster.lines(0, "requests?entry=shop&origin=internal"))
+verdict(listed == 20, f"{listed} of the job's 20 calls are internal requests")

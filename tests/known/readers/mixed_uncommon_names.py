@@ -1,4 +1,4 @@
-"""Of two hosts, only one has --name-routes. A name with an uncommon word finds half its requests.
+"""Of two hosts, only one has --name-routes. An uncommon name must find all its requests.
 
 CONTROL=1 has a common word.
 """

@@ -1,4 +1,4 @@
-"""While a host is late, no request from a traced caller's address is shown until it is final.
+"""While a host is late, requests from its address must be shown, as of unknown origin.
 
 CONTROL=1: no traced host calls that server.
 """
@@ -18,6 +18,7 @@ time.sleep(3)
 edge.send_signal(signal.SIGSTOP)
 made = len(Load([8002], ["/direct"], 20, 3).wait())
 time.sleep(6)
-shown = len(cluster.lines(0, "requests?range=10s&entry=app") or [])
+origin = "outside" if CONTROL else "unknown"
+shown = len(cluster.lines(0, "requests?range=10s&entry=app&origin=" + origin) or [])
 edge.send_signal(signal.SIGCONT)
 verdict(shown >= made, f"{shown} of {made} requests are shown 6 s later")
