@@ -35,6 +35,12 @@ Nemesis::Nemesis(Rig& rig, Nanos duration)
   for (const Fault fault : {&Nemesis::DrainNode, &Nemesis::SkewClock}) {
     if (world_.Chance(0.2)) faults_.push_back(fault);
   }
+  for (const Fault fault : {&Nemesis::HalfCut, &Nemesis::Straggle}) {
+    if (world_.Chance(0.1)) faults_.push_back(fault);
+  }
+  for (const Fault fault : {&Nemesis::CutZonesPower, &Nemesis::WipeZone}) {
+    if (rig.options().zones > 0 && world_.Chance(0.5)) faults_.push_back(fault);
+  }
   Strike();
 }
 
@@ -155,6 +161,61 @@ void Nemesis::Isolate() {
       UndoLater([this, link] { world_.blocked.erase(link); });
     }
   }
+}
+
+void Nemesis::HalfCut() {
+  const std::string victim = Victim().machine.address();
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const Rig::Server& other : rig_.servers) {
+    if (world_.Chance(0.5)) continue;
+    links.emplace_back(victim, other.machine.address());
+    links.emplace_back(other.machine.address(), victim);
+  }
+  Log("cuts {} links of {}", links.size() / 2, victim);
+  world_.blocked.insert(links.begin(), links.end());
+  UndoLater([this, links] {
+    for (const auto& link : links) world_.blocked.erase(link);
+  });
+}
+
+void Nemesis::Straggle() {
+  sim::Machine& machine = Victim().machine;
+  if (machine.cores == 1) return;
+  Log("gives {} a noisy neighbour", machine.address());
+  const int cores = std::exchange(machine.cores, 1);
+  machine.cpu_sharers = static_cast<int>(2 + world_.Between(0, kSecond / 4) / machine.compute_time);
+  machine.read_lag = world_.Chance(0.5) ? world_.Between(0, 2 * kSecond) : 0;
+  // Twice, so that it often lasts until the cluster acts.
+  UndoLater([this, &machine, cores] {
+    UndoLater([&machine, cores] {
+      machine.cores = cores;
+      machine.cpu_sharers = 1;
+      machine.read_lag = 0;
+    });
+  });
+}
+
+void Nemesis::CutZonesPower() {
+  const std::string zone = Victim().zone;
+  Log("cuts the power of {}", zone);
+  for (Rig::Server& server : rig_.servers) {
+    if (server.zone != zone) continue;
+    server.machine.CutPower();
+    RestartLater(server);
+  }
+}
+
+void Nemesis::WipeZone() {
+  WhenWhole([this] {
+    const std::string zone = Victim().zone;
+    if (drains_ > 0 || !rig_.MayLose(zone)) return;
+    Log("wipes {}", zone);
+    for (Rig::Server& server : rig_.servers) {
+      if (server.zone != zone) continue;
+      server.machine.ReplaceDisk(sim::FakeDisk(world_));
+      RestartLater(server);
+    }
+  });
 }
 
 void Nemesis::LoseMessages() {

@@ -36,6 +36,10 @@ class Nemesis {
   void Pause();
   void Partition();
   void Isolate();
+  void HalfCut();
+  void Straggle();
+  void CutZonesPower();
+  void WipeZone();
   void LoseMessages();
   void LoseEtcd();
   void SlowLink();

@@ -54,6 +54,8 @@ sim::Machine& Rig::AddMachine(const std::string& address) {
 
 Rig::Server& Rig::AddServer() {
   Server& server = servers.emplace_back(AddMachine(fmt::format("node{}", servers.size())));
+  if (options_.zones > 0)
+    server.zone = fmt::format("zone{}", (servers.size() - 1) % options_.zones);
   options_.prepare(server.machine);
   Start(server);
   return server;
@@ -62,6 +64,7 @@ Rig::Server& Rig::AddServer() {
 void Rig::Start(Server& server) {
   NodeOptions options = options_.node;
   options.address = server.machine.address();
+  options.zone = server.zone;
   options.on_stop = [this, &server](bool failed, const std::string& message) {
     Log("stops: {}", message);
     server.gone = !failed;
@@ -108,10 +111,11 @@ ClusterResults Rig::Reader(const Server& home) {
   return {client_.process(), *readers_, home.machine.address(), wait};
 }
 
-void Rig::Drain(Server& server) {
+void Rig::Drain(Server& server, bool force) {
   server.draining = true;
   pb::DrainRequest request;
   request.set_address(server.machine.address());
+  request.set_force(force);
   Administer(kDrainMethod, request.SerializeAsString());
 }
 
@@ -163,6 +167,16 @@ void Rig::Administer(std::string_view method, const std::string& request) {
 bool Rig::Whole() const {
   return std::ranges::all_of(servers, [](const Server& server) {
     return server.gone || (server.ready() && !server.node().Status().repairing());
+  });
+}
+
+bool Rig::MayLose(const std::string& zone) const {
+  const auto is_spare = [&](const pb::ClusterStatus::Zone& one) {
+    return one.name() == zone && one.needed_because().empty();
+  };
+  return std::ranges::all_of(servers, [&](const Server& server) {
+    return server.gone ||
+           (server.ready() && std::ranges::any_of(server.node().Status().zones(), is_spare));
   });
 }
 

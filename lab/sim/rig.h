@@ -30,6 +30,7 @@ class Rig {
   struct Options {
     uint64_t seed = 1;
     int nodes = 3;
+    int zones = 0;  // The stitchers take them in turn.
     Nanos duration = 15 * kSecond;
     bool replay = false;  // The streams are a year old, and are sent as fast as they are taken.
     NodeOptions node{.partition_bytes = 1};  // The streams are small, and would all fit into one.
@@ -40,6 +41,7 @@ class Rig {
     bool ready() const { return machine.up() && !usurped && node().ready(); }
 
     sim::Machine& machine;
+    std::string zone;
     bool draining = false;
     bool usurped = false;      // Another program runs at its address.
     bool disk_harmed = false;  // It was made to fail, filled or damaged.
@@ -66,7 +68,7 @@ class Rig {
   // Reads through a stitcher, from a machine that never fails. Calls run the world.
   ClusterResults Reader(const Server& home);
   // These ask some stitcher, again and again, until the thing is done.
-  void Drain(Server& server);
+  void Drain(Server& server, bool force = false);
   void Retire(const Host& host);
   // Asks for the time, as a collector does. `told` is called if there is an answer.
   void AskTime(const Server& server, std::function<void(const pb::ClockReply&)> told);
@@ -75,6 +77,8 @@ class Rig {
 
   // Every stitcher says that everything has all its copies, so that a disk can be destroyed.
   bool Whole() const;
+  // The same for all the disks of a zone.
+  bool MayLose(const std::string& zone) const;
   // Null if none is ready.
   Server* AnyReady();
   bool Delivered() const;

@@ -22,11 +22,19 @@ class Loop {
   // kSpare has threads of its own, which the kernel gives mainly the time that others leave.
   enum class Pool : uint8_t { kCompute, kBacklog, kDisk, kSpare };
 
+  // Of the kCompute and kBacklog jobs so far: the time from Offload to `done` that they did not
+  // run.
+  struct Waits {
+    int64_t jobs = 0;
+    Nanos time = 0;
+  };
+
   virtual ~Loop() = default;
 
   virtual Nanos Wall() = 0;        // Unix time. It may step.
   virtual Nanos Steady() = 0;      // For timeouts.
   virtual Nanos CpuPerCore() = 0;  // The process's CPU time, over the cores that it may use.
+  virtual Waits CpuWaits() = 0;
   virtual uint64_t Random() = 0;
 
   // Runs `task` on the loop. This is the one call that any thread may make.

@@ -69,7 +69,7 @@ void Process::RunKept() {
 void Process::Offload(Pool pool, Task work, Task done) {
   if (!alive_) return;
   if (pool != Pool::kDisk && machine_.cores > 0) {
-    jobs_[pool != Pool::kCompute].push_back({std::move(work), std::move(done)});
+    jobs_[pool != Pool::kCompute].push_back({std::move(work), std::move(done), world_.now()});
     return StartJobs();
   }
   const Nanos half = (pool == Pool::kDisk ? machine_.disk_time : machine_.compute_time) / 2;
@@ -87,7 +87,8 @@ void Process::StartJobs() {
       const Nanos time = world_.Between(0, machine_.compute_time);
       ++busy_cores_;
       cpu_time_ += time;
-      After(time, [this, job = std::move(jobs.front())] {
+      After(time * machine_.cpu_sharers, [this, time, job = std::move(jobs.front())] {
+        waits_ = {waits_.jobs + 1, waits_.time + world_.now() - job.offered - time};
         job.work();
         --busy_cores_;
         StartJobs();
@@ -112,7 +113,7 @@ void Process::Call(const std::string& address, Lane lane, std::string_view metho
   After(timeout, fail);
   if (Lost(address_, address, world_.faults.lose_request)) return;
 
-  Nanos delay = Delay() + world_.Transmit(address_, address, request);
+  Nanos delay = Delay() + world_.Transmit(address_, address, request) + ReadLagOf(address);
   if (address != address_ && world_.Chance(world_.faults.straggle)) {
     After(delay, fail);
     delay += world_.Between(0, kLongestStraggle);
@@ -138,7 +139,8 @@ Network::Respond Process::ReplyPath(uint64_t call, const std::string& server) {
   return [weak = weak_from_this(), call, server](Message reply) {
     const auto self = weak.lock();
     if (!self || self->Lost(server, self->address_, self->world_.faults.lose_reply)) return;
-    const Nanos delay = self->Delay() + self->world_.Transmit(server, self->address_, reply);
+    const Nanos delay = self->Delay() + self->world_.Transmit(server, self->address_, reply) +
+                        self->ReadLagOf(self->address_);
     self->After(delay, [caller = self.get(), call, reply = std::move(reply)]() mutable {
       caller->Complete(call, std::move(reply));
     });
@@ -190,6 +192,11 @@ void Process::Run(Transaction transaction, std::function<void(std::optional<Outc
 
 bool Process::Lost(const std::string& from, const std::string& to, double chance) {
   return from != to && (world_.blocked.contains({from, to}) || world_.Chance(chance));
+}
+
+Nanos Process::ReadLagOf(const std::string& address) {
+  const Machine* reader = world_.Find(address);
+  return reader != nullptr && reader->read_lag > 0 ? world_.Between(0, reader->read_lag) : 0;
 }
 
 Nanos Process::Delay() {

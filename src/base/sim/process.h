@@ -26,6 +26,7 @@ class Process : public Loop,
 
   Nanos Wall() override;
   Nanos CpuPerCore() override;
+  Waits CpuWaits() override { return waits_; }
   Nanos Steady() override;
   uint64_t Random() override;
   void Post(Task task) override { After(0, std::move(task)); }
@@ -49,6 +50,7 @@ class Process : public Loop,
   struct Job {
     Task work;
     Task done;
+    Nanos offered = 0;
   };
   void StartJobs();
   void WakeAfter(Nanos delay);
@@ -58,6 +60,7 @@ class Process : public Loop,
   void Complete(uint64_t call, std::optional<Message> reply);
   bool Lost(const std::string& from, const std::string& to, double chance);
   Nanos Delay();
+  Nanos ReadLagOf(const std::string& address);
 
   World& world_;
   Machine& machine_;
@@ -72,6 +75,7 @@ class Process : public Loop,
   std::array<std::deque<Job>, 2> jobs_;
   int busy_cores_ = 0;
   Nanos cpu_time_ = 0;
+  Waits waits_;
   std::map<uint64_t, Done> calls_;
   std::map<std::string, Handler, std::less<>> handlers_;
   std::map<std::pair<std::string, Lane>, Nanos> last_arrival_;

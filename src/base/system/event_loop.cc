@@ -25,6 +25,12 @@ std::mt19937_64 SeededGenerator() {
   return std::mt19937_64(seed);
 }
 
+Nanos ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
 }  // namespace
 
 int UsableCores() {
@@ -64,10 +70,17 @@ EventLoop::Timer EventLoop::StartTimer(Nanos delay, Task task) {
 }
 
 void EventLoop::Offload(Pool pool, Task work, Task done) {
-  Task job = [this, work = std::move(work), done = std::move(done)]() mutable {
+  const bool timed = pool == Pool::kCompute || pool == Pool::kBacklog;
+  Task job = [this, timed, offered = Steady(), work = std::move(work),
+              done = std::move(done)]() mutable {
+    const Nanos before = timed ? ThreadCpuTime() : 0;
     work();
+    const Nanos ran = timed ? ThreadCpuTime() - before : 0;
     // `work` goes back too, so that what it holds is destroyed on the loop.
-    Post([work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] { done(); });
+    Post([=, this, work = std::exchange(work, nullptr), done = std::exchange(done, nullptr)] {
+      if (timed) waits_ = {waits_.jobs + 1, waits_.time + Steady() - offered - ran};
+      done();
+    });
   };
   auto& threads = pool == Pool::kDisk    ? disk_pool_
                   : pool == Pool::kSpare ? spare_pool_

@@ -22,6 +22,7 @@ class EventLoop final : public SystemLoop {
 
   Nanos Wall() override { return WallClock(); }
   Nanos CpuPerCore() override;
+  Waits CpuWaits() override { return waits_; }
   Nanos Steady() override { return SteadyClock(); }
   uint64_t Random() override { return random_(); }
   void Post(Task task) override;
@@ -45,6 +46,7 @@ class EventLoop final : public SystemLoop {
   // in milliseconds, so neighbours share a wake-up.
   std::multimap<Nanos, Task> timers_;
   std::mt19937_64 random_;
+  Waits waits_;
   std::optional<ThreadPool> compute_pool_;
   std::optional<ThreadPool> disk_pool_;
   std::optional<ThreadPool> spare_pool_;

@@ -16,6 +16,7 @@ struct NodeOptions {
   std::string address;   // At which peers and collectors reach this node.
   uint64_t machine = 0;  // As in ClockRequest.
   bool lone = false;     // It has no etcd, so no other node can join it.
+  std::string zone;      // Empty if it has none.
   uint64_t memory = uint64_t{2} << 30;
   uint64_t disk = uint64_t{20} << 30;
   int threads = 2;  // That run offloaded work other than the disk's.

@@ -34,6 +34,7 @@ constexpr uint64_t kMemoryPerList = 512 << 20;
 // With the least, threads trade blocks so often that it costs about 1% of the CPU.
 constexpr size_t kLeastThreadCacheBytes = 8 << 20;
 constexpr size_t kMostThreadCacheBytes = 32 << 20;
+constexpr size_t kLongestZone = 63;  // As for a label in Kubernetes.
 constexpr Nanos kStartPatience = 5 * kSecond;
 
 struct Flags {
@@ -140,6 +141,15 @@ int RunStitcher(Flags flags) {
   std::_Exit(exit_code);
 }
 
+std::string CheckZone(const std::string& name) {
+  const bool plain = std::ranges::all_of(name, [](unsigned char letter) {
+    return std::isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
+  });
+  if (plain && !name.empty() && name.size() <= kLongestZone) return "";
+  return fmt::format("a zone's name is 1 to {} letters, digits, dots, dashes and underscores",
+                     kLongestZone);
+}
+
 Command::Run Declare(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("--data", flags->data, "This stitcher's folder")->type_name("DIR")->required();
@@ -150,6 +160,9 @@ Command::Run Declare(CLI::App& command) {
   command.add_option("--advertise", flags->advertise, "Where they reach it, if not at --listen")
       ->type_name("ADDR")
       ->check(IsAddress());
+  command.add_option("--zone", flags->node.zone, "Its zone. Copies are kept in different zones")
+      ->type_name("NAME")
+      ->check(CheckZone);
   AddHttpFlags(command, flags->http);
   CLI::Option* etcd =
       AddAddressesFlag(command, "--etcd", flags->etcd, "etcd's members. Without, it runs alone")
