@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import pytest
 import yaml
@@ -27,7 +28,8 @@ def kubernetes(conda_tools, tmp_path):
         --endpoint-reconciler-type=none --cert-dir={tmp_path} --token-auth-file={tmp_path}/tokens
         --service-account-key-file={tmp_path}/key --service-account-signing-key-file={tmp_path}/key
         --service-account-issuer=test --service-cluster-ip-range=10.8.0.0/24
-        --disable-admission-plugins=ServiceAccount"""
+        --disable-admission-plugins=ServiceAccount
+        --feature-gates=PodTopologyLabelsAdmission=true"""
     access = {"server": f"https://127.0.0.1:{port}", "insecure-skip-tls-verify": True}
     config = {
         "clusters": [{"name": "t", "cluster": access}],
@@ -75,6 +77,31 @@ def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
     policy = "pod-security.kubernetes.io/enforce=restricted"
     output(*kubectl, "label", "namespace", "stitch", policy)
     assert admitted() == {"stitch-etcd", "stitch-stitcher"}
+
+
+def test_stitchers_learn_their_zones(conda_tools, kubernetes, tmp_path):
+    kubectl = [conda_tools / "bin/kubectl", kubernetes, f"--cache-dir={tmp_path}", "-o=json"]
+    label = "topology.kubernetes.io/zone"
+
+    def create(kind, metadata, **rest):
+        item = {"apiVersion": "v1", "kind": kind, "metadata": metadata, **rest}
+        return json.loads(output(*kubectl, "create", "-f=-", input=json.dumps(item)))
+
+    zones = '--set-json=stitcher.zones={"EU_1a": 2}'
+    chart = Path(__file__).parents[1] / "packaging/helm"
+    output(conda_tools / "bin/helm", kubernetes, "install", "s", chart, IMAGE, zones)
+    create("Node", {"name": "far", "labels": {label: "eu-1b"}})
+    found = {}
+    for name, placed in ("s-stitcher", {"nodeName": "far"}), ("s-stitcher-eu-1a", {}):
+        wanted = json.loads(output(*kubectl, "get", "statefulset", name))["spec"]
+        metadata, spec = wanted["template"]["metadata"], wanted["template"]["spec"]
+        assert spec["topologySpreadConstraints"][0]["topologyKey"] == label
+        variables = {entry["name"]: entry["valueFrom"] for entry in spec["containers"][0]["env"]}
+        assert variables["STITCH_ZONE"]["fieldRef"]["fieldPath"] == f"metadata.labels['{label}']"
+        spec["volumes"].append({"name": "data", "emptyDir": {}})
+        pod = create("Pod", metadata | {"name": name}, spec=spec | placed)
+        found[pod["metadata"]["labels"][label]] = wanted["replicas"], spec.get("nodeSelector")
+    assert found == {"eu-1b": (3, None), "EU_1a": (2, {label: "EU_1a"})}
 
 
 def test_a_size_in_a_values_file_is_read_rightly_or_refused(conda_tools, packages):

@@ -8,6 +8,9 @@ storageClass: ""
 
 stitcher:
   replicas: 3  # Drain a stitcher before you lower this.
+  # More stitchers, each bound to a zone, such as {eu-1a: 2, eu-1b: 2, eu-1c: 2}. Before Kubernetes
+  # 1.35 only these know their zones.
+  zones: {}
   cpu: 2
   memoryMiB: 2048
   diskGiB: 20

@@ -9,24 +9,33 @@ metadata:
 spec:
   selector: {{ include "stitch.labels" $role }}
   ports: [{name: https, port: 7500}]
+{{- /* One set for each zone that is named, and one that runs anywhere. */}}
+{{- range $zone, $replicas := set (deepCopy (.Values.stitcher.zones | default dict)) "" .Values.stitcher.replicas }}
+{{- with $ }}
+{{- $labels := include "stitch.labels" $role | fromYaml }}
+{{- $nodes := deepCopy (.Values.stitcher.nodeSelector | default dict) }}
+{{- if $zone }}
+{{- $_ := set $labels "topology.kubernetes.io/zone" $zone }}
+{{- $_ = set $nodes "topology.kubernetes.io/zone" $zone }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}-stitcher
+  name: {{ .Release.Name }}-stitcher{{ if $zone }}-{{ regexReplaceAll "[._]" (lower $zone) "-" }}{{ end }}
   labels: {{ include "stitch.labels" $role }}
 spec:
   serviceName: {{ .Release.Name }}-stitcher
-  replicas: {{ .Values.stitcher.replicas }}
+  replicas: {{ $replicas }}
   podManagementPolicy: Parallel
-  selector: {matchLabels: {{ include "stitch.labels" $role }}}
+  selector: {matchLabels: {{ toJson $labels }}}
   template:
     metadata:
-      labels: {{ include "stitch.labels" $role }}
+      labels: {{ toJson $labels }}
       annotations: {{ toJson .Values.stitcher.podAnnotations }}
     spec:
       {{- include "stitch.server" $role | nindent 6 }}
-      nodeSelector: {{ toJson .Values.stitcher.nodeSelector }}
+      nodeSelector: {{ toJson $nodes }}
       containers:
         - name: stitcher
           image: {{ include "stitch.image" . }}
@@ -45,7 +54,10 @@ spec:
             {{- range .Values.stitcher.args }}
             - {{ quote . }}
             {{- end }}
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # From 1.35 on, Kubernetes gives every pod this label of its node.
+            - {name: STITCH_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports: [{name: calls, containerPort: 7400}, {name: https, containerPort: 7500}]
           startupProbe: {httpGet: {scheme: HTTPS, port: https, path: /healthz}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {scheme: HTTPS, port: https, path: /healthz}, timeoutSeconds: 5, failureThreshold: 6}
@@ -73,3 +85,5 @@ spec:
                     - {key: {{ . }}, path: etcd/{{ . }}}
                     {{- end }}
   volumeClaimTemplates: {{- include "stitch.disk" (list . .Values.stitcher.diskGiB) | nindent 4 }}
+{{- end }}
+{{- end }}
