@@ -53,7 +53,7 @@ pb::AdminReply DrainOutcome(const pb::DrainRequest& request, const pb::ControlSt
 
 // Says what keeps a drain from starting, if anything does.
 std::optional<pb::AdminReply> Obstacle(const pb::Member& member, bool force, const Peers& peers,
-                                       const pb::ControlState& state) {
+                                       Nanos asked_at, const pb::ControlState& state) {
   if (std::ranges::none_of(state.members(), [&](const pb::Member& other) {
         return other.id() != member.id() && peers.Hears(other.id()) && !other.draining();
       })) {
@@ -61,12 +61,13 @@ std::optional<pb::AdminReply> Obstacle(const pb::Member& member, bool force, con
   }
   // With most members gone nobody can mark them down, so their silence must do.
   if (!force || !member.live() || peers.NobodyHears(member)) return std::nullopt;
-  return Reply(peers.Hears(member.id()) ? pb::AdminReply::REFUSED : pb::AdminReply::RETRY,
+  return Reply(peers.HasAnsweredSince(member.id(), asked_at) ? pb::AdminReply::REFUSED
+                                                             : pb::AdminReply::RETRY,
                "it is live, so it can be drained without force");
 }
 
-pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, pb::ControlState& state,
-                     bool& changed) {
+pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, Nanos asked_at,
+                     pb::ControlState& state, bool& changed) {
   auto& members = *state.mutable_members();
   const auto member = std::ranges::find_if(members, [&](const pb::Member& m) {
     if (request.node() != 0) return m.id() == request.node();
@@ -83,7 +84,7 @@ pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, pb::Co
     }
     return reply;
   }
-  if (auto obstacle = Obstacle(*member, request.force(), peers, state)) return *obstacle;
+  if (auto obstacle = Obstacle(*member, request.force(), peers, asked_at, state)) return *obstacle;
   changed = true;
   if (request.force()) {
     Dismiss(state, member->id(), true);
@@ -96,7 +97,7 @@ pb::AdminReply Drain(const pb::DrainRequest& request, const Peers& peers, pb::Co
 
 }  // namespace
 
-Membership::Membership(Loop& loop, Network& network, Control& control, const Peers& peers,
+Membership::Membership(Loop& loop, Network& network, Control& control, Peers& peers,
                        const NodeOptions& options)
     : loop_(loop),
       network_(network),
@@ -118,7 +119,10 @@ Membership::Membership(Loop& loop, Network& network, Control& control, const Pee
     Run(std::bind_front(Retire, request), respond);
   });
   Serve<pb::DrainRequest>(network, kDrainMethod, [this, &peers](auto request, auto, auto respond) {
-    Run(std::bind_front(Drain, request, std::cref(peers)), respond);
+    const Command drain = std::bind_front(Drain, request, std::cref(peers), loop_.Steady());
+    if (!joined_ || !request.force()) return Run(drain, respond);
+    // One that has just died is still heard, as are all just after this node's start.
+    peers.CallRoll([=, this](bool) { Run(drain, respond); });
   });
 }
 

@@ -9,7 +9,7 @@ namespace stitch {
 
 class Membership {
  public:
-  Membership(Loop& loop, Network& network, Control& control, const Peers& peers,
+  Membership(Loop& loop, Network& network, Control& control, Peers& peers,
              const NodeOptions& options);
 
   // Registers a new incarnation of this node, trying until it works. From then on the node is

@@ -16,6 +16,8 @@ constexpr std::string_view kRecallMethod = "peer.recall";
 constexpr Nanos kBeatInterval = 200 * kMillisecond;
 constexpr Nanos kMissedBeats = 2 * kBeatInterval;
 constexpr Nanos kSuspicion = kSecond;
+// A second watcher tells of a silence so early that the planner need not wait for its word.
+constexpr Nanos kDoubt = kSuspicion - kMissedBeats;
 constexpr size_t kWatchers = 3;
 // For what only a takeover needs, and for an overview that lists many late hosts.
 constexpr Nanos kSlowInterval = kSecond;
@@ -108,7 +110,7 @@ void Peers::ChooseWatchers() {
     SetClose(member, watching || close.contains(member.id()));
   doubtful_.clear();
   for (const auto& [id, peer] : peers_) {
-    if (id != control_.self() && peer.Silence(loop_.Steady()) >= kSuspicion)
+    if (id != control_.self() && peer.Silence(loop_.Steady()) >= kDoubt - kBeatInterval)
       doubtful_.push_back(id);
   }
 }
@@ -356,6 +358,7 @@ pb::Beat Peers::OwnBeat(bool with_reports) {
   const Nanos now = WatchedUntil();
   for (const NodeId id : doubtful_) {
     const Peer& peer = peers_.at(id);
+    if (peer.Silence(now) >= kDoubt) beat.add_misses(peer.incarnation);
     if (peer.Silence(now) >= kDeafness) beat.add_deaf_to(peer.incarnation);
   }
   beat.set_has_reports(with_reports);
@@ -439,6 +442,11 @@ bool Peers::HasJustHeard(NodeId node) const {
   return Hears(node) && SilenceOf(node) + peers_.at(node).Allowance() < kSuspicion;
 }
 
+bool Peers::HasAnsweredSince(NodeId node, Nanos steady) const {
+  return node == control_.self() ||
+         (BeatOf(node).number() != 0 && peers_.at(node).reached_at >= steady);
+}
+
 bool Peers::IsUp(NodeId node) const {
   const pb::Member* member = FindById(control_.state().members(), node);
   return member && member->live() && Hears(node);
@@ -458,14 +466,21 @@ int Peers::CopiesAtHand(const pb::Tenure& tenure) const {
 }
 
 NodeId Peers::Planner() const {
+  NodeId outnumbered = 0;
   NodeId fallback = 0;
   for (const pb::Member& member : control_.state().members()) {
     if (!peers_.at(member.id()).close && member.id() != control_.self()) continue;
     if (!Hears(member.id()) || BeatOf(member.id()).meta_silence() > kDeafness) continue;
-    if (member.live()) return member.id();
-    if (fallback == 0) fallback = member.id();
+    if (!member.live()) {
+      if (fallback == 0) fallback = member.id();
+    } else if (2 * BeatOf(member.id()).deaf_to_size() > std::ssize(peers_)) {
+      // It could not get most members' votes, which another watcher may.
+      if (outnumbered == 0) outnumbered = member.id();
+    } else if (outnumbered == 0 || IsWatcher(member.id())) {
+      return member.id();
+    }
   }
-  return fallback;
+  return outnumbered != 0 ? outnumbered : fallback;
 }
 
 const pb::Beat& Peers::BeatOf(NodeId node) const {

@@ -43,6 +43,7 @@ class Peers {
   bool Hears(NodeId node) const;
   // The same, with no allowance for a member whose heap has overflowed.
   bool HasJustHeard(NodeId node) const;
+  bool HasAnsweredSince(NodeId node, Nanos steady) const;
   // Marked live, and heard. The mark alone may be stale: it takes a planner and the meta store.
   bool IsUp(NodeId node) const;
   // Whether neither this node nor any watcher that it hears has heard the member for long.
@@ -129,7 +130,7 @@ class Peers {
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.
   std::vector<NodeId> watchers_;
-  std::vector<NodeId> doubtful_;  // No others can have been silent for long by the next tick.
+  std::vector<NodeId> doubtful_;  // No others can be missed by the next tick.
   NodeId coordinator_ = 0;
   // Of the open tenures: those that each member follows, and those that this one owns.
   std::map<NodeId, std::vector<TenureId>> followed_;

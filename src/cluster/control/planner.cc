@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/control/living.h"
 #include "cluster/control/salvage.h"
 
 namespace stitch {
@@ -9,8 +10,6 @@ namespace {
 
 constexpr Nanos kTickInterval = 50 * kMillisecond;
 constexpr Nanos kRoundInterval = kSecond;
-// A node that cannot read the state cannot follow a new placement.
-constexpr Nanos kMetaSilenceLimit = 3 * kSecond;
 // A node that goes down twice in so long gets no streams back for as long. Each failover holds up
 // its hosts, and may cost a second join.
 constexpr Nanos kShaky = 20 * kSecond;
@@ -60,7 +59,7 @@ void Planner::Tick() {
   NoteFalls();
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;
-  std::set<NodeId> living = Living();
+  std::set<NodeId> living = Living(control_, peers_);
   if (!round && living == living_ && version_ == control_.state().version() &&
       proposals_ == peers_.reports().proposals()) {
     if (!grown_groups_.empty()) TrimDepartures();
@@ -102,37 +101,6 @@ bool Planner::Chosen() const {
   return 2 * votes + FindById(members, control_.self())->live() > members.size();
 }
 
-std::set<NodeId> Planner::Living() const {
-  std::set<NodeId> living = {control_.self()};
-  std::map<uint64_t, NodeId> by_incarnation;
-  for (const pb::Member& member : control_.state().members()) {
-    by_incarnation[member.incarnation()] = member.id();
-  }
-  std::map<NodeId, std::vector<NodeId>> cut_off_from;
-  for (const auto& [incarnation, node] : by_incarnation) {
-    for (const uint64_t unheard : peers_.BeatOf(node).deaf_to()) {
-      if (!by_incarnation.contains(unheard)) continue;
-      cut_off_from[node].push_back(by_incarnation[unheard]);
-      cut_off_from[by_incarnation[unheard]].push_back(node);
-    }
-  }
-  // Of two nodes with a broken link between them only one can stay, and a live one is preferred.
-  for (const bool was_live : {true, false}) {
-    for (const pb::Member& member : control_.state().members()) {
-      const NodeId node = member.id();
-      if (member.live() != was_live || !peers_.Hears(node)) continue;
-      if (peers_.BeatOf(node).meta_silence() > kMetaSilenceLimit &&
-          (!was_live || control_.presence() > kMetaSilenceLimit)) {
-        continue;
-      }
-      if (std::ranges::none_of(cut_off_from[node], [&](NodeId n) { return living.contains(n); })) {
-        living.insert(node);
-      }
-    }
-  }
-  return living;
-}
-
 bool Planner::Plan(Control::Edit& edit, bool round) {
   pb::ControlState& state = edit.state;
   bool changed = MarkLiving(state);
@@ -160,7 +128,7 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
 }
 
 bool Planner::MarkLiving(pb::ControlState& state) const {
-  const std::set<NodeId> living = Living();
+  const std::set<NodeId> living = Living(control_, peers_);
   bool changed = false;
   for (pb::Member& member : *state.mutable_members()) {
     changed |= member.live() != living.contains(member.id());

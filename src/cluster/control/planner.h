@@ -26,7 +26,6 @@ class Planner {
   void Tick();
   void NoteFalls();
   bool Chosen() const;
-  std::set<NodeId> Living() const;
   bool Plan(Control::Edit& edit, bool round);
   bool MarkLiving(pb::ControlState& state) const;
   bool AcceptProposals(pb::ControlState& state) const;
