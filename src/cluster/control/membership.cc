@@ -225,6 +225,7 @@ bool Membership::Register(pb::ControlState& state) {
   member.set_address(options_.address);
   member.set_incarnation(incarnation_);
   member.set_live(true);
+  member.set_zone(options_.zone);
   member.set_version(STITCH_VERSION);
   state.set_epoch(state.epoch() + 1);
   for (pb::Tenure& tenure : *state.mutable_roster()) {

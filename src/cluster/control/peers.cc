@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/core/log.h"
+#include "cluster/control/zones.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -85,24 +86,31 @@ void Peers::FollowState() {
 
 bool Peers::AllWatch() const { return peers_.size() <= 2 * kWatchers; }
 
-// The first few that could plan. One that falls silent stays close, and the next is added.
+// The first few that could plan, and the first in each of as many zones. One that falls silent
+// stays close, and the next is added.
 void Peers::ChooseWatchers() {
   const auto& members = control_.state().members();
   // While no member reaches the meta store, none is better placed than another.
   const bool store_is_there = control_.reachable() && control_.presence() > kDeafness;
   std::set<NodeId> close;
   size_t able = 0;
+  std::vector<std::string_view> zones;  // Of those.
   watchers_.clear();
   for (const bool live : {true, false}) {
     for (const pb::Member& member : members) {
       const NodeId node = member.id();
-      if (member.live() != live || (able >= kWatchers && !AllWatch() && node != coordinator_))
-        continue;
+      const bool new_zone =
+          zones.size() < kWatchers &&
+          std::ranges::all_of(zones, std::bind_front(Apart, std::string_view(member.zone())));
+      const bool wanted = able < kWatchers || new_zone || AllWatch() || node == coordinator_;
+      if (member.live() != live || !wanted) continue;
       close.insert(node);
       SetClose(member, true);
       if (!Hears(node)) continue;
       watchers_.push_back(node);
-      able += !store_is_there || BeatOf(node).meta_silence() <= kDeafness;
+      if (store_is_there && BeatOf(node).meta_silence() > kDeafness) continue;
+      ++able;
+      if (new_zone) zones.push_back(member.zone());
     }
   }
   const bool watching = IsWatcher(control_.self());

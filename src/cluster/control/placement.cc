@@ -1,6 +1,7 @@
 #include "cluster/control/placement.h"
 
 #include "cluster/control/effort.h"
+#include "cluster/control/zones.h"
 
 namespace stitch {
 namespace {
@@ -34,9 +35,11 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
       if (member.live() && !member.draining() && (take_failing || !failing.contains(member.id()))) {
         const auto known = slowness.find(member.id());
         nodes_[member.id()].slowness = known == slowness.end() ? 1 : known->second;
+        nodes_[member.id()].zone = member.zone();
       }
     }
   }
+  spans_zones_ = SpanZones(nodes_, [](const auto& node) { return node.second.zone; });
   int64_t sum = 0;
   int64_t known = 0;
   for (const pb::Tenure& tenure : state.roster()) {
@@ -84,6 +87,10 @@ NodeId Placement::Idlest(int64_t Load::* role) const {
       ->first;
 }
 
+bool Placement::MayPair(NodeId one, NodeId other) const {
+  return one != other && (!spans_zones_ || Apart(nodes_.at(one).zone, nodes_.at(other).zone));
+}
+
 NodeId Placement::ChooseOwner(const pb::Tenure& tenure) const {
   if (nodes_.contains(tenure.owner())) return tenure.owner();
   // A holder has nothing to fetch.
@@ -98,7 +105,7 @@ NodeId Placement::ChooseFollower(const pb::Tenure& tenure, NodeId owner) const {
   NodeId best = 0;
   std::pair<bool, double> least;
   for (const auto& [node, load] : nodes_) {
-    if (node == owner) continue;
+    if (!MayPair(owner, node)) continue;
     // The pair's load is what this node takes over if the owner dies, so it is spread above all.
     const auto pair = pairs_.find({owner, node});
     const std::pair cost(
@@ -128,7 +135,21 @@ bool Placement::Repair() {
   return moved;
 }
 
+bool Placement::Separate() {
+  int moves = 0;
+  for (pb::Tenure& tenure : *state_.mutable_roster()) {
+    if (!nodes_.contains(tenure.owner()) || !nodes_.contains(tenure.follower()) ||
+        MayPair(tenure.owner(), tenure.follower())) {
+      continue;
+    }
+    Assign(tenure, tenure.owner(), ChooseFollower(tenure, tenure.owner()));
+    if (++moves == std::max<int>(kMovesAtOnce, nodes_.size())) break;
+  }
+  return moves > 0;
+}
+
 bool Placement::Balance(const Filter& may_move) {
+  if (Separate()) return true;
   int moves = 0;
   while (moves < kMovesAtOnce &&
          (MoveOne(&Load::owned, may_move) || MoveOne(&Load::followed, may_move)))
@@ -138,28 +159,41 @@ bool Placement::Balance(const Filter& may_move) {
 
 bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
   const bool owning = role == &Load::owned;
-  const NodeId to = Idlest(role);
-  if (spared_.contains(to)) return false;
-  const auto& [from, most] = *std::ranges::max_element(
-      nodes_, {}, [&](const auto& node) { return Burden(node.second, role); });
-  const double gap = Burden(most, role) - Burden(nodes_[to], role);
-  if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * Burden(most, role)) return false;
-  const double slowness = (most.slowness + nodes_[to].slowness) / 2;
-  pb::Tenure* best = nullptr;
+  std::vector<std::pair<double, NodeId>> by_burden;
+  by_burden.reserve(nodes_.size());
+  for (const auto& [node, load] : nodes_) by_burden.emplace_back(Burden(load, role), node);
+  std::ranges::sort(by_burden);
+  const auto [most, from] = by_burden.back();
+  std::vector<pb::Tenure*> movable;
   for (pb::Tenure& tenure : *state_.mutable_roster()) {
-    if ((owning ? tenure.owner() : tenure.follower()) != from || !may_move(tenure.id())) continue;
-    if (tenure.whole_epoch() != tenure.epoch() || (!owning && tenure.owner() == to)) continue;
-    // The move must narrow the gap by a good part, or noise in the loads would move it back.
-    if (Weight(tenure) == 0 || 3 * slowness * Weight(tenure) > 2 * gap) continue;
-    if (!best || Weight(tenure) > Weight(*best)) best = &tenure;
+    if ((owning ? tenure.owner() : tenure.follower()) == from && nodes_.contains(tenure.owner()) &&
+        tenure.whole_epoch() == tenure.epoch() && Weight(tenure) > 0 && may_move(tenure.id())) {
+      movable.push_back(&tenure);
+    }
   }
-  if (!best) return false;
-  if (owning) {
-    Assign(*best, to, best->follower() == to ? from : best->follower());
-  } else {
-    Assign(*best, best->owner(), to);
+  // The idlest may be in the wrong zone for all of them.
+  for (const auto& [burden, to] : by_burden) {
+    const double gap = most - burden;
+    if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
+    if (spared_.contains(to)) continue;
+    const double slowness = (nodes_[from].slowness + nodes_[to].slowness) / 2;
+    pb::Tenure* best = nullptr;
+    for (pb::Tenure* tenure : movable) {
+      if (!owning && !MayPair(tenure->owner(), to)) continue;
+      // The move must narrow the gap by a good part, or noise in the loads would move it back.
+      if (3 * slowness * Weight(*tenure) > 2 * gap) continue;
+      if (!best || Weight(*tenure) > Weight(*best)) best = tenure;
+    }
+    if (!best) continue;
+    const NodeId follower = best->follower();
+    if (owning) {
+      Assign(*best, to, !nodes_.contains(follower) || MayPair(to, follower) ? follower : from);
+    } else {
+      Assign(*best, best->owner(), to);
+    }
+    return true;
   }
-  return true;
+  return false;
 }
 
 }  // namespace stitch

@@ -35,7 +35,8 @@ class Placement {
   void set_busy(bool busy) { busy_ = busy; }
   // Balance gives this node nothing more.
   void Spare(NodeId node) { spared_.insert(node); }
-  // Moves a few tenures from the busiest nodes to the idlest, if they differ by much.
+  // Moves a few tenures: those whose copies share a zone, and then from the busiest nodes to the
+  // idlest, if they differ by much.
   bool Balance(const Filter& may_move = [](TenureId) { return true; });
 
  private:
@@ -43,6 +44,7 @@ class Placement {
     int64_t owned = 0;
     int64_t followed = 0;
     double slowness = 1;
+    std::string zone;
   };
 
   int64_t Weight(const pb::Tenure& tenure) const;
@@ -53,11 +55,15 @@ class Placement {
   NodeId Idlest(int64_t Load::* role) const;
   NodeId ChooseOwner(const pb::Tenure& tenure) const;
   NodeId ChooseFollower(const pb::Tenure& tenure, NodeId owner) const;
+  // Whether two nodes that can serve may have both copies of something.
+  bool MayPair(NodeId one, NodeId other) const;
+  bool Separate();
   bool MoveOne(int64_t Load::* role, const Filter& may_move);
 
   pb::ControlState& state_;
   LoadOf load_of_;
   int copies_;
+  bool spans_zones_ = false;
   bool busy_ = false;
   std::set<NodeId> spared_;
   int64_t usual_load_ = 1;

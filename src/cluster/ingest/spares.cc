@@ -1,5 +1,6 @@
 #include "cluster/ingest/spares.h"
 
+#include "cluster/control/zones.h"
 #include "trace/protocol/rpc.h"
 
 namespace stitch {
@@ -86,17 +87,25 @@ void Spares::List(size_t source) {
   context_.loop.Offload(Loop::Pool::kDisk, list, round_.Guard([=, this] { List(source + 1); }));
 }
 
-bool Spares::MayHold(const pb::Member& member) const {
-  return member.id() != context_.control.self() && member.live() && !member.draining() &&
-         context_.peers.BeatOf(member.id()).disk() != pb::DISK_FAILING;
+std::vector<const pb::Member*> Spares::Takers() const {
+  std::vector<const pb::Member*> takers;
+  for (const pb::Member& member : context_.control.state().members()) {
+    if (member.id() != context_.control.self() && member.live() && !member.draining() &&
+        context_.peers.BeatOf(member.id()).disk() != pb::DISK_FAILING) {
+      takers.push_back(&member);
+    }
+  }
+  const auto near = [&](auto* member) { return !Apart(member->zone(), context_.options.zone); };
+  if (!std::ranges::all_of(takers, near)) std::erase_if(takers, near);
+  return takers;
 }
 
 void Spares::Compare(NodeId after) {
   if (alone_->empty() || !busy()) return void(busy_until_ = 0);
-  const auto& members = context_.control.state().members();
-  const auto member = std::ranges::find_if(
-      members, [&](const pb::Member& other) { return other.id() > after && MayHold(other); });
-  if (member == members.end()) return Read(0);
+  const std::vector takers = Takers();
+  const auto next = std::ranges::upper_bound(takers, after, {}, &pb::Member::id);
+  if (next == takers.end()) return Read(0);
+  const pb::Member* member = *next;
   pb::ListRequest request;
   request.set_node(member->id());
   request.set_epoch(epoch_);
@@ -138,9 +147,9 @@ void Spares::Send(size_t source, std::shared_ptr<Records> records) {
   // The next member in a ring, so that each takes from one.
   const pb::Member* taker = nullptr;
   const NodeId self = context_.control.self();
-  for (const pb::Member& member : context_.control.state().members()) {
-    if (!MayHold(member) || full_.contains(member.id())) continue;
-    if (!taker || member.id() - self < taker->id() - self) taker = &member;
+  for (const pb::Member* member : Takers()) {
+    if (full_.contains(member->id())) continue;
+    if (!taker || member->id() - self < taker->id() - self) taker = member;
   }
   if (!taker || !busy()) return void(busy_until_ = 0);
   Letter<pb::SpareRequest> request;

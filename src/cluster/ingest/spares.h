@@ -40,7 +40,8 @@ class Spares {
   void Compare(NodeId after);
   void Read(size_t source);
   void Send(size_t source, std::shared_ptr<Records> records);
-  bool MayHold(const pb::Member& member) const;
+  // The members whose copies count, by id: those of other zones, if there are any.
+  std::vector<const pb::Member*> Takers() const;
   void Tell(const pb::ListRequest& request, const Network::Respond& respond);
   void Keep(const pb::SpareRequest& request, std::vector<Bytes> parts, Network::Respond respond);
 

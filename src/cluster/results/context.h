@@ -10,6 +10,7 @@
 #include "cluster/results/driver/topology_file.h"
 #include "cluster/results/store/block_store.h"
 #include "cluster/results/store/catalog.h"
+#include "cluster/results/store/copy_count.h"
 #include "cluster/store/budget.h"
 #include "cluster/store/limited_disk.h"
 
@@ -55,8 +56,7 @@ inline uint64_t SegmentBytes(const Budget& budget) {
 
 inline bool Staying(const pb::Member& member) { return member.live() && !member.draining(); }
 
-// The addresses of live members: all, or only those that do not drain. The first of the latter
-// coordinates. Two nodes may both think so for a while, which costs time and nothing else.
+// The addresses of live members: all, or only those that do not drain.
 inline std::vector<std::string> LiveAddresses(const pb::ControlState& state, bool staying_only) {
   std::vector<std::string> addresses;
   for (const pb::Member& member : state.members()) {
@@ -65,11 +65,26 @@ inline std::vector<std::string> LiveAddresses(const pb::ControlState& state, boo
   return addresses;
 }
 
+// Null if no member stays. Two nodes may both think that they coordinate for a while, which costs
+// time and nothing else.
+inline const pb::Member* Coordinator(const pb::ControlState& state) {
+  const auto first = std::ranges::find_if(state.members(), Staying);
+  return first == state.members().end() ? nullptr : &*first;
+}
+
+inline Sites StayingSites(const pb::ControlState& state) {
+  Sites sites;
+  for (const pb::Member& member : state.members()) {
+    if (Staying(member)) sites[member.address()] = member.zone();
+  }
+  return sites;
+}
+
 // The members that a join may use: those that stay, and whose disks work if enough of them do.
-inline std::vector<std::string> FitAddresses(const Context& context) {
-  const std::vector<std::string> staying = LiveAddresses(context.view.state(), true);
-  std::vector<std::string> fit = staying;
-  std::erase_if(fit, [&](const std::string& address) { return context.unfit.contains(address); });
+inline Sites FitSites(const Context& context) {
+  const Sites staying = StayingSites(context.view.state());
+  Sites fit = staying;
+  for (const std::string& address : context.unfit) fit.erase(address);
   return std::ssize(fit) >= CopiesOf(context.view.state()) ? fit : staying;
 }
 

@@ -97,9 +97,8 @@ class ResultsPlane::Plane {
     if (!ReadSeal()) return;
     const Window drafted = EndOfPending(context_.catalogs.provisional);
     context_.view.HoldBacklog(context_.AgeOfDrafts() > kHoldAge ? drafted - kBacklogWindows : 0);
-    const auto& members = context_.view.state().members();
-    const auto coordinator = std::ranges::find_if(members, Staying);
-    if (coordinator == members.end() || coordinator->id() != context_.view.self()) {
+    const pb::Member* coordinator = Coordinator(context_.view.state());
+    if (!coordinator || coordinator->id() != context_.view.self()) {
       ReportProgress();
       sealer_.Stop();
       return;
@@ -146,6 +145,7 @@ class ResultsPlane::Plane {
   Sealer sealer_{context_, poke_};
   Publisher publisher_{context_, [this](const wire::Floors& floors) { sealer_.Want(floors); }};
   TopologySharer sharer_{context_};
+  Surveyor surveyor_{context_};
   Repairer repairer_{context_, holder_};
   Window reported_ = 0;
 };

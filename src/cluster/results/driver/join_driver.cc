@@ -154,11 +154,12 @@ bool JoinDriver::Broken() {
   const pb::ControlState& state = context_.view.state();
   const Nanos now = context_.loop.Steady();
   const size_t staying = std::ranges::count_if(state.members(), Staying);
-  const std::vector<std::string> fit = FitAddresses(context_);
+  const Sites fit = FitSites(context_);
   if (std::exchange(fit_, fit.size()) != fit.size()) steady_since_ = now;
   outdated_ |= std::ranges::any_of(layout_.nodes, [&](const std::string& address) {
-    return context_.unfit.contains(address) && std::ranges::count(fit, address) == 0;
+    return context_.unfit.contains(address) && !fit.contains(address);
   });
+  outdated_ |= layout_.nodes.size() > 1 && !layout_.SpansZones() && SpanZones(fit);
   if (std::exchange(epoch_, state.epoch()) != epoch_) {
     steady_since_ = now;
     const auto gone = [&](const pb::Member& was) {
@@ -291,12 +292,12 @@ bool JoinDriver::Lay(const Replies<wire::MeasureReply>& sizes, uint64_t window_b
     moving_ |= (spares && (needed > layout_.partitions || filled)) || now - busy_at_ > kLongCalm;
     return !moving_;
   }
-  const std::vector<std::string> fit = FitAddresses(context_);
+  const Sites fit = FitSites(context_);
   std::vector<Layout::Candidate> candidates;
   for (auto size = sizes.each.begin(); const auto& [address, tenures] : plan_.sources) {
     const wire::MeasureReply& reply = size++->head;
-    if (std::ranges::count(fit, address) == 0) continue;
-    candidates.push_back({address, reply.disk_used(), !reply.drafts().empty()});
+    if (!fit.contains(address)) continue;
+    candidates.push_back({address, reply.disk_used(), !reply.drafts().empty(), fit.at(address)});
   }
   if (candidates.empty()) return false;
   // With room to grow.
@@ -448,6 +449,7 @@ void JoinDriver::Open() {
   request.set_era(era_);
   request.set_slot(options_.slot);
   request.mutable_addresses()->Assign(layout_.nodes.begin(), layout_.nodes.end());
+  request.mutable_zones()->Assign(layout_.zones.begin(), layout_.zones.end());
   request.set_partitions(layout_.partitions);
   request.set_may_shed(layout_.partitions == layout_.nodes.size());
   auto requests = ToEach(addresses_, request);

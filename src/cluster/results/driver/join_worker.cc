@@ -43,12 +43,13 @@ namespace {
 // A partition that has been idle for so long, while the other works, frees its memory.
 constexpr Nanos kIdleLife = 30 * kSecond;
 
-// Puts blocks on the first `copies` of `candidates` that take them.
+// Puts blocks on the first `copies` of `candidates` that take them, and that the layout pairs.
 class Placing : public std::enable_shared_from_this<Placing> {
  public:
-  Placing(Network& network, std::vector<std::string> candidates, Letter<wire::PutRequest> request,
-          Nanos timeout, Network::Respond respond)
+  Placing(Network& network, Layout layout, std::vector<std::string> candidates,
+          Letter<wire::PutRequest> request, Nanos timeout, Network::Respond respond)
       : network_(network),
+        layout_(std::move(layout)),
         candidates_(std::move(candidates)),
         request_(std::move(request)),
         timeout_(timeout),
@@ -56,14 +57,23 @@ class Placing : public std::enable_shared_from_this<Placing> {
 
   void Place(size_t copies) {
     if (copies == 0) reply_.clear_error();
-    if (copies == 0 || copies > candidates_.size()) return respond_(Pack(reply_));
-    const std::vector chosen(candidates_.begin(), candidates_.begin() + copies);
-    candidates_.erase(candidates_.begin(), candidates_.begin() + copies);
+    std::vector<std::string> chosen;
+    while (chosen.size() < copies) {
+      const auto next = std::ranges::find_if(candidates_, [&](const std::string& node) {
+        return std::ranges::all_of(holders_,
+                                   [&](auto& other) { return layout_.MayPair(node, other); });
+      });
+      if (next == candidates_.end()) break;
+      holders_.insert(chosen.emplace_back(*next));
+      candidates_.erase(next);
+    }
+    if (copies == 0 || chosen.size() < copies) return respond_(Pack(reply_));
     CallAll(network_, kPut, ToEach(chosen, request_.head, request_.parts), timeout_,
-            [self = shared_from_this()](const Replies<wire::PutReply>& replies) {
+            [self = shared_from_this(), chosen](const Replies<wire::PutReply>& replies) {
               size_t failed = 0;
-              for (const auto& reply : replies.each) {
-                failed += !reply.head.error().empty();
+              for (auto node = chosen.begin(); const auto& reply : replies.each) {
+                if (!reply.head.error().empty()) failed += self->holders_.erase(*node);
+                ++node;
                 Raise(*self->reply_.mutable_wanted(), reply.head.wanted());
               }
               self->reply_.set_error(replies.error);
@@ -73,7 +83,9 @@ class Placing : public std::enable_shared_from_this<Placing> {
 
  private:
   Network& network_;
+  Layout layout_;
   std::vector<std::string> candidates_;
+  std::multiset<std::string> holders_;  // And those that are being asked.
   Letter<wire::PutRequest> request_;
   Nanos timeout_;
   Network::Respond respond_;
@@ -215,11 +227,14 @@ void JoinWorker::Open(const wire::OpenRequest& request) {
   const size_t partitions = request.partitions();
   if (request.index() >= partitions || std::cmp_greater(partitions, request.addresses_size()))
     throw Error("no partition has index {}", request.index());
+  if (request.zones_size() != request.addresses_size()) throw Error("some zones are not given");
   const Series series{request.era(), request.index(), Category::kKept};
   if (request.slot() >= members_.size()) throw Error("no driver has that slot");
   std::shared_ptr<Member> member(
       new Member{series,
-                 {{request.addresses().begin(), request.addresses().end()}, partitions},
+                 {{request.addresses().begin(), request.addresses().end()},
+                  partitions,
+                  {request.zones().begin(), request.zones().end()}},
                  PartitionRunner(series, partitions,
                                  {.in_all = kMostWaitingBytes, .may_shed = request.may_shed()})});
   Replace(request.slot(), std::move(member));
@@ -432,7 +447,7 @@ void JoinWorker::Store(Letter<wire::StoreRequest> request, const Network::Respon
       [this, member, put, head = request.head, respond](const std::string& error) {
         if (!error.empty()) return respond(Failure(error));
         std::make_shared<Placing>(
-            context_.network,
+            context_.network, member->layout,
             member->layout.HoldersOf(member->series.partition, member->series.era), std::move(*put),
             head.timeout_ns(), respond)
             ->Place(head.copies());

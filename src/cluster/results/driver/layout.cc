@@ -1,8 +1,11 @@
 #include "cluster/results/driver/layout.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
 #include "base/core/hash.h"
+#include "cluster/control/zones.h"
 #include "trace/event/window.h"
 
 namespace stitch::results {
@@ -21,8 +24,20 @@ Layout Layout::Choose(std::vector<Candidate> candidates, size_t least) {
   std::ranges::sort(candidates, {}, [&](const Candidate& one) {
     return std::tuple(!one.has_drafts, one.disk_used, one.address);
   });
-  candidates.resize(NodesFor(layout.partitions, candidates.size()));
-  for (Candidate& one : candidates) layout.nodes.push_back(std::move(one.address));
+  // The zones take turns.
+  std::map<std::string, size_t> taken;
+  std::vector<std::pair<size_t, const Candidate*>> turns;
+  turns.reserve(candidates.size());
+  for (const Candidate& one : candidates) {
+    const size_t turn = one.zone.empty() ? 0 : taken[one.zone]++;
+    turns.emplace_back(one.has_drafts ? 0 : turn, &one);
+  }
+  std::ranges::sort(turns);
+  turns.resize(NodesFor(layout.partitions, candidates.size()));
+  for (const auto& [turn, one] : turns) {
+    layout.nodes.push_back(one->address);
+    layout.zones.push_back(one->zone);
+  }
   return layout;
 }
 
@@ -31,14 +46,34 @@ size_t Layout::NodesFor(size_t partitions, size_t nodes) {
   return std::min(2 * partitions + 1, nodes);
 }
 
-// The partition's own node, then the others in a turn that gives no node two second copies.
+bool Layout::SpansZones() const { return SpanZones(zones); }
+
+bool Layout::MayPair(const std::string& one, const std::string& other) const {
+  const auto zone_of = [&](auto& node) {
+    return zones[std::ranges::find(nodes, node) - nodes.begin()];
+  };
+  return !SpansZones() || Apart(zone_of(one), zone_of(other));
+}
+
+// The partition's own node, then the others in a turn that gives no node two second copies. Where
+// zones upset that, those to which earlier partitions have given the fewest come first.
 std::vector<std::string> Layout::HoldersOf(uint32_t partition, uint64_t era) const {
-  std::vector<std::string> holders = nodes;
-  std::ranges::rotate(holders, holders.begin() + partition);
-  if (holders.size() > 2) {
-    const size_t turn = partitions < nodes.size() ? partitions - 1 : Mix(era) % (nodes.size() - 1);
-    std::rotate(holders.begin() + 1, holders.begin() + 1 + turn, holders.end());
+  if (nodes.size() == 1) return nodes;
+  const size_t turn = partitions < nodes.size() ? partitions - 1 : Mix(era) % (nodes.size() - 1);
+  std::vector<int> seconds(nodes.size());
+  std::vector<size_t> order(nodes.size());
+  for (size_t own = 0; own <= partition; ++own) {
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::rotate(order, order.begin() + own);
+    std::rotate(order.begin() + 1, order.begin() + 1 + turn, order.end());
+    const auto second = std::ranges::min_element(
+        order.begin() + 1, order.end(), {},
+        [&](size_t node) { return std::pair(!Apart(zones[own], zones[node]), seconds[node]); });
+    std::iter_swap(order.begin() + 1, second);
+    ++seconds[order[1]];
   }
+  std::vector<std::string> holders(order.size());
+  std::ranges::transform(order, holders.begin(), [&](size_t node) { return nodes[node]; });
   return holders;
 }
 

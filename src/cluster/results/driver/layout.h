@@ -19,6 +19,7 @@ struct Layout {
     std::string address;
     double disk_used = 0;  // The share of its limit.
     bool has_drafts = false;
+    std::string zone;
   };
 
   // With at least `least` partitions if there are so many candidates, and one beside every draft.
@@ -28,10 +29,14 @@ struct Layout {
 
   // The nodes that should have a partition's results, the best first.
   std::vector<std::string> HoldersOf(uint32_t partition, uint64_t era) const;
+  bool SpansZones() const;
+  // Whether two of its nodes may have both copies of something.
+  bool MayPair(const std::string& one, const std::string& other) const;
 
   // The first have the partitions, and the rest only copies.
   std::vector<std::string> nodes;
   size_t partitions = 0;
+  std::vector<std::string> zones;  // Of each node.
 };
 
 // The bytes of one window's records that a partition should have at most.

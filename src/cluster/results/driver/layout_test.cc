@@ -31,6 +31,20 @@ TEST(Layout, ARepairHasAPartitionBesideEveryDraft) {
   EXPECT_THAT(layout.nodes, ElementsAre("n1", "n0", "n7", "n6", "n5"));
 }
 
+TEST(Layout, SecondCopiesAreSpreadOverOtherZones) {
+  std::vector<Layout::Candidate> nodes = Nodes(12);
+  for (int i = 0; i < 12; ++i) nodes[i].zone = std::to_string(i / 4);
+  for (size_t least = 1; least < 12; ++least) {
+    const Layout layout = Layout::Choose(nodes, least);
+    std::multiset<std::string> seconds;
+    for (uint32_t i = 0; i < layout.partitions; ++i) {
+      const std::vector<std::string> holders = layout.HoldersOf(i, least);
+      EXPECT_NE(std::stoi(holders[0].substr(1)) / 4, std::stoi(holders[1].substr(1)) / 4);
+      EXPECT_LE(seconds.count(*seconds.insert(holders[1])), 2);
+    }
+  }
+}
+
 TEST(Layout, NoNodeGetsTwoSecondCopies) {
   for (int nodes = 2; nodes < 10; ++nodes) {
     for (size_t least = 1; least < 12; ++least) {

@@ -1,5 +1,6 @@
 #include "cluster/results/driver/topology_sharer.h"
 
+#include "cluster/control/zones.h"
 #include "cluster/results/calls.h"
 
 namespace stitch::results {
@@ -27,7 +28,13 @@ void TopologySharer::Poke() {
   shared_ = topology;
   epoch_ = state.epoch();
   std::vector<std::string> others = LiveAddresses(state, true);
-  others.erase(others.begin());
+  std::erase(others, context_.options.address);
+  // The next coordinator is the first of them, or the first outside this zone.
+  const Sites sites = StayingSites(state);
+  const auto outside = std::ranges::find_if(others, [&](const std::string& address) {
+    return Apart(context_.options.zone, sites.at(address));
+  });
+  if (outside != others.end()) std::rotate(others.begin(), outside, outside + 1);
   others.resize(std::min(others.size(), kOtherCopies));
   if (others.empty()) return;
   wire::ShareRequest request;

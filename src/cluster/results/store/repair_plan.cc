@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/core/hash.h"
-#include "cluster/control/view.h"
+#include "cluster/control/zones.h"
 #include "cluster/results/store/retention.h"
 
 namespace stitch::results {
@@ -20,103 +20,131 @@ uint32_t EndOfTurn(uint32_t fullness) {
   return fullness + kFullnessStep - (fullness - kRoomyBelow) % kFullnessStep;
 }
 
-class Planner {
-  using Node = Inventory::Node;
+using Node = Inventory::Node;
 
+WindowSet Proven(const Node& node, const Series& series) {
+  return node.unverified ? WindowSet() : node.Held(series);
+}
+
+WindowSet Counted(const Node& node, const Series& series) {
+  return node.Ailing() ? WindowSet() : node.Held(series);
+}
+
+WindowSet Firm(const Node& node, const Series& series) {
+  const auto stand_ins = node.stand_ins.find(series);
+  return stand_ins == node.stand_ins.end() ? node.Held(series)
+                                           : node.Held(series) - stand_ins->second;
+}
+
+class Planner {
  public:
   Planner(const Inventory& inventory, const RepairTerms& terms)
-      : inventory_(inventory), terms_(terms) {
-    plan.stand_ins = terms.member_away;
-    for (const Node& node : inventory.nodes) {
-      if (node.address == terms.self) self_ = &node;
-      stays_.push_back(std::ranges::count(terms.staying, node.address) > 0);
-      if (stays_.back()) staying_.push_back(&node);
-      plan.verified &= !node.unverified || node.Ailing();
-      plan.ailing |= node.Ailing();
+      : inventory_(inventory),
+        terms_(terms),
+        count_(inventory, terms.staying, terms.copies),
+        own_(inventory.nodes.size()) {
+    common_.stand_ins = terms.member_away;
+    for (uint32_t index = 0; index < inventory.nodes.size(); ++index) {
+      const Node& node = inventory.nodes[index];
+      common_.verified &= !node.unverified || node.Ailing();
+      common_.ailing |= node.Ailing();
+      if (count_.ZoneOf(index) == nullptr) continue;
+      staying_.push_back(index);
       // What a failing disk cannot show may come back too.
-      plan.stand_ins |= node.unverified && stays_.back();
+      common_.stand_ins |= node.unverified;
     }
-    room_below_ = plan.stand_ins ? kRoomyBelow : terms.must_fit ? kBrim : kAnyFullness;
+    room_below_ = common_.stand_ins ? kRoomyBelow : terms.must_fit ? kBrim : kAnyFullness;
   }
 
   void Check(const Series& series, WindowRange needed, bool sealed) {
-    if (self_ == nullptr || Empty(needed)) return;
+    if (Empty(needed)) return;
     const WindowSet all(AsInterval(needed));
     if (sealed && series.category != Category::kResidue) FindSurplus(series, needed);
-    const WindowSet unproven = all - WithAllCopies(series, [&](const Node& node) {
-                                 return node.unverified ? WindowSet() : node.Held(series);
-                               });
-    if (unproven.empty()) return;
-    plan.needed |= intersects(unproven, self_->Held(series));
+    if (contains(count_.Apart(series, Proven), all)) return;
 
-    const WindowSet lacking = all - WithAllCopies(series, [&](const Node& node) {
-                                return node.Ailing() ? WindowSet() : node.Held(series);
-                              });
-    WindowSet lost = lacking;
-    for (const uint32_t holder : inventory_.Holders(series))
+    const WindowSet unproven = all - count_.Whole(series, Proven);
+    WindowSet lost = all;
+    for (const uint32_t holder : inventory_.Holders(series)) {
+      own_[holder].needed |= intersects(unproven, inventory_.nodes[holder].Held(series));
       lost -= inventory_.nodes[holder].Held(series);
-    if (sealed && !lost.empty()) plan.lost.push_back(series);
-    plan.whole &= lacking == lost;
+    }
+    if (sealed && !lost.empty()) common_.lost.push_back(series);
+    const WindowSet lacking = all - lost - count_.Whole(series, Counted);
+    const WindowSet in_one_zone = all - lost - count_.Apart(series, Counted);
+    common_.whole &= lacking.empty();
+    common_.apart &= in_one_zone.empty();
     // These are few, and the seal cannot go on without their copies.
     const bool urgent = !sealed || series.category == Category::kResidue;
-    if (lacking != lost) Assign(series, lacking - lost, urgent);
+    // A second copy in the same zone is better than none.
+    Assign(series, lacking & Assign(series, in_one_zone, urgent, true), urgent, false);
   }
 
-  RepairPlan plan;
+  RepairPlans Take() {
+    RepairPlans plans;
+    for (size_t index = 0; index < own_.size(); ++index) {
+      RepairPlan& plan = plans[inventory_.nodes[index].address] = common_;
+      plan.copies = std::move(own_[index].copies);
+      plan.surplus = std::move(own_[index].surplus);
+      plan.needed = own_[index].needed;
+    }
+    return plans;
+  }
 
  private:
-  // The windows that `held` gives for enough of the nodes that stay.
-  WindowSet WithAllCopies(const Series& series,
-                          const std::function<WindowSet(const Node&)>& held) const {
-    WindowSet once;
-    WindowSet twice;
-    for (const uint32_t holder : inventory_.Holders(series)) {
-      if (!stays_[holder]) continue;
-      const WindowSet some = held(inventory_.nodes[holder]);
-      twice += once & some;
-      once += some;
-    }
-    return terms_.copies > 1 ? twice : once;
-  }
-
-  // Only stand-ins are ever dropped, and none counts toward dropping another. So whatever the nodes
-  // plan at the same time, all copies are left.
+  // Only stand-ins are ever dropped, and none counts toward dropping another. So whatever plans
+  // the nodes follow at the same time, all copies are left.
   void FindSurplus(const Series& series, WindowRange needed) {
-    if (plan.stand_ins || !self_->stand_ins.contains(series)) return;
-    const WindowSet firm = WithAllCopies(series, [&](const Node& node) {
-      const auto stand_ins = node.stand_ins.find(series);
-      return stand_ins == node.stand_ins.end() ? node.Held(series)
-                                               : node.Held(series) - stand_ins->second;
-    });
-    if (!intersects(firm & AsInterval(needed), self_->stand_ins.at(series))) return;
-    const wire::Floors& floors = inventory_.catalogs.sealed.floors();
-    const Window floor = series.category == Category::kGraphs ? floors.graphs() : floors.kept();
-    plan.surplus[series] = firm + AsInterval({0, floor});
-  }
-
-  // Each window goes to the first node, in an order that all agree on, that lacks it and has room.
-  void Assign(const Series& series, WindowSet lacking, bool urgent) {
-    const auto turn_of = [&](const Node* node) {
-      return EndOfTurn(FullnessFor(node->fullness, series));
-    };
-    std::vector<const Node*> order = staying_;
-    std::ranges::sort(order, {}, [&](const Node* node) {
-      return std::pair(turn_of(node), HashBytes(node->address, Mix(series.era, series.partition)));
-    });
-    for (const Node* node : order) {
-      if (node->unwilling || (!urgent && turn_of(node) > room_below_)) continue;
-      if (node == self_)
-        return Fetch(series, lacking - node->Held(series), urgent ? kAnyFullness : turn_of(node));
-      lacking &= node->Held(series);
+    if (common_.stand_ins) return;
+    for (const uint32_t holder : inventory_.Holders(series)) {
+      const Holdings& stand_ins = inventory_.nodes[holder].stand_ins;
+      if (!stand_ins.contains(series)) continue;
+      const WindowSet firm = count_.Apart(series, Firm);
+      if (!intersects(firm & AsInterval(needed), stand_ins.at(series))) continue;
+      const wire::Floors& floors = inventory_.catalogs.sealed.floors();
+      const Window floor = series.category == Category::kGraphs ? floors.graphs() : floors.kept();
+      own_[holder].surplus[series] = firm + AsInterval({0, floor});
     }
   }
 
-  void Fetch(const Series& series, const WindowSet& windows, uint32_t while_below) {
+  WindowSet HeldInZone(const Series& series, const std::string& zone) const {
+    WindowSet held;
+    for (const uint32_t holder : inventory_.Holders(series)) {
+      const std::string* other = count_.ZoneOf(holder);
+      if (other && !Apart(zone, *other)) held += Counted(inventory_.nodes[holder], series);
+    }
+    return held;
+  }
+
+  // Each window goes to the first node that lacks it and has room, in an order that is the same for
+  // each plan. With `apart`, its whole zone must lack it. Returns the windows that nobody takes.
+  WindowSet Assign(const Series& series, WindowSet windows, bool urgent, bool apart) {
+    if (windows.empty()) return windows;
+    std::vector<std::tuple<uint32_t, uint64_t, uint32_t>> order;
+    for (const uint32_t index : staying_) {
+      const Node& node = inventory_.nodes[index];
+      const uint32_t turn_end = EndOfTurn(FullnessFor(node.fullness, series));
+      if (node.unwilling || (!urgent && turn_end > room_below_)) continue;
+      order.emplace_back(turn_end, HashBytes(node.address, Mix(series.era, series.partition)),
+                         index);
+    }
+    std::ranges::sort(order);
+    for (const auto& [turn_end, hash, index] : order) {
+      WindowSet held = inventory_.nodes[index].Held(series);
+      if (apart) held += HeldInZone(series, *count_.ZoneOf(index));
+      Fetch(index, series, windows - held, urgent ? kAnyFullness : turn_end);
+      if ((windows &= held).empty()) break;
+    }
+    return windows;
+  }
+
+  void Fetch(uint32_t node, const Series& series, const WindowSet& windows, uint32_t while_below) {
+    std::deque<RepairPlan::Copy>& copies = own_[node].copies;
+    const auto turn = terms_.turns.find(inventory_.nodes[node].address);
     for (const Interval run : windows) {
-      for (WindowRange rest = AsRange(run); !Empty(rest) && plan.copies.size() < kMostCopies;) {
-        const Inventory::Source source = inventory_.Find(series, rest, terms_.turn);
-        plan.copies.push_back(
-            {series, {rest.begin, source.reach}, source.node->address, while_below});
+      for (WindowRange rest = AsRange(run); !Empty(rest) && copies.size() < kMostCopies;) {
+        const Inventory::Source source =
+            inventory_.Find(series, rest, turn == terms_.turns.end() ? 0 : turn->second);
+        copies.push_back({series, {rest.begin, source.reach}, source.node->address, while_below});
         rest.begin = source.reach;
       }
     }
@@ -124,16 +152,17 @@ class Planner {
 
   const Inventory& inventory_;
   const RepairTerms& terms_;
+  const CopyCount count_;
   uint32_t room_below_ = 0;  // The fullness up to which nodes take copies of final results.
-  const Node* self_ = nullptr;
-  std::vector<const Node*> staying_;
-  std::vector<bool> stays_;  // For each node.
+  std::vector<uint32_t> staying_;
+  RepairPlan common_;            // What holds for all nodes,
+  std::vector<RepairPlan> own_;  // and the rest for each.
 };
 
 }  // namespace
 
-RepairPlan PlanRepair(const Inventory& inventory, const Catalogs& before,
-                      const RepairTerms& terms) {
+RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
+                       const RepairTerms& terms) {
   Planner planner(inventory, terms);
   // These come first, since the seal waits for their copies.
   for (const wire::Stretch& stretch : before.sealed.pending()) {
@@ -160,7 +189,7 @@ RepairPlan PlanRepair(const Inventory& inventory, const Catalogs& before,
         planner.Check(span.Of(i, category), needed, true);
     }
   }
-  return std::move(planner.plan);
+  return planner.Take();
 }
 
 }  // namespace stitch::results

@@ -1,22 +1,21 @@
-// What one node should do about copies. Every node works it out for itself from its own survey.
+// What each node should do about copies. Pure.
 #pragma once
 
 #include <deque>
 
-#include "cluster/results/store/inventory.h"
+#include "cluster/results/store/copy_count.h"
 
 namespace stitch::results {
 
 inline constexpr uint32_t kAnyFullness = UINT32_MAX;
 
 struct RepairTerms {
-  std::string self;
-  std::vector<std::string> staying;
+  Sites staying;
   int copies = 2;
   bool member_away = false;  // One that is down, and expected back with its disk.
   // Otherwise the cluster has shrunk for good, and the oldest results give way to copies.
   bool must_fit = true;
-  uint64_t turn = 0;  // Chooses among the holders to read from.
+  std::map<std::string, uint64_t> turns;  // Each chooses among the holders that a node reads from.
 };
 
 struct RepairPlan {
@@ -34,11 +33,14 @@ struct RepairPlan {
   bool verified = true;      // Every node whose copies count holds what it says.
   bool ailing = false;       // Some node does not count.
   bool whole = true;         // All but the lost has its copies on `staying`.
+  bool apart = true;         // And in different zones, if those span any.
   bool needed = false;       // This node holds something with too few verified copies on `staying`.
 };
 
-// `before` is a catalog from before the survey.
-RepairPlan PlanRepair(const Inventory& inventory, const Catalogs& before, const RepairTerms& terms);
+// For each node that answered, by its address. `before` is a catalog from before the survey.
+using RepairPlans = std::map<std::string, RepairPlan>;
+RepairPlans PlanRepair(const Inventory& inventory, const Catalogs& before,
+                       const RepairTerms& terms);
 
 inline uint32_t FullnessFor(const wire::Survey::Fullness& fullness, const Series& series) {
   return series.category == Category::kGraphs ? fullness.graphs() : fullness.kept();

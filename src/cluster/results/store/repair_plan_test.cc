@@ -9,7 +9,7 @@ class RepairTest : public ::testing::Test {
  protected:
   RepairTest() {
     Extend(inventory_.catalogs.sealed, StretchOf(7, 1, {0, 100}));
-    for (const std::string& address : staying_) inventory_.nodes.push_back({address});
+    for (const auto& [address, zone] : staying_) inventory_.nodes.push_back({address});
   }
 
   void Give(size_t node, WindowRange windows) {
@@ -23,9 +23,8 @@ class RepairTest : public ::testing::Test {
   }
   RepairPlan PlanOf(size_t node) {
     inventory_.Index();
-    terms_.self = inventory_.nodes[node].address;
     terms_.staying = staying_;
-    return PlanRepair(inventory_, inventory_.catalogs, terms_);
+    return PlanRepair(inventory_, inventory_.catalogs, terms_).at(inventory_.nodes[node].address);
   }
   // Has all nodes follow their plans until none has one. Returns the windows copied.
   Window Repair() {
@@ -45,7 +44,7 @@ class RepairTest : public ::testing::Test {
     return copied;
   }
 
-  std::vector<std::string> staying_ = {"a", "b", "c", "d"};
+  Sites staying_ = {{"a", ""}, {"b", ""}, {"c", ""}, {"d", ""}};
   Inventory inventory_;
   RepairTerms terms_;
 };
@@ -63,6 +62,19 @@ TEST_F(RepairTest, ADrainingNodeIsNeededUntilOthersHaveTwoCopies) {
   EXPECT_TRUE(PlanOf(0).needed);
   EXPECT_EQ(Repair(), 200);
   EXPECT_FALSE(PlanOf(0).needed);
+}
+
+TEST_F(RepairTest, CopiesGoToAnotherZoneOrElseToTheSame) {
+  staying_ = {{"a", "x"}, {"b", "x"}, {"c", "x"}, {"d", "y"}};
+  Give(0, {0, 100});
+  Give(1, {0, 60});
+  inventory_.nodes[3].unwilling = true;
+  EXPECT_EQ(Repair(), 40);
+  EXPECT_TRUE(PlanOf(0).whole);
+  EXPECT_FALSE(PlanOf(0).apart);
+  inventory_.nodes[3].unwilling = false;
+  EXPECT_EQ(Repair(), 100);
+  EXPECT_TRUE(PlanOf(0).apart);
 }
 
 TEST_F(RepairTest, AnUnwillingNodeIsPassedOver) {
@@ -131,11 +143,11 @@ TEST_F(RepairTest, ADiskThatFailsIsCopiedAroundAndThenHoldsUpNothing) {
 }
 
 TEST_F(RepairTest, HoldersTakeTurnsAndOneThatHangsIsNotAsked) {
-  staying_.erase(staying_.begin(), staying_.begin() + 2);
+  staying_.erase(staying_.begin(), staying_.find("c"));
   Give(0, {0, 100});
   Give(1, {0, 100});
   const auto source = [&](uint64_t turn) {
-    terms_.turn = turn;
+    terms_.turns = {{"c", turn}, {"d", turn}};
     const RepairPlan plan = PlanOf(2);
     return (plan.copies.empty() ? PlanOf(3) : plan).copies.at(0).from;
   };

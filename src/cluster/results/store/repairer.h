@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "cluster/results/store/holder.h"
-#include "cluster/results/store/repair_plan.h"
+#include "cluster/results/store/surveyor.h"
 
 namespace stitch::results {
 
@@ -13,14 +13,13 @@ class Repairer {
  public:
   Repairer(Context& context, Holder& holder) : context_(context), holder_(holder) {}
 
-  // Plans, and goes on until every result has its copies.
+  // Asks for a plan, and goes on until every result has its copies.
   void Survey();
   // Call it often. It plans again once members have changed, or the condition of some disk.
   void Tick();
 
  private:
   struct Situation {
-    uint64_t epoch = 0;
     uint64_t conditions = 0;
     uint64_t own = 0;
     Window in_doubt_before = 0;  // The end of the pending results that may lack a copy.
@@ -32,7 +31,10 @@ class Repairer {
   Nanos Period() const;
   // Whether some disk's condition has been seen to change since the survey began, even if back.
   bool Overtaken();
-  RepairTerms TermsFor(const pb::Member& self) const;
+  // The next step, which is dropped if the members change first.
+  template <typename F>
+  auto UnlessOutdated(F step);
+  void Take(const wire::PlanReply& reply, bool draining);
   void Report(const RepairPlan& plan, bool draining);
   void DropSurplus(Holdings surplus);
   void Rest();
@@ -45,10 +47,8 @@ class Repairer {
   Situation planned_for_;
   std::optional<Nanos> calm_until_;  // Set while there is nothing to do.
   std::deque<RepairPlan::Copy> copies_;
-  std::shared_ptr<bool> copying_;  // While a block is under way. Resetting it stops the wait.
   BlockStore::Reason reason_ = BlockStore::Reason::kCopy;
-  uint64_t epoch_ = 0;  // Of the plan.
-  Nanos epoch_since_ = 0;
+  uint64_t epoch_ = 0;     // Of the plan.
   uint64_t failures_ = 0;  // Of copies. Each gives the next holder a turn.
   uint64_t seal_ = 0;
   Nanos expires_ = 0;
