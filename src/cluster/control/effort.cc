@@ -1,11 +1,13 @@
 #include "cluster/control/effort.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace stitch {
 namespace {
 
 constexpr Nanos kMemory = 20 * kSecond;
+constexpr Nanos kMemoryOfWaits = kSecond;
 // Below about this share of its cores, a node's speed does not matter and cannot be told.
 constexpr double kIdleShare = 0.1;
 constexpr double kNoise = 0.1;
@@ -18,14 +20,21 @@ constexpr double kSlowest = 2;
 
 }  // namespace
 
-void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work) {
+void EffortMeter::Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits) {
   const double elapsed = steady - std::exchange(observed_at_, steady);
   const double used = cpu_per_core - std::exchange(cpu_per_core_, cpu_per_core);
+  const Loop::Waits before = std::exchange(waits_, waits);
   if (elapsed <= 0 || elapsed > kMemory) return;
   const double part = elapsed / kMemory;
   effort_.set_cpu(effort_.cpu() + part * (used / elapsed - effort_.cpu()));
   effort_.set_work(effort_.work() + part * (work - effort_.work()));
   effort_.set_seen(effort_.seen() + part * (1 - effort_.seen()));
+
+  const double kept = std::max(1 - elapsed / kMemoryOfWaits, 0.0);
+  recent_jobs_ = kept * recent_jobs_ + (waits.jobs - before.jobs);
+  recent_wait_ = kept * recent_wait_ + (waits.time - before.time);
+  effort_.set_wait(recent_wait_ / std::max(recent_jobs_, 1.0));
+  effort_.set_cpu_while_waiting(std::lerp(used / elapsed, effort_.cpu_while_waiting(), kept));
 }
 
 bool AnyIsBusy(const std::map<NodeId, pb::Effort>& efforts) {

@@ -16,13 +16,16 @@ inline constexpr double kFollowerWork = 0.4;
 // Smooths one node's CPU use and its work alike, so that their ratio holds while streams move.
 class EffortMeter {
  public:
-  void Observe(Nanos steady, Nanos cpu_per_core, double work);
+  void Observe(Nanos steady, Nanos cpu_per_core, double work, Loop::Waits waits = {});
   const pb::Effort& effort() const { return effort_; }
 
  private:
   pb::Effort effort_;
   Nanos observed_at_ = 0;
   Nanos cpu_per_core_ = 0;
+  Loop::Waits waits_;
+  double recent_jobs_ = 0;
+  double recent_wait_ = 0;
 };
 
 // If so, evening the nodes out is worth more moves.

@@ -225,6 +225,7 @@ bool Membership::Register(pb::ControlState& state) {
   member.set_address(options_.address);
   member.set_incarnation(incarnation_);
   member.set_live(true);
+  member.clear_relief();
   member.set_zone(options_.zone);
   member.set_version(STITCH_VERSION);
   state.set_epoch(state.epoch() + 1);
@@ -253,6 +254,8 @@ void Membership::FollowState() {
     if (was && was->live() != member.live()) {
       Log("node {} is {}", member.address(), member.live() ? "back" : "down");
     }
+    if (was && was->relief() < member.relief())
+      Log("node {} is short of CPU, and hands over a part of its work", member.address());
   }
   *known_.mutable_members() = members;
 }

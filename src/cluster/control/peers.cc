@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/core/log.h"
+#include "cluster/control/stragglers.h"
 #include "cluster/control/zones.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -63,9 +64,11 @@ void Peers::Start(uint64_t incarnation) {
 
 void Peers::FollowState() {
   const pb::ControlState& state = control_.state();
-  coordinator_ = 0;
+  const pb::Member* coordinator = Coordinator(state);
+  coordinator_ = coordinator ? coordinator->id() : 0;
+  line_.clear();
+  for (const pb::Member* member : InLine(state)) line_.push_back(*member);
   for (const pb::Member& member : state.members()) {
-    if (coordinator_ == 0 && member.live() && !member.draining()) coordinator_ = member.id();
     Peer& peer = peers_[member.id()];
     // A node that has just registered gets the time to be heard.
     if (peer.incarnation != member.incarnation()) {
@@ -96,22 +99,20 @@ void Peers::ChooseWatchers() {
   size_t able = 0;
   std::vector<std::string_view> zones;  // Of those.
   watchers_.clear();
-  for (const bool live : {true, false}) {
-    for (const pb::Member& member : members) {
-      const NodeId node = member.id();
-      const bool new_zone =
-          zones.size() < kWatchers &&
-          std::ranges::all_of(zones, std::bind_front(Apart, std::string_view(member.zone())));
-      const bool wanted = able < kWatchers || new_zone || AllWatch() || node == coordinator_;
-      if (member.live() != live || !wanted) continue;
-      close.insert(node);
-      SetClose(member, true);
-      if (!Hears(node)) continue;
-      watchers_.push_back(node);
-      if (store_is_there && BeatOf(node).meta_silence() > kDeafness) continue;
-      ++able;
-      if (new_zone) zones.push_back(member.zone());
-    }
+  for (const pb::Member& member : line_) {
+    const NodeId node = member.id();
+    const bool new_zone =
+        zones.size() < kWatchers &&
+        std::ranges::all_of(zones, std::bind_front(Apart, std::string_view(member.zone())));
+    const bool wanted = able < kWatchers || new_zone || AllWatch() || node == coordinator_;
+    if (!wanted) continue;
+    close.insert(node);
+    SetClose(member, true);
+    if (!Hears(node)) continue;
+    watchers_.push_back(node);
+    if (store_is_there && BeatOf(node).meta_silence() > kDeafness) continue;
+    ++able;
+    if (new_zone) zones.push_back(member.zone());
   }
   const bool watching = IsWatcher(control_.self());
   for (const pb::Member& member : members)
@@ -244,7 +245,7 @@ void Peers::MeasureEffort() {
   for (const TenureId tenure : followed_[control_.self()]) {
     work += kFollowerWork * reports_.Of(tenure).load();
   }
-  meter_.Observe(loop_.Steady(), loop_.CpuPerCore(), work);
+  meter_.Observe(loop_.Steady(), loop_.CpuPerCore(), work, loop_.CpuWaits());
 }
 
 void Peers::Announce() {
@@ -476,7 +477,7 @@ int Peers::CopiesAtHand(const pb::Tenure& tenure) const {
 NodeId Peers::Planner() const {
   NodeId outnumbered = 0;
   NodeId fallback = 0;
-  for (const pb::Member& member : control_.state().members()) {
+  for (const pb::Member& member : line_) {
     if (!peers_.at(member.id()).close && member.id() != control_.self()) continue;
     if (!Hears(member.id()) || BeatOf(member.id()).meta_silence() > kDeafness) continue;
     if (!member.live()) {

@@ -129,6 +129,7 @@ class Peers {
   bool recalling_ = false;
   EffortMeter meter_;
   std::map<NodeId, Peer> peers_;  // Every member, this one too.
+  std::vector<pb::Member> line_;  // As InLine has them.
   std::vector<NodeId> watchers_;
   std::vector<NodeId> doubtful_;  // No others can be missed by the next tick.
   NodeId coordinator_ = 0;

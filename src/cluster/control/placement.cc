@@ -1,6 +1,7 @@
 #include "cluster/control/placement.h"
 
 #include "cluster/control/effort.h"
+#include "cluster/control/stragglers.h"
 #include "cluster/control/zones.h"
 
 namespace stitch {
@@ -36,6 +37,7 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
         const auto known = slowness.find(member.id());
         nodes_[member.id()].slowness = known == slowness.end() ? 1 : known->second;
         nodes_[member.id()].zone = member.zone();
+        nodes_[member.id()].handicap = HandicapOf(member);
       }
     }
   }
@@ -54,7 +56,7 @@ Placement::Placement(pb::ControlState& state, const std::set<NodeId>& failing, L
 }
 
 double Placement::Burden(const Load& load, int64_t Load::* role) const {
-  return load.*role + (load.slowness - 1) * (load.*role + shared_load_);
+  return load.handicap * (load.*role + (load.slowness - 1) * (load.*role + shared_load_));
 }
 
 int64_t Placement::Weight(const pb::Tenure& tenure) const {
@@ -79,12 +81,11 @@ void Placement::Assign(pb::Tenure& tenure, NodeId owner, NodeId follower) {
 }
 
 NodeId Placement::Idlest(int64_t Load::* role) const {
-  return std::ranges::min_element(nodes_, {},
-                                  [&](const auto& node) {
-                                    return std::pair(spared_.contains(node.first),
-                                                     Burden(node.second, role));
-                                  })
-      ->first;
+  const auto with_one_more = [&](const auto& node) {
+    return std::pair(spared_.contains(node.first),
+                     Burden(node.second, role) + node.second.handicap * usual_load_);
+  };
+  return std::ranges::min_element(nodes_, {}, with_one_more)->first;
 }
 
 bool Placement::MayPair(NodeId one, NodeId other) const {
@@ -150,8 +151,12 @@ bool Placement::Separate() {
 
 bool Placement::Balance(const Filter& may_move) {
   if (Separate()) return true;
+  // A starved node falls further behind with every round, so it sheds a step's streams at once.
+  const auto on_starved = std::ranges::count_if(state_.roster(), [&](const pb::Tenure& tenure) {
+    return nodes_.contains(tenure.owner()) && nodes_[tenure.owner()].handicap > 1;
+  });
   int moves = 0;
-  while (moves < kMovesAtOnce &&
+  while (moves < std::max<int>(kMovesAtOnce, on_starved / 3) &&
          (MoveOne(&Load::owned, may_move) || MoveOne(&Load::followed, may_move)))
     ++moves;
   return moves > 0;
@@ -176,7 +181,7 @@ bool Placement::MoveOne(int64_t Load::* role, const Filter& may_move) {
     const double gap = most - burden;
     if (gap <= (busy_ ? kImbalanceWhenBusy : kImbalance) * most) break;
     if (spared_.contains(to)) continue;
-    const double slowness = (nodes_[from].slowness + nodes_[to].slowness) / 2;
+    const double slowness = nodes_[to].handicap * (nodes_[from].slowness + nodes_[to].slowness) / 2;
     pb::Tenure* best = nullptr;
     for (pb::Tenure* tenure : movable) {
       if (!owning && !MayPair(tenure->owner(), to)) continue;

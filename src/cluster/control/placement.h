@@ -44,6 +44,7 @@ class Placement {
     int64_t owned = 0;
     int64_t followed = 0;
     double slowness = 1;
+    double handicap = 1;
     std::string zone;
   };
 

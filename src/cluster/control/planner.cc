@@ -42,7 +42,8 @@ Placement PlacementOf(pb::ControlState& state, const Peers& peers) {
   for (const pb::Member& member : state.members()) {
     const pb::Beat& beat = peers.BeatOf(member.id());
     if (beat.disk() == pb::DISK_FAILING) failing.insert(member.id());
-    if (member.live()) efforts[member.id()] = beat.effort();
+    // One that gets little CPU would pass for fast.
+    if (member.live() && member.relief() == 0) efforts[member.id()] = beat.effort();
   }
   Placement placement(
       state, failing, [&peers](TenureId tenure) { return peers.reports().Of(tenure).load(); },
@@ -57,6 +58,8 @@ Planner::Planner(Loop& loop, Control& control, Peers& peers)
 void Planner::Tick() {
   loop_.OnNext(kTickInterval, [this] { Tick(); });
   NoteFalls();
+  if (peers_.IsWatcher(control_.self()))
+    stragglers_.Observe(control_.state(), std::bind_front(&Peers::BeatOf, &peers_), loop_.Steady());
   if (planning_ || !Chosen()) return;
   const bool round = loop_.Steady() >= next_round_;
   std::set<NodeId> living = Living(control_, peers_);
@@ -105,6 +108,7 @@ bool Planner::Plan(Control::Edit& edit, bool round) {
   pb::ControlState& state = edit.state;
   bool changed = MarkLiving(state);
   changed |= RemoveDrained(state);
+  changed |= stragglers_.Relieve(state);
   changed |= AcceptProposals(state);
   changed |= Salvage(control_, peers_, state);
   changed |= round && NoteSilences(state);

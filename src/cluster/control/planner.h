@@ -10,6 +10,7 @@
 #include "cluster/control/control.h"
 #include "cluster/control/peers.h"
 #include "cluster/control/placement.h"
+#include "cluster/control/stragglers.h"
 
 namespace stitch {
 
@@ -45,6 +46,7 @@ class Planner {
     Nanos shaky_until = 0;
   };
   std::map<NodeId, Falls> falls_;
+  Stragglers stragglers_;
   Nanos next_round_ = 0;
   // What the last plan was made from.
   std::set<NodeId> living_;

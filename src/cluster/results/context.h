@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/control/options.h"
+#include "cluster/control/stragglers.h"
 #include "cluster/control/view.h"
 #include "cluster/results/driver/topology_file.h"
 #include "cluster/results/store/block_store.h"
@@ -65,13 +66,6 @@ inline std::vector<std::string> LiveAddresses(const pb::ControlState& state, boo
   return addresses;
 }
 
-// Null if no member stays. Two nodes may both think that they coordinate for a while, which costs
-// time and nothing else.
-inline const pb::Member* Coordinator(const pb::ControlState& state) {
-  const auto first = std::ranges::find_if(state.members(), Staying);
-  return first == state.members().end() ? nullptr : &*first;
-}
-
 inline Sites StayingSites(const pb::ControlState& state) {
   Sites sites;
   for (const pb::Member& member : state.members()) {
@@ -80,12 +74,20 @@ inline Sites StayingSites(const pb::ControlState& state) {
   return sites;
 }
 
-// The members that a join may use: those that stay, and whose disks work if enough of them do.
+// The members that a join may use: those that stay, and whose disks work if enough of them do. It
+// does without those that are short of CPU, unless the copies need them.
 inline Sites FitSites(const Context& context) {
-  const Sites staying = StayingSites(context.view.state());
-  Sites fit = staying;
+  const pb::ControlState& state = context.view.state();
+  Sites fit = StayingSites(state);
   for (const std::string& address : context.unfit) fit.erase(address);
-  return std::ssize(fit) >= CopiesOf(context.view.state()) ? fit : staying;
+  if (std::ssize(fit) < CopiesOf(state)) return StayingSites(state);
+  for (const pb::Member& member : state.members()) {
+    if (member.relief() == 0) continue;
+    const bool spanned = SpanZones(fit);
+    auto site = fit.extract(member.address());
+    if (std::ssize(fit) < CopiesOf(state) || SpanZones(fit) != spanned) fit.insert(std::move(site));
+  }
+  return fit;
 }
 
 }  // namespace stitch::results

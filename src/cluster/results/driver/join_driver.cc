@@ -156,9 +156,9 @@ bool JoinDriver::Broken() {
   const size_t staying = std::ranges::count_if(state.members(), Staying);
   const Sites fit = FitSites(context_);
   if (std::exchange(fit_, fit.size()) != fit.size()) steady_since_ = now;
-  outdated_ |= std::ranges::any_of(layout_.nodes, [&](const std::string& address) {
-    return context_.unfit.contains(address) && !fit.contains(address);
-  });
+  for (const std::string& address : layout_.nodes) {
+    if (!fit.contains(address)) (context_.unfit.contains(address) ? outdated_ : moving_) = true;
+  }
   outdated_ |= layout_.nodes.size() > 1 && !layout_.SpansZones() && SpanZones(fit);
   if (std::exchange(epoch_, state.epoch()) != epoch_) {
     steady_since_ = now;

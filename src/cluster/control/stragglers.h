@@ -1,0 +1,45 @@
+// Relieves a member that does not get the CPU that it asks for, as beside a noisy neighbour.
+//
+// Each step of a member's `relief` takes a third of its streams. While it has any, the member goes
+// last in line for planning and coordinating, and the join does without it, since every phase
+// waits for the slowest. See journal/stragglers.md.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/control/beat.pb.h"
+#include "cluster/control/state.h"
+
+namespace stitch {
+
+// The members in the order in which they take duties: the live ones first.
+std::vector<const pb::Member*> InLine(const pb::ControlState& state);
+// The first of them that is live and does not drain, or null. Two nodes may both think that they
+// coordinate for a while, which costs time and nothing else.
+const pb::Member* Coordinator(const pb::ControlState& state);
+// How many times a stream counts on this member.
+double HandicapOf(const pb::Member& member);
+
+class Stragglers {
+ public:
+  using BeatOf = std::function<const pb::Beat&(NodeId)>;
+
+  // Call it several times a second.
+  void Observe(const pb::ControlState& state, const BeatOf& beat_of, Nanos steady);
+  // Takes the steps that are due, and returns whether there were any.
+  bool Relieve(pb::ControlState& state) const;
+
+ private:
+  // Since when each has held, at this relief.
+  struct Spell {
+    uint32_t relief = 0;
+    Nanos starved_since = 0;
+    Nanos easy_since = 0;
+  };
+
+  std::map<NodeId, Spell> spells_;
+  Nanos now_ = 0;
+};
+
+}  // namespace stitch
