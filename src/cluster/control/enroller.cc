@@ -8,6 +8,7 @@
 
 #include "cluster/control/missing.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/stragglers.h"
 #include "cluster/control/succession.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
@@ -384,9 +385,8 @@ void Enroller::Receive(pb::OpenRequest request, Network::Respond respond) {
   }
   NodeId planner = peers_.Planner();
   // With the meta store away there is none, but the member that seals must hear of the stream.
-  const auto& members = control_.state().members();
-  const auto first = std::ranges::find_if(members, &pb::Member::live);
-  if (planner == 0 && first != members.end()) planner = first->id();
+  const pb::Member* sealer = Coordinator(control_.state());
+  if (planner == 0 && sealer) planner = sealer->id();
   if (!request.forwarded() && planner != 0 && planner != control_.self()) {
     request.set_forwarded(true);
     return network_.Call(AddressOf(control_.state(), planner), Network::Lane::kControl, kOpenMethod,

@@ -5,6 +5,7 @@
 #include "cluster/control/identity.h"
 #include "cluster/control/missing.h"
 #include "cluster/control/status.h"
+#include "cluster/control/zones.h"
 #include "trace/protocol/methods.h"
 #include "trace/protocol/rpc.h"
 
@@ -132,6 +133,7 @@ void IngestNode::AddOwnFacts(pb::ClusterStatus& status) const {
   status.set_keeps_summaries(retention_.second);
   status.set_results_lost(results_health_.lost);
   status.set_repairing(status.epoch() > state().epoch() || MayLackACopy());
+  DescribeZones(state(), results_health_, status);
 }
 
 bool IngestNode::MayLackACopy() const {
@@ -153,6 +155,7 @@ void IngestNode::Confirm(pb::ClusterStatus status, OnStatus done) {
       return member.live() && peers_.BeatOf(member.id()).whole_in() != state().epoch();
     };
     status.set_repairing(!all || MayLackACopy() || std::ranges::any_of(state().members(), doubts));
+    DescribeZones(state(), results_health_, status);
     done(std::move(status));
   });
 }

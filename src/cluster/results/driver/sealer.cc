@@ -168,24 +168,19 @@ void Sealer::CountCopies() {
 
 void Sealer::NoteCopies(const Inventory& inventory, const std::vector<wire::Stretch>& doubtful) {
   const pb::ControlState& state = context_.view.state();
-  const std::vector<std::string> staying = LiveAddresses(state, true);
+  const Sites staying = StayingSites(state);
+  const CopyCount count(inventory, staying, CopiesOf(state));
+  const bool apart = SpanZones(FitSites(context_));
   const Nanos now = context_.loop.Steady();
   for (const wire::Stretch& stretch : doubtful) {
     bool whole = true;
     bool gone = false;
     for (const Series& series : DurableSeriesOf(stretch)) {
       WindowSet anywhere;
-      WindowSet once;
-      WindowSet twice;
-      for (const uint32_t holder : inventory.Holders(series)) {
-        const Inventory::Node& node = inventory.nodes[holder];
-        anywhere += node.Held(series);
-        if (std::ranges::count(staying, node.address) == 0) continue;
-        twice += once & node.Held(series);
-        once += node.Held(series);
-      }
+      for (const uint32_t holder : inventory.Holders(series))
+        anywhere += inventory.nodes[holder].Held(series);
       const Interval needed = AsInterval(KeptBy(stretch, series));
-      whole &= contains(CopiesOf(state) > 1 ? twice : once, needed);
+      whole &= contains(apart ? count.Apart(series) : count.Whole(series), needed);
       gone |= !contains(anywhere, needed);
     }
     const WindowRange windows = WindowsOf(stretch);
