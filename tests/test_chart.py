@@ -102,6 +102,9 @@ def test_stitchers_learn_their_zones(conda_tools, kubernetes, tmp_path):
         pod = create("Pod", metadata | {"name": name}, spec=spec | placed)
         found[pod["metadata"]["labels"][label]] = wanted["replicas"], spec.get("nodeSelector")
     assert found == {"eu-1b": (3, None), "EU_1a": (2, {label: "EU_1a"})}
+    collectors = output(*kubectl, "get", "daemonset", "s-collector")
+    for pod in "s-stitcher-2", "s-stitcher-eu-1a-1":
+        assert f"{pod}.s-stitcher.default.svc:7400" in collectors
 
 
 def test_a_size_in_a_values_file_is_read_rightly_or_refused(conda_tools, packages):

@@ -11,12 +11,22 @@
 {{ (first .).Release.Name }}-{{ last . }}.{{ (first .).Release.Namespace }}.svc
 {{- end }}
 
-{{/* The addresses of a StatefulSet's pods. Takes (list ROOT ROLE COUNT PORT). */}}
-{{- define "stitch.members" -}}
-{{- $root := index . 0 }}{{ $role := index . 1 }}{{ $port := index . 3 }}
-{{- range $i := until (int (index . 2)) -}}
-{{ if $i }},{{ end }}{{ $root.Release.Name }}-{{ $role }}-{{ $i }}.{{ include "stitch.domain" (list $root $role) }}:{{ $port }}
+{{/* The name of a StatefulSet. Takes (list ROOT ROLE ZONE), where ZONE may be empty. */}}
+{{- define "stitch.set" -}}
+{{ (first .).Release.Name }}-{{ index . 1 }}{{ with last . }}-{{ regexReplaceAll "[._]" (lower .) "-" }}{{ end }}
 {{- end }}
+
+{{/* The addresses of a role's pods. Takes (list ROOT ROLE PORT). */}}
+{{- define "stitch.members" -}}
+{{- $root := first . }}{{ $role := index . 1 }}{{ $port := last . }}
+{{- $values := index $root.Values $role }}
+{{- $all := list }}
+{{- range $zone, $count := merge (dict "" $values.replicas) ($values.zones | default dict) }}
+{{- range $i := until (int $count) }}
+{{- $all = append $all (printf "%s-%d.%s:%d" (include "stitch.set" (list $root $role $zone)) $i (include "stitch.domain" (list $root $role)) $port) }}
+{{- end }}
+{{- end }}
+{{- join "," $all }}
 {{- end }}
 
 {{/* Pods must find each other before they are ready. Takes (list ROOT ROLE PORT). */}}

@@ -26,7 +26,7 @@ spec:
           image: {{ include "stitch.image" . }}
           args:
             - collect
-            - --cluster={{ include "stitch.members" (list . "stitcher" .Values.stitcher.replicas 7400) }}
+            - --cluster={{ include "stitch.members" (list . "stitcher" 7400) }}
             - --certs=/certs
             - --host=$(NODE)
             - --spool=/spool

@@ -25,7 +25,7 @@ spec:
             - --data=/data/etcd
             - --certs=/certs
             - --listen=$(POD).{{ include "stitch.domain" $role }}:2379
-            - --members={{ include "stitch.members" (list . "etcd" .Values.etcd.replicas 2379) }}
+            - --members={{ include "stitch.members" (list . "etcd" 2379) }}
             {{- if ternary .Release.IsInstall .Values.etcd.bootstrap (kindIs "invalid" .Values.etcd.bootstrap) }}
             - --bootstrap-if-new
             {{- end }}

@@ -22,7 +22,7 @@ spec:
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}-stitcher{{ if $zone }}-{{ regexReplaceAll "[._]" (lower $zone) "-" }}{{ end }}
+  name: {{ include "stitch.set" (append $role $zone) }}
   labels: {{ include "stitch.labels" $role }}
 spec:
   serviceName: {{ .Release.Name }}-stitcher
@@ -45,7 +45,7 @@ spec:
             - --certs=/certs
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).{{ include "stitch.domain" $role }}:7400
-            - --etcd={{ include "stitch.members" (list . "etcd" .Values.etcd.replicas 2379) }}
+            - --etcd={{ include "stitch.members" (list . "etcd" 2379) }}
             - --http=0.0.0.0:7500
             - --token-file=/token/token
             - --memory={{ int .Values.stitcher.memoryMiB }}M
