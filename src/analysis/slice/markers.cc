@@ -10,6 +10,7 @@
 #include "analysis/slice/exchange/framed/messages.h"
 #include "analysis/slice/exchange/framed/replies.h"
 #include "analysis/slice/exchange/inbound.h"
+#include "analysis/slice/exchange/lookups.h"
 #include "analysis/slice/exchange/outbound.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/exchange/survey.h"
@@ -49,7 +50,10 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
   if (event.syscall == SYS_sendmsg && object.info.kind == ObjectKind::kUnix)
     NoteSharing(host, thread);
   if (IsChannel(object.info)) return ExitChannelWrite(thread, object, event);
-  if (object.info.kind == ObjectKind::kOther) NoteAsking(thread, object);
+  if (object.info.kind == ObjectKind::kOther) {
+    if (event.value == -ECONNREFUSED) RefuseLookups(host, thread, object);
+    NoteAsking(thread, object);
+  }
   if (!IsConnection(object.info)) return;
   object.info.accepted ? ExitReply(host, thread, object, event) : ExitCall(host, object, event);
   NoteWrite(host, thread, object, event);
@@ -76,6 +80,7 @@ void ExitRead(Host& host, Thread& thread, Object& object, const Event& event) {
 }
 
 void Close(Host& host, Thread& thread, Object& object, const Event& event) {
+  if (object.info.kind == ObjectKind::kOther) AbandonLookups(host, thread, object);
   if (!IsConnection(object.info)) return void(object.closed = true);
   if (object.path.unsent != Reason::kNone) CloseWithUnsent(host, object, thread.entered);
   CloseDescriptor(host, thread, object, event);
@@ -154,6 +159,8 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
         ExitRead(host, thread, *object, event);
       } else if (IsConnection(object->info)) {
         ReadEnd(host, thread, *object, event);
+      } else if (event.value == -ECONNREFUSED) {
+        RefuseLookups(host, thread, *object);
       }
     }
   } else if constexpr (op == Op::kWrite) {

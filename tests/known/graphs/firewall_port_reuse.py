@@ -41,8 +41,7 @@ if LIVE:
         time.sleep(max(0, began + i / RATE - time.time()))
     for each in slow:
         each.join()
-    keep(slow)
-slow = kept()
+    keep(len(slow))
 found = rig.requests()
 wrong = sum([hop.get("trace_id") for hop in r["hops"]] != [r.get("trace_id")] * 2 for r in found)
-verdict(not wrong, f"{wrong} of {len(found)} graphs are wrong; {len(slow)} were slow")
+verdict(not wrong, f"{wrong} of {len(found)} graphs are wrong; {kept()} were slow")

@@ -29,10 +29,10 @@ def test(rig):
         clients = ThreadPoolExecutor(TIMES)
         downloads = [clients.submit(get, 8001, "/down") for _ in range(TIMES)]
         time.sleep(5 if CONTROL else 0.5)
-        keep(downloads)
-    downloads = kept()
     found = rig.requests()
-    took = min(download.result()[1] for download in downloads)
+    if LIVE:
+        keep(min(download.result()[1] for download in downloads))
+    took = kept()
     short = [r for r in found if r["complete"] and ms(r) < took - 500]
     print(*map(draw, found[-1:]))
     return (

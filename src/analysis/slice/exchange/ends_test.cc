@@ -137,6 +137,47 @@ TEST_P(Ends, InsideTlsAReplyWithNoLengthLastsUntilItsFin) {
   EXPECT_EQ(Last().outcome, Outcome::kReplied);
 }
 
+TEST_P(Ends, OrUntilItsGoodbyeAtWhichItsClientMayCloseFirst) {
+  trace.Receive(loop, client).Frame(loop, kHttp, kWhole | kFrameInTls);
+  trace.Add({0, loop, client, 0, 0, Type::kFrame, Op::kWrite, kFrameBegins | kFrameInTls,
+             FrameDetail{kHttp}.Pack()});
+  trace.Write(loop, client).At(kSeconds).Write(loop, client, 24);
+  trace.Frame(loop, kHttp, kFrameInTls | kFrameControl | kFrameGoodbye);
+  trace.At(kSeconds + 100).State(client, kPeerClosed), Close(client, kClosedAfter);
+  EXPECT_EQ(Length(Last()), kSeconds);
+  EXPECT_EQ(Last().outcome, Outcome::kReplied);
+}
+
+TEST_P(Ends, AClientHasLeftWhoseAlertIsReadWithItsGoaway) {
+  trace.Receive(loop, client).Frame(loop, Framing::kHttp2, kWhole | kFrameInTls, 0, 1).At(50'000);
+  GetParam() ? trace.Arrive(client, 63) : trace.Arrive(client, 39).Arrive(client, 24);
+  trace.Read(loop, client, 63);
+  trace.Frame(loop, Framing::kHttp2, kFrameInTls | kFrameControl | kFrameGoodbye), Close(client);
+  EXPECT_EQ(Last().outcome, Outcome::kClientLeft);
+}
+
+TEST_P(Ends, ATurnHasTheStatusAndOperationThatAreToldOfIt) {
+  const auto fail = [&](Id socket, Code code) {
+    Tell(Type::kCode, socket, code).Frame(loop, Framing::kUnknown, 0, 0, 0, Status::kFailed);
+  };
+  trace.Receive(loop, client).At(10).Write(loop, server);
+  Tell(Type::kNote, server, trace.Named(ObjectKind::kEndpoint, "SELECT"));
+  trace.At(20).Receive(loop, server), fail(server, 1205);
+  trace.At(30).Write(loop, client), fail(client, 1213);
+  const Hop& hop = Last();
+  const Call& call = hop.calls.at(0);
+  EXPECT_EQ(std::pair(hop.status, hop.code), std::pair(Status::kFailed, 1213U));
+  EXPECT_EQ(std::tuple(call.status, call.code, call.operation.name),
+            std::tuple(Status::kFailed, 1205U, "SELECT"));
+}
+
+TEST_P(Ends, AReplyMayShowThatItsRequestWasOnlyAWaitForWork) {
+  trace.Receive(loop, client).Frame(loop, Framing::kMongo, kWhole).At(50'000).Write(loop, client);
+  trace.Add({0, loop, client, 0, 0, Type::kFrame, Op::kWrite, kWhole,
+             FrameDetail{.framing = Framing::kMongo, .incidental = true}.Pack()});
+  EXPECT_EQ(Last().flags, kHopSetUp);
+}
+
 TEST_P(Ends, WhatSeemsAnAlertIsAReplyUnlessACloseFollows) {
   trace.Receive(loop, client).Frame(loop, Framing::kUnknown, kFrameInTls | kFrameControl);
   for (const Nanos at : {Nanos{1'000}, Nanos{2'000}, kSeconds}) {

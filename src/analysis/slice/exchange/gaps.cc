@@ -6,7 +6,6 @@
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/one_way.h"
 #include "analysis/slice/work/jobs.h"
-#include "trace/event/window.h"
 
 namespace stitch::slice {
 namespace {
@@ -36,14 +35,25 @@ const Interval& AddGap(Host& host, Nanos time) {
   return gaps.emplace_back(Interval{host.now, time});
 }
 
+// Whether the hop's reply had stalled so long before the gap that it is taken to have lost no frame
+// there. The survey tells of each connection that had packets, and so takes that back.
+bool KeepsItsFrames(Host& host, const OpenHop& hop, const Interval& gap, Nanos gap_before) {
+  Object* connection = host.objects.Find(hop.socket);
+  if (connection == nullptr || !HasStates(host, *connection) || MayEnd(gap, hop.end)) return false;
+  Socket& socket = SocketOf(*connection);
+  if (socket.framed <= gap_before || socket.framer == Framer::kPipelined) return false;
+  socket.framed = Bridged(host);
+  return true;
+}
+
 }  // namespace
 
 void NoteGap(Host& host, Nanos time) {
+  const Nanos gap_before = host.last_gap;
   const Interval gap = AddGap(host, time);
   host.hops.ForEach([&](OpenHop& hop) {
     if (hop.closed) return;
-    // No frame will tell where its reply ends now.
-    if (hop.streaming) hop.doubts.Add(Doubt::kGap);
+    if (hop.streaming && !KeepsItsFrames(host, hop, gap, gap_before)) hop.doubts.Add(Doubt::kGap);
     if (!MayEnd(gap, hop.start)) return;
     const bool awaited = hop.serving && hop.hung_up == 0;
     if (awaited) hop.doubts.Add(Doubt::kGap);
@@ -74,25 +84,6 @@ void EndAtGap(Host& host, OpenHop& hop) {
   for (const Job* job : tree) seen = std::max(seen, job->last);
   const auto gap = std::ranges::lower_bound(host.gaps, seen, {}, &Interval::end);
   if (gap != host.gaps.end()) hop.end = std::min(hop.end, gap->end);
-}
-
-Nanos FirstUnplacedCall(Host& host) {
-  Nanos oldest_request = host.now;
-  host.hops.ForEach([&](const OpenHop& hop) {
-    if (hop.serving) oldest_request = std::min(oldest_request, hop.read);
-  });
-  // The end takes the place of a gap that began in its window.
-  const auto gap =
-      std::ranges::lower_bound(host.gaps, host.now - kWindowLength, {}, &Interval::begin);
-  Nanos first = gap == host.gaps.end() ? host.now : gap->begin;
-  host.calls.ForEach([&](const OpenCall& open) {
-    Job* job = host.jobs.Find(open.job);
-    const bool awaited = open.call.end == 0 && open.call.start >= oldest_request;
-    if (awaited && job != nullptr && HopOf(host, *job) == nullptr) {
-      first = std::min(first, open.call.start);
-    }
-  });
-  return first;
 }
 
 }  // namespace stitch::slice

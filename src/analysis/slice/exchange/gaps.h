@@ -18,7 +18,4 @@ void CloseIfLost(Host& host, OpenHop& hop);
 // For a closed hop. If nothing was seen of it after such a gap, it lasted no longer than that.
 void EndAtGap(Host& host, OpenHop& hop);
 
-// If the stream ended now, a call from this time on might be a request's and yet be in no hop.
-Nanos FirstUnplacedCall(Host& host);
-
 }  // namespace stitch::slice

@@ -109,6 +109,10 @@ TEST_F(Gaps, AHangThatBeginsAtAGapIsReported) {
   EXPECT_FALSE(hangs(150 * kMillisecond, SocketDelay::kEnded, 100, 200));
 }
 
+Event Counted(Id socket, SocketDelay state, uint32_t received, int32_t written) {
+  return {0, 0, socket, received, written, Type::kSocket, Op::kOther, static_cast<uint8_t>(state)};
+}
+
 Event Surveyed(Id socket, SocketState state, uint32_t received, int32_t written) {
   return {0, 0, socket, received, written, Type::kState, Op::kOther, static_cast<uint8_t>(state)};
 }
@@ -134,11 +138,23 @@ TEST_F(Gaps, AndOneInTheMiddleOfItsReply) {
   trace.Frame(thread, Framing::kPostgres, kFrameBegins | kFrameEnds).Write(thread, client);
   trace.Frame(thread, Framing::kPostgres, kFrameBegins).Write(thread, callee);
   trace.Block(thread, Op::kRead, callee).At(3 * kSeconds);
-  survey = {{0, 0, client, 200, 200, Type::kSocket, Op::kOther,
-             static_cast<uint8_t>(SocketDelay::kOpen)}};
+  const auto hangs_on = [&] {
+    return SliceWithGap(20 * kMillisecond, Loss::kRingFull).open_hops.back().end >
+           begin + 2 * kSecond;
+  };
+  EXPECT_TRUE(hangs_on()) << "the survey passes over a connection that had no packet";
+  survey = {Counted(client, SocketDelay::kOpen, 200, 200)};
+  EXPECT_TRUE(hangs_on());
+  survey = {Counted(client, SocketDelay::kOpen, 200, 250)};
+  EXPECT_FALSE(hangs_on());
+}
+
+TEST_F(Gaps, WhatTheSurveyFindsEndedTakesNoLaterWork) {
+  Ask(kSeconds + 90'000);
+  survey = {Counted(client, SocketDelay::kEnded, 201, 200),
+            {0, thread, callee, 100, 100, Type::kExit, Op::kRead}};
   const Sliced sliced = SliceWithGap(20 * kMillisecond, Loss::kRingFull);
-  ASSERT_FALSE(sliced.open_hops.empty());
-  EXPECT_GT(sliced.open_hops.back().end, begin + 2 * kSecond);
+  EXPECT_EQ(sliced.hops.at(1).end, begin + 20 * kMillisecond);
 }
 
 TEST_F(Gaps, AnOlderRequestThatEndedInOneIsNoHang) {

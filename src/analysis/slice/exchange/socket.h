@@ -58,6 +58,9 @@ inline bool HasFrames(const Host& host, const Socket& socket) {
   return socket.framed != 0 && socket.framed > host.last_gap;
 }
 
+// A socket's `framed` if the last gap is taken to have cost it no frame, and none has come since.
+inline Nanos Bridged(const Host& host) { return host.last_gap + 1; }
+
 // Replies are paired with requests by counting, which is off by however many were open when frames
 // began. The collector starts again at a reply too many, so a count that often runs out is right.
 inline constexpr uint8_t kIdlingsToTrust = 8;

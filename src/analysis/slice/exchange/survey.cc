@@ -17,9 +17,14 @@ namespace {
 // The end of a connection may have no event, so none is believed to wait for longer with no word.
 constexpr Nanos kLongestWithoutWord = 60 * kSecond;
 
+// Whether the kernel has counted just the bytes that events have told of.
+bool Agrees(const Socket& socket, const Event& report) {
+  return report.position == socket.read && Ahead(report.value, socket.written) == 0;
+}
+
 // The hop's connection is open, and the kernel has these counts for it.
 void Confirm(Host& host, Socket& socket, OpenHop& hop, const Event& report) {
-  if (report.position != socket.read || Ahead(report.value, socket.written) != 0) return;
+  if (!Agrees(socket, report)) return;
   // No gap has hidden any of its bytes.
   if (socket.framed != 0) socket.framed = host.now;
   if (!hop.serving) return hop.doubts.Remove(Doubt::kGap);
@@ -32,7 +37,7 @@ void Confirm(Host& host, Socket& socket, OpenHop& hop, const Event& report) {
 // A client waits on a connection that has no hop, since a gap has cut that off or hidden its read.
 void Reopen(Host& host, Object& object, const Event& report) {
   Socket& socket = SocketOf(object);
-  const bool same = report.position == socket.read && Ahead(report.value, socket.written) == 0;
+  const bool same = Agrees(socket, report);
   // What a gap has hidden of a new connection may be a whole dialogue, with any last word.
   const bool asked = same ? socket.cut_off
                           : MayBeRequest(socket, report.position - socket.read) &&
@@ -109,13 +114,15 @@ void TakeSurvey(Host& host, Object& object, const Event& report) {
 
 void TakeCounts(Host& host, Object& object, const Event& report) {
   Socket& socket = SocketOf(object);
+  const bool open = static_cast<SocketDelay>(report.flags) == SocketDelay::kOpen;
+  if (socket.framed == Bridged(host) && !(open && Agrees(socket, report)))
+    socket.framed = host.last_gap;
   OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr || hop->closed || hop->hung_up != 0) return;
-  const bool open = static_cast<SocketDelay>(report.flags) == SocketDelay::kOpen;
+  if (hop->streaming && !HasFrames(host, socket)) hop->doubts.Add(Doubt::kGap);
   const bool passed = socket.passing.since != 0;
   if (open) Confirm(host, socket, *hop, report);
-  if (!hop->serving || (!passed && (hop->read > host.last_gap || hop->doubts.Has(Doubt::kGap))))
-    return;
+  if (!hop->serving || (!passed && hop->read > host.last_gap)) return;
   // A FIN counts as a byte.
   if (WroteUnseen(host, object, report.value - (open ? 0U : 1U)) || (!open && !passed)) {
     LoseSight(host, socket);

@@ -9,6 +9,7 @@
 #include "analysis/slice/exchange/guessed/handshake.h"
 #include "analysis/slice/exchange/inbound.h"
 #include "analysis/slice/exchange/lifetime.h"
+#include "analysis/slice/exchange/lookups.h"
 #include "analysis/slice/exchange/outbound.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
@@ -29,23 +30,32 @@ bool Overlaps(const Host& host, const Object& object) {
   return std::ranges::any_of(SocketOf(object).exchanges, open);
 }
 
+// Of the last read, which held no message. An alert may come alone, or in one packet with a GOAWAY.
+bool EndsInAlert(const Socket& socket) {
+  constexpr uint32_t kGoawayOverAlert = 17 - 2;
+  uint32_t size = socket.read - socket.read_begin;
+  if (socket.unframed.size() > 1)
+    size = std::min(size, socket.read - socket.unframed.end()[-2].end);
+  return MayBeTlsAlert(size) || (size % 2 == 1 && MayBeTlsAlert((size - kGoawayOverAlert) / 2));
+}
+
 // An alert of TLS says that a client of HTTP has left, though its FIN may never be read. A GOAWAY
 // does not.
 void TakeGoodbye(Host& host, Socket& socket, Framing framing) {
   if (framing != Framing::kHttp1 && framing != Framing::kHttp2) return;
-  const bool alert = framing == Framing::kHttp1 ||
-                     (socket.records && MayBeTlsAlert(socket.read - socket.read_begin));
+  const bool alert = framing == Framing::kHttp1 || (socket.records && EndsInAlert(socket));
   NotePeer(host, socket, alert ? Phase::kAlerted : Phase::kGoingAway);
 }
 
-void TakeControl(Host& host, Object& object, const Event& frame) {
+void TakeControl(Host& host, Thread& thread, Object& object, const Event& frame) {
   if ((frame.flags & kFrameGoodbye) && frame.op == Op::kRead && object.info.accepted)
     TakeGoodbye(host, SocketOf(object), FrameDetail::Unpack(frame.syscall).framing);
   if (SocketOf(object).framer != Framer::kTurns) return;
   if ((frame.flags & kFrameGoodbye) && !std::exchange(SocketOf(object).guesses.notices, true))
     SocketOf(object).guesses.overlapped = 0;
   if (object.info.accepted) {
-    frame.op == Op::kRead ? ReadWasControl(host, SocketOf(object)) : NoteAside(host, object, frame);
+    frame.op == Op::kRead ? ReadWasControl(host, SocketOf(object))
+                          : NoteAside(host, thread, object, frame);
   } else {
     frame.op == Op::kWrite ? CallWasControl(host, SocketOf(object), frame.flags & kFrameGoodbye)
                            : AnswerWasControl(host, SocketOf(object));
@@ -81,6 +91,15 @@ void TakeStray(Host& host, Thread& thread, Object& object, const Event& frame) {
   hop->status = NumberOf(code) >= 500 ? Status::kFailed : Status::kClientError;
 }
 
+// A protocol that is left to take turns may still tell how each has ended.
+void TakeStatusOfTurn(Host& host, Object& object, const Event& frame) {
+  Socket& socket = SocketOf(object);
+  const std::pair told(FrameDetail::Unpack(frame.syscall).status, std::exchange(socket.code, 0));
+  if (told.first == Status::kUnknown) return;
+  if (OpenHop* hop = host.hops.Find(socket.hop)) std::tie(hop->status, hop->code) = told;
+  if (OpenCall* open = LastCall(host, socket)) std::tie(open->call.status, open->call.code) = told;
+}
+
 // A request that asked for HTTP/2 is answered as its first stream.
 void Upgrade(Host& host, Socket& socket) {
   if (socket.exchanges.size() != 1) return;
@@ -94,6 +113,7 @@ void Upgrade(Host& host, Socket& socket) {
 // TakeWholeTurn must do the same for the frames that it takes. messages_test.cc compares the two.
 void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   Socket& socket = SocketOf(object);
+  if (object.info.kind == ObjectKind::kOther) return TakeLookupFrame(host, thread, object, frame);
   if (!IsConnection(object.info)) return;
   if ((frame.flags & kFrameLost) && (frame.flags & kFrameReset))
     return TakeStray(host, thread, object, frame);
@@ -106,8 +126,8 @@ void TakeFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
   if (socket.framed != 0 && socket.framed <= host.last_gap) DropExchanges(host, object);
   if (frame.flags & kFrameLost) return DropExchanges(host, object);
   if (frame.position == 0) socket.idlings = kIdlingsToTrust;  // It is seen from its start.
-  if (frame.flags & kFrameControl) TakeControl(host, object, frame);
-  if (framing == Framing::kUnknown) return;
+  if (frame.flags & kFrameControl) TakeControl(host, thread, object, frame);
+  if (framing == Framing::kUnknown) return TakeStatusOfTurn(host, object, frame);
   if (framing == Framing::kPush) {
     DropExchanges(host, object);
     socket.framer = Framer::kPush;
@@ -151,10 +171,11 @@ void TakeNote(Host& host, Object& object, const Event& note) {
   if (named != nullptr && named->info.kind != ObjectKind::kEndpoint) return;
   if (named != nullptr) named->seen = host.now;
   if (!object.info.accepted) {
-    Exchange* exchange = named != nullptr ? ExchangeOfRequest(socket, note) : nullptr;
-    if (exchange == nullptr) return;
-    exchange->operation = named->id;
-    if (OpenCall* call = host.calls.Find(exchange->call)) call->operation = named->id;
+    Exchange* exchange = ExchangeOfRequest(socket, note);
+    if (named == nullptr || (exchange == nullptr && note.value != 0)) return;
+    if (exchange != nullptr) exchange->operation = named->id;
+    OpenCall* call = exchange != nullptr ? host.calls.Find(exchange->call) : LastCall(host, socket);
+    if (call != nullptr) call->operation = named->id;
     return;
   }
   OpenHop* hop = host.hops.Find(socket.hop);

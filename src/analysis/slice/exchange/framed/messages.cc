@@ -223,6 +223,7 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
   }
   if (status != Status::kUnknown) hop->status = status;
   if (code != 0) hop->code = code;
+  if (FrameDetail::Unpack(frame.syscall).incidental) hop->flags |= kHopSetUp;
   if (frame.flags & kFrameReset) Conclude(*hop, Outcome::kServerClosed);
   if (hop->feed != 0) [[unlikely]] {
     hop->end = time;
@@ -325,6 +326,7 @@ void ReadAnswerFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (call == nullptr) return;
   if (status != Status::kUnknown) call->call.status = status;
   if (code != 0) call->call.code = code;
+  call->incidental |= FrameDetail::Unpack(frame.syscall).incidental;
   if ((frame.flags & kFrameReset) && !IsRefusal(frame)) call->call.outcome = Outcome::kServerClosed;
   ExpectNoMore(*call);
   if (!ends) {

@@ -30,8 +30,7 @@ inline bool IsWholeTurn(const Host& host, const Object& object, const Event& fra
   const Socket& socket = SocketOf(object);
   const Framing framing = FrameDetail::Unpack(frame.syscall).framing;
   const bool request = (frame.op == Op::kRead) == object.info.accepted;
-  return frame.flags == (kFrameBegins | kFrameEnds) && frame.value == 0 &&
-         framing >= Framing::kHttp1 && framing <= Framing::kPostgres &&
+  return frame.flags == (kFrameBegins | kFrameEnds) && frame.value == 0 && IsOrdered(framing) &&
          socket.framer == Framer::kTurns && socket.framed > host.last_gap &&
          socket.idlings == kIdlingsToTrust && (!request || socket.exchanges.empty()) &&
          IsConnection(object.info);

@@ -9,7 +9,6 @@
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
-#include "trace/event/socket_state.h"
 
 namespace stitch::slice {
 namespace {
@@ -68,15 +67,20 @@ bool IsAside(const Host& host, Object& object, const OpenHop& hop) {
          !std::exchange(socket.announced, false) && WritesControl(host, object);
 }
 
-void NoteAside(Host& host, Object& object, const Event& frame) {
+void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame) {
   Socket& socket = SocketOf(object);
-  if (!socket.exchanges.empty() && socket.exchanges.back().replying) return;
+  OpenHop* hop = host.hops.Find(socket.hop);
+  if (!socket.exchanges.empty() && socket.exchanges.back().replying) {
+    // TLS's goodbye is the close that such a reply's client waits for.
+    if ((frame.flags & kFrameGoodbye) && hop != nullptr && hop->streaming && socket.reply.by_close)
+      EndReplyEarly(host, &thread, socket, *hop, Outcome::kReplied);
+    return;
+  }
   if (Ahead(frame.position, socket.written) >= 0) {
     socket.aside = true;
     return;
   }
   // If its frame was too far ahead to be seen, it has passed for the start of the reply.
-  OpenHop* hop = host.hops.Find(socket.hop);
   if (hop == nullptr) return;
   if (hop->serving) {
     if ((frame.flags & kFrameGoodbye) && hop->request == Request::kGuessed && AsksForReply(*hop) &&
@@ -93,7 +97,7 @@ void NoteAside(Host& host, Object& object, const Event& frame) {
 
 void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame) {
   const FrameDetail detail = FrameDetail::Unpack(frame.syscall);
-  const bool of_store = detail.framing == Framing::kPostgres || detail.framing == Framing::kRedis;
+  const bool of_store = IsOrdered(detail.framing) && detail.framing != Framing::kHttp1;
   const bool delimited = detail.bounded || detail.chunked || of_store;
   ReplyOf(socket, exchange) = {.bounded = detail.bounded || of_store,
                                .delimited = delimited,
@@ -136,12 +140,7 @@ Rest RestOfReply(Host& host, const OpenHop& hop) {
   if (found == nullptr) return by_age;
   const Socket& socket = SocketOf(*object);
   OpenReply& reply = *found;
-  if (!HasFrames(host, socket)) {
-    // The survey may yet show that nothing has passed in the gap.
-    const bool soon = hop.end < host.last_gap && host.now - host.last_gap < 2 * kSurveyPeriod &&
-                      !MayHaveEndedInAGap(host, hop.end) && HasStates(host, *object);
-    return soon ? Rest::kDue : ByMessage(socket) ? by_age : Rest::kUntold;
-  }
+  if (!HasFrames(host, socket)) return ByMessage(socket) ? by_age : Rest::kUntold;
   if (reply.bounded) return Rest::kDue;
   if (socket.left > hop.end && !ByMessage(socket)) return Rest::kUntold;
   // A stream's connection carries others' bytes too.

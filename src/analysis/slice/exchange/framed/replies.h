@@ -13,7 +13,7 @@ bool IsMoreOfRequest(const Host& host, const Socket& socket, const OpenHop& hop)
 // Whether the write that is being entered is no part of the hop's reply.
 bool IsAside(const Host& host, Object& object, const OpenHop& hop);
 // The server has written, or is about to write, what is no part of any reply.
-void NoteAside(Host& host, Object& object, const Event& frame);
+void NoteAside(Host& host, Thread& thread, Object& object, const Event& frame);
 
 // At either end: a frame begins a reply, and does not end it.
 void BeginReply(const Host& host, Socket& socket, Exchange& exchange, const Event& frame);

@@ -47,7 +47,7 @@ bool WasOneWay(Host& host, const Thread& thread, OpenHop& hop, const Arrived& ar
 
 bool IsRemainder(const Host& host, const Socket& socket, const OpenHop& hop) {
   return hop.serving && hop.start < socket.replied && socket.replied <= hop.read &&
-         !(hop.flags & kHopUnsplit) && host.jobs.Find(hop.job)->children.empty();
+         !MayHoldOthers(hop) && host.jobs.Find(hop.job)->children.empty();
 }
 
 }  // namespace stitch::slice

@@ -1,0 +1,74 @@
+#include "analysis/slice/exchange/lookups.h"
+
+#include <algorithm>
+
+#include "analysis/slice/exchange/framed/exchanges.h"
+#include "analysis/slice/exchange/outbound.h"
+#include "analysis/slice/link/notes.h"
+
+namespace stitch::slice {
+namespace {
+
+// A datagram has no arrival, so the wait is taken to end when the thread was last woken.
+void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome outcome) {
+  const Nanos woken = std::max(thread.sched.woken, thread.work.resumed);
+  open.call.outcome = outcome;
+  open.call.answered = outcome == Outcome::kReplied;
+  TakeAnswer(host, thread, object, open, woken > open.call.start ? woken : thread.entered);
+}
+
+void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
+  for (const Exchange& exchange : std::exchange(SocketOf(object).exchanges, {})) {
+    if (OpenCall* open = host.calls.Find(exchange.call)) End(host, thread, object, *open, outcome);
+  }
+}
+
+void Ask(Host& host, Thread& thread, Object& object, uint32_t id) {
+  auto& asked = SocketOf(object).exchanges;
+  const auto gone = [&](const Exchange& one) { return host.calls.Find(one.call) == nullptr; };
+  asked.erase(std::remove_if(asked.begin(), asked.end(), gone), asked.end());
+  if (FindExchange(SocketOf(object), id) != nullptr) return;  // It is sent again.
+  // Queries that are sent at once, as for both kinds of address, are for one request.
+  Job* job = nullptr;
+  for (const Exchange& other : asked) {
+    const OpenCall& open = *host.calls.Find(other.call);
+    if (open.thread == thread.id && open.call.start == thread.entered)
+      job = LiveJob(host, open.job);
+  }
+  if (job == nullptr) job = JobForCall(host, thread, {.connection = object, .framed = true});
+  if (job == nullptr) return;
+  OpenCall& open = StartCall(host, thread, object, *job, thread.entered);
+  open.call.link = {Mix(Mix(object.id, id), host.now)};
+  open.call.size = 1;
+  open.framed = true;
+  AddExchange(host, object, id).call = open.self;
+}
+
+}  // namespace
+
+void TakeLookupFrame(Host& host, Thread& thread, Object& object, const Event& frame) {
+  if (frame.flags & kFrameLost) return EndAll(host, thread, object, Outcome::kUnknown);
+  if (frame.op == Op::kWrite) return Ask(host, thread, object, frame.value);
+  Socket& socket = SocketOf(object);
+  const Code code = std::exchange(socket.code, 0);
+  Exchange* exchange = FindExchange(socket, frame.value);
+  if (exchange == nullptr) return;
+  OpenCall* open = host.calls.Find(exchange->call);
+  RemoveExchange(socket, *exchange);
+  if (open == nullptr) return;
+  open->call.status = FrameDetail::Unpack(frame.syscall).status;
+  open->call.code = code;
+  End(host, thread, object, *open, Outcome::kReplied);
+}
+
+void RefuseLookups(Host& host, Thread& thread, Object& object) {
+  EndAll(host, thread, object, Outcome::kRefused);
+}
+
+void AbandonLookups(Host& host, Thread& thread, Object& object) {
+  // A gap may have hidden the reply.
+  EndAll(host, thread, object,
+         object.path.wrote > host.last_gap ? Outcome::kClientLeft : Outcome::kUnknown);
+}
+
+}  // namespace stitch::slice

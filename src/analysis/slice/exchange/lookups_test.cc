@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include <cerrno>
+
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+struct Lookups : testing::Test {
+  Lookups() { trace.Receive(thread, client).At(10); }
+
+  Trace& Frame(int32_t id, Status status = Status::kUnknown) {
+    return trace.Frame(thread, Framing::kUnknown, kFrameBegins | kFrameEnds, 0, id, status);
+  }
+  Trace& SleepUntil(Nanos time) { return trace.Block(thread, Op::kPoll).At(time).Unblock(thread); }
+  const Hop& Replied() {
+    sliced = trace.Write(thread, client).At(kSecond / kUnit).Slice();
+    return sliced.hops.at(0);
+  }
+
+  Trace trace;
+  const Id thread = trace.Thread("server"), client = trace.Inbound();
+  const Id first = trace.Object(ObjectKind::kOther), second = trace.Object(ObjectKind::kOther);
+  Sliced sliced{{}};
+};
+
+TEST_F(Lookups, EachQueryIsACallThatEndsWithTheReplyOfItsId) {
+  const Id name = trace.Named(ObjectKind::kEndpoint, "DNS lookup");
+  trace.Write(thread, first), Frame(9).Add({0, thread, first, name, 9, Type::kNote}), Frame(4);
+  SleepUntil(100).Read(thread, first), Frame(4, Status::kOk);
+  SleepUntil(5'000).Write(thread, first), Frame(9);
+  SleepUntil(5'100).Read(thread, first).Add({0, thread, first, 2, 9, Type::kCode});
+  Frame(9, Status::kFailed);
+  const Hop& hop = Replied();
+  ASSERT_EQ(hop.calls.size(), 2);
+  const Call& slow = hop.calls.at(Longest(hop).call);
+  EXPECT_EQ(std::tuple((slow.end - slow.start) / kUnit, slow.outcome, slow.status, slow.code),
+            std::tuple(5'090, Outcome::kReplied, Status::kFailed, 2));
+  EXPECT_EQ(slow.operation.name, "DNS lookup");
+  EXPECT_EQ(slow.evidence, Evidence::kProven);
+}
+
+TEST_F(Lookups, ASilentServerHasTheTimeThoughTheNextOneAnswers) {
+  trace.Write(thread, first), Frame(9);
+  SleepUntil(5'000).Write(thread, second), Frame(9);
+  SleepUntil(5'010).Read(thread, second), Frame(9, Status::kOk);
+  trace.Call(thread, Op::kClose, first).Call(thread, Op::kClose, second);
+  const Hop& hop = Replied();
+  ASSERT_EQ(hop.calls.size(), 2);
+  EXPECT_EQ(Longest(hop).call, 0);
+  EXPECT_EQ(hop.calls[0].outcome, Outcome::kClientLeft);
+  EXPECT_EQ(hop.calls[1].outcome, Outcome::kReplied);
+}
+
+TEST_F(Lookups, AClosedPortRefuses) {
+  trace.Write(thread, first), Frame(9);
+  SleepUntil(50).Read(thread, first, -ECONNREFUSED).Call(thread, Op::kClose, first);
+  EXPECT_EQ(Replied().calls.at(0).outcome, Outcome::kRefused);
+}
+
+}  // namespace
+}  // namespace stitch
