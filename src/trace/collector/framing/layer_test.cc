@@ -335,12 +335,11 @@ TEST(Tls, AFirstMessageMayHaveTheSizeOfAnAlert) {
   EXPECT_EQ(server.Reads(Sealed(19)), "goodbye");
 }
 
-TEST(Tls, AReplyMayHaveTheSizeOfAnAlert) {
+TEST(Tls, ARequestMayHaveTheSizeOfAnAlert) {
   Server server;
   Greet(server);
-  server.Reads(Sealed(53));
-  ASSERT_EQ(server.Reads(Sealed(30)), "");
-  KnownBug("a reply of two bytes is a goodbye", [&] { EXPECT_EQ(server.Writes(Sealed(19)), ""); });
+  KnownBug("a request of two bytes that comes with the end of the handshake is a goodbye",
+           [&] { EXPECT_EQ(server.Reads(Sealed(53) + Sealed(19)), ""); });
 }
 
 TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {
