@@ -18,6 +18,7 @@ constexpr Nanos kShortestQueue = 100 * kMicrosecond;
 constexpr Nanos kShortestNamedWait = kMillisecond;
 constexpr Nanos kJustAfterStop = 10 * kMillisecond;
 constexpr size_t kMaxThrottlings = 256;  // 25 s of a quota's usual periods.
+constexpr size_t kMaxHolds = 256;
 constexpr size_t kMaxPauses = 8;
 constexpr size_t kMaxSpansOfQueue = 16;
 
@@ -288,6 +289,9 @@ void Ready(Host& host, const Thread& carrier, Thread* waker, const Event& step) 
     const Nanos held = host.objects[task->object].futex.released;
     if (host.now - held >= kShortestNamedWait)
       NoteSleep(host, *waker, held, step.object, Reason::kNone);
+    std::vector<Hold>& holds = waker->task.holds;
+    if (holds.size() == kMaxHolds) holds.erase(holds.begin(), holds.begin() + kMaxHolds / 2);
+    holds.push_back({std::max(held, task->entered), host.now, carrier.info.tid});
     EnterFutexWake(host, *waker, FutexCall(host, *waker, Op::kFutexWake, task->object));
     waker->op = Op::kOther;
   } else {
@@ -401,6 +405,16 @@ constexpr auto kByType = []<size_t... type>(std::index_sequence<type...>) {
 void ApplyOnCarrier(Host& host, Thread& carrier, const Event& event, uint64_t checksum,
                     EventRule rule) {
   kByType[static_cast<size_t>(event.type)](host, carrier, event, checksum, rule);
+}
+
+uint32_t TidDuring(const Thread& thread, Interval time) {
+  std::pair<Nanos, uint32_t> longest = {0, thread.info.tid};
+  for (const Hold& hold : thread.task.holds | std::views::reverse) {
+    if (hold.end < time.begin) break;
+    const Nanos shared = std::min(hold.end, time.end) - std::max(hold.begin, time.begin);
+    if (shared > longest.first) longest = {shared, hold.tid};
+  }
+  return longest.second;
 }
 
 Id TaskOrThread(Host& host, Id id) {

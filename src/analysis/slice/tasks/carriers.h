@@ -18,4 +18,8 @@ Id TaskOrThread(Host& host, Id id);
 // `event` is a Type::kTask.
 void TakeStep(Host& host, Thread& carrier, const Event& event);
 
+// The kernel's thread that ran a task as it ended its longest hold of a lock in that time. If it
+// had none, the last that ran it.
+uint32_t TidDuring(const Thread& thread, Interval time);
+
 }  // namespace stitch::slice

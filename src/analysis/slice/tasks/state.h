@@ -36,6 +36,13 @@ enum class Role : uint8_t {
   kReturned,  // And it has since woken that one.
 };
 
+// A task held a lock that another waited for, and released it on the thread `tid`.
+struct Hold {
+  Nanos begin = 0;
+  Nanos end = 0;
+  uint32_t tid = 0;
+};
+
 struct Task {
   Id carrier = 0;  // The last.
   Nanos born = 0;  // 0 if that was not seen.
@@ -51,6 +58,7 @@ struct Task {
   // What it will wait for, if it parks before it does anything else.
   bool awaits_io = false;
   Id awaited = 0;  // That socket, or else a lock.
+  std::vector<Hold> holds;  // The last few.
 };
 
 // A task has said that a call which another will write is its own.

@@ -122,6 +122,20 @@ TEST_F(Tasks, AMutexIsHeldByTheTaskThatReleasedItAndNotByThoseThatPassItOn) {
   }
 }
 
+TEST_F(Tasks, AHoldersThreadIsOneThatRanItDuringTheHold) {
+  const Id mutex = t.Object(ObjectKind::kFutex);
+  const Id later = t.Thread("go");
+  Run(1, 7), Idle(2);
+  Run(10, 1), t.Receive(carrier, a), Step(kLockWait, 0, 0, mutex);
+  Idle(30);
+  t.At(50'000), Step(kTimer, 7), Run(50'001, 7), Step(kUnlock, 1);
+  Run(50'010, 1), t.Write(carrier, a);
+  t.At(50'100).Add({0, later, 0, 7, 7, Type::kTask, Op::kOther, static_cast<uint8_t>(kRun)});
+  const Sliced sliced = t.Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_EQ(hop.actors.at(Heaviest(hop, Kind::kLock).holder).tid, carrier);
+}
+
 TEST_F(Tasks, AWaitForAConnectThatATimerEndsIsThatCall) {
   const Id dial = t.Outbound();
   Run(10, 1), t.Receive(carrier, a).Call(carrier, Op::kConnect, dial, -EINPROGRESS);
