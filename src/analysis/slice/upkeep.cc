@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "analysis/slice/exchange/tidy.h"
+#include "analysis/slice/link/handles.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
-#include "analysis/slice/tasks/handles.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/mends.h"
@@ -10,7 +11,6 @@
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/streaming.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
 namespace {

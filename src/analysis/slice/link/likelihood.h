@@ -5,7 +5,7 @@
 #include <array>
 #include <span>
 
-#include "analysis/slice/link/steps.h"
+#include "analysis/slice/work/steps.h"
 
 namespace stitch::slice {
 

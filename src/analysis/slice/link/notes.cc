@@ -3,10 +3,10 @@
 #include <sys/syscall.h>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
-#include "analysis/slice/tasks/charges.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {

@@ -5,13 +5,13 @@
 #include <ranges>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/charges.h"
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/named.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/tasks/charges.h"
 
 namespace stitch::slice {
 namespace {

@@ -9,6 +9,7 @@
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/stops.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
@@ -468,8 +469,9 @@ uint32_t HopBuilder::FindActor(Id thread) {
   if (known == nullptr) return kNone;
   const size_t index = actor_hints_[slot] = actors_.size();
   actors_.push_back(thread);
-  hop_.actors.emplace_back() = {known->info.name,      known->info.tid,  known->info.pid,
-                                known->info.inner_pid, known->info.unit, known->info.task};
+  hop_.actors.emplace_back() = {known->info.name, TidDuring(*known, {work_.start, work_.end}),
+                                known->info.pid,  known->info.inner_pid,
+                                known->info.unit, known->info.task};
   return index;
 }
 

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/charges.h"
+#include "analysis/slice/link/handles.h"
 #include "analysis/slice/sched/activity.h"
-#include "analysis/slice/tasks/charges.h"
-#include "analysis/slice/tasks/handles.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/task.h"
 

@@ -1,4 +1,4 @@
-// What is known of the tasks of user-space schedulers. The rules of this folder alone change it.
+// What is known of the tasks of user-space schedulers.
 //
 // A task, such as a goroutine, is a Thread with an id of the slicer's own. The kernel's thread that
 // runs it is its *carrier*.
@@ -57,7 +57,7 @@ struct Task {
   bool only_reads = false;  // Its library tells who serves the streams that it reads.
   // What it will wait for, if it parks before it does anything else.
   bool awaits_io = false;
-  Id awaited = 0;  // That socket, or else a lock.
+  Id awaited = 0;           // That socket, or else a lock.
   std::vector<Hold> holds;  // The last few.
 };
 

@@ -3,11 +3,11 @@
 
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/hop.h"
-#include "analysis/slice/link/job_link.h"
-#include "analysis/slice/link/steps.h"
 #include "analysis/slice/pool.h"
 #include "analysis/slice/small_vector.h"
 #include "analysis/slice/work/edge.h"
+#include "analysis/slice/work/job_link.h"
+#include "analysis/slice/work/steps.h"
 
 namespace stitch::slice {
 

@@ -53,7 +53,7 @@ struct Echo : testing::Test {
     return links.Admit({++now, kLoop, kStore, client, 0, Type::kServes}, {&read, 1});
   }
 
-  Catalog catalog{{}, 0};
+  Catalog catalog{TierRules({}, "tier"), 0};
   Links links{catalog};
   Nanos now = kSecond;
   Id thread = kLoop;

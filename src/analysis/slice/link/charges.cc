@@ -1,14 +1,14 @@
-#include "analysis/slice/tasks/charges.h"
+#include "analysis/slice/link/charges.h"
 
 #include <algorithm>
 #include <ranges>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/link/handles.h"
 #include "analysis/slice/link/mends.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/timers.h"
-#include "analysis/slice/tasks/handles.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"
 #include "trace/event/task.h"

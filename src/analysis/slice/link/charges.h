@@ -1,4 +1,4 @@
-// Which request each task works for. For tasks this stands in for all the rules of link/.
+// Which request each task works for. For tasks this stands in for all the other rules.
 #pragma once
 
 #include "analysis/slice/host.h"

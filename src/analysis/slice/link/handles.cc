@@ -1,4 +1,4 @@
-#include "analysis/slice/tasks/handles.h"
+#include "analysis/slice/link/handles.h"
 
 namespace stitch::slice {
 namespace {
