@@ -4,6 +4,8 @@ Only the scenarios named `traced` send a trace header.
 """
 
 import json
+import os
+import sys
 import time
 
 from lab.grade.truth import append_lines
@@ -144,3 +146,47 @@ def node_varies_its_calls_traced(run: Run) -> None:
 @on_node
 def node_varies_its_calls(run: Run) -> None:
     load(run, shop(run, styles=2))
+
+
+def python_shop(run: Run, server: str, loop: str = "asyncio", client: str = "streams") -> None:
+    """STITCH_TEST_PYTHON names another interpreter, which must have the libraries."""
+    python, address = os.environ.get("STITCH_TEST_PYTHON", sys.executable), free_address()
+    config = {"server": server, "loop": loop, "client": client, "seed": run.seed}
+    config |= {"listen": address, "peer": store(run)}
+    command = python, SERVICES / "tasks_shop.py", json.dumps(config)
+    load(run, run.serve(FRONT, FRONT, address, *command), requests=3000)
+
+
+@on_node
+def tasks_of_uvicorn(run: Run) -> None:
+    python_shop(run, "uvicorn")
+
+
+@on_node
+def tasks_of_uvicorn_with_httpx(run: Run) -> None:
+    python_shop(run, "uvicorn", client="httpx")
+
+
+@on_node
+def tasks_of_aiohttp(run: Run) -> None:
+    python_shop(run, "aiohttp", client="aiohttp")
+
+
+@on_node
+def tasks_of_aiohttp_on_uvloop(run: Run) -> None:
+    python_shop(run, "aiohttp", "uvloop", "aiohttp")
+
+
+@on_node
+def tasks_of_starlette_on_uvloop(run: Run) -> None:
+    python_shop(run, "starlette", "uvloop", "httpx")
+
+
+@on_node
+def tasks_of_streams_on_uvloop(run: Run) -> None:
+    python_shop(run, "streams", "uvloop")
+
+
+@on_node
+def tasks_of_gevent(run: Run) -> None:
+    python_shop(run, "gevent")

@@ -4,6 +4,7 @@
 #include "trace/collector/claims.h"
 #include "trace/collector/delays/survey.h"
 #include "trace/collector/framing/framing.h"
+#include "trace/collector/links/tasks.h"
 #include "trace/collector/runtimes/runtimes.h"
 #include "trace/collector/stacks/sampler.h"
 
@@ -16,6 +17,7 @@ Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   all.push_back(SurveyRegularly());
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   if (!options.kernel_only) all.push_back(ProbeRuntimes(options, catalog));
+  if (!options.kernel_only) all.push_back(links::ReadTasks());
   if (options.claims) all.push_back(ClaimProcesses(options.pid));
   return all;
 }

@@ -6,6 +6,7 @@
 //             a frame
 //   position  the id of the request's socket
 //   value     the request's HTTP/2 stream, or 0
+//   op        Op::kRead if it was found only as the answer was read
 //   flags     a Witness
 //   syscall   with no stream: how many later requests have begun on that socket
 #pragma once
@@ -19,6 +20,8 @@ enum class Witness : uint8_t {
   kUniqueId,  // The call repeats an id that just this one recent request has.
   kContent,   // It repeats something that no other request in hand has. That proves nothing.
   kOldest,    // It repeats something that a few have, of which this is the next in line.
+  kTask,      // The task that serves this connection makes or awaits the call.
+  kSpawner,   // It has started the task that does. That proves nothing.
 };
 
 }  // namespace stitch

@@ -18,6 +18,10 @@ Rule RuleOf(const Event& event) {
       return Rule::kUniqueId;
     case Witness::kContent:
       return Rule::kContent;
+    case Witness::kTask:
+      return Rule::kTask;
+    case Witness::kSpawner:
+      return Rule::kSpawner;
     default:
       return Rule::kOldestAlike;
   }
@@ -33,7 +37,7 @@ std::optional<OpenHop*> NamedHop(Host& host, const Event& event) {
     if (!ByMessage(*client)) return std::nullopt;
     return last != nullptr && last->stream == stream ? last : HopOfStream(host, *client, stream);
   }
-  if (RuleOf(event) == Rule::kPointer) {
+  if (RuleOf(event) <= Rule::kTask || RuleOf(event) == Rule::kSpawner) {
     // A relay of bytes knows only the connection, and may connect before anything is asked.
     if (last == nullptr || last->stream != 0 || HasSeveralOpen(host, *client)) return std::nullopt;
     return last;
@@ -58,6 +62,15 @@ const Event* NamingAhead(const Host& host, const Thread& thread, Id connection, 
       return nullptr;
   }
   return nullptr;
+}
+
+// Whether the event, which names `hop`, is about the connection's last call.
+bool IsAbout(const Host& host, const Thread& thread, const Object& connection, const OpenCall& call,
+             const Event& event, const OpenHop* hop) {
+  // The answer may have been read by now, but if long ago, the write began no call.
+  if (event.op != Op::kRead) return call.call.end == 0 || call.call.end >= thread.entered;
+  return hop != nullptr && hop->read <= call.call.start && !call.plan.named.Binds() &&
+         !ByMessage(connection) && !HasSeveralOpen(host, connection);
 }
 
 // The call was taken for another request's, or for none's.
@@ -98,13 +111,14 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   thread.link.named = true;
   OpenCall* call = LastCall(host, connection);
   if (call == nullptr || call->call.start <= host.last_gap) return;
-  // Its answer may have been read by now, but if long ago, the write began no call.
-  if (call->call.end != 0 && call->call.end < thread.entered) return;
   const std::optional<OpenHop*> named = NamedHop(host, event);
-  if (!named) return;
+  if (!named || !IsAbout(host, thread, connection, *call, event, *named)) return;
   OpenHop* const hop = *named;
   Job& job = *host.jobs.Find(call->job);
   Edge edge = RuleOf(event);
+  // A task may write what others have left in a shared connection's buffer.
+  if (edge.rule == Rule::kTask && HasSeveralOpen(host, connection)) edge = Rule::kOldestAlike;
+  if (call->plan.named.edge.rule == Rule::kUniqueId) return;
   const bool agrees = HopOf(host, job) == hop;
   // Where two proofs differ, neither is one.
   if (!agrees && job.parent && job.edge.Proves() && (IsTask(thread) || !thread.link.loops)) {

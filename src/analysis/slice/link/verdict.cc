@@ -7,10 +7,10 @@ namespace stitch::slice {
 namespace {
 
 constexpr std::array kRuleNames = {
-    "unknown", "sequence",   "pool_turn",    "pipe",         "reply",     "runtime",
-    "pointer", "unique_id",  "content",      "oldest_alike", "pace",      "timer",
-    "no_mark", "connection", "other_thread", "swap",         "hand_back", "errand",
-    "wake",    "owed",       "fork",         "after_reply",  "dealt",     "assigned"};
+    "unknown", "sequence",   "pool_turn",    "pipe",    "reply",        "runtime", "pointer",
+    "task",    "unique_id",  "spawner",      "content", "oldest_alike", "pace",    "timer",
+    "no_mark", "connection", "other_thread", "swap",    "hand_back",    "errand",  "wake",
+    "owed",    "fork",       "after_reply",  "dealt",   "assigned"};
 static_assert(kRuleNames.size() == static_cast<size_t>(Rule::kAssigned) + 1);
 
 thread_local LinkObserver link_observer = nullptr;

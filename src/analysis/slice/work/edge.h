@@ -18,8 +18,10 @@ enum class Rule : uint8_t {
   kRuntime,   // The program's runtime named the request.
 
   kPointer,   // Its own pointers led from the call to the request.
+  kTask,      // The task that served the request made or awaited the call.
   kUniqueId,  // The call repeated an id that no other recent request had.
   // The rest are guesses.
+  kSpawner,      // That task started the one that made it.
   kContent,      // It repeated something else that no other request in hand had.
   kOldestAlike,  // Or that a few had, of which this was next in line.
   kPace,         // The input was due by its loop's habits.

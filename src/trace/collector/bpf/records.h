@@ -192,6 +192,7 @@ enum {
   RECORD_CGROUPS,
   RECORD_OBJECT,
   RECORD_SITE,
+  RECORD_TASK_QUESTION,
   RECORD_SAMPLE,
   RECORD_GO_STACK,
   RECORD_LEFT,  // The identity of a process that has left the scope.

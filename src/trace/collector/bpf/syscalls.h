@@ -6,7 +6,7 @@
 #include "positions.h"
 #include "trace/collector/delays/bpf/delays.h"
 #include "trace/collector/framing/bpf/excerpts.h"
-#include "trace/collector/links/bpf/nginx.h"
+#include "trace/collector/links/bpf/tasks.h"
 #include "trace/collector/runtimes/bpf/openssl.h"
 
 enum { LOCK_UN = 8, F_SETLK = 6, F_SETLKW = 7, F_OFD_SETLK = 37, F_OFD_SETLKW = 38, F_UNLCK = 2 };
@@ -358,6 +358,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   if (unlikely(thread->in_tls_library) && thread->target.moves && thread->target.kind == KIND_TCP)
     tie_tls_session(thread);
   note_whom_it_serves(thread, regs->di, bytes);
+  note_whose_task_it_is(thread, regs->di, bytes);
 }
 
 // io_uring moves a socket's bytes with no call of their own, so a call is made up for them.

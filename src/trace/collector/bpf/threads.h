@@ -4,6 +4,7 @@
 #include "cgroups.h"
 #include "trace/collector/framing/bpf/copying.h"
 #include "trace/collector/links/bpf/nginx_state.h"
+#include "trace/collector/links/bpf/task_state.h"
 
 // The object that a system call in progress acts on.
 struct target {
@@ -44,6 +45,7 @@ struct thread {
   u16 syscall;
   u64 signature;
   struct nginx_state nginx;
+  struct task_state tasks;
   struct target target;
   struct target other;  // The pipe of a splice, whose bytes are counted without an event.
   struct copying copying;

@@ -39,6 +39,10 @@ bool FollowsRead(const Event& link, std::span<const Event> earlier) {
 
 }  // namespace
 
+Links::Reader Links::ReaderOf(Witness witness) {
+  return witness == Witness::kPointer ? kPointers : witness >= Witness::kTask ? kTasks : kIds;
+}
+
 Links::Process& Links::ProcessOf(const ThreadInfo& thread, Nanos now) {
   Process& process = processes_[thread.process];
   process.used = now;
@@ -48,7 +52,8 @@ Links::Process& Links::ProcessOf(const ThreadInfo& thread, Nanos now) {
 void Links::Judge(const ThreadInfo& thread, Reader reader, bool agreed, Nanos now) {
   Trust& trust = ProcessOf(thread, now).trust[reader];
   if (!trust.Note(agreed)) return;
-  const char* what = reader == kPointers ? "its own pointers" : "the ids that they repeat";
+  const char* what =
+      std::array{"its own pointers", "the ids that they repeat", "its tasks"}[reader];
   if (trust.counts()) return Log("linking the calls of process {} by {}", thread.pid, what);
   Log("no longer linking the calls of process {} by {}, which disagree with its events", thread.pid,
       what);
@@ -148,18 +153,20 @@ bool Links::Admit(const Event& link, std::span<const Event> earlier) {
   const ThreadInfo* thread = catalog_.FindThread(link.thread);
   const ObjectInfo* client = catalog_.FindObject(link.position);
   if (thread == nullptr || client == nullptr) return false;
-  const Trust& trust = ProcessOf(*thread, link.time).trust[kPointers];
+  const auto by = static_cast<Witness>(link.flags);
+  const Reader reader = ReaderOf(by);
+  const Trust& trust = ProcessOf(*thread, link.time).trust[reader];
   Call& call = CallOn(link.object);
   if (call.socket != link.object) call = {link.object};
-  const Found echoed = std::exchange(
-      call.found, {{link.position, static_cast<uint32_t>(link.value)}, Witness::kPointer});
-  const bool compared = echoed.request.socket != 0 && echoed.by != Witness::kPointer;
+  const Found echoed =
+      std::exchange(call.found, {{link.position, static_cast<uint32_t>(link.value)}, by});
+  const bool compared = echoed.request.socket != 0 && ReaderOf(echoed.by) == kIds;
   const bool same = compared && echoed.request.socket == link.position;
   if (!client->accepted || (compared && echoed.by == Witness::kUniqueId && !same)) {
-    Judge(*thread, kPointers, false, link.time);
+    Judge(*thread, reader, false, link.time);
     return false;
   }
-  if (same || FollowsRead(link, earlier)) Judge(*thread, kPointers, true, link.time);
+  if (same || FollowsRead(link, earlier)) Judge(*thread, reader, true, link.time);
   return trust.counts();
 }
 
@@ -181,8 +188,9 @@ void Links::NoteReply(const Event& frame) {
   const bool agreed = Names(answer.request, frame.object, frame.value);
   // A loop may turn to another request at any time. But an id whose request was over is rather one
   // that a worker has kept by mistake.
-  if (thread != nullptr && answer.by <= Witness::kUniqueId && (agreed || answer.late))
-    Judge(*thread, answer.by == Witness::kPointer ? kPointers : kIds, agreed, frame.time);
+  const bool proves = answer.by <= Witness::kUniqueId || answer.by == Witness::kTask;
+  if (thread != nullptr && proves && (agreed || answer.late))
+    Judge(*thread, ReaderOf(answer.by), agreed, frame.time);
 }
 
 std::optional<Event> Links::Take(const Event& frame, bool accepted, const Marks* marks) {

@@ -34,10 +34,11 @@ class Links {
   void Tick(Nanos now);
 
  private:
-  enum Reader : uint8_t { kPointers, kIds };
+  enum Reader : uint8_t { kPointers, kIds, kTasks };
+  static Reader ReaderOf(Witness witness);
 
   struct Process {
-    std::array<Trust, 2> trust;  // By Reader.
+    std::array<Trust, 3> trust;  // By Reader.
     uint32_t requests = 0;
     uint32_t named = 0;  // The turn of the last request that an id named.
     Nanos used = 0;

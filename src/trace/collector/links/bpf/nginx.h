@@ -19,6 +19,7 @@ struct nginx_stream {
 };
 
 enum { EV_SERVES = EV_STATE + 1 };
+enum { WITNESS_POINTER, WITNESS_TASK = 4, WITNESS_SPAWNER };
 enum { NGINX_HTTP = 0x50545448, NGINX_STREAM = 0x4d525453 };  // "HTTP" and "STRM".
 enum { NGINX_REQUEST_WORDS = 256 };
 // Any other program costs a look at so many writes, and then at one in 248.
@@ -90,6 +91,20 @@ __noinline u32 find_nginx_client(struct nginx_state* state, u32 fd) {
   return client + 1;
 }
 
+__noinline int emit_serving(const struct thread* thread, u32 socket, u32 client, u32 stream,
+                            u32 witness) {
+  if (!thread) return 0;
+  struct event_record event = {.thread = thread->id,
+                               .object = socket,
+                               .position = client,
+                               .value = stream,
+                               .type = EV_SERVES,
+                               .op = witness && thread->op == OP_READ ? OP_READ : OP_OTHER,
+                               .flags = witness};
+  emit(&event, true);
+  return 0;
+}
+
 __noinline int report_serving(struct thread* thread, u32 fd, u32 client) {
   if (!thread) return 0;
   struct target* socket = &thread->other;
@@ -98,12 +113,8 @@ __noinline int report_serving(struct thread* thread, u32 fd, u32 client) {
   u32 own = socket->defined ? socket->id : 0;
   socket->id = 0;
   open_target(socket, client, USE_PLAIN);
-  struct event_record event = {.thread = thread->id,
-                               .object = own,
-                               .position = socket->id,
-                               .value = thread->nginx.stream,
-                               .type = EV_SERVES};
-  if (own && socket->id && socket->defined && socket->kind <= KIND_UNIX) emit(&event, true);
+  if (own && socket->id && socket->defined && socket->kind <= KIND_UNIX)
+    emit_serving(thread, own, socket->id, thread->nginx.stream, WITNESS_POINTER);
   socket->id = 0;
   return 0;
 }

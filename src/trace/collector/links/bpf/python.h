@@ -1,0 +1,216 @@
+// Walks CPython's objects from a call to the task that awaits it, and on to that task's connection.
+// User space supplies a rule for each type as it is met, so every step is checked by a type.
+#pragma once
+
+#include "nginx.h"
+#include "task_records.h"
+
+#define ANSWER_TABLE(name, answer, entries) \
+  struct {                                  \
+    __uint(type, BPF_MAP_TYPE_LRU_HASH);    \
+    __uint(max_entries, entries);           \
+    __type(key, struct task_question);      \
+    __type(value, struct answer);           \
+  } name SEC(".maps")
+
+ANSWER_TABLE(python_threads, python_thread, 1 << 13);
+ANSWER_TABLE(python_rules, python_rule, 1 << 14);
+
+// These offsets are the same from 3.11 to 3.14.
+enum {
+  PY_TYPE = 8,
+  PY_SIZE = 16,
+  PY_CONTENT = 16,  // Of a cell or a weak reference.
+  PY_DIGITS = 24,
+  PY_LIST_ITEMS = 24,
+  PY_DICT_KEYS = 32,
+  PY_DICT_VALUES = 40,
+  PY_OWN_DICT = -24,
+  PY_FUNCTION_CODE = 48,
+  PY_FUNCTION_CLOSURE = 72,
+  PY_DEQUE_BLOCK = 24,
+  PY_DEQUE_INDEX = 40,
+  PY_FUTURE_CALLBACK = 24,
+  PY_FUTURE_CALLBACKS = 40,
+  PY_FUTURE_AWAITED_BY = 96,  // Since 3.14.
+  GEVENT_LINKS_AFTER_SPAWNER = 24,
+  UV_STREAM_WATCHER = 136,
+  UV_STREAM_FD = 184,
+};
+enum { PYTHON_MOST_STEPS = 64, PYTHON_MOST_KEYS = 64 };
+
+struct python_keys {
+  u64 references;
+  u8 log_size, log_index_bytes, only_strings;
+  u64 usable, entries;
+};
+
+struct key_search {
+  u64 key, at, stride, value;
+};
+
+static long try_python_key(u32 index, struct key_search* search) {
+  search->at -= search->stride;
+  if (word_if_address(search->at) != search->key) return 0;
+  search->value = word_if_address(search->at + 8);
+  return 1;
+}
+
+// By the key's identity.
+__noinline u64 python_item(u64 dict, u64 key) {
+  u64 keys = word_if_address(dict + PY_DICT_KEYS);
+  struct python_keys head = {};
+  if (!keys || bpf_probe_read_user(&head, sizeof(head), (void*)keys) != 0) return 0;
+  struct key_search search = {.key = key, .stride = head.only_strings ? 16 : 24};
+  search.at = keys + sizeof(head) + (1ULL << (head.log_index_bytes & 31)) +
+              (head.entries + 1) * search.stride - 16;
+  bpf_loop(head.entries < PYTHON_MOST_KEYS ? head.entries : PYTHON_MOST_KEYS, try_python_key,
+           &search, 0);
+  return search.value;
+}
+
+// An object's attributes are in an array beside it, until something asks for its dict.
+__noinline u64 python_attribute(u64 object, const struct python_step* step, u64 minor) {
+  enum { BASIC_SIZE = 32, FLAGS = 168, HAS_INLINE_VALUES = 4, VALUES_OF_3_11 = -32 };
+  if (!step || step->kind == LEADS_NOWHERE) return 0;
+  if (step->kind == LEADS_BY_FIELD) return word_if_address(object + step->offset);
+  u64 dict = word_if_address(object + PY_OWN_DICT), values = 0;
+  if (minor == 11) {
+    values = word_if_address(object + VALUES_OF_3_11);
+  } else if (minor == 12) {
+    values = dict & 1 ? dict + 1 : 0;
+  } else if (!dict) {
+    u64 type = word_if_address(object + PY_TYPE);
+    if (word_if_address(type + FLAGS) & HAS_INLINE_VALUES)
+      values = object + word_if_address(type + BASIC_SIZE);
+  }
+  if (!values) values = word_if_address(dict + PY_DICT_VALUES);
+  if (!values) return python_item(dict, step->key);
+  return step->offset < 0 ? 0 : word_if_address(values + 8 * (step->offset + (minor >= 13)));
+}
+
+static __always_inline u64 python_tuple_item(u64 tuple, u32 index, u64 minor) {
+  return word_if_address(tuple + (minor >= 14 ? 32 : 24) + 8 * index);
+}
+
+// Whoever awaits a future has added a callback, mostly after any that only tidies up.
+static __always_inline u64 python_callback(u64 future, u64 minor) {
+  u64 next = minor >= 14 ? word_if_address(future + PY_FUTURE_AWAITED_BY) : 0;
+  if (next) return next;
+  u64 further = word_if_address(future + PY_FUTURE_CALLBACKS);
+  if (!word_if_address(further + PY_SIZE)) return word_if_address(future + PY_FUTURE_CALLBACK);
+  return python_tuple_item(word_if_address(word_if_address(further + PY_LIST_ITEMS)), 0, minor);
+}
+
+static __always_inline u64 take_python_step(u64 at, const struct python_step* step, u64 minor) {
+  switch (step->kind) {
+    case LEADS_BY_CLOSURE:
+      at = python_tuple_item(word_if_address(at + PY_FUNCTION_CLOSURE), step->offset, minor);
+      return word_if_address(at + PY_CONTENT);
+    case LEADS_TO_FIRST:
+      // The slots of an empty one still point to futures, which are reused at once.
+      if (!word_if_address(at + PY_SIZE)) return 0;
+      return word_if_address(word_if_address(at + PY_DEQUE_BLOCK) +
+                             8 * (1 + word_if_address(at + PY_DEQUE_INDEX)));
+    case LEADS_TO_CALLBACK:
+    case LEADS_TO_AWAITER:
+      return python_callback(at, minor);
+    case LEADS_TO_SPAWNER:
+      // One whose end nobody waits for may be a worker that its spawner happened to start.
+      at += step->offset;
+      if (!word_if_address(word_if_address(at + GEVENT_LINKS_AFTER_SPAWNER) + PY_SIZE)) return 0;
+      return word_if_address(word_if_address(at) + PY_CONTENT);
+    default:
+      return python_attribute(at, step, minor);
+  }
+}
+
+__noinline int ask_about_task(const struct thread* thread, u64 subject, u32 asked, u64 example) {
+  if (!thread) return false;
+  struct task_question_record* record = reserve(RECORD_TASK_QUESTION, sizeof(*record));
+  if (!record) return false;
+  *record = (struct task_question_record){{subject, thread->process, asked}, example, thread->pid};
+  submit(record);
+  return true;
+}
+
+// Null until user space has answered.
+static __always_inline const struct python_rule* python_rule_for(const struct thread* thread,
+                                                                 u64 object, u32 field, u32 asked) {
+  static const struct python_rule unanswered;
+  struct task_question question = {word_if_address(object + field), thread->process, asked};
+  if (!question.subject) return 0;
+  const struct python_rule* rule = bpf_map_lookup_elem(&python_rules, &question);
+  if (rule) return rule;
+  bpf_map_update_elem(&python_rules, &question, &unanswered, BPF_NOEXIST);
+  if (!ask_about_task(thread, question.subject, asked, object))
+    bpf_map_delete_elem(&python_rules, &question);
+  return 0;
+}
+
+struct python_walk {
+  const struct thread* thread;
+  const struct python_thread* python;
+  u64 at;
+  u64 fields;  // Those of the last task that was passed.
+  u32 dead_ends;
+  u32 client;  // Its descriptor plus 1.
+};
+
+// The task that nobody awaits is the server's own, and has the connection among its arguments.
+static __always_inline long try_next_argument(struct python_walk* walk) {
+  enum { ARGUMENTS = 2, BASIC_SIZE = 32, TAG_BITS = 3 };
+  if (!walk->fields || walk->dead_ends == ARGUMENTS) return 1;
+  u64 type = walk->python->coroutine_type;
+  u64 coroutine = word_if_address(walk->fields + 8);
+  if (word_if_address(coroutine + PY_TYPE) != type) coroutine = word_if_address(walk->fields + 16);
+  if (word_if_address(coroutine + PY_TYPE) != type) return 1;
+  u64 arguments = coroutine + word_if_address(type + BASIC_SIZE);
+  walk->at = word_if_address(arguments + 8 * walk->dead_ends++) & ~TAG_BITS;
+  return 0;
+}
+
+static long walk_python(u32 index, struct python_walk* walk) {
+  u32 asked = walk->dead_ends ? ASK_FOR_SOCKET : ASK_FOR_WAITER;
+  u64 at = walk->at, minor = walk->python->minor;
+  const struct python_rule* rule = python_rule_for(walk->thread, at, PY_TYPE, asked);
+  if (rule && rule->step.kind == LEADS_BY_CODE)
+    rule = python_rule_for(walk->thread, at, PY_FUNCTION_CODE, asked);
+  if (!rule) return try_next_argument(walk);
+  if (rule->unless.kind && python_attribute(at, &rule->unless, minor) == walk->python->true_object)
+    return 1;
+  if (rule->step.kind == LEADS_TO_UV_SOCKET) {
+    u64 stream = word_if_address(at + rule->step.offset);
+    if (word_if_address(stream) == at) walk->client = word_if_address(stream + UV_STREAM_FD) + 1;
+    return 1;
+  }
+  if (rule->step.kind == LEADS_TO_AWAITER) walk->fields = at + rule->step.offset;
+  walk->at = take_python_step(at, &rule->step, minor);
+  if (!rule->gives_descriptor) return 0;
+  if (walk->at) walk->client = word_if_address(walk->at + PY_DIGITS) + 1;
+  return 1;
+}
+
+// The transport that the loop itself is reading or writing.
+static __always_inline u64 python_transport(const struct python_thread* python, u32 fd) {
+  if (python->watchers) {
+    u64 watcher = word_if_address(word_if_address(python->watchers) + 8ULL * fd);
+    return watcher ? word_if_address(watcher - UV_STREAM_WATCHER) : 0;
+  }
+  // asyncio's own loop does that in a method of the transport.
+  u64 frame = word_if_address(python->frame);
+  if (python->minor <= 12) frame = word_if_address(frame + (python->minor == 11 ? 8 : 0));
+  return word_if_address(frame + (python->minor >= 14 ? 80 : 72)) & ~3;
+}
+
+// Returns the client's descriptor plus 1, or 0.
+__noinline u32 find_asyncio_client(const struct thread* thread, const struct python_thread* python,
+                                   u32 fd) {
+  if (!thread || !python) return 0;
+  struct python_walk walk = {thread, python};
+  walk.at = python->current_tasks ? python_item(python->current_tasks, python->loop)
+                                  : word_if_address(python->running_task);
+  if (!walk.at) walk.at = python_transport(python, fd);
+  bpf_loop(PYTHON_MOST_STEPS, walk_python, &walk, 0);
+  return walk.client;
+}

@@ -1,0 +1,91 @@
+// Says whose call it is where a thread runs the tasks of a scheduler that has no probes.
+#pragma once
+
+#include "python.h"
+
+enum { MOST_FOREBEARS = 4 };
+
+// By task and process: the connection from which it last read a request.
+struct task_client {
+  u32 fd, id;
+};
+struct {
+  __uint(type, BPF_MAP_TYPE_LRU_HASH);
+  __uint(max_entries, 1 << 14);
+  __type(key, struct object_key);
+  __type(value, struct task_client);
+} task_clients SEC(".maps");
+
+// A task that reads its own requests is like a thread. Returns whether its client is known.
+__noinline int follow_task(struct thread* thread, u64 task, u32 fd, u32 accepted, u32 witness) {
+  if (!thread) return false;
+  struct object_key key = {task, thread->process};
+  if (accepted) {
+    struct task_client client = {fd, thread->target.id};
+    return bpf_map_update_elem(&task_clients, &key, &client, BPF_ANY) == 0;
+  }
+  const struct task_client* client = bpf_map_lookup_elem(&task_clients, &key);
+  if (!client) return false;
+  // If the connection is closed, another task may have got the address.
+  const struct object* open = find_object(socket_of(file_of(client->fd)), 0);
+  if (!open || open->id != client->id) return false;
+  emit_serving(thread, thread->target.id, client->id, 0, witness);
+  return true;
+}
+
+__noinline int follow_greenlet(struct thread* thread, u64 greenlet, u32 fd, u32 accepted) {
+  if (!thread) return false;
+  for (int forebear = 0; forebear < MOST_FOREBEARS && greenlet; forebear++) {
+    if (follow_task(thread, greenlet, fd, accepted, forebear ? WITNESS_SPAWNER : WITNESS_TASK))
+      return true;
+    const struct python_rule* rule = python_rule_for(thread, greenlet, PY_TYPE, ASK_FOR_WAITER);
+    if (!rule || rule->step.kind != LEADS_TO_SPAWNER) break;
+    greenlet = take_python_step(greenlet, &rule->step, 0);
+  }
+  return false;
+}
+
+// Returns false if it is worth asking about the thread again, since its loop may be a new one.
+static __always_inline bool follow_python(struct thread* thread, u64 self, u32 fd, bool accepted) {
+  struct task_question question = {self, thread->process, ASK_THREAD};
+  const struct python_thread* python = bpf_map_lookup_elem(&python_threads, &question);
+  thread->tasks.known = python != 0;
+  if (!python) {
+    question.subject = 0;
+    if (!bpf_map_lookup_elem(&python_threads, &question)) return false;
+    thread->tasks.skips = 255;
+    return true;
+  }
+  bool reads = thread->op == OP_READ;
+  if (python->running_greenlet) {
+    return reads != accepted ||
+           follow_greenlet(thread, word_if_address(python->running_greenlet), fd, accepted);
+  }
+  if (accepted) return true;
+  // A new task may write before anything awaits it, so the answer is looked at too.
+  u32 client = find_asyncio_client(thread, python, fd);
+  const struct object* open = client ? find_object(socket_of(file_of(client - 1)), 0) : 0;
+  if (!open || !open->accepted) return false;
+  emit_serving(thread, thread->target.id, open->id, 0, WITNESS_TASK);
+  return true;
+}
+
+__noinline int find_tasks_client(struct thread* thread, u32 fd) {
+  if (!thread) return 0;
+  const struct object* socket = find_object(thread->target.address, 0);
+  u64 self = BPF_CORE_READ((struct task_struct*)bpf_get_current_task(), thread.fsbase);
+  struct task_state* state = &thread->tasks;
+  if (!socket || follow_python(thread, self, fd, socket->accepted) || state->skips) return 0;
+  ask_about_task(thread, self, ASK_THREAD, 0);
+  state->skips = state->asked += state->asked < 255;
+  return 0;
+}
+
+// After the exit of each call.
+static __always_inline void note_whose_task_it_is(struct thread* thread, u32 fd, u32 bytes) {
+  if (kernel_only || !(thread->target.moves ? bytes : thread->op == OP_CONNECT)) return;
+  struct task_state* state = &thread->tasks;
+  if (likely(state->skips) && --state->skips && likely(!state->known)) return;
+  if (thread->target.id && thread->target.defined && thread->target.kind <= KIND_UNIX)
+    find_tasks_client(thread, fd);
+}

@@ -1,0 +1,68 @@
+// The objects of a running CPython from 3.11 to 3.14, as seen from outside. Any address may be
+// given: what is not the object that it should be yields nothing, or nonsense of bounded size.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "trace/collector/links/process_memory.h"
+
+namespace stitch::links {
+
+class CPython {
+ public:
+  // Of its exported symbols.
+  struct Addresses {
+    uint64_t runtime = 0;
+    uint64_t version = 0;
+    uint64_t coroutine_type = 0;
+    uint64_t true_object = 0;
+  };
+  static std::optional<Addresses> Find(uint32_t pid);
+
+  // Throws Error if its memory cannot be read, or has a layout that is not known.
+  CPython(uint32_t pid, const Addresses& addresses);
+
+  const ProcessMemory& memory() const { return memory_; }
+  const Addresses& addresses() const { return addresses_; }
+  uint32_t minor() const { return minor_; }
+
+  // That of the thread with this pointer, or 0.
+  uint64_t ThreadState(uint64_t thread_pointer) const;
+  // A name in a module that has been imported, or 0.
+  uint64_t Global(std::string_view module, std::string_view name) const;
+
+  uint64_t TypeOf(uint64_t object) const { return memory_.Read(object + 8); }
+  std::string NameOf(uint64_t type) const { return memory_.Text(memory_.Read(type + 24)); }
+  uint64_t SizeOf(uint64_t type) const { return memory_.Read(type + 32); }
+  // The type itself or the one of its bases that has this name, or 0.
+  uint64_t Base(uint64_t type, std::string_view name) const;
+  // The offset of a member or slot, or 0.
+  int32_t Member(uint64_t type, std::string_view name) const;
+
+  struct Entry {
+    int32_t index = -1;
+    uint64_t key = 0;
+    uint64_t value = 0;
+  };
+  Entry Item(uint64_t dict, std::string_view key) const;
+  // Among the names of attributes that the type's objects share.
+  Entry SharedKey(uint64_t type, std::string_view key) const;
+
+  std::string QualifiedName(uint64_t code) const;
+  // Its place in the closure of a function with this code, or -1.
+  int32_t FreeVariable(uint64_t code, std::string_view name) const;
+
+ private:
+  std::string String(uint64_t object) const;
+  std::vector<uint64_t> Tuple(uint64_t object) const;
+  Entry FindKey(uint64_t keys, std::string_view key) const;
+  uint64_t Interpreter() const;
+
+  ProcessMemory memory_;
+  Addresses addresses_;
+  uint32_t minor_ = 0;
+};
+
+}  // namespace stitch::links

@@ -1,0 +1,161 @@
+#include "trace/collector/links/python_rules.h"
+
+#include <span>
+
+namespace stitch::links {
+namespace {
+
+using Names = std::pair<std::string_view, std::string_view>;
+
+// An object's first attribute of these is followed, whatever its class.
+constexpr std::string_view kTowardWaiter[] = {"_parent_task",  "cancel_scope",      "_host_task",
+                                              "_app_protocol", "_stream_reader_wr", "_waiter",
+                                              "read_event",    "_protocol",         "__self__"};
+constexpr std::string_view kTowardSocket[] = {"_sock_fd", "transport", "_transport",
+                                              "_ssl_protocol"};
+// These mean that only in one class. A lock's waiters do not await its holder's call.
+constexpr Names kOwnAttributes[] = {{"Event", "_waiters"}, {"functools.partial", "args"}};
+// Uvicorn's task goes on after its reply, when the connection may have another request.
+constexpr std::string_view kOver = "response_complete";
+// The callbacks by which tasks are joined, and the variable that leads on.
+constexpr Names kClosures[] = {{"gather.<locals>._done_callback", "outer"},
+                               {"shield.<locals>._inner_done_callback", "outer"},
+                               {"shield.<locals>._clear_awaited_by_callback", "cur_task"},
+                               {"_wait.<locals>._on_completion", "waiter"},
+                               {"TaskGroup._spawn.<locals>.task_done", "self"}};
+
+python_step Field(int32_t offset) { return {0, offset, LEADS_BY_FIELD}; }
+
+python_step Attribute(const CPython& python, uint64_t type, uint64_t example,
+                      std::string_view name) {
+  if (const int32_t offset = python.Member(type, name)) return Field(offset);
+  CPython::Entry entry = python.SharedKey(type, name);
+  if (entry.key == 0 && python.TypeOf(example) == type)
+    entry.key = python.Item(python.memory().Read(example - 24), name).key;
+  return entry.key != 0 ? python_step{entry.key, entry.index, LEADS_BY_ATTRIBUTE} : python_step{};
+}
+
+// Where the first of so many words points to an object of a type that passes `test`, or 0.
+template <typename Test>
+uint64_t FindPointer(const CPython& python, uint64_t from, size_t words, Test test) {
+  for (const uint64_t word : python.memory().Words(from, words)) {
+    if (test(python.TypeOf(word))) return from;
+    from += sizeof word;
+  }
+  return 0;
+}
+
+python_step StepOfClosure(const CPython& python, uint64_t code) {
+  const std::string name = python.QualifiedName(code);
+  for (const auto& [function, variable] : kClosures) {
+    const int32_t place = name == function ? python.FreeVariable(code, variable) : -1;
+    if (place >= 0) return {0, place, LEADS_BY_CLOSURE};
+  }
+  return {};
+}
+
+// Its fields have no table. The protocol is the first that is not one of uvloop's own objects.
+python_step StepOfUvTransport(const CPython& python, uint64_t transport) {
+  const uint64_t field = FindPointer(
+      python, transport, 24, [&](uint64_t type) { return python.Base(type, "BaseProtocol") != 0; });
+  return field != 0 ? Field(static_cast<int32_t>(field - transport)) : python_step{};
+}
+
+python_step TowardWaiter(const CPython& python, uint64_t type, uint64_t example) {
+  if (python.NameOf(python.TypeOf(type)) == "code") return StepOfClosure(python, type);
+  const std::string name = python.NameOf(type);
+  const auto size = [&](uint64_t of) { return static_cast<int32_t>(python.SizeOf(of)); };
+  if (name == "function") return {.kind = LEADS_BY_CODE};
+  if (name == "tuple") return Field(size(type));
+  if (name == "builtin_function_or_method") return Field(24);
+  if (name == "weakref.ReferenceType") return Field(16);
+  if (name == "collections.deque") return {.kind = LEADS_TO_FIRST};
+  if (const uint64_t future = python.Base(type, "_asyncio.Future")) {
+    const bool task = python.Base(type, "_asyncio.Task") != 0;
+    return {0, size(future), task ? LEADS_TO_AWAITER : LEADS_TO_CALLBACK};
+  }
+  // After the fields of its base come a table of methods, the value, the arguments and the spawner.
+  if (python.Base(type, "gevent._gevent_cgreenlet.Greenlet") != 0)
+    return {0, size(python.Base(type, "greenlet.greenlet")) + 32, LEADS_TO_SPAWNER};
+  if (python.Base(type, "uvloop.loop.UVStream") != 0) return StepOfUvTransport(python, example);
+  for (const auto& [owner, attribute] : kOwnAttributes) {
+    if (name == owner) return Attribute(python, type, example, attribute);
+  }
+  for (const std::string_view attribute : kTowardWaiter) {
+    const python_step step = Attribute(python, type, example, attribute);
+    if (step.kind != LEADS_NOWHERE) return step;
+  }
+  return {};
+}
+
+python_rule TowardSocket(const CPython& python, uint64_t type, uint64_t example) {
+  if (python.NameOf(type) == "cell") return {Field(16)};
+  if (python.Base(type, "uvloop.loop.UVStream") != 0) return {{0, 24, LEADS_TO_UV_SOCKET}};
+  for (const std::string_view attribute : kTowardSocket) {
+    const python_step step = Attribute(python, type, example, attribute);
+    if (step.kind != LEADS_NOWHERE)
+      return {step, Attribute(python, type, example, kOver), attribute == kTowardSocket[0]};
+  }
+  return {};
+}
+
+// The library's thread-local storage points to its main and running greenlets, side by side.
+uint64_t PlaceOfRunningGreenlet(const CPython& python, uint64_t thread_pointer) {
+  const ProcessMemory& memory = python.memory();
+  const auto is_greenlet = [&](uint64_t at) {
+    return python.Base(python.TypeOf(memory.Read(at)), "greenlet.greenlet") != 0;
+  };
+  for (const uint64_t storage : memory.Words(memory.Read(thread_pointer + 8), 128)) {
+    for (const uint64_t state : memory.Words(storage, 4)) {
+      if (is_greenlet(state) && is_greenlet(state + 8)) return state + 8;
+    }
+  }
+  return 0;
+}
+
+// Where the thread's state points to its running loop, or 0.
+uint64_t PlaceOfLoop(const CPython& python, uint64_t state) {
+  return FindPointer(python, state, 128,
+                     [&](uint64_t type) { return python.Base(type, "AbstractEventLoop") != 0; });
+}
+
+// Before 3.13 that is in the thread's dict.
+uint64_t LoopInDict(const CPython& python, uint64_t state) {
+  const uint64_t dict = python.memory().Read(state + (python.minor() == 11 ? 128 : 112));
+  const uint64_t loop = python.Item(dict, "__asyncio_running_event_loop__").value;
+  return python.minor() == 11 ? python.memory().Read(loop + 16) : loop;
+}
+
+}  // namespace
+
+std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thread_pointer) {
+  const ProcessMemory& memory = python.memory();
+  const uint64_t state = python.ThreadState(thread_pointer);
+  if (state == 0) return std::nullopt;
+  const uint64_t place = python.minor() >= 13 ? PlaceOfLoop(python, state) : 0;
+  const uint64_t loop = python.minor() >= 13 ? memory.Read(place) : LoopInDict(python, state);
+  if (python.Base(python.TypeOf(loop), "AbstractEventLoop") == 0) {
+    const uint64_t greenlet = PlaceOfRunningGreenlet(python, thread_pointer);
+    return greenlet != 0 ? std::optional(python_thread{greenlet}) : std::nullopt;
+  }
+  python_thread thread = {.loop = loop,
+                          .frame = state + (python.minor() >= 13 ? 72 : 56),
+                          .coroutine_type = python.addresses().coroutine_type,
+                          .true_object = python.addresses().true_object,
+                          .minor = python.minor()};
+  if (python.minor() >= 14) {
+    thread.running_task = place + 8;
+  } else {
+    thread.current_tasks = python.Global("_asyncio", "_current_tasks");
+  }
+  if (python.Base(python.TypeOf(loop), "uvloop.loop.Loop") != 0)
+    thread.watchers = memory.Read(loop + 24) + 104;
+  return thread;
+}
+
+python_rule RuleFor(const CPython& python, const task_question& question, uint64_t example) {
+  if (question.asked == ASK_FOR_SOCKET) return TowardSocket(python, question.subject, example);
+  return {TowardWaiter(python, question.subject, example)};
+}
+
+}  // namespace stitch::links

@@ -1,0 +1,14 @@
+// What is known of asyncio, uvloop, gevent and their libraries: the answers to bpf/python.h.
+#pragma once
+
+#include "trace/collector/links/bpf/task_records.h"
+#include "trace/collector/links/cpython.h"
+
+namespace stitch::links {
+
+// Nothing if the thread runs no loop.
+std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thread_pointer);
+
+python_rule RuleFor(const CPython& python, const task_question& question, uint64_t example);
+
+}  // namespace stitch::links
