@@ -16,6 +16,7 @@
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/exchange/unreported.h"
 #include "analysis/slice/link/handoff.h"
+#include "analysis/slice/link/named.h"
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
@@ -229,6 +230,8 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
                                       : TakeFrame(host, thread, *object, event);
   } else if constexpr (type == Type::kNote) {
     if (Object* object = host.objects.Find(event.object)) TakeNote(host, *object, event);
+  } else if constexpr (type == Type::kServes) {
+    if (Object* object = host.objects.Find(event.object)) TakeServes(host, thread, *object, event);
   } else if constexpr (type == Type::kSocket) {
     Object* const object = host.objects.Find(event.object);
     if (object == nullptr) return;
