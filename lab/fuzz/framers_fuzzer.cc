@@ -25,7 +25,10 @@ const std::vector<std::vector<std::string_view>> kPhrases = {
      "Content-Type: text/event-stream\r\n", "Upgrade: h2c\r\n", "\x81\2ab"},
     {"Q\0\0\0\6a\0"sv, "\0\0\0\x08\0\3\0\0"sv, "\0\0\0\x08\4\xd2\x16\x2f"sv, "N", "P\0\0\0\5a"sv,
      "E\0\0\0\x13SFATAL\0C57P01\0\0"sv, "S\0\0\0\4"sv, "H\0\0\0\4"sv, "X\0\0\0\4"sv, "1\0\0\0\4"sv,
-     "Z\0\0\0\5I"sv, "G\0\0\0\4"sv, "W\0\0\0\4"sv, "A\0\0\0\4"sv, "D\0\0\0\6ab"sv},
+     "P\0\0\0\x0f"
+     "a\0select 1\0"sv,
+     "B\0\0\0\7\0a\0"sv, "E\0\0\0\5\0"sv, "Z\0\0\0\5I"sv, "G\0\0\0\4"sv, "W\0\0\0\4"sv,
+     "A\0\0\0\4"sv, "D\0\0\0\6ab"sv},
     {"*1\r\n$4\r\nPING\r\n", "*2\r\n", "$9\r\nSUBSCRIBE\r\n", "$6\r\nCLIENT\r\n", "$5\r\nREPLY\r\n",
      "+OK\r\n", "-OOM a\r\n", "$-1\r\n", "%1\r\n", "|1\r\n", ">1\r\n", "*2147483647\r\n", "*0\r\n",
      "*3\r\n$7\r\nmessage\r\n", "PING\r\n", "MSG a 1\r\n"},
@@ -35,7 +38,8 @@ const std::vector<std::vector<std::string_view>> kPhrases = {
     {"\2\0\0\0\3a"sv, "\x22\0\0\0\n8.0.0-ssssssssssssssssssssssssssss"sv,
      "\x20\0\0\1ssssssssssssssssssssssssssssssss"sv, "\7\0\0\1\0\0\0\2\0\0\0"sv, "\1\0\0\0\1"sv,
      "\5\0\0\0\x19\1\0\0\0"sv, "\7\0\0\0\x18\1\0\0\0\0\0"sv, "\x0b\0\0\0\x12ssssssssss"sv,
-     "\0\0\0\3"sv, "\x16\3\1\0\1a"sv},
+     "\x09\0\0\0\x16select 1"sv, "\x0c\0\0\1\0\1\0\0\0\0\0\0\0\0\0\0"sv, "\5\0\0\0\x17\1\0\0\0"sv,
+     "\4\0\0\1\xff\xb5\4#"sv, "\0\0\0\3"sv, "\x16\3\1\0\1a"sv},
     {"\x30\0\0\0\1\0\0\0\0\0\0\0\xdd\7\0\0"sv, "\x30\0\0\0\2\0\0\0\1\0\0\0\xdd\7\0\0"sv,
      "\0\0\0\0\0\x1b\0\0\0"sv, "\2\0\0\0\1\4\0\0\0"sv, "\x12getMore\0"sv,
      "\1ok\0\0\0\0\0\0\0\0\0"sv, "\3cursor\0\x20\0\0\0"sv, "\4writeErrors\0"sv, "\x10\x63ode\0"sv},
@@ -73,7 +77,8 @@ void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view b
              layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
   STITCH_CHECK(layer.Footprint() < 4 << 20);
   for (const Edge& edge : report.edges) {
-    STITCH_CHECK(edge.flags != 0 && (edge.stream == 0 || edge.framing == Framing::kHttp2));
+    STITCH_CHECK(edge.flags != 0 || edge.operation >= 0 || edge.status != Status::kUnknown);
+    STITCH_CHECK(edge.stream == 0 || edge.framing == Framing::kHttp2);
     if (edge.head < 0) continue;
     const RequestHead& head = report.heads.at(edge.head);
     const std::string_view name = routes.Name(head.method, head.target, input.ConsumeBool());

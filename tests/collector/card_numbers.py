@@ -25,6 +25,20 @@ def letter(kind, body):
     return kind + struct.pack("!I", 4 + len(body)) + body
 
 
+def packet(number, body):
+    return struct.pack("<I", len(body) | number << 24) + body
+
+
+def statements(*forms):
+    """With these ways of quoting and those of both dialects. The last is too long to read whole."""
+    both = "'%s'", "'a'' %s'", r"'a\' %s'", r"'a\\', '%s'", r"'a\', ' %s '", "N'%s'", "'a'\n'%s'"
+    for form in *both, "1 /* %s */", "1 -- %s\n", "1 /* ' */, ' %s '", "'O' %s", *forms:
+        value = form % f"{NAME} {CARD}" + "'" * (form == "'O' %s")
+        for sql in value, f"{value}, {CARD}, 0x{CARD}, x'{CARD}', -{CARD}.0e1, t{CARD}":
+            yield f"select {sql} from refunds".encode()
+    yield f"select 1 from refunds where a in ('{f' {NAME}' * 2000}')".encode()
+
+
 def conversations():
     dashed = "-".join(CARD[at : at + 4] for at in range(0, 16, 4))
     headers = f"Cookie: {SECRET}\r\ntraceparent: {SECRET}\r\nContent-Length: 26\r\n\r\n{SECRET}"
@@ -39,6 +53,14 @@ def conversations():
     secret = SECRET.encode()
     yield b"*2\r\n$26\r\n%b\r\n$26\r\n%b\r\n" % (secret, secret), b"-%b\r\n" % secret
     yield letter(b"Q", secret + b"\0"), letter(b"E", b"M" + secret) + letter(b"Z", b"I")
+    for sql in statements(r"E'a\' %s'", "U&'%s'", "$$%s$$", "$a$ $$ %s$a$", "1 /* /* */ %s */"):
+        yield letter(b"Q", sql + b"\0"), letter(b"Z", b"I")
+        parse, bind = letter(b"P", secret + b"\0" + sql + b"\0\0\0"), letter(b"B", b"\0" + secret)
+        yield parse + bind + letter(b"S", b""), letter(b"Z", b"I")
+    for sql in statements('"%s"', r'"a\" %s"', "_utf8'%s'", "1 # %s\n", "/*! '*/ %s' */"):
+        yield packet(0, b"\x0e"), packet(1, bytes(7)), packet(0, b"\3" + sql), packet(
+            1, b"\xff\x26\4#" + secret
+        )
     yield b"\x17\3\3\0\x1a" + secret, b"\x17\3\3\0\x1a" + secret
     # Content where HTTP/2 has its stream id.
     yield b"\0\0\1\1\5" + CARD.encode(), b"\0\0\1\1\5" + CARD.encode()
@@ -134,11 +156,12 @@ def use_sockets():
 
 if __name__ == "__main__":
     sys.stdin.readline()
-    for request, reply in conversations():
-        with connected() as (client, server):
-            for source, sink, message in (client, server, request), (server, client, reply):
+    for messages in conversations():
+        with connected() as (source, sink):
+            for message in messages:
                 source.sendall(message)
-                sink.recv(1000)
+                sink.recv(len(message), socket.MSG_WAITALL)
+                source, sink = sink, source
     start_for_a_request()
     call_grpc()
     lock_files()

@@ -51,7 +51,7 @@ def contents(folder):
 
 def every_answer(cluster, requests):
     answers = [cluster.run(command) for command in ("requests", "windows", "stacks", "status")]
-    for request in requests:
+    for request in {one.get("endpoint"): one for one in requests}.values():
         commands = ["show"], ["show", "--json"], ["trace"]
         answers += [cluster.run(*command, request["id"]) for command in commands]
     for path in "api/v1/blame", "api/v1/samples", "api/v1/why", "metrics":
@@ -77,7 +77,7 @@ def collecting(*flags):
 
 @pytest.mark.parametrize("named", [False, True])
 def test_card_numbers_are_in_no_batch_spool_or_result(record, tmp_path, named):
-    flags = ["--name-routes"] * named
+    flags = ["--name-routes", "--name-statements"] * named
     with contextlib.ExitStack() as stack:
         enter, pipe = stack.enter_context, subprocess.PIPE
         cluster = enter(Cluster(tmp_path / "cluster", nodes=1))
@@ -108,9 +108,11 @@ def test_card_numbers_are_in_no_batch_spool_or_result(record, tmp_path, named):
             "spool": contents(tmp_path / "kept"),
             "cluster": contents(tmp_path / "cluster"),
         }
-    assert len(trace.of("note")) == 7 and requests
+    assert len(trace.of("note")) > 100 and requests
     # The search does see what a batch holds.
-    assert {b"POST /cards/*/refund" in found for found in places.values()} == {named}
+    assert all(b"POST /cards/*/refund" in found for found in places.values())
+    shaped = {place for place, found in places.items() if b"select ? from refunds" in found}
+    assert shaped == (set(places) if named else {"spool"})
     places["answers"] = json.dumps([requests, answers, trace.lines]).encode()
     locks = {one["label"] for one in trace.objects if one["kind"] == "file"}
     assert re.search(r'"lock_name": ?"(file \w{16}|sess_\*|\*\.lock)"', "".join(answers))

@@ -114,6 +114,7 @@ SCRIPTS = [
     script("graphs/lost_caller_serves_nothing", SLOW),
     script("graphs/long_stream", SLOW),
     script("graphs/many_goroutines", SLOW),
+    script("graphs/statements"),
     script("graphs/mongo_monitors", SLOW),
     script("graphs/mysql_proxy_header", SLOW),
     script("graphs/no_reply_message", SLOW),

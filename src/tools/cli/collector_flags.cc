@@ -27,6 +27,10 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
                 "Send the names of endpoints, such as GET /users/*, of locked files and of Unix "
                 "sockets, and trace ids")
       ->excludes(kernel_only);
+  command
+      .add_flag("--name-statements", options.name_statements,
+                "Send database statements, with every literal and comment removed")
+      ->excludes(kernel_only);
   command.add_flag(
       "--risky-probes", options.risky_probes,
       "Before Linux 7.3, also place probes that can crash a program which rewrites its "

@@ -35,9 +35,10 @@ void GiveToSudoUser(const std::string& path) {
 }
 
 int Record(const Options& options) {
+  const std::filesystem::path state = StateFolder() / "stitch-record";
   Collector collector(options.collector);
-  collector.UseSecret(
-      [secret = OwnSecret(StateFolder() / "stitch-record/secret")] { return secret; });
+  collector.UseSecret([secret = OwnSecret(state / "secret")] { return secret; });
+  collector.KeepStatementsIn(state);
   RecordingWriter recording(options.output);
   GiveToSudoUser(options.output);
   return collector.Run([&](const std::string& batch) {

@@ -27,6 +27,9 @@ class Collector {
   // endpoints are reported.
   void UseSecret(std::function<std::string()> source) { secret_source_ = std::move(source); }
 
+  // See statements/book.h.
+  void KeepStatementsIn(std::string folder) { harvest_.book_folder = std::move(folder); }
+
   // `begin` is told of the stream before anything is traced, so that no death goes uncounted.
   void OnBegin(std::function<void(const BatchHeader&)> begin) { begin_ = std::move(begin); }
 

@@ -27,6 +27,7 @@ struct Harvest {
 
   // Not from the kernel: see secret.h. It is empty until the cluster has told it.
   std::string secret;
+  std::string book_folder;  // Nor is this: see statements/book.h.
 };
 
 }  // namespace stitch

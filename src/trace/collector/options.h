@@ -19,6 +19,7 @@ struct CollectorOptions {
   bool kernel_only = false;       // Read no byte of a message, and place no uprobe.
   bool name_routes = false;       // Send the names of endpoints, and trace ids.
   bool risky_probes = false;      // See Prober.
+  bool name_statements = false;   // Send the shapes of statements.
   bool claims = false;            // Share no process with another collector of the same cluster.
 };
 

@@ -1,8 +1,41 @@
 #include "trace/event/code.h"
 
+#include <algorithm>
 #include <array>
 
+#include "base/core/number.h"
+
 namespace stitch {
+namespace {
+
+constexpr std::string_view kStateLetters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+constexpr size_t kStateSize = 5;
+
+// Their places are stored.
+constexpr auto kRedisErrors = std::to_array<std::string_view>(
+    {"ERR",        "ASK",     "BUSY",     "CLUSTERDOWN", "CROSSSLOT", "EXECABORT", "LOADING",
+     "MASTERDOWN", "MISCONF", "MOVED",    "NOAUTH",      "NOGROUP",   "NOPERM",    "NOREPLICAS",
+     "NOSCRIPT",   "OOM",     "READONLY", "TRYAGAIN",    "WRONGPASS", "WRONGTYPE"});
+
+std::string SqlState(uint32_t number) {
+  std::string state(kStateSize, '0');
+  for (size_t at = kStateSize; at-- > 0; number /= kStateLetters.size())
+    state[at] = kStateLetters[number % kStateLetters.size()];
+  return state;
+}
+
+}  // namespace
+
+Code CodeOfSqlState(std::string_view state) {
+  uint32_t number = 0;
+  if (state.size() != kStateSize || !ParseNumber(state, number, kStateLetters.size())) return 0;
+  return MakeCode(CodeFamily::kPostgres, number);
+}
+
+Code CodeOfRedis(std::string_view error) {
+  const size_t place = std::ranges::find(kRedisErrors, error) - kRedisErrors.begin();
+  return MakeCode(CodeFamily::kRedis, place % kRedisErrors.size());
+}
 
 std::string CodeText(Code code) {
   constexpr std::array kGrpc = {"OK",
@@ -28,6 +61,14 @@ std::string CodeText(Code code) {
   if (FamilyOf(code) == CodeFamily::kMongo) return "MongoDB error " + std::to_string(number);
   if (FamilyOf(code) == CodeFamily::kKafka)
     return "Kafka error " + std::to_string(static_cast<int16_t>(number));
+  if (FamilyOf(code) == CodeFamily::kPostgres) return "PostgreSQL error " + SqlState(number);
+  if (FamilyOf(code) == CodeFamily::kMysql) return "MySQL error " + std::to_string(number);
+  if (FamilyOf(code) == CodeFamily::kRedis && number < kRedisErrors.size())
+    return std::string("Redis error ").append(kRedisErrors[number]);
+  if (FamilyOf(code) == CodeFamily::kDns) {
+    constexpr std::array kDns = {"NOERROR", "FORMERR", "SERVFAIL", "NXDOMAIN", "NOTIMP", "REFUSED"};
+    return "DNS " + (number < kDns.size() ? kDns[number] : "error " + std::to_string(number));
+  }
   return std::to_string(number);
 }
 

@@ -3,12 +3,13 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace stitch {
 
 using Code = uint32_t;  // 0 for none.
 
-enum class CodeFamily : uint8_t { kHttp, kGrpc, kMongo, kKafka };
+enum class CodeFamily : uint8_t { kHttp, kGrpc, kMongo, kKafka, kPostgres, kMysql, kRedis, kDns };
 inline constexpr int kCodeNumberBits = 28;
 
 // So HTTP's codes stand as they are.
@@ -17,6 +18,11 @@ constexpr Code MakeCode(CodeFamily family, uint32_t number) {
 }
 constexpr CodeFamily FamilyOf(Code code) { return CodeFamily(code >> kCodeNumberBits); }
 constexpr uint32_t NumberOf(Code code) { return code % (1 << kCodeNumberBits); }
+
+// From five letters and digits, such as "40P01". 0 for any other text.
+Code CodeOfSqlState(std::string_view state);
+// From an error's first word. One that Redis itself does not use counts as "ERR".
+Code CodeOfRedis(std::string_view error);
 
 // Such as "503" or "gRPC UNAVAILABLE".
 std::string CodeText(Code code);

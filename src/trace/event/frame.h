@@ -17,13 +17,15 @@ enum class Framing : uint8_t {
   kPush,   // Neither end answers the other: WebSocket, a subscription, replication.
   kMongo,
   kKafka,
+  kDns,  // An exchange is one query id.
 };
-inline constexpr std::array<std::string_view, 8> kFramingNames = {
-    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka"};
+inline constexpr std::array<std::string_view, 9> kFramingNames = {
+    "unknown", "http1", "redis", "postgres", "http2", "push", "mongo", "kafka", "dns"};
 
 // Whether the nth reply answers the nth request.
 constexpr bool IsOrdered(Framing framing) {
-  return framing != Framing::kUnknown && framing != Framing::kHttp2 && framing != Framing::kPush;
+  return framing != Framing::kUnknown && framing != Framing::kHttp2 && framing != Framing::kPush &&
+         framing != Framing::kDns;
 }
 
 // A Type::kFrame event marks an edge of one message on the socket `object`:

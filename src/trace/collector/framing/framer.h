@@ -9,6 +9,7 @@
 #include "trace/collector/framing/bpf/excerpt_records.h"
 #include "trace/collector/framing/transfer.h"
 #include "trace/collector/links/marks.h"
+#include "trace/collector/statements/prepared.h"
 #include "trace/event/code.h"
 #include "trace/event/frame.h"
 
@@ -24,7 +25,13 @@ struct RequestHead {
   links::Marks marks;
 };
 
-// Becomes a Type::kFrame event.
+// What a store or a broker is asked. It stays in the collector.
+struct Operation {
+  statements::Statement statement;
+  std::string subject;  // Such as a topic. It is named as a part of a path is.
+};
+
+// Becomes a Type::kFrame event, unless it has nothing but an operation.
 struct Edge {
   uint32_t position = 0;
   uint32_t stream = 0;
@@ -34,8 +41,9 @@ struct Edge {
   bool bounded = false;  // These three are as in FrameDetail.
   bool incidental = false;
   bool chunked = false;
-  int32_t head = -1;  // An index of `Report::heads`.
-  Code code = 0;      // Of a reply that is no success.
+  int32_t head = -1;       // An index of `Report::heads`.
+  Code code = 0;           // Of a reply that is no success.
+  int32_t operation = -1;  // An index of `Report::operations`.
 
   bool operator==(const Edge&) const = default;
 };
@@ -49,9 +57,18 @@ struct Report {
     (heads[heads_used++] = head).marks.NoteTarget(head.method, head.target);
   }
 
+  // Of the request that the last edge ends.
+  void AddOperation(const statements::Statement& statement, std::string_view subject = "") {
+    if (statement.verb.empty()) return;
+    if (operations.size() == operations_used) operations.emplace_back();
+    edges.back().operation = static_cast<int32_t>(operations_used);
+    operations[operations_used].statement = statement;
+    operations[operations_used++].subject = subject;
+  }
+
   void Clear() {
     edges.clear();
-    heads_used = 0;
+    heads_used = operations_used = 0;
     http2_from.reset();
     control = payload = goodbye = finished = false;
   }
@@ -59,10 +76,13 @@ struct Report {
   std::vector<Edge> edges;
   std::vector<RequestHead> heads;  // Kept for their memory.
   size_t heads_used = 0;
-  bool control = false;   // It has bytes of no request or reply,
-  bool payload = false;   // and bytes of one, or that are not understood.
-  bool goodbye = false;   // With `control`.
-  bool finished = false;  // The connection is not, or no longer, of this framer's protocol.
+  std::vector<Operation> operations;  // Likewise.
+  size_t operations_used = 0;
+  statements::Pool prepared;  // It outlasts Clear.
+  bool control = false;       // It has bytes of no request or reply,
+  bool payload = false;       // and bytes of one, or that are not understood.
+  bool goodbye = false;       // With `control`.
+  bool finished = false;      // The connection is not, or no longer, of this framer's protocol.
   // With `finished`: HTTP/2 follows from this position, and its first stream is the open request.
   std::optional<uint32_t> http2_from;
 };

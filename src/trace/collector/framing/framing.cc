@@ -41,7 +41,7 @@ class Framers : public Extension {
       : catalog_(catalog),
         ring_bytes_(std::max(std::bit_ceil(options.ring_bytes) / 2, kSmallestRing)),
         notes_(
-            catalog, [this] { return NewId(*programs_); }, options.name_routes),
+            catalog, [this] { return NewId(*programs_); }, options),
         links_(catalog) {}
 
   void Prepare(trace_bpf& programs) override {
@@ -64,6 +64,7 @@ class Framers : public Extension {
     }
     if (std::exchange(uncopied_, harvest.uncopied) != harvest.uncopied) crowded_ = SteadyClock();
     notes_.UseSecret(harvest.secret);
+    notes_.book().KeepIn(harvest.book_folder);
     events_.clear();
     for (const Event& event : harvest.events) {
       if (event.type == Type::kFrame) {
@@ -204,15 +205,25 @@ class Framers : public Extension {
     if (edge.code != 0)
       events_.push_back(
           {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
-    events_.push_back(event);
+    if (edge.flags != 0 || edge.operation < 0) events_.push_back(event);
+    AddNotes(event, edge);
     if (edge.framing == Framing::kHttp1 || edge.framing == Framing::kHttp2)
       Link(event, edge, connection.accepted);
-    if (edge.head < 0 || event.op != Op::kRead) return;
-    const RequestHead& head = report_.heads[edge.head];
-    for (const Id id : {notes_.EndpointOf(head, edge.framing), notes_.TraceOf(head)}) {
-      if (id == 0) continue;
-      events_.push_back({event.time, event.thread, event.object, id, event.value, Type::kNote});
-    }
+  }
+
+  void AddNotes(const Event& frame, const Edge& edge) {
+    const bool served = frame.op == Op::kRead;
+    // Inside TLS, a call with no frames begins only with the write that follows.
+    const bool early = !served && frame.flags == kFrameInTls;
+    const auto add = [&](Id id) {
+      if (id == 0) return;
+      (early ? held_[frame.object] : events_.emplace_back()) = {
+          frame.time, frame.thread, frame.object, id, frame.value, Type::kNote};
+    };
+    if (edge.operation >= 0) add(notes_.OperationOf(report_.operations[edge.operation]));
+    if (edge.head < 0) return;
+    add(notes_.EndpointOf(report_.heads[edge.head], edge.framing, served));
+    if (served) add(notes_.TraceOf(report_.heads[edge.head]));
   }
 
   void Link(const Event& frame, const Edge& edge, bool accepted) {
@@ -261,6 +272,7 @@ class Framers : public Extension {
   void Tick(Nanos now) {
     ++ticks_;
     notes_.Tick();
+    report_.prepared.Sweep();
     links_.Tick(now);
     size_t footprint = 0;
     std::vector<Id> passed_on;  // Perhaps.
@@ -313,7 +325,8 @@ class Framers : public Extension {
   std::optional<ExcerptRings> rings_;
   Notes notes_;
   links::Links links_;
-  // By socket: the link of a call inside TLS, which begins only with the write that follows.
+  // By socket: the link or note of a call inside TLS, which begins only with the write that
+  // follows.
   absl::flat_hash_map<Id, Event> held_;
   absl::flat_hash_map<Id, Connection> connections_;
   Report report_;

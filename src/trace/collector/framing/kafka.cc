@@ -117,13 +117,18 @@ class Kafka : public SizedFramer {
     const Header header(fields);
     if (!header.plausible()) return {};
     const uint32_t kind = kIds + header.id % kIds;
-    if (header.kind != kProduce)
-      return {header.kind == kEndTransaction ? Asks::kRequest : Asks::kIncidental, kind};
+    if (header.kind == kEndTransaction) return {Asks::kRequest, kind, {{"end transaction"}}};
+    if (header.kind != kProduce) return {Asks::kIncidental, kind};
     if (header.version >= kCompact) fields.Varint();
     if (header.version >= 3) fields.String(header.version >= kCompact);  // Its transaction.
     const bool unacknowledged = fields.Number(2) == 0 && fields.whole();
+    fields.Number(4);  // Its time limit.
+    fields.Count(header.version >= kCompact);
+    const std::string topic(header.version < kTopicIds ? fields.String(header.version >= kCompact)
+                                                       : "");
     return {unacknowledged ? Asks::kNothing : Asks::kRequest,
-            kind + (header.version + 1) * kVersionUnit};
+            kind + (header.version + 1) * kVersionUnit,
+            {{"produce"}, fields.whole() ? topic : ""}};
   }
 
   // The status of a write is that of its first partition.

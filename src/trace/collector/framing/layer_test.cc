@@ -354,10 +354,6 @@ TEST(Tls, AClientsCertificateAndTheServersTicketsAreSetUp) {
   EXPECT_EQ(server.Reads(Sealed(19)), "goodbye");
 }
 
-std::string Message(char letter, const std::string& body = "") {
-  return letter + Number(4 + body.size(), 4) + body;
-}
-
 const std::string kQuery = Message('Q', "SELECT 1\0"s);
 const std::string kExecute = Message('B', "b") + Message('E', "e");
 const std::string kReady = Message('Z', "I");
@@ -460,10 +456,6 @@ std::string Command(std::initializer_list<std::string> words) {
   std::string bytes = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) bytes += fmt::format("${}\r\n{}\r\n", word.size(), word);
   return bytes;
-}
-
-std::string Packet(char number, const std::string& body) {
-  return std::string{static_cast<char>(body.size()), 0, 0, number} + body;
 }
 
 const std::string kGreeting = Packet(0, "\x0a"s + "10.11.6-MariaDB" + std::string(60, '\0'));

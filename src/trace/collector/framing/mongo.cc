@@ -1,13 +1,14 @@
 // MongoDB. A message has its length, its id, the id that it answers and its kind. A command and its
 // reply are each a BSON document.
 #include "trace/collector/framing/sized_framer.h"
+#include "trace/collector/statements/commands.h"
 
 namespace stitch::framing {
 namespace {
 
 constexpr size_t kHeaderBytes = 16;
 constexpr uint32_t kLongestMessage = 64 << 20;
-enum Operation : uint32_t { kQuery = 2004, kCompressed = 2012, kMessage = 2013 };
+enum Opcode : uint32_t { kQuery = 2004, kCompressed = 2012, kMessage = 2013 };
 constexpr uint32_t kMoreToCome = 2;  // Its sender goes on with no answer.
 
 std::string_view From(std::string_view bytes, size_t at) {
@@ -22,9 +23,9 @@ uint64_t NumberAt(std::string_view bytes, size_t at, size_t size = 4) {
 
 uint32_t IdOf(std::string_view message) { return NumberAt(message, 4); }
 uint32_t AnswersTo(std::string_view message) { return NumberAt(message, 8); }
-uint32_t OperationOf(std::string_view message) { return NumberAt(message, 12); }
+uint32_t OpcodeOf(std::string_view message) { return NumberAt(message, 12); }
 bool HasMoreToCome(std::string_view message) {
-  return OperationOf(message) == kMessage && (NumberAt(message, kHeaderBytes) & kMoreToCome) != 0;
+  return OpcodeOf(message) == kMessage && (NumberAt(message, kHeaderBytes) & kMoreToCome) != 0;
 }
 
 uint32_t MessageLength(std::string_view message) {
@@ -33,9 +34,9 @@ uint32_t MessageLength(std::string_view message) {
 }
 
 bool IsRequest(std::string_view head) {
-  const uint32_t operation = OperationOf(head);
+  const uint32_t opcode = OpcodeOf(head);
   return head.size() >= kHeaderBytes && MessageLength(head) != 0 && AnswersTo(head) == 0 &&
-         (operation == kMessage || operation == kQuery || operation == kCompressed);
+         (opcode == kMessage || opcode == kQuery || opcode == kCompressed);
 }
 
 // As much as is seen of a kMessage's document. Lists of further documents may come before it.
@@ -88,6 +89,12 @@ std::string_view Find(std::string_view document, std::string_view name) {
   return {};
 }
 
+// Empty if the value is of another type, or is not all seen.
+std::string_view StringIn(std::string_view value) {
+  const bool whole = value.size() > 4 && NumberAt(value, 0) == value.size() - 4;
+  return whole ? value.substr(4, value.size() - 5) : "";
+}
+
 bool TendsConnection(std::string_view command) {
   constexpr auto kCommands = std::to_array<std::string_view>(
       {"hello", "isMaster", "ismaster", "ping", "buildInfo", "buildinfo", "saslStart",
@@ -125,20 +132,24 @@ class Mongo : public SizedFramer {
     if (!IsRequest(start)) return {};
     if (HasMoreToCome(start)) return {Asks::kNothing};
     bool incidental =
-        OperationOf(start) == kQuery && From(start, kHeaderBytes + 4).starts_with("admin.$cmd");
-    if (OperationOf(start) == kMessage) {
+        OpcodeOf(start) == kQuery && From(start, kHeaderBytes + 4).starts_with("admin.$cmd");
+    Operation operation;
+    if (OpcodeOf(start) == kMessage) {
       const std::string_view body = BodyOf(start), cursor = Find(body, "getMore");
       // Only a cursor that waits for new documents may be given a time limit here.
       const bool waits = !cursor.empty() &&
                          (NumberAt(cursor, 0, 8) == tailed_ || !Find(body, "maxTimeMS").empty());
-      incidental = waits || TendsConnection(NameOf(From(body, 4)));
+      const std::string_view command = NameOf(From(body, 4));
+      incidental = waits || TendsConnection(command);
+      operation.statement = statements::MongoCommand(
+          command, StringIn(Find(body, cursor.empty() ? command : "collection")));
     }
-    return {incidental ? Asks::kIncidental : Asks::kRequest, IdOf(start)};
+    return {incidental ? Asks::kIncidental : Asks::kRequest, IdOf(start), operation};
   }
 
   std::optional<Answer> ReadAnswer(std::string_view start, uint32_t kind) override {
     if (kind != 0 && AnswersTo(start) != kind) return std::nullopt;
-    if (OperationOf(start) != kMessage) return Answer{};
+    if (OpcodeOf(start) != kMessage) return Answer{};
     const std::string_view body = BodyOf(start), cursor = Find(body, "cursor");
     // An open cursor with nothing to give is a change stream, or the tail of a collection.
     constexpr size_t kEmptyList = 5;

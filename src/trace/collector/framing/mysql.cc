@@ -1,8 +1,10 @@
-// MySQL and MariaDB. They take turns, so it is enough to tell the commands that have no reply.
-// A login stays an exchange, so that a slow one is the server's time.
+// MySQL and MariaDB. They take turns, so it is enough to tell the commands that have no reply, and
+// each turn's statement and status. A login stays an exchange, so that a slow one is the server's
+// time.
 #include <utility>
 
 #include "trace/collector/framing/framer.h"
+#include "trace/collector/statements/mysql_session.h"
 
 namespace stitch::framing {
 namespace {
@@ -14,7 +16,9 @@ constexpr size_t kHeaderBytes = 4;
 constexpr size_t kWrapperBytes = kHeaderBytes + 3;
 constexpr uint8_t kZlib = 0x20,
                   kZstd = 0x04;  // In the first and the last byte of the capabilities.
-constexpr uint8_t kGreeting = 10, kOk = 0;
+constexpr uint8_t kGreeting = 10, kOk = 0, kError = 0xff;
+constexpr uint32_t kProgress = 0xffff;  // In the place of an error's number.
+constexpr uint32_t kPreparedBytes = 12;
 enum Command : uint8_t {
   kQuit = 1,
   kBinlogDump = 0x12,
@@ -34,6 +38,32 @@ bool IsGreeting(const Transfer& transfer) {
   const std::string_view head = transfer.head();
   return head.size() > kHeaderBytes + 32 && kHeaderBytes + LengthOf(head) == transfer.size &&
          head[3] == 0 && head[4] == kGreeting && head[5] >= '1' && head[5] <= '9';
+}
+
+// 0 if the packet is no error.
+uint32_t ErrorOf(std::string_view packet) {
+  if (packet.size() < kHeaderBytes + 3 || ByteAt(packet, kHeaderBytes) != kError) return 0;
+  const uint32_t number = ByteAt(packet, kHeaderBytes + 1) | ByteAt(packet, kHeaderBytes + 2) << 8;
+  return number != kProgress ? number : 0;
+}
+
+// These blame the server, its limits or other transactions. All others blame the statement, its
+// data or its user's rights.
+Status StatusOfError(uint32_t number) {
+  constexpr auto kServers = std::to_array<uint32_t>(
+      {1021, 1024, 1026, 1030, 1034, 1037, 1038, 1040, 1041, 1047, 1053, 1114,
+       1129, 1135, 1158, 1159, 1160, 1161, 1180, 1194, 1203, 1205, 1206, 1213,
+       1226, 1290, 1317, 1461, 1637, 1836, 1927, 1969, 3024, 3101, 3572, 4031});
+  return std::ranges::count(kServers, number) != 0 ? Status::kFailed : Status::kClientError;
+}
+
+// A server that turns a client away sends an error in place of its greeting. Later errors have a
+// mark before their state.
+bool IsError(const Transfer& transfer) {
+  const std::string_view head = transfer.head();
+  if (ErrorOf(head) == 0 || kHeaderBytes + LengthOf(head) != transfer.size) return false;
+  return head[3] == 0 ? StatusOfError(ErrorOf(head)) == Status::kFailed
+                      : head[3] == 1 && head.substr(kHeaderBytes + 3).starts_with('#');
 }
 
 // Whole packets that count from 1: a result, or one that says that there is none.
@@ -56,7 +86,7 @@ class Mysql : public Framer {
   Mysql(Side client, bool greeted) : client_(client), first_packet_(greeted) {}
 
   void Take(const Transfer& transfer, Report& report) override {
-    if (transfer.side != client_) return;
+    if (transfer.side != client_) return TakeReply(transfer, report);
     for (Cursor cursor(transfer); !cursor.done() && !pushing_;) {
       if (left_ == 0) {
         // A server reads the header first, and then the command.
@@ -71,15 +101,18 @@ class Mysql : public Framer {
         BeginPacket(transfer, report);
       }
       (asks_ ? report.payload : report.control) = true;
-      left_ -= cursor.Advance(left_);
+      left_ -= command_ ? body_.Advance(cursor, left_) : cursor.Advance(left_);
       if (report.finished) return;
+      if (left_ == 0 && command_) EndCommand(transfer, report);
       report.goodbye = !asks_;
     }
   }
 
-  // Only short transfers are copied, so this is usual. The next is taken to begin a packet.
+  // The client's next transfer is taken to begin a packet, and so is the start of the next reply.
   void Lose(Side side, Report& report) override {
+    reply_.lost = true;
     if (side != client_) return;
+    session_.BeginTurn();
     start_.Clear();
     left_ = 0;
     first_packet_ = false;
@@ -89,12 +122,67 @@ class Mysql : public Framer {
   Framing framing() const override { return pushing_ ? Framing::kPush : Framing::kUnknown; }
   bool recognised() const override { return true; }
 
-  uint32_t Order(Side side) const override {
-    if (side != client_ || pushing_) return COPY_NOTHING;
-    return first_packet_ ? COPY_HEAD : COPY_SHORT;
-  }
+  // An error may follow any number of rows.
+  uint32_t Order(Side /*side*/) const override { return pushing_ ? COPY_NOTHING : COPY_MOST; }
+
+  size_t Footprint() const override { return 512 + body_.Footprint() + session_.Footprint(); }
 
  private:
+  struct Reply {
+    // As far as the number of a prepared statement, or of an error.
+    Gathered<kWrapperBytes + kHeaderBytes + 5> start;
+    uint32_t left = 0;
+    bool begun = false;
+    bool told = false;
+    bool lost = false;
+  };
+
+  void TakeReply(const Transfer& transfer, Report& report) {
+    const size_t header = wrapped_ ? kWrapperBytes : kHeaderBytes;
+    auto& start = reply_.start;
+    reply_.begun = true;
+    for (Cursor cursor(transfer); !cursor.done() && !reply_.lost && !pushing_;) {
+      if (reply_.left == 0) {
+        Got got = start.Fill(cursor, header);
+        if (got == Got::kAll) got = start.Fill(cursor, header + LengthOf(start.view()));
+        reply_.lost = got == Got::kHidden;
+        if (got != Got::kAll) return;
+        if (IsReadable(start.view())) ReadAnswer(Unwrapped(start.view()), transfer, report);
+        reply_.left = header + LengthOf(start.view()) - start.size();
+        start.Clear();
+      }
+      reply_.left -= cursor.Advance(reply_.left);
+    }
+  }
+
+  void ReadAnswer(std::string_view packet, const Transfer& transfer, Report& report) {
+    if (packet.size() <= kHeaderBytes) return;
+    if (packet[3] == 1 && packet[kHeaderBytes] == kOk && LengthOf(packet) == kPreparedBytes)
+      session_.NotePrepared(packet.substr(kHeaderBytes + 1));
+    if (const uint32_t error = ErrorOf(packet); error != 0) {
+      report.edges.push_back({.position = transfer.position,
+                              .status = StatusOfError(error),
+                              .code = MakeCode(CodeFamily::kMysql, error)});
+    } else if (!reply_.told && !first_packet_) {
+      report.edges.push_back({.position = transfer.position, .status = Status::kOk});
+    }
+    reply_.told = true;
+  }
+
+  void EndCommand(const Transfer& transfer, Report& report) {
+    session_.Take(*command_, body_.view(), body_.whole(), report.prepared);
+    if (!asks_ || pushing_ || session_.asked().verb.empty()) return;
+    report.edges.push_back({transfer.position});
+    report.AddOperation(session_.asked());
+  }
+
+  bool IsReadable(std::string_view start) const {
+    return !wrapped_ || LengthOf(start.substr(kHeaderBytes)) == 0;
+  }
+  std::string_view Unwrapped(std::string_view start) const {
+    return start.substr(wrapped_ ? kWrapperBytes : 0);
+  }
+
   size_t BytesOfPacket() const {
     return (wrapped_ ? kWrapperBytes : kHeaderBytes) + LengthOf(start_.view());
   }
@@ -105,22 +193,27 @@ class Mysql : public Framer {
 
   void BeginPacket(const Transfer& transfer, Report& report) {
     const std::string_view start = start_.view();
-    const std::string_view packet = start.substr(wrapped_ ? kWrapperBytes : 0);
-    const bool readable = !wrapped_ || LengthOf(start.substr(kHeaderBytes)) == 0;
+    const std::string_view packet = Unwrapped(start);
     const uint32_t length = LengthOf(packet);
     const uint8_t first = ByteAt(packet, kHeaderBytes);
     // A wrapper may hold several commands, and a later one may have a reply.
-    const bool command = readable && ByteAt(start, 3) == 0 &&
+    const bool command = IsReadable(start) && ByteAt(start, 3) == 0 &&
                          BytesOfPacket() == start.size() - packet.size() + kHeaderBytes + length;
     left_ = BytesOfPacket() - start.size();
     if (std::exchange(first_packet_, false)) {
       report.finished = length == kAskTlsBytes;
       compresses_ = (first & kZlib) != 0 || (ByteAt(packet, kHeaderBytes + 3) & kZstd) != 0;
     }
+    command_ = command ? std::optional(first) : std::nullopt;
     start_.Clear();
+    body_.Clear();
     const bool unanswered = (first == kQuit && length == 1) ||
                             (first == kCloseStatement && length == 5) || first == kSendLongData;
     asks_ = !(command && unanswered);
+    if (asks_ && reply_.begun) {
+      reply_ = {};
+      session_.BeginTurn();
+    }
     pushing_ = command && (first == kBinlogDump || first == kBinlogDumpByGtid) && length > 10;
     if (pushing_) report.edges.push_back({transfer.position, 0, kFrameControl, Framing::kPush});
   }
@@ -133,6 +226,10 @@ class Mysql : public Framer {
   bool wrapped_ = false;
   Gathered<kWrapperBytes + kHeaderBytes + 1> start_;
   uint32_t left_ = 0;
+  std::optional<uint8_t> command_;  // Of the client's packet.
+  BodyStart body_;
+  Reply reply_;
+  statements::MysqlSession session_;
 };
 
 }  // namespace
@@ -140,7 +237,7 @@ class Mysql : public Framer {
 std::unique_ptr<Framer> RecogniseMysql(const Transfer& transfer, Side client) {
   if (transfer.side == client) return nullptr;
   if (IsGreeting(transfer)) return std::make_unique<Mysql>(client, true);
-  return IsReply(transfer) ? std::make_unique<Mysql>(client, false) : nullptr;
+  return IsReply(transfer) || IsError(transfer) ? std::make_unique<Mysql>(client, false) : nullptr;
 }
 
 }  // namespace stitch::framing

@@ -8,44 +8,105 @@
 
 #include "trace/collector/framing/route_words.h"
 #include "trace/collector/secret.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch::framing {
 namespace {
 
 constexpr uint32_t kTicksToAge = 300;
 
+// A query's list of columns says least, and goes first. The id tells those apart that then look
+// alike, and finds the whole.
+std::string Shortened(std::string shape, uint64_t id) {
+  if (shape.size() <= kMaxNameBytes) return shape;
+  if (const size_t from = shape.find(" from "); shape.starts_with("select ") && from != shape.npos)
+    shape.replace(0, from, "select ...");
+  constexpr size_t kEachEnd = (kMaxNameBytes - 24) / 2;
+  if (shape.size() > 2 * kEachEnd) {
+    const size_t cut = shape.rfind(' ', kEachEnd) + 1;
+    shape.replace(cut, shape.find(' ', shape.size() - kEachEnd) - cut, "...");
+  }
+  return WithStatementId(shape, id);
+}
+
 }  // namespace
 
-Id Notes::EndpointOf(const RequestHead& head, Framing framing) {
-  const bool is_grpc =
-      framing == Framing::kHttp2 && head.is_grpc.value_or(NamesPackagedService(head.target));
-  std::string_view name = routes_.Name(head.method, head.target, is_grpc);
-  uint64_t key = HashBytes(name);
-  if (endpoints_.size() >= kMostEndpoints && !endpoints_.contains(key)) {
-    name = "OTHER /**";
-    key = HashBytes(name);
-  }
-  Known& known = endpoints_[key];
+Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOptions& options)
+    : catalog_(catalog),
+      new_id_(std::move(new_id)),
+      name_routes_(options.name_routes),
+      name_statements_(options.name_statements),
+      served_{Routes(name_routes_)},
+      called_{Routes(name_routes_)},
+      operations_{Routes(name_routes_)} {}
+
+void Notes::UseSecret(const std::string& secret) {
+  if (secret == secret_) return;
+  secret_ = secret;
+  for (Table* table : {&served_, &called_, &operations_}) table->known.clear();
+}
+
+Id Notes::IdOf(Known& known, const auto& define) {
   known.used = true;
   if (known.id != 0 && known.epoch == catalog_.epoch()) return known.id;
   if (known.id == 0) {
-    const bool keyed = !named_ && !IsImpersonal(name);
-    if (keyed && secret_.empty()) return 0;
+    known.definition = define();
+    if (known.definition.key == 0) return 0;
     known.id = new_id_();
-    known.key = keyed ? KeyedHash(secret_, name) : key;
   }
   known.epoch = catalog_.epoch();
   catalog_.Define(ObjectInfo{.id = known.id,
                              .kind = ObjectKind::kEndpoint,
-                             .key = known.key,
-                             .label = std::string(named_ ? name : "")});
+                             .key = known.definition.key,
+                             .label = known.definition.label});
   return known.id;
+}
+
+Id Notes::IdOfPublic(Table& table, std::string_view name) {
+  const uint64_t hash = HashBytes(name);
+  return IdOf(table.known[hash], [&] { return Definition{hash, std::string(name)}; });
+}
+
+Id Notes::EndpointOf(const RequestHead& head, Framing framing, bool served) {
+  Table& table = served ? served_ : called_;
+  const bool is_grpc =
+      framing == Framing::kHttp2 && head.is_grpc.value_or(NamesPackagedService(head.target));
+  const std::string_view name = table.routes.Name(head.method, head.target, is_grpc);
+  const uint64_t hash = HashBytes(name);
+  if (!table.HasRoomFor(hash)) return IdOfPublic(table, "OTHER /**");
+  return IdOf(table.known[hash], [&] {
+    if (name_routes_ || IsImpersonal(name)) return Definition{hash, std::string(name)};
+    return Definition{secret_.empty() ? 0 : KeyedHash(secret_, name)};
+  });
+}
+
+Id Notes::OperationOf(const Operation& operation) {
+  const statements::Statement& statement = operation.statement;
+  if (name_routes_ && !operation.subject.empty()) {
+    const std::string_view path = operations_.routes.Name("GET", "/" + operation.subject, false);
+    const std::string name = fmt::format("{} {}", statement.verb, path.substr(path.find('/') + 1));
+    if (operations_.HasRoomFor(HashBytes(name))) return IdOfPublic(operations_, name);
+  }
+  const uint64_t hash = HashBytes(statement.shape);
+  if (statement.shape.empty() || !operations_.HasRoomFor(hash) ||
+      (secret_.empty() && !name_statements_))
+    return IdOfPublic(operations_, statement.verb);
+  return IdOf(operations_.known[hash], [&] { return Define(statement); });
+}
+
+// The id is the same whether it is named or not, so that its history holds when the flag is set.
+Notes::Definition Notes::Define(const statements::Statement& statement) {
+  const uint64_t id = KeyedHash(secret_, statement.shape);
+  book_.Add(id, statement.shape);
+  return {id,
+          name_statements_ ? Shortened(statement.shape, id) : WithStatementId(statement.verb, id)};
 }
 
 // The header is a version, the trace id, the parent's id and flags, in hexadecimal between dashes.
 Id Notes::TraceOf(const RequestHead& head) {
   const std::string& header = head.traceparent;
-  if (!named_ || header.size() < 55 || header[2] != '-' || header[35] != '-' || header[52] != '-')
+  if (!name_routes_ || header.size() < 55 || header[2] != '-' || header[35] != '-' ||
+      header[52] != '-')
     return 0;
   const std::string digits = header.substr(3, 32) + header.substr(53, 2);
   uint64_t parent = 0;
@@ -62,8 +123,11 @@ Id Notes::TraceOf(const RequestHead& head) {
 
 void Notes::Tick() {
   if (++ticks_ % kTicksToAge != 0) return;
-  routes_.Age();
-  absl::erase_if(endpoints_, [](auto& entry) { return !std::exchange(entry.second.used, false); });
+  for (Table* table : {&served_, &called_, &operations_}) {
+    table->routes.Age();
+    absl::erase_if(table->known,
+                   [](auto& entry) { return !std::exchange(entry.second.used, false); });
+  }
 }
 
 }  // namespace stitch::framing

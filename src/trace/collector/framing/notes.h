@@ -7,50 +7,75 @@
 #include "trace/collector/catalog.h"
 #include "trace/collector/framing/framer.h"
 #include "trace/collector/framing/routes.h"
+#include "trace/collector/options.h"
+#include "trace/collector/statements/book.h"
 
 namespace stitch::framing {
 
-// Defines the endpoints and traces that Type::kNote events name. This is the only place where text
-// of a message can enter a batch.
+// Defines the endpoints, statements and traces that Type::kNote events name. This is the only place
+// where text of a message can enter a batch.
 class Notes {
  public:
+  // Of those served, of those called, and of operations.
   static constexpr size_t kMostEndpoints = 2048;
 
-  // Without `named`, there are no traces, and an endpoint has only a hash of its name. That is
-  // keyed if the name may hold a user's text, and otherwise lets a reader ask by name.
-  Notes(Catalog& catalog, std::function<Id()> new_id, bool named)
-      : catalog_(catalog), new_id_(std::move(new_id)), named_(named), routes_(named) {}
+  Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOptions& options);
 
   // See secret.h.
-  void UseSecret(const std::string& secret) {
-    if (secret == secret_) return;
-    secret_ = secret;
-    endpoints_.clear();
-  }
+  void UseSecret(const std::string& secret);
 
-  // 0 if it needs a secret and has none.
-  Id EndpointOf(const RequestHead& head, Framing framing);
+  statements::Book& book() { return book_; }
 
-  // 0 for none.
+  // Unless routes are named, one that may hold a user's text has only a keyed hash. It is 0 while
+  // there is no secret.
+  Id EndpointOf(const RequestHead& head, Framing framing, bool served);
+
+  // A shape has a keyed hash, and is sent only if statements are named.
+  Id OperationOf(const Operation& operation);
+
+  // 0 for none, and unless routes are named.
   Id TraceOf(const RequestHead& head);
 
   // Call it once a second.
   void Tick();
 
  private:
+  struct Definition {
+    uint64_t key = 0;  // 0 for none.
+    std::string label;
+  };
+
   struct Known {
     Id id = 0;
-    uint64_t key = 0;
+    Definition definition;
     uint32_t epoch = 0;  // Of the catalog, when it was last defined there.
     bool used = false;   // Since the last ageing.
   };
 
+  // Each has its own limits, so that what a host calls cannot crowd out what it serves.
+  struct Table {
+    bool HasRoomFor(uint64_t hash) const {
+      return known.size() < kMostEndpoints || known.contains(hash);
+    }
+
+    Routes routes;
+    absl::flat_hash_map<uint64_t, Known> known;  // By the plain hash of the name.
+  };
+
+  // `define` gives the Definition of a new one.
+  Id IdOf(Known& known, const auto& define);
+  Id IdOfPublic(Table& table, std::string_view name);
+  Definition Define(const statements::Statement& statement);
+
   Catalog& catalog_;
   std::function<Id()> new_id_;
-  bool named_;
+  bool name_routes_;
+  bool name_statements_;
+  statements::Book book_;
   std::string secret_;
-  Routes routes_;
-  absl::flat_hash_map<uint64_t, Known> endpoints_;
+  Table served_;
+  Table called_;
+  Table operations_;
   uint32_t ticks_ = 0;
 };
 

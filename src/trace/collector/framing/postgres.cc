@@ -2,13 +2,15 @@
 #include <utility>
 
 #include "trace/collector/framing/ordered_framer.h"
+#include "trace/collector/statements/postgres_session.h"
 
 namespace stitch::framing {
 namespace {
 
 using namespace std::string_view_literals;
 
-constexpr size_t kHeaderBytes = 5;  // A letter, and a length that counts itself.
+constexpr size_t kHeaderBytes = 5;     // A letter, and a length that counts itself.
+constexpr size_t kBytesOfNames = 160;  // A portal's and a statement's.
 constexpr std::string_view kSync = "S\0\0\0\4"sv;
 constexpr std::string_view kFlush = "H\0\0\0\4"sv;
 constexpr std::string_view kTerminate = "X\0\0\0\4"sv;
@@ -35,14 +37,18 @@ bool StartsWithRequest(const Transfer& transfer) {
   return IsAnyOf(head[0], "QPBC") && (transfer.EndsWith(kSync) || transfer.EndsWith(kFlush));
 }
 
+std::string_view CodeIn(std::string_view fields) {
+  const size_t code = fields.find("\0C"sv, kHeaderBytes);
+  return code != fields.npos ? fields.substr(code + 2, 5) : "";
+}
+
 // These classes of code blame the server, its connections or other transactions. All others blame
 // the statement or its data, as do the codes that applications make up.
-Status StatusOfError(std::string_view fields) {
-  const size_t code = fields.find("\0C"sv);
-  if (code == fields.npos || fields.size() < code + 4) return Status::kFailed;
+Status StatusOfError(std::string_view code) {
+  if (code.size() < 2) return Status::kFailed;
   for (const std::string_view start :
        {"08", "40", "53", "55006", "55P03", "57", "58", "72", "F0", "HV", "XX"}) {
-    if (fields.substr(code + 2).starts_with(start)) return Status::kFailed;
+    if (code.starts_with(start)) return Status::kFailed;
   }
   return Status::kClientError;
 }
@@ -55,6 +61,10 @@ class Postgres : public OrderedFramer {
   uint32_t Order(Side /*side*/) const override { return pushing() ? COPY_NOTHING : COPY_MOST; }
 
   bool in_exchange() const override { return reply_owed() || state_.reply.open; }
+
+  size_t Footprint() const override {
+    return OrderedFramer::Footprint() + state_.body.Footprint() + state_.session.Footprint();
+  }
 
  private:
   // What ends a reply. A request that ends in a Flush has as its kind the number of its messages,
@@ -80,6 +90,9 @@ class Postgres : public OrderedFramer {
     uint32_t messages = 0;  // Of the open request.
     uint32_t awaited = kReady;
     Status status = Status::kOk;
+    Code code = 0;
+    BodyStart body;  // Of the client's message.
+    statements::PostgresSession session;
   };
 
   bool BeginsRequest(const Transfer& transfer) const override {
@@ -89,7 +102,7 @@ class Postgres : public OrderedFramer {
   void Restart() override { state_ = {}; }
 
   // Reads on in a message. With kAll it is over, and `start` has its header, and an error's fields.
-  static Got Read(Direction& direction, Cursor& cursor, bool reply) {
+  Got Read(Direction& direction, Cursor& cursor, bool reply) {
     auto& start = direction.start;
     if (!direction.in_body) {
       if (start.size() == 0) direction.position = cursor.position();
@@ -101,7 +114,9 @@ class Postgres : public OrderedFramer {
       direction.left = 1 + length - start.size();
       direction.in_body = true;
     }
-    direction.left -= cursor.Advance(direction.left);
+    const size_t wanted = IsAnyOf(start.view()[0], "QP") ? BodyStart::kLongest : kBytesOfNames;
+    direction.left -= reply ? cursor.Advance(direction.left)
+                            : state_.body.Advance(cursor, direction.left, wanted);
     direction.in_body = direction.left != 0;
     return direction.in_body ? Got::kPart : Got::kAll;
   }
@@ -115,6 +130,7 @@ class Postgres : public OrderedFramer {
       cursor.Finish();
       return report.control = true;
     }
+    if (request.start.size() == 0) state_.body.Clear();
     const Got got = Read(request, cursor, false);
     if (got == Got::kHidden) return false;
     const char letter = request.start.view()[0];
@@ -135,9 +151,11 @@ class Postgres : public OrderedFramer {
     if (!IsAnyOf(letter, "QFPBDECSH")) return false;
     if (!std::exchange(request.open, true)) {
       state_.messages = 0;
+      state_.session.BeginExchange();
       Mark(request.position, kFrameBegins, Status::kUnknown, report);
     }
     if (got == Got::kPart) return true;
+    state_.session.Take(letter, state_.body.view(), state_.body.whole(), report.prepared);
     if (IsAnyOf(letter, "PBDEC")) ++state_.messages;
     if (IsAnyOf(letter, "QFS") || (letter == 'H' && cursor.done())) {
       request.open = false;
@@ -148,6 +166,7 @@ class Postgres : public OrderedFramer {
         OweReply(kind == kReadyAfterSync && reply_owed() ? kReady : kind);
       }
       Mark(request.position, kFrameEnds, Status::kUnknown, report);
+      report.AddOperation(state_.session.asked());
     }
     return true;
   }
@@ -186,6 +205,7 @@ class Postgres : public OrderedFramer {
     if (!kind) return false;
     state_.awaited = *kind;
     state_.status = Status::kOk;
+    state_.code = 0;
     state_.reply.open = true;
     Mark(state_.reply.position, kFrameBegins, Status::kUnknown, report);
     return true;
@@ -195,7 +215,10 @@ class Postgres : public OrderedFramer {
 
   void ReadAnswer(std::string_view message, Cursor& cursor, Report& report) {
     const char letter = message[0];
-    if (letter == 'E') state_.status = StatusOfError(message);
+    if (letter == 'E') {
+      state_.status = StatusOfError(CodeIn(message));
+      state_.code = CodeOfSqlState(CodeIn(message));
+    }
     if (letter == 'G') state_.spare_sync = state_.awaited == kReadyAfterSync;
     const bool fatal = letter == 'E' && message.find("FATAL\0"sv) != message.npos;
     if (letter == 'Z' || letter == 'W' || fatal ||
@@ -224,6 +247,7 @@ class Postgres : public OrderedFramer {
   void EndReply(uint32_t position, Report& report) {
     state_.reply.open = false;
     Mark(position, kFrameEnds, state_.status, report);
+    report.edges.back().code = state_.code;
   }
 
   State state_;

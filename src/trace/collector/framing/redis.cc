@@ -5,11 +5,12 @@
 #include <charconv>
 
 #include "trace/collector/framing/ordered_framer.h"
+#include "trace/collector/statements/commands.h"
 
 namespace stitch::framing {
 namespace {
 
-using Word = Gathered<12>;
+using Word = Gathered<20>;
 
 bool IsAnyOf(std::string_view word, std::initializer_list<std::string_view> words) {
   return std::ranges::any_of(words, [&](std::string_view known) {
@@ -53,10 +54,9 @@ bool IsIncidental(std::string_view command, std::string_view text) {
                 "BLMPOP", "BLPOP", "BRPOP", "BRPOPLPUSH", "BZMPOP", "BZPOPMAX", "BZPOPMIN"});
 }
 
-Status StatusOfError(std::string_view line) {
-  const bool servers = IsAnyOf(line.substr(0, line.find(' ')),
-                               {"BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "MISCONF",
-                                "NOREPLICAS", "OOM", "READONLY", "TRYAGAIN"});
+Status StatusOfError(std::string_view error) {
+  const bool servers = IsAnyOf(error, {"BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "MISCONF",
+                                       "NOREPLICAS", "OOM", "READONLY", "TRYAGAIN"});
   return servers ? Status::kFailed : Status::kClientError;
 }
 
@@ -103,6 +103,7 @@ class Redis : public OrderedFramer {
     bool begun = false;
     bool unasked = false;  // For a command: it gets no reply.
     Status status = Status::kOk;
+    Code code = 0;
   };
 
   struct Direction {
@@ -164,6 +165,7 @@ class Redis : public OrderedFramer {
     if (!value.unasked) {
       Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
       report.edges.back().incidental = IsIncidental(command, TextSince(value.position, cursor));
+      report.AddOperation(statements::RedisCommand(command));
     }
     value = {};
     return true;
@@ -210,7 +212,10 @@ class Redis : public OrderedFramer {
     if (!Read(reply_, cursor, false)) return false;
     (value.unasked ? report.control : report.payload) = true;
     if (value.open != 0 || reply_.lines.inside()) return true;
-    if (!value.unasked) Mark(cursor.position() - 1, kFrameEnds, value.status, report);
+    if (!value.unasked) {
+      Mark(cursor.position() - 1, kFrameEnds, value.status, report);
+      report.edges.back().code = value.code;
+    }
     value = {};
     if (about_to_push_ && !reply_owed()) StartPushing(cursor, report);
     return true;
@@ -234,7 +239,11 @@ class Redis : public OrderedFramer {
     if (request && outermost && line[0] != '*') return absl::ascii_isalpha(line[0]);
     if (request && !outermost && line[0] != '$') return false;
     if (outermost) value.open = 1;
-    if (outermost && line[0] == '-') value.status = StatusOfError(line.substr(1));
+    if (outermost && line[0] == '-') {
+      const std::string_view error = line.substr(1, line.find(' ') - 1);
+      value.status = StatusOfError(error);
+      value.code = CodeOfRedis(error);
+    }
     return ReadElement(line, value);
   }
 

@@ -39,18 +39,35 @@ class Server {
                written, report);
     std::vector<std::string> words;
     words.reserve(report.edges.size());
-    for (const Edge& edge : report.edges) words.push_back(Word(edge));
+    for (const Edge& edge : report.edges) {
+      if (edge.flags != 0 || edge.stream != 0) words.push_back(Word(edge));
+      if (edge.operation >= 0) operation = TextOf(report.operations.at(edge.operation));
+      if (edge.status != Status::kUnknown) outcome = TextOf(edge.status, edge.code);
+    }
     return fmt::format("{}", fmt::join(words, " "));
   }
 
   Layer layer{kIn};
   Report report;
+  std::string operation;  // The last one that was reported,
+  std::string outcome;    // and the last status.
   Nanos time = 0;
   bool crowded = false;
 
  private:
   std::string Take(Side side, std::string_view bytes) {
     return Take(side, bytes.size(), {{0, bytes}});
+  }
+
+  static std::string TextOf(const Operation& operation) {
+    const auto& [statement, subject] = operation;
+    if (!statement.shape.empty()) return statement.shape;
+    return fmt::format("{}{}{}", statement.verb, subject.empty() ? "" : " ", subject);
+  }
+
+  static std::string TextOf(Status status, Code code) {
+    if (status == Status::kOk) return "ok";
+    return (status == Status::kFailed ? "failed: " : "refused: ") + CodeText(code);
   }
 
   static std::string Word(const Edge& edge) {
@@ -75,6 +92,16 @@ inline std::string Number(uint32_t number, int bytes) {
   std::string text;
   while (bytes-- > 0) text += static_cast<char>(number >> 8 * bytes);
   return text;
+}
+
+// PostgreSQL's.
+inline std::string Message(char letter, const std::string& body = "") {
+  return letter + Number(4 + body.size(), 4) + body;
+}
+
+// MySQL's.
+inline std::string Packet(char number, const std::string& body) {
+  return std::string{static_cast<char>(body.size()), 0, 0, number} + body;
 }
 
 }  // namespace stitch::framing

@@ -36,6 +36,7 @@ bool SizedFramer::StepRequest(Cursor& cursor, Report& report) {
   if (!asks) return true;
   Mark(cursor.position() - 1, kFrameEnds, Status::kUnknown, report);
   report.edges.back().incidental = question_.asks == Asks::kIncidental;
+  report.AddOperation(question_.operation.statement, question_.operation.subject);
   return true;
 }
 

@@ -18,6 +18,7 @@ class SizedFramer : public OrderedFramer {
   struct Question {
     Asks asks = Asks::kMalformed;
     uint32_t kind = 0;  // As for OweReply.
+    Operation operation;
   };
 
   struct Answer {

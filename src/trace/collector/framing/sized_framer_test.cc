@@ -40,6 +40,7 @@ TEST(Mongo, TellsWhoseFaultAnErrorIs) {
                                            {duplicate + kSuccess, "BE?", "MongoDB error 11000"}}) {
     EXPECT_EQ(server.Reads(Mongo(7, 0, kFind)), "BE");
     EXPECT_FALSE(server.report.edges[0].incidental);
+    EXPECT_EQ(server.operation, "find orders");
     EXPECT_EQ(server.Writes(Mongo(90, 7, reply)), edges);
     EXPECT_EQ(CodeText(server.report.edges[0].code), code);
   }
@@ -88,7 +89,7 @@ std::string Kafka(uint32_t kind, uint32_t version, uint32_t id, const std::strin
   return Sized(Number(kind, 2) + Number(version, 2) + Number(id, 4) + "\0\4shop"s + body);
 }
 std::string Produce(uint32_t id, uint32_t acks = 1) {
-  return Kafka(0, 7, id, "\xff\xff" + Number(acks, 2) + "records");
+  return Kafka(0, 7, id, "\xff\xff" + Number(acks, 2) + "\0\0\0\0\0\0\0\1\0\6orders"s);
 }
 std::string Produced(uint32_t id, uint32_t error) {
   return Sized(Number(id, 4) + "\0\0\0\1\0\1t\0\0\0\1\0\0\0\0"s + Number(error, 2));
@@ -97,6 +98,7 @@ std::string Produced(uint32_t id, uint32_t error) {
 TEST(Kafka, PairsWritesThatOverlap) {
   Server server;
   EXPECT_EQ(server.Reads(Produce(1) + Produce(2, 0) + Produce(3) + Produce(4)), "BE BE BE");
+  EXPECT_EQ(server.operation, "produce orders");
   EXPECT_EQ(server.Writes(Produced(1, 0) + Produced(3, 19) + Produced(4, 10)), "BE BE! BE?");
   EXPECT_EQ(CodeText(server.report.edges[1].code), "Kafka error 19");
 }

@@ -26,6 +26,25 @@ Transfer Transfer::After(uint32_t bytes, std::vector<Piece>& room) const {
   return {side, position + bytes, size - bytes, room, overtakes, overtaken, time, crowded};
 }
 
+uint32_t BodyStart::Advance(Cursor& cursor, uint32_t bytes, size_t wanted) {
+  uint32_t left = bytes;
+  while (whole_ && left != 0 && !cursor.done()) {
+    const std::string_view part =
+        cursor.Visible().substr(0, std::min<size_t>(left, wanted - bytes_.size()));
+    whole_ = !part.empty();
+    bytes_ += part;
+    left -= cursor.Advance(part.size());
+  }
+  return bytes - left + cursor.Advance(left);
+}
+
+void BodyStart::Clear() {
+  constexpr size_t kUsual = 1024;
+  bytes_.clear();
+  if (bytes_.capacity() > kUsual) bytes_.shrink_to_fit();
+  whole_ = true;
+}
+
 Got LineReader::Next(Cursor& cursor, std::string_view& line) {
   const std::string_view visible = cursor.Visible();
   if (visible.empty()) return Got::kHidden;

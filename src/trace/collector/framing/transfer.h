@@ -107,6 +107,24 @@ class Gathered {
   uint8_t size_ = 0;
 };
 
+// The start of a message's body, up to its first hidden byte.
+class BodyStart {
+ public:
+  static constexpr size_t kLongest = 16 << 10;
+
+  // As Cursor::Advance. It keeps no more than the first `wanted` bytes of the body.
+  uint32_t Advance(Cursor& cursor, uint32_t bytes, size_t wanted = kLongest);
+  void Clear();
+
+  std::string_view view() const { return bytes_; }
+  bool whole() const { return whole_; }
+  size_t Footprint() const { return bytes_.capacity(); }
+
+ private:
+  std::string bytes_;
+  bool whole_ = true;
+};
+
 // Lines that may be spread over transfers. Of a long one that is, it keeps the start.
 class LineReader {
  public:

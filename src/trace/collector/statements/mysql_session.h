@@ -1,0 +1,27 @@
+#pragma once
+
+#include "trace/collector/statements/prepared.h"
+
+namespace stitch::statements {
+
+// Follows a client's commands to MySQL, and tells which statement each turn is about.
+class MysqlSession {
+ public:
+  void BeginTurn();
+
+  // `body` is the start of what follows the command's byte, or all of it if `whole`.
+  void Take(uint8_t command, std::string_view body, bool whole, Pool& pool);
+
+  // The server has given this number to the statement that it was asked to prepare.
+  void NotePrepared(std::string_view number);
+
+  const Statement& asked() const { return asked_; }
+  size_t Footprint() const { return prepared_.Footprint() + asked_.shape.capacity(); }
+
+ private:
+  Prepared prepared_;
+  Statement asked_;
+  int preparing_ = 0;  // In this turn. Of several, we cannot tell which has which number.
+};
+
+}  // namespace stitch::statements
