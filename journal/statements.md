@@ -1,0 +1,45 @@
+# Statements as operations
+
+**Problem.** With an index dropped, the answer was "postgres threads running on the CPU", and a request showed four bars that looked alike. The bytes of
+the statement already passed through the collector, but no text of it may leave a host unless the operator says so, and a literal never.
+
+## Where the text is read
+
+| Option | For | Against |
+|---|---|---|
+| The wire, at both ends (chosen) | One reader for traced and untraced databases. PostgreSQL's and Redis's bytes were copied already | Blind to statements prepared before the collector started, and to TLS that we do not read |
+| The server's memory (`debug_query_string`) | Knows old prepared statements | Only traced PostgreSQL. It must be read while the statement runs, so from the kernel side. Not built |
+
+A statement is a `kEndpoint` object like a route, so that the slicer, the stored formats and every filter needed no new field.
+
+## A lexer, and no parser
+
+libpg_query parses one dialect, and needs the whole text. We need two dialects, and texts that are cut. A lexer of 140 lines is enough, since a shape only has to
+tell statements apart and hide values.
+
+The hard part is that where a string ends depends on the session: `standard_conforming_strings`, `NO_BACKSLASH_ESCAPES`, and character sets in which 0x5c can be half of a letter.
+
+| Option | Result |
+|---|---|
+| Assume the default setting | Leaks under the other: in `'a\', ' secret '` the value is outside quotes |
+| Follow the setting from the server's messages | Unknown on older connections, and a second state to get wrong |
+| Call every backslash before a quote unreadable | MySQL's drivers write `'O\'Brien'`, so one statement would have two ids by its data |
+| Lex with both settings (chosen) | The true reading of a sound statement is sound. If both are and they differ, it is unreadable. The second pass runs only when a backslash stood before a quote |
+
+What can still leak is a statement that is malformed under the true setting and sound under the other, and a value that an application writes with no quotes, which is a name to any reader.
+Verbs that take users' names as bare words (`SET ROLE`, `GRANT`, `LISTEN`) therefore keep only the verb.
+
+A cut text cannot show which setting is sound, so its shape stops at the first string where it matters. It also stops before the last list, or a bulk insert would have one shape for each place of the cut.
+
+## MySQL keeps taking turns
+
+A full framer must find the end of each result, which depends on capabilities from the login (`DEPRECATE_EOF`, MariaDB's cached metadata) that an older connection has not shown.
+Turns were already exact for it. So the framer only walks packet headers, reports a status for the turn, and finds its place again at each reply. The price: replies are now copied, as PostgreSQL's are.
+
+## Smaller choices
+
+- The id is keyed with and without `--name-statements`. With a plain hash for named ones, as routes have, setting the flag in an incident would have cut each statement off from its baseline.
+- Connections share one copy of a prepared statement. 1,000 connections with a driver's 256 statements of 300 bytes would otherwise pass the framers' 64 MiB, and be evicted.
+- PostgreSQL's prepared names are forgotten when the framer loses its place, since a name can be given again. No name is better than a wrong one.
+- An exchange with several statements joins their shapes. Naming the first would blame `BEGIN`, or the cheap one of a batch.
+- Served endpoints, called endpoints and statements have 2,048 places each. With one table, a crawler's calls would have turned its own endpoints into `OTHER`.
