@@ -76,7 +76,9 @@ def test_streaming_failed_and_cancelled_calls(record):
     assert [f.status for f in server.having(ENDS, "write") if f.stream == 3] == ["failed"]
     over = server.streams("read", RESET) + server.streams("write", RESET | ENDS)
     assert set(over) == {1, 3, 5, 7}
-    assert set(server.endpoints()) == {""}
+    assert set(server.endpoints()) == {
+        f"/shop.Orders/{name}" for name in ("Watch", "Fail", "Hang", "Echo")
+    }
 
 
 def test_grpc_on_a_connection_older_than_the_collector(record):
@@ -112,7 +114,7 @@ def test_kernel_only_reads_nothing(record):
     assert not recorder.trace.of("frame") + recorder.trace.of("note")
 
 
-def test_an_endpoint_has_one_id_for_all_collectors_and_a_name_only_if_asked(record):
+def test_an_endpoint_of_common_words_has_one_id_and_its_name_for_all_collectors(record):
     parent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
     request = GET[:-2] + f"Traceparent: {parent}\r\n\r\n".encode()
     with record() as plain, record() as other, record("--name-routes") as named:
@@ -121,7 +123,7 @@ def test_an_endpoint_has_one_id_for_all_collectors_and_a_name_only_if_asked(reco
     (plain,), (other,), (named,) = (Frames.of_servers(one.trace) for one in (plain, other, named))
     keys = [one.notes("endpoint")[0]["key"] for one in (plain, other, named)]
     assert keys[0] == keys[1] == keys[2]
-    assert (plain.endpoints(), named.endpoints()) == ({"": 1}, {"GET /users/*": 1})
+    assert plain.endpoints() == named.endpoints() == {"GET /users/*": 1}
     assert (len(plain.notes("trace")), len(named.notes("trace"))) == (0, 1)
 
 

@@ -101,7 +101,7 @@ def test_card_numbers_are_in_no_batch_spool_or_result(record, tmp_path, named):
         trace = recorder.finish()
         assert sender.wait() == 0
         cluster.settle()
-        requests = cluster.lines("requests")
+        requests = cluster.lines("requests", "--origin=all")
         answers = every_answer(cluster, requests)
         places = {
             "recording": unpacked(recorder.path.read_bytes()),
@@ -179,7 +179,7 @@ def test_names_that_an_older_collector_sent_are_not_shown(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=1) as cluster:
         cluster.run("replay", "--speed=max", str(recording))
         cluster.settle()
-        answers = every_answer(cluster, cluster.lines("requests"))
+        answers = every_answer(cluster, cluster.lines("requests", "--origin=all"))
     shown = "".join(answers) + json.dumps(Trace(recording).lines)
     assert re.search(r'"lock_name": ?"file"', shown)
     assert CARD[:5] not in shown and NAME not in shown.replace(f"for {NAME}", "")

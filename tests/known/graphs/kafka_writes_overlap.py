@@ -38,7 +38,7 @@ hops = [hop for request in rig.ask("requests", "--origin=all") for hop in reques
 took = [
     (hop["end_mono_ns"] - hop["start_mono_ns"]) / 1e6
     for hop in hops
-    if hop["tier"] == "kafka" and hop["status"] == "ok"
+    if hop["tier"] == "kafka" and hop.get("failed") is False
 ]
 verdict(
     len(found) == len(took) == COUNT and min(took) > 49 and median(took) < 75,

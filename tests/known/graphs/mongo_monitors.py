@@ -21,7 +21,7 @@ if LIVE:
     run_shop(rig, SHOP)
 found = rig.requests()
 whole = sum(tiers(request)[:2] == ["shop", "mongo"] for request in found)
-failed = sum(any(hop["status"] == "failed" for hop in request["hops"]) for request in found)
+failed = sum(any(hop.get("failed") for hop in request["hops"]) for request in found)
 slowest = max(map(ms, rig.ask("requests", "--origin=all")))
 verdict(
     (len(found), whole, failed) == (COUNT, COUNT, COUNT // 10) and slowest < 1500,
