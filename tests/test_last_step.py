@@ -113,9 +113,10 @@ def test_spans_land_in_the_applications_own_trace(tools, shop):
 
 @pytest.mark.parametrize("flags", [[], ["--slower-than=20ms"]], ids=["all", "slow"])
 def test_the_stack_export_has_the_frames_and_still_all_the_time(shop, flags):
-    lines = shop.run("stacks", "--entry=stock", *flags).splitlines()
+    only = "--entry=stock", "--origin=internal", *flags
+    lines = shop.run("stacks", *only).splitlines()
     stacks = {stack: int(ns) for stack, ns in (line.rsplit(" ", 1) for line in lines)}
-    requests = shop.lines("requests", "--entry=stock", *flags)
+    requests = shop.lines("requests", *only)
     assert flags or sum(stacks.values()) == sum(request["latency_ns"] for request in requests)
     risen = sum(ns for stack, ns in stacks.items() if "main;list_levels;rebuild_index" in stack)
     assert risen > 0.5 * sum(ns for stack, ns in stacks.items() if "[cpu]" in stack)

@@ -9,18 +9,21 @@
 namespace stitch {
 
 Page AnswerBlame(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "endpoint", "slower_than"}, now);
+  const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "slower_than"},
+                              now);
   const int first_band = BandOf(parameters.Duration("slower_than").value_or(0));
   const Extent extent = results.GetExtent();
   Page page;
   const WindowRange range = RangeToList(results, parameters, extent, page.note);
   const auto entry = parameters.Text("entry");
   const auto endpoint = parameters.Text("endpoint");
+  const Traffic traffic{entry, endpoint, parameters.Origins()};
   const Summary stored = results.Summarize(range);
   TrafficSums gathered(results, extent);
-  const Summary& summary = gathered.Whole(stored, range, {entry, endpoint}, page.note);
+  const Summary& summary = gathered.Whole(stored, range, traffic, page.note);
+  if (!parameters.Text("origin")) NoteOtherOrigins(HeadsOf(results, range, {}), entry, page.note);
   std::map<Owner, Nanos> sums;
-  for (const auto& [index, band] : summary.Read({entry, endpoint}).bands) {
+  for (const auto& [index, band] : summary.Read(traffic).bands) {
     if (index < first_band) continue;
     for (const auto& row : band.rows) {
       Owner shown = row.owner;

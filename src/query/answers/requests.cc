@@ -379,21 +379,6 @@ void NoteUnnamed(Results& results, WindowRange range, const std::string& name, s
   }
 }
 
-void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::string& note) {
-  std::vector<std::string> parts;
-  for (const auto& [origin, words] :
-       {std::pair(Origin::kInternal, "that traced servers made"),
-        std::pair(Origin::kUnknown, "whose caller may be a host that was not reporting")}) {
-    const uint64_t count = heads.OutcomesOf({.entry = entry, .origin = origin}).histogram.Count();
-    if (count > 0) parts.push_back(fmt::format("{} {}", CountText(count), words));
-  }
-  if (parts.empty()) return;
-  AddNote(
-      note,
-      fmt::format("Only requests from outside are listed. This time also has {}: see --origin all.",
-                  fmt::join(parts, ", and ")));
-}
-
 // Of the latest window that has any, since a request is mostly looked up soon after it was made.
 RequestId SlowestWithTrace(Results& results, const TraceId& trace) {
   const Extent extent = results.GetExtent();

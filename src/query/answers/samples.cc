@@ -28,9 +28,9 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
   std::vector<Window> windows;
   ForEachWindow(results, range, [&](const WindowInfo& info) {
     bool has_one = false;
-    info.head.latencies.Of({filter.entry}).ForEach([&](int bucket, uint64_t) {
-      has_one |= bucket >= Histogram::BucketOf(filter.least);
-    });
+    info.head.latencies.OutcomesOf({filter.entry, {}, filter.origin})
+        .histogram.ForEach(
+            [&](int bucket, uint64_t) { has_one |= bucket >= Histogram::BucketOf(filter.least); });
     if (has_one) windows.push_back(info.window);
     return true;
   });
@@ -49,16 +49,17 @@ Summary SummarizeSlow(Results& results, WindowRange range, Window graphs_from,
 }  // namespace
 
 Page AnswerSamples(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "entry", "endpoint", "slower_than"}, now);
+  const Parameters parameters(question, {"range", "entry", "endpoint", "origin", "slower_than"},
+                              now);
   const RequestFilter filter{parameters.Duration("slower_than").value_or(0),
                              parameters.Text("entry"),
                              {},
-                             Origin::kOutside};
+                             parameters.Origins()};
   const auto endpoint = parameters.Text("endpoint");
   const Extent extent = results.GetExtent();
   Page page;
   const WindowRange range = RangeToList(results, parameters, extent, page.note);
-  const Traffic traffic{filter.entry, endpoint};
+  const Traffic traffic{filter.entry, endpoint, filter.origin};
   const bool slow = filter.least > 0;
   const Summary summary = slow ? SummarizeSlow(results, range, extent.graphs_from, filter, traffic)
                                : results.Summarize(range);

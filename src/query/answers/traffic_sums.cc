@@ -4,6 +4,7 @@
 
 #include "query/answers/reading.h"
 #include "query/answers/window_requests.h"
+#include "query/answers/words.h"
 
 namespace stitch {
 namespace {
@@ -64,6 +65,21 @@ void NoteLimits(const EntryLatencies& heads, const Traffic& traffic, std::string
                         "may have fewer.",
                         EntryLatencies::kMostEndpoints, EntryLatencies::kMostEndpointsOfOld));
   }
+}
+
+void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::string& note) {
+  std::vector<std::string> parts;
+  for (const auto& [origin, words] :
+       {std::pair(Origin::kInternal, "that traced servers made"),
+        std::pair(Origin::kUnknown, "whose caller may be a host that was not reporting")}) {
+    const uint64_t count = heads.OutcomesOf({.entry = entry, .origin = origin}).histogram.Count();
+    if (count > 0) parts.push_back(fmt::format("{} {}", CountText(count), words));
+  }
+  if (parts.empty()) return;
+  AddNote(
+      note,
+      fmt::format("Only requests from outside are shown. This time also has {}: see --origin all.",
+                  fmt::join(parts, ", and ")));
 }
 
 const TrafficSums::Sum* TrafficSums::Gather(const Summary& stored, WindowRange range,

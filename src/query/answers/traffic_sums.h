@@ -22,6 +22,8 @@ EntryLatencies HeadsOf(Results& results, WindowRange range, const EntryLatencies
 
 // Adds a sentence to `note` if `heads` may count too few requests for `traffic`.
 void NoteLimits(const EntryLatencies& heads, const Traffic& traffic, std::string& note);
+// Likewise if they have requests that are not from outside.
+void NoteOtherOrigins(const EntryLatencies& heads, EntryFilter entry, std::string& note);
 
 // For one question, whose traffics must outlast it.
 class TrafficSums {

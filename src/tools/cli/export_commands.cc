@@ -32,6 +32,7 @@ Command::Run DeclareStacks(CLI::App& command) {
   auto source = std::make_shared<Source>(command);
   source->AddRange();
   source->AddEntry();
+  source->AddOrigin();
   source->AddSlowerThan();
   command.footer(
       "Example:\n  stitch stacks --input recordings/ --slower-than 20ms | flamegraph.pl "

@@ -6,11 +6,13 @@ from tests.known.cluster import Cluster
 from tests.known.readers.rig import Load, Receiver, web
 from tests.known.script import STITCH, spawn, until, verdict
 
+CARTS = "?endpoint=GET%20/cart"
 cluster = Cluster(1, etcds=0)
 receiver = Receiver()
 web(cluster, "web-1", "web", 8001)
 late = web(cluster, "web-2", "web", 8002)
-Load([8002], ["/pay"], 50, 1).wait()
+Load([8001, 8002], ["/pay"], 100, 1).wait()
+cluster.late()
 flags = f"--cluster={cluster.addrs}", f"--endpoint={receiver.url}", "--range=1h"
 spawn([STITCH, "otlp", "--follow", "--provisional", *flags], "otlp")
 late.send_signal(signal.SIGSTOP)
@@ -25,12 +27,12 @@ def sent(query: str = "") -> int:
     return len(receiver.roots().keys() & ids(query))
 
 
-until(lambda: sent("?host=web-1") == made, 40, "the export beside a late host")
+until(lambda: sent(CARTS) == made, 20, "the export beside a late host")
 marked = any(b"stitch.provisional" in body for body in receiver.bodies)
 late.send_signal(signal.SIGCONT)
 cluster.late()
 # The exporter reads final windows first, so it has passed the earlier ones once these are sent.
 made += len(Load([8001], ["/cart"], 50, 1).wait())
-until(lambda: sent("?host=web-1") == made and sent() == len(ids()), 40, "the rest")
+until(lambda: sent(CARTS) == made and sent() == len(ids()), 40, "the rest")
 twice = sum(count > 1 for count in receiver.roots().values())
 verdict(marked and not twice, f"{twice} of {len(ids())} were sent twice; marked: {marked}")
