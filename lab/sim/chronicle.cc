@@ -51,7 +51,7 @@ std::map<Window, PieceHead> Chronicle::Reference(const Workload& workload) const
     for (uint64_t at = tenure.start().next_sequence(); at < tenure.end().next_sequence(); ++at) {
       slicer.Push(host->at(at).bytes.view(), sliced);
     }
-    if (!tenure.end().last()) slicer.Truncate(sliced, NeighboursOf(tenure));
+    if (!tenure.end().last()) slicer.Truncate(sliced);
     for (SlicedWindow& one : sliced) records.emplace(one.window, std::move(one.records));
   }
   std::map<Window, PieceHead> reference;

@@ -282,7 +282,7 @@ void Slicer::Push(std::string_view batch, std::vector<SlicedWindow>& out) {
   state_->Push(batch, out);
 }
 
-void Slicer::Truncate(std::vector<SlicedWindow>& out, std::span<const std::string>) {
+void Slicer::Truncate(std::vector<SlicedWindow>& out) {
   if (!state_->ended) state_->Finish(false, out);
 }
 

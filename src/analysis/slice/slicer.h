@@ -38,9 +38,8 @@ class Slicer {
   // completes them all.
   void Push(std::string_view batch, std::vector<SlicedWindow>& out);
 
-  // Ends a stream that sent no last batch. What is open closes as truncated. `neighbours` are hosts
-  // whose callees over loopback are taken to be this one's.
-  void Truncate(std::vector<SlicedWindow>& out, std::span<const std::string> neighbours = {});
+  // Ends a stream that sent no last batch. What is open closes as truncated.
+  void Truncate(std::vector<SlicedWindow>& out);
 
   // Every window before this one is complete. After the end, no later one has anything.
   Window next_window() const;

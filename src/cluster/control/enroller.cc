@@ -19,7 +19,6 @@ namespace {
 constexpr Nanos kForwardTimeout = 3 * kSecond;
 constexpr Nanos kSettleRetry = 200 * kMillisecond;
 constexpr Nanos kLongestReplay = 366 * 86400 * kSecond;
-constexpr size_t kMostNeighbours = 15;
 // What is admitted at once must fit into one request to etcd, which takes 1.5 MiB.
 constexpr size_t kMostWaitingBytes = 256 << 10;
 
@@ -39,16 +38,6 @@ bool IsTooLong(const pb::Origin& origin) {
 
 Window DefinedBy(const pb::OpenRequest::Stream& stream) {
   return WindowOf(std::min(stream.defined_by(), stream.begin() + kDefinitionPeriod)) + 1;
-}
-
-// None if they are too many.
-std::set<std::string> OtherHostsOf(const pb::OpenRequest& request, const std::string& host) {
-  std::set<std::string> hosts;
-  for (const pb::OpenRequest::Stream& stream : request.streams()) {
-    if (stream.host() != host) hosts.insert(stream.host());
-    if (hosts.size() > kMostNeighbours) return {};
-  }
-  return hosts;
 }
 
 // Each stream has an open tenure, or has ended for good and is in `past`.
@@ -270,10 +259,6 @@ class Admission {
       tenure.set_defined_by(DefinedBy(stream));
     const Nanos lead = stream.begin() - peers_.Now();
     tenure.set_replayed(request.refuse_sealed() && (lead < -kLiveLag || lead > kMaxClockLead));
-    if (request.refuse_sealed()) {
-      const std::set<std::string> others = OtherHostsOf(request, stream.host());
-      tenure.mutable_neighbours()->Assign(others.begin(), others.end());
-    }
     if (IsOwn(request, stream)) {
       Succeed(request, stream.begin(), tenure);
     } else if (stream.has_origin()) {

@@ -86,7 +86,6 @@ void KeepInSight(pb::Tenure tenure, Nanos now, pb::ControlState& state) {
   } else {
     tenure.clear_origin();
   }
-  tenure.clear_neighbours();
   tenure.clear_holders();
   tenure.clear_owner();
   tenure.clear_follower();

@@ -77,10 +77,6 @@ inline bool IsDeath(pb::Ending ending) {
   return ending == pb::UNCLEAN_END || ending == pb::REPLACED;
 }
 
-inline std::vector<std::string> NeighboursOf(const pb::Tenure& tenure) {
-  return {tenure.neighbours().begin(), tenure.neighbours().end()};
-}
-
 // The name of an ending, as `status` and the log print it.
 std::string EndingName(pb::Ending ending);
 

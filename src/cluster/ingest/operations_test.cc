@@ -193,26 +193,6 @@ TEST(Roster, AReplayCanResumeThoughSomeOfItsStreamsHaveClosed) {
   EXPECT_TRUE(rig.Finish());
 }
 
-TEST(Roster, AReplaysStreamsKnowItsOtherHostsAndNoOthers) {
-  Rig rig({.hosts = 1});
-  rig.world.RunFor(kSecond);
-  pb::OpenRequest request = rig.OpenRequestOf(0);
-  request.MergeFrom(rig.OpenRequestOf(0));
-  for (const bool replay : {false, true}) {
-    request.set_refuse_sealed(replay);
-    for (int i = 0; i < 2; ++i) {
-      request.mutable_streams(i)->set_stream(1 + i + 2 * replay);
-      request.mutable_streams(i)->set_host(i == 0 ? "back" : "front");
-      request.mutable_streams(i)->set_begin(sim::kEpoch + rig.world.now());
-    }
-    ASSERT_EQ(rig.Ask<pb::OpenReply>(rig.node(0), kOpenMethod, request).status(),
-              pb::OpenReply::OK);
-    rig.world.RunFor(kSecond);
-    EXPECT_EQ(NeighboursOf(*rig.state().roster().rbegin()),
-              std::vector<std::string>(replay, "back"));
-  }
-}
-
 TEST(Roster, AHostWhoseBatchesMakeNoProgressIsRetiredLikeASilentOne) {
   Rig rig({.seconds = 30, .node = {.silence_limit = 5 * kSecond}});
   BatchHeader header = ReadBatchHeader(rig.hosts[0].batches[0].view());

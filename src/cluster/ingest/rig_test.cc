@@ -323,7 +323,7 @@ AssertionResult Rig::Check(const Host& host) const {
       slicer.Push(host.batches[next].view(), expected);
       lost = ReadBatchHeader(host.batches[next].view()).lost;
     }
-    if (!closed) slicer.Truncate(expected, NeighboursOf(tenure));
+    if (!closed) slicer.Truncate(expected);
     const auto found = sealed.contains(id) ? sealed.at(id) : std::map<Window, Bytes>();
     if (!std::ranges::equal(expected, found, [](const SlicedWindow& a, const auto& b) {
           return a.window == b.first && a.records.view() == b.second.view();

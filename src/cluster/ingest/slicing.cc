@@ -48,7 +48,6 @@ struct Slicing::Job {
   bool pack = false;
   uint64_t growth = 0;  // A slicer that grows by more is packed too, since no room was set aside.
   Nanos filing_shift = 0;
-  std::vector<std::string> neighbours;
   std::vector<Bytes> inputs;
 
   std::vector<SlicedWindow> windows;
@@ -63,7 +62,7 @@ struct Slicing::Job {
       }
       slicer->ShiftFiling(filing_shift);
       for (size_t i = restore; i < inputs.size(); ++i) slicer->Push(inputs[i].view(), windows);
-      if (truncate && !at.mark().last()) slicer->Truncate(windows, neighbours);
+      if (truncate && !at.mark().last()) slicer->Truncate(windows);
       at.set_finished(truncate || at.mark().last());
       at.set_next_window(slicer->next_window());
       if (!windows.empty()) at.set_data_before(windows.back().window + 1);
@@ -137,11 +136,10 @@ void Slicing::ReadTail(OnTail done) const {
     tail->resliced.push_back({tenure_.id(), window, records});
   }
   const auto end = [&queue = context_.queue, tail, done, id = tenure_.id(),
-                    neighbours = NeighboursOf(tenure_),
                     bytes = engine_.unpacked_bytes](auto restore) {
-    auto work = [tail, id, neighbours, restore = std::move(restore)] {
+    auto work = [tail, id, restore = std::move(restore)] {
       std::vector<SlicedWindow> windows;
-      restore()->Truncate(windows, neighbours);
+      restore()->Truncate(windows);
       for (SlicedWindow& one : windows) {
         tail->records.push_back({id, one.window, std::move(one.records)});
       }
@@ -269,7 +267,6 @@ void Slicing::Slice(uint64_t limit, bool truncate) {
                                              .pack = MustPack(),
                                              .growth = context_.flow.SlicerShare(),
                                              .filing_shift = context_.options.filing_shift});
-  if (truncate) job->neighbours = NeighboursOf(tenure_);
   *job->at.mutable_mark() = copy_.MarkAt(end);
   // Charged now, so that the slicers that start before this job ends see the change.
   if (!job->pack || engine_.slicer) ChargeSlicer(job->pack ? 0 : engine_.unpacked_bytes);

@@ -128,7 +128,6 @@ RawStream StreamOf(const Found& found, Nanos from) {
   while (found.batches.contains(end) && !(ended && end == found.tenure->end().next_sequence()))
     ++end;
   stream.truncated = ended && end == found.tenure->end().next_sequence();
-  if (stream.truncated) stream.neighbours = NeighboursOf(*found.tenure);
   const bool over = ended && found.tenure->end().progress() <= from;
   if (!stream.truncated && !over) stream.stops_at = StopOf(found, end);
   // No window before its first waited for a tenure, however old its batches are.

@@ -159,7 +159,7 @@ Sliced Slice(RawStream& stream, WindowRange range, std::optional<Provenance>& pr
     sliced.ended = header.last;
   }
   if (!sliced.ended && !batch && stream.truncated) {
-    stream.slicer->Truncate(sliced.windows, stream.neighbours);
+    stream.slicer->Truncate(sliced.windows);
     sliced.ended = true;
   }
   return sliced;

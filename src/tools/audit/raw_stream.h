@@ -17,7 +17,6 @@ struct RawStream {
   std::unique_ptr<Slicer> slicer;
   std::function<std::optional<Bytes>()> next;  // Nothing after the last batch that there is.
   bool truncated = false;                      // The stream was ended there without its consent.
-  std::vector<std::string> neighbours;         // For Slicer::Truncate.
   // The cluster time at which the batches stop although the stream goes on, if they do.
   std::optional<Nanos> stops_at;
 };
