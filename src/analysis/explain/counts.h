@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "analysis/explain/failures.h"
 #include "analysis/explain/profile.h"
 
 namespace stitch {
@@ -38,15 +39,5 @@ bool MayBeOne(const Owner& a, const Owner& b);
 
 // The part of an endpoint's time that is spent at `owner`, as far as that names a place.
 double PartOfItsTime(const Profile& profile, std::string_view endpoint, const Owner& owner);
-
-struct Failures {
-  std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
-  double range = 0;           // The share of requests that failed.
-  double baseline = 0;
-  std::string_view tier;  // Where most of them began,
-  std::string_view host;  // and if they began on one host.
-};
-
-Failures DescribeFailures(const Period& range, const Period& baseline);
 
 }  // namespace stitch

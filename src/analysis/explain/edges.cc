@@ -7,7 +7,7 @@
 #include <optional>
 #include <tuple>
 
-#include "analysis/explain/summary.h"
+#include "analysis/explain/branches.h"
 
 namespace stitch {
 namespace {
@@ -64,12 +64,8 @@ Owner PastAThread(const Owner& wait) {
   return met;
 }
 
-// A pool's occupants may be of any endpoint or entry tier, whichever was asked about.
 struct Everyone {
-  explicit Everyone(const Period& period)
-      : whole(period.whole != nullptr ? period.whole->Read() : Profile()),
-        profile(period.whole != nullptr ? whole : period.profile),
-        work(profile, 0) {}
+  explicit Everyone(const Period& period) : profile(period.profile), work(profile, 0) {}
 
   // By endpoint: the time at `place` in its whole tier, with the waits that led there.
   std::map<std::string_view, double> TimeAt(const Place& place) const {
@@ -83,7 +79,6 @@ struct Everyone {
     return time;
   }
 
-  Profile whole;
   const Profile& profile;
   Work work;
 };
@@ -97,15 +92,15 @@ class Edges {
         as_slow_(Work::OfSlowest(
             comparison.baseline.profile,
             slow_.requests() / std::max(1.0 * comparison.range.profile.latencies.Count(), 1.0))),
-        now_(comparison.range),
-        before_(comparison.baseline) {}
+        now_(comparison.all_range),
+        before_(comparison.all_baseline) {}
 
   Amounts Follow(const Amounts& rise) {
     Pools pools;
     for (const auto& [found, amount] : rise) {
       const Owner owner = PastAThread(found);
       if (const std::optional<Stay> stay = StayOf(owner, amount)) {
-        pools[PlaceOf(stay->wait)].push_back(*stay);
+        AddStay(*stay, pools[PlaceOf(stay->wait)]);
       } else {
         Keep(owner, amount, 1);
       }
@@ -132,6 +127,48 @@ class Edges {
     double time = 0;
     for (const Stay& stay : stays) time += stay.amount.ns;
     return time;
+  }
+
+  // No trail leads on from a call that got no answer, or went to an untraced peer. Its wait is
+  // taken to be like those of the requests that made such calls themselves.
+  void AddStay(const Stay& stay, std::vector<Stay>& stays) {
+    const Owner& wait = stay.wait;
+    const auto [known, added] = beyond_.try_emplace({LastTier(wait.route), wait.awaited});
+    if (added && !wait.awaited.empty()) known->second = Beyond(LastTier(wait.route), wait.awaited);
+    if (stay.work || known->second.empty()) return stays.push_back(stay);
+    for (const auto& [owner, part] : known->second) {
+      Stay& like = stays.emplace_back(stay);
+      like.work = owner;
+      like.work->endpoint = wait.endpoint;
+      like.amount.Scale(part);
+      if (owner.kind != Kind::kExternal) like.amount.inferred = like.amount.ns;
+    }
+  }
+
+  // Where the time of a tier's calls to a peer went, in parts of the whole.
+  std::map<Owner, double> Beyond(std::string_view tier, std::string_view peer) const {
+    const Server server = ServerAt(now_.profile, before_.profile, tier, peer).value_or(Server());
+    const std::string edge = CalleeRoute({CalleeRoute({"", tier}), server.tier});
+    const auto is_beyond = [&](const Owner& owner) {
+      if (LastTier(owner.route) == tier &&
+          (owner.kind == Kind::kExternal || owner.kind == Kind::kUnknown))
+        return owner.label == peer || (!server.host.empty() && owner.label == server.host);
+      const size_t at = owner.route.find(edge);
+      if (at == std::string_view::npos || (at > 0 && owner.route[at - 1] != kRouteEnd))
+        return false;
+      return !owner.route.ends_with(edge) || server.host.empty() || owner.host == server.host;
+    };
+    std::map<Owner, double> parts;
+    double total = 0;
+    for (const auto& [index, band] : now_.profile.bands) {
+      for (const auto& row : band.rows) {
+        if (row.ns == 0 || row.owner.felt.known() || !is_beyond(row.owner)) continue;
+        parts[row.owner] += row.ns;
+        total += row.ns;
+      }
+    }
+    for (auto& [owner, part] : parts) part /= total;
+    return parts;
   }
 
   // Light time has lost its pool's host in the summary. It is the rest of the heavy pools' time.
@@ -165,6 +202,8 @@ class Edges {
       return Stay{owner, IsUnfollowed(owner) ? std::nullopt : std::optional(OccupantOf(owner)),
                   FeltOf(owner), amount};
     }
+    if (owner.kind == Kind::kWait && !owner.awaited.empty() && !owner.behind.known())
+      return Stay{owner, std::nullopt, FeltOf(owner), amount};
     const Place& pool = owner.behind;
     if (!pool.known() || (pool.kind != Kind::kQueue && pool.kind != Kind::kWait))
       return std::nullopt;
@@ -180,6 +219,7 @@ class Edges {
   // ordinary: requests themselves take longer there, or it is far more of the pool's time than it
   // was.
   double Excess(const Place& pool, const Place& place, double share) const {
+    if (place.tier != pool.tier && IsAsFast(place.tier, now_.profile, before_.profile)) return 0;
     if (place.tier != pool.tier && IsAsEverForItsMainUser(place) &&
         SlowerForTheSlow(place) < kLeastExcess)
       return 0;
@@ -503,6 +543,7 @@ class Edges {
   Everyone now_;
   Everyone before_;
   std::map<Place, std::vector<std::pair<Owner, double>>> owners_at_;
+  std::map<std::pair<std::string_view, std::string_view>, std::map<Owner, double>> beyond_;
   Amounts moved_;
 };
 

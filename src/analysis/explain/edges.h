@@ -9,6 +9,9 @@ namespace stitch {
 struct Comparison {
   const Period& range;
   const Period& baseline;
+  // With all traffic: a pool's occupants may be of any, whichever was asked about.
+  const Period& all_range;
+  const Period& all_baseline;
   const Work& slow;  // Of the range's requests that are the incident's.
 };
 

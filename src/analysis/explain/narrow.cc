@@ -78,6 +78,7 @@ void DescribeHolder(const Items& items, Owner& owner) {
   const Items doing = Adopt(held.empty() ? items : held, &Owner::doing, kMost, owner);
   Adopt(doing.empty() ? items : doing, &Owner::syscall, kMost, owner);
   Adopt(doing.empty() ? items : doing, &Owner::ahead, kMost, owner);
+  Adopt(doing, &Owner::awaited, kMost, owner);
 }
 
 class Narrower {

@@ -8,6 +8,7 @@
 
 #include "analysis/explain/amounts.h"
 #include "analysis/explain/functions.h"
+#include "analysis/explain/pools.h"
 #include "analysis/explain/spread.h"
 
 namespace stitch {
@@ -16,6 +17,7 @@ struct Cause {
   struct Calls {  // For each request.
     double baseline = 0;
     double range = 0;
+    bool in_a_row = false;  // They used to overlap, and that is what changed.
   };
 
   Owner owner;  // What the cause spans is left empty.
@@ -29,9 +31,11 @@ struct Cause {
   // For a hang: how many hops are in it, and the longest wait so far.
   uint64_t open_hops = 0;
   Nanos open_ns = 0;
-  // If their number is the cause. The owner is then the caller, its label the callee's tier, and
-  // `via` is where the time of those calls went.
+  // If their number or order is the cause. The owner is then the caller, its label the callee's
+  // tier, and `via` is where the time of those calls went.
   std::optional<Calls> calls;
+  std::optional<Pool> pool;  // For which it is the wait, or which it fills.
+  Server server;             // The traced one at the owner's peer.
   Located where;
   Located holder_where;
   Located ahead_where;  // At the owner's `ahead`.

@@ -56,6 +56,7 @@ struct BasicOwner {
   BasicPlace<Name> behind{};
   BasicPlace<Name> ahead{};  // For a lock, where its holder's own wait led.
   Name endpoint{};
+  Name awaited{};  // The peer that the holder was waiting for, where no trail leads on.
 
   auto operator<=>(const BasicOwner&) const = default;
 };
@@ -64,8 +65,6 @@ using Owner = BasicOwner<std::string_view>;
 inline constexpr char kRouteEnd = '\0';
 
 constexpr bool IsRoute(std::string_view name) { return name.ends_with(kRouteEnd); }
-// Where the failures at a route are counted that its caller got over.
-inline std::string Tolerated(std::string_view route) { return std::string(route) + kRouteEnd; }
 
 // The last tier of a route. A tier's name alone will do as a route.
 std::string_view LastTier(std::string_view route);

@@ -9,8 +9,10 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/explain/call_table.h"
 #include "analysis/explain/histogram.h"
 #include "analysis/explain/owner.h"
+#include "analysis/explain/servers.h"
 
 namespace stitch {
 
@@ -31,14 +33,6 @@ inline constexpr Traffic kAllTraffic{.origin = std::nullopt};
 
 // A band is four of the histogram's buckets: a quarter of a doubling.
 constexpr int BandOf(Nanos latency) { return Histogram::BucketOf(latency) / 4; }
-
-// The request that shows an owner best: the one in which it took longest.
-struct Example {
-  Nanos ns = 0;  // 0 if there is none.
-  RequestId id;
-
-  auto operator<=>(const Example&) const = default;
-};
 
 template <typename Name>
 struct BasicRow {
@@ -133,12 +127,12 @@ struct Profile {
     Nanos slowest = INT64_MAX;
     uint64_t failed = 0;
     // Those by their entry tier and host, or up to 0.2.0 by the deepest hop that failed. And by
-    // route and host, the callees that failed or were given up: under Tolerated if their caller did
-    // not.
+    // route and host, the other hops that refused, failed or were given up.
     std::map<std::pair<std::string_view, std::string_view>, uint64_t> failed_at;
     // By the callee's route. And to untraced peers, on the critical path, by the caller's.
     std::map<std::string_view, uint64_t> calls;
     std::map<std::string_view, uint64_t> untraced_calls;
+    CallTable table;
     Samples samples;
     std::map<int, Band> bands;
   };
@@ -159,9 +153,20 @@ struct Profile {
   Endpoints endpoints;
   std::set<std::string_view> stacks;  // Every one that was sampled, whatever the traffic.
   std::vector<OpenWait> open;         // Each owner's latest, whatever the traffic.
+  const Servers* servers = nullptr;   // Whatever the traffic.
   // Some of it is from an older version, which counted only the hops on the critical path.
   bool counts_path_only = false;
 };
+
+// Who answered a tier's calls to an address in the range, or else in the baseline.
+inline std::optional<Server> ServerAt(const Profile& range, const Profile& baseline,
+                                      std::string_view caller, std::string_view address) {
+  for (const Servers* servers : {range.servers, baseline.servers}) {
+    if (servers == nullptr || address.empty()) continue;
+    if (const std::optional<Server> server = servers->At(caller, address)) return server;
+  }
+  return std::nullopt;
+}
 
 class Summary;
 

@@ -45,10 +45,6 @@ void GrowTo(std::vector<T>& items, size_t size) {
 [[gnu::always_inline]] uint64_t KeyOfPlace(const Hop& hop) {
   return hop.place != 0 ? hop.place : HashBytes(hop.host, HashBytes(hop.tier));
 }
-uint64_t KeyOf(const Endpoint& server) {
-  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(server.address);
-  return Mix(halves[0] + server.port, halves[1]);
-}
 
 // All that a step which is no call gives to its owner's key.
 [[gnu::always_inline]] uint64_t KeyOfWork(const Hop& hop, const Segment& segment,
@@ -127,15 +123,16 @@ void RequestAdder::Add(const Request& request) {
     if (row.of_request >= row.example.ns) row.example = std::max(row.example, {row.of_request, id});
   }
   if (sampled || !request.waits.empty()) AddSamples(request, table);
-  AddFailures(request, table);
+  AddCalls(request, table);
 }
 
 TrafficTable& RequestAdder::TableOf(const Request& request) {
   const Hop& root = request.nodes.front().hop;
-  table_key_ = Mix(visits_[0].stop.route + root.route.id);
+  table_key_ =
+      Mix(Pair(visits_[0].stop.route, static_cast<uint32_t>(request.origin)), root.route.id);
   const auto [table, added] = tables_.tables_by_id.Find(table_key_, nullptr);
   if (added) {
-    table = &tables_.TableOf(root.tier, EndpointName(root.route));
+    table = &tables_.TableOf({request.origin, root.tier, EndpointName(root.route)});
     ++tables_.unfolded;
   }
   return *table;
@@ -258,8 +255,7 @@ RequestAdder::Claim RequestAdder::RareClaim(const Request& request, const Step& 
   } else {
     key += KeyOfWork(hop, segment, step);
   }
-  if (step.kind == Kind::kWait && segment.lead != kNone)
-    key += KeyOf(hop.leads[segment.lead].peer) * 7;
+  if (segment.lead != kNone) key += KeyOf(hop.leads[segment.lead].peer) * 7;
   const auto add_place = [&](const Step& other) {
     key = Mix(key) + KeyOfPlace(request.nodes[other.node].hop) + Index(other.kind);
   };
@@ -305,6 +301,8 @@ BasicOwner<NameId> RequestAdder::OwnerOfStep(const Request& request, const Step&
   if (step.kind == Kind::kWait && segment.lead != kNone && segment.holder == kNone &&
       owner.lock == 0) {
     owner.label = intern(EndpointText(hop.leads[segment.lead].peer));
+  } else if (segment.lead != kNone && segment.doing == Kind::kNetwork && &step == &last) {
+    owner.awaited = intern(EndpointText(hop.leads[segment.lead].peer));
   }
   if (&step != &last) owner.ahead = PlaceOfStep(request, last);
   for (uint32_t next = step.behind; next != kNone; next = request.waits[next].behind) {
@@ -354,25 +352,11 @@ void RequestAdder::AddSamples(const Request& request, TrafficTable& table) {
   }
 }
 
-// Callees count whether or not their callers failed, since only a comparison shows which matter.
-void RequestAdder::AddFailures(const Request& request, TrafficTable& table) {
-  const std::span<const Node> own = OwnNodes(request);
-  const auto failed = [&](const Node& node) {
-    if (node.hop.status == Status::kFailed) return true;
-    if (node.parent == kNone) return false;
-    const std::vector<Call>& calls = own[node.parent].hop.calls;
-    return node.call < calls.size() && !calls[node.call].answered;
-  };
-  Names& names = tables_.names;
-  if (failed(own[0])) ++table.failed_at[{names.Intern(own[0].hop.tier), visits_[0].stop.host}];
-  for (size_t index = 1; index < own.size(); ++index) {
-    if (!failed(own[index])) continue;
-    const Stop& stop = visits_[index].stop;
-    if (failed(own[own[index].parent])) {
-      ++table.failed_at[{stop.route, stop.host}];
-    } else {
-      ++table.failed_at[{names.Intern(Tolerated(names[stop.route])), 0}];
-    }
+void RequestAdder::AddCalls(const Request& request, TrafficTable& table) {
+  calls_.Begin(request, visits_[0].stop, table, table_key_);
+  for (uint32_t node = 0, own = OwnNodes(request).size(); node < own; ++node) {
+    calls_.AddCalls(node, &callees_[visits_[node].first_call],
+                    [&](uint32_t of) { return visits_[of].stop; });
   }
 }
 

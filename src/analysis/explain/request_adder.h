@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "analysis/explain/call_adder.h"
 #include "analysis/explain/summary_tables.h"
 
 namespace stitch {
@@ -47,9 +48,10 @@ class RequestAdder {
   BasicOwner<NameId> OwnerOfStep(const Request& request, const Step& step, const Visit& at);
   BasicPlace<NameId> PlaceOfStep(const Request& request, const Step& step);
   void AddSamples(const Request& request, TrafficTable& table);
-  void AddFailures(const Request& request, TrafficTable& table);
+  void AddCalls(const Request& request, TrafficTable& table);
 
   SummaryTables& tables_;
+  CallAdder calls_{tables_};
   uint32_t serial_ = 0;  // Of the request in hand.
   uint64_t table_key_ = 0;
   // These only grow, and each request uses their first elements.

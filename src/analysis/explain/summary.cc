@@ -78,6 +78,7 @@ void ReadTable(const TrafficTable& table, std::string_view endpoint, const Summa
     if (!IsRoute(names[place.first])) counts.failed += failed;
     counts.failed_at[{names[place.first], names[place.second]}] += failed;
   }
+  for (const auto& [key, sums] : Bounded(table.calls)) counts.table[key] += sums;
   for (const auto& [key, sampled] : table.samples) counts.samples[key] += sampled;
   for (const auto& [index, from] : table.bands) {
     Profile::Band& band = profile.bands[index];
@@ -101,12 +102,14 @@ void ReadTable(const TrafficTable& table, std::string_view endpoint, const Summa
 
 }  // namespace
 
-TrafficTable& SummaryTables::TableOf(std::string_view tier, std::string_view endpoint) {
-  if (const auto at = traffic.find({tier, endpoint}); at != traffic.end()) return at->second;
-  if (!endpoint.empty() && endpoints >= kMostEndpoints) return TableOf(tier, "");
-  if (endpoint.empty() && traffic.size() - endpoints >= kMaxEntries) tier = "";
-  endpoints += endpoint.empty() ? 0 : 1;
-  return traffic[{names.Keep(tier), names.Keep(endpoint)}];
+TrafficTable& SummaryTables::TableOf(TrafficKey key) {
+  if (const auto at = traffic.find(key); at != traffic.end()) return at->second;
+  const auto origin = static_cast<size_t>(key.origin);
+  const bool named = !key.endpoint.empty();
+  if (named && endpoints[origin] >= kMostEndpoints) return TableOf({key.origin, key.tier, ""});
+  if (!named && entries[origin] >= kMaxEntries) key.tier = "";
+  ++(named ? endpoints : entries)[origin];
+  return traffic[{key.origin, names.Keep(key.tier), names.Keep(key.endpoint)}];
 }
 
 uint32_t SummaryTables::Route(NameId parent, std::string_view tier) {
@@ -195,12 +198,12 @@ std::string Summary::Encode() const { return EncodeTables(state_->tables); }
 
 Profile Summary::Read(const Traffic& traffic) const {
   const SummaryTables& tables = state_->tables;
-  Profile profile{.counts_path_only = tables.counts_path_only};
+  Profile profile{.servers = &tables.servers, .counts_path_only = tables.counts_path_only};
   BandFolder folder(tables);
   for (const auto& [key, table] : tables.traffic) {
-    profile.entries[key.first] += table.latencies.Count();
+    profile.entries[key.tier] += table.latencies.Count();
     for (const auto& [sample, time] : table.samples) profile.stacks.insert(sample.stack);
-    if (traffic.Has(key.first, key.second)) ReadTable(table, key.second, tables, folder, profile);
+    if (key.IsOf(traffic)) ReadTable(table, key.endpoint, tables, folder, profile);
   }
   for (const OpenRow& row : FoldOpen(tables)) {
     profile.open.push_back({tables.Shown(row.owner), row.window, row.hops, row.ns, row.longest,
@@ -211,15 +214,18 @@ Profile Summary::Read(const Traffic& traffic) const {
 
 bool Summary::MayLack(const Traffic& traffic) const {
   const SummaryTables& tables = state_->tables;
-  return (traffic.endpoint && tables.endpoints >= kMostEndpoints) ||
-         (!traffic.entry.value_or("").empty() &&
-          tables.traffic.size() - tables.endpoints >= kMaxEntries);
+  for (size_t origin = 0; origin < kOriginNames.size(); ++origin) {
+    if (!traffic.Has(static_cast<Origin>(origin))) continue;
+    if (traffic.endpoint && tables.endpoints[origin] >= kMostEndpoints) return true;
+    if (!traffic.entry.value_or("").empty() && tables.entries[origin] >= kMaxEntries) return true;
+  }
+  return false;
 }
 
 uint64_t Summary::RequestsOf(const Traffic& traffic) const {
   uint64_t requests = 0;
   for (const auto& [key, table] : state_->tables.traffic)
-    requests += traffic.Has(key.first, key.second) ? table.latencies.Count() : 0;
+    requests += key.IsOf(traffic) ? table.latencies.Count() : 0;
   return requests;
 }
 

@@ -9,8 +9,9 @@
 
 namespace stitch {
 
-// Mergeable sums of blame by entry tier, endpoint, latency bucket and cause. Its encoded size is
-// bounded: light causes are folded into coarser ones, so that the sums stay exact.
+// Mergeable sums of blame by origin, entry tier, endpoint, latency bucket and cause, and of all
+// calls. Its encoded size is bounded: light causes are folded into coarser ones, so that the sums
+// stay exact.
 class Summary {
  public:
   Summary();
@@ -24,7 +25,7 @@ class Summary {
   // Adds the open hops of another.
   void AddOpenHopsOf(const Summary& other);
   // Adds the output of Encode, or what it tells of some traffic. Throws Error if it is damaged.
-  void Merge(std::string_view encoded, const Traffic& only = {});
+  void Merge(std::string_view encoded, const Traffic& only = kAllTraffic);
 
   std::string Encode() const;
   // Valid until the summary changes.

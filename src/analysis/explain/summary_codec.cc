@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/explain/call_codec.h"
 #include "analysis/explain/frames.h"
 #include "analysis/explain/summary_tables.h"
 #include "base/core/error.h"
@@ -14,7 +15,8 @@ namespace {
 
 using Key = BasicOwner<NameId>;
 
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
+constexpr uint8_t kFirstCallsVersion = 5;
 constexpr uint8_t kPathOnlyVersion = 2;
 constexpr uint8_t kFirstSampleBandsVersion = 4;
 constexpr uint8_t kFirstVettedVersion = 3;  // Earlier ones have files' names as they were.
@@ -42,8 +44,9 @@ template <typename K>
     name(place->host);
     kind(place->kind);
   }
+  name(key.awaited);
 }
-constexpr size_t kOptionalFields = 28;
+constexpr size_t kOptionalFields = 29;
 
 // So that kUnknown is 0.
 uint64_t Flipped(Kind kind) {
@@ -53,7 +56,7 @@ uint64_t Flipped(Kind kind) {
 class Encoder {
  public:
   explicit Encoder(const SummaryTables& tables)
-      : version_(tables.counts_path_only ? kPathOnlyVersion : kVersion),
+      : version_(tables.counts_path_only && tables.all_old ? kPathOnlyVersion : kVersion),
         all_old_(tables.all_old),
         names_(tables.names),
         folder_(tables),
@@ -61,7 +64,7 @@ class Encoder {
 
   std::string Encode(const SummaryTables& tables) {
     body_.Varint(tables.traffic.size());
-    for (const auto& [key, table] : tables.traffic) WriteTable(key.first, key.second, table);
+    for (const auto& [key, table] : tables.traffic) WriteTable(key.tier, key.endpoint, table);
     const std::vector<OpenRow> open = FoldOpen(tables);
     body_.Varint(open.size());
     for (const OpenRow& row : open) {
@@ -76,6 +79,7 @@ class Encoder {
 
     WireWriter out;
     out.Fixed(version_);
+    if (version_ >= kFirstCallsVersion) out.String(Calls(tables));
     out.Varint(used_.size());
     for (const NameId id : used_) out.String(names_[id]);
     out.Varint(texts_.size());
@@ -91,6 +95,20 @@ class Encoder {
   }
 
  private:
+  std::string Calls(const SummaryTables& tables) {
+    WireWriter out;
+    out.Varint(tables.counts_path_only ? 1 : 0);
+    tables.servers.Encode(out);
+    WireWriter rows;
+    for (const auto& [key, table] : tables.traffic) {
+      out.Fixed(key.origin);
+      rows.Clear();
+      EncodeCalls(table.calls, [&](std::string_view name) { return Number(name); }, rows);
+      out.String(rows.view());
+    }
+    return out.Take();
+  }
+
   void WriteTable(std::string_view tier, std::string_view endpoint, const TrafficTable& table) {
     body_.String(tier);
     body_.String(endpoint);
@@ -235,7 +253,7 @@ class Encoder {
   std::vector<NameId> used_;
   absl::flat_hash_map<uint64_t, uint32_t> example_numbers_;
   std::vector<RequestId> examples_;
-  absl::flat_hash_map<std::string_view, uint32_t> texts_;  // Of samples.
+  absl::flat_hash_map<std::string_view, uint32_t> texts_;  // Of samples and calls.
   WireWriter text_bytes_;
   WireWriter body_;
 };
@@ -256,6 +274,11 @@ class Decoder {
     sample_bands_ = version >= kFirstSampleBandsVersion;
     unvetted_ = version < kFirstVettedVersion;
     tables_.counts_path_only |= version <= kPathOnlyVersion;
+    if (version >= kFirstCallsVersion) {
+      calls_.emplace(in_.String());
+      tables_.counts_path_only |= Below(calls_->Varint(), 2) != 0;
+      tables_.servers.Merge(*calls_);
+    }
     tables_.all_old &= version <= kPathOnlyVersion;
     for (size_t left = in_.Count(); left > 0; --left) {
       names_.push_back(tables_.names.Intern(in_.String()));
@@ -274,16 +297,31 @@ class Decoder {
       tables_.open.push_back({ReadOwner(), ReadWindow(), in_.Varint(), ReadTime(), ReadTime(),
                               ReadConnections(), ReadConnections()});
     }
-    if (!in_.done()) throw Error("a summary is damaged: bytes follow its end");
+    if (!in_.done() || (calls_ && !calls_->done()))
+      throw Error("a summary is damaged: bytes follow its end");
   }
 
  private:
   void ReadTable() {
     const std::string_view tier = in_.String();
     const std::string_view endpoint = first_version_ ? "" : in_.String();
+    TrafficKey key{.tier = tier, .endpoint = endpoint};
+    if (calls_) key.origin = static_cast<Origin>(Below(calls_->Varint(), kOriginNames.size()));
     std::optional<TrafficTable> unwanted;
-    TrafficTable& table =
-        only_.Has(tier, endpoint) ? tables_.TableOf(tier, endpoint) : unwanted.emplace();
+    TrafficTable& table = key.IsOf(only_) ? tables_.TableOf(key) : unwanted.emplace();
+    older_ = {};
+    ReadBlame(table);
+    const std::string_view calls = calls_ ? calls_->String() : "";
+    if (unwanted) return;
+    const size_t known = table.calls.size();
+    MergeCalls(
+        WireReader(calls), [&](uint64_t text) { return tables_.names.Keep(Text(text)); },
+        table.calls);
+    MergeCalls(older_, tables_.names, table.calls);
+    tables_.unfolded += table.calls.size() - known;
+  }
+
+  void ReadBlame(TrafficTable& table) {
     for (size_t left = first_version_ ? in_.Count() : 1; left > 0; --left) {
       if (first_version_) ReadWindow();
       table.latencies += Histogram::Decode(in_);
@@ -294,7 +332,9 @@ class Decoder {
     if (first_version_) return;
     for (size_t left = in_.Count(); left > 0; --left) {
       const std::pair<NameId, NameId> place{Name(in_.Varint()), Name(in_.Varint())};
-      table.failed_at[place] += in_.Varint();
+      const uint64_t failed = in_.Varint();
+      table.failed_at[place] += failed;
+      if (!calls_) older_.failed[place.first] += failed;
     }
     for (size_t left = in_.Count(); left > 0; --left, ++tables_.unfolded) ReadSample(table);
   }
@@ -349,8 +389,11 @@ class Decoder {
       band.rows.push_back(row);
     }
     for (size_t left = in_.Count(); left > 0; --left) {
-      BandTable::Route& sums = band.routes[Name(in_.Varint())];
-      sums.hops += in_.Varint();
+      const NameId route = Name(in_.Varint());
+      const uint64_t hops = in_.Varint();
+      if (!calls_) older_.hops[route] += hops;
+      BandTable::Route& sums = band.routes[route];
+      sums.hops += hops;
       sums.untraced_calls += first_version_ ? 0 : in_.Varint();
     }
   }
@@ -389,6 +432,8 @@ class Decoder {
   Window ReadWindow() { return Unzigzag(Below(in_.Varint(), uint64_t{1} << kWindowBits)); }
 
   WireReader in_;
+  std::optional<WireReader> calls_;
+  OlderCounts older_;  // Of the table in hand, if there are no calls.
   SummaryTables& tables_;
   Traffic only_;
   bool first_version_ = false;

@@ -10,6 +10,7 @@
 
 #include "analysis/explain/hash_index.h"
 #include "analysis/explain/profile.h"
+#include "analysis/explain/servers.h"
 #include "base/core/hash.h"
 
 namespace stitch {
@@ -17,14 +18,14 @@ namespace stitch {
 using NameId = uint32_t;  // 0 is the empty name.
 using Row = BasicRow<NameId>;
 using OpenRow = BasicOpenWait<NameId>;
-using TimeByKind = std::array<Nanos, kKindNames.size()>;
 
 // An owner keeps its names only while it has this part of the time: of a request when it is added,
 // and of its band when that is folded. What explains a percentile is heavy in the percentile's
 // band, however few of all requests it touches.
 inline constexpr Nanos kHeavyPart = 32;
 
-// The endpoints that a piece or a sum of pieces tells apart. Later ones get the empty name.
+// The endpoints of one origin that a piece or a sum of pieces tells apart. Later ones get the empty
+// name.
 inline constexpr size_t kMostEndpoints = 256;
 
 class Names {
@@ -80,7 +81,8 @@ BasicOwner<To> Renamed(const BasicOwner<From>& owner, Rename&& rename) {
           place(owner.felt),
           place(owner.behind),
           place(owner.ahead),
-          rename(owner.endpoint)};
+          rename(owner.endpoint),
+          rename(owner.awaited)};
 }
 
 // Of a few values that are at hand in registers.
@@ -102,13 +104,18 @@ constexpr uint32_t Quad(auto a, auto b, auto c, auto d) {
          static_cast<uint32_t>(d) << 24;
 }
 
+inline uint64_t KeyOf(const Endpoint& server) {
+  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(server.address);
+  return Mix(halves[0] + server.port, halves[1]);
+}
+
 // Field by field: hashing the bytes of a key that was just changed stalls on the stores. Inner pids
 // follow from the pids, and a summary keeps no waiter's task.
 [[gnu::always_inline]] inline uint64_t HashOf(const BasicOwner<NameId>& key) {
   return HashOfFields(Pair(key.route, key.host), key.lock, Pair(key.label, key.thread),
                       Pair(key.tid, key.pid), Pair(key.holder, key.endpoint),
                       Pair(key.holder_tid, key.holder_pid), Pair(key.unit, key.holder_unit),
-                      key.holder_task, Pair(key.felt.tier, key.felt.host),
+                      key.holder_task, key.awaited, Pair(key.felt.tier, key.felt.host),
                       Pair(key.behind.tier, key.behind.host), Pair(key.ahead.tier, key.ahead.host),
                       Pair(Quad(key.kind, key.doing, key.reason, key.felt.kind),
                            Quad(key.behind.kind, key.ahead.kind, key.syscall, 0)));
@@ -170,7 +177,18 @@ struct BandTable {
   HashIndex<> rows_by_key;  // Those that came from requests, and not from other summaries.
 };
 
-// The requests of one entry tier and endpoint.
+struct TrafficKey {
+  Origin origin = Origin::kOutside;
+  std::string_view tier;
+  std::string_view endpoint;
+
+  bool IsOf(const Traffic& traffic) const {
+    return traffic.Has(origin) && traffic.Has(tier, endpoint);
+  }
+  auto operator<=>(const TrafficKey&) const = default;
+};
+
+// The requests of one TrafficKey.
 struct TrafficTable {
   BandTable& Band(int index) {
     BandTable*& recent = recent_bands[index % recent_bands.size()];
@@ -182,11 +200,12 @@ struct TrafficTable {
   Histogram latencies;
   std::map<int, BandTable> bands;
   std::map<std::pair<NameId, NameId>, uint64_t> failed_at;  // By tier and host.
-  Samples samples;                                          // Its names are kept in `names`.
+  CallTable calls;  // The names of these two are kept in `names`.
+  Samples samples;
 };
 
 struct SummaryTables {
-  TrafficTable& TableOf(std::string_view tier, std::string_view endpoint);
+  TrafficTable& TableOf(TrafficKey key);
   // The index in `routes` of the one that leads on from `parent` to `tier`.
   uint32_t Route(NameId parent, std::string_view tier);
   [[gnu::noinline]] Stop AddStop(uint64_t key, NameId parent, const Hop& hop);
@@ -195,11 +214,13 @@ struct SummaryTables {
 
   Names names;
   Owners owners;
-  // By entry tier and endpoint, which are kept in `names`.
-  std::map<std::pair<std::string_view, std::string_view>, TrafficTable> traffic;
-  size_t endpoints = 0;                   // Of those, how many have one.
+  std::map<TrafficKey, TrafficTable> traffic;  // Its names are kept in `names`.
+  // Of those, by origin: how many have an endpoint, and how many have none.
+  std::array<size_t, kOriginNames.size()> endpoints{};
+  std::array<size_t, kOriginNames.size()> entries{};
   HashIndex<TrafficTable*> tables_by_id;  // For requests.
   std::vector<OpenRow> open;
+  Servers servers;
   bool counts_path_only = false;  // As in Profile.
   bool all_old = true;            // Nothing in it is from a later release than 0.2.0.
   // By old labels of locks. They are hidden only after the last fold, which they take part in.
@@ -211,6 +232,8 @@ struct SummaryTables {
   HashIndex<Stop> stops;
   HashIndex<> owners_by_key;
   HashIndex<Sampled*> samples_by_key;
+  HashIndex<CallSums*> calls_by_key;
+  HashIndex<Window*> answers_by_key;
 };
 
 // Folds any number of bands. It works out each owner's coarser forms once for them all.
@@ -255,6 +278,7 @@ std::vector<OpenRow> FoldOpen(const SummaryTables& tables);
 Samples Fold(const Samples& samples);
 
 std::string EncodeTables(const SummaryTables& tables);
-void MergeTables(std::string_view encoded, SummaryTables& tables, const Traffic& only = {});
+void MergeTables(std::string_view encoded, SummaryTables& tables,
+                 const Traffic& only = kAllTraffic);
 
 }  // namespace stitch

@@ -11,6 +11,7 @@
 namespace stitch {
 namespace {
 
+using testing::AsVersion;
 using testing::Workload;
 
 std::map<Kind, Nanos> ByKind(const Profile& profile) {
@@ -170,7 +171,7 @@ TEST(Summary, KeepsSamplesBesideThoseOfAnOlderVersion) {
                 }}.Summarize(0, 1);
   const Sampled sampled = sum.Read().Of("").samples.begin()->second;
   EXPECT_FALSE(sampled.bands.empty());
-  sum.Merge('\2' + Summary().Encode().substr(1));
+  sum.Merge(AsVersion(Summary().Encode(), 2));
   Summary stored;
   stored.Merge(sum.Encode());
   EXPECT_EQ(stored.Read().Of("").samples.begin()->second.ns, sampled.ns);
@@ -185,7 +186,7 @@ TEST(Summary, CountsAHopOffThePathAndKnowsThatOlderOnesDidNot) {
   EXPECT_FALSE(profile.counts_path_only);
 
   std::string older = summary.Encode();
-  older[0] = 2;
+  older = AsVersion(older, 2);
   Summary mixed;
   mixed.Merge(older);
   mixed.Merge(summary.Encode());
@@ -230,7 +231,7 @@ TEST(Summary, AnOldRollUpComesOutAsItDidWithItsFilesNames) {
                             for (Node& node : request.nodes) node.hop.locks = {{0, "/sess_abc"}};
                           }};
   std::string encoded = workload.Summarize(0, 2).Encode();
-  encoded[0] = 2;
+  encoded = AsVersion(encoded, 2);
   Summary rolled_up;
   rolled_up.Merge(encoded);
   EXPECT_THAT(rolled_up.Encode(), ::testing::HasSubstr("sess_abc"));
@@ -245,7 +246,7 @@ TEST(Summary, AnOlderOneGivesNoNameThatMayBeAFiles) {
                               for (Node& node : request.nodes) node.hop.locks = {lock};
                             }};
     std::string encoded = workload.Summarize(0, 2).Encode();
-    encoded[0] = version;
+    encoded = AsVersion(encoded, version);
     Summary read;
     read.Merge(encoded);
     std::set<std::string> found;
@@ -271,7 +272,7 @@ TEST(Summary, AnOlderOneKeepsASymbolWhoseAddressWasFoldedAway) {
                               }
                             }};
     std::string encoded = workload.Summarize(0, 2).Encode();
-    encoded[0] = 2;
+    encoded = AsVersion(encoded, 2);
     Summary read;
     read.Merge(encoded);
     const Profile profile = read.Read();
@@ -309,7 +310,7 @@ TEST(Summary, RefusesDamage) {
     EXPECT_THROW(Summary().Merge(whole.substr(0, size)), Error) << size;
   }
   EXPECT_THROW(Summary().Merge(whole + '\0'), Error);
-  EXPECT_THROW(Summary().Merge('\5' + whole.substr(1)), Error);
+  EXPECT_THROW(Summary().Merge('\6' + whole.substr(1)), Error);
 }
 
 TEST(Summary, AMomentOfAnOpenWaitDoesNotLendItItsReason) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "analysis/explain/branches.h"
 #include "analysis/explain/edges.h"
 #include "analysis/explain/gains.h"
+#include "analysis/explain/summary.h"
 #include "analysis/explain/work.h"
 
 namespace stitch {
@@ -14,6 +16,7 @@ constexpr size_t kMaxCauses = 10;
 constexpr double kRegularCall = 0.1;  // For each request.
 constexpr double kMostOfIt = 0.6;
 constexpr double kFewIncomplete = 0.2;
+constexpr double kFillsAPool = 0.25;  // Of a cause's time, in the queue that it brought about.
 
 Verdict::Side Measure(const Period& period, double percentile) {
   const Histogram& latencies = period.profile.latencies;
@@ -187,6 +190,27 @@ void PutWhatIsKnownFirst(const Hang& hang, std::vector<Cause>& causes) {
     std::rotate(causes.begin(), known, known + 1);
 }
 
+// Nothing if it has all already.
+std::optional<Period> WithAllTraffic(const Period& period) {
+  if (period.whole == nullptr) return std::nullopt;
+  return Period{
+      .windows = period.windows, .profile = period.whole->Read(kAllTraffic), .busy = period.busy};
+}
+
+void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
+  Owner& owner = cause.owner;
+  cause.server =
+      ServerAt(comparison.range.profile, comparison.baseline.profile, LastTier(owner.route),
+               owner.awaited.empty() ? owner.label : owner.awaited)
+          .value_or(Server());
+  const bool fills =
+      !cause.calls && !cause.via.empty() && cause.via[0].ns >= kFillsAPool * cause.ns;
+  const Owner& wait = owner.kind != Kind::kQueue && fills ? cause.via[0].owner : owner;
+  if (wait.kind != Kind::kQueue) return;
+  cause.pool = FullPoolOf(LastTier(wait.route), comparison.all_range, comparison.all_baseline);
+  if (cause.pool && cause.pool->occupant) owner.endpoint = cause.pool->occupant->endpoint;
+}
+
 }  // namespace
 
 Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, double percentile) {
@@ -211,11 +235,18 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   const Work slow(range.profile, BandOf(verdict.baseline.latency + verdict.rise / 3));
   Amounts rise = Gains(typical, range.profile, baseline.profile, percentile);
   WeighInferredLinks(range.profile, slow, rise);
-  rise = FollowEdges({range, baseline, slow}, rise);
-  const double gains = Total(rise);
+  const std::vector<Cause> in_a_row =
+      TakeUsualBranches(range.profile, baseline.profile, typical, percentile, rise);
+  const std::optional<Period> wider_range = WithAllTraffic(range);
+  const std::optional<Period> wider_baseline = WithAllTraffic(baseline);
+  const Comparison comparison = {range, baseline, wider_range ? *wider_range : range,
+                                 wider_baseline ? *wider_baseline : baseline, slow};
+  rise = FollowEdges(comparison, rise);
+  double gains = Total(rise);
   const TierHosts hosts = HostsOf(range, baseline);
   const std::optional<Cause> calls = TakeMoreCalls(range, baseline, typical, hosts, rise);
   verdict.causes = Narrow(rise, hosts, Spread(range.profile, baseline.profile, slow.first_band()));
+  for (const Cause& cause : in_a_row) gains += verdict.causes.emplace_back(cause).ns;
   if (calls && calls->ns > 0) {
     verdict.causes.push_back(*calls);
   } else {
@@ -231,6 +262,7 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
+  for (Cause& cause : verdict.causes) NamePeerAndPool(comparison, cause);
   return verdict;
 }
 

@@ -167,4 +167,11 @@ struct Workload {
   }
 };
 
+// Versions 2 to 4 have the layout of today's, without its calls.
+inline std::string AsVersion(std::string_view summary, char version) {
+  WireReader in(summary.substr(1));
+  in.String();
+  return version + std::string(in.rest());
+}
+
 }  // namespace stitch::testing

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "analysis/explain/frames.h"
+#include "query/answers/call_text.h"
 #include "query/answers/request_json.h"
 #include "query/answers/sentence.h"
 
@@ -14,7 +15,10 @@ void WriteShare(JsonWriter& json, const Cause& cause) {
   Owner owner = cause.owner;
   if (cause.calls) owner.label = "";  // It is their callee, and no lock.
   WriteOwner(json, owner, {cause.where.function, cause.holder_where.function});
-  json.Field("ns", std::llround(cause.ns))
+  json.IfAny("awaited", owner.awaited)
+      .IfAny("peer_tier", cause.server.tier)
+      .IfAny("peer_host", cause.server.host)
+      .Field("ns", std::llround(cause.ns))
       .Field("share", Rounded(cause.share))
       .Field("text", Describe(cause));
 }
@@ -33,6 +37,37 @@ void WriteStacks(JsonWriter& json, const char* stack, const char* stacks, const 
         .Field("baseline_ns", std::llround(time.baseline))
         .Field("range_ns", std::llround(time.range));
   });
+}
+
+void WritePool(JsonWriter& json, const Pool& pool) {
+  json.Field("tier", pool.tier)
+      .Field("places", pool.places)
+      .IfAny("peer", pool.peer)
+      .IfAny("peer_tier", pool.server.tier);
+  if (!pool.occupant) return;
+  json.Optional("endpoint", pool.occupant->endpoint).Field("share", Rounded(pool.occupant->part));
+  const auto side = [&](const char* key, const Pool::Demand& demand) {
+    json.Object(key, [&] {
+      json.Field("per_second", Rounded(demand.per_second))
+          .Optional("held_ns", pool.occupant->timed ? std::llround(demand.held) : 0);
+    });
+  };
+  side("range", pool.occupant->range);
+  side("baseline", pool.occupant->baseline);
+}
+
+void WriteCulprit(JsonWriter& json, const Culprit& culprit) {
+  json.Field("share", Rounded(culprit.share))
+      .Optional("tier", culprit.tier)
+      .Optional("host", culprit.host)
+      .Optional("peer", culprit.peer)
+      .Optional("caller", culprit.caller)
+      .Optional("operation", culprit.operation)
+      .Field("outcome", kOutcomeNames[static_cast<size_t>(culprit.outcome)])
+      .Optional("code", culprit.code == 0 ? "" : CodeText(culprit.code))
+      .Optional("last_answer_ns", StartOf(culprit.last_answer.value_or(0)))
+      .Optional("example", culprit.example ? IdText(*culprit.example) : "")
+      .Field("text", Describe(culprit));
 }
 
 }  // namespace
@@ -56,6 +91,7 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
       .IfAny("endpoint", cause.owner.endpoint)
       .IfAny("library_function", cause.where.library);
   WriteCalls(json, cause);
+  if (cause.pool) json.Object("pool", [&] { WritePool(json, *cause.pool); });
   if (const Place& ahead = cause.owner.ahead; ahead.known()) {
     json.Object("leads_to", [&] {
       json.Field("tier", ahead.tier)
@@ -77,7 +113,8 @@ void WriteFailures(JsonWriter& json, const Failures& failures) {
       .Optional("tier", failures.tier)
       .Optional("host", failures.host)
       .Field("baseline", Rounded(failures.baseline))
-      .Field("range", Rounded(failures.range));
+      .Field("range", Rounded(failures.range))
+      .Objects("causes", failures.culprits, [&](const Culprit& each) { WriteCulprit(json, each); });
 }
 
 }  // namespace stitch

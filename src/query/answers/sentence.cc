@@ -8,6 +8,7 @@
 
 #include "analysis/explain/frames.h"
 #include "analysis/graph/host_window.h"
+#include "query/answers/call_text.h"
 #include "query/answers/words.h"
 
 namespace stitch {
@@ -76,13 +77,14 @@ std::string_view BareWait(uint16_t syscall) {
   return name.starts_with("wait") ? "waiting for a child process" : "waiting to be resumed";
 }
 
-std::string What(const Owner& owner) {
+std::string What(const Cause& cause) {
+  const Owner& owner = cause.owner;
   if (owner.kind == Kind::kNetwork) return "waiting for their reply to leave";
   if (owner.kind == Kind::kUnknown && !owner.label.empty()) {
-    return fmt::format("waiting for {}, with no known cause", owner.label);
+    return fmt::format("waiting for {}, with no known cause", PeerText(owner.label, cause.server));
   }
   if (owner.kind == Kind::kWait && !owner.label.empty() && !HasHolder(owner) && owner.lock == 0) {
-    return fmt::format("waiting for input from {}", owner.label);
+    return fmt::format("waiting for input from {}", PeerText(owner.label, cause.server));
   }
   if (IsForItsTurn(owner)) return "waiting for their turn";
   if (owner.kind == Kind::kWait && !HasHolder(owner) && !IsInKernel(owner.reason))
@@ -132,6 +134,7 @@ std::string HolderDoing(const Cause& cause) {
                           : std::string(Activity(owner.doing, owner.reason));
   if (owner.doing == Kind::kCpu && owner.kind == Kind::kQueue && !syscall.empty())
     doing += ", in " + syscall;
+  if (!owner.awaited.empty()) doing = "waiting for " + PeerText(owner.awaited, cause.server);
   if (const Place& ahead = owner.ahead; ahead.known() && !IsRemote(ahead.kind)) {
     doing = fmt::format("waiting for {}{}{}, {}", ahead.tier, ahead.host.empty() ? "" : " on ",
                         ahead.host, Activity(ahead.kind)) +
@@ -150,8 +153,10 @@ std::string Holder(const Cause& cause) {
   const std::string doing = HolderDoing(cause);
   const std::string_view role = kHolderRoles[static_cast<size_t>(owner.kind)];
   if (owner.holder.empty() && owner.holder_tid == 0) {
-    if (IsForItsTurn(owner))
-      return fmt::format(", behind calls to {}", owner.label.empty() ? "other hosts" : owner.label);
+    if (IsForItsTurn(owner)) {
+      const std::string_view peer = owner.awaited.empty() ? owner.label : owner.awaited;
+      return ", behind calls to " + (peer.empty() ? "other hosts" : PeerText(peer, cause.server));
+    }
     if (owner.kind == Kind::kRunqueue) return ", taken by various threads";
     return fmt::format(", {} threads that were {}{}", role, doing, In(where));
   }
@@ -160,14 +165,14 @@ std::string Holder(const Cause& cause) {
                      In(where));
 }
 
-std::string Between(const Owner& owner) {
+std::string Between(const Cause& cause) {
+  const Owner& owner = cause.owner;
   if (owner.kind == Kind::kExternal) {
-    return fmt::format(
-        "{} waiting for {}", owner.host.empty() ? "callers" : owner.host,
-        owner.label.empty()
-            ? "untraced peers"
-            : fmt::format("{}{}", owner.reason == Reason::kNoAnswer ? "" : "the untraced peer ",
-                          owner.label));
+    const bool untraced = owner.reason == Reason::kNone && cause.server.tier.empty();
+    return fmt::format("{} waiting for {}", owner.host.empty() ? "callers" : owner.host,
+                       owner.label.empty() ? "untraced peers"
+                                           : (untraced ? "the untraced peer " : "") +
+                                                 PeerText(owner.label, cause.server));
   }
   // Without the socket's evidence, it is only the short gaps between a write and its read.
   const std::string_view what = owner.reason == Reason::kNone ? "time in transit" : "the network";
@@ -229,7 +234,7 @@ std::string Shares(const Finding& finding) {
   std::string text = fmt::format("{}{:.0f}% of it is {}",
                                  first.share < kScattered ? "it has no one cause, and only " : "",
                                  100 * first.share, Describe(first));
-  if (!first.owner.endpoint.empty() && !finding.about.traffic.endpoint &&
+  if (!first.owner.endpoint.empty() && !first.pool && !finding.about.traffic.endpoint &&
       SparesAnEndpoint(finding.verdict)) {
     // Its waits may be behind the work of any endpoint, or of none.
     text += fmt::format(", mostly {} {}", 2 * first.caused > first.ns ? "holding up" : "for",
@@ -271,6 +276,16 @@ std::string Percent(double part) { return Count(100 * part) + "%"; }
 
 std::string Describe(const Cause& cause) {
   const Owner& owner = cause.owner;
+  if (cause.calls && cause.calls->in_a_row) {
+    return fmt::format("{} making its calls to {} in a row, which ran side by side before",
+                       LastTier(owner.route), owner.label);
+  }
+  if (cause.pool && owner.kind == Kind::kQueue) {
+    const std::string occupant = OccupantText(*cause.pool, "them");
+    return fmt::format("{} queued for a full pool of {}{}",
+                       Who({.route = owner.route, .host = owner.host}), PlacesText(*cause.pool),
+                       occupant.empty() ? "" : fmt::format(" ({})", occupant));
+  }
   if (cause.calls) {
     return fmt::format("{}{}{} making {} calls to {} a request, was {}", LastTier(owner.route),
                        owner.host.empty() ? "" : " on ", owner.host, Count(cause.calls->range),
@@ -280,15 +295,20 @@ std::string Describe(const Cause& cause) {
   // Where there is a holder, the waiters' own place is no news, unless nothing else says what for.
   const std::string own_place =
       HasHolder(owner) && owner.kind != Kind::kWait ? "" : In(cause.where);
-  std::string text = IsBetweenTiers(owner) ? Between(owner)
-                                           : fmt::format("{} {}{}{}", Who(owner), What(owner),
+  std::string text = IsBetweenTiers(owner) ? Between(cause)
+                                           : fmt::format("{} {}{}{}", Who(owner), What(cause),
                                                          own_place, Holder(cause));
-  if (owner.reason == Reason::kNone) return text;
-  // A young process is a circumstance, which may or may not be why it was slow.
-  const char* link = owner.reason == Reason::kJustStarted ? "in " : "because of ";
-  text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : link,
-                      ReasonText(owner.reason));
-  return text;
+  if (owner.reason != Reason::kNone) {
+    // A young process is a circumstance, which may or may not be why it was slow.
+    const char* link = owner.reason == Reason::kJustStarted ? "in " : "because of ";
+    text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : link,
+                        ReasonText(owner.reason));
+  }
+  if (!cause.pool) return text;
+  const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));
+  return cause.pool->occupant
+             ? fmt::format("{}, so that {}", text, OccupantText(*cause.pool, places))
+             : fmt::format("{}, which fills {}", text, places);
 }
 
 std::string HangText(const Finding& finding) {
@@ -320,9 +340,14 @@ std::string RiseText(const Finding& finding) {
 }
 
 std::string FailureCause(const Failures& failures) {
-  if (failures.tier.empty()) return "";
-  return fmt::format("the errors begin in {}{}{}", failures.tier,
-                     failures.host.empty() ? "" : " on ", failures.host);
+  const std::vector<Culprit>& culprits = failures.culprits;
+  if (culprits.size() == 1 && culprits[0].share >= 1 - kSecondCause) return Describe(culprits[0]);
+  std::vector<std::string> parts;
+  for (const Culprit& culprit : culprits) {
+    if (culprit.share >= kSecondCause)
+      parts.push_back(fmt::format("for {} of them, {}", Percent(culprit.share), Describe(culprit)));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 Evidence EvidenceOf(const Cause& cause) {
@@ -333,7 +358,8 @@ std::string_view ChangeOf(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   if (verdict.causes.empty()) return "";
   if (verdict.mix) return "mix";
-  if (verdict.causes[0].calls) return "more_calls";
+  if (const auto& calls = verdict.causes[0].calls)
+    return calls->in_a_row ? "in_a_row" : "more_calls";
   const Owner& first = verdict.causes[0].owner;
   const bool crowded = first.kind == Kind::kQueue || first.kind == Kind::kRunqueue ||
                        first.kind == Kind::kThrottled || IsSync(first.kind);
@@ -349,7 +375,7 @@ std::vector<std::string> CauseDoubts(const Finding& finding) {
     if (first.doubtful > first.ns / 2)
       doubts.emplace_back("some links on the way to it are inferred");
     const bool waits = owner.kind == Kind::kQueue || owner.kind == Kind::kWait;
-    if (waits && !first.calls && owner.reason == Reason::kNone &&
+    if (waits && !first.calls && !first.pool && owner.reason == Reason::kNone &&
         (IsRemote(owner.doing) || owner.doing == Kind::kWait || owner.doing == Kind::kUnknown)) {
       doubts.emplace_back("nothing that ended that wait was seen to be slower");
     }

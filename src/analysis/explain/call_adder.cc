@@ -1,0 +1,140 @@
+#include "analysis/explain/call_adder.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace stitch {
+namespace {
+
+constexpr size_t kLookBack = 8;
+
+// How long the hop had kept the last call's connection idle, as in a transaction: no other
+// request's bytes lie between two of its own calls.
+Nanos KeptIdle(std::span<const Call> calls) {
+  const Call& call = calls.back();
+  for (const Call& earlier :
+       calls.last(std::min(calls.size(), kLookBack)) | std::views::reverse | std::views::drop(1)) {
+    if (earlier.link.connection != call.link.connection) continue;
+    const bool next = earlier.link.position + earlier.size == call.link.position;
+    return next && call.link.connection != 0 ? std::max<Nanos>(call.start - earlier.end, 0) : 0;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& table,
+                      uint64_t table_key) {
+  request_ = &request;
+  table_ = &table;
+  table_key_ = table_key;
+  fates_.assign(request.nodes.size(), std::nullopt);
+  const Hop& root = request.nodes[0].hop;
+  const Fate fate = fates_[0].emplace(FateOf(root));
+  AddTimes(request.latency, &root,
+           SumsOf({.fate = fate, .outcome = root.outcome, .code = root.code}, {}, {0, first}, {},
+                  root.route));
+  if (fate < Fate::kRefused) return;
+  const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
+  ++table.failed_at[{name, first.host}];
+}
+
+// One write may hold several requests, and each is a call to its server.
+void CallAdder::AddFurtherHop(const End& caller, const End& callee) {
+  const Node& node = request_->nodes[callee.node];
+  const std::vector<Call>& made = request_->nodes[caller.node].hop.calls;
+  const Call call = {.start = node.hop.start,
+                     .end = node.hop.end,
+                     .server = node.call < made.size() ? made[node.call].server : node.hop.server,
+                     .outcome = Outcome::kUnknown};
+  busy_until_ = INT64_MIN;
+  Add(caller, {&call, 1}, callee);
+}
+
+void CallAdder::AddWaitForConnection(const Stop& caller, const Queued& queued) {
+  SumsOf({}, caller, {}, *queued.server, {}).connections += {0, queued.ns, queued.places};
+}
+
+void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& callee) {
+  const Call& call = calls.back();
+  const Hop* served = callee.node != kNone ? &request_->nodes[callee.node].hop : nullptr;
+  CallKey ending{.fate = FateOf(call, served), .outcome = call.outcome, .code = call.code};
+  if (ending.fate >= Fate::kRefused)
+    ending.caller_fate = fates_[caller.node].value_or(Fate::kUnseen);
+  if (served != nullptr) {
+    fates_[callee.node] = ending.fate;
+    if (call.code == 0) ending.code = served->code;
+    if (call.outcome == Outcome::kUnknown || served->outcome == Outcome::kDroppedUnread)
+      ending.outcome = served->outcome;
+    if (call.answered) NoteAnswer(caller, call.server, callee);
+    if (ending.fate >= Fate::kRefused) ++table_->failed_at[{callee.stop.route, callee.stop.host}];
+  }
+  const bool named_there = served != nullptr && served->route.id != 0;
+  CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,
+                          named_there ? served->route : call.operation);
+  const Nanos duration = std::max<Nanos>(call.end - call.start, 0);
+  AddTimes(duration, served, sums);
+  if (busy_until_ > call.start) sums.overlapped += std::min(busy_until_ - call.start, duration);
+  busy_until_ = std::max(busy_until_, call.end);
+  sums.connections.held += duration + KeptIdle(calls);
+}
+
+[[gnu::always_inline]] inline CallSums& CallAdder::SumsOf(CallKey ending, const Stop& caller,
+                                                          const End& callee, const Endpoint& peer,
+                                                          const Route& operation) {
+  const bool served = callee.node != kNone;
+  const auto [sums, added] = tables_.calls_by_key.Find(
+      HashOfFields(
+          table_key_, Pair(caller.route, callee.stop.route), served ? 0 : KeyOf(peer),
+          Mix(operation.id),
+          Pair(Quad(ending.fate, ending.caller_fate, ending.outcome, operation.name.empty()),
+               ending.code)),
+      nullptr);
+  if (added) [[unlikely]] {
+    Names& names = tables_.names;
+    ending.caller = names[caller.route];
+    if (served) ending.callee = LastTier(names[callee.stop.route]);
+    if (!served) ending.peer = names.Keep(EndpointText(peer));
+    ending.operation = names.Keep(EndpointName(operation));
+    sums = &table_->calls[ending];
+    ++tables_.unfolded;
+  }
+  return *sums;
+}
+
+[[gnu::always_inline]] inline void CallAdder::AddTimes(Nanos duration, const Hop* served,
+                                                       CallSums& sums) const {
+  ++sums.calls;
+  sums.latest = std::max(sums.latest, request_->id.window);
+  sums.latencies.Add(duration);
+  sums.ns += duration;
+  // One that took no time is an example too.
+  if (duration + 1 >= sums.example.ns)
+    sums.example = std::max(sums.example, {duration + 1, request_->id});
+  if (served == nullptr) return;
+  const Queued queued = served->queued.server ? Queued() : served->queued;
+  sums.workers +=
+      {std::max<Nanos>(served->end - served->start - queued.ns, 0), queued.ns, queued.places};
+  if (!IsTimedInFull(request_->id)) return;
+  ++sums.sampled;
+  for (const Segment& segment : served->segments) {
+    const Segment* felt = &segment;
+    while (felt->behind != kNone) felt = &served->segments[felt->behind];
+    if (segment.call == kNone) sums.own[static_cast<size_t>(felt->kind)] += segment.duration;
+  }
+}
+
+[[gnu::always_inline]] inline void CallAdder::NoteAnswer(const End& caller, const Endpoint& address,
+                                                         const End& callee) {
+  const Node& node = request_->nodes[callee.node];
+  const auto [last, added] = tables_.answers_by_key.Find(callee.stop.key + KeyOf(address), nullptr);
+  if (added) [[unlikely]] {
+    last = &tables_.servers.LastOf(request_->nodes[caller.node].hop.tier, address, node.hop.tier,
+                                   node.hop.host);
+    ++tables_.unfolded;
+  }
+  const Nanos end = std::min(node.offset + node.hop.end - node.hop.start, request_->latency);
+  *last = std::max(*last, WindowOf(WrappingSum(request_->start, end)));
+}
+
+}  // namespace stitch

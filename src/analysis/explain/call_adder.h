@@ -1,0 +1,57 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "analysis/explain/summary_tables.h"
+
+namespace stitch {
+
+// Adds the calls of requests to tables, reusing its memory.
+class CallAdder {
+ public:
+  explicit CallAdder(SummaryTables& tables) : tables_(tables) {}
+
+  // Adds the first hop. `table_key` differs wherever the table does.
+  void Begin(const Request& request, const Stop& first, TrafficTable& table, uint64_t table_key);
+  // Adds the calls of one node, after its parent's. `callees` has the node that served each, or
+  // kNone, and `stop_of` gives a node's Stop.
+  void AddCalls(uint32_t node, const uint32_t* callees, const auto& stop_of) {
+    const Hop& hop = request_->nodes[node].hop;
+    if (hop.queued.server) AddWaitForConnection(stop_of(node), hop.queued);
+    if (!fates_[node])
+      AddFurtherHop({request_->nodes[node].parent, stop_of(request_->nodes[node].parent)},
+                    {node, stop_of(node)});
+    const std::span<const Call> calls = hop.calls;
+    busy_until_ = INT64_MIN;
+    for (size_t index = 0; index < calls.size(); ++index) {
+      const uint32_t callee = callees[index];
+      Add({node, stop_of(node)}, calls.first(index + 1),
+          {callee, callee != kNone ? stop_of(callee) : Stop()});
+    }
+  }
+
+ private:
+  struct End {
+    uint32_t node = kNone;
+    Stop stop;
+  };
+
+  void AddFurtherHop(const End& caller, const End& callee);
+  void AddWaitForConnection(const Stop& caller, const Queued& queued);
+  // The last of `calls`.
+  void Add(const End& caller, std::span<const Call> calls, const End& callee);
+  CallSums& SumsOf(CallKey ending, const Stop& caller, const End& callee, const Endpoint& peer,
+                   const Route& operation);
+  void AddTimes(Nanos duration, const Hop* served, CallSums& sums) const;
+  void NoteAnswer(const End& caller, const Endpoint& address, const End& callee);
+
+  SummaryTables& tables_;
+  const Request* request_ = nullptr;
+  TrafficTable* table_ = nullptr;
+  uint64_t table_key_ = 0;
+  Nanos busy_until_ = 0;                    // When the last of the node's earlier calls ended.
+  std::vector<std::optional<Fate>> fates_;  // By node, once it is counted.
+};
+
+}  // namespace stitch

@@ -1,0 +1,23 @@
+// The calls in a summary's bytes. The format is specified in docs/formats/summary.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "analysis/explain/summary_tables.h"
+
+namespace stitch {
+
+// Names are stored as numbers, which the summary gives out and looks up.
+void EncodeCalls(const CallTable& table, absl::FunctionRef<uint64_t(std::string_view)> number,
+                 WireWriter& out);
+void MergeCalls(WireReader in, absl::FunctionRef<std::string_view(uint64_t)> name,
+                CallTable& table);
+
+// Up to version 4 a table counted only hops, and which of them failed.
+struct OlderCounts {
+  std::map<NameId, uint64_t> hops;    // By route.
+  std::map<NameId, uint64_t> failed;  // By the first name of a failure.
+};
+void MergeCalls(const OlderCounts& counts, const Names& names, CallTable& table);
+
+}  // namespace stitch

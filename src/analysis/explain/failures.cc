@@ -1,0 +1,258 @@
+// Failures are handed down the calls: from each hop to the callees that newly fail with it. What no
+// callee accounts for began there.
+#include "analysis/explain/failures.h"
+
+#include <algorithm>
+
+#include "analysis/explain/servers.h"
+#include "analysis/explain/shares.h"
+
+namespace stitch {
+namespace {
+
+constexpr double kNearlyAll = 0.8;
+constexpr double kMost = 0.6;
+constexpr double kLeastShare = 0.2;
+constexpr double kLeastSound = 10;
+
+// A caller's route, and a tier or an address.
+using Target = std::tuple<std::string_view, std::string_view, std::string_view>;
+
+Target TargetOf(const CallKey& key) { return {key.caller, key.callee, key.peer}; }
+
+// A way not to be fine. Refusals are told apart from errors, since many services always have some.
+enum class Trouble : uint8_t { kNone, kRefusal, kFailure };
+Trouble TroubleOf(Fate fate) {
+  if (fate < Fate::kRefused) return Trouble::kNone;
+  return fate == Fate::kRefused ? Trouble::kRefusal : Trouble::kFailure;
+}
+
+double CountIf(const CallTable& table, const auto& counts) {
+  double calls = 0;
+  for (const auto& [key, sums] : table) calls += counts(key) ? sums.calls : 0;
+  return calls;
+}
+
+// The calls to one target that have one trouble.
+struct Symptom {
+  bool operator()(const CallKey& key) const {
+    return TroubleOf(key.fate) == trouble && TargetOf(key) == target;
+  }
+  auto operator<=>(const Symptom&) const = default;
+
+  Target target;
+  Trouble trouble = Trouble::kNone;
+};
+
+// How a callee's symptom goes with its caller's, in one period.
+struct Coincidence {
+  Coincidence(const CallTable& table, const Symptom& caller, const Symptom& callee)
+      : callers(CountIf(table, caller)), together(CountIf(table, [&](const CallKey& key) {
+          return TroubleOf(key.caller_fate) == caller.trouble && callee(key);
+        })) {
+    const double sound = CountIf(table, Symptom{caller.target});
+    const double got_over = CountIf(table, [&](const CallKey& key) {
+      return TroubleOf(key.caller_fate) == Trouble::kNone && callee(key);
+    });
+    if (sound >= kLeastSound) tolerated = got_over / sound;
+  }
+
+  double callers;
+  double together;
+  std::optional<double> tolerated;  // For each caller with no trouble, if there were enough.
+};
+
+// Of one endpoint.
+class Trace {
+ public:
+  Trace(const Profile::Endpoint& now, const Profile::Endpoint& before)
+      : now_(now), before_(before), scale_(Part(now.latencies.Count(), before.latencies.Count())) {}
+
+  // Those of the range that pass the test.
+  std::set<Symptom> Symptoms(const auto& test) const {
+    std::set<Symptom> symptoms;
+    for (const auto& [key, sums] : now_.table) {
+      if (TroubleOf(key.fate) != Trouble::kNone && test(key))
+        symptoms.insert({TargetOf(key), TroubleOf(key.fate)});
+    }
+    return symptoms;
+  }
+  double New(const auto& counts) const {
+    return CountIf(now_.table, counts) - scale_ * CountIf(before_.table, counts);
+  }
+
+  void HandDown(const Symptom& from, double failures, std::map<Symptom, double>& origins) const {
+    const auto& [caller, tier, peer] = from.target;
+    const std::string route = CalleeRoute({caller, tier});
+    const double own = New(from);
+    std::map<Symptom, double> callees;
+    double all = 0;
+    for (const Symptom& callee :
+         Symptoms([&](const CallKey& key) { return key.caller == route; })) {
+      // What fails as often beside hops that succeed is no cause.
+      const Coincidence now(now_.table, from, callee);
+      const Coincidence before(before_.table, from, callee);
+      const double usual = before.tolerated.value_or(0);
+      const double harm = now.together - now.tolerated.value_or(usual) * now.callers -
+                          scale_ * (before.together - usual * before.callers);
+      if (harm > 0 && own > 0) all += callees[callee] = harm;
+    }
+    for (const auto& [callee, harm] : callees)
+      HandDown(callee, failures * harm / std::max(all, own), origins);
+    origins[from] += failures * (1 - Part(all, std::max(all, own)));
+  }
+
+  // The part of the symptom's new failures on each host of its tier.
+  std::map<std::string_view, double> Hosts(const Symptom& symptom) const {
+    const auto& [caller, tier, peer] = symptom.target;
+    const bool by_tier = caller.empty() && symptom.trouble == Trouble::kFailure;
+    const std::string name = by_tier ? std::string(tier) : CalleeRoute({caller, tier});
+    std::map<std::string_view, double> hosts;
+    for (const auto& [side, weight] : {std::pair(&now_, 1.0), {&before_, -scale_}}) {
+      for (const auto& [place, failed] : side->failed_at) {
+        if (place.first == name) hosts[place.second] += weight * failed;
+      }
+    }
+    return AsParts(hosts);
+  }
+
+  // The same for each of its rows.
+  std::map<CallKey, double> Rows(const Symptom& symptom) const {
+    std::map<CallKey, double> rows;
+    for (const auto& [side, weight] : {std::pair(&now_, 1.0), {&before_, -scale_}}) {
+      for (const auto& [key, sums] : side->table) {
+        if (symptom(key)) rows[key] += weight * sums.calls;
+      }
+    }
+    return AsParts(rows);
+  }
+
+ private:
+  template <typename Key>
+  static std::map<Key, double> AsParts(std::map<Key, double> counts) {
+    std::erase_if(counts, [](const auto& each) { return each.second <= 0; });
+    double total = 0;
+    for (const auto& [key, count] : counts) total += count;
+    for (auto& [key, count] : counts) count /= total;
+    return counts;
+  }
+
+  const Profile::Endpoint& now_;
+  const Profile::Endpoint& before_;
+  double scale_;  // Of the baseline's counts, to the range's requests.
+};
+
+// The failures that began in one tier, or in the untraced peers of one.
+struct Suspect {
+  void Add(const CallKey& key, const CallSums& sums, double count) {
+    failures += count;
+    callers[LastTier(key.caller)] += count;
+    peers[key.peer] += count;
+    operations[key.operation] += count;
+    endings[{key.outcome, key.code}] += count;
+    if (sums.example.ns > 0) examples[sums.example.id] += count;
+    latest = std::max(latest, sums.latest);
+  }
+
+  double failures = 0;
+  std::map<std::string_view, double> hosts;
+  std::map<std::string_view, double> callers;
+  std::map<std::string_view, double> peers;
+  std::map<std::string_view, double> operations;
+  std::map<std::pair<Outcome, Code>, double> endings;
+  std::map<RequestId, double> examples;
+  Window latest = 0;
+};
+// By tier, or else by the caller's.
+using Suspects = std::map<std::pair<std::string_view, std::string_view>, Suspect>;
+
+void AddSuspects(const Period& range, const Period& baseline, std::string_view name,
+                 Trouble trouble, std::string_view at, Suspects& suspects) {
+  const Profile::Endpoint& endpoint = range.profile.Of(name);
+  const Trace trace(endpoint, baseline.profile.Of(name));
+  std::map<Symptom, double> origins;
+  for (const Symptom& first : trace.Symptoms([&](const CallKey& key) {
+         return at.empty() ? key.caller.empty() : key.callee == at || key.peer == at;
+       })) {
+    const double failures = trace.New(first);
+    if (first.trouble == trouble && failures > 0) trace.HandDown(first, failures, origins);
+  }
+  for (const auto& [symptom, failures] : origins) {
+    const auto& [route, callee, peer] = symptom.target;
+    const Server server =
+        ServerAt(range.profile, baseline.profile, LastTier(route), peer).value_or(Server{callee});
+    Suspect& suspect = suspects[{server.tier, server.tier.empty() ? LastTier(route) : ""}];
+    for (const auto& [key, part] : trace.Rows(symptom))
+      suspect.Add(key, endpoint.table.at(key), part * failures);
+    if (callee.empty()) suspect.hosts[server.host] += failures;
+    for (const auto& [host, part] : trace.Hosts(symptom)) suspect.hosts[host] += part * failures;
+  }
+}
+
+Culprit Describe(std::string_view tier, const Suspect& suspect, const Period& range,
+                 const Period& baseline) {
+  Culprit culprit{.tier = tier,
+                  .host = Leading(suspect.hosts, kNearlyAll).value_or(""),
+                  .peer = Leading(suspect.peers, tier.empty() ? 0 : kMost).value_or(""),
+                  .caller = Leading(suspect.callers, kMost).value_or(""),
+                  .operation = Leading(suspect.operations, kNearlyAll).value_or(""),
+                  .example = Leading(suspect.examples, 0)};
+  culprit.more_peers = !Leading(suspect.peers, kMost);
+  if (const auto ending = Leading(suspect.endings, kMost))
+    std::tie(culprit.outcome, culprit.code) = *ending;
+  const std::optional<Server> server =
+      ServerAt(range.profile, baseline.profile, culprit.caller, culprit.peer);
+  if (server && server->last + kOpenWindows < suspect.latest) culprit.last_answer = server->last;
+  return culprit;
+}
+
+}  // namespace
+
+Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate,
+                          std::string_view at) {
+  const Trouble trouble = TroubleOf(fate);
+  const auto troubled = [&](const Period& period, std::string_view name) -> double {
+    if (trouble == Trouble::kFailure) return period.CountsOf(name).failed;
+    return CountIf(period.profile.Of(name).table, [](const CallKey& key) {
+      return key.caller.empty() && key.fate == Fate::kRefused;
+    });
+  };
+  std::map<std::string_view, double> by_endpoint;
+  for (const auto& [name, endpoint] : range.Counts()) {
+    const double scale =
+        Part(endpoint.latencies.Count(), baseline.CountsOf(name).latencies.Count());
+    by_endpoint[name] = troubled(range, name) - scale * troubled(baseline, name);
+  }
+  Failures failures{.endpoint = Leading(by_endpoint, kNearlyAll).value_or("")};
+  const auto share = [&](const Period& period) {
+    double failed = 0;
+    double all = 0;
+    for (const auto& [name, endpoint] : period.Counts()) {
+      if (!failures.endpoint.empty() && name != failures.endpoint) continue;
+      failed += troubled(period, name);
+      all += endpoint.latencies.Count();
+    }
+    return Part(failed, all);
+  };
+  failures.range = share(range);
+  failures.baseline = share(baseline);
+
+  Suspects suspects;
+  for (const auto& [name, endpoint] : range.profile.endpoints)
+    AddSuspects(range, baseline, name, trouble, at, suspects);
+  double total = 0;
+  for (const auto& [who, suspect] : suspects) total += suspect.failures;
+  for (const auto& [who, suspect] : suspects) {
+    if (Part(suspect.failures, total) < kLeastShare) continue;
+    failures.culprits.emplace_back(Describe(who.first, suspect, range, baseline)).share =
+        suspect.failures / total;
+  }
+  std::ranges::stable_sort(failures.culprits, std::greater(), &Culprit::share);
+  if (!failures.culprits.empty() && failures.culprits[0].share >= kNearlyAll) {
+    failures.tier = failures.culprits[0].tier;
+    failures.host = failures.culprits[0].host;
+  }
+  return failures;
+}
+
+}  // namespace stitch

@@ -1,0 +1,41 @@
+// Where new failures begin, and in what way.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "analysis/explain/profile.h"
+
+namespace stitch {
+
+// A tier or an untraced peer that fails by itself, and not because something that it calls does.
+// What is not the same for most of its failures is left empty.
+struct Culprit {
+  double share = 0;       // Of the new failures.
+  std::string_view tier;  // Empty for an untraced peer.
+  std::string_view host{};
+  std::string_view peer{};  // The address, if no hop served those calls.
+  bool more_peers = false;  // It is only the first of several.
+  std::string_view caller{};
+  std::string_view operation{};
+  Outcome outcome = Outcome::kUnknown;
+  Code code = 0;
+  std::optional<Window> last_answer{};  // If a traced server at `peer` has given none since.
+  std::optional<RequestId> example{};
+};
+
+struct Failures {
+  std::string_view endpoint;  // If one has most of the rise. The shares are then its own.
+  double range = 0;           // The share of requests that failed.
+  double baseline = 0;
+  std::string_view tier;          // Where most of them began,
+  std::string_view host;          // and if they began on one host.
+  std::vector<Culprit> culprits;  // Largest first.
+};
+
+// With Fate::kRefused it tells of refusals, and else of errors and drops. `at` is a tier or a peer
+// whose failures are to be explained, instead of the requests' own.
+Failures DescribeFailures(const Period& range, const Period& baseline, Fate fate = Fate::kError,
+                          std::string_view at = {});
+
+}  // namespace stitch

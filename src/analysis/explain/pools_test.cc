@@ -1,0 +1,71 @@
+#include "analysis/explain/estate_test.h"
+#include "analysis/explain/why_test.h"
+
+namespace stitch::testing {
+namespace {
+
+constexpr uint16_t kDatabase = 1;
+constexpr uint16_t kPartner = 2;
+
+void AwaitConnection(Draft& request, uint16_t awaited) {
+  request.hop(0).queued = {Ms(800), 10, AddressOf(kDatabase)};
+  request.hop(0).leads.push_back({.span = Ms(100), .peer = AddressOf(awaited)});
+  request.Spend(0, {.duration = Ms(800), .kind = Kind::kQueue, .doing = Kind::kNetwork, .lead = 0});
+}
+
+void Query(Draft& request, Nanos duration) {
+  const auto position = static_cast<uint32_t>(10 * request.nodes.size());
+  request.Spend(request.CallHost(0, "db-1", kDatabase, request.latency, duration),
+                {duration, Kind::kDisk});
+  request.hop(0).calls.back().link = {5, position};
+  request.hop(0).calls.back().size = 10;
+}
+
+TEST(Pools, OneThatIsTooSmallIsTheCause) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    if (incident) AwaitConnection(request, kDatabase);
+    Query(request, Ms(100));
+  });
+  const Cause first = estate.Why().causes.at(0);
+  EXPECT_THAT(first, Blames(Kind::kQueue, "web", "web-1"));
+  const Pool pool = first.pool.value_or(Pool());
+  EXPECT_EQ(pool.places, 10);
+  EXPECT_EQ(pool.server.tier, "db");
+  const Pool::Occupant occupant = pool.occupant.value_or(Pool::Occupant());
+  EXPECT_EQ(occupant.range.held, Ms(100));
+  EXPECT_EQ(occupant.baseline.held, Ms(100));
+}
+
+TEST(Pools, ASlowServerThatFillsOneIsTheCauseEvenWithNoTrail) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    if (incident) AwaitConnection(request, kDatabase);
+    Query(request, Ms(incident ? 100 : 5));
+  });
+  const Cause first = estate.Why().causes.at(0);
+  EXPECT_THAT(first, Blames(Kind::kDisk, "db", "db-1"));
+  EXPECT_GT(first.share, 0.9);
+}
+
+TEST(Pools, TheEndpointThatKeepsItsConnectionAcrossACallIsNamedAndNotItsVictim) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const bool verifies = number % 10 == 0;
+    request.hop(0).route = verifies ? Route{1, "GET /verify"} : Route{2, "GET /profile"};
+    if (incident && !verifies) AwaitConnection(request, kPartner);
+    Query(request, Ms(1));
+    if (!verifies) return;
+    const Nanos asking = Ms(incident ? 450 : 8);
+    request.CallPeer(0, kPartner, request.latency, asking);
+    request.Spend(0, {.duration = asking, .kind = Kind::kExternal, .call = 1});
+    Query(request, Ms(1));
+  });
+  const Cause first = estate.Why().causes.at(0);
+  EXPECT_EQ(first.owner.label, "10.0.0.2:80");
+  EXPECT_EQ(first.owner.endpoint, "GET /verify");
+  EXPECT_GT(first.share, 0.9);
+  const Pool::Occupant occupant = first.pool.value_or(Pool()).occupant.value_or(Pool::Occupant());
+  EXPECT_EQ(occupant.range.held, Ms(452));
+  EXPECT_EQ(occupant.baseline.held, Ms(10));
+}
+
+}  // namespace
+}  // namespace stitch::testing

@@ -1,0 +1,90 @@
+#include "query/answers/call_text.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "query/answers/sentence.h"
+#include "query/answers/words.h"
+
+namespace stitch {
+namespace {
+
+// As for a rise in load.
+constexpr double kMore = 1.5;
+
+std::string WhoText(const Culprit& culprit) {
+  if (culprit.tier.empty()) {
+    if (culprit.peer.empty()) return "a peer with no hop";
+    return fmt::format("the untraced peer {}{}", culprit.peer,
+                       culprit.more_peers ? ", among others," : "");
+  }
+  return PeerText(culprit.peer, {culprit.tier, culprit.host});
+}
+
+std::string HowText(const Culprit& culprit) {
+  if (culprit.code != 0) return "answers " + CodeText(culprit.code);
+  switch (culprit.outcome) {
+    case Outcome::kClientLeft:
+      return "does not answer in time";
+    case Outcome::kServerClosed:
+      return "hangs up with no reply";
+    case Outcome::kDroppedUnread:
+      return "drops requests unread";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+std::string PeerText(std::string_view address, const Server& server) {
+  if (server.tier.empty()) return std::string(address);
+  return fmt::format("{}{}{}{}", server.tier, server.host.empty() ? "" : " on ", server.host,
+                     address.empty() ? "" : fmt::format(" ({})", address));
+}
+
+std::string PlacesText(const Pool& pool) {
+  const std::string_view plural = pool.places == 1 ? "" : "s";
+  if (pool.peer.empty()) return fmt::format("{} worker{}", CountText(pool.places), plural);
+  return fmt::format("{} connection{} to {}", CountText(pool.places), plural,
+                     pool.server.tier.empty() ? pool.peer : pool.server.tier);
+}
+
+std::string OccupantText(const Pool& pool, std::string_view places) {
+  if (!pool.occupant) return "";
+  const auto& [endpoint, part, range, baseline, timed] = *pool.occupant;
+  std::string text = endpoint.empty() ? fmt::format("requests hold {}", places)
+                                      : fmt::format("{} holds {} of {}", EndpointText(endpoint),
+                                                    Percent(part), places);
+  const bool slower = timed && baseline.held > 0 && range.held >= kMore * baseline.held;
+  const bool more = range.per_second >= kMore * baseline.per_second;
+  if (slower) {
+    text += fmt::format(", for {} a request, was {}", DurationText(std::llround(range.held)),
+                        DurationText(std::llround(baseline.held)));
+  }
+  if (more) {
+    text += fmt::format(", with {} requests a second, was {}", Count(range.per_second),
+                        Count(baseline.per_second));
+  }
+  return slower || more || !timed ? text : text + ", about as long and as often as before";
+}
+
+std::string Describe(const Culprit& culprit) {
+  const std::string who = WhoText(culprit);
+  const std::string how = HowText(culprit);
+  std::string text;
+  if (culprit.outcome == Outcome::kRefused) {
+    text = fmt::format("connections to {} are refused", who);
+  } else if (!culprit.tier.empty() && culprit.peer.empty()) {
+    text = fmt::format("the errors begin in {}{}{}", who, how.empty() ? "" : ", which ", how);
+  } else {
+    text = how.empty() ? fmt::format("calls to {} fail", who) : fmt::format("{} {}", who, how);
+    if (!culprit.caller.empty()) text += fmt::format(" when {} calls it", culprit.caller);
+  }
+  if (culprit.last_answer)
+    text += "; it last answered at " + TimeText(StartOf(*culprit.last_answer));
+  return text;
+}
+
+}  // namespace stitch
