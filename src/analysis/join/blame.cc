@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "analysis/explain/call_table.h"
 #include "analysis/graph/doubts.h"
 #include "analysis/graph/fields.h"
 #include "analysis/join/keys.h"
@@ -56,6 +57,8 @@ const Request& Blamer::DecodeHops(const Tree& tree) {
       if (!wrote) WeighEvidence(served, call, call.end - call.start);
       if (call.reason == Reason::kNoAnswer)
         served = {.rest = Kind::kExternal, .reason = call.reason};
+      else if (call.outcome == Outcome::kRefused)
+        served = {.rest = Kind::kExternal, .reason = Reason::kRefused};
     }
     if (branch.parent != kNone) {
       const Call& call = request_.nodes[branch.parent].hop.calls[branch.call];
@@ -90,6 +93,7 @@ const Request& Blamer::Blame(const Tree& tree, Window window) {
   follower_.Begin();
   if (!tree.trails.empty()) AddTrails(tree);
   Walk(0, 0, request_.latency);
+  if (IsTimedInFull(request_.id)) DecodeTheRest();
   return request_;
 }
 
