@@ -30,7 +30,7 @@ struct Endings : testing::Test {
     trace.Add({.thread = parent, .object = parent + 1, .type = Type::kFork}).Thread("worker", 3);
   }
   void TryLock(Id thread, Id owner) {
-    trace.Add({0, thread, lock, owner, 2, Type::kEnter, Op::kFutexWait, kTimed});
+    trace.Add({0, thread, lock, owner, 2, Type::kEnter, Op::kFutexWait, kTimed | kFutexBitset});
     trace.Off(thread, Off::kSleeping);
   }
   void GiveUp(Id thread) {

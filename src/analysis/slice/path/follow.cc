@@ -64,8 +64,12 @@ uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evide
   const Object* object = host_.objects.Find(reading.socket);
   if (object == nullptr || object->info.key == 0) return 0;
   const ObjectInfo& info = object->info;
-  const Lead lead = {
-      {WriterKey(info.key, !info.accepted), reading.last}, span, evidence, info.remote};
+  return LeadIndex(
+      {{WriterKey(info.key, !info.accepted), reading.last}, span, evidence, info.remote});
+}
+
+uint8_t PathFinder::LeadIndex(const Lead& lead) {
+  const Nanos span = lead.span;
   const bool apart = in_order_ && leads_.size() < kMaxLeads / 2;
   for (size_t i = apart ? leads_.size() : 0; i < leads_.size(); ++i) {
     Lead& known = leads_[i];
@@ -146,6 +150,12 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   if (activity.reason != Reason::kNone) {
     return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
   }
+  if (const auto silences =
+          std::ranges::equal_range(holder->sched.silences, whole.end, {}, &Silence::time)) {
+    owner.doing = Kind::kNetwork;
+    const Lead lead = {silences[0].answer, end - begin, Evidence::kInferred, silences[0].peer};
+    return AddDetail(begin, end, {.owner = owner, .lead = LeadIndex(lead)});
+  }
   const bool on_socket = activity.state == State::kSocket || activity.state == State::kPoll;
   const bool polled = activity.state == State::kPoll || activity.timeout_bits != 0;
   if (polled && IsLoop(*holder)) {
@@ -194,6 +204,18 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   nested_.clear();
 }
 
+// A call that is taken for another request's may have been late because the loop stalled.
+bool PathFinder::WasStalled(const Timeline& loop, Nanos from, Nanos to) {
+  Nanos stalled = 0;
+  loop.Survey(from, to, [&](Nanos begin, Nanos end, const Activity& activity, bool) {
+    const ptrdiff_t index = loop.Before(std::midpoint(begin, end) + 1);
+    if (IsRest(activity) || index < 0) return;
+    const Nanos until = index + 1 < std::ssize(loop) ? loop[index + 1].start : to;
+    if (until - loop[index].start >= kShortestStall) stalled += end - begin;
+  });
+  return stalled >= (to - from) / 2;
+}
+
 // A loop that has read a request, and then sleeps in its poll, is not keeping it waiting: the
 // request waits for whatever the loop wakes for. Says whether [from, to) was explained so.
 bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
@@ -215,15 +237,8 @@ bool PathFinder::AddParked(const Thread& thread, Nanos from, Nanos to) {
     return woken == 0 && ++spans < kMaxIdleSearch;
   });
   if (woken == 0 || woken - from < kLongWait) return false;
-  // A call that is taken for another request's may have been late because the loop stalled.
-  Nanos stalled = 0;
-  timeline.Survey(from, woken, [&](Nanos begin, Nanos end, const Activity& activity, bool) {
-    const ptrdiff_t index = timeline.Before(std::midpoint(begin, end) + 1);
-    if (IsRest(activity) || index < 0) return;
-    if (timeline[index + 1].start - timeline[index].start >= kShortestStall) stalled += end - begin;
-  });
   const Owner parked = {.actor = thread_, .kind = Kind::kWait};
-  const uint8_t wait = stalled < (woken - from) / 2 ? WaitIndex(parked) : 0;
+  const uint8_t wait = WasStalled(timeline, from, woken) ? 0 : WaitIndex(parked);
   if (wait == 0) return false;
   AddQueued(timeline, woken, to);
   behind_ = wait;
@@ -250,7 +265,7 @@ bool PathFinder::AddWoken(Nanos begin, Nanos end, const Activity& wait) {
       return false;
   }
   const Id task = thread_;
-  const Owner owner = {.actor = task, .holder = wait.other, .kind = Kind::kWait};
+  const Owner owner = {.actor = task, .holder = wait.other, .kind = KindOfSleep(Kind::kWait)};
   behind_ = WaitIndex(owner);
   if (behind_ == 0) return false;
   steps_ -= kStepsPerChain;
@@ -258,7 +273,7 @@ bool PathFinder::AddWoken(Nanos begin, Nanos end, const Activity& wait) {
   const Nanos reached = WalkChain(begin, end, end);
   behind_ = 0;
   thread_ = task;
-  Add(begin, reached, {.actor = task, .kind = Kind::kWait});
+  Add(begin, reached, {.actor = task, .kind = owner.kind});
   return true;
 }
 

@@ -116,7 +116,8 @@ const Passage* SkippedRelease(Host& host, const Thread& waker, Interval idle, Na
 
 void PathFinder::AddHolders(Nanos begin, Nanos end, const Activity& wait) {
   const Object* lock = host_.objects.Find(wait.object);
-  const Kind kind = lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state);
+  const Kind kind =
+      KindOfSleep(lock != nullptr && lock->futex.relay ? Kind::kLock : KindOf(wait.state));
   const Owner unnamed = {.actor = thread_, .lock = wait.object, .kind = kind};
   const auto add = [&](Nanos from, Nanos to, Id holder, const Activity& doing) {
     Owner owner = unnamed;
@@ -197,6 +198,22 @@ void PathFinder::AddEvictors(Nanos begin, Nanos end, const Activity& wait) {
   Add(begin, end, owner);
 }
 
+// The kernel or a runtime held the thread. Whoever releases a kernel lock wakes the next in line.
+void PathFinder::AddStalled(Nanos begin, Nanos end, const Activity& stall) {
+  Owner owner = {.actor = thread_, .syscall = stall.syscall, .kind = Kind::kWait};
+  if (stall.reason == Reason::kAllTasksStopped || stall.reason == Reason::kGarbageCollection) {
+    owner.holder = stall.other;
+    return AddDetail(begin, end, {.owner = owner, .reason = stall.reason});
+  }
+  if (stall.other == 0 || end - begin < kShortestStop) return Add(begin, end, owner);
+  Reason reason = Reason::kNone;
+  for (const Sample& sample : host_.samples.Between(end, end + kLongestHandOver)) {
+    if (sample.thread == thread_ && sample.begin < end) reason = sample.reason;
+  }
+  if (reason != Reason::kNone && reason != Reason::kKernelLock) return Add(begin, end, owner);
+  AddWakers(begin, end, stall);
+}
+
 // A worker's sleep may have lasted because the thread that feeds it was itself stopped by a
 // background thread, as in a collector's pause. Adds that part of the sleep, and returns it.
 Interval PathFinder::AddStoppedFeeder(Nanos begin, Nanos end) {
@@ -245,6 +262,7 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     if (object->futex.relay) owner.kind = Kind::kLock;
   }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
+  owner.kind = KindOfSleep(owner.kind);
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
   const Thread* last = host_.threads.Find(wait.other);
   // A signal from a process that was started for the request brings its results, and frees no lock.

@@ -320,6 +320,7 @@ void HopBuilder::SetShares(std::vector<Share>& shares) {
   if (work_.end - work_.start >= kMillisecond) NameStops(host_, work_, shares);
   shares_ = &shares;
   hop_.leads = finder_.leads();
+  hop_.queued = finder_.queued();
 }
 
 void HopBuilder::PackShares() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/slice/link/helpers.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
 
@@ -41,6 +42,7 @@ void PathFinder::Begin(const Work& work, bool follow) {
   in_order_ = false;
   waits_.clear();
   leads_.clear();
+  queued_ = {};
 }
 
 std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
@@ -49,6 +51,10 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   for (stalls_ = 0; cursor_ > work.start && stalls_ < 2 * kMaxStalls;) {
     const Nanos before = cursor_;
     const Thread* thread = host_.threads.Find(thread_);
+    if (thread != nullptr && thread_ != work.last_thread && LeaveIdleHelper(*thread)) {
+      stalls_ = 0;
+      continue;
+    }
     Nanos floor = cursor_;
     for (const Slice& slice : RecentSlices()) {
       if (slice.thread == thread_ && slice.end >= cursor_) floor = std::min(floor, slice.start);
@@ -62,6 +68,7 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   }
   Add(work.start, cursor_, {});
   Flush();
+  if (follow && work.end - work.start >= kLongWait) NoteWaitForWorker();
   return shares_;
 }
 
@@ -85,6 +92,7 @@ void PathFinder::WalkOwn(const Timeline& timeline, Nanos floor) {
       cursor_ = begin;
       return true;
     }
+    if (KindOf(activity.state) == Kind::kSleep && AddBackOff(begin)) return true;
     cursor_ = activity.state == State::kPoll ? BeforeTicks(timeline, floor, {begin, end}) : begin;
     AddOwnSleep(cursor_, end, activity);
     return cursor_ == begin;
@@ -148,6 +156,39 @@ bool PathFinder::FollowHelper(Nanos begin, const Activity& activity) {
   return true;
 }
 
+// A helper that slept until the cursor was not yet needed while the hop's own thread was at work.
+// The path then goes back to that thread, and on from there to whoever woke the helper.
+bool PathFinder::LeaveIdleHelper(const Thread& helper) {
+  const ptrdiff_t index = helper.sched.timeline.Before(cursor_);
+  if (index < 0 || !IsHelper(helper)) return false;
+  const auto [start, sleep] = helper.sched.timeline[index];
+  const Nanos begin = std::max(start, work_->read);
+  if (sleep.state != State::kWait || cursor_ - begin < kLongWait) return false;
+  const Thread* own = host_.threads.Find(work_->last_thread);
+  if (own == nullptr || !IsWorker(*own)) return false;
+  Nanos worked = 0;  // The end of its last run.
+  size_t spans = 0;
+  own->sched.timeline.WalkBack(begin, cursor_, [&](Nanos, Nanos end, const Activity& activity) {
+    if (activity.state == State::kRunning) worked = end;
+    return worked == 0 && ++spans < kLookBack;
+  });
+  for (size_t i = FirstRecentCall(); i < calls_; ++i) {
+    if (work_->calls[i].end > worked) return false;
+  }
+  const std::span slices = RecentSlices();
+  const auto slice = std::ranges::find_if(slices, [&](const Slice& one) {
+    return one.thread == own->id && one.start < worked && one.end >= worked;
+  });
+  if (slice == slices.end()) return false;
+  Add(worked, cursor_, {.actor = own->id, .holder = sleep.other, .kind = Kind::kWait});
+  // A run is always walked, so the cursor moves.
+  const Nanos ran = std::max(own->sched.timeline[own->sched.timeline.Before(worked)].start, begin);
+  Add(ran, worked, {.actor = own->id, .kind = Kind::kCpu});
+  cursor_ = ran;
+  thread_ = own->id;
+  return true;
+}
+
 // The thread had not yet turned to this hop. It could have, since the last thing done for it.
 void PathFinder::WalkQueue(const Thread* thread) {
   const Timeline* timeline = thread != nullptr ? &thread->sched.timeline : nullptr;
@@ -175,7 +216,10 @@ void PathFinder::WalkQueue(const Thread* thread) {
     if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
     if (cursor_ - ready < kLongWait) {
       AddQueued(*timeline, ready, cursor_);
-    } else if (const Nanos sent = AddClientWait(ready, cursor_);
+    } else if (RefusedCall() != kNone && !WasStalled(*timeline, ready, cursor_) &&
+               AddBackOff(ready)) {
+      in_hand_ = false;
+    } else if (const Nanos sent = AddParkedForPool(*thread, AddClientWait(ready, cursor_), cursor_);
                !AddParked(*thread, sent, cursor_)) {
       AddQueued(*timeline, sent, cursor_);
     }
@@ -287,11 +331,7 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
     case State::kMutex:
       return AddHolders(begin, end, activity);
     case State::kStalled:
-      if (activity.reason != Reason::kAllTasksStopped &&
-          activity.reason != Reason::kGarbageCollection)
-        break;
-      owner.holder = activity.other;
-      return AddDetail(begin, end, {.owner = owner, .reason = activity.reason});
+      return AddStalled(begin, end, activity);
     case State::kUnborn:
     case State::kIdle:
       return AddQueued(begin, end, activity);
@@ -304,7 +344,7 @@ void PathFinder::AddOwn(Nanos begin, Nanos end, const Activity& activity) {
       owner = {.actor = thread_, .kind = Kind::kRunqueue};
       break;
     case State::kWait:
-      if (AddWoken(begin, end, activity)) return;
+      if (AddSleepForPool(begin, end, activity) || AddWoken(begin, end, activity)) return;
       [[fallthrough]];
     case State::kBlocked:
     case State::kPipe:

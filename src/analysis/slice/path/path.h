@@ -5,9 +5,10 @@
 #include <vector>
 
 #include "analysis/slice/host.h"
+#include "analysis/slice/path/pools.h"
 #include "analysis/slice/path/sampled.h"
 #include "analysis/slice/path/share.h"
-#include "analysis/slice/path/sums.h"
+#include "analysis/slice/sums.h"
 
 namespace stitch::slice {
 
@@ -46,6 +47,8 @@ class PathFinder {
   // What the shares refer to.
   std::span<const Detail> waits() const { return waits_; }
   const std::vector<Lead>& leads() const { return leads_; }
+  // The path's longest wait for a place in a pool.
+  const Queued& queued() const { return queued_; }
 
  private:
   void Begin(const Work& work, bool follow);
@@ -59,6 +62,7 @@ class PathFinder {
   void AddOwnSleep(Nanos begin, Nanos end, const Activity& activity);
   bool TakeCall(Nanos begin, const Activity& activity);
   bool FollowHelper(Nanos begin, const Activity& activity);
+  bool LeaveIdleHelper(const Thread& helper);
   void AddErrand(const Timeline& timeline, Nanos since);
   void AddCall(size_t index);
   bool AtWork(const Slice& slice) const;
@@ -71,6 +75,7 @@ class PathFinder {
   void AddHolders(Nanos begin, Nanos end, const Activity& wait);
   Interval AddStoppedFeeder(Nanos begin, Nanos end);
   void AddWakers(Nanos begin, Nanos end, const Activity& wait);
+  void AddStalled(Nanos begin, Nanos end, const Activity& stall);
   void Add(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddNearGap(Nanos begin, Nanos end, Owner owner);
   [[gnu::noinline]] void AddDetail(Nanos begin, Nanos end, Detail detail);
@@ -86,6 +91,17 @@ class PathFinder {
   size_t AwaitedCall(Nanos begin, const Activity& wait, bool ended);
   Nanos JoinedAt(Id task) const;
 
+  // See call_waits.cc.
+  std::optional<PoolWait> PoolAwaited(Interval wait) const;
+  void NoteQueued(Nanos duration, const PoolWait& wait);
+  bool AddSleepForPool(Nanos begin, Nanos end, const Activity& sleep);
+  Nanos AddParkedForPool(const Thread& loop, Nanos from, Nanos to);
+  void NoteWaitForWorker();
+  size_t RefusedCall();
+  bool AddBackOff(Nanos begin);
+  // The kind of the sleep in hand, which is `usual` unless it is the hop's own, for a pool.
+  Kind KindOfSleep(Kind usual) const { return for_pool_ && behind_ == 0 ? Kind::kQueue : usual; }
+
   // See follow.cc.
   void AddHeld(Nanos begin, Nanos end, Owner owner);
   void AddInputWait(Nanos begin, Nanos end, const Activity& activity);
@@ -97,6 +113,8 @@ class PathFinder {
   void KeepOrder(Nanos begin, Nanos end);
   uint8_t WaitIndex(const Owner& owner);
   uint8_t LeadIndex(const Reading& reading, Nanos span, Evidence evidence);
+  uint8_t LeadIndex(const Lead& lead);
+  static bool WasStalled(const Timeline& loop, Nanos from, Nanos to);
   void AddRivals(const Reading& input, Nanos woken);
   void AddOwnWait(Nanos begin, Nanos end, Owner owner, uint8_t lead);
   bool IsMigrating(const Thread& thread) const;
@@ -129,6 +147,8 @@ class PathFinder {
   Sums<Detail> details_;
   std::vector<Detail> waits_;
   std::vector<Lead> leads_;
+  bool for_pool_ = false;
+  Queued queued_;
 };
 
 }  // namespace stitch::slice

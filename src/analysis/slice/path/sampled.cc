@@ -82,6 +82,7 @@ void SampledTime::SplitShares(std::vector<Share>& shares, size_t first) {
         at_most += seen.at_most;
       } else if (seen.weight > heaviest) {
         std::tie(heaviest, whole.stack) = std::pair(seen.weight, seen.stack);
+        if (seen.reason == Reason::kKernelLock) whole.reason = seen.reason;
       }
     }
     shares[first] = whole;

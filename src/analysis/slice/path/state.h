@@ -55,6 +55,36 @@ struct SocketPath {
   bool followed = false;  // The collector will say when those bytes leave, even after a close.
   Nanos closed = 0;       // When it was closed with them unsent.
   Nanos first_read = 0;
+  Nanos heard = 0;  // These three are of the last read.
+  Id reader = 0;
+  uint32_t last_byte = UINT32_MAX;
+  bool shared = false;  // More than one thread has read it.
+  bool pooled = false;  // A ConnectionPool lists it.
+  Id went_on_to = 0;    // Where its reader called next, if that was another server.
+};
+
+// A connection of a full pool changed hands.
+struct Turn {
+  Nanos freed = 0;  // When its last answer was read,
+  Nanos taken = 0;  // and its next call begun.
+  uint64_t connection = 0;
+  Id giver = 0;
+  uint32_t places = 0;  // 0 if another connection seemed free just then.
+  Lead awaited;
+};
+
+// A process's connections to one server: see pools.h.
+struct ConnectionPool {
+  uint64_t key = 0;
+  Nanos full = 0;  // When it last was.
+  std::vector<Id> sockets;
+  std::vector<Turn> turns;  // By `taken`.
+};
+
+struct Crew {
+  Id process = 0;
+  Nanos counted = 0;
+  uint32_t workers = 0;
 };
 
 // Bounds how many trails are filed: see trails.cc.
@@ -67,7 +97,10 @@ struct HostPath {
   std::vector<Writing> replies;
   std::vector<Writing> messages;
   std::vector<Unsent> unsent;
-  std::vector<Way> ways;  // By key.
+  std::vector<Way> ways;              // By key.
+  std::vector<ConnectionPool> pools;  // By key.
+  Nanos last_full = 0;                // Of any.
+  std::vector<Crew> crews;
   Allowance for_replies;
   Allowance for_messages;
 };

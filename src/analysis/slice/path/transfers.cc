@@ -187,6 +187,15 @@ const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos
   return own != nullptr ? own : others;
 }
 
+const Reading* FindLastInput(const Host& host, const Thread& loop, Nanos time) {
+  const Reading* last = nullptr;
+  for (const Reading& reading : ReadingsFrom(host, time - kOneTurn)) {
+    if (reading.time > time + (last != nullptr ? 0 : kOneTurn)) break;
+    if (reading.thread == loop.id) last = &reading;
+  }
+  return last;
+}
+
 const Reading* FindArrival(const Host& host, Id socket, Interval wait) {
   for (const Reading& reading : ReadingsFrom(host, wait.end)) {
     if (reading.time > wait.end + kLongestPickUp) break;
@@ -240,6 +249,7 @@ Nanos TrailHorizon(Host& host, const Thread& thread) {
 }
 
 void ForgetTransfers(Host& host, Nanos horizon) {
+  ForgetPools(host, horizon);
   std::erase_if(host.path.replies, [&](const Writing& reply) { return reply.time < horizon; });
   std::vector<Reading>& readings = host.path.readings;
   const auto recent =

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "analysis/slice/connections.h"
+#include "analysis/slice/path/pools.h"
 
 namespace stitch::slice {
 
@@ -23,12 +24,18 @@ inline constexpr Nanos kLongestPickUp = 50 * kMillisecond;
   const bool awaited =
       std::exchange(thread.sched.unread, false) | (arrived - object.path.wrote >= kLongWait);
   if (object.path.first_read == 0) object.path.first_read = host.now;
+  object.path.shared |= (object.path.reader != thread.id) & (object.path.reader != 0);
+  object.path.heard = host.now;
+  object.path.reader = thread.id;
+  object.path.last_byte = read.position + read.value - 1;
+  if (IsConnection(object.info))
+    thread.sched.last_connection = object.info.accepted ? 0 : object.id;
   host.path.readings.emplace_back() = {.time = host.now,
                                        .arrived = arrived,
                                        .asked = answer ? object.path.wrote : 0,
                                        .thread = thread.id,
                                        .socket = object.id,
-                                       .last = read.position + read.value - 1,
+                                       .last = object.path.last_byte,
                                        .awaited = awaited,
                                        .readable = arrivals.empty() ? arrived : arrivals[0].time};
 }
@@ -52,6 +59,12 @@ inline void NoteAsking(const Thread& thread, Object& object) {
 [[gnu::always_inline]] inline void NoteWrite(Host& host, Thread& thread, Object& object,
                                              const Event& write) {
   if (write.value <= 0) return;
+  thread.sched.asking = object.info.accepted ? 0 : object.id;
+  if (object.info.accepted) {
+    thread.sched.last_connection = 0;
+  } else if (object.path.asker == 0) {
+    NoteTurn(host, thread, object);
+  }
   object.path.position = write.position;
   object.path.size = write.value;
   if (thread.entered - std::min(object.path.wrote, BusySince(thread)) >= kLongWait ||
@@ -69,6 +82,8 @@ std::optional<Writing> TakeReply(Host& host, const OpenHop& hop);
 
 // What `thread` went on with after a sleep that no thread ended, by `until`. Null if nothing.
 const Reading* FindInput(Host& host, const Thread& thread, Interval sleep, Nanos until);
+// The read with which a loop went on at `time`, or else its last one just before. Null if none.
+const Reading* FindLastInput(const Host& host, const Thread& loop, Nanos time);
 // The first read of the socket after a wait, if the socket became readable within that by itself.
 // What came later, or after a write, may have needed the reader: for room, or for leave to go on.
 const Reading* FindArrival(const Host& host, Id socket, Interval wait);

@@ -155,6 +155,20 @@ bool IgnoredInput(Host& host, const Thread& waker, const Thread& loop) {
   });
 }
 
+void NoteSilence(Host& host, Thread& thread) {
+  constexpr size_t kMost = 256;
+  const Object* socket = host.objects.Find(thread.sched.asking);
+  if (socket == nullptr || socket->closed || socket->path.asker != thread.id ||
+      !ArrivalsAt(*socket).empty()) {
+    return;
+  }
+  std::vector<Silence>& silences = thread.sched.silences;
+  if (silences.size() == kMost) silences.erase(silences.begin(), silences.end() - kMost / 2);
+  silences.push_back({host.now,
+                      {WriterKey(socket->info.key, true), socket->path.last_byte + 1},
+                      socket->info.remote});
+}
+
 // The thread's wait for a CPU ends. Untraced tasks may have had that CPU for only the last of it.
 void EndWaitForCpu(Timeline& timeline, const Event& switch_in) {
   Span& wait = timeline.back();
@@ -177,6 +191,13 @@ bool LooksLikeLock(const Event& event) {
   if (event.flags & kFutexBitset) return event.value == 2 || event.value == 3;
   if (event.value == 2) return !(event.flags & kFutexOnStack);
   return event.value < 0 && event.value != INT32_MIN;
+}
+
+// The collector reads an owner where glibc's mutex has one, and other locks may have any data
+// there. glibc sleeps in FUTEX_WAIT for ever, or in FUTEX_WAIT_BITSET until a deadline. Rust's and
+// others' locks use the other two forms.
+bool StoresItsOwner(const Event& wait) {
+  return (wait.flags & kFutexPi) || !(wait.flags & kFutexBitset) == !(wait.flags & kTimed);
 }
 
 // The futex that the call is about. A condition variable alternates between two adjacent words,
@@ -399,6 +420,9 @@ bool Wake(Host& host, Thread* waker, Thread& thread) {
   }
   const bool rested = thread.sched.state >= State::kWait && !thread.sched.timeline.empty() &&
                       host.now - thread.sched.timeline.back().start >= kLongWait;
+  const bool for_peer = thread.sched.state == State::kSocket ||
+                        (thread.sched.state == State::kPoll && !thread.link.juggles);
+  if (rested && for_peer && !caused && thread.sched.asking != 0) NoteSilence(host, thread);
   thread.sched.unread |= rested;
   thread.sched.rested = rested ? host.now : thread.sched.rested;
   thread.sched.woken = host.now;
@@ -468,7 +492,7 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
       bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
   futex.may_be_rwlock = bitset && !futex.counter;
   thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter;
-  thread.sched.owner_hint = event.position;
+  thread.sched.owner_hint = StoresItsOwner(event) ? event.position : 0;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.
   if (thread.sched.wants_lock && event.value == 3) futex.offset = object.info.key % 8 == 0 ? 8 : 12;

@@ -9,6 +9,13 @@
 
 namespace stitch::slice {
 
+// A thread's long sleep ended with its call still unanswered.
+struct Silence {
+  Nanos time = 0;
+  Link answer;  // Where that would have begun, under its WriterKey.
+  Endpoint peer;
+};
+
 struct ThreadSched {
   State state = State::kUnknown;
 
@@ -36,8 +43,11 @@ struct ThreadSched {
   bool pooled = false;  // That sleep was for something that several threads have at once.
   // The last two that it woke from such futexes in the middle of a request, the latest first.
   std::array<Id, 2> let_through{};
+  Id asking = 0;           // The connection of its last call.
+  Id last_connection = 0;  // On which it read an answer, if it has made no call or reply since.
   Timeline timeline;
-  Nanos epolled = 0;  // When it last left an epoll, if it rests in those.
+  Nanos epolled = 0;              // When it last left an epoll, if it rests in those.
+  std::vector<Silence> silences;  // The latest few, by time.
 };
 
 struct Futex {

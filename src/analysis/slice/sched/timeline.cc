@@ -3,7 +3,7 @@
 #include <functional>
 #include <utility>
 
-#include "analysis/slice/path/sums.h"
+#include "analysis/slice/sums.h"
 
 namespace stitch::slice {
 

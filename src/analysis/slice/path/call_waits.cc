@@ -1,0 +1,113 @@
+// The part of the path that explains a wait by the call after it: for a connection of a full pool,
+// or until a refused one is tried again.
+#include <algorithm>
+
+#include "analysis/slice/path/path.h"
+#include "analysis/slice/path/transfers.h"
+
+namespace stitch::slice {
+namespace {
+
+// A loop hands a connection on within its turn, and one that is busy or evicted may take so long.
+constexpr Nanos kLongestTurn = 20 * kMillisecond;
+
+}  // namespace
+
+// For the hop's first call from the end of the wait on.
+std::optional<PoolWait> PathFinder::PoolAwaited(Interval wait) const {
+  if (host_.path.last_full < wait.begin || wait.end - wait.begin < kLongWait || behind_ != 0)
+    return std::nullopt;
+  const Thread* thread = host_.threads.Find(thread_);
+  const auto call = std::ranges::lower_bound(work_->calls, wait.end, {}, &Call::start);
+  if (thread == nullptr || call == work_->calls.end() || call->start - wait.end > kLongestTurn)
+    return std::nullopt;
+  return WaitBefore(host_, *call, thread->info.process, wait.begin);
+}
+
+void PathFinder::NoteQueued(Nanos duration, const PoolWait& wait) {
+  if (queued_.server != wait.server && queued_.ns >= duration) return;
+  if (queued_.server != wait.server) queued_ = {.server = wait.server};
+  queued_.ns += duration;
+  queued_.places = std::max(queued_.places, wait.places);
+}
+
+// The thread slept until another gave a connection back. Says whether that was so.
+bool PathFinder::AddSleepForPool(Nanos begin, Nanos end, const Activity& sleep) {
+  const std::optional<PoolWait> wait = PoolAwaited({begin, end});
+  if (!wait || wait->turn.giver != sleep.other || wait->turn.freed > end) return false;
+  NoteQueued(end - begin, *wait);
+  for_pool_ = true;
+  if (!AddWoken(begin, end, sleep)) AddWakers(begin, end, sleep);
+  for_pool_ = false;
+  return true;
+}
+
+// The same for a request that a loop had put aside over [from, to). Returns when it got its
+// connection, or else `from`.
+Nanos PathFinder::AddParkedForPool(const Thread& loop, Nanos from, Nanos to) {
+  if (host_.path.last_full < from || from < work_->read || !IsLoop(loop)) return from;
+  std::optional<PoolWait> wait = PoolAwaited({from, to});
+  // The call may not be known as this hop's, but its answer is what the hop went on with.
+  if (const Reading* answer = wait ? nullptr : FindLastInput(host_, loop, to))
+    wait = WaitBefore(host_, *answer, loop.info.process, from);
+  if (!wait) return from;
+  const Nanos until = std::min(wait->turn.taken, to);
+  if (WasStalled(loop.sched.timeline, from, until)) return from;
+  NoteQueued(until - from, *wait);
+  Detail detail = {{.actor = thread_, .kind = Kind::kQueue}};
+  if (Lead lead = wait->awaited; lead.span != 0) {
+    lead.span = std::min(lead.span, until - from);
+    detail.owner.doing = Kind::kNetwork;
+    detail.lead = LeadIndex(lead);
+  }
+  AddDetail(from, until, detail);
+  return until;
+}
+
+void PathFinder::NoteWaitForWorker() {
+  Nanos queued = 0;
+  const Thread* worker = nullptr;
+  for (const Share& share : shares_) {
+    Detail felt = {share.owner, share.behind};
+    while (felt.behind != 0) felt = waits_[felt.behind - 1];
+    const Owner& wait = felt.owner;
+    if (wait.kind != Kind::kQueue || wait.holder != wait.actor) continue;
+    // One that only sleeps on a futex may be waiting for work.
+    if (wait.doing == Kind::kWait && share.behind == 0) continue;
+    const Thread* holder = host_.threads.Find(wait.holder);
+    if (holder == nullptr || !IsWorker(*holder) || IsLoop(*holder)) continue;
+    queued += share.duration;
+    worker = holder;
+  }
+  if (queued < std::max(kLongWait, queued_.ns)) return;
+  // A connection that has a thread of its own waits for that one alone.
+  const Object* socket = host_.objects.Find(work_->socket);
+  if (socket != nullptr && !socket->path.shared && socket->path.first_read < work_->start) return;
+  if (const uint32_t places = CountWorkers(host_, *worker)) queued_ = {queued, places};
+}
+
+// The refused call whose retry the hop was putting off at the cursor, or kNone.
+size_t PathFinder::RefusedCall() {
+  const size_t first = FirstRecentCall();
+  const std::span calls = work_->calls;
+  if (calls_ == 0 || calls[calls_ - 1].outcome != Outcome::kRefused) return kNone;
+  const Call& refused = calls[calls_ - 1];
+  const bool again =
+      calls_ < calls.size() ? calls[calls_].server == refused.server : !work_->replied;
+  const auto is_later = [&](const Call& other) { return other.end > refused.end; };
+  return again && std::ranges::none_of(calls.subspan(first, calls_ - first), is_later) ? calls_ - 1
+                                                                                       : kNone;
+}
+
+// Gives the time from `begin` to the cursor to such a call. Says whether there was one.
+bool PathFinder::AddBackOff(Nanos begin) {
+  const size_t call = cursor_ - begin >= kLongWait ? RefusedCall() : kNone;
+  if (call == kNone || work_->calls[call].end > begin) return false;
+  Flush();
+  shares_.push_back(
+      {cursor_ - begin, {.actor = thread_, .kind = Kind::kNetwork}, static_cast<uint32_t>(call)});
+  cursor_ = begin;
+  return true;
+}
+
+}  // namespace stitch::slice

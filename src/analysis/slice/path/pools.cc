@@ -1,0 +1,194 @@
+#include "analysis/slice/path/pools.h"
+
+#include <algorithm>
+#include <span>
+
+namespace stitch::slice {
+namespace {
+
+// From an answer to the next call on its connection, by a waiter that had to get a CPU first.
+constexpr Nanos kLongestHandOver = 20 * kMillisecond;
+// While several connections change hands at once, none of those turns looks full. So turns are
+// noted for this long after one that did, and this part of a wait's turns must be.
+constexpr Nanos kStaysFull = kSecond;
+constexpr size_t kFullOneIn = 3;
+constexpr size_t kTurnsJudged = 64;
+constexpr size_t kMostTurns = 1 << 14;
+constexpr Nanos kCountLasts = 500 * kMillisecond;
+
+uint64_t PoolKey(Id process, const Endpoint& server) {
+  const auto halves = std::bit_cast<std::array<uint64_t, 2>>(server.address);
+  return Mix(halves[0] + (uint64_t{process} << 16 | server.port), halves[1]);
+}
+
+enum class Use : uint8_t {
+  kNone,
+  kCall,    // A call is out on it.
+  kErrand,  // Its last user went on to another server, and awaits that.
+  kWork,    // Its last user still has that request in hand.
+};
+
+Use UseOf(Host& host, const Object& socket) {
+  const SocketPath& path = socket.path;
+  if (path.asker != 0) return Use::kCall;
+  const Object* next = path.went_on_to != 0 ? host.objects.Find(path.went_on_to) : nullptr;
+  if (next != nullptr && !next->closed && next->path.heard < path.heard) return Use::kErrand;
+  const Thread* user = host.threads.Find(path.reader);
+  const bool at_work =
+      user != nullptr && IsWorker(*user) && user->sched.last_connection == socket.id;
+  return at_work ? Use::kWork : Use::kNone;
+}
+
+Lead LastCallOn(const Object& socket, Nanos now) {
+  const SocketPath& path = socket.path;
+  const bool out = path.asker != 0;
+  return {{WriterKey(socket.info.key, true), out ? path.last_byte + 1 : path.last_byte},
+          (out ? now : path.heard) - path.wrote,
+          Evidence::kInferred,
+          socket.info.remote};
+}
+
+// Sets the turn's places if no other connection is free, and what most of their users await.
+void Survey(Host& host, ConnectionPool& pool, const Object& taken, Turn& turn) {
+  std::array<uint32_t, 4> uses{};
+  const Object* errand = nullptr;
+  uint32_t places = 1;
+  for (Id& id : pool.sockets) {
+    const Object* other = id != taken.id ? host.objects.Find(id) : nullptr;
+    if (other == nullptr || other->closed) continue;
+    const Use use = UseOf(host, *other);
+    // It is likely to be free the next time too.
+    if (use == Use::kNone) return std::swap(id, pool.sockets.front());
+    ++places;
+    ++uses[static_cast<size_t>(use)];
+    if (use != Use::kErrand) continue;
+    const Object* next = host.objects.Find(other->path.went_on_to);
+    if (errand == nullptr || next->path.wrote < errand->path.wrote) errand = next;
+  }
+  // One connection that threads take in turn cannot be told from a lock.
+  if (places < 2) return;
+  turn.places = places;
+  if (uses[static_cast<size_t>(Use::kErrand)] > uses[static_cast<size_t>(Use::kCall)])
+    turn.awaited = LastCallOn(*errand, host.now);
+}
+
+const ConnectionPool* FindPool(Host& host, Id process, const Endpoint& server) {
+  const uint64_t key = PoolKey(process, server);
+  const auto at = std::ranges::lower_bound(host.path.pools, key, {}, &ConnectionPool::key);
+  return at != host.path.pools.end() && at->key == key ? &*at : nullptr;
+}
+
+// For the last turn on the connection within `taken`.
+std::optional<PoolWait> WaitFor(const ConnectionPool* pool, const Endpoint& server,
+                                uint64_t connection, Interval taken, Nanos since) {
+  if (pool == nullptr) return std::nullopt;
+  const auto first = std::ranges::lower_bound(pool->turns, since, {}, &Turn::taken);
+  auto end = std::ranges::upper_bound(first, pool->turns.end(), taken.end, {}, &Turn::taken);
+  while (end != first && end[-1].taken >= taken.begin && end[-1].connection != connection) --end;
+  if (end == first || end[-1].taken < taken.begin || end[-1].freed - since < kLongWait)
+    return std::nullopt;
+  PoolWait wait = {end[-1], server};
+  const std::span turns(first, end);
+  size_t judged = 0;
+  size_t full = 0;
+  const auto judge = [&](const Turn& turn) {
+    ++judged;
+    full += turn.places != 0 ? 1 : 0;
+    wait.places = std::max(wait.places, turn.places);
+    // The latest stands for all, unless an earlier one is much longer.
+    if (2 * turn.awaited.span >= wait.awaited.span) wait.awaited = turn.awaited;
+  };
+  // A stall shows in the first turns after it, and a long queue in any.
+  const size_t last = std::min(turns.size(), kTurnsJudged);
+  std::ranges::for_each(turns.first(std::min(turns.size() - last, kTurnsJudged)), judge);
+  std::ranges::for_each(turns.last(last), judge);
+  if (kFullOneIn * full < judged) return std::nullopt;
+  // Of two, the other may be a long poll, and this one taken in turn under a lock.
+  const auto is_other = [&](const Turn& turn) { return turn.connection != connection; };
+  const std::span earlier(pool->turns.begin(), end);
+  if (wait.places == 2 &&
+      std::ranges::none_of(earlier.last(std::min(earlier.size(), kTurnsJudged)), is_other))
+    return std::nullopt;
+  if (wait.awaited.span < kLongWait) wait.awaited = {};
+  return wait;
+}
+
+}  // namespace
+
+void NoteTurn(Host& host, Thread& thread, Object& socket) {
+  SocketPath& path = socket.path;
+  const Id last = std::exchange(thread.sched.last_connection, 0);
+  if (Object* before = last != socket.id && last != 0 ? host.objects.Find(last) : nullptr) {
+    if (before->info.remote != socket.info.remote && before->path.reader == thread.id)
+      before->path.went_on_to = socket.id;
+  }
+  path.went_on_to = 0;
+  const bool is_new = !std::exchange(path.pooled, true);
+  if (!is_new && thread.entered - path.heard > kLongestHandOver) return;
+
+  std::vector<ConnectionPool>& pools = host.path.pools;
+  const uint64_t key = PoolKey(thread.info.process, socket.info.remote);
+  auto pool = std::ranges::lower_bound(pools, key, {}, &ConnectionPool::key);
+  if (pool == pools.end() || pool->key != key) pool = pools.insert(pool, {key});
+  if (is_new) return pool->sockets.push_back(socket.id);
+  Turn turn = {path.heard, thread.entered, socket.info.key, path.reader};
+  Survey(host, *pool, socket, turn);
+  if (turn.places != 0) host.path.last_full = pool->full = host.now;
+  if (pool->full == 0 || host.now - pool->full > kStaysFull) return;
+  if (turn.awaited.span == 0) turn.awaited = LastCallOn(socket, host.now);
+  pool->turns.insert(std::ranges::upper_bound(pool->turns, turn.taken, {}, &Turn::taken), turn);
+}
+
+std::optional<PoolWait> WaitBefore(Host& host, const Call& call, Id process, Nanos since) {
+  return WaitFor(FindPool(host, process, call.server), call.server, call.link.connection,
+                 {call.start, call.start}, since);
+}
+
+std::optional<PoolWait> WaitBefore(Host& host, const Reading& answer, Id process, Nanos since) {
+  const Object* socket = host.objects.Find(answer.socket);
+  if (socket == nullptr || socket->info.accepted || answer.asked == 0) return std::nullopt;
+  const ObjectInfo& info = socket->info;
+  return WaitFor(FindPool(host, process, info.remote), info.remote, info.key,
+                 {answer.asked - kLongWait, answer.asked}, since);
+}
+
+uint32_t CountWorkers(Host& host, const Thread& worker) {
+  std::vector<Crew>& crews = host.path.crews;
+  const auto known = std::ranges::find(crews, worker.info.process, &Crew::process);
+  if (known != crews.end()) return known->workers;
+  uint32_t threads = 0;
+  uint32_t of_its_tier = 0;
+  host.threads.ForEach([&](const Thread& other) {
+    if (other.ended || !IsWorker(other) || other.info.tier != worker.info.tier) return;
+    ++of_its_tier;
+    threads += other.info.process == worker.info.process ? 1 : 0;
+  });
+  // Where a process has one, the pool is of processes.
+  crews.push_back({worker.info.process, host.now, threads > 1 ? threads : of_its_tier});
+  return crews.back().workers;
+}
+
+void ForgetPools(Host& host, Nanos horizon) {
+  std::erase_if(host.path.crews,
+                [&](const Crew& crew) { return host.now - crew.counted > kCountLasts; });
+  for (ConnectionPool& pool : host.path.pools) {
+    std::erase_if(pool.sockets, [&](Id id) {
+      Object* socket = host.objects.Find(id);
+      if (socket == nullptr) return true;
+      // One that is left idle while others change hands is of another client in that process.
+      const bool spare =
+          host.now - socket->path.heard > kStaysFull && UseOf(host, *socket) == Use::kNone;
+      socket->path.pooled = !socket->closed && !spare;
+      return !socket->path.pooled;
+    });
+    std::vector<Turn>& turns = pool.turns;
+    turns.erase(turns.begin(),
+                std::max(std::ranges::lower_bound(turns, horizon, {}, &Turn::taken),
+                         turns.end() - static_cast<ptrdiff_t>(std::min(turns.size(), kMostTurns))));
+  }
+  std::erase_if(host.path.pools, [](const ConnectionPool& pool) {
+    return pool.sockets.empty() && pool.turns.empty();
+  });
+}
+
+}  // namespace stitch::slice

@@ -1,0 +1,109 @@
+// Waits that only the calls around them explain.
+#include "analysis/slice/trace_test.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint16_t kDatabase = 5432;
+constexpr uint16_t kPartner = 443;
+
+// Three workers have a call out on one connection each, and a fourth sleeps with its request.
+struct Connections : testing::Test {
+  Connections() {
+    for (size_t i = 0; i < workers.size(); ++i) {
+      workers[i] = trace.Thread("worker");
+      clients[i] = trace.Inbound();
+      trace.At(10 + i).Receive(workers[i], clients[i]);
+      if (i == pool.size()) break;
+      pool[i] = trace.Outbound(kDatabase);
+      trace.At(20 + i).Write(workers[i], pool[i]).Block(workers[i], Op::kRead, pool[i]);
+    }
+    trace.At(30).Await(workers[3], word);
+  }
+  Trace& Answer(size_t i, Nanos time) {
+    return trace.At(time).Arrive(pool[i]).Unblock(workers[i], 100);
+  }
+  // The first worker has had its answer by then, and lets the fourth go on.
+  Sliced HandOver() {
+    trace.At(9'010).Signal(workers[0], word, workers[3]).Write(workers[0], clients[0]);
+    trace.At(9'020).Write(workers[3], pool[0]).At(9'100).Receive(workers[3], pool[0]);
+    return trace.At(9'200).Write(workers[3], clients[3]).Slice();
+  }
+
+  Trace trace;
+  const Id word = trace.Object(ObjectKind::kFutex);
+  std::array<Id, 4> workers{}, clients{};
+  std::array<Id, 3> pool{};
+};
+
+TEST_F(Connections, AWaitForOneIsAQueueIfAllAreInUse) {
+  Answer(0, 9'000);
+  const Sliced sliced = HandOver();
+  const Hop& hop = sliced.hops.back();
+  EXPECT_NEAR(Spent(hop, Kind::kQueue), 8'980, 10);
+  EXPECT_EQ(hop.queued.places, 3);
+  EXPECT_EQ(hop.queued.server.value_or(Endpoint()).port, kDatabase);
+}
+
+TEST_F(Connections, AndNoneIfOneIsFree) {
+  Answer(1, 100).Write(workers[1], clients[1]);
+  Answer(0, 9'000);
+  const Sliced sliced = HandOver();
+  EXPECT_EQ(Spent(sliced.hops.back(), Kind::kQueue), 0);
+  EXPECT_EQ(sliced.hops.back().queued, Queued());
+}
+
+TEST_F(Connections, OneIsInUseWhileItsUserCallsElsewhere) {
+  for (const size_t i : {1, 2}) Answer(i, 100).Write(workers[i], trace.Outbound(kPartner));
+  Answer(0, 9'000);
+  EXPECT_EQ(HandOver().hops.back().queued.places, 3);
+}
+
+TEST(Pool, OfALoopIsAQueueWhoeverItsCallsAreTakenFor) {
+  Trace trace;
+  const Id loop = trace.Thread("loop");
+  std::array<Id, 9> clients{};
+  std::array<Id, 3> pool{};
+  for (size_t i = 0; i < clients.size(); ++i) {
+    trace.At(100 + 100 * i).Poll(loop).Receive(loop, clients[i] = trace.Inbound());
+    if (i < pool.size()) trace.Write(loop, pool[i] = trace.Outbound(kDatabase));
+  }
+  for (size_t i = 0; i < clients.size(); ++i) {
+    const Nanos time = 10'000 + 4'000 * i;
+    trace.Block(loop, Op::kPoll).At(time).Arrive(pool[i % 3]).Unblock(loop).Read(loop, pool[i % 3]);
+    if (i + 3 < clients.size()) trace.At(time + 10).Write(loop, pool[i % 3]);
+    trace.At(time + 20).Write(loop, clients[i]);
+  }
+  const Sliced sliced = trace.Slice();
+  EXPECT_NEAR(Spent(sliced.hops.back(), Kind::kQueue), 29'100, 100);
+  EXPECT_EQ(sliced.hops.back().queued.places, 3);
+}
+
+TEST(Pool, OfWorkersLeadsToACalleeThatNeverAnswers) {
+  Trace trace;
+  const Id worker = trace.Thread("worker");
+  const Id first = trace.Inbound(), second = trace.Inbound(), silent = trace.Outbound(kDatabase);
+  trace.At(10).Receive(worker, first).At(20).Write(worker, silent);
+  trace.Block(worker, Op::kPoll, 0, 9, kTimed).At(100).Arrive(second);
+  trace.At(9'000).Unblock(worker, 0).Call(worker, Op::kClose, silent).Write(worker, first);
+  const Sliced sliced = trace.At(9'100).Read(worker, second).Write(worker, second).Slice();
+  const Hop& hop = sliced.hops.at(1);
+  EXPECT_EQ(Longest(hop).doing, Kind::kNetwork);
+  EXPECT_EQ(hop.leads.at(Longest(hop).lead).peer.port, kDatabase);
+  EXPECT_EQ(hop.queued.places, 1);
+}
+
+TEST(Stall, OnAKernelLockNamesWhoEndedIt) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), client = trace.Inbound();
+  trace.At(10).Receive(worker, client).Enter(worker, Op::kOther);
+  trace.Add({.thread = worker,
+             .value = 1,
+             .type = Type::kSwitchOut,
+             .flags = static_cast<uint8_t>(Off::kSleeping)});
+  trace.At(9'010).Wake(worker, trace.Neighbour("agent")).On(worker).Exit(worker);
+  EXPECT_EQ(Spent(trace.Write(worker, client).Slice().hops.at(0), Kind::kWait, "agent"), 9'000);
+}
+
+}  // namespace
+}  // namespace stitch
