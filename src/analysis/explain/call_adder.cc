@@ -28,12 +28,12 @@ void CallAdder::Begin(const Request& request, const Stop& first, TrafficTable& t
   request_ = &request;
   table_ = &table;
   table_key_ = table_key;
-  fates_.assign(request.nodes.size(), std::nullopt);
+  served_.assign(request.nodes.size(), {});
   const Hop& root = request.nodes[0].hop;
-  const Fate fate = fates_[0].emplace(FateOf(root));
-  AddTimes(request.latency, &root,
-           SumsOf({.fate = fate, .outcome = root.outcome, .code = root.code}, {}, {0, first}, {},
-                  root.route));
+  const Fate fate = FateOf(root);
+  const CallKey ending{.fate = fate, .outcome = root.outcome, .code = root.code};
+  served_[0] = {&SumsOf(ending, {}, {0, first}, {}, root.route), fate};
+  AddTimes(request.latency, &root, *served_[0].sums);
   if (fate < Fate::kRefused) return;
   const NameId name = fate == Fate::kRefused ? first.route : tables_.names.Intern(root.tier);
   ++table.failed_at[{name, first.host}];
@@ -59,10 +59,8 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   const Call& call = calls.back();
   const Hop* served = callee.node != kNone ? &request_->nodes[callee.node].hop : nullptr;
   CallKey ending{.fate = FateOf(call, served), .outcome = call.outcome, .code = call.code};
-  if (ending.fate >= Fate::kRefused)
-    ending.caller_fate = fates_[caller.node].value_or(Fate::kUnseen);
+  if (ending.fate >= Fate::kRefused) ending.caller_fate = served_[caller.node].fate;
   if (served != nullptr) {
-    fates_[callee.node] = ending.fate;
     if (call.code == 0) ending.code = served->code;
     if (call.outcome == Outcome::kUnknown || served->outcome == Outcome::kDroppedUnread)
       ending.outcome = served->outcome;
@@ -72,6 +70,7 @@ void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& c
   const bool named_there = served != nullptr && served->route.id != 0;
   CallSums& sums = SumsOf(ending, caller.stop, callee, call.server,
                           named_there ? served->route : call.operation);
+  if (served != nullptr) served_[callee.node] = {&sums, ending.fate};
   const Nanos duration = std::max<Nanos>(call.end - call.start, 0);
   AddTimes(duration, served, sums);
   if (busy_until_ > call.start) sums.overlapped += std::min(busy_until_ - call.start, duration);

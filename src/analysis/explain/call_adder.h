@@ -19,7 +19,7 @@ class CallAdder {
   void AddCalls(uint32_t node, const uint32_t* callees, const auto& stop_of) {
     const Hop& hop = request_->nodes[node].hop;
     if (hop.queued.server) AddWaitForConnection(stop_of(node), hop.queued);
-    if (!fates_[node])
+    if (served_[node].sums == nullptr)
       AddFurtherHop({request_->nodes[node].parent, stop_of(request_->nodes[node].parent)},
                     {node, stop_of(node)});
     const std::span<const Call> calls = hop.calls;
@@ -30,8 +30,17 @@ class CallAdder {
           {callee, callee != kNone ? stop_of(callee) : Stop()});
     }
   }
+  // Once all calls are added. What stands behind a wait is not the node's own time.
+  void AddStep(const Step& step) {
+    if (step.behind == kNone)
+      served_[step.node].sums->on_path[static_cast<size_t>(step.kind)] += step.duration;
+  }
 
  private:
+  struct Served {
+    CallSums* sums = nullptr;
+    Fate fate = Fate::kUnseen;
+  };
   struct End {
     uint32_t node = kNone;
     Stop stop;
@@ -50,8 +59,8 @@ class CallAdder {
   const Request* request_ = nullptr;
   TrafficTable* table_ = nullptr;
   uint64_t table_key_ = 0;
-  Nanos busy_until_ = 0;                    // When the last of the node's earlier calls ended.
-  std::vector<std::optional<Fate>> fates_;  // By node, once it is counted.
+  Nanos busy_until_ = 0;        // When the last of the node's earlier calls ended.
+  std::vector<Served> served_;  // By node, once it is counted.
 };
 
 }  // namespace stitch

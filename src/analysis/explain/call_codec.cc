@@ -19,6 +19,7 @@ void ForEachNumber(auto& sums, const auto& visit) {
   visit(sums.latest);
   visit(sums.sampled);
   for (auto& time : sums.own) visit(time);
+  for (auto& time : sums.on_path) visit(time);
 }
 
 template <typename T>

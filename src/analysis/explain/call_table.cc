@@ -44,6 +44,7 @@ CallSums& CallSums::operator+=(const CallSums& other) {
   workers += other.workers;
   sampled += other.sampled;
   std::ranges::transform(own, other.own, own.begin(), WrappingSum);
+  std::ranges::transform(on_path, other.on_path, on_path.begin(), WrappingSum);
   example = std::max(example, other.example);
   latest = std::max(latest, other.latest);
   return *this;

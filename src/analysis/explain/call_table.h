@@ -68,6 +68,7 @@ struct CallSums {
   // The callee's own time, outside its calls, in a sample of so many: see IsTimedInFull.
   uint64_t sampled = 0;
   TimeByKind own{};
+  TimeByKind on_path{};  // The same in all calls, but only where it weighed on a critical path.
   Example example;
   Window latest = 0;  // Of a request that made one.
 };

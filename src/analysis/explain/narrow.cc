@@ -235,6 +235,10 @@ class Narrower {
       DescribeHolder(items, owner);
     }
     Cause cause{.owner = owner, .ns = Sum(items), .examples = BestExamples(items)};
+    if (owner.kind == Kind::kExternal) {
+      const auto tiers = Ranked(items, [](const Owner& each) { return LastTier(each.route); });
+      if (!tiers.empty()) cause.caller = tiers[0].first;
+    }
     Amounts via;
     for (const Item item : items) {
       cause.inferred += item->second.inferred;

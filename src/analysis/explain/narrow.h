@@ -8,6 +8,7 @@
 
 #include "analysis/explain/amounts.h"
 #include "analysis/explain/functions.h"
+#include "analysis/explain/operations.h"
 #include "analysis/explain/pools.h"
 #include "analysis/explain/spread.h"
 
@@ -20,7 +21,10 @@ struct Cause {
     bool in_a_row = false;  // They used to overlap, and that is what changed.
   };
 
-  Owner owner;  // What the cause spans is left empty.
+  std::string_view tier() const { return caller.empty() ? LastTier(owner.route) : caller; }
+
+  Owner owner;              // What the cause spans is left empty.
+  std::string_view caller;  // Of an untraced peer: the tier that waited longest for it.
   double ns = 0;
   double caused = 0;    // The part of `ns` that was spent in the waits of `via`,
   double inferred = 0;  // and the part that is reached through a link which is not proven.
@@ -36,6 +40,7 @@ struct Cause {
   std::optional<Calls> calls;
   std::optional<Pool> pool;  // For which it is the wait, or which it fills.
   Server server;             // The traced one at the owner's peer.
+  std::optional<Operation> operation;
   Located where;
   Located holder_where;
   Located ahead_where;  // At the owner's `ahead`.

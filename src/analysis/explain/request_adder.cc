@@ -124,6 +124,8 @@ void RequestAdder::Add(const Request& request) {
   }
   if (sampled || !request.waits.empty()) AddSamples(request, table);
   AddCalls(request, table);
+  for (const Step* step : std::span(heavy_.data(), next)) calls_.AddStep(*step);
+  for (const Step& wait : request.waits) calls_.AddStep(wait);
 }
 
 TrafficTable& RequestAdder::TableOf(const Request& request) {

@@ -5,6 +5,7 @@
 #include "analysis/explain/branches.h"
 #include "analysis/explain/edges.h"
 #include "analysis/explain/gains.h"
+#include "analysis/explain/shares.h"
 #include "analysis/explain/summary.h"
 #include "analysis/explain/work.h"
 
@@ -15,6 +16,7 @@ constexpr double kLeastShare = 0.02;
 constexpr size_t kMaxCauses = 10;
 constexpr double kRegularCall = 0.1;  // For each request.
 constexpr double kMostOfIt = 0.6;
+constexpr double kNearlyAll = 0.8;
 constexpr double kFewIncomplete = 0.2;
 constexpr double kFillsAPool = 0.25;  // Of a cause's time, in the queue that it brought about.
 
@@ -168,6 +170,7 @@ void JoinWhatIsOne(std::vector<Cause>& causes) {
 
 void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
   const Owner& own = cause.owner;
+  std::map<std::string_view, double> asked;
   for (const OpenWait& wait : waits) {
     const Owner& other = wait.owner;
     const bool same =
@@ -179,7 +182,10 @@ void CountOpenHops(const std::vector<OpenWait>& waits, Cause& cause) {
     }
     cause.open_hops += wait.hops;
     cause.open_ns = std::max(cause.open_ns, wait.longest);
+    asked[other.endpoint] += wait.ns;
   }
+  const std::string_view operation = Leading(asked, kNearlyAll).value_or("");
+  if (!operation.empty() && operation != own.endpoint) cause.operation = {operation};
 }
 
 // A wait that names nothing keeps its share, but says less than what else hangs on its host.
@@ -199,16 +205,32 @@ std::optional<Period> WithAllTraffic(const Period& period) {
 
 void NamePeerAndPool(const Comparison& comparison, Cause& cause) {
   Owner& owner = cause.owner;
-  cause.server =
-      ServerAt(comparison.range.profile, comparison.baseline.profile, LastTier(owner.route),
-               owner.awaited.empty() ? owner.label : owner.awaited)
-          .value_or(Server());
+  cause.server = ServerAt(comparison.range.profile, comparison.baseline.profile, cause.tier(),
+                          owner.awaited.empty() ? owner.label : owner.awaited)
+                     .value_or(Server());
   const bool fills =
       !cause.calls && !cause.via.empty() && cause.via[0].ns >= kFillsAPool * cause.ns;
   const Owner& wait = owner.kind != Kind::kQueue && fills ? cause.via[0].owner : owner;
   if (wait.kind != Kind::kQueue) return;
   cause.pool = FullPoolOf(LastTier(wait.route), comparison.all_range, comparison.all_baseline);
   if (cause.pool && cause.pool->occupant) owner.endpoint = cause.pool->occupant->endpoint;
+}
+
+void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
+  const Owner& owner = cause.owner;
+  if (cause.calls) {
+    if (!cause.calls->in_a_row)
+      cause.operation = MultipliedOperation(owner, periods.range, periods.baseline);
+    return;
+  }
+  // These befall whatever is asked for.
+  if (owner.kind == Kind::kQueue || owner.kind == Kind::kRunqueue ||
+      owner.kind == Kind::kThrottled || owner.kind == Kind::kNetwork ||
+      owner.reason != Reason::kNone || cause.operation)
+    return;
+  cause.operation =
+      SlowerOperation({.route = cause.tier(), .label = owner.label, .kind = owner.kind},
+                      periods.all_range, periods.all_baseline, percentile);
 }
 
 }  // namespace
@@ -262,7 +284,10 @@ Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, do
   JoinWhatIsOne(verdict.causes);
   verdict.causes.resize(std::min(verdict.causes.size(), kMaxCauses));
   PutWhatIsKnownFirst(verdict.hang, verdict.causes);
-  for (Cause& cause : verdict.causes) NamePeerAndPool(comparison, cause);
+  for (Cause& cause : verdict.causes) {
+    NamePeerAndPool(comparison, cause);
+    NameOperation(comparison, percentile, cause);
+  }
   return verdict;
 }
 

@@ -22,8 +22,16 @@ std::string WhoText(const Culprit& culprit) {
   return PeerText(culprit.peer, {culprit.tier, culprit.host});
 }
 
+std::string Quoted(std::string_view operation) {
+  return IsEndpointId(operation) ? EndpointText(operation) : fmt::format("\"{}\"", operation);
+}
+
 std::string HowText(const Culprit& culprit) {
-  if (culprit.code != 0) return "answers " + CodeText(culprit.code);
+  if (culprit.code != 0) {
+    // The sentence has already said what an entry tier was asked.
+    const bool told = culprit.operation.empty() || culprit.caller.empty();
+    return "answers " + CodeText(culprit.code) + (told ? "" : " to " + Quoted(culprit.operation));
+  }
   switch (culprit.outcome) {
     case Outcome::kClientLeft:
       return "does not answer in time";
@@ -68,6 +76,22 @@ std::string OccupantText(const Pool& pool, std::string_view places) {
                         Count(baseline.per_second));
   }
   return slower || more || !timed ? text : text + ", about as long and as often as before";
+}
+
+std::string WithOperation(const Cause& cause, const std::string& text) {
+  if (!cause.operation) return text;
+  const auto& [name, caller, range, baseline, stands_out] = *cause.operation;
+  if (cause.calls) return fmt::format("{}, mostly {}", text, Quoted(name));
+  if (name == cause.owner.endpoint)
+    return fmt::format("{}, mostly for {}", text, EndpointText(name));
+  const std::string what =
+      fmt::format("{}{}{}", Quoted(name), caller.empty() ? "" : " from ", caller);
+  // What waits for another thread is only the victim.
+  if (!stands_out || HasHolder(cause.owner) || IsSync(cause.owner.kind))
+    return fmt::format("{}, for {}", text, what);
+  return fmt::format("{}: {} {}, with {}", what,
+                     baseline == 0 ? "new, at" : DurationText(baseline) + " to",
+                     DurationText(range), text);
 }
 
 std::string Describe(const Culprit& culprit) {

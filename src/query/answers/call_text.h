@@ -4,7 +4,7 @@
 #include <string>
 
 #include "analysis/explain/failures.h"
-#include "analysis/explain/pools.h"
+#include "analysis/explain/narrow.h"
 
 namespace stitch {
 
@@ -16,6 +16,9 @@ std::string PlacesText(const Pool& pool);  // "50 connections to store"
 std::string OccupantText(const Pool& pool, std::string_view places);
 
 // "connections to fraud (10.9.0.20:8000) are refused"
+// `text` tells of the cause without its operation.
+std::string WithOperation(const Cause& cause, const std::string& text);
+
 std::string Describe(const Culprit& culprit);
 
 }  // namespace stitch

@@ -16,6 +16,7 @@ void WriteShare(JsonWriter& json, const Cause& cause) {
   if (cause.calls) owner.label = "";  // It is their callee, and no lock.
   WriteOwner(json, owner, {cause.where.function, cause.holder_where.function});
   json.IfAny("awaited", owner.awaited)
+      .IfAny("operation", cause.operation ? cause.operation->name : "")
       .IfAny("peer_tier", cause.server.tier)
       .IfAny("peer_host", cause.server.host)
       .Field("ns", std::llround(cause.ns))
@@ -91,6 +92,13 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
       .IfAny("endpoint", cause.owner.endpoint)
       .IfAny("library_function", cause.where.library);
   WriteCalls(json, cause);
+  if (const auto& operation = cause.operation; operation && operation->range > 0) {
+    json.Object("operation_calls", [&] {
+      json.Optional("caller", operation->caller)
+          .Optional("baseline_ns", operation->baseline)
+          .Field("range_ns", operation->range);
+    });
+  }
   if (cause.pool) json.Object("pool", [&] { WritePool(json, *cause.pool); });
   if (const Place& ahead = cause.owner.ahead; ahead.known()) {
     json.Object("leads_to", [&] {

@@ -234,7 +234,9 @@ std::string Shares(const Finding& finding) {
   std::string text = fmt::format("{}{:.0f}% of it is {}",
                                  first.share < kScattered ? "it has no one cause, and only " : "",
                                  100 * first.share, Describe(first));
-  if (!first.owner.endpoint.empty() && !first.pool && !finding.about.traffic.endpoint &&
+  const bool told =
+      first.pool || (first.operation && first.operation->name == first.owner.endpoint);
+  if (!first.owner.endpoint.empty() && !told && !finding.about.traffic.endpoint &&
       SparesAnEndpoint(finding.verdict)) {
     // Its waits may be behind the work of any endpoint, or of none.
     text += fmt::format(", mostly {} {}", 2 * first.caused > first.ns ? "holding up" : "for",
@@ -287,10 +289,11 @@ std::string Describe(const Cause& cause) {
                        occupant.empty() ? "" : fmt::format(" ({})", occupant));
   }
   if (cause.calls) {
-    return fmt::format("{}{}{} making {} calls to {} a request, was {}", LastTier(owner.route),
-                       owner.host.empty() ? "" : " on ", owner.host, Count(cause.calls->range),
-                       owner.label.empty() ? "untraced peers" : owner.label,
-                       Count(cause.calls->baseline));
+    return WithOperation(
+        cause, fmt::format("{}{}{} making {} calls to {} a request, was {}", LastTier(owner.route),
+                           owner.host.empty() ? "" : " on ", owner.host, Count(cause.calls->range),
+                           owner.label.empty() ? "untraced peers" : owner.label,
+                           Count(cause.calls->baseline)));
   }
   // Where there is a holder, the waiters' own place is no news, unless nothing else says what for.
   const std::string own_place =
@@ -304,7 +307,8 @@ std::string Describe(const Cause& cause) {
     text += fmt::format(", {}{}", owner.reason == Reason::kSpinning ? "" : link,
                         ReasonText(owner.reason));
   }
-  if (!cause.pool) return text;
+  if (!cause.pool) return WithOperation(cause, text);
+  if (cause.operation && cause.operation->name != owner.endpoint) text = WithOperation(cause, text);
   const std::string places = fmt::format("{}'s {}", cause.pool->tier, PlacesText(*cause.pool));
   return cause.pool->occupant
              ? fmt::format("{}, so that {}", text, OccupantText(*cause.pool, places))
