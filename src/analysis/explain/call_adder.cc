@@ -58,7 +58,9 @@ void CallAdder::AddWaitForConnection(const Stop& caller, const Queued& queued) {
 void CallAdder::Add(const End& caller, std::span<const Call> calls, const End& callee) {
   const Call& call = calls.back();
   const Hop* served = callee.node != kNone ? &request_->nodes[callee.node].hop : nullptr;
-  CallKey ending{.fate = FateOf(call, served), .outcome = call.outcome, .code = call.code};
+  CallKey ending{.fate = FateOf(request_->nodes[caller.node].hop, call, served),
+                 .outcome = call.outcome,
+                 .code = call.code};
   if (ending.fate >= Fate::kRefused) ending.caller_fate = served_[caller.node].fate;
   if (served != nullptr) {
     if (call.code == 0) ending.code = served->code;

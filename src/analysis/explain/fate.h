@@ -31,9 +31,11 @@ inline Fate FateOf(const Hop& hop) {
                                                    : FateOfReply(hop.status, hop.code);
 }
 
-// `callee` is the hop that served it, if there is one. A call that was given up is dropped too.
-inline Fate FateOf(const Call& call, const Hop* callee) {
-  if (!call.answered || call.outcome == Outcome::kRefused) return Fate::kDropped;
+// `callee` is the hop that served it, if there is one. A call that was given up is dropped too. One
+// that was only still out when its caller succeeded was not awaited, or was another request's.
+inline Fate FateOf(const Hop& caller, const Call& call, const Hop* callee) {
+  const bool left_out = call.outcome == Outcome::kUnknown && caller.status != Status::kFailed;
+  if ((!call.answered && !left_out) || call.outcome == Outcome::kRefused) return Fate::kDropped;
   return call.status == Status::kUnknown && callee != nullptr ? FateOf(*callee)
                                                               : FateOfReply(call.status, call.code);
 }

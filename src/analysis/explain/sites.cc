@@ -138,7 +138,8 @@ void Sites::Add(const Request& request) {
         const auto edge = [&] {
           return Site{Site::kCallee, std::string(caller.tier), std::string(hop.tier)};
         };
-        table.At(Mix(tiers[node.parent], tier), edge).Add(latency, FateOf(call, &hop), hop.code);
+        table.At(Mix(tiers[node.parent], tier), edge)
+            .Add(latency, FateOf(caller, call, &hop), hop.code);
       }
     }
     const auto host = [&] {
@@ -156,7 +157,7 @@ void Sites::Add(const Request& request) {
       };
       const auto address = std::bit_cast<std::array<uint64_t, 2>>(call.server.address);
       table.At(Mix(Mix(address[0], address[1]), tiers[node] + call.server.port), peer)
-          .Add(call.end - call.start, FateOf(call, nullptr), call.code);
+          .Add(call.end - call.start, FateOf(nodes[node].hop, call, nullptr), call.code);
     }
   }
 }
