@@ -28,7 +28,11 @@ etcd:
 collector:
   args: []  # More flags of `stitch collect`, such as --name-routes or --tier-rule=web=port:443.
   spoolPath: /var/lib/stitch-collect  # On the node, so that a new pod sends what the last one left.
-  capabilities: [BPF, PERFMON, SYS_PTRACE]
+  # The collector gives up the last two at its start, to a small child that opens timers and probes.
+  capabilities: [BPF, PERFMON, SYS_PTRACE, SYS_ADMIN, LEASE]
+  # Where SELinux is enforced, it hides other containers' programs. {type: spc_t} lifts that on
+  # RHEL, and {type: control_t} on Bottlerocket.
+  seLinuxOptions: {}
   resources:
     requests: {cpu: 200m, memory: 256Mi}  # No limit on CPU: a throttled collector loses events.
   nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}

@@ -18,8 +18,6 @@ from lab.cluster import STITCH, wait_until
 from lab.suite.middle import build_go
 
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-# The collector then does as on kernels that carry probes into a rewritten program.
-OLD_KERNEL = "setarch", "--uname-2.6"
 
 UPGRADING = """package main
 
@@ -66,19 +64,15 @@ def upgrade(process, release, service):
     assert process.stdout.readline() == "up\n"
 
 
-# Under OLD_KERNEL it is the same bytes, since this kernel may itself refuse any others.
-@pytest.mark.parametrize("wrapper, release", [((), 1), (OLD_KERNEL, 0)])
-def test_a_frozen_collectors_probes_stay_out_of_the_next_release(
-    record, releases, tmp_path, wrapper, release
-):
+def test_a_frozen_collectors_probes_stay_out_of_the_next_release(record, releases, tmp_path):
     service = shutil.copy(releases[0], tmp_path / "service")
     with subprocess.Popen([service], **PIPES) as process:
         assert process.stdout.readline() == "up\n"
-        with record("--pid", process.pid, wrapper=wrapper) as recorder:
+        with record("--pid", process.pid) as recorder:
             assert "following" in next_line(recorder) and breakpoints(process) > 0
             recorder.await_text("task ")
             recorder.freeze()
-            upgrade(process, releases[release], service)
+            upgrade(process, releases[1], service)
             assert breakpoints(process) == 0
             recorder.process.send_signal(signal.SIGCONT)
             assert "following" in next_line(recorder) and breakpoints(process) > 0
@@ -103,16 +97,6 @@ def test_a_file_gets_no_probes_while_another_collector_has_some_from_its_last_re
 
 
 TLS_USER = "import ssl, time\nwhile True: time.sleep(0.01)"
-
-
-@pytest.mark.parametrize(
-    "flags, said", [([], "see --risky-probes"), (["--risky-probes"], "reading frames inside TLS")]
-)
-def test_an_old_kernel_gets_probes_in_openssl_only_if_asked(record, flags, said):
-    recorder = record(*flags, "--", sys.executable, "-c", TLS_USER, wrapper=OLD_KERNEL)
-    assert said in next_line(recorder)
-    recorder.process.terminate()
-    recorder.process.wait()
 
 
 FORKING = """import os, ssl, time

@@ -1,12 +1,15 @@
 """Frames from inside TLS, by probes in OpenSSL. The accuracy tests cover Go's crypto/tls."""
 
+import json
 import shutil
 import subprocess
 import sys
 
 import pytest
+import tls_servers
 
-from lab.cluster import wait_until
+from lab.cluster import STITCH, wait_until
+from lab.guest.boot import REPOSITORY
 from lab.suite.run import free_address, is_listening
 
 STREAMS = 60
@@ -54,6 +57,29 @@ def test_nginx_shows_each_stream_once_though_writes_are_tried_again(record, tmp_
             streams = [f.get("value") for f in frames if f["op"] == op and f["bits"] & edge]
             assert sorted(streams) == list(range(1, 2 * STREAMS, 2)), (op, edge)
     assert SECRET not in str(trace.lines)
+
+
+@pytest.mark.parametrize("server", ["threads", "asyncio", "node", "threads with a current OpenSSL"])
+def test_each_request_has_its_own_endpoint_and_status(record, tmp_path, monkeypatch, server):
+    monkeypatch.chdir(tmp_path)
+    subprocess.run(tls_servers.MAKE_PEM.split(), check=True, capture_output=True)
+    port = int(free_address().partition(":")[2])
+    command = [sys.executable, tls_servers.__file__, server.split()[0]]
+    if server == "node":
+        command = ["node", "-e", tls_servers.NODE]
+    if "current" in server:
+        subprocess.run([REPOSITORY / "tools/fetch-current", "openssl"], check=True)
+        command = ["env", f"LD_LIBRARY_PATH={REPOSITORY}/build/test-tools/openssl/lib", *command]
+    with subprocess.Popen([*command, str(port)]) as process:
+        try:
+            wait_until(lambda: subprocess.getoutput(f"ss -Hltn sport = {port}"), "the server")
+            with record("--name-routes", "--pid", process.pid) as recorder:
+                assert "reading frames inside TLS" in recorder.process.stderr.readline()
+                tls_servers.call(port)
+        finally:
+            process.kill()
+    lines = subprocess.check_output([STITCH, "requests", "--json", "--input", recorder.path])
+    tls_servers.check(map(json.loads, lines.splitlines()), port)
 
 
 @pytest.mark.parametrize("change", ["os.chroot('.')", "os.remove('libssl.so.3')"])

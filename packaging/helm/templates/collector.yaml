@@ -21,6 +21,9 @@ spec:
         runAsGroup: 0
         seccompProfile: {type: RuntimeDefault}
         appArmorProfile: {type: Unconfined}  # The default hides other containers' binaries.
+        {{- with .Values.collector.seLinuxOptions }}
+        seLinuxOptions: {{ toJson . }}
+        {{- end }}
       containers:
         - name: collector
           image: {{ include "stitch.image" . }}

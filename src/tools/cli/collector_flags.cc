@@ -33,8 +33,8 @@ void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
       ->excludes(kernel_only);
   command.add_flag(
       "--risky-probes", options.risky_probes,
-      "Before Linux 7.3, also place probes that can crash a program which rewrites its "
-      "own files and execs. OpenSSL's are such");
+      "Also probe files that cannot be guarded against being rewritten in place, such as those "
+      "on NFS. On most kernels that can crash a program which rewrites its own files and execs");
   CLI::Option* cgroup =
       command.add_option("--cgroup", options.cgroup, "Trace this cgroup and those below it")
           ->check(NotEmpty());

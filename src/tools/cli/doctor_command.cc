@@ -1,5 +1,6 @@
 #include "base/core/error.h"
 #include "base/program/program.h"
+#include "trace/collector/deputy.h"
 #include "trace/collector/probe.h"
 #include "trace/collector/requirements.h"
 #include "trace/collector/self_check.h"
@@ -18,13 +19,25 @@ int Doctor() {
     }
   }
   if (!ready) throw Error("this host cannot be traced");
-  Probe probe({.ring_bytes = 64 << 10});
+  deputy::Appoint();
+  const CollectorOptions options{.ring_bytes = 64 << 10};
+  Catalog catalog(TierRules({}, ""), 0);
+  Probe probe(options, MakeExtensions(options, catalog));
   fmt::print("ok       the programs load ({} of the verifier's 1000000 instructions)\n",
              probe.verified_instructions());
   RunSelfTest(probe);
-  fmt::print(
-      "ok       the self-test saw its own futex wait and socket exchange\nThis host can be "
-      "traced.\n");
+  fmt::print("ok       the self-test saw its own futex wait and socket exchange\n");
+  // The others depend on the programs that run, so only a collector finds them.
+  for (const Blind id : {Blind::kCpuFunctions, Blind::kOtherUsers, Blind::kProbes}) {
+    const BlindSpot& spot = kBlindSpots[static_cast<size_t>(id)];
+    if ((probe.blind() & BitOf(id)) == 0) {
+      fmt::print("ok       nothing hides {}\n", spot.unseen);
+    } else {
+      fmt::print("BLIND    cannot see {}: {}\n", spot.unseen, spot.remedy);
+    }
+  }
+  fmt::print("This host can be traced{}.\n",
+             probe.blind() == 0 ? "" : ", but not wholly with these rights");
   return 0;
 }
 

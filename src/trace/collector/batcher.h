@@ -23,6 +23,7 @@ class Batcher {
   // If they leave a hole, the batch with its marker tells of them, and no earlier one.
   void CountLoss(const LossCounts& lost);
   void SetMissedSwitches(uint64_t total) { batch_.header.missed_switches = total; }
+  void SetBlind(uint32_t spots) { batch_.header.blind = spots; }
 
   // Some events between these times are missing. A reader could not tell which, so the others are
   // dropped as well, counted under `reason`, and one gap marker stands for them all.

@@ -10,6 +10,7 @@
 #include "base/heap/heap.h"
 #include "trace/collector/claims.h"
 #include "trace/collector/dead_servers.h"
+#include "trace/collector/deputy.h"
 #include "trace/collector/give_way.h"
 #include "trace/collector/self_check.h"
 
@@ -50,6 +51,12 @@ Scope ChooseScope(const CollectorOptions& options, int pid) {
   return options.cgroup.empty() ? NamespaceScope() : CgroupScope(options.cgroup);
 }
 
+// After the command's fork, and before the labeler's thread.
+std::shared_ptr<Probe> LoadProbe(const CollectorOptions& options, Catalog& catalog) {
+  deputy::Appoint();
+  return std::make_shared<Probe>(options, MakeExtensions(options, catalog));
+}
+
 // The wall clock is read once, so that a later step of it changes nothing.
 BatchHeader FirstHeader(const std::string& host) {
   std::random_device random;
@@ -81,7 +88,7 @@ Collector::Collector(const CollectorOptions& options)
                                          options.name_routes)),
       watch_(options.command, options.pid),
       scope_(ChooseScope(options, watch_.pid())),
-      probe_(std::make_shared<Probe>(options, MakeExtensions(options, *catalog_))) {
+      probe_(LoadProbe(options, *catalog_)) {
   RunSelfTest(*probe_);
   ReturnFreeMemory();   // Loading took several copies of the kernel's types.
   GiveWay(poll_time_);  // After the command's fork, and before the sender's threads.
@@ -176,6 +183,7 @@ void Collector::Step(Batcher& batcher) {
   probe_->StepExtensions(harvest_);
   batcher.CountLoss(harvest_.lost);
   batcher.SetMissedSwitches(harvest_.unseen);
+  batcher.SetBlind(probe_->blind());
   if (harvest_.hole_end != 0) {
     const auto reason = std::ranges::max_element(harvest_.lost) - harvest_.lost.begin();
     batcher.OpenHole(harvest_.hole_begin, harvest_.hole_end, static_cast<Loss>(reason));

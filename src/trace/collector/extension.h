@@ -10,6 +10,7 @@
 #include "trace/collector/catalog.h"
 #include "trace/collector/harvest.h"
 #include "trace/collector/options.h"
+#include "trace/event/sight.h"
 
 struct trace_bpf;  // See programs.h.
 
@@ -36,6 +37,9 @@ class Extension {
   // After each poll, when the catalog has its definitions and before its events are batched. It may
   // point `harvest.events` at others, in time order, that last until the next step.
   virtual void Step(Harvest& /*harvest*/) {}
+
+  // What it cannot see at present.
+  virtual BlindSet blind() const { return 0; }
 };
 
 using Extensions = std::vector<std::unique_ptr<Extension>>;

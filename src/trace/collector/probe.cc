@@ -197,6 +197,14 @@ void Probe::NextEpoch() {
   std::atomic_ref(programs_->bss->site_allowance).store(kSitesPerEpoch);
 }
 
+BlindSet Probe::blind() const {
+  BlindSet all = programs_->rodata->kernel_only ? BitOf(Blind::kMessages) : 0;
+  if (programs_->bss->uring_in_use && !bpf_program__autoload(programs_->progs.on_send))
+    all |= BitOf(Blind::kIoUring);
+  for (const auto& extension : extensions_) all |= extension->blind();
+  return all;
+}
+
 uint64_t Probe::ids_used() const { return std::atomic_ref(programs_->bss->last_id); }
 
 uint32_t Probe::verified_instructions() const {

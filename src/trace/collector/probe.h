@@ -56,6 +56,9 @@ class Probe {
   // The inodes of this process's PID namespace and of all above it.
   std::vector<uint64_t> PidNamespaces() const;
 
+  // What cannot be seen at present.
+  BlindSet blind() const;
+
   // For an id's whole life; a stream must end before they run out.
   uint64_t ids_used() const;
 

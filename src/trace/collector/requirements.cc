@@ -30,12 +30,12 @@ class KernelTypes {
   std::unique_ptr<btf, void (*)(btf*)> types_{btf__parse_raw("/sys/kernel/btf/vmlinux"), btf__free};
 };
 
-bool HasCapability(int capability) {
+struct Capabilities {
+  Capabilities() { Must(syscall(SYS_capget, &header, sets.data()), "read our capabilities"); }
+
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  Must(syscall(SYS_capget, &header, sets.data()), "read our capabilities");
-  return (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) != 0;
-}
+};
 
 bool InFirstUserNamespace() {
   constexpr ino_t kFirst = 0xEFFFFFFD;  // Fixed by the kernel.
@@ -45,6 +45,17 @@ bool InFirstUserNamespace() {
 
 }  // namespace
 
+bool HasCapability(int capability) {
+  return (Capabilities().sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) != 0;
+}
+
+void DropCapability(int capability) {
+  Capabilities own;
+  auto& [effective, permitted, inheritable] = own.sets[CAP_TO_INDEX(capability)];
+  for (uint32_t* set : {&effective, &permitted, &inheritable}) *set &= ~CAP_TO_MASK(capability);
+  Must(syscall(SYS_capset, &own.header, own.sets.data()), "give up a capability");
+}
+
 std::vector<Requirement> CheckRequirements() {
   const bool admin = HasCapability(CAP_SYS_ADMIN);
   const char* grant = "run as root, or grant CAP_BPF and CAP_PERFMON";
@@ -52,8 +63,6 @@ std::vector<Requirement> CheckRequirements() {
   std::vector<Requirement> all = {
       {"CAP_BPF", admin || HasCapability(CAP_BPF), false, grant},
       {"CAP_PERFMON", admin || HasCapability(CAP_PERFMON), false, grant},
-      {"CAP_SYS_PTRACE", HasCapability(CAP_SYS_PTRACE), true,
-       "locks of other users' processes get no symbol or call site"},
       {"the host's user namespace", InFirstUserNamespace(), false,
        "capabilities inside another one do not allow tracing"},
       {"/sys/kernel/btf/vmlinux", kernel.found(), false,

@@ -7,6 +7,10 @@
 
 namespace stitch {
 
+// Both are about the calling thread. Threads that it starts later have what it has.
+bool HasCapability(int capability);
+void DropCapability(int capability);
+
 struct Requirement {
   std::string name;
   bool met = false;

@@ -45,6 +45,7 @@ class Layer {
   }
   // No byte of it has been copied yet, so it may have any protocol.
   bool unseen() const { return unseen_; }
+  bool is_tls() const { return tls_; }
   uint32_t next_position(Side side) const { return next_[side].value_or(0); }
   size_t Footprint() const { return framer_ ? framer_->Footprint() : 0; }
 

@@ -31,11 +31,36 @@ std::shared_ptr<const GoNames> GoWatcher::NamesOf(Id process) {
 }
 
 void GoWatcher::Tend() {
-  std::vector<uint32_t> gone;
+  std::vector<uint32_t> gone, in_the_way;
   for (auto& [pid, watched] : watched_) {
-    if (!IsRunning(pid) || !PlaceIfDue(pid, watched) || !Check(pid, watched)) gone.push_back(pid);
+    if (watched.tls_probes && watched.tls_probes->HoldUpAWriter()) {
+      in_the_way.push_back(pid);
+    } else if (!IsRunning(pid) || !PlaceIfDue(pid, watched) || !Check(pid, watched)) {
+      gone.push_back(pid);
+    }
   }
   for (const uint32_t pid : gone) End(pid);
+  for (const uint32_t pid : in_the_way) {
+    const Id process = watched_.at(pid).process;
+    End(pid);
+    Begin(process, pid);
+  }
+  std::erase_if(unseen_, [](const auto& entry) { return !IsRunning(entry.first); });
+}
+
+BlindSet GoWatcher::blind() const {
+  BlindSet all = 0;
+  for (const auto& [pid, spot] : unseen_) all |= BitOf(spot);
+  for (const auto& [pid, watched] : watched_) {
+    if (watched.tls_probes && !watched.probes) all |= BitOf(Blind::kGoroutines);
+  }
+  return all;
+}
+
+// A few are enough to tell that there are some.
+void GoWatcher::NoteUnseen(uint32_t pid, Blind spot) {
+  constexpr size_t kEnough = 64;
+  if (unseen_.size() < kEnough) unseen_[pid] = spot;
 }
 
 std::shared_ptr<const GoWatcher::Binary> GoWatcher::Read(const std::filesystem::path& path) {
@@ -78,10 +103,14 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
     if (old->second.process == process || Renumber(old->second, process, pid)) return;
     End(pid);  // It runs another program now.
   }
+  unseen_.erase(pid);
   // Held, since the process may exec at any moment.
   const int fd = open((ProcFolder(pid) / "exe").c_str(), O_PATH | O_CLOEXEC);
-  if (fd < 0 && errno == EACCES && !std::exchange(was_refused_, true))
-    Log("goroutines are not followed in other users' processes, which takes CAP_SYS_PTRACE");
+  if (fd < 0 && errno == EACCES && IsRunning(pid)) {
+    NoteUnseen(pid, Blind::kOtherUsers);
+    if (!std::exchange(was_refused_, true))
+      Log("goroutines are not followed in other users' processes, which takes CAP_SYS_PTRACE");
+  }
   if (fd < 0) return;
   const Descriptor file(fd, "");
   std::error_code unreadable;
@@ -101,9 +130,10 @@ void GoWatcher::Begin(Id process, uint32_t pid) {
 }
 
 void GoWatcher::LogRefusal(uint32_t pid, const Watched& watched, const Error& error) {
-  if (std::error_code gone; std::filesystem::exists(ProcFolder(pid) / "exe", gone))
-    Log("goroutines of {} are not followed, so its links are inferred: {}", watched.name,
-        error.what());
+  if (std::error_code gone; !std::filesystem::exists(ProcFolder(pid) / "exe", gone)) return;
+  NoteUnseen(pid, Blind::kGoroutines);
+  Log("goroutines of {} are not followed, so its links are inferred: {}", watched.name,
+      error.what());
 }
 
 // Returns false if it cannot have probes.
@@ -136,10 +166,10 @@ bool GoWatcher::Place(uint32_t pid, Watched& watched) {
   const uint32_t task = prober_.ties_to_threads() ? watched.monitor : pid;
   const Descriptor file(open((ProcFolder(pid) / "exe").c_str(), O_PATH | O_CLOEXEC),
                         "find its program");
-  const std::filesystem::path held = HeldPath(file);
-  if (VersionOf(held) != version) throw Error("it has changed its program");
-  const std::shared_ptr<const Descriptor> mark = task != 0 ? prober_.Mark(version) : nullptr;
-  if (mark == nullptr) {
+  if (VersionOf(HeldPath(file)) != version) throw Error("it has changed its program");
+  const auto tie = prober_.ties_to_threads() ? Prober::Tie::kMortalThread : Prober::Tie::kProcess;
+  const std::optional<Permit> permit = task != 0 ? prober_.Allow(file, version, tie) : std::nullopt;
+  if (!permit) {
     constexpr Nanos kLongWait = 5 * kSecond;
     if (watched.blocked == 0) watched.blocked = SteadyClock();
     if (SteadyClock() - watched.blocked > kLongWait) {
@@ -156,8 +186,9 @@ bool GoWatcher::Place(uint32_t pid, Watched& watched) {
         .push_back({program->image().FileOffset(site.address), index});
   }
   const bpf_program* handler = programs_.progs.on_go_probe;
-  if (!watched.tls_probes) watched.tls_probes.emplace(prober_, handler, task, held, mark, of_tls);
-  watched.probes.emplace(prober_, handler, task, held, mark, others);
+  if (!watched.tls_probes)
+    watched.tls_probes.emplace(prober_, handler, task, file, *permit, of_tls);
+  watched.probes.emplace(prober_, handler, task, file, *permit, others);
   {
     const std::lock_guard lock(mutex_);
     probed_[watched.process] = names;

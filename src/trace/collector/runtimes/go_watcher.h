@@ -11,6 +11,7 @@
 #include "trace/collector/runtimes/patience.h"
 #include "trace/collector/runtimes/uprobes.h"
 #include "trace/event/event.h"
+#include "trace/event/sight.h"
 
 struct trace_bpf;
 
@@ -25,6 +26,7 @@ class GoWatcher {
   void Begin(Id process, uint32_t pid);
   // A few times a second.
   void Tend();
+  BlindSet blind() const;
 
   // Null unless the process has probes.
   std::shared_ptr<const GoNames> NamesOf(Id process);
@@ -58,6 +60,7 @@ class GoWatcher {
   bool PlaceIfDue(uint32_t pid, Watched& watched);
   bool Check(uint32_t pid, Watched& watched);
   void LogRefusal(uint32_t pid, const Watched& watched, const Error& error);
+  void NoteUnseen(uint32_t pid, Blind spot);
   void End(uint32_t pid);
 
   trace_bpf& programs_;
@@ -66,6 +69,7 @@ class GoWatcher {
   Patience patience_;
   bool was_refused_ = false;
   std::map<uint32_t, Watched> watched_;  // By pid.
+  std::map<uint32_t, Blind> unseen_;     // By pid.
   // Processes of one binary share it.
   std::map<FileVersion, std::weak_ptr<const Binary>> binaries_;
 

@@ -51,7 +51,9 @@ MappedFile::MappedFile(const Descriptor& file) {
   Must(fstat(file.get(), &status), "read a file's size");
   const auto size = static_cast<size_t>(status.st_size);
   if (size == 0) return;
-  void* const begin = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  // It is never written, but the kernel puts no breakpoint into a mapping that could be.
+  void* const begin =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_NORESERVE, file.get(), 0);
   if (begin == MAP_FAILED) throw Error("cannot map a file: {}", std::strerror(errno));
   bytes_ = {static_cast<const char*>(begin), size};
   for (Range& range : ranges) {

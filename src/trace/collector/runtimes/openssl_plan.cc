@@ -1,80 +1,125 @@
+// SSL_read, SSL_write and their _ex forms differ with each version and compiler, but all go through
+// the table that TLS_method returns. The probes go in what that names, ssl3_read and ssl3_write,
+// which have hardly changed since OpenSSL 1.1.1. See journal/openssl-probes.md.
 #include "trace/collector/runtimes/openssl_plan.h"
 
 #include <algorithm>
-#include <array>
+#include <set>
 
 #include "trace/collector/runtimes/bpf/openssl_records.h"
+#include "trace/collector/runtimes/instructions.h"
 
 namespace stitch {
 namespace {
 
-using namespace std::string_view_literals;
+using enum Instruction::Register;
+using Flow = Instruction::Flow;
 
-constexpr size_t kCallBytes = 5;
+constexpr uint64_t kNearby = 96;  // Bytes.
+constexpr int64_t kWord = sizeof(uint64_t);
 
-// The addresses of what may be calls, each with its target.
-std::vector<std::pair<uint64_t, uint64_t>> CallsOf(const ElfImage& library, std::string_view name) {
+// TLS_method only returns its address.
+uint64_t FindTable(const ElfImage& library) {
+  const auto [address, code] = library.Exported(kOpenSslMark);
+  for (const Instruction& one : Decode(library, address, code.size())) {
+    const auto operand = library.Read<int32_t>(one.end - sizeof(int32_t));
+    if (one.text.starts_with("lea rax, [rip")) return one.end + operand;
+    if (one.text.starts_with("mov eax, 0x")) return operand;
+  }
+  throw Error("its table of methods was not found");
+}
+
+// They pass that record type on.
+bool MovesApplicationData(const ElfImage& library, uint64_t function) {
+  return std::ranges::count(Reachable(library, function), "mov esi, 0x17", &Instruction::text) != 0;
+}
+
+// The methods that peek and write come next.
+int64_t FindSlotOfRead(const ElfImage& library, uint64_t table) {
+  constexpr int64_t kLatest = 16 * kWord;
+  int in_a_row = 0;
+  for (int64_t slot = 2 * kWord; slot <= kLatest; slot += kWord) {
+    const uint64_t method = library.Pointer(table + slot);
+    in_a_row = method != 0 && MovesApplicationData(library, method) ? in_a_row + 1 : 0;
+    if (in_a_row == 3) return slot - 2 * kWord;
+  }
+  throw Error("its methods have an unknown form");
+}
+
+// The first emulated instruction from `address` on that still has these registers. Failing that,
+// the one at `address`.
+uint64_t CheapestPlace(const ElfImage& library, uint64_t address, uint8_t registers) {
+  for (const Instruction& one : Decode(library, address, kNearby)) {
+    if (one.emulated) return one.address;
+    if (one.text.starts_with("endbr") && one.address == address) address = one.end;
+    // This swaps a result of 1 for a number of bytes, and only the sign is read.
+    if (one.text.starts_with("cmovg eax")) continue;
+    if (one.flow != Flow::kOn || (one.writes & registers) != 0) return address;
+  }
+  throw Error("its code has an unknown form");
+}
+
+// Both methods take a session, a buffer, its size and a place for the count.
+Uprobes::Site EntryOf(const ElfImage& library, uint64_t method, uint64_t cookie) {
+  // ssl3_read is mostly just a jump, with one more argument before the last.
+  bool in_r8 = false;
+  for (const Instruction& one : Decode(library, method, kNearby)) {
+    if (one.emulated && in_r8) return {one.address, cookie | OPENSSL_COUNT_IN_R8};
+    if (one.flow != Flow::kOn || (one.writes & (kDi | kSi | kDx | (in_r8 ? kR8 : kCx))) != 0) break;
+    in_r8 |= one.text == "mov r8, rcx";
+  }
+  return {CheapestPlace(library, method, kDi | kSi | kDx | kCx), cookie};
+}
+
+// It calls another method for the bytes, and a second time only in a renegotiation.
+uint64_t ReturnOfRead(const ElfImage& library, uint64_t method) {
+  for (const Instruction& one : Reachable(library, method)) {
+    if (one.flow == Flow::kCall && one.slot != 0) return one.end;
+  }
+  throw Error("it reads in an unknown way");
+}
+
+// ssl3_write ends with a jump, so its result is first seen by whichever function called it.
+std::set<uint64_t> ReturnsOfWrite(const ElfImage& library, int64_t slot) {
+  std::set<uint64_t> returns;
+  for (const char* name : {"SSL_write", "SSL_write_ex"}) {
+    const auto [address, code] = library.Exported(name);
+    const size_t before = returns.size();
+    for (const Instruction& one :
+         code.empty() ? std::vector<Instruction>() : Reachable(library, address)) {
+      if (one.flow != Flow::kCall) continue;
+      if (one.slot == slot ||
+          (one.target != 0 &&
+           std::ranges::count(Reachable(library, one.target), slot, &Instruction::slot) != 0))
+        returns.insert(one.end);
+    }
+    if (returns.size() == before) throw Error("{} has an unknown form", name);
+  }
+  return returns;
+}
+
+uint64_t EntryOf(const ElfImage& library, std::string_view name, uint8_t registers) {
   const auto [address, code] = library.Exported(name);
-  std::vector<std::pair<uint64_t, uint64_t>> calls;
-  for (size_t at = code.find('\xe8'); at != code.npos; at = code.find('\xe8', at + 1)) {
-    calls.emplace_back(address + at,
-                       address + at + kCallBytes + library.Read<int32_t>(address + at + 1));
-  }
-  return calls;
-}
-
-// The first conditional jump from `address` on, if nothing before it loses the sign of the result.
-uint64_t FindTestOfResult(const ElfImage& library, uint64_t address) {
-  static constexpr std::array kHarmless = {
-      "\x85\xc0"sv,                              // test eax, eax
-      "\x0f\x4f\x04\x24"sv,                      // cmovg eax, [rsp]
-      "\x48\x8b\x54\x24\x08"sv,                  // mov rdx, [rsp + 8]
-      "\x48\x8b\x4c\x24\x08"sv,                  // mov rcx, [rsp + 8]
-      "\x64\x48\x2b\x14\x25\x28\x00\x00\x00"sv,  // The checks of the stack's canary.
-      "\x64\x48\x33\x0c\x25\x28\x00\x00\x00"sv};
-  for (;;) {
-    const std::string_view code = library.From(address);
-    const auto opcode = library.Read<uint16_t>(address);
-    if ((opcode & 0xf0) == 0x70 || (opcode & 0xf0ff) == 0x800f) return address;
-    const auto known = std::ranges::find_if(
-        kHarmless, [&](std::string_view one) { return code.starts_with(one); });
-    if (known == kHarmless.end()) throw Error("it returns in an unknown way");
-    address += known->size();
-  }
-}
-
-// SSL_read and SSL_read_ex are short, and call one inner function, as do the two for writing. Bytes
-// of both that agree on a target are no accident, so no instruction has to be decoded.
-uint64_t FindInnerCall(const ElfImage& library, const std::string& name) {
-  const auto others = CallsOf(library, name + "_ex");
-  for (const auto& [address, target] : CallsOf(library, name)) {
-    if (others.size() == 1 && others.front().second == target) return address;
-  }
-  throw Error("{} has an unknown form", name);
-}
-
-uint64_t FindFirstPush(const ElfImage& library, std::string_view name) {
-  constexpr std::string_view kBranchTarget = "\xf3\x0f\x1e\xfa";
-  const auto [entry, code] = library.Exported(name);
-  const uint64_t address = entry + (code.starts_with(kBranchTarget) ? kBranchTarget.size() : 0);
-  const auto opcode = library.Read<uint16_t>(address);
-  if (code.empty() || ((opcode & 0xf8) != 0x50 && (opcode & 0xf8ff) != 0x5041))
-    throw Error("{} has an unknown form", name);
-  return address;
+  if (code.empty()) throw Error("it has no {}", name);
+  return CheapestPlace(library, address, registers);
 }
 
 }  // namespace
 
-// The kernel emulates calls, jumps and pushes, so it runs nothing in the process for these.
-std::vector<Uprobes::Site> PlanOpenSslProbes(const ElfImage& library) {
-  const uint64_t read = FindInnerCall(library, "SSL_read");
-  const uint64_t write = FindInnerCall(library, "SSL_write");
+std::vector<Uprobes::Site> PlanOpenSslProbes(ElfImage library) {
+  library.ReadRelocations();
+  const uint64_t table = FindTable(library);
+  const int64_t read_slot = FindSlotOfRead(library, table), write_slot = read_slot + 2 * kWord;
+  const uint64_t read = library.Pointer(table + read_slot);
   std::vector<Uprobes::Site> sites = {
-      {FindFirstPush(library, "SSL_do_handshake"), OPENSSL_HANDSHAKE},
-      {read, OPENSSL_READ},
-      {FindTestOfResult(library, read + kCallBytes), OPENSSL_HAS_READ},
-      {write, OPENSSL_WRITE},
-      {FindTestOfResult(library, write + kCallBytes), OPENSSL_HAS_WRITTEN}};
+      {EntryOf(library, "SSL_free", kDi), OPENSSL_FREE},
+      {CheapestPlace(library, ReturnOfRead(library, read), kAx), OPENSSL_HAS_READ}};
+  for (const uint64_t address : ReturnsOfWrite(library, write_slot))
+    sites.push_back({CheapestPlace(library, address, kAx), OPENSSL_HAS_WRITTEN});
+  // Last, so that where they are placed one by one no call is seen to begin and not to end.
+  sites.push_back({EntryOf(library, "SSL_do_handshake", kDi | kSp), OPENSSL_HANDSHAKE});
+  sites.push_back(EntryOf(library, library.Pointer(table + write_slot), OPENSSL_WRITE));
+  sites.push_back(EntryOf(library, read, OPENSSL_READ));
   for (Uprobes::Site& site : sites) site.offset = library.FileOffset(site.offset);
   return sites;
 }

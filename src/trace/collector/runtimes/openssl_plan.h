@@ -7,7 +7,10 @@
 
 namespace stitch {
 
-// Where the probes of bpf/openssl.h go in a libssl. Throws Error if its code has an unknown form.
-std::vector<Uprobes::Site> PlanOpenSslProbes(const ElfImage& library);
+// A program that exports this has OpenSSL inside, as Node.js does.
+constexpr std::string_view kOpenSslMark = "TLS_method";
+
+// Where the probes of bpf/openssl.h go. Throws Error if the code has an unknown form.
+std::vector<Uprobes::Site> PlanOpenSslProbes(ElfImage library);
 
 }  // namespace stitch

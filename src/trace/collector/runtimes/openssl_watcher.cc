@@ -4,7 +4,6 @@
 
 #include "base/core/hash.h"
 #include "base/core/log.h"
-#include "trace/collector/proc.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/openssl_plan.h"
 
@@ -15,86 +14,122 @@ namespace {
 constexpr Nanos kFirstLook = 100 * kMillisecond;
 // A library may be loaded later than the program, but seldom later than this.
 constexpr Nanos kLastLook = 30 * kSecond;
-constexpr size_t kMaxProbed = 128;
+constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+constexpr size_t kMaxPlaced = 128;
+constexpr size_t kMaxPrograms = 4096;
 constexpr size_t kMaxLogged = 64;
-
-std::optional<Mapping> FindLibrary(const std::filesystem::path& proc_folder) {
-  for (Mapping& code : MappedCode(proc_folder)) {
-    if (code.path.find("/libssl.so") != code.path.npos) return std::move(code);
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
 void OpenSslWatcher::Begin(Id process, uint32_t pid) {
-  if (const auto old = watched_.find(pid); old != watched_.end()) {
-    if (old->second.process == process) return;
-    watched_.erase(old);
-  }
   Watched& watched = watched_[pid];
-  watched.process = process;
-  watched.began = SteadyClock();
-  watched.next_look = watched.began + kFirstLook;
+  if (watched.process == process) return;
+  const Nanos now = SteadyClock();
+  watched = {.process = process, .began = now, .next_look = now + kFirstLook};
 }
 
 void OpenSslWatcher::Tend() {
   const Nanos now = SteadyClock();
+  std::erase_if(placed_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [key, placed] : placed_) {
+    const Probes probes = placed.lock();
+    if (!probes->HoldUpAWriter()) continue;
+    for (auto& [pid, watched] : watched_) {
+      if (std::erase_if(watched.files, [&](const auto& file) { return file.second == probes; }) !=
+          0)
+        watched.next_look = now + kFirstLook;
+    }
+  }
   for (auto entry = watched_.begin(); entry != watched_.end();)
     entry = Tend(entry->first, entry->second, now) ? std::next(entry) : watched_.erase(entry);
 }
 
 bool OpenSslWatcher::Tend(uint32_t pid, Watched& watched, Nanos now) {
-  if (watched.program == 0) {
-    if (now < watched.next_look) return true;
-    const std::filesystem::path folder = ProcFolder(pid);
-    if (!FindLibrary(folder)) {
-      watched.next_look = now + (now - watched.began);
-      return IsRunning(pid) && now - watched.began <= kLastLook;
-    }
-    std::error_code gone;
-    watched.program = HashBytes(std::filesystem::read_symlink(folder / "exe", gone).native()) | 1;
-    watched.born = BirthOf(pid);
-    patience_.Began(watched.program, now);
-  }
+  if (watched.program == 0 && now < watched.next_look) return true;
   if (!IsRunning(pid)) {
-    patience_.Ended(watched.program, now - watched.born, now);
+    if (watched.program != 0) patience_.Ended(watched.program, now - watched.born, now);
     return false;
   }
-  return watched.probes || now - watched.born < patience_.LeastAge(watched.program, now) ||
-         Place(pid, watched);
+  if (now < watched.next_look) return true;
+  const Nanos age = now - watched.began;
+  if (Look(pid, watched, now)) {
+    watched.next_look = age <= kLastLook ? now + age : kNever;
+  } else {
+    watched.next_look = now + std::min(age / 8, kSecond);
+  }
+  return watched.program != 0 || watched.next_look != kNever;
 }
 
-bool OpenSslWatcher::Place(uint32_t pid, Watched& watched) {
+bool OpenSslWatcher::Look(uint32_t pid, Watched& watched, Nanos now) {
   const std::filesystem::path folder = ProcFolder(pid);
-  const std::optional<Mapping> library = FindLibrary(folder);
-  if (!library) return false;
-  const std::string& name = library->path;
-  try {
-    // Any thread that uses the library may be the one that execs.
-    if (!prober_.allows_any_task())
-      throw Error(
-          "on this kernel, probes would harm a program that rewrites it (see --risky-probes)");
-    const auto probed = [](const auto& entry) { return entry.second.probes.has_value(); };
-    if (std::ranges::count_if(watched_, probed) >= static_cast<ptrdiff_t>(kMaxProbed))
-      throw Error("more than {} processes use it", kMaxProbed);
-    const Descriptor file(open(FileOf(folder, *library).c_str(), O_PATH | O_CLOEXEC),
-                          library->replaced ? "open it since its update" : "find it");
-    const std::optional<FileVersion> version = VersionOf(HeldPath(file));
-    if (!version) throw Error("cannot read it");
-    std::shared_ptr<const Descriptor> mark = prober_.Mark(*version);
-    if (mark == nullptr) return true;
-    const std::vector<Uprobes::Site> sites = PlanOpenSslProbes(ElfImage(HeldPath(file)));
-    if (VersionOf(HeldPath(file)) != version) return true;
-    watched.probes.emplace(prober_, programs_.progs.on_openssl_probe, pid, HeldPath(file),
-                           std::move(mark), sites);
-    LogOnce(fmt::format("reading frames inside TLS from {}", name));
-    return true;
-  } catch (const Error& error) {
-    if (IsRunning(pid))
-      LogOnce(fmt::format("frames inside TLS are not read from {}: {}", name, error.what()));
-    return false;
+  std::error_code gone;
+  const std::string program = std::filesystem::read_symlink(folder / "exe", gone);
+  bool settled = true;
+  for (const Mapping& code : MappedCode(folder)) {
+    const bool is_program = code.path == program;
+    if (watched.files.contains(code.inode)) continue;
+    try {
+      if (!HasOpenSsl(folder, code, is_program)) continue;
+      if (watched.program == 0) {
+        watched.program = HashBytes(program) | 1;
+        watched.born = BirthOf(pid);
+        patience_.Began(watched.program, now);
+      }
+      const bool old_enough = now - watched.born >= patience_.LeastAge(watched.program, now);
+      auto probes = Place(pid, is_program ? folder / "exe" : FileOf(folder, code), old_enough);
+      settled &= probes.has_value();
+      if (!probes) continue;
+      watched.files[code.inode] = std::move(*probes);
+      LogOnce(fmt::format("reading frames inside TLS from {}", code.path));
+    } catch (const Error& error) {
+      watched.files[code.inode] = nullptr;
+      if (std::filesystem::exists(folder / "exe", gone))
+        LogOnce(fmt::format("frames inside TLS are not read from {}: {}", code.path, error.what()));
+    }
   }
+  return settled;
+}
+
+bool OpenSslWatcher::HasOpenSsl(const std::filesystem::path& folder, const Mapping& code,
+                                bool is_program) {
+  // Python's wheels put a hash in the name of their copy.
+  if (!is_program)
+    return code.path.find("/libssl.so") != code.path.npos ||
+           code.path.find("/libssl-") != code.path.npos;
+  if (programs_with_it_.size() == kMaxPrograms) programs_with_it_.clear();
+  const std::string key = code.inode + code.path;
+  if (const auto known = programs_with_it_.find(key); known != programs_with_it_.end())
+    return known->second;
+  const int fd = open((folder / "exe").c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0) return false;
+  const Descriptor file(fd, "");
+  std::error_code gone;
+  if (std::filesystem::read_symlink(HeldPath(file), gone) != code.path) return false;  // An exec.
+  return programs_with_it_[key] = !ElfImage(HeldPath(file)).Exported(kOpenSslMark).code.empty();
+}
+
+std::optional<OpenSslWatcher::Probes> OpenSslWatcher::Place(uint32_t pid,
+                                                            const std::filesystem::path& path,
+                                                            bool old_enough) {
+  if (!old_enough && !whole_machine_) return std::nullopt;
+  const Descriptor file(open(path.c_str(), O_PATH | O_CLOEXEC), "open it");
+  const std::optional<FileVersion> version = VersionOf(HeldPath(file));
+  if (!version) throw Error("cannot read it");
+  if (const auto shared = placed_.find({*version, kEveryProcess}); shared != placed_.end()) {
+    if (Probes probes = shared->second.lock()) return probes;
+  }
+  if (!old_enough) return std::nullopt;
+  if (placed_.size() >= kMaxPlaced) throw Error("more than {} processes use OpenSSL", kMaxPlaced);
+  const std::optional<Permit> permit = prober_.Allow(
+      file, *version, whole_machine_ ? Prober::Tie::kAllIfLeased : Prober::Tie::kProcess);
+  if (!permit) return std::nullopt;
+  const std::vector<Uprobes::Site> sites = PlanOpenSslProbes(ElfImage(HeldPath(file)));
+  if (VersionOf(HeldPath(file)) != version) return std::nullopt;
+  const uint32_t task = whole_machine_ && permit->lease ? kEveryProcess : pid;
+  auto probes = std::make_shared<const Uprobes>(prober_, programs_.progs.on_openssl_probe, task,
+                                                file, *permit, sites);
+  placed_[{*version, task}] = probes;
+  return probes;
 }
 
 void OpenSslWatcher::LogOnce(const std::string& line) {

@@ -1,6 +1,7 @@
 #include "trace/collector/runtimes/runtimes.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <thread>
@@ -34,18 +35,32 @@ std::vector<std::string_view> FunctionsOf(const GoNames& program, const go_stack
   return names;
 }
 
+bool TracesWholeMachine(const CollectorOptions& options) {
+  constexpr ino_t kFirstNamespace = 0xEFFFFFFC;  // Fixed by the kernel.
+  struct stat own{};
+  return options.cgroup.empty() && options.pid == 0 && options.command.empty() &&
+         stat("/proc/self/ns/pid", &own) == 0 && own.st_ino == kFirstNamespace;
+}
+
 class Runtimes : public Extension {
  public:
-  Runtimes(Catalog& catalog, bool risky) : catalog_(catalog), prober_(risky) {}
+  Runtimes(Catalog& catalog, const CollectorOptions& options)
+      : catalog_(catalog),
+        risky_(options.risky_probes),
+        whole_machine_(TracesWholeMachine(options)) {}
 
   void Prepare(trace_bpf& programs) override {
-    prober_.Prepare(programs.progs.on_go_probe);
-    prober_.Prepare(programs.progs.on_openssl_probe);
+    prober_ = std::make_unique<Prober>(risky_);
+    prober_->Prepare(programs.progs.on_go_probe);
+    prober_->Prepare(programs.progs.on_openssl_probe);
+    if (prober_->LacksRights()) always_blind_ |= BitOf(Blind::kProbes);
   }
 
+  BlindSet blind() const override { return always_blind_ | blind_; }
+
   void Start(trace_bpf& programs) override {
-    go_.emplace(programs, prober_);
-    openssl_.emplace(programs, prober_);
+    go_.emplace(programs, *prober_);
+    openssl_.emplace(programs, *prober_, whole_machine_);
     worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
   }
 
@@ -91,6 +106,7 @@ class Runtimes : public Extension {
       if (SteadyClock() < next_tending) continue;
       go_->Tend();
       openssl_->Tend();
+      blind_ = go_->blind();
       next_tending = SteadyClock() + 50 * kMillisecond;
     }
   }
@@ -104,7 +120,11 @@ class Runtimes : public Extension {
 
   Catalog& catalog_;
   absl::flat_hash_set<Id> considered_;
-  Prober prober_;
+  const bool risky_;
+  const bool whole_machine_;
+  BlindSet always_blind_ = 0;
+  std::atomic<BlindSet> blind_ = 0;
+  std::unique_ptr<Prober> prober_;
   std::optional<GoWatcher> go_;
   std::optional<OpenSslWatcher> openssl_;
 
@@ -117,7 +137,7 @@ class Runtimes : public Extension {
 }  // namespace
 
 std::unique_ptr<Extension> ProbeRuntimes(const CollectorOptions& options, Catalog& catalog) {
-  return std::make_unique<Runtimes>(catalog, options.risky_probes);
+  return std::make_unique<Runtimes>(catalog, options);
 }
 
 }  // namespace stitch

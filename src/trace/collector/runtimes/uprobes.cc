@@ -2,45 +2,17 @@
 
 #include <bpf/libbpf.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
-#include <sys/utsname.h>
+#include <sys/vfs.h>
 
-#include <cstring>
+#include <csignal>
 
-#include "base/core/time.h"
+#include "trace/collector/deputy.h"
+#include "trace/collector/file_systems.h"
 
 namespace stitch {
 namespace {
-
-// BPF_TRACE_UPROBE_MULTI and its part of bpf_attr, which are newer than Debian's headers.
-constexpr uint32_t kManyUprobes = 48;
-struct ManyUprobes {
-  uint32_t program = 0;
-  uint32_t target = 0;
-  uint32_t attach_type = kManyUprobes;
-  uint32_t link_flags = 0;
-  const char* path = nullptr;
-  const uint64_t* offsets = nullptr;
-  const uint64_t* counters = nullptr;
-  const uint64_t* cookies = nullptr;
-  uint32_t count = 0;
-  uint32_t flags = 0;
-  uint32_t pid = 0;
-  uint32_t padding = 0;
-};
-
-bool KernelIsAtLeast(const char* release) {
-  utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, release) >= 0;
-}
-
-// Removing a link takes a few tenths of a second, in which the older kind also keeps all other
-// tracers from adding theirs. Links of many probes came in Linux 6.6, but at first saw one thread.
-// They are always tied to a process.
-constexpr const char* kFirstWithLinksOfMany = "6.10";
-// The oldest kernel that was seen to place a breakpoint only on the instruction that it has saved.
-constexpr const char* kFirstToCheckInstructions = "7.3";
 
 constexpr size_t kMostRemovals = 16;  // Each takes a thread.
 
@@ -63,53 +35,65 @@ bool HasMarkIn(const Descriptor& file, off_t begin, off_t end) {
   return lock.l_type != F_UNLCK && lock.l_len == 1;
 }
 
-Descriptor PlaceAll(const bpf_program* program, uint32_t pid, const std::filesystem::path& file,
-                    std::span<const Uprobes::Site> sites) {
-  std::vector<uint64_t> offsets, cookies;
-  for (const Uprobes::Site& site : sites) {
-    offsets.push_back(site.offset);
-    cookies.push_back(site.cookie);
-  }
-  ManyUprobes request = {.program = static_cast<uint32_t>(bpf_program__fd(program)),
-                         .path = file.c_str(),
-                         .offsets = offsets.data(),
-                         .cookies = cookies.data(),
-                         .count = static_cast<uint32_t>(sites.size()),
-                         .pid = pid};
-  return {static_cast<int>(syscall(SYS_bpf, BPF_LINK_CREATE, &request, sizeof request)),
-          "place probes"};
-}
-
-bpf_link* PlaceOne(const bpf_program* program, uint32_t task, const std::filesystem::path& file,
-                   const Uprobes::Site& site) {
-  bpf_uprobe_opts options;
-  std::memset(&options, 0, sizeof options);  // libbpf checks the padding too.
-  options.sz = sizeof options;
-  options.bpf_cookie = site.cookie;
-  bpf_link* link = bpf_program__attach_uprobe_opts(program, static_cast<pid_t>(task), file.c_str(),
-                                                   site.offset, &options);
-  if (link == nullptr) {
-    throw Error("cannot place a probe: {}{}", std::strerror(errno),
-                errno == EACCES ? " (this kernel takes CAP_SYS_ADMIN for a safe one)" : "");
-  }
-  return link;
+// While we hold it, whoever opens the file to write waits, and we are woken even if stopped. Null
+// while somebody has it open to write.
+std::shared_ptr<const Descriptor> Lease(const Descriptor& file) {
+  struct statfs system{};
+  if (fstatfs(file.get(), &system) != 0 || !IsLocalFileSystem(system.f_type))
+    throw Error("its file server could rewrite it unnoticed (see --risky-probes)");
+  auto lease = std::make_shared<const Descriptor>(
+      open(HeldPath(file).c_str(), O_RDONLY | O_CLOEXEC), "open it");
+  Must(fcntl(lease->get(), F_SETOWN, getpid()), "ask for a lease's signal");
+  Must(fcntl(lease->get(), F_SETSIG, SIGCONT), "choose a lease's signal");
+  if (deputy::Lease(*lease) == 0) return lease;
+  if (errno == EAGAIN) return nullptr;
+  throw Error("cannot guard it against being rewritten: {} (see --risky-probes)",
+              errno == EACCES ? "that takes CAP_LEASE" : std::strerror(errno));
 }
 
 }  // namespace
 
-Prober::Prober(bool risky)
-    : allows_any_task_(risky || KernelIsAtLeast(kFirstToCheckInstructions)),
-      links_of_many_(allows_any_task_ && KernelIsAtLeast(kFirstWithLinksOfMany)) {}
+Prober::Prober(bool risky) {
+  if (risky) needs_no_lease_ = true;
+  links_of_many_ = KernelHasLinksOfMany() && (deputy::Has(CAP_LEASE) || NeedsNoLease());
+}
+
+bool Prober::NeedsNoLease() {
+  if (!needs_no_lease_) {
+    Uprobes::Links trial;
+    needs_no_lease_ = KernelChecksInstructions(trial.all);
+    Remove(std::move(trial));
+  }
+  return *needs_no_lease_;
+}
+
+bool Prober::LacksRights() {
+  return !(links_of_many_ || deputy::Has(CAP_SYS_ADMIN)) ||
+         !(deputy::Has(CAP_LEASE) || NeedsNoLease());
+}
 
 void Prober::Prepare(bpf_program* program) const {
   bpf_program__set_autoload(program, true);
   bpf_program__set_autoattach(program, false);
-  if (links_of_many_) {
-    // NOLINTNEXTLINE(clang-analyzer-optin.core.EnumCastOutOfRange)
-    bpf_program__set_expected_attach_type(program, static_cast<bpf_attach_type>(kManyUprobes));
-  }
+  if (links_of_many_) PrepareForLinksOfMany(program);
 }
 
+std::optional<Permit> Prober::Allow(const Descriptor& file, const FileVersion& version, Tie tie) {
+  Permit permit{.mark = Mark(version)};
+  if (permit.mark == nullptr) return std::nullopt;
+  if (tie == Tie::kMortalThread || (tie == Tie::kProcess && NeedsNoLease())) return permit;
+  try {
+    permit.lease = Lease(file);
+  } catch (const Error&) {
+    if (!NeedsNoLease()) throw;
+    return permit;
+  }
+  if (permit.lease == nullptr || VersionOf(HeldPath(file)) != version) return std::nullopt;
+  return permit;
+}
+
+// The kernel keeps one saved instruction for each inode and offset, for all tracers. So a mark
+// tells all collectors which version of a file has probes. Null while another version has some.
 std::shared_ptr<const Descriptor> Prober::Mark(const FileVersion& file) {
   std::erase_if(marks_, [](const auto& entry) { return entry.second.expired(); });
   if (auto known = marks_[file].lock()) return known;
@@ -141,23 +125,25 @@ void Prober::Remove(Uprobes::Links links) {
   }
 }
 
-Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t task,
-                 const std::filesystem::path& file, std::shared_ptr<const Descriptor> mark,
-                 std::span<const Site> sites)
-    : prober_(prober), links_{.mark = std::move(mark)} {
-  STITCH_CHECK(task != 0);  // That would mean every process.
+Uprobes::Uprobes(Prober& prober, const bpf_program* program, uint32_t task, const Descriptor& file,
+                 Permit permit, std::span<const Site> sites)
+    : prober_(prober), links_{.permit = std::move(permit)} {
+  STITCH_CHECK(task != kEveryProcess || links_.permit.lease != nullptr);
   if (sites.empty()) return;
   // One more may be held for the mark or the program.
-  descriptors_ = 1 + (prober.links_of_many_ ? 1 : 2 * sites.size());
+  descriptors_ = (links_.permit.lease ? 2 : 1) + (prober.links_of_many_ ? 1 : 2 * sites.size());
   if (prober.descriptors_ + descriptors_ > MostDescriptors())
     throw Error("the collector's limit on open files allows no more probes");
   if (prober.links_of_many_) {
-    links_.all = PlaceAll(program, task, file, sites);
+    links_.all = LinkMany(program, task, file, sites);
   } else {
-    for (const Site& site : sites)
-      links_.each.emplace_back(PlaceOne(program, task, file, site), bpf_link__destroy);
+    for (const Site& site : sites) links_.each.push_back(LinkOne(program, task, file, site));
   }
   prober.descriptors_ += descriptors_;
+}
+
+bool Uprobes::HoldUpAWriter() const {
+  return links_.permit.lease && fcntl(links_.permit.lease->get(), F_GETLEASE) != F_RDLCK;
 }
 
 Uprobes::~Uprobes() {

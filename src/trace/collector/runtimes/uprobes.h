@@ -1,47 +1,46 @@
 #pragma once
 
-#include <cstdint>
 #include <deque>
-#include <filesystem>
 #include <future>
 #include <map>
-#include <memory>
-#include <span>
+#include <optional>
 #include <vector>
 
-#include "base/core/descriptor.h"
 #include "trace/collector/runtimes/file_version.h"
-
-struct bpf_link;
-struct bpf_program;
+#include "trace/collector/runtimes/probe_links.h"
 
 namespace stitch {
 
 class Prober;
 
-// Breakpoints in one process alone. The kernel removes them when these close, however we end.
+// What makes it safe to probe one version of a file. Probes keep it until they are gone.
+struct Permit {
+  std::shared_ptr<const Descriptor> mark;
+  std::shared_ptr<const Descriptor> lease;  // Null if none is needed.
+};
+
+// Breakpoints in one file. The kernel removes them when these close, however we end.
 class Uprobes {
  public:
-  struct Site {
-    uint64_t offset = 0;  // In the file.
-    uint64_t cookie = 0;
-  };
+  using Site = ProbeSite;
 
-  // `task` is a pid, or if Prober::ties_to_threads, any thread. The probes last no longer than it.
-  // `mark` is from Prober::Mark. Throws Error. `prober` must outlive it.
-  Uprobes(Prober& prober, const bpf_program* program, uint32_t task,
-          const std::filesystem::path& file, std::shared_ptr<const Descriptor> mark,
-          std::span<const Site> sites);
+  // `task` is a pid, kEveryProcess, or if Prober::ties_to_threads, any thread. The probes last no
+  // longer than it. Throws Error. `prober` must outlive it.
+  Uprobes(Prober& prober, const bpf_program* program, uint32_t task, const Descriptor& file,
+          Permit permit, std::span<const Site> sites);
   Uprobes(const Uprobes&) = delete;
   ~Uprobes();
+
+  // Somebody waits to write the file until these are gone. Ask a few times a second.
+  bool HoldUpAWriter() const;
 
  private:
   friend Prober;
 
   struct Links {
-    std::shared_ptr<const Descriptor> mark;  // First, so that it goes last.
+    Permit permit;  // First, so that it goes last.
     Descriptor all;
-    std::vector<std::unique_ptr<bpf_link, int (*)(bpf_link*)>> each;
+    std::vector<LinkOfOne> each;
   };
 
   Prober& prober_;
@@ -50,41 +49,42 @@ class Uprobes {
 };
 
 // What all of a collector's probes share. A probe is tied to a task and an inode, and both can
-// outlast the program that it was planned for: a service may exec a shell that writes the next
-// release over its file and execs that. We may be frozen meanwhile.
+// outlast the code that it was planned for: a service may exec a shell that writes the next
+// release over its file and execs that. See journal/safe-probes.md.
 class Prober {
  public:
-  // With `risky`, probes go even where the kernel would carry them into a rewritten program.
+  // With `risky`, probes also go where nothing keeps them out of a rewritten program.
   explicit Prober(bool risky);
 
   // Before `program` is loaded.
   void Prepare(bpf_program* program) const;
 
-  // Whether probes may be tied to a task that can exec.
-  bool allows_any_task() const { return allows_any_task_; }
   bool ties_to_threads() const { return !links_of_many_; }
+  // Whether some probes cannot be placed on this kernel for want of a capability.
+  bool LacksRights();
 
-  // The kernel keeps one saved instruction for each inode and offset, for all tracers. So a mark
-  // tells all collectors which version of a file has probes. Null while another version has some.
-  std::shared_ptr<const Descriptor> Mark(const FileVersion& file);
+  enum class Tie : uint8_t {
+    kMortalThread,  // One that cannot exec, and so ends with its program.
+    kProcess,
+    kAllIfLeased,  // The permit is good for every process if it has a lease, and else for one.
+  };
+  // Nothing for now, if the file is being written or a collector has probes in another version of
+  // it. Throws Error if it will never be safe.
+  std::optional<Permit> Allow(const Descriptor& file, const FileVersion& version, Tie tie);
 
  private:
   friend Uprobes;
 
+  bool NeedsNoLease();
+  std::shared_ptr<const Descriptor> Mark(const FileVersion& file);
   void Remove(Uprobes::Links links);
 
-  const bool allows_any_task_;
-  const bool links_of_many_;
+  std::optional<bool> needs_no_lease_;  // The trial holds up forks, so it waits for a need.
+  bool links_of_many_ = false;
   size_t descriptors_ = 0;
   std::map<FileVersion, std::weak_ptr<const Descriptor>> marks_;
   // The kernel takes its time over a removal, but can do many at once.
   std::deque<std::future<void>> removals_;
 };
-
-// A path to the open file. Offsets in one file would damage another, so probes are planned and
-// placed through this.
-inline std::filesystem::path HeldPath(const Descriptor& file) {
-  return "/proc/self/fd/" + std::to_string(file.get());
-}
 
 }  // namespace stitch

@@ -2,13 +2,14 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
-#include <linux/perf_event.h>
-#include <sys/syscall.h>
+#include <linux/capability.h>
 
 #include <algorithm>
 
 #include "base/core/log.h"
+#include "trace/collector/deputy.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/requirements.h"
 #include "trace/collector/stacks/background_unwinder.h"
 #include "trace/collector/stacks/bpf/records.h"
 #include "trace/collector/stacks/frame_names.h"
@@ -43,25 +44,22 @@ class Sampler : public Extension {
 
   void Start(trace_bpf& programs) override {
     programs_ = &programs;
-    perf_event_attr timer{};
-    timer.size = sizeof(timer);
-    timer.type = PERF_TYPE_SOFTWARE;
-    timer.config = PERF_COUNT_SW_CPU_CLOCK;
-    timer.sample_period = kSamplePeriod;
-    timer.exclude_idle = 1;
+    if (!HasCapability(CAP_SYS_PTRACE)) blind_ |= BitOf(Blind::kOtherUsers);
     for (int cpu = 0; cpu < libbpf_num_possible_cpus(); ++cpu) {
-      const auto fd =
-          static_cast<int>(syscall(SYS_perf_event_open, &timer, -1, cpu, -1, PERF_FLAG_FD_CLOEXEC));
+      const int fd = deputy::OpenTimer(cpu, kSamplePeriod);
       if (fd < 0 && errno == ENODEV) continue;  // It is offline.
       bpf_link* link =
           fd < 0 ? nullptr : bpf_program__attach_perf_event(programs.progs.on_sample_timer, fd);
       if (link == nullptr) {
+        blind_ |= BitOf(Blind::kCpuFunctions);
         return Log("time on a CPU will have no functions, since perf_event_open failed: {}",
                    std::strerror(errno));
       }
       timers_.emplace_back(link, bpf_link__destroy);
     }
   }
+
+  BlindSet blind() const override { return blind_; }
 
   void Take(uint64_t kind, std::span<const std::byte> bytes) override {
     if (kind != RECORD_SAMPLE) return;
@@ -179,6 +177,7 @@ class Sampler : public Extension {
   absl::flat_hash_map<uint64_t, Known> stacks_;  // By the hash of the label.
   std::vector<Event> made_;
   Nanos topped_up_ = 0;
+  BlindSet blind_ = 0;
 };
 
 }  // namespace

@@ -1,15 +1,20 @@
-// Probes in OpenSSL, before and after the inner calls of SSL_read and SSL_write. A session is tied
-// to the socket that its thread uses while in the library, whatever kind of BIO lies between.
+// Probes in OpenSSL, before and after its reads and writes. A session is tied to the socket that
+// its thread uses while in the library, whatever kind of BIO lies between. Node.js and asyncio use
+// the socket themselves, and hand the library each read at once.
 #pragma once
 
 #include "openssl_records.h"
 #include "plaintext.h"
 #include "registers.h"
 
+enum { TLS_LEAST_OVERHEAD = 21, TLS_13_OVERHEAD = 22 };
+
 struct tls_session {
   u64 sk;
   u32 socket;
   u32 unaccepted;  // Bytes that were reported, and that SSL_write is yet to take.
+  u32 consumed;    // If `fed`: the socket must have been read up to this sequence number.
+  u32 fed;         // It was tied to a read from outside the library.
 };
 
 // By address and process.
@@ -22,8 +27,13 @@ struct {
 
 struct tls_call {
   u64 session;
+  // In a handshake, which has no probe at its end: the return address, and where that is kept.
   u64 buffer;
   u64 count;  // Where the call will put the number of bytes.
+  u32 kind;
+  // How many sockets it has read records from since its last call or poll, and the last of them.
+  u32 sources;
+  struct tls_session source;
 };
 
 struct {
@@ -33,16 +43,43 @@ struct {
   __type(value, struct tls_call);
 } tls_calls SEC(".maps");
 
-// At the exit of a transfer on a TCP socket, if `in_tls_library`.
+static __always_inline bool is_in_tls_call(const struct tls_call* call, struct pt_regs* regs) {
+  if (call->kind != OPENSSL_HANDSHAKE) return call->kind != OPENSSL_OUTSIDE;
+  return regs->sp < call->count && user_word(call->count) == call->buffer;
+}
+
+static __always_inline bool begins_with_tls_record(u64 buffer) {
+  u8 head[3] = {};
+  bpf_probe_read_user(head, sizeof(head), (void*)buffer);
+  return head[0] >= 20 && head[0] <= TLS_DATA_RECORD && head[1] == 3 && head[2] <= 3;
+}
+
+// At the exit of each system call, if `in_tls_library`.
 __noinline int tie_tls_session(struct thread* thread) {
-  struct tls_call* call = bpf_task_storage_get(&tls_calls, bpf_get_current_task_btf(), 0, 0);
-  if (!thread || !call) return 0;
-  thread->in_tls_library = false;
-  struct object_key key = {call->session, thread->process};
-  struct tls_session* known = bpf_map_lookup_elem(&tls_sessions, &key);
-  if (known && known->socket == thread->target.id) return 0;
-  struct tls_session session = {thread->target.address, thread->target.id};
-  bpf_map_update_elem(&tls_sessions, &key, &session, BPF_ANY);
+  if (!thread) return 0;
+  const struct target* target = &thread->target;
+  if (thread->op != OP_POLL && !(target->moves && target->kind == KIND_TCP)) return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct pt_regs* regs = (struct pt_regs*)bpf_task_pt_regs(task);
+  struct tls_call* call = bpf_task_storage_get(&tls_calls, task, 0, 0);
+  if (!call) return 0;
+  struct tls_session session = {target->address, target->id};
+  if (thread->op == OP_POLL) {
+    call->sources = 0;
+  } else if (is_in_tls_call(call, regs)) {
+    thread->in_tls_library = false;
+    struct object_key key = {call->session, thread->process};
+    struct tls_session* known = bpf_map_lookup_elem(&tls_sessions, &key);
+    if (!known || known->socket != target->id)
+      bpf_map_update_elem(&tls_sessions, &key, &session, BPF_ANY);
+  } else if (thread->op == OP_READ && thread->buffers == BUFFERS_ONE &&
+             (long)regs->ax > TLS_LEAST_OVERHEAD && begins_with_tls_record(regs->si) &&
+             (call->sources == 0 || call->source.socket != target->id)) {
+    session.consumed = READ(tcp_sock, target->address, copied_seq) - regs->ax;
+    session.fed = true;
+    call->source = session;
+    call->sources++;
+  }
   return 0;
 }
 
@@ -55,28 +92,69 @@ __noinline int excerpt_for_session(struct plaintext* text, const struct tls_sess
   return excerpt_for_target(text, &target);
 }
 
+// A read that is followed by a call for a session with no socket is that session's.
+__noinline int feed_tls_session(struct tls_call* call, u32 process) {
+  if (!call) return 0;
+  struct object_key key = {call->session, process};
+  struct tls_session session = call->source;
+  if (call->sources == 1 && !bpf_map_lookup_elem(&tls_sessions, &key))
+    bpf_map_update_elem(&tls_sessions, &key, &session, BPF_NOEXIST);
+  call->sources = 0;
+  return 0;
+}
+
+// A session cannot yield more than its socket did.
+static __always_inline bool could_have_read(struct tls_session* session, u32 bytes) {
+  if (!session->fed) return true;
+  session->consumed += bytes;
+  return (s32)(READ(tcp_sock, session->sk, copied_seq) - session->consumed) >= TLS_LEAST_OVERHEAD;
+}
+
 SEC("?uprobe")
 int on_openssl_probe(struct registers* regs) {
-  enum { RECORD_OVERHEAD = 22 };  // The least that TLS adds.
   struct task_struct* task = bpf_get_current_task_btf();
   struct thread* thread = find_thread(task);
   if (!thread || !define_thread(task, thread)) return 0;
   struct tls_call* call = bpf_task_storage_get(&tls_calls, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
   if (!call) return 0;
-  u32 site = bpf_get_attach_cookie(regs);
+  u32 cookie = bpf_get_attach_cookie(regs);
+  u32 site = cookie & ~OPENSSL_COUNT_IN_R8;
   bool returned = site == OPENSSL_HAS_READ || site == OPENSSL_HAS_WRITTEN;
-  thread->in_tls_library = !returned;
-  if (!returned) *call = (struct tls_call){regs->di, regs->si, regs->cx};
-  if (site == OPENSSL_HANDSHAKE || site == OPENSSL_READ || (returned && (int)regs->ax <= 0))
+  struct object_key key = {regs->di, thread->process};
+  if (site == OPENSSL_FREE) {
+    bpf_map_delete_elem(&tls_sessions, &key);
     return 0;
-  struct object_key key = {call->session, thread->process};
+  }
+  if (returned) {
+    // A peek ends where a read does.
+    if (call->kind != (site == OPENSSL_HAS_READ ? OPENSSL_READ : OPENSSL_WRITE)) return 0;
+    call->kind = OPENSSL_OUTSIDE;
+    if ((int)regs->ax <= 0) return 0;
+    key.address = call->session;
+  } else {
+    thread->in_tls_library = true;
+    call->kind = site;
+    call->session = regs->di;
+    call->buffer = regs->si;
+    call->count = regs->cx;
+    barrier();  // The verifier allows no choice between pointers into the registers.
+    if (cookie & OPENSSL_COUNT_IN_R8) call->count = regs->r8;
+    barrier();
+    if (site == OPENSSL_HANDSHAKE) call->buffer = user_word(call->count = regs->sp);
+    if (call->sources) feed_tls_session(call, thread->process);
+    if (site != OPENSSL_WRITE) return 0;
+  }
   struct tls_session* session = bpf_map_lookup_elem(&tls_sessions, &key);
   if (!session) return 0;
   u32 bytes = returned ? user_word(call->count) : regs->dx;
   struct plaintext text = {call->buffer, bytes, thread->id, .direction = OUT};
   if (site == OPENSSL_HAS_READ) {
+    if (!could_have_read(session, bytes)) {
+      bpf_map_delete_elem(&tls_sessions, &key);
+      return 0;
+    }
     text.direction = IN;
-    text.position = -(bytes + RECORD_OVERHEAD);
+    text.position = -(bytes + TLS_13_OVERHEAD);
   } else {
     // A write that is not taken whole is tried again with the rest, which was reported the first
     // time. One that began before its session was known is reported now.
@@ -85,7 +163,6 @@ int on_openssl_probe(struct registers* regs) {
     text.bytes -= reported;
     session->unaccepted += returned ? -reported : text.bytes;
   }
-  if (returned) call->session = 0;
   excerpt_for_session(&text, session);
   return 0;
 }

@@ -1,4 +1,13 @@
 // The cookies of the probes in OpenSSL. Compiled as C and as C++.
 #pragma once
 
-enum { OPENSSL_HANDSHAKE, OPENSSL_READ, OPENSSL_HAS_READ, OPENSSL_WRITE, OPENSSL_HAS_WRITTEN };
+enum {
+  OPENSSL_OUTSIDE,  // No probe's: the thread is in none of the calls below.
+  OPENSSL_HANDSHAKE,
+  OPENSSL_READ,
+  OPENSSL_WRITE,
+  OPENSSL_HAS_READ,
+  OPENSSL_HAS_WRITTEN,
+  OPENSSL_FREE,
+  OPENSSL_COUNT_IN_R8 = 8,  // Added where the fourth argument has already become the fifth.
+};

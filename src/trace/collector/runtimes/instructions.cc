@@ -1,0 +1,128 @@
+#include "trace/collector/runtimes/instructions.h"
+
+#include <capstone/capstone.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+
+namespace stitch {
+namespace {
+
+using Flow = Instruction::Flow;
+
+uint8_t RegisterOf(uint16_t part) {
+  switch (part) {
+      // clang-format off
+    case X86_REG_RAX: case X86_REG_EAX: case X86_REG_AX: case X86_REG_AL: case X86_REG_AH:
+      return Instruction::kAx;
+    case X86_REG_RCX: case X86_REG_ECX: case X86_REG_CX: case X86_REG_CL: case X86_REG_CH:
+      return Instruction::kCx;
+    case X86_REG_RDX: case X86_REG_EDX: case X86_REG_DX: case X86_REG_DL: case X86_REG_DH:
+      return Instruction::kDx;
+    case X86_REG_RSI: case X86_REG_ESI: case X86_REG_SI: case X86_REG_SIL:
+      return Instruction::kSi;
+    case X86_REG_RDI: case X86_REG_EDI: case X86_REG_DI: case X86_REG_DIL:
+      return Instruction::kDi;
+    case X86_REG_R8: case X86_REG_R8D: case X86_REG_R8W: case X86_REG_R8B:
+      return Instruction::kR8;
+    case X86_REG_RSP: case X86_REG_ESP:
+      return Instruction::kSp;
+    // clang-format on
+    default:
+      return 0;
+  }
+}
+
+int64_t SlotOf(const cs_x86_op& operand) {
+  return operand.type == X86_OP_MEM && operand.mem.base != X86_REG_RIP ? operand.mem.disp : 0;
+}
+
+class Decoder {
+ public:
+  explicit Decoder(const ElfImage& image) : image_(image) {
+    if (cs_open(CS_ARCH_X86, CS_MODE_64, &handle_) != CS_ERR_OK) throw Error("cannot decode it");
+    cs_option(handle_, CS_OPT_DETAIL, CS_OPT_ON);
+    last_ = cs_malloc(handle_);
+  }
+  Decoder(const Decoder&) = delete;
+  ~Decoder() {
+    cs_free(last_, 1);
+    cs_close(&handle_);
+  }
+
+  std::optional<Instruction> At(uint64_t address) {
+    constexpr size_t kLongest = 15;
+    const std::string code(image_.From(address).substr(0, kLongest));  // The file may change.
+    const auto* bytes = reinterpret_cast<const uint8_t*>(code.data());
+    size_t size = code.size();
+    Instruction one{.address = address, .end = address};
+    if (!cs_disasm_iter(handle_, &bytes, &size, &one.end, last_)) return std::nullopt;
+    one.text = fmt::format("{} {}", last_->mnemonic, last_->op_str);
+    one.flow = FlowOfLast();
+    const cs_x86_op& operand = last_->detail->x86.operands[0];
+    if (one.flow != Flow::kOn && one.flow != Flow::kReturn) {
+      if (operand.type == X86_OP_IMM) one.target = operand.imm;
+      one.slot = operand.type == X86_OP_REG ? loaded_[operand.reg] : SlotOf(operand);
+    }
+    if (last_->id == X86_INS_MOV && operand.type == X86_OP_REG)
+      loaded_[operand.reg] = SlotOf(last_->detail->x86.operands[1]);
+    one.emulated = one.target != 0 || (last_->id == X86_INS_PUSH && operand.type == X86_OP_REG);
+    cs_regs read{}, written{};
+    uint8_t reads = 0, writes = 0;
+    cs_regs_access(handle_, last_, read, &reads, written, &writes);
+    for (const uint16_t part : std::span(written, writes)) one.writes |= RegisterOf(part);
+    if (last_->id == X86_INS_TEST) one.writes = 0;  // Capstone 4 has some forms wrong.
+    return one;
+  }
+
+ private:
+  Flow FlowOfLast() const {
+    if (last_->id == X86_INS_JMP) return Flow::kJump;
+    if (last_->id == X86_INS_CALL) return Flow::kCall;
+    if (cs_insn_group(handle_, last_, CS_GRP_RET)) return Flow::kReturn;
+    return cs_insn_group(handle_, last_, CS_GRP_JUMP) ? Flow::kBranch : Flow::kOn;
+  }
+
+  const ElfImage& image_;
+  csh handle_ = 0;
+  cs_insn* last_ = nullptr;
+  std::map<x86_reg, int64_t> loaded_;  // The slot that each was last loaded from.
+};
+
+}  // namespace
+
+std::vector<Instruction> Decode(const ElfImage& image, uint64_t address, uint64_t bytes) {
+  constexpr size_t kMost = 2000;
+  Decoder decoder(image);
+  std::vector<Instruction> code;
+  for (uint64_t at = address; at - address < bytes && code.size() < kMost; at = code.back().end) {
+    std::optional<Instruction> one = decoder.At(at);
+    if (!one) break;
+    code.push_back(std::move(*one));
+  }
+  return code;
+}
+
+std::vector<Instruction> Reachable(const ElfImage& image, uint64_t address) {
+  constexpr size_t kMost = 400;
+  Decoder decoder(image);
+  std::vector<Instruction> code;
+  std::set<uint64_t> seen;
+  for (std::deque starts = {address}; !starts.empty(); starts.pop_front()) {
+    for (uint64_t at = starts.front(); code.size() < kMost && seen.insert(at).second;) {
+      const std::optional<Instruction> one = decoder.At(at);
+      // A branch straight to a call is how a function gives up, and another's code may follow.
+      if (!one || (one->flow == Flow::kCall && at == starts.front() && at != address)) break;
+      code.push_back(*one);
+      if (one->flow != Flow::kCall && one->target != 0) starts.push_back(one->target);
+      if (one->flow == Flow::kJump || one->flow == Flow::kReturn) break;
+      at = one->end;
+    }
+  }
+  return code;
+}
+
+}  // namespace stitch
