@@ -355,8 +355,7 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   publish(open);
   if (!failed && defined && thread->target.id && thread->target.kind == KIND_TCP)
     note_delays(thread->target.address, thread->target.id, thread->op, regs->di);
-  if (unlikely(thread->in_tls_library) && thread->target.moves && thread->target.kind == KIND_TCP)
-    tie_tls_session(thread);
+  if (unlikely(thread->in_tls_library)) tie_tls_session(thread);
   note_whom_it_serves(thread, regs->di, bytes);
   note_whose_task_it_is(thread, regs->di, bytes);
 }

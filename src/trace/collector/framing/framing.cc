@@ -11,6 +11,7 @@
 #include "trace/collector/framing/notes.h"
 #include "trace/collector/links/links.h"
 #include "trace/collector/programs.h"
+#include "trace/collector/runtimes/unread_tls.h"
 #include "trace/event/socket_delay.h"
 
 namespace stitch {
@@ -30,6 +31,8 @@ struct Connection {
   bool tcp = false;
   bool accepted = false;
   bool ignored = false;
+  bool serves_tls = false;
+  uint16_t port = 0;
   bool closed = false;  // A descriptor was, since the last transfer. Others may remain.
   uint32_t used = 0;    // In ticks.
   uint32_t holes = 0;
@@ -90,6 +93,8 @@ class Framers : public Extension {
     Tick(harvest.progress);
   }
 
+  BlindSet blind() const override { return unread_tls_.blind(); }
+
  private:
   void NoteClose(const Event& event) {
     const auto found = connections_.find(event.object);
@@ -141,6 +146,7 @@ class Framers : public Extension {
     connection.tcp = info->kind == ObjectKind::kTcp;
     connection.accepted = info->accepted;
     connection.ignored = info->paired;  // It has no server's end, and so no requests.
+    connection.port = info->local.port;
     connection.holes = holes_;
     return &connection;
   }
@@ -165,6 +171,7 @@ class Framers : public Extension {
       taken->transfer.time = event.time;
       taken->transfer.crowded = event.time <= crowded_;
       layer.Take(taken->transfer, taken->written, report_);
+      connection->serves_tls |= connection->accepted && layer.is_tls() && report_.payload;
       for (const Edge& edge : report_.edges) AddEdge(event, edge, *connection);
       // With no word of that, the sizes of its first messages might pass for a handshake.
       if (!plaintext && layer.IsFirstPlainReply(taken->transfer) && report_.edges.empty())
@@ -293,8 +300,10 @@ class Framers : public Extension {
         footprint += layer.Footprint();
       }
       GiveOrders(socket, connection);
+      if (connection.serves_tls) unread_tls_.Note(connection.port, !connection.layers[1].unseen());
       return false;
     });
+    unread_tls_.Tick();
     SurveyConnections(*programs_, passed_on);
     if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint, now);
   }
@@ -330,6 +339,7 @@ class Framers : public Extension {
   absl::flat_hash_map<Id, Event> held_;
   absl::flat_hash_map<Id, Connection> connections_;
   Report report_;
+  UnreadTls unread_tls_;
   std::vector<Event> events_;
   uint64_t uncopied_ = 0;
   uint64_t missed_ = 0;  // Servers' transfers whose frames are lost, in this step.
