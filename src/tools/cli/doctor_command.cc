@@ -1,6 +1,7 @@
 #include "base/core/error.h"
 #include "base/program/program.h"
 #include "trace/collector/deputy.h"
+#include "trace/collector/languages/readers.h"
 #include "trace/collector/probe.h"
 #include "trace/collector/requirements.h"
 #include "trace/collector/self_check.h"
@@ -34,6 +35,14 @@ int Doctor() {
       fmt::print("ok       nothing hides {}\n", spot.unseen);
     } else {
       fmt::print("BLIND    cannot see {}: {}\n", spot.unseen, spot.remedy);
+    }
+  }
+  for (const auto& [release, known] : RunningReleases()) {
+    if (known) {
+      fmt::print("ok       knows the functions of {}\n", release);
+    } else {
+      fmt::print("BLIND    cannot see the functions of {}: docs/stacks.md lists the known ones\n",
+                 release);
     }
   }
   fmt::print("This host can be traced{}.\n",

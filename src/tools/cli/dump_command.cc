@@ -3,6 +3,7 @@
 
 #include "base/core/error.h"
 #include "base/program/program.h"
+#include "trace/event/awaited.h"
 #include "trace/event/endpoint.h"
 #include "trace/event/names.h"
 #include "trace/event/recording.h"
@@ -114,6 +115,8 @@ Json Describe(const Event& event) {
   for (size_t bit = 0; bit < kFlags.size(); ++bit) {
     if ((event.flags >> bit & 1) != 0) line["flags"].push_back(kFlags[bit]);
   }
+  if (event.op == Op::kFutexWait && AwaitedOf(event) != Awaited::kUnknown)
+    line["awaited"] = std::array{"", "lock", "place", "news"}[size_t(AwaitedOf(event))];
   return line;
 }
 

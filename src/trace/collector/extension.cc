@@ -13,7 +13,7 @@ namespace stitch {
 Extensions MakeExtensions(const CollectorOptions& options, Catalog& catalog) {
   Extensions all;
   all.push_back(CompleteCalls(catalog));
-  all.push_back(MakeSampler(catalog));
+  all.push_back(MakeSampler(options, catalog));
   all.push_back(SurveyRegularly());
   if (!options.kernel_only) all.push_back(MakeFraming(options, catalog));
   if (!options.kernel_only) all.push_back(ProbeRuntimes(options, catalog));

@@ -39,7 +39,27 @@ std::vector<std::string> WordsOf(std::string_view run) {
   return words;
 }
 
+// With `*` for each run of letters that has words which are not known.
+std::string Masked(std::string_view rest, const auto& is_known) {
+  std::string shown;
+  while (!rest.empty()) {
+    const std::string_view run = TakeRun(rest);
+    const std::vector<std::string> words = WordsOf(run);
+    size_t strange = 0;  // Letters.
+    for (const std::string& word : words) {
+      if (!is_known(word, rest.empty() && &word == &words.back())) strange += word.size();
+    }
+    shown += strange > kLongestInitials ? "*" : run;
+  }
+  return shown;
+}
+
 }  // namespace
+
+std::string WithCommonWords(std::string_view name) {
+  return Masked(WithoutData(name),
+                [](const std::string& word, bool) { return IsThreadWord(word, false); });
+}
 
 std::string ThreadNames::NameOf(const thread_record& thread) {
   const std::string_view given(thread.name, strnlen(thread.name, sizeof(thread.name)));
@@ -51,18 +71,8 @@ std::string ThreadNames::NameOf(const thread_record& thread) {
   }
   Learn({thread.program, strnlen(thread.program, sizeof(thread.program))});
   const bool cut = given.size() == sizeof(thread.name) - 1;
-  std::string shown;
-  for (std::string_view rest = name; !rest.empty();) {
-    const std::string_view run = TakeRun(rest);
-    const std::vector<std::string> words = WordsOf(run);
-    size_t strange = 0;  // Letters.
-    for (const std::string& word : words) {
-      if (!IsKnown(word, cut && rest.empty() && &word == &words.back(), thread))
-        strange += word.size();
-    }
-    shown += strange > kLongestInitials ? "*" : run;
-  }
-  return shown;
+  return Masked(
+      name, [&](const std::string& word, bool last) { return IsKnown(word, cut && last, thread); });
 }
 
 void ThreadNames::Learn(std::string_view text) {

@@ -15,6 +15,9 @@
 
 namespace stitch {
 
+// What may leave the host of any name that was made at run time: no data, and only common words.
+std::string WithCommonWords(std::string_view name);
+
 // What may leave the host of a thread's name. A thread that is started once its process has had
 // input may belong to a pool that grows, or be named for a request's user. Such a name keeps only
 // the words that are surely a programmer's: common ones, those of names that are not in doubt, and

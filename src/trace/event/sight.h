@@ -41,7 +41,7 @@ inline constexpr auto kBlindSpots = std::to_array<BlindSpot>({
     {Blind::kTls, "tls", "endpoints and statuses inside some server's TLS",
      "only OpenSSL and Go's are read, so end it in a proxy that uses one; the collector's log "
      "gives the port"},
-    {Blind::kRuntime, "runtime", "the functions and locks of some Java or Python program",
+    {Blind::kRuntime, "runtime", "the functions and locks of some Java, Python or Node.js program",
      "the collector's log says which, and why"},
     {Blind::kIoUring, "io_uring", "what io_uring sends and receives", "use Linux 6.3 or later"},
 });

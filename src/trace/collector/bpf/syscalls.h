@@ -6,6 +6,7 @@
 #include "positions.h"
 #include "trace/collector/delays/bpf/delays.h"
 #include "trace/collector/framing/bpf/excerpts.h"
+#include "trace/collector/languages/java/bpf/locks.h"
 #include "trace/collector/links/bpf/tasks.h"
 #include "trace/collector/runtimes/bpf/openssl.h"
 
@@ -280,6 +281,7 @@ __noinline int report_entry(struct thread* thread, u32 defined) {
   if (thread->op == OP_CLOSE) thread->target.id = 0;
   struct event_record event = {
       .type = EV_ENTER, .value = notes.entry_value, .position = notes.entry_position};
+  if (thread->op == OP_FUTEX_WAIT) note_java_wait(thread, &event);
   date_entry(&thread->target, &event, &notes);
   emit_call(thread, &event, &notes, defined && (thread->target.id == 0 || thread->target.defined));
   return 0;

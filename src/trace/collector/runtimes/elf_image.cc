@@ -78,8 +78,8 @@ bool ElfImage::HasSection(std::string_view name) const {
   return false;
 }
 
-ElfImage::Function ElfImage::Exported(std::string_view name) const {
-  if (segments_.empty()) return {};
+void ElfImage::FindExport(const std::function<bool(std::string_view, Function)>& is_last) const {
+  if (segments_.empty()) return;
   GElf_Shdr header{};
   for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf_.get(), section)) != nullptr;) {
     if (gelf_getshdr(section, &header) == nullptr || header.sh_type != SHT_DYNSYM) continue;
@@ -87,11 +87,30 @@ ElfImage::Function ElfImage::Exported(std::string_view name) const {
     GElf_Sym symbol{};
     for (int index = 0; gelf_getsym(data, index, &symbol) != nullptr; ++index) {
       const char* text = elf_strptr(elf_.get(), header.sh_link, symbol.st_name);
-      if (text != nullptr && text == name && symbol.st_shndx != SHN_UNDEF)
-        return {symbol.st_value, From(symbol.st_value).substr(0, symbol.st_size)};
+      if (text != nullptr && symbol.st_shndx != SHN_UNDEF &&
+          is_last(text, {symbol.st_value, From(symbol.st_value).substr(0, symbol.st_size)}))
+        return;
     }
   }
-  return {};
+}
+
+ElfImage::Function ElfImage::Exported(std::string_view name) const {
+  Function found;
+  FindExport([&](std::string_view text, Function function) {
+    if (text == name) found = function;
+    return text == name;
+  });
+  return found;
+}
+
+std::map<std::string, uint64_t> ElfImage::ExportsFrom(std::string_view start) const {
+  constexpr size_t kMost = 1 << 12, kLongest = 256;
+  std::map<std::string, uint64_t> found;
+  FindExport([&](std::string_view text, Function function) {
+    if (text.starts_with(start)) found.emplace(text.substr(0, kLongest), function.address);
+    return found.size() == kMost;
+  });
+  return found;
 }
 
 const ElfImage::Segment* ElfImage::SegmentOf(uint64_t address) const {

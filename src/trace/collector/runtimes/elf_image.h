@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <utility>
@@ -40,6 +42,8 @@ class ElfImage {
     std::string_view code;  // Empty if there is none.
   };
   Function Exported(std::string_view name) const;
+  // The addresses of those whose names begin so.
+  std::map<std::string, uint64_t> ExportsFrom(std::string_view start) const;
 
   // From `address` to the end of its segment.
   std::string_view From(uint64_t address) const;
@@ -57,6 +61,7 @@ class ElfImage {
   void ReadRelocations();
 
  private:
+  void FindExport(const std::function<bool(std::string_view, Function)>& is_last) const;
   const Segment* SegmentOf(uint64_t address) const;
 
   Descriptor file_;

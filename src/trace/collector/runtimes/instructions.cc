@@ -42,7 +42,7 @@ int64_t SlotOf(const cs_x86_op& operand) {
 
 class Decoder {
  public:
-  explicit Decoder(const ElfImage& image) : image_(image) {
+  Decoder() {
     if (cs_open(CS_ARCH_X86, CS_MODE_64, &handle_) != CS_ERR_OK) throw Error("cannot decode it");
     cs_option(handle_, CS_OPT_DETAIL, CS_OPT_ON);
     last_ = cs_malloc(handle_);
@@ -53,9 +53,9 @@ class Decoder {
     cs_close(&handle_);
   }
 
-  std::optional<Instruction> At(uint64_t address) {
+  std::optional<Instruction> At(std::string_view from, uint64_t address) {
     constexpr size_t kLongest = 15;
-    const std::string code(image_.From(address).substr(0, kLongest));  // The file may change.
+    const std::string code(from.substr(0, kLongest));  // The file may change.
     const auto* bytes = reinterpret_cast<const uint8_t*>(code.data());
     size_t size = code.size();
     Instruction one{.address = address, .end = address};
@@ -86,7 +86,6 @@ class Decoder {
     return cs_insn_group(handle_, last_, CS_GRP_JUMP) ? Flow::kBranch : Flow::kOn;
   }
 
-  const ElfImage& image_;
   csh handle_ = 0;
   cs_insn* last_ = nullptr;
   std::map<x86_reg, int64_t> loaded_;  // The slot that each was last loaded from.
@@ -94,12 +93,17 @@ class Decoder {
 
 }  // namespace
 
+std::optional<Instruction> DecodeOne(std::string_view code, uint64_t address) {
+  thread_local Decoder decoder;
+  return decoder.At(code, address);
+}
+
 std::vector<Instruction> Decode(const ElfImage& image, uint64_t address, uint64_t bytes) {
   constexpr size_t kMost = 2000;
-  Decoder decoder(image);
+  Decoder decoder;
   std::vector<Instruction> code;
   for (uint64_t at = address; at - address < bytes && code.size() < kMost; at = code.back().end) {
-    std::optional<Instruction> one = decoder.At(at);
+    std::optional<Instruction> one = decoder.At(image.From(at), at);
     if (!one) break;
     code.push_back(std::move(*one));
   }
@@ -108,12 +112,12 @@ std::vector<Instruction> Decode(const ElfImage& image, uint64_t address, uint64_
 
 std::vector<Instruction> Reachable(const ElfImage& image, uint64_t address) {
   constexpr size_t kMost = 400;
-  Decoder decoder(image);
+  Decoder decoder;
   std::vector<Instruction> code;
   std::set<uint64_t> seen;
   for (std::deque starts = {address}; !starts.empty(); starts.pop_front()) {
     for (uint64_t at = starts.front(); code.size() < kMost && seen.insert(at).second;) {
-      const std::optional<Instruction> one = decoder.At(at);
+      const std::optional<Instruction> one = decoder.At(image.From(at), at);
       // A branch straight to a call is how a function gives up, and another's code may follow.
       if (!one || (one->flow == Flow::kCall && at == starts.front() && at != address)) break;
       code.push_back(*one);

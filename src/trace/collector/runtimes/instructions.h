@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,5 +30,8 @@ std::vector<Instruction> Decode(const ElfImage& image, uint64_t address, uint64_
 
 // Those that the code at `address` can reach without a call, in no order, and up to a few hundred.
 std::vector<Instruction> Reachable(const ElfImage& image, uint64_t address);
+
+// The one with which `code` begins, if that is at `address`.
+std::optional<Instruction> DecodeOne(std::string_view code, uint64_t address);
 
 }  // namespace stitch

@@ -31,6 +31,8 @@ class AddressSpace {
   // Whether it is the program, or a library that is not the system's.
   bool MayBeOwn(const Code& code) const;
 
+  const std::vector<Code>& code() const { return code_; }
+  const std::string& program() const { return program_; }
   bool publishes() const { return !compiled_.empty(); }
   bool gone() const;
   // By Code::file. Null if it had none.

@@ -3,22 +3,61 @@
 #include "trace/collector/give_way.h"
 
 namespace stitch {
+namespace {
 
-std::optional<std::vector<StackFrame>> BackgroundUnwinder::Unwind(const StackCopy& stack) {
-  constexpr size_t kMostWanted = 32;
-  if (const std::unique_lock lock(unwinding_, std::try_to_lock); lock) {
-    if (auto frames = unwinder_.Unwind(stack, Unwinder::Files::kKnownOnly)) return frames;
-  }
+constexpr Nanos kLongestErrand = 10 * kMillisecond;
+
+}  // namespace
+
+BackgroundUnwinder::Kept::Kept(const StackCopy& given)
+    : bytes(given.bytes.begin(), given.bytes.end()),
+      outer_bytes(given.outer_bytes.begin(), given.outer_bytes.end()),
+      trail(given.trail.begin(), given.trail.end()),
+      stack(given) {
+  stack.bytes = bytes;
+  stack.outer_bytes = outer_bytes;
+  stack.trail = trail;
+}
+
+void BackgroundUnwinder::Add(const StackCopy& stack) {
   // Not started sooner, since the collector forks its command first.
   if (!worker_.joinable())
     worker_ = std::jthread([this](const std::stop_token& stop) { Work(stop); });
+  Frames& frames = unwound_.emplace_back();
+  if (const std::unique_lock lock(unwinding_, std::try_to_lock); lock) {
+    if (unwinder_.ReadsMemoryOf(stack.process))
+      return put_off_.push_back({unwound_.size() - 1, Kept(stack)});
+    frames = unwinder_.Unwind(stack, Unwinder::Files::kKnownOnly);
+  }
+  if (!frames) Want(Kept(stack));
+}
+
+std::vector<BackgroundUnwinder::Frames> BackgroundUnwinder::Take() {
+  if (!put_off_.empty()) {
+    const auto stacks = std::make_shared<std::vector<PutOff>>(std::exchange(put_off_, {}));
+    if (errands_.Run([this, stacks] { UnwindPutOff(*stacks); }, 2 * kLongestErrand)) {
+      for (PutOff& stack : *stacks) unwound_[stack.index] = std::move(stack.frames);
+    }
+  }
+  return std::exchange(unwound_, {});
+}
+
+void BackgroundUnwinder::UnwindPutOff(std::vector<PutOff>& stacks) {
+  const Nanos end = SteadyClock() + kLongestErrand;
+  const std::unique_lock lock(unwinding_, std::try_to_lock);
+  for (PutOff& stack : stacks) {
+    if (!lock || SteadyClock() > end) return;
+    stack.frames = unwinder_.Unwind(stack.kept.stack, Unwinder::Files::kKnownOnly);
+    if (!stack.frames) Want(std::move(stack.kept));
+  }
+}
+
+void BackgroundUnwinder::Want(Kept stack) {
+  constexpr size_t kMostWanted = 32;
   const std::lock_guard lock(asking_);
   if (wanted_.size() == kMostWanted) wanted_.pop_front();
-  wanted_.push_back({stack,
-                     {stack.bytes.begin(), stack.bytes.end()},
-                     {stack.outer_bytes.begin(), stack.outer_bytes.end()}});
+  wanted_.push_back(std::move(stack));
   asked_.notify_one();
-  return std::nullopt;
 }
 
 void BackgroundUnwinder::Work(const std::stop_token& stop) {
@@ -37,10 +76,8 @@ void BackgroundUnwinder::Work(const std::stop_token& stop) {
     }
     if (!share.Await(asked_, lock, stop, Unwinder::kSweepPeriod, [&] { return !wanted_.empty(); }))
       continue;
-    Wanted next = std::move(wanted_.back());
+    const Kept next = std::move(wanted_.back());
     wanted_.pop_back();
-    next.stack.bytes = next.bytes;
-    next.stack.outer_bytes = next.outer_bytes;
     lock.unlock();
     {
       const std::lock_guard reading(unwinding_);

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "trace/collector/stacks/errands.h"
 #include "trace/collector/stacks/unwinder.h"
 
 namespace stitch {
@@ -13,23 +14,47 @@ namespace stitch {
 // names, and a thread of this class reads the file for those that follow.
 class BackgroundUnwinder {
  public:
-  std::optional<std::vector<StackFrame>> Unwind(const StackCopy& stack);
+  using Frames = std::optional<std::vector<StackFrame>>;
+
+  // `readers` may be null, and otherwise outlives this.
+  explicit BackgroundUnwinder(Readers* readers) : unwinder_(readers) {}
+
+  void Add(const StackCopy& stack);
+
+  // For each stack that was added since the last call. Those that need a runtime's memory are
+  // unwound now, by another thread, for which this waits only briefly.
+  std::vector<Frames> Take();
 
  private:
-  struct Wanted {
+  // A copy that owns its bytes.
+  struct Kept {
+    explicit Kept(const StackCopy& given);
+    Kept(Kept&&) = default;
+    Kept& operator=(Kept&&) = default;
+
+    std::vector<uint8_t> bytes, outer_bytes;
+    std::vector<uint64_t> trail;
     StackCopy stack;
-    std::vector<uint8_t> bytes;
-    std::vector<uint8_t> outer_bytes;
+  };
+  struct PutOff {
+    size_t index;
+    Kept kept;
+    Frames frames;
   };
 
+  void Want(Kept stack);
+  void UnwindPutOff(std::vector<PutOff>& stacks);
   void Work(const std::stop_token& stop);
 
+  std::vector<Frames> unwound_;
+  std::vector<PutOff> put_off_;
   std::mutex unwinding_;
   Unwinder unwinder_;  // Guarded by unwinding_.
   std::mutex asking_;
   std::condition_variable_any asked_;
-  std::deque<Wanted> wanted_;  // Guarded by asking_.
+  std::deque<Kept> wanted_;  // Guarded by asking_.
   std::jthread worker_;
+  Errands errands_;
 };
 
 }  // namespace stitch

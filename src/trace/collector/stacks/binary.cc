@@ -70,7 +70,8 @@ Binary::Binary(const std::filesystem::path& path, bool own)
   symbols_.emplace(module, fd);
   Dwarf_Addr bias = 0;
   if (HasModestUnwindTables(elf_, fd)) unwind_tables_ = dwfl_module_eh_cfi(module, &bias);
-  own_ = own_ && !IsRuntime(*symbols_);
+  is_runtime_ = IsRuntime(*symbols_);
+  own_ = own_ && !is_runtime_;
   if (path.filename() == "exe") ReadGoTables(path);
   if (own_ && !go_) inlined_ = InlinedCalls(fd);
 }
@@ -152,6 +153,7 @@ void Binary::ReadUnwindRule(uint64_t address, Site& site) const {
   std::array<Dwarf_Op, 3> room{};
   Dwarf_Op* rule = nullptr;
   size_t steps = 0;
+  site.has_rule = true;
   site.base = Site::Base::kOutermost;
   if (dwarf_frame_register(found, kReturnAddress, room.data(), &rule, &steps) != 0 || steps == 0)
     return;

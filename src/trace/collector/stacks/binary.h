@@ -30,6 +30,7 @@ struct Site {
   std::vector<std::string> inlined;
   Reason reason = Reason::kNone;
   // Code that has no unwind tables is taken to keep frame pointers.
+  bool has_rule = false;
   Base base = Base::kFramePointer;
   int32_t frame_size = 16;
   int32_t saved_frame_pointer = -16;  // From the caller's stack pointer, or 0 if it is unchanged.
@@ -57,6 +58,8 @@ class Binary {
   std::string VariableAt(uint64_t address) const;
 
   bool opened() const { return file_.has_value(); }
+  // Whether it is an interpreter or a virtual machine.
+  bool is_runtime() const { return is_runtime_; }
   size_t MemoryBytes() const;
 
  private:
@@ -74,6 +77,7 @@ class Binary {
   bool Spins(uint64_t address) const;
 
   bool own_;
+  bool is_runtime_ = false;
   bool remote_ = false;
   std::optional<Descriptor> file_;
   Elf* elf_ = nullptr;  // `session_` owns it.

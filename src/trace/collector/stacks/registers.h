@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -20,6 +21,7 @@ struct StackCopy {
   // Of a deep stack, also the outermost frames. What lies between the two was not copied.
   uint64_t outer_address = 0;
   std::span<const uint8_t> outer_bytes;
+  std::span<const uint64_t> trail;  // A runtime's frames that are kept elsewhere, innermost first.
 };
 
 // Steps from a frame to its caller's within a copy of a stack.
@@ -30,17 +32,22 @@ class Registers {
 
   // Within the instruction that is running, or that made the call.
   uint64_t instruction() const { return ip_; }
+  uint64_t sp() const { return sp_; }
+  uint64_t bp() const { return bp_; }
+  bool innermost() const { return sp_ == stack_.sp; }
+
+  // Nothing if it was not copied.
+  std::optional<uint64_t> Read(uint64_t address) const;
 
   enum class Step : uint8_t { kCaller, kOutermost, kNotCopied };
   Step Return(const Site& site);
+  void SkipTo(uint64_t sp) { sp_ = std::max(sp_, sp); }
 
   // Skips what was not copied of a recursion, to its next frame that the outer part has. `call` is
   // where the recursion calls itself, and `site` describes that.
   bool Resume(uint64_t call, const Site& site);
 
  private:
-  std::optional<uint64_t> Read(uint64_t address) const;
-
   const StackCopy& stack_;
   uint64_t ip_, sp_, bp_;
 };

@@ -30,6 +30,7 @@ constexpr size_t kMostKernelSites = 1 << 14;
 StackCopy CopyIn(const sample_record& record, std::span<const std::byte> bytes) {
   const auto& user = *reinterpret_cast<const user_stack*>(bytes.data());
   StackCopy copy{record.process, record.pid, user.ip, user.sp, user.bp, {user.stack, user.bytes}};
+  copy.trail = {reinterpret_cast<const uint64_t*>(user.trail.frames), user.trail.count};
   if (bytes.size() > sizeof(user)) {
     const auto& outer = *reinterpret_cast<const outer_stack*>(bytes.data() + sizeof(user));
     copy.outer_address = outer.address;
@@ -40,7 +41,10 @@ StackCopy CopyIn(const sample_record& record, std::span<const std::byte> bytes) 
 
 class Sampler : public Extension {
  public:
-  explicit Sampler(Catalog& catalog) : catalog_(catalog) {}
+  Sampler(const CollectorOptions& options, Catalog& catalog)
+      : catalog_(catalog),
+        readers_(std::bind_front(&Sampler::TellKernel, this)),
+        unwinder_(options.kernel_only ? nullptr : &readers_) {}
 
   void Start(trace_bpf& programs) override {
     programs_ = &programs;
@@ -59,7 +63,9 @@ class Sampler : public Extension {
     }
   }
 
-  BlindSet blind() const override { return blind_; }
+  BlindSet blind() const override {
+    return blind_ | (readers_.blind() ? BitOf(Blind::kRuntime) : 0);
+  }
 
   void Take(uint64_t kind, std::span<const std::byte> bytes) override {
     if (kind != RECORD_SAMPLE) return;
@@ -75,16 +81,22 @@ class Sampler : public Extension {
         sleep && sleep.mapped().first == record.slept) {
       frames = sleep.mapped().second;
     }
-    const auto own = unwinder_.Unwind(CopyIn(record, bytes.subspan(sizeof(record))));
-    if (own && !own->empty() && own->back().callers_missing &&
-        std::ranges::none_of(*own, &StackFrame::own)) {
-      programs_->bss->deep_processes[record.process % DEEP_PROCESSES] = record.process;
-    }
-    if (own) frames.insert(frames.end(), own->begin(), own->end());
-    Report(record, frames, own && !own->empty());
+    unwinder_.Add(CopyIn(record, bytes.subspan(sizeof(record))));
+    unwinding_.emplace_back(record, std::move(frames));
   }
 
   void AddEvents(Nanos shift, std::vector<Event>& events) override {
+    auto sample = unwinding_.begin();
+    for (const BackgroundUnwinder::Frames& own : unwinder_.Take()) {
+      auto& [record, frames] = *sample++;
+      if (own && !own->empty() && own->back().callers_missing &&
+          std::ranges::none_of(*own, &StackFrame::own)) {
+        programs_->bss->deep_processes[record.process % DEEP_PROCESSES] = record.process;
+      }
+      if (own) frames.insert(frames.end(), own->begin(), own->end());
+      Report(record, frames, own && !own->empty());
+    }
+    unwinding_.clear();
     for (Event& event : made_) event.time += shift;
     events.insert(events.end(), made_.begin(), made_.end());
     made_.clear();
@@ -107,6 +119,12 @@ class Sampler : public Extension {
     Id id = 0;
     uint32_t epoch = 0;
   };
+
+  // On the unwinder's thread.
+  void TellKernel(Id process, const runtime_plan& plan) {
+    bpf_map_update_elem(bpf_map__fd(programs_->maps.runtime_plans), &process, &plan, BPF_ANY);
+    std::atomic_ref(programs_->bss->planned_kinds) |= 1U << plan.kind;
+  }
 
   const StackFrame& KernelFrame(uint64_t address) {
     if (kernel_sites_.size() == kMostKernelSites) kernel_sites_.clear();
@@ -169,7 +187,10 @@ class Sampler : public Extension {
   Catalog& catalog_;
   trace_bpf* programs_ = nullptr;
   std::vector<std::unique_ptr<bpf_link, int (*)(bpf_link*)>> timers_;
+  Readers readers_;
   BackgroundUnwinder unwinder_;
+  // The samples that the unwinder has, with their frames in the kernel.
+  std::vector<std::pair<sample_record, std::vector<StackFrame>>> unwinding_;
   Refaults refaults_;
   absl::flat_hash_map<uint64_t, StackFrame> kernel_sites_;
   // By thread: when its last sampled sleep in the kernel began, and where.
@@ -182,8 +203,8 @@ class Sampler : public Extension {
 
 }  // namespace
 
-std::unique_ptr<Extension> MakeSampler(Catalog& catalog) {
-  return std::make_unique<Sampler>(catalog);
+std::unique_ptr<Extension> MakeSampler(const CollectorOptions& options, Catalog& catalog) {
+  return std::make_unique<Sampler>(options, catalog);
 }
 
 }  // namespace stitch

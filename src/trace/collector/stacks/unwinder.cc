@@ -37,6 +37,30 @@ void AddFrames(const Site& site, std::string_view path, std::vector<StackFrame>&
   frames.push_back(std::move(frame));
 }
 
+// A runtime's frames are those from `first` on. Those of a recursion are kept once.
+void TidyRuntimeFrames(std::vector<StackFrame>& frames, size_t first) {
+  constexpr size_t kLongestCycle = 16;
+  for (size_t at = first; at < frames.size();) {
+    const auto near = std::span(frames).first(at).last(std::min(at, kLongestCycle));
+    if (frames[at].named && std::ranges::count(near, frames[at].name, &StackFrame::name) != 0) {
+      frames.erase(frames.begin() + static_cast<ptrdiff_t>(at));
+    } else {
+      ++at;
+    }
+  }
+}
+
+// The application is written in the runtime's language, so all native code is a library's.
+void FinishRuntimeFrames(RuntimeReader& reader, const StackCopy& stack,
+                         std::vector<StackFrame>& frames) {
+  constexpr uint64_t kRuntimesCode = 1;
+  reader.Finish(stack, frames);
+  for (StackFrame& frame : frames) {
+    frame.own &= frame.code == 0;
+    if (frame.code == 0) frame.code = kRuntimesCode;
+  }
+}
+
 // Drops the least recently used until the rest fit.
 template <typename Map>
 void TrimTo(Map& map, size_t most_bytes, size_t most_entries) {
@@ -80,6 +104,18 @@ Binary* Unwinder::BinaryOf(const AddressSpace& space, const AddressSpace::Code& 
   return &*found->second.value;
 }
 
+void Unwinder::OpenReader(const StackCopy& stack, const AddressSpace& space) {
+  std::vector<Readers::File> files;
+  for (const AddressSpace::Code& code : space.code()) {
+    const Binary* binary = MayHoldRuntime(code.path, space.program())
+                               ? BinaryOf(space, code, Files::kMayRead)
+                               : nullptr;
+    if (binary != nullptr && binary->is_runtime())
+      files.push_back({space.PathOf(code), binary->Bias(code.start, code.file_offset)});
+  }
+  readers_->Open(stack.process, stack.pid, files);
+}
+
 void Unwinder::Trim() {
   TrimTo(spaces_, kMostSpaceBytes, SIZE_MAX);
   TrimTo(binaries_, kMostBinaryBytes, kMostBinaries);
@@ -116,8 +152,17 @@ std::optional<std::vector<StackFrame>> Unwinder::Unwind(const StackCopy& stack, 
     const AddressSpace* space = SpaceOf(stack.process, stack.pid, files, oldest);
     if (space == nullptr) break;
     bool met_new_code = false;
-    auto frames = Walk(stack, *space, files, met_new_code);
-    if (!met_new_code || oldest == kSuspectMaps) return frames;
+    if (readers_ != nullptr && readers_->IsDue(stack.process, space->read_at())) {
+      if (files == Files::kKnownOnly) break;
+      OpenReader(stack, *space);
+    }
+    try {
+      auto frames = Walk(stack, *space, files, met_new_code);
+      if (!met_new_code || oldest == kSuspectMaps) return frames;
+    } catch (const Error& error) {
+      if (ReaderOf(stack.process) == nullptr) throw;
+      readers_->SwitchOff(stack.process, error.what());
+    }
   }
   return std::nullopt;
 }
@@ -130,14 +175,12 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
   std::vector<uint64_t> seen;
   std::optional<std::pair<uint64_t, Site>> recursion;
   Registers registers(stack);
+  RuntimeReader* const reader = ReaderOf(stack.process);
   for (size_t steps = 0; steps < kMaxSteps && frames.size() < kMaxFrames; ++steps) {
     const uint64_t instruction = registers.instruction();
     const AddressSpace::Code* code = space.CodeAt(instruction);
-    met_new_code |= code == nullptr || (code->path.empty() && space.publishes() &&
-                                        space.CompiledAt(instruction).empty());
-    if (code == nullptr) break;
     const Site* site = &kWithFramePointer;
-    const bool in_file = code->path.starts_with('/');
+    const bool in_file = code != nullptr && code->path.starts_with('/');
     if (in_file) {
       Binary* binary = BinaryOf(space, *code, files);
       met_new_code |= binary == nullptr && files == Files::kMayRead;
@@ -146,9 +189,24 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       if (files == Files::kKnownOnly && binary->MayStallAt(address)) return std::nullopt;
       site = &binary->SiteAt(address);
     }
+    const size_t before = frames.size();
+    const auto by_runtime = reader != nullptr && !site->has_rule
+                                ? reader->Unwind(registers, in_file, frames)
+                                : std::nullopt;
+    // A library that was loaded since the maps were read could pass for the runtime's code.
+    met_new_code |= code == nullptr;
+    if (by_runtime) {
+      TidyRuntimeFrames(frames, before);
+      if (by_runtime == Registers::Step::kCaller) continue;
+      if (!frames.empty())
+        frames.back().callers_missing = by_runtime == Registers::Step::kNotCopied;
+      break;
+    }
+    if (code == nullptr) break;
+    met_new_code |=
+        code->path.empty() && space.publishes() && space.CompiledAt(instruction).empty();
     if (std::ranges::count(seen, instruction) == 0) {
       seen.push_back(instruction);
-      const size_t before = frames.size();
       if (in_file) {
         AddFrames(*site, code->path, frames);
       } else {
@@ -166,6 +224,7 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
     frames.back().callers_missing = true;
     break;
   }
+  if (reader != nullptr) FinishRuntimeFrames(*reader, stack, frames);
   return frames;
 }
 

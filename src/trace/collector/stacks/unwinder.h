@@ -7,26 +7,25 @@
 #include <string>
 #include <vector>
 
+#include "trace/collector/languages/readers.h"
 #include "trace/collector/stacks/address_space.h"
 #include "trace/collector/stacks/binary.h"
 #include "trace/collector/stacks/registers.h"
 
 namespace stitch {
 
-struct StackFrame {
-  std::string name;  // Its function's, or else its file's in brackets.
-  bool own = false;
-  bool named = false;
-  Reason reason = Reason::kNone;
-  uint64_t code = 0;             // Where its file's code starts in the process. 0 in the kernel.
-  bool callers_missing = false;  // The copy of the stack ends here.
-};
-
 // Finds the functions on stacks, from the processes' own files. It keeps those that were used
 // lately, up to a bound. libdw decodes each instruction's unwind rule once.
 class Unwinder {
  public:
   enum class Files : uint8_t { kKnownOnly, kMayRead };
+
+  // Without `readers`, it reads no process's memory.
+  Unwinder() = default;
+  explicit Unwinder(Readers* readers) : readers_(readers) {}
+
+  // If so, unwinding may wait for that even with kKnownOnly.
+  bool ReadsMemoryOf(Id process) { return ReaderOf(process) != nullptr; }
 
   // The frames, innermost first. With kKnownOnly it never waits long, and gives nothing if it would
   // have had to read a file.
@@ -53,8 +52,13 @@ class Unwinder {
                                               Files files, bool& met_new_code);
   const AddressSpace* SpaceOf(Id process, uint32_t pid, Files files, Nanos oldest);
   Binary* BinaryOf(const AddressSpace& space, const AddressSpace::Code& code, Files files);
+  RuntimeReader* ReaderOf(Id process) {
+    return readers_ != nullptr ? readers_->Of(process) : nullptr;
+  }
+  void OpenReader(const StackCopy& stack, const AddressSpace& space);
   void Trim();
 
+  Readers* readers_ = nullptr;
   absl::node_hash_map<Id, Kept<AddressSpace>> spaces_;
   absl::node_hash_map<std::string, Kept<Binary>> binaries_;
   uint64_t uses_ = 0;

@@ -16,6 +16,13 @@ struct sample_record {
   __u64 kernel[KERNEL_FRAMES];
 };
 
+// The frames of a runtime that keeps them off the stack, innermost first.
+enum { TRAIL_FRAMES = 96 };
+struct trail {
+  __u64 count;
+  __u64 frames[TRAIL_FRAMES];
+};
+
 // Follows a sample_record, unless that was taken where the thread's memory is out of reach.
 struct user_stack {
   __u64 ip;
@@ -23,6 +30,7 @@ struct user_stack {
   __u64 bp;
   __u64 bytes;
   __u8 stack[SAMPLED_STACK_BYTES];
+  struct trail trail;
 };
 
 // Follows a user_stack in the processes whose stacks have lately been too deep for that. It has the

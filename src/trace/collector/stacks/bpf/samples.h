@@ -3,6 +3,7 @@
 
 #include "trace/collector/bpf/stack_copies.h"
 #include "trace/collector/bpf/threads.h"
+#include "trace/collector/languages/python/bpf/frames.h"
 #include "trace/collector/stacks/bpf/records.h"
 
 // A thread's sleeps are sampled once for each such stretch of them.
@@ -63,6 +64,7 @@ static __always_inline struct sample_record* whole_sample(struct task_struct* ta
   copy->sp = regs->sp;
   copy->bp = frame_pointer(regs);
   copy->bytes = copy_stack(copy->stack, copy->sp, SAMPLED_STACK_BYTES, STACK_CHUNK_BYTES);
+  follow_python(thread, &copy->trail);
   return record;
 }
 
@@ -84,9 +86,9 @@ static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now
   bool listens = thread->op == OP_POLL || thread->op == OP_ACCEPT || thread->op == OP_URING ||
                  (thread->op == OP_READ && thread->target.kind <= KIND_UNIX);
   if (!in_kernel && listens) return;
-  thread->sleep_kind = in_kernel                     ? SLEEP_IN_KERNEL
-                       : thread->op == OP_FUTEX_WAIT ? SLEEP_ON_FUTEX
-                                                     : SLEEP_OTHER;
+  thread->sleep_kind = in_kernel                                        ? SLEEP_IN_KERNEL
+                       : thread->op == OP_FUTEX_WAIT && !thread->pauses ? SLEEP_ON_FUTEX
+                                                                        : SLEEP_OTHER;
   thread->asleep_since = now;
 }
 

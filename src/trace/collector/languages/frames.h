@@ -1,0 +1,25 @@
+// The frames that all readers give, with what may leave the host of their names.
+#pragma once
+
+#include <string_view>
+
+#include "trace/collector/stacks/stack_frame.h"
+
+namespace stitch {
+
+enum class Source : uint8_t {
+  kApplication,
+  kLibrary,
+  kMadeAtRunTime,  // So its name may hold a request's data.
+};
+
+StackFrame FrameOf(std::string_view function, Source source);
+
+// It may be the application's, so no caller is named in its place.
+inline StackFrame UnreadFrame() { return {"[unread function]", true}; }
+
+// What a reader keeps for one function or frame, roughly.
+inline constexpr size_t kBytesForName = 200;
+inline constexpr size_t kLongestText = 512;
+
+}  // namespace stitch

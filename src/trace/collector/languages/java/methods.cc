@@ -1,0 +1,74 @@
+#include "trace/collector/languages/java/methods.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "trace/collector/languages/frames.h"
+
+namespace stitch {
+namespace {
+
+// One jar often holds an application and all of its libraries, so only their packages tell.
+constexpr std::string_view kLibraries =
+    "java. javax. jakarta. jdk. sun. com.sun. kotlin. kotlinx. scala. clojure. groovy. akka. "
+    "brave. ch.qos. com.alibaba.druid. com.alibaba.fastjson com.amazonaws. com.codahale. "
+    "com.datastax. com.fasterxml. com.github.benmanes. com.google. com.hazelcast. "
+    "com.linecorp.armeria. "
+    "com.lmax.disruptor. com.mchange. com.microsoft.sqlserver. com.mongodb. com.mysql. "
+    "com.netflix. com.newrelic. com.nimbusds. com.rabbitmq. com.zaxxer. datadog. feign. graphql. "
+    "io.dropwizard. io.github.resilience4j. io.grpc. io.helidon. io.jsonwebtoken. io.ktor. "
+    "io.lettuce. io.micrometer. io.micronaut. io.netty. io.opentelemetry. io.prometheus. "
+    "io.quarkus. io.r2dbc. io.reactivex. io.smallrye. io.undertow. io.vertx. net.bytebuddy. "
+    "okhttp3. okio. oracle. org.apache. org.aspectj. org.bouncycastle. org.bson. org.codehaus. "
+    "org.eclipse. org.elasticsearch. org.glassfish. org.h2. org.hibernate. org.jboss. org.jctools. "
+    "org.jooq. org.json. org.mariadb. org.mindrot. org.mybatis. org.postgresql. org.quartz. "
+    "org.redisson. org.slf4j. org.springframework. org.thymeleaf. org.xerial. org.xnio. org.yaml. "
+    "play. reactor. redis.clients. retrofit2. software.amazon. zio.";
+
+// Proxies, templates and scripts have no source, or another kind.
+constexpr std::string_view kSources = ".java .kt .scala .clj";
+
+bool AnyWord(std::string_view words, const auto& test) {
+  return std::ranges::any_of(std::views::split(words, ' '), [&](const auto word) {
+    return test(std::string_view(word.begin(), word.end()));
+  });
+}
+
+}  // namespace
+
+std::optional<StackFrame> JavaFrame(std::string type, std::string_view method,
+                                    std::string_view file) {
+  if (type.empty() || method.empty()) return UnreadFrame();
+  std::ranges::replace(type, '/', '.');
+  // A hidden class has its address after its name.
+  const size_t address = type.find("+0x");
+  if (type.find("$$Lambda") != type.npos || type.starts_with("java.lang.invoke.LambdaForm$"))
+    return std::nullopt;
+  Source source = Source::kApplication;
+  if (address != type.npos || !AnyWord(kSources, [&](auto end) { return file.ends_with(end); })) {
+    source = Source::kMadeAtRunTime;
+  } else if (AnyWord(kLibraries, [&](auto package) { return type.starts_with(package); })) {
+    source = Source::kLibrary;
+  }
+  StackFrame frame = FrameOf(fmt::format("{}.{}", type.substr(0, address), method), source);
+  if (frame.name == "java.lang.Runtime.gc") frame.reason = Reason::kGarbageCollection;
+  return frame;
+}
+
+JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address) {
+  const uint64_t constant = vm.Get(address, "Method._constMethod");
+  const uint64_t pool = vm.Get(constant, "ConstMethod._constants");
+  const uint64_t type = vm.Get(pool, "ConstantPool._pool_holder");
+  // The class has another pool if an agent has changed it, but that leads back to it too.
+  if (type == 0 ||
+      vm.Get(vm.Get(type, "InstanceKlass._constants"), "ConstantPool._pool_holder") != type)
+    return {UnreadFrame()};
+  const uint64_t bytecodes = constant + vm.SizeOf("ConstMethod");
+  return {JavaFrame(vm.ClassName(type),
+                    vm.SymbolInPool(pool, vm.Get<uint16_t>(constant, "ConstMethod._name_index")),
+                    vm.SymbolInPool(
+                        pool, vm.Get<uint16_t>(pool, "ConstantPool._source_file_name_index"))),
+          bytecodes, bytecodes + vm.Get<uint16_t>(constant, "ConstMethod._code_size")};
+}
+
+}  // namespace stitch

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "trace/collector/languages/java/vm.h"
+
+namespace stitch {
+
+struct JavaMethod {
+  // Nothing for the glue of lambdas and method handles, which Java's own stack traces leave out.
+  std::optional<StackFrame> frame;
+  uint64_t bytecodes = 0, bytecodes_end = 0;
+};
+
+JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address);
+
+// `type` is as the JVM has it, such as "com/shop/Cart", and `file` is its source's name.
+std::optional<StackFrame> JavaFrame(std::string type, std::string_view method,
+                                    std::string_view file);
+
+}  // namespace stitch

@@ -1,0 +1,134 @@
+// Names the frames that bpf/frames.h has found in CPython.
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "trace/collector/languages/frames.h"
+#include "trace/collector/languages/reader.h"
+#include "trace/collector/languages/text.h"
+
+namespace stitch {
+namespace {
+
+constexpr uint32_t kOldest = 11, kNewest = 14;
+constexpr uint32_t kFirstWithTable = 13;
+constexpr uint64_t kType = 8;  // In any object.
+
+// From 3.13 the runtime begins with a table of offsets for debuggers, and these are places in that.
+constexpr std::array<python_plan, kNewest - kOldest + 1> kLayouts = {{
+    {0, 0, 16, 8, 152, 56, 8, 48, 32, 112, 128},
+    {0, 0, 72, 8, 136, 56, 0, 8, 0, 112, 128},
+    {0, 0, 72, 168, 192, 0, 184, 232, 240, 280, 296},
+    {0, 0, 72, 192, 216, 0, 208, 256, 264, 320, 336},
+}};
+constexpr uint64_t kInterpreters = 40;  // Likewise.
+constexpr uint64_t kFreeThreaded = 16;
+
+// 0 before 3.11.
+uint32_t MinorOf(const ElfImage& file) {
+  const std::string_view version = file.Exported("Py_Version").code;
+  return version.size() >= 4 && version[3] == 3 ? static_cast<uint8_t>(version[2]) : 0;
+}
+
+Source SourceOf(const std::string& file) {
+  if (file.starts_with("<frozen ")) return Source::kLibrary;
+  if (!file.ends_with(".py")) return Source::kMadeAtRunTime;
+  const bool installed = std::ranges::any_of(
+      std::array{"/lib/python3", "/lib64/python3", "/site-packages/", "/dist-packages/"},
+      [&](const char* folder) { return absl::StrContains(file, folder); });
+  return installed ? Source::kLibrary : Source::kApplication;
+}
+
+bool RunsBytecode(const StackFrame& frame) {
+  return frame.name == "_PyEval_EvalFrameDefault" || frame.name.starts_with("_TAIL_CALL_");
+}
+
+class PythonReader : public RuntimeReader {
+ public:
+  explicit PythonReader(const Running& process)
+      : memory_(process.memory),
+        minor_(MinorOf(process.file)),
+        plan_(kLayouts.at(std::clamp(minor_, kOldest, kNewest) - kOldest)),
+        string_type_(process.AddressOf("PyUnicode_Type")) {
+    const uint64_t runtime = process.file.Exported("_PyRuntime").address;
+    const auto offset = [&](uint16_t given) {
+      return minor_ < kFirstWithTable ? given : process.file.Read<uint16_t>(runtime + given);
+    };
+    for (uint16_t* field : {&plan_.first_thread, &plan_.next_thread, &plan_.thread_pointer,
+                            &plan_.frame, &plan_.caller, &plan_.code, &plan_.file, &plan_.name})
+      *field = offset(*field);
+    plan_.interpreters = runtime + process.bias + offset(kInterpreters);
+    plan_.code_type = process.AddressOf("PyCode_Type");
+  }
+
+  runtime_plan plan() const override { return {.kind = PLAN_PYTHON, .python = plan_}; }
+
+  void Finish(const StackCopy& stack, std::vector<StackFrame>& frames) override {
+    if (stack.trail.empty()) return;
+    frames.erase(std::ranges::find_if(frames, RunsBytecode), frames.end());
+    for (const uint64_t frame : stack.trail) {
+      if (frame == 0) continue;
+      const auto [known, added] = names_.try_emplace(frame);
+      if (added) known->second = Name(frame);
+      frames.push_back(known->second);
+    }
+  }
+
+  void Forget() override { names_ = {}; }
+  size_t MemoryBytes() const override { return names_.size() * kBytesForName; }
+
+ private:
+  std::string String(uint64_t address) const {
+    struct Head {
+      uint64_t references, type, length, hash;
+      uint8_t interned : 2, width : 3, compact : 1, ascii : 1;
+    };
+    const auto head = memory_.Read<Head>(address);
+    if (head.type != string_type_ || head.compact == 0) return "";
+    const uint64_t ascii = minor_ == 11 ? 48 : 40, other = minor_ == 11 ? 72 : 56;
+    return WideText(memory_, address + (head.ascii ? ascii : other), head.length, head.width);
+  }
+
+  StackFrame Name(uint64_t frame) const {
+    const uint64_t code = frame % (uint64_t{1} << PYTHON_CHECK_SHIFT);
+    const uint64_t file_at = memory_.Word(code + plan_.file);
+    const uint64_t name_at = memory_.Word(code + plan_.name);
+    if (memory_.Word(code + kType) != plan_.code_type ||
+        python_frame(code, file_at, name_at) != frame)
+      return UnreadFrame();
+    const std::string file = String(file_at);
+    std::string name = String(name_at);
+    // A lambda or a comprehension counts as the function that it is written in.
+    name.resize(std::min(name.find(".<locals>.<"), name.size()));
+    if (name == "<module>" && file.ends_with(".py")) name = file.substr(file.rfind('/') + 1);
+    return FrameOf(name, SourceOf(file));
+  }
+
+  ProcessMemory memory_;
+  uint32_t minor_;
+  python_plan plan_;
+  uint64_t string_type_;
+  absl::flat_hash_map<uint64_t, StackFrame> names_;
+};
+
+std::optional<Release> ReleaseOf(const ElfImage& file) {
+  if (file.Exported("Py_Initialize").address == 0) return std::nullopt;
+  const uint32_t minor = MinorOf(file);
+  if (minor == 0) return Release{"Python before 3.11"};
+  const std::string name = fmt::format("Python 3.{}", minor);
+  if (minor >= kFirstWithTable &&
+      file.Read<uint64_t>(file.Exported("_PyRuntime").address + kFreeThreaded) != 0)
+    return Release{"free-threaded " + name};
+  return Release{name, minor >= kOldest && minor <= kNewest};
+}
+
+std::unique_ptr<RuntimeReader> Open(const Running& process) {
+  return std::make_unique<PythonReader>(process);
+}
+
+}  // namespace
+
+const Language kPython = {ReleaseOf, Open};
+
+}  // namespace stitch

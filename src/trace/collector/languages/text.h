@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "trace/collector/process_memory.h"
+
+namespace stitch {
+
+// As UTF-8, from `length` characters of `width` bytes each. Empty if it is too long for a name.
+std::string WideText(const ProcessMemory& memory, uint64_t address, uint64_t length, size_t width);
+
+}  // namespace stitch

@@ -1,0 +1,78 @@
+// Names JavaScript's frames. All of V8's code keeps frame pointers, and below each lie the context
+// and the closure that runs, however it was compiled.
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
+
+#include "trace/collector/languages/frames.h"
+#include "trace/collector/languages/v8/heap.h"
+
+namespace stitch {
+namespace {
+
+constexpr int kOldest = 10, kNewest = 14;  // Node.js 18 to 26.
+
+class V8Reader : public RuntimeReader {
+ public:
+  explicit V8Reader(const Running& process) : heap_(process) {}
+
+  std::optional<Registers::Step> Unwind(Registers& registers, bool in_file,
+                                        std::vector<StackFrame>& frames) override {
+    const auto context = registers.Read(registers.bp() - 8);
+    const auto function = registers.Read(registers.bp() - 16);
+    // Any other frame has a small number in the context's place.
+    if (!context || !V8Heap::IsObject(*context)) {
+      if (in_file) return std::nullopt;
+      frames.push_back({"[V8]"});
+    } else {
+      frames.push_back(FrameAt(function ? heap_.SharedOf(*function, *context) : 0));
+    }
+    return registers.Return({});
+  }
+
+  void Forget() override { names_ = {}; }
+  size_t MemoryBytes() const override { return names_.size() * kBytesForName; }
+
+ private:
+  StackFrame FrameAt(uint64_t shared) {
+    const V8Heap::Definition definition = heap_.DefinitionOf(shared);
+    const auto known = names_.find(shared);
+    if (known != names_.end() && known->second.first == definition) return known->second.second;
+    if (!heap_.IsShared(shared)) return UnreadFrame();
+    return (names_[shared] = {definition, Name(definition)}).second;
+  }
+
+  StackFrame Name(const V8Heap::Definition& function) const {
+    const std::string name = heap_.NameOf(function);
+    const std::optional<std::string> url = heap_.FileOf(function);
+    if (!url || url->starts_with("node:"))
+      return name.empty() ? StackFrame{"[Node.js]"} : FrameOf(name, Source::kLibrary);
+    if (!url->starts_with('/') && !url->starts_with("file:"))
+      return FrameOf(name.empty() ? "eval" : name, Source::kMadeAtRunTime);
+    const std::string path = url->substr(0, url->find_first_of("?#"));
+    return FrameOf(
+        name.empty() ? path.substr(path.rfind('/') + 1) : name,
+        absl::StrContains(path, "/node_modules/") || path.starts_with("/usr/share/nodejs/")
+            ? Source::kLibrary
+            : Source::kApplication);
+  }
+
+  V8Heap heap_;
+  absl::flat_hash_map<uint64_t, std::pair<V8Heap::Definition, StackFrame>> names_;
+};
+
+std::optional<Release> ReleaseOf(const ElfImage& file) {
+  const uint64_t address = file.Exported("_ZN2v88internal7Version6major_E").address;
+  if (address == 0) return std::nullopt;
+  const auto major = file.Read<int32_t>(address);
+  return Release{fmt::format("V8 {}", major), major >= kOldest && major <= kNewest};
+}
+
+std::unique_ptr<RuntimeReader> Open(const Running& process) {
+  return std::make_unique<V8Reader>(process);
+}
+
+}  // namespace
+
+const Language kV8 = {ReleaseOf, Open};
+
+}  // namespace stitch

@@ -1,0 +1,26 @@
+#include "trace/collector/process_memory.h"
+
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace stitch {
+
+size_t ProcessMemory::Copy(uint64_t address, void* to, size_t bytes) const {
+  const iovec ours{to, bytes}, theirs{std::bit_cast<void*>(address), bytes};
+  return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(pid_), &ours, 1, &theirs, 1, 0), 0);
+}
+
+std::string ProcessMemory::Bytes(uint64_t address, size_t count) const {
+  std::string bytes(count, 0);
+  bytes.resize(Copy(address, bytes.data(), count));
+  return bytes;
+}
+
+std::string ProcessMemory::Text(uint64_t address, size_t most) const {
+  const std::string bytes = Bytes(address, most);
+  return bytes.substr(0, bytes.find('\0'));
+}
+
+}  // namespace stitch

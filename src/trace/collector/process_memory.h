@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace stitch {
+
+// Another process's memory, which is never stopped or written. It may hold anything, and what
+// cannot be read is zero or empty. A read may wait for swap, or for a lock that a throttled process
+// holds, so the thread that drains the rings makes none.
+class ProcessMemory {
+ public:
+  explicit ProcessMemory(uint32_t pid) : pid_(pid) {}
+
+  template <typename Plain>
+  Plain Read(uint64_t address) const {
+    Plain value{};
+    return Copy(address, &value, sizeof value) == sizeof value ? value : Plain{};
+  }
+  uint64_t Word(uint64_t address) const { return Read<uint64_t>(address); }
+
+  // As many of them as are mapped.
+  template <typename Plain>
+  std::vector<Plain> Array(uint64_t address, size_t count) const {
+    std::vector<Plain> values(count);
+    values.resize(Copy(address, values.data(), count * sizeof(Plain)) / sizeof(Plain));
+    return values;
+  }
+  std::string Bytes(uint64_t address, size_t count) const;
+  // Up to a zero byte.
+  std::string Text(uint64_t address, size_t most = 128) const;
+
+ private:
+  size_t Copy(uint64_t address, void* to, size_t bytes) const;
+
+  uint32_t pid_;
+};
+
+}  // namespace stitch

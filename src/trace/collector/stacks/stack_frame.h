@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "trace/event/reason.h"
+
+namespace stitch {
+
+struct StackFrame {
+  std::string name;  // Its function's, or else its file's in brackets.
+  bool own = false;
+  bool named = false;
+  Reason reason = Reason::kNone;
+  uint64_t code = 0;             // Where its file's code starts in the process. 0 in the kernel.
+  bool callers_missing = false;  // The copy of the stack ends here.
+};
+
+}  // namespace stitch

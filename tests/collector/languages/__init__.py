@@ -1,0 +1,57 @@
+"""Programs in Java, Python and JavaScript, and what a recording of each must show."""
+
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+HERE = Path(__file__).parent
+# The innermost of a program's own functions, and whether it sleeps there.
+PLACES = {
+    "java": {("Shop.discount", False), ("Shop.sign", False), ("Shop.backOff", True)},
+    "python": {
+        *(("Basket.discount", False), ("größe", False), ("apply_rules", False)),
+        ("back_off", True),
+    },
+    "node": {("discount", False), ("save", False), ("applyRules", False), ("backOff", True)},
+}
+GARBAGE_COLLECTION = 6
+
+
+def arguments(language, folder):
+    if language != "java":
+        return [HERE / ("shop.py" if language == "python" else "shop.js")]
+    subprocess.run(["javac", "--release", "17", "-d", folder, HERE / "Shop.java"], check=True)
+    return ["-Xmx256m", "-XX:-UsePerfData", "-XX:ActiveProcessorCount=2", "-cp", folder, "Shop"]
+
+
+def own_function(sample):
+    frames = sample["object"]["label"].splitlines() if sample["object"] else []
+    return next((frame for frame in frames if not frame.startswith("~")), None)
+
+
+def places(trace):
+    return Counter((own_function(one), one["op"] == "sleep") for one in trace.find(type="sample"))
+
+
+def asked_for_collection(trace):
+    samples = trace.find(type="sample", op="sleep", bits=GARBAGE_COLLECTION)
+    return {own_function(sample) for sample in samples} - {None}
+
+
+def check_java_waits(trace):
+    """Each stuck thread's wait says what it is for, and a lock's says who owns it."""
+    names = {thread["tid"]: thread["name"] for thread in trace.threads}
+    waits = {
+        wait["thread"]["name"]: (wait["awaited"], names.get(wait["position"]))
+        for wait in trace.find(type="enter", op="futex_wait")
+        if "awaited" in wait
+    }
+    expected = {
+        "wants monitor": ("lock", "holds monitor"),
+        "wants lock": ("lock", "holds lock"),
+        "holds lock": ("news", None),
+        "semaphore": ("place", None),
+        "future": ("news", None),
+    }
+    assert {name: waits.get(name) for name in expected} == expected
+    assert asked_for_collection(trace) == {"Shop.tidy"}

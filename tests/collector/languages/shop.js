@@ -1,0 +1,27 @@
+// It stays in four functions. A fifth is made at run time, and is named for a customer.
+const rows = Array.from({length: 50000}, (_, id) => ({id}));
+const word = new Int32Array(new SharedArrayBuffer(4));
+
+class Basket {
+  discount() {
+    let price = 0;
+    for (let i = 0; i < 3e6; i++) price = (price * 31 + i) % 1009;
+    return price;
+  }
+}
+
+function backOff() {
+  Atomics.wait(word, 0, 0, 10);
+}
+
+function applyRules() {
+  (0, eval)('(function check_zofia_kowalska() { for (let i = 0; i < 1e7; i++); })')();
+}
+
+setInterval(() => {
+  const save = () => JSON.stringify(rows);  // A new closure each time.
+  new Basket().discount();
+  save();
+  backOff();
+  applyRules();
+});

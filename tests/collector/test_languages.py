@@ -1,0 +1,94 @@
+"""Functions and locks in Java, Python and Node.js, as they are normally started."""
+
+import re
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from tracing import Trace
+
+from lab.cluster import STITCH, wait_until
+from lab.suite.middle import _current as current
+from tests.collector import languages
+
+
+@contextmanager
+def running(*command):
+    with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def await_places(recorder, language):
+    wanted = languages.PLACES[language]
+    wait_until(lambda: wanted <= set(languages.places(Trace(recorder.path))), str(wanted))
+
+
+@pytest.mark.parametrize(
+    "jdk, flags",
+    [("debian", ""), ("debian", "-Xint"), ("current", ""), ("current", "-XX:+UseZGC")],
+)
+def test_java_has_functions_and_its_locks_have_owners(record, tmp_path, jdk, flags):
+    java = "java" if jdk == "debian" else current("openjdk", "java")
+    with running(java, *flags.split(), *languages.arguments("java", tmp_path)) as shop:
+        with record("--pid", shop.pid) as recorder:
+            await_places(recorder, "java")
+            shop.stdin.write(b"\n")
+            wait_until(lambda: languages.asked_for_collection(Trace(recorder.path)), "a collection")
+    languages.check_java_waits(recorder.trace)
+    for sample in recorder.trace.find(type="sample"):
+        thread = recorder.trace.ids.get(sample["value"], {}).get("name")
+        if (function := languages.own_function(sample)) in ("Shop.discount", "Shop.sign"):
+            assert function == f"Shop.{thread}"
+
+
+@pytest.mark.parametrize("program", ["/usr/bin/python3", "current", "node"])
+def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_path, program):
+    language = "node" if program == "node" else "python"
+    program = current("python", "python") if program == "current" else program
+    with running(program, *languages.arguments(language, tmp_path)) as shop:
+        with record("--pid", shop.pid) as recorder:
+            await_places(recorder, language)
+            recorder.await_text("~check_*_*", "--no-events")
+    assert "kowalska" not in str(recorder.trace.objects)
+
+
+def test_kernel_only_reads_no_runtime(record, tmp_path):
+    with running("/usr/bin/python3", *languages.arguments("python", tmp_path)) as shop:
+        with record("--kernel-only", "--pid", shop.pid) as recorder:
+            wait_until(lambda: languages.places(Trace(recorder.path)).total() > 100, "samples")
+            recorder.await_text("_PyEval_EvalFrameDefault", "--no-events")
+    assert {function for function, _ in languages.places(recorder.trace)} == {None}
+
+
+def test_an_unknown_release_gets_no_names_and_is_reported(record, tmp_path):
+    python = tmp_path / "python3"
+    shutil.copy("/usr/bin/python3", python)
+    listing = subprocess.getoutput(f"objdump -DF -j .rodata --disassemble=Py_Version {python}")
+    with python.open("r+b") as file:
+        file.seek(int(re.findall(r"File Offset: (\w+)", listing)[0], 16) + 2)
+        file.write(bytes([99]))
+    with running(python, *languages.arguments("python", tmp_path)) as shop:
+        with record("--pid", shop.pid) as recorder:
+            recorder.await_text('"runtime"', "--no-events")
+        said = subprocess.check_output([STITCH, "doctor"], text=True)
+    assert "BLIND    cannot see the functions of Python 3.99" in said
+    assert "Python 3.99 will have no names" in recorder.log
+    assert {function for function, _ in languages.places(recorder.trace)} == {None}
+
+
+def test_a_process_that_becomes_another_runtime_is_read_as_that(record, tmp_path):
+    python, node = (languages.arguments(name, tmp_path)[0] for name in ("python", "node"))
+    (tmp_path / "start.py").write_text(
+        "import os, runpy, sys, threading\n"
+        f"threading.Thread(target=runpy.run_path, args=['{python}']).start()\n"
+        f"sys.stdin.readline(); os.execlp('node', 'node', '{node}')"
+    )
+    with running("/usr/bin/python3", tmp_path / "start.py") as shop:
+        with record("--pid", shop.pid) as recorder:
+            await_places(recorder, "python")
+            shop.stdin.write(b"\n")
+            await_places(recorder, "node")
