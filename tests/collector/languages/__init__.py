@@ -15,13 +15,14 @@ PLACES = {
     "node": {("discount", False), ("save", False), ("applyRules", False), ("backOff", True)},
 }
 GARBAGE_COLLECTION = 6
+JAVA_FLAGS = ["-Xmx256m", "-XX:-UsePerfData", "-XX:+AlwaysActAsServerClassMachine"]
 
 
 def arguments(language, folder):
     if language != "java":
         return [HERE / ("shop.py" if language == "python" else "shop.js")]
     subprocess.run(["javac", "--release", "17", "-d", folder, HERE / "Shop.java"], check=True)
-    return ["-Xmx256m", "-XX:-UsePerfData", "-XX:ActiveProcessorCount=2", "-cp", folder, "Shop"]
+    return [*JAVA_FLAGS, "-cp", folder, "Shop"]
 
 
 def own_function(sample):
@@ -40,7 +41,7 @@ def asked_for_collection(trace):
 
 def check_java_waits(trace):
     """Each stuck thread's wait says what it is for, and a lock's says who owns it."""
-    names = {thread["tid"]: thread["name"] for thread in trace.threads}
+    names = {thread["tid"]: thread["name"] for thread in trace.threads if thread["traced"]}
     waits = {
         wait["thread"]["name"]: (wait["awaited"], names.get(wait["position"]))
         for wait in trace.find(type="enter", op="futex_wait")
