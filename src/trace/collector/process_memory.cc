@@ -4,12 +4,26 @@
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
+
+#include "base/core/descriptor.h"
 
 namespace stitch {
+
+ProcessMemory::ProcessMemory(uint32_t pid) : pid_(pid) {
+  char byte = 0;
+  if (Copy(0, &byte, 1) == 0 && errno != EFAULT) Must(-1, "read its memory");
+}
 
 size_t ProcessMemory::Copy(uint64_t address, void* to, size_t bytes) const {
   const iovec ours{to, bytes}, theirs{std::bit_cast<void*>(address), bytes};
   return std::max<ssize_t>(process_vm_readv(static_cast<pid_t>(pid_), &ours, 1, &theirs, 1, 0), 0);
+}
+
+std::vector<uint64_t> ProcessMemory::Words(uint64_t address, size_t count) const {
+  std::vector<uint64_t> words = Array<uint64_t>(address, count);
+  words.resize(count);
+  return words;
 }
 
 std::string ProcessMemory::Bytes(uint64_t address, size_t count) const {

@@ -11,14 +11,16 @@ namespace stitch {
 // holds, so the thread that drains the rings makes none.
 class ProcessMemory {
  public:
-  explicit ProcessMemory(uint32_t pid) : pid_(pid) {}
+  // Throws Error if the process is gone, or we lack the right.
+  explicit ProcessMemory(uint32_t pid);
 
-  template <typename Plain>
+  template <typename Plain = uint64_t>
   Plain Read(uint64_t address) const {
     Plain value{};
     return Copy(address, &value, sizeof value) == sizeof value ? value : Plain{};
   }
   uint64_t Word(uint64_t address) const { return Read<uint64_t>(address); }
+  std::vector<uint64_t> Words(uint64_t address, size_t count) const;
 
   // As many of them as are mapped.
   template <typename Plain>

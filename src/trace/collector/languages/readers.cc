@@ -38,11 +38,7 @@ void Readers::Open(Id process, uint32_t pid, const std::vector<File>& files) {
         if (!release) continue;
         known.release = release->name;
         if (!release->known) throw Error("this release of stitch does not know it");
-        const Running running{ProcessMemory(pid), image, file.bias};
-        errno = 0;
-        running.memory.Word(image.segments().front().address + file.bias);
-        if (errno == EPERM) throw Error("process_vm_readv is not permitted");
-        known.reader = language->open(running);
+        known.reader = language->open({ProcessMemory(pid), image, file.bias});
         known.state = known.reader ? Process::State::kRead : Process::State::kStarting;
         if (known.reader && known.reader->plan().kind != 0) tell_(process, known.reader->plan());
         return;

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "trace/collector/links/process_memory.h"
+#include "trace/collector/process_memory.h"
 
 namespace stitch::links {
 

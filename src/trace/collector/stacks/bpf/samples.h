@@ -64,7 +64,7 @@ static __always_inline struct sample_record* whole_sample(struct task_struct* ta
   copy->sp = regs->sp;
   copy->bp = frame_pointer(regs);
   copy->bytes = copy_stack(copy->stack, copy->sp, SAMPLED_STACK_BYTES, STACK_CHUNK_BYTES);
-  follow_python(thread, &copy->trail);
+  note_python_frames(thread, &copy->trail);
   return record;
 }
 

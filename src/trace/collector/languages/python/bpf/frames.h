@@ -45,7 +45,7 @@ __noinline u64 describe_python_frame(const struct python_plan* plan, u64 frame) 
   return python_frame(code, runtime_word(code + plan->file), runtime_word(code + plan->name));
 }
 
-__noinline int follow_python(const struct thread* thread, struct trail* trail) {
+__noinline int note_python_frames(const struct thread* thread, struct trail* trail) {
   if (!thread || !trail) return 0;
   trail->count = 0;
   const struct runtime_plan* plan = plan_of(thread, PLAN_PYTHON);
