@@ -59,6 +59,12 @@ The second build also counts hosts and edges in heads, so the CPU is not this ch
 An untraced client that shares a missing host's address is `unknown` with it, since only that host's events could tell them apart. A traced load generator that also serves something, such as its metrics, makes `internal` requests.
 While a host is late, the topology still holds back roots that it cannot rule out. Showing them as `unknown` was set aside: a draft becomes final as it stands if the host is given up, and a final result must not depend on what a stitcher has learned.
 
+## What went wrong
+
+A repair after a late host stops once its residue equals that of the join which lacked the host. Sightings are kept for a day, and the two joins had different misses, so they never agreed.
+In `LateHosts.ABacklogDrainsThoughEveryHostIsAlwaysALittleLate` the repair went on to window 192 where it had stopped at 123, and final results were 23 s old against a limit of 7.
+A miss is now dropped once the same guise has been met, which changes no origin, and the test passes. A guise that a host uses only while it is late still sends the repair all the way.
+
 ## Ids and names
 
 An id was a hash of the root's link and its events' checksum, so a paused collector's last request got another id when final. It is now of the link and the start. The window is still a part of it, so `show` also looks in the next two.

@@ -40,9 +40,9 @@ uint64_t DigestIn(const std::map<Window, PieceHead>& heads, Window window) {
 
 }  // namespace
 
-uint64_t RequestsIn(const Summary& summary) {
+uint64_t RequestsIn(const Summary& summary, const Traffic& traffic) {
   uint64_t requests = 0;
-  for (const auto& [index, band] : summary.Read().bands) requests += band.requests;
+  for (const auto& [index, band] : summary.Read(traffic).bands) requests += band.requests;
   return requests;
 }
 
@@ -180,13 +180,15 @@ void Checker::CheckEventsHaveOneOwner(Results& results, const Audit& audit) cons
   if (retention) return;
   Tally in_graphs;
   const std::vector<WindowInfo> windows = results.Windows(kAllTime);
-  const uint64_t requests = RequestsIn(windows);
+  uint64_t requests = 0;
   for (const WindowInfo& info : windows) {
     Require(info.final, "window {} stays provisional", info.window);
     in_graphs += CheckGraphs(results, info);
+    requests += info.head.requests;
   }
   Require(requests > 0 && in_graphs == audit.settled.in_graphs, "graphs are missing");
-  Require(RequestsIn(results.Summarize(kAllTime)) == requests, "the summary lacks requests");
+  Require(RequestsIn(results.Summarize(kAllTime), kAllTraffic) == requests,
+          "the summary lacks requests");
 }
 
 void Checker::CheckNoStitcherGaveUp() const {

@@ -10,7 +10,7 @@ namespace stitch::trials {
 
 inline constexpr WindowRange kAllTime{0, kEndOfTime};
 
-uint64_t RequestsIn(const Summary& summary);
+uint64_t RequestsIn(const Summary& summary, const Traffic& traffic = {});
 uint64_t RequestsIn(const std::vector<WindowInfo>& windows);
 
 class Checker {

@@ -1,5 +1,7 @@
 #include "analysis/join/sightings.h"
 
+#include <algorithm>
+
 #include "analysis/join/roll.h"
 
 namespace stitch::join {
@@ -19,6 +21,13 @@ bool Counts(const Sighting& sighting, Window window, Window visible) {
 Sighting In(Window window, Sighting sighting) {
   sighting.window = window;
   return sighting;
+}
+
+// Whether `other`, which sorts before it, then says nothing more. A join that lacked a host has
+// other misses than its repair, and they must not keep the two residues apart for a day.
+bool Supersedes(const Sighting& sighting, const Sighting& other) {
+  return other.stream == sighting.stream && other.guise == sighting.guise &&
+         HourOf(other.window) <= HourOf(sighting.window);
 }
 
 }  // namespace
@@ -50,14 +59,19 @@ std::vector<Guise> Sightings::NeverMet(Window window, Window visible) const {
 }
 
 void Sightings::Forget(Window frontier) {
-  std::vector<Sighting> kept;
+  std::vector<Sighting> kept, unsettled;
   for (const Sighting& sighting : all_) {
     if (IsStale(sighting, frontier)) continue;
-    const bool settled = sighting.window < frontier;
-    if (settled && !kept.empty() && In(0, kept.back()) == In(0, sighting)) kept.pop_back();
-    kept.push_back(settled ? In(HourOf(sighting.window), sighting) : sighting);
+    if (sighting.window >= frontier) {
+      unsettled.push_back(sighting);
+      continue;
+    }
+    while (!kept.empty() && Supersedes(sighting, kept.back())) kept.pop_back();
+    kept.push_back(In(HourOf(sighting.window), sighting));
   }
-  if (!std::ranges::equal(kept, all_)) all_ = {kept.begin(), kept.end()};
+  std::vector<Sighting> left;
+  std::ranges::merge(kept, unsettled, std::back_inserter(left));
+  if (!std::ranges::equal(left, all_)) all_ = {left.begin(), left.end()};
 }
 
 }  // namespace stitch::join
