@@ -108,6 +108,7 @@ def test_spans_land_in_the_applications_own_trace(tools, shop):
     spans = list(decode_spans(b"".join(body for *_, body in taken)))
     (ours,) = (span for span in spans if base64.b64decode(span["traceId"]).hex() == TRACE)
     assert (ours["name"], ours["status"]) == ("POST /checkout", {"code": 2})
+    assert base64.b64decode(ours["parentSpanId"]).hex() == "00f067aa0ba902b7"
     assert sum("status" in span for span in spans) == 1
 
 

@@ -7,9 +7,11 @@
 #include <vector>
 
 #include "analysis/graph/doubts.h"
+#include "base/core/number.h"
 #include "query/answers/words.h"
 #include "query/report/report.h"
 #include "query/report/table.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -107,6 +109,25 @@ std::string UnservedCalls(const Json& request) {
   }
   if (rows.size() > kBlameRows) table.Add({fmt::format("and {} more", rows.size() - kBlameRows)});
   return "\n" + table.Text();
+}
+
+// How to learn what the longest of its nameless operations is.
+std::string NamingHint(const Json& request) {
+  constexpr size_t kDigits = 16;
+  std::pair<Nanos, std::string> longest;
+  const auto consider = [&](const Json& exchange, Nanos ns) {
+    const std::string name = exchange.value("operation", "");
+    uint64_t id = 0;
+    if (name.size() < kDigits || !ParseNumber(name.substr(name.size() - kDigits), id, 16)) return;
+    const std::string how = HowToName(id, name.size() == kDigits ? "" : name);
+    if (!how.empty())
+      longest = std::max(longest, {ns, fmt::format("For {}: {}.\n", Printable(name), how)});
+  };
+  for (const Json& hop : request.at("hops")) {
+    consider(hop, hop.at("end_mono_ns").get<Nanos>() - hop.at("start_mono_ns").get<Nanos>());
+    for (const Json& call : hop.at("calls")) consider(call, call.at("ns"));
+  }
+  return longest.second;
 }
 
 // A line for an origin other than outside, and one for each doubt.
@@ -212,7 +233,7 @@ std::string ShowText(std::string_view line) {
                      request.at("complete") ? "complete" : "incomplete",
                      request.at("final") ? "final" : "provisional", CountText(request.at("events")),
                      fmt::join(tiers, ", "), Reservations(request), Waterfall(request),
-                     UnservedCalls(request), Blame(request), Chains(request));
+                     UnservedCalls(request) + NamingHint(request), Blame(request), Chains(request));
 }
 
 std::string RequestRow(std::string_view brief_line) {

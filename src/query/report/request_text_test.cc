@@ -25,6 +25,13 @@ TEST_F(RequestText, SumsTheCallsToAnUntracedDatabaseWithFailuresFirst) {
   EXPECT_THAT(Shown(), ContainsRegex(" 1 +1 ms +refused\nweb-1 .* 3 +30 ms +SELECT a\n"));
 }
 
+TEST_F(RequestText, SaysHowToNameAStatement) {
+  root.route = {1, "GET /cart"};
+  EXPECT_THAT(Shown(), ::testing::Not(HasSubstr("--name")));
+  root.calls = {{.size = 9, .operation = {0xab, "select #00000000000000ab"}}};
+  EXPECT_THAT(Shown(), HasSubstr("stitch statement 00000000000000ab"));
+}
+
 TEST_F(RequestText, GivesTheOriginTheOutcomeAndEachDoubt) {
   root.outcome = Outcome::kClientLeft;
   request.origin = Origin::kInternal;
