@@ -43,3 +43,10 @@ Turns were already exact for it. So the framer only walks packet headers, report
 - PostgreSQL's prepared names are forgotten when the framer loses its place, since a name can be given again. No name is better than a wrong one.
 - An exchange with several statements joins their shapes. Naming the first would blame `BEGIN`, or the cheap one of a batch.
 - Served endpoints, called endpoints and statements have 2,048 places each. With one table, a crawler's calls would have turned its own endpoints into `OTHER`.
+
+## Checks and cost
+
+`lab/fuzz/statements_fuzzer.cc` quotes a secret in every way of each dialect and setting, beside quotes, backslashes and comment marks, and cuts the text anywhere. 884,000 inputs found no leak.
+
+On a busy machine, in process CPU time, a shape takes 0.57 µs for an update of 58 bytes, 3.2 µs for an ORM's select of 283 bytes, and 130 µs for a bulk insert of 16 kB: about 10 ns a byte.
+A prepared statement pays once. Nothing is tuned yet. The first thing to try is to remember the shapes of texts that recur, as unnamed statements with parameters do.

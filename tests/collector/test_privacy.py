@@ -111,8 +111,9 @@ def test_card_numbers_are_in_no_batch_spool_or_result(record, tmp_path, named):
     assert len(trace.of("note")) > 100 and requests
     # The search does see what a batch holds.
     assert all(b"POST /cards/*/refund" in found for found in places.values())
+    places["book"] = (tmp_path / "sent/statements").read_bytes()
     shaped = {place for place, found in places.items() if b"select ? from refunds" in found}
-    assert shaped == (set(places) if named else {"spool"})
+    assert shaped == (set(places) if named else {"book"})
     places["answers"] = json.dumps([requests, answers, trace.lines]).encode()
     locks = {one["label"] for one in trace.objects if one["kind"] == "file"}
     assert re.search(r'"lock_name": ?"(file \w{16}|sess_\*|\*\.lock)"', "".join(answers))
