@@ -9,7 +9,8 @@
 namespace stitch::framing {
 namespace {
 
-constexpr uint32_t kProduce = 0, kEndTransaction = 26, kMostKinds = 128, kMostVersions = 32;
+constexpr uint32_t kProduce = 0, kVersions = 18, kEndTransaction = 26, kMostKinds = 128,
+                   kMostVersions = 32;
 constexpr uint32_t kShortestMessage = 4, kLongestMessage = 1 << 28;
 constexpr uint32_t kNull = 0xffff;
 // From these versions of Produce on, lengths are varints, and topics are ids.
@@ -54,10 +55,13 @@ struct Header {
   std::string_view client;
 };
 
-// Small numbers alone could be any protocol's, so the client must have a name.
+// Small numbers alone could be any protocol's, so the client must have a name. A broker may read
+// that apart, and then only the question that opens every connection will do.
 bool IsHeader(std::string_view bytes) {
   Fields fields(bytes);
   const Header header(fields);
+  constexpr size_t kBeforeName = 8;
+  if (bytes.size() == kBeforeName) return header.plausible() && header.kind == kVersions;
   return fields.whole() && header.plausible() && header.client.size() >= 2 &&
          std::ranges::all_of(header.client, absl::ascii_isprint);
 }
