@@ -134,6 +134,20 @@ def test_a_program_keeps_its_tier_when_its_file_is_moved_aside(record, tmp_path)
     assert not [line for line in trace.of("thread") if line["tier"] == "server.old"]
 
 
+@pytest.mark.parametrize(
+    "flags, tiers",
+    [
+        ([], {"orders", "ledger"}),
+        (["--tier-by-program", "--tier-rule=db=unit:ledger.service"], {"sleep", "db"}),
+    ],
+)
+def test_services_that_run_one_program_are_tiers_of_their_own(record, cgroup, flags, tiers):
+    units = [cgroup("cgroup2", f"{name}.service") for name in ("orders", "ledger")]
+    script = "".join(f"echo $$ > {unit}/cgroup.procs; sleep 0.1; " for unit in units) + ":"
+    threads = record(*flags, "--", "sh", "-c", script).finish().of("thread")
+    assert {t["tier"] for t in threads if t["name"] == "sleep" and t["tier"]} == tiers
+
+
 def test_each_name_of_one_file_is_a_tier_of_its_own(record, tmp_path):
     first = shutil.copy("/bin/true", tmp_path / "first")
     os.link(first, tmp_path / "second")

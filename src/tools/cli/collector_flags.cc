@@ -7,10 +7,14 @@ namespace stitch {
 void AddCollectorFlags(CLI::App& command, CollectorOptions& options) {
   command.add_option("--host", options.host, "This host's name (default: the machine's)");
   command.add_option("--tier", options.tier,
-                     "The tier of a process that no rule matches (default: its program's name)");
+                     "The tier of a process that no rule matches (default: its container's or "
+                     "service's name, or else its program's)");
+  command.add_flag("--tier-by-program", options.tier_by_program,
+                   "Name default tiers after programs, also in containers and services");
   command
       .add_option("--tier-rule", options.tier_rules,
-                  "TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER; the first match wins")
+                  "TIER=unit:GLOB, TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER; the "
+                  "first match wins")
       ->allow_extra_args(false);
   command
       .add_option("--behind-firewall", options.firewalled,

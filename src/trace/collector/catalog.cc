@@ -54,7 +54,7 @@ void Catalog::Tell(Entry<Info>& entry, std::vector<Info>& definitions) {
 
 void Catalog::Define(const cgroups_record& record) {
   const std::vector<std::string> paths = CgroupPaths({record.names, record.bytes});
-  cgroups_[record.id] = {{paths, names_units_ ? unit_names_.UnitOf(paths) : ""}, epoch_};
+  cgroups_[record.id] = {{paths, unit_names_.UnitOf(paths)}, epoch_};
 }
 
 void Catalog::Define(const thread_record& record) {
@@ -78,7 +78,8 @@ void Catalog::Define(const thread_record& record) {
     if (facts.program.empty()) facts.program = info.name;
     const Cgroups& cgroups = cgroups_[record.cgroups].value;
     facts.cgroups = cgroups.paths;
-    info.unit = cgroups.unit;
+    facts.unit = cgroups.unit;
+    if (names_units_) info.unit = cgroups.unit.name;
     if (names_units_ && record.own_pid != record.pid) info.inner_pid = record.own_pid;
     info.tier = tiers_.TierOf(facts);
     tids_[{record.process, record.own_tid}] = {record.tid, epoch_};

@@ -93,7 +93,7 @@ class Catalog {
 
   struct Cgroups {
     std::vector<std::string> paths;
-    std::string unit;
+    Unit unit;
   };
 
   template <typename Info>

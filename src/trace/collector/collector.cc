@@ -46,6 +46,10 @@ uint64_t BootSalt() {
   return HashBytes(boot);
 }
 
+TierRules TiersOf(const CollectorOptions& options) {
+  return {options.tier_rules, options.tier, !options.tier_by_program && !options.kernel_only};
+}
+
 Scope ChooseScope(const CollectorOptions& options, int pid) {
   if (pid != 0) return ProcessScope(pid);
   return options.cgroup.empty() ? NamespaceScope() : CgroupScope(options.cgroup);
@@ -83,7 +87,7 @@ Collector::Collector(const CollectorOptions& options)
       poll_time_(PollTime(options.ring_bytes)),
       host_(HostName(options.host)),
       cgroup_(options.cgroup),
-      catalog_(std::make_shared<Catalog>(TierRules(options.tier_rules, options.tier), BootSalt(),
+      catalog_(std::make_shared<Catalog>(TiersOf(options), BootSalt(),
                                          Firewalls(options.firewalled), !options.kernel_only,
                                          options.name_routes)),
       watch_(options.command, options.pid),

@@ -10,6 +10,7 @@ struct CollectorOptions {
   std::string host;  // Empty: the machine's name.
   std::string tier;
   std::vector<std::string> tier_rules;
+  bool tier_by_program = false;
   std::vector<std::string> firewalled;  // See firewalls.h.
   // At most one of these three. With none, the scope is our PID namespace.
   std::string cgroup;

@@ -11,8 +11,8 @@
 
 namespace stitch {
 
-TierRules::TierRules(const std::vector<std::string>& rules, std::string fallback)
-    : fallback_(std::move(fallback)) {
+TierRules::TierRules(const std::vector<std::string>& rules, std::string fallback, bool by_workload)
+    : fallback_(std::move(fallback)), by_workload_(by_workload) {
   if (fallback_.size() > kMaxNameBytes)
     throw UsageError("a tier's name may have {} bytes at most", kMaxNameBytes);
   for (const std::string& text : rules) rules_.push_back(Parse(text));
@@ -26,6 +26,8 @@ TierRules::Rule TierRules::Parse(const std::string& text) {
     Rule rule{.tier = text.substr(0, equals), .pattern = text.substr(colon + 1)};
     const std::string by = text.substr(equals + 1, colon - equals - 1);
     if (by == "program") return rule;
+    rule.by = By::kUnit;
+    if (by == "unit") return rule;
     rule.by = By::kCgroup;
     if (by == "cgroup") return rule;
     rule.by = By::kPort;
@@ -34,16 +36,18 @@ TierRules::Rule TierRules::Parse(const std::string& text) {
     }
   }
   throw UsageError(
-      "the tier rule '{}' is not TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER", text);
+      "the tier rule '{}' is not TIER=unit:GLOB, TIER=cgroup:GLOB, TIER=program:GLOB or "
+      "TIER=port:NUMBER",
+      text);
 }
 
 bool TierRules::Matches(const Rule& rule, const ProcessFacts& process) {
   if (rule.by == By::kPort) return std::ranges::count(process.ports, rule.port) != 0;
-  if (rule.by == By::kProgram) {
-    return fnmatch(rule.pattern.c_str(), process.program.c_str(), 0) == 0 ||
-           (!process.command.empty() &&
-            fnmatch(rule.pattern.c_str(), process.command.c_str(), 0) == 0);
-  }
+  const auto fits = [&](const std::string& name) {
+    return !name.empty() && fnmatch(rule.pattern.c_str(), name.c_str(), 0) == 0;
+  };
+  if (rule.by == By::kProgram) return fits(process.program) || fits(process.command);
+  if (rule.by == By::kUnit) return fits(process.unit.name) || fits(process.unit.workload);
   return std::ranges::any_of(process.cgroups, [&](const std::string& path) {
     return fnmatch(rule.pattern.c_str(), path.c_str(), FNM_LEADING_DIR) == 0;
   });
@@ -54,6 +58,7 @@ std::string TierRules::TierOf(const ProcessFacts& process) const {
     if (Matches(rule, process)) return rule.tier;
   }
   if (!fallback_.empty()) return fallback_;
+  if (by_workload_ && !process.unit.workload.empty()) return process.unit.workload;
   return process.command.empty() ? process.program : process.command;
 }
 

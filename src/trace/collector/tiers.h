@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "trace/collector/unit_names.h"
+
 namespace stitch {
 
 // What rules can ask about a process.
@@ -14,20 +16,21 @@ struct ProcessFacts {
   std::vector<std::string> cgroups;  // Its path in each hierarchy.
   std::vector<uint16_t> ports;       // On which it has served a connection.
   std::string command;  // The name that it was run by, if that is a link to the program.
+  Unit unit;
 };
 
 class TierRules {
  public:
-  // A rule is TIER=cgroup:GLOB, TIER=program:GLOB or TIER=port:NUMBER. Throws UsageError.
-  TierRules(const std::vector<std::string>& rules, std::string fallback);
+  // A rule is TIER=KIND:GLOB for a unit, cgroup or program, or TIER=port:NUMBER. Throws UsageError.
+  TierRules(const std::vector<std::string>& rules, std::string fallback, bool by_workload = true);
 
-  // By the first rule that matches; or else the fallback; or, if that is empty, the program.
+  // The first that there is of: a rule that matches, the fallback, the workload and the program.
   std::string TierOf(const ProcessFacts& process) const;
 
   bool UsesPort(uint16_t port) const;
 
  private:
-  enum class By : uint8_t { kCgroup, kProgram, kPort };
+  enum class By : uint8_t { kUnit, kCgroup, kProgram, kPort };
   struct Rule {
     std::string tier;
     By by = By::kProgram;
@@ -40,6 +43,7 @@ class TierRules {
 
   std::vector<Rule> rules_;
   std::string fallback_;
+  bool by_workload_;
 };
 
 // The paths in the names of a cgroups_record. One that was cut off is left out.

@@ -16,6 +16,17 @@ TEST(TierRules, TheFirstMatchWins) {
   EXPECT_EQ(rules.TierOf({.program = "cron"}), "rest");
 }
 
+TEST(TierRules, AWorkloadComesAfterTheOperatorsNamesAndBeforeItsProgram) {
+  const ProcessFacts pod{.program = "java", .unit = {"pay/orders-7d9/app", "pay/app"}};
+  EXPECT_EQ(TierRules({}, "").TierOf(pod), "pay/app");
+  EXPECT_EQ(TierRules({}, "", false).TierOf(pod), "java");
+  EXPECT_EQ(TierRules({"x=unit:shop/*"}, "rest").TierOf(pod), "rest");
+  for (const char* rule : {"x=unit:pay/app", "x=unit:*/orders-*", "x=program:java"}) {
+    EXPECT_EQ(TierRules({rule}, "").TierOf(pod), "x") << rule;
+  }
+  EXPECT_EQ(TierRules({"x=unit:*"}, "").TierOf({.program = "java"}), "java");
+}
+
 TEST(TierRules, ReadsEveryLayoutOfCgroups) {
   const TierRules rules({"db=cgroup:*/postgres*.service", "pod=cgroup:/kubepods/pod7"}, "");
   const auto tier = [&](std::string names) {

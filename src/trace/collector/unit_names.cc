@@ -1,9 +1,12 @@
 #include "trace/collector/unit_names.h"
 
+#include <absl/strings/str_split.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "trace/collector/proc.h"
+#include "trace/event/batch.h"
 #include "trace/event/names.h"
 
 namespace stitch {
@@ -27,43 +30,68 @@ std::string ContainerId(std::string_view path) {
   return id;
 }
 
+Unit ServiceOf(const fs::path& service) {
+  const std::string stem = service.stem();
+  const size_t at = stem.find('@');
+  if (at == stem.npos) {
+    // systemd-run numbers its units.
+    return {service, stem.starts_with("run-") || WithoutData(stem) != stem ? "" : stem};
+  }
+  // systemd can start an instance for each job or connection, and name it for that.
+  const std::string name = stem.substr(0, at + 1) + WithoutData(service.string().substr(at + 1));
+  // "web@2" is a replica, and "app@orders" a service of its own.
+  const bool replica = name != service || stem.find_first_of("0123456789", at) != stem.npos;
+  return {name, replica ? stem.substr(0, at) : stem};
+}
+
 }  // namespace
 
-std::string UnitNames::UnitOf(const std::vector<std::string>& cgroups) {
+UnitNames::UnitNames(fs::path root) : root_(std::move(root)) {
+  std::ifstream file(root_ / "proc/self/cgroup");
+  for (std::string line; std::getline(file, line);) {
+    own_cgroups_.push_back(line.substr(line.find(":/") + 1));
+  }
+}
+
+Unit UnitNames::UnitOf(const std::vector<std::string>& cgroups) {
+  Unit unit = Find(cgroups);
+  if (!unit.workload.empty() && unit.name == Find(own_cgroups_).name) unit.workload.clear();
+  for (std::string* name : {&unit.name, &unit.workload}) *name = name->substr(0, kMaxNameBytes);
+  return unit;
+}
+
+Unit UnitNames::Find(const std::vector<std::string>& cgroups) {
   const std::string* longest = nullptr;
   for (const std::string& path : cgroups) {
-    if (const std::string id = ContainerId(path); !id.empty()) return ContainerName(id);
+    if (const std::string id = ContainerId(path); !id.empty()) return ContainerOf(id);
     if (longest == nullptr || path.size() > longest->size()) longest = &path;
   }
-  if (longest == nullptr) return "";
-  std::string service;
+  if (longest == nullptr) return {};
+  fs::path service;
   for (const fs::path& name : fs::path(*longest)) {
     if (name.extension() == ".service" && !name.string().starts_with("user@")) service = name;
   }
-  // systemd can start an instance for each job or connection, and name it for that.
-  if (const size_t at = service.find('@'); at != service.npos)
-    return service.substr(0, at + 1) + WithoutData(service.substr(at + 1));
-  if (!service.empty()) return service;
+  if (!service.empty()) return ServiceOf(service);
   const std::string last = fs::path(*longest).filename();
   const bool opaque = last.find_first_not_of("0123456789abcdef-") == last.npos;
   const bool general =
       last.starts_with("session-") || last == "init.scope" || last.ends_with(".slice");
-  return (opaque && last.size() >= kShortIdDigits) || general ? "" : WithoutData(last);
+  return {(opaque && last.size() >= kShortIdDigits) || general ? "" : WithoutData(last)};
 }
 
-std::string UnitNames::ContainerName(const std::string& id) {
+Unit UnitNames::ContainerOf(const std::string& id) {
   if (containers_.size() == kMostContainers) containers_.clear();
-  auto& [name, looked] = containers_[id];
-  if (name.empty() && (looked == 0 || SteadyClock() - looked > kLookAgain)) {
-    name = PodName(id);
-    if (name.empty()) name = DockerName(id);
-    looked = SteadyClock();
+  auto& [unit, first_seen, next_look] = containers_[id];
+  if (const Nanos now = SteadyClock(); unit.name.empty() && now >= next_look) {
+    unit = FromKubelet(id);
+    if (unit.name.empty()) unit = FromDocker(id);
+    next_look = now + std::min((now - first_seen) / 4, kLookAgain);
   }
-  return name.empty() ? "container " + id.substr(0, kShortIdDigits) : name;
+  return unit.name.empty() ? Unit{"container " + id.substr(0, kShortIdDigits)} : unit;
 }
 
 // The kubelet keeps a link POD_NAMESPACE_CONTAINER-ID.log for each container.
-std::string UnitNames::PodName(const std::string& id) const {
+Unit UnitNames::FromKubelet(const std::string& id) const {
   const std::string ending = "-" + id + ".log";
   std::error_code absent;
   for (fs::directory_iterator log(root_ / "var/log/containers", absent), end; log != end;
@@ -71,20 +99,25 @@ std::string UnitNames::PodName(const std::string& id) const {
     std::string name = log->path().filename();
     if (!name.ends_with(ending)) continue;
     name.resize(name.size() - ending.size());
-    const size_t first = name.find('_'), second = name.rfind('_');
-    if (first == second) return name;
-    return name.substr(first + 1, second - first - 1) + '/' + name.substr(0, first) + '/' +
-           name.substr(second + 1);
+    const std::vector<std::string> parts = absl::StrSplit(name, '_');
+    if (parts.size() != 3) return {name};
+    return {parts[1] + '/' + parts[0] + '/' + parts[2], parts[1] + '/' + parts[2]};
   }
-  return "";
+  return {};
 }
 
-std::string UnitNames::DockerName(const std::string& id) const {
+Unit UnitNames::FromDocker(const std::string& id) const try {
   std::ifstream file(root_ / "var/lib/docker/containers" / id / "config.v2.json");
-  const auto config = nlohmann::json::parse(file, nullptr, false);
-  const auto name = config.find("Name");
-  return name != config.end() && name->is_string() ? fs::path(name->get<std::string>()).filename()
-                                                   : "";
+  if (!file) return {};
+  const auto config = nlohmann::json::parse(file);
+  const auto label = [&](const std::string& name) {
+    return config.value(nlohmann::json::json_pointer("/Config/Labels/com.docker.compose." + name),
+                        "");
+  };
+  return {fs::path(config.value("Name", "")).filename(),
+          label("service").empty() ? "" : label("project") + '/' + label("service")};
+} catch (const nlohmann::json::exception&) {
+  return {};
 }
 
 std::string InvokedName(uint32_t pid, const std::string& command, const std::string& program) {

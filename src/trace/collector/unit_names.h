@@ -11,27 +11,39 @@
 
 namespace stitch {
 
+// A container or a service. Both names are empty in the root cgroup and in a login session.
+struct Unit {
+  // "namespace/pod/container", a Docker container's name, a systemd unit, or else the last name in
+  // a cgroup's path.
+  std::string name;
+  // What all its replicas are called, if that is known: "namespace/container", Compose's
+  // "project/service", or a service's name.
+  std::string workload;
+};
+
 class UnitNames {
  public:
-  // `root` is where the host's /var is found.
-  explicit UnitNames(std::filesystem::path root = "/") : root_(std::move(root)) {}
+  // `root` is where /var and /proc are found.
+  explicit UnitNames(std::filesystem::path root = "/");
 
-  // "namespace/pod/container", a Docker container's name, a systemd unit, or else the last name in
-  // a cgroup's path. Empty for a process that is in no cgroup but the root or a login session.
-  std::string UnitOf(const std::vector<std::string>& cgroups);
+  // The collector's own unit is no workload, since all that it starts is in there.
+  Unit UnitOf(const std::vector<std::string>& cgroups);
 
  private:
   struct Container {
-    std::string name;
-    Nanos looked = 0;
+    Unit unit;
+    Nanos first_seen = SteadyClock();
+    Nanos next_look = 0;
   };
 
-  std::string ContainerName(const std::string& id);
-  std::string PodName(const std::string& id) const;
-  std::string DockerName(const std::string& id) const;
+  Unit Find(const std::vector<std::string>& cgroups);
+  Unit ContainerOf(const std::string& id);
+  Unit FromKubelet(const std::string& id) const;
+  Unit FromDocker(const std::string& id) const;
 
   std::filesystem::path root_;
   absl::flat_hash_map<std::string, Container> containers_;
+  std::vector<std::string> own_cgroups_;
 };
 
 // `command`, if that is a link to the process's program under quite another name, as Debian's
