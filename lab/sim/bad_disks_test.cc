@@ -165,7 +165,7 @@ Rig::Options CrowdedOut(uint64_t room, Nanos duration) {
 }
 
 TEST(BadDisks, AtTheLimitOldResultsGiveWayToWhatNoBudgetForesaw) {
-  Play(CrowdedOut(640 << 10, 180 * kSecond), [](Rig& rig, Checker& checker) {
+  Play(CrowdedOut(640 << 10, 150 * kSecond), [](Rig& rig, Checker& checker) {
     checker.retention = true;
     checker.Conclude(400 * kSecond);
     EXPECT_TRUE(rig.Reader(rig.servers[0]).GetExtent().expired);

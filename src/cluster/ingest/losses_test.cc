@@ -1,6 +1,7 @@
 // Live collectors that die, or whose spools fail: each event arrives or is counted as lost, once.
 #include <gmock/gmock.h>
 
+#include "base/core/compress.h"
 #include "base/runtime/unreadable.h"
 #include "cluster/control/missing.h"
 #include "cluster/ingest/rig_test.h"
@@ -112,6 +113,15 @@ class Losses : public ::testing::TestWithParam<uint64_t> {
     return AllOf(Property(&pb::Missing::host, host), Property(&pb::Missing::reason, reason),
                  Property(&pb::Missing::from, AllOf(Le(from), Gt(from - 2 * kSecond))),
                  Property(&pb::Missing::to, AllOf(Ge(to - kDelay), Lt(to + 2 * kSecond))));
+  }
+  void OpenAsOldCollectors() {
+    rig_.world.on_call = [](auto&, auto&, auto method, Message& message) {
+      if (method != kOpenMethod) return;
+      const std::optional<uint64_t> cluster = TakeStamp(message);
+      auto open = *Unpack<pb::OpenRequest>(message);
+      for (auto& stream : *open.mutable_streams()) stream.clear_acknowledged_by();
+      message = cluster ? Stamped(Pack(open), *cluster) : Pack(open);
+    };
   }
   struct Backup {
     std::deque<sim::FakeDisk> disks;
@@ -348,6 +358,70 @@ TEST_P(Losses, SoAreMoreOfThemThanFitIntoACall) {
   Restore(backup);
   Conclude();
   EXPECT_EQ(status_.acknowledged(), made_);
+}
+
+// It does not say which cluster it comes from. The last two seeds give it another one.
+TEST_P(Losses, SoIsTheRunningStreamOfAnOldCollectorUnlessItComesFromElsewhere) {
+  OpenAsOldCollectors();
+  rig_.world.RunFor(3 * kSecond);
+  const Backup unused = BackUp();
+  Conclude();
+  host_.Kill();
+  const Backup backup = BackUp();
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  if (GetParam() == 3) {
+    // This cluster has long run beside its own.
+    pb::OpenRequest request;
+    request.set_version(kIngestVersion);
+    request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
+    request.mutable_streams(0)->set_first_sequence(7);
+    rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
+    rig_.world.RunFor(kSecond);
+    ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
+    EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
+    return;
+  }
+  Restore(GetParam() == 2 ? unused : backup);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged() == made_, GetParam() < 2);
+}
+
+TEST_P(Losses, AlsoIfTheBackupIsOfAnEarlierRelease) {
+  OpenAsOldCollectors();
+  Conclude();
+  host_.Kill();
+  Backup backup = BackUp();
+  for (auto& [key, entry] : backup.etcd.entries) {
+    if (key < StateLog::ChangeKey(0) || key > StateLog::ChangeKey(UINT64_MAX)) continue;
+    std::string bytes;
+    Decompress(entry.value, 1 << 20, bytes);
+    pb::StateChange change;
+    ASSERT_TRUE(change.ParseFromString(bytes));
+    change.mutable_head()->clear_first_open_at();
+    entry.value = Compress(change.SerializeAsString());
+  }
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  Restore(backup);
+  Conclude();
+  EXPECT_EQ(status_.acknowledged(), made_);
+}
+
+TEST_P(Losses, NorIsItIfThisClusterWasSealingWhenItsOwnWentAway) {
+  Start(host_);
+  rig_.world.RunFor(5 * kSecond);
+  pb::OpenRequest request;
+  request.set_version(kIngestVersion);
+  request.add_streams()->set_begin(sim::kEpoch + rig_.world.now());
+  request.mutable_streams(0)->set_first_sequence(7);
+  rig_.world.RunFor(3 * kSecond);
+  for (int i = 0; i < rig_.nodes(); ++i) rig_.node(i).Restart();
+  rig_.world.RunFor(5 * kSecond);
+  rig_.Ask<pb::OpenReply>(rig_.node(0), kOpenMethod, request);
+  rig_.world.RunFor(kSecond);
+  ASSERT_EQ(rig_.state().roster().rbegin()->start().next_sequence(), 7);
+  EXPECT_FALSE(rig_.state().roster().rbegin()->follows_loss());
 }
 
 TEST_P(Losses, ABackupThatIsPutBackOverNewerFilesIsRefused) {
