@@ -1,12 +1,9 @@
 #include "query/http/routes.h"
 
 #include <arpa/inet.h>
-#include <openssl/crypto.h>
 #include <strings.h>
 
 #include <algorithm>
-#include <fstream>
-#include <iomanip>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <regex>
@@ -21,42 +18,7 @@ namespace stitch {
 namespace {
 
 constexpr std::string_view kApi = "/api/v1/";
-constexpr size_t kLeastToken = 16;
-constexpr int kLongestToken = 1024;
 constexpr const char* kText = "text/plain; charset=utf-8";
-
-bool IsTokenCharacter(unsigned char character) {
-  return std::isgraph(character) != 0 && character != '"' && character != '\'';
-}
-
-std::string ReadToken(const std::filesystem::path& file) {
-  std::ifstream in(file);
-  if (!in) throw UsageError("cannot read the token file {}", file.string());
-  std::string token;
-  std::string more;
-  in >> std::setw(kLongestToken) >> token >> std::setw(1) >> more;
-  // A comment, a quote or a byte-order mark would otherwise become the token.
-  if (!more.empty() || !std::ranges::all_of(token, IsTokenCharacter)) {
-    throw UsageError("{} must hold only a token: one word of up to {} ASCII characters, unquoted",
-                     file.string(), kLongestToken);
-  }
-  if (token.size() < kLeastToken) {
-    throw UsageError(
-        "{} must hold a token of at least {} characters, such as one from `openssl rand -hex 16`",
-        file.string(), kLeastToken);
-  }
-  return token;
-}
-
-bool Bears(std::string_view authorization, std::string_view token) {
-  constexpr std::string_view kScheme = "bearer ";
-  if (strncasecmp(std::string(authorization).c_str(), kScheme.data(), kScheme.size()) != 0)
-    return false;
-  const std::string_view given = authorization.substr(
-      std::min(authorization.find_first_not_of(' ', kScheme.size()), authorization.size()));
-  return given.size() == token.size() &&
-         CRYPTO_memcmp(given.data(), token.data(), token.size()) == 0;
-}
 
 // A rebinding attack needs a name of the attacker's; it cannot make a browser send these.
 bool IsOwnName(std::string host) {
@@ -103,10 +65,10 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
     : answerer_(answerer),
       ready_(std::move(ready)),
       repair_deadline_(SteadyClock() + options.repair_patience),
-      token_(options.token_file.empty() ? "" : ReadToken(options.token_file)),
-      check_host_(token_.empty() && IsLoopback(options.address)) {
+      askers_(options),
+      check_host_(!askers_.need_token() && IsLoopback(options.address)) {
   if (options.insecure || IsLoopback(options.address)) return;
-  if (token_.empty()) {
+  if (!askers_.need_token()) {
     throw UsageError("{} is not a loopback address: give --token-file or --insecure",
                      options.address);
   }
@@ -118,7 +80,7 @@ Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<boo
   }
 }
 
-std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) const {
+std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) {
   if (request.method != "GET" && request.method != "HEAD")
     return ErrorReply(405, "only GET is served");
   const std::string_view path = PathOf(request.target);
@@ -133,9 +95,8 @@ std::optional<HttpReply> Routes::AnswerAtOnce(const HttpRequest& request) const 
     if (!asset) return ErrorReply(404, "there is no such page");
     return HttpReply{.type = std::string(asset->type), .body = std::string(asset->body)};
   }
-  if (!token_.empty() && !Bears(request.authorization, token_)) {
-    return ErrorReply(401, "this needs the header Authorization: Bearer TOKEN");
-  }
+  if (const auto refusal = askers_.Admit(request))
+    return ErrorReply(refusal->status, refusal->reason);
   return std::nullopt;
 }
 

@@ -6,16 +6,9 @@
 #include <optional>
 #include <string>
 
-#include "query/http/server.h"
+#include "query/http/askers.h"
 
 namespace stitch {
-
-struct HttpRequest {
-  std::string method;
-  std::string target;
-  std::string host;
-  std::string authorization;
-};
 
 struct HttpReply {
   int status = 200;
@@ -34,7 +27,8 @@ class Routes {
   Routes(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready);
 
   // Refusals, liveness and the page's files, which never wait. Else the request is for Answer.
-  std::optional<HttpReply> AnswerAtOnce(const HttpRequest& request) const;
+  // For one thread.
+  std::optional<HttpReply> AnswerAtOnce(const HttpRequest& request);
   // Blocks, and does not throw.
   HttpReply Answer(const HttpRequest& request) const;
 
@@ -49,7 +43,7 @@ class Routes {
   Nanos repair_deadline_;
   // Stays true, so that a later repair does not take every stitcher out of service at once.
   mutable std::atomic<bool> repaired_ = false;
-  std::string token_;
+  Askers askers_;
   bool check_host_;
 };
 

@@ -126,6 +126,7 @@ class HttpServer::Listener {
   Listener(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
       : routes_(options, answerer, std::move(ready)),
         tls_(options.certs, [certs = options.certs] { return TlsOf(certs); }),
+        user_header_(options.user_header),
         unsent_limit_(options.unsent_bytes) {
     try {
       acceptor_ = tcp::acceptor(io_, Resolve(io_, options.address));
@@ -190,8 +191,7 @@ class HttpServer::Listener {
       ResetTimeout(stream);
       co_await http::async_read(stream, buffer, parser, use_awaitable);
       const auto& message = parser.get();
-      const HttpRequest request{message.method_string(), message.target(),
-                                message[http::field::host], message[http::field::authorization]};
+      const HttpRequest request = RequestOf(message, beast::get_lowest_layer(stream).socket());
       std::optional<HttpReply> reply = lacks_tls
                                            ? ErrorReply(400, "this port serves https, not http")
                                            : routes_.AnswerAtOnce(request);
@@ -222,6 +222,16 @@ class HttpServer::Listener {
       open = head.keep_alive();
       spare.Renew();
     }
+  }
+
+  HttpRequest RequestOf(const http::request_header<>& head, const tcp::socket& socket) const {
+    HttpRequest request{head.method_string(), head.target(), head[http::field::host],
+                        head[http::field::authorization]};
+    for (auto [field, end] = head.equal_range(user_header_); field != end; ++field) {
+      request.users.emplace_back(field->value());
+    }
+    request.peer = socket.remote_endpoint().address().to_string();
+    return request;
   }
 
   bool Fits(const HttpReply& reply) const {
@@ -287,6 +297,7 @@ class HttpServer::Listener {
 
   Routes routes_;
   Reloading<std::shared_ptr<asio::ssl::context>> tls_;
+  const std::string user_header_;
   const size_t unsent_limit_;
   size_t unsent_ = 0;
   uint64_t refused_ = 0;

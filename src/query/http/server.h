@@ -15,6 +15,8 @@ namespace stitch {
 struct HttpOptions {
   std::string address = "127.0.0.1:7500";  // Port 0 takes any free one.
   std::filesystem::path token_file;
+  std::filesystem::path proxy_token_file;  // Its holder names a user in the next header.
+  std::string user_header = "X-Forwarded-User";
   std::filesystem::path certs;  // A folder with cert.pem and key.pem. Empty: no TLS.
   bool insecure = false;        // Allows an address beyond loopback with no token, and with no TLS.
   // Large answers are refused while this much waits for its readers.

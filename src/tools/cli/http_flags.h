@@ -7,8 +7,7 @@
 
 namespace stitch {
 
-// Adds --http, --token-file and --http-certs. `insecure` is the caller's to set, from its own
-// --insecure.
+// `insecure` is the caller's to set, from its own --insecure.
 inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
   command.add_option("--http", options.address, "Where to serve the page, the API and the metrics")
       ->type_name("ADDR")
@@ -19,6 +18,14 @@ inline void AddHttpFlags(CLI::App& command, HttpOptions& options) {
                   "A file with the token that HTTP clients must send")
       ->type_name("FILE")
       ->check(NotEmpty());
+  command
+      .add_option("--proxy-token-file", options.proxy_token_file,
+                  "The same for a sign-on proxy, which names each user. Questions are then logged")
+      ->type_name("FILE")
+      ->check(NotEmpty());
+  command.add_option("--user-header", options.user_header, "Where that proxy puts the user's name")
+      ->check(NotEmpty())
+      ->capture_default_str();
   command
       .add_option("--http-certs", options.certs,
                   "Serve HTTPS with this folder's cert.pem and key.pem")
