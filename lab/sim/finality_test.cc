@@ -20,7 +20,7 @@ std::map<std::string, std::string> AskAll(Rig& rig, Nanos from) {
     const Page page = answerer.Ask(question);
     answers[label] = page.lines + page.note;
   };
-  for (const char* name : {"windows", "requests", "why", "blame"}) {
+  for (const char* name : {"windows", "requests", "why", "blame", "incidents"}) {
     ask(name, {name, {{"range", seconds(3, 6)}}});
   }
   ask("baseline", {"why", {{"range", seconds(3, 6)}, {"baseline", seconds(0, 3)}}});
@@ -60,6 +60,29 @@ TEST(FinalAnswers, StayTheSameThroughDeathsAnUpgradeAndTheEndOfAllStreams) {
     }
     rig.world.RunFor(10 * kSecond);
     compare("an upgrade");
+  });
+}
+
+TEST(FinalAnswers, StayTheSameFromTheMomentThatTheySaySo) {
+  Play({.duration = 24 * kSecond}, [](Rig& rig, Checker& checker) {
+    std::map<Nanos, std::map<std::string, std::string>> first;
+    rig.world.RunFor(10 * kSecond);
+    for (int second = 0; second < 20; ++second) {
+      rig.hosts[1].lag = second / 4 % 2 * 3 * kSecond;
+      rig.world.RunFor(kSecond);
+      const Nanos from = rig.servers[0].node().Status().final_before() - 6 * kSecond;
+      first.try_emplace(from, AskAll(rig, from));
+    }
+    checker.Conclude();
+    rig.OpenAndDie("later");
+    rig.world.RunFor(3 * kSecond);
+    for (const auto& [from, answers] : first) {
+      for (const auto& [label, now] : AskAll(rig, from)) {
+        const std::string& then = answers.at(label);
+        EXPECT_TRUE(now == then || then.find("\"final\":false") != std::string::npos)
+            << label << " is " << now.substr(0, 3000) << " and was " << then.substr(0, 3000);
+      }
+    }
   });
 }
 

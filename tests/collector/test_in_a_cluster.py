@@ -103,7 +103,8 @@ def test_an_endpoints_id_is_shared_by_a_cluster_and_confirms_no_guess(stack, tmp
     (other,) = theirs.lines("requests")
     assert ids == [ids[0]] * 3 and len(ids[0]) == 16 and ids[0] != other["endpoint"]
     assert len(ours.lines("requests", "--endpoint", ids[0])) == 3
-    assert not ours.lines("requests", "--endpoint", "GET /users/alice")
+    with pytest.raises(RuntimeError, match="no request had the endpoint"):
+        ours.lines("requests", "--endpoint", "GET /users/alice")
 
 
 def test_a_reader_asks_by_name_for_an_endpoint_that_holds_no_users_text(stack, tmp_path):
@@ -115,9 +116,11 @@ def test_a_reader_asks_by_name_for_an_endpoint_that_holds_no_users_text(stack, t
         visit(server, path)
     stop(collector)
     cluster.settle()
-    names = "/checkout", "/accounts/*/refund", "/alice", "/profile/alice"
-    found = [len(cluster.lines("requests", "--endpoint", f"GET {name}")) for name in names]
-    assert found == [1, 1, 0, 0]
+    for name in "GET /checkout", "GET /accounts/*/refund":
+        assert len(cluster.lines("requests", "--endpoint", name)) == 1
+    for name in "GET /alice", "GET /profile/alice":
+        with pytest.raises(RuntimeError, match="no request had the endpoint"):
+            cluster.lines("requests", "--endpoint", name)
     assert len({request["endpoint"] for request in cluster.lines("requests")}) == 4
 
 

@@ -77,7 +77,7 @@ void Cluster(const Json& status, Exposition& out) {
   }
   std::map<std::string, double> lags;  // A host may have had several streams.
   std::set<std::string> given_up;
-  std::set<std::pair<std::string, std::string>> blind;
+  std::set<std::pair<std::string, std::string>> versions, blind;
   size_t short_of_copies = 0;
   size_t slowed = 0;
   for (const Json& host : status["hosts"]) {
@@ -85,6 +85,8 @@ void Cluster(const Json& status, Exposition& out) {
     slowed += host["slowed"] ? 1 : 0;
     if (host["lag_ns"].is_null()) continue;
     lags[host["host"]] = std::max(lags[host["host"]], Seconds(host["lag_ns"]));
+    if (const Json version = host.value("version", Json()); !version.is_null())
+      versions.emplace(host["host"], version);
     for (const Json& spot : host.value("blind", Json::array())) blind.emplace(host["host"], spot);
     short_of_copies += host["copies"] < status["copies"] ? 1 : 0;
   }
@@ -94,6 +96,9 @@ void Cluster(const Json& status, Exposition& out) {
   for (const auto& [host, lag] : lags) out.Sample("host", host, lag);
   out.Family("hosts_slowed", "Hosts whose batches are taken or sliced more slowly than they come.")
       .Sample(slowed);
+  out.Family("host_info", "1, with the version of a host's collector.");
+  for (const auto& [host, version] : versions)
+    out.Sample(Json{{"host", host}, {"version", version}}, 1);
   out.Family("host_blind", "1 for each thing that a host's collector cannot see.");
   for (const auto& [host, spot] : blind) out.Sample(Json{{"host", host}, {"what", spot}}, 1);
   out.Family("host_given_up", "1 for a host that was given up as silent and has not returned.");

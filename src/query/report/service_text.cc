@@ -103,18 +103,26 @@ std::string LostText(const Json& host) {
                      CountText(missed));
 }
 
-std::string BlindText(const Json& hosts) {
+// What running collectors lack, and how to change that.
+std::string AdviceText(const Json& hosts) {
   std::string text;
-  for (const BlindSpot& spot : kBlindSpots) {
+  const auto advise = [&](const auto& applies, const std::string& advice) {
     std::set<std::string> names;
     for (const Json& host : hosts) {
-      if (!host.at("lag_ns").is_null() &&
-          std::ranges::count(host.value("blind", std::vector<std::string>()), spot.name) > 0) {
+      if (!host.at("lag_ns").is_null() && applies(host))
         names.insert(host.at("host").get<std::string>());
-      }
     }
-    if (names.empty()) continue;
-    text += fmt::format("{} cannot see {}: {}.\n", NameList(Json(names)), spot.unseen, spot.remedy);
+    if (!names.empty()) text += fmt::format("{} {}.\n", NameList(Json(names)), advice);
+  };
+  for (const BlindSpot& spot : kBlindSpots) {
+    const auto is_blind = [&](const Json& host) {
+      return std::ranges::count(host.value("blind", std::vector<std::string>()), spot.name) > 0;
+    };
+    advise(is_blind, fmt::format("cannot see {}: {}", spot.unseen, spot.remedy));
+  }
+  for (const char* version : {"0.1.0", "0.2.0"}) {
+    advise([&](const Json& host) { return host.value("version", Json()) == version; },
+           fmt::format("should be upgraded: collectors of {} are no longer supported", version));
   }
   return text.empty() ? "" : "\n" + text;
 }
@@ -230,7 +238,7 @@ std::string StatusText(std::string_view line) {
   return fmt::format(
       "{}\n{}\n{}{}{}", facts.Text(), Nodes(status.at("nodes")),
       status.at("hosts").empty() ? "No collector is connected.\n" : Hosts(status.at("hosts")),
-      BlindText(status.at("hosts")), MissingText(status));
+      AdviceText(status.at("hosts")), MissingText(status));
 }
 
 }  // namespace stitch

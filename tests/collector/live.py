@@ -1,0 +1,29 @@
+"""A real collector that sends to a cluster."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from lab.cluster import STITCH, Cluster, wait_until
+from tests.processes import running
+
+BUSY = "sh", "-c", "while sleep 0.02; do :; done"
+
+
+def await_line(spool: Path, text: str) -> None:
+    wait_until(lambda: text in spool.with_suffix(".log").read_text(), text, 60)
+
+
+@contextmanager
+def collecting(cluster: Cluster, spool: Path, *flags: str) -> Iterator[subprocess.Popen[str]]:
+    """Its host has the spool's name. Leaving the block stops it, and waits for its end."""
+    place = f"--cluster={cluster.address}", f"--host={spool.name}", f"--spool={spool}"
+    with running(BUSY) as busy, spool.with_suffix(".log").open("w") as log:
+        command = [STITCH, "collect", *place, "--ring-size=256K", f"--pid={busy.pid}", *flags]
+        with subprocess.Popen(command, stderr=log, text=True) as collector:
+            try:
+                await_line(spool, "tracing as")
+                yield collector
+            finally:
+                collector.terminate()
