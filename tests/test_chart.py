@@ -12,6 +12,7 @@ from tests.containers import SHOP_TIERS, Node, find_the_slow_container
 from tests.processes import free_port, output, running
 
 IMAGE = "--set=image.repository=registry.example/stitch"
+ENROL = "--set=collector.enrol=true"
 
 
 @pytest.fixture
@@ -60,7 +61,10 @@ def test_an_api_server_takes_the_chart_and_only_collectors_need_rights(
     output(*helm, "lint", "--strict", chart, IMAGE)
     output(*helm, "install", "stitch", chart, IMAGE, "--create-namespace")
     assert "--bootstrap-if-new" in str(workloads()["stitch-etcd"])
-    output(*helm, "upgrade", "stitch", chart, "--reuse-values")
+    assert "'secretName': 'stitch-collector'" in str(workloads()["stitch-collector"])
+    label = "--set=collector.seLinuxOptions.type=spc_t"
+    output(*helm, "upgrade", "stitch", chart, "--reuse-values", ENROL, label)
+    assert "{'type': 'spc_t'}" in str(workloads()["stitch-collector"]["spec"]["securityContext"])
     assert "--bootstrap" not in str(workloads()["stitch-etcd"])
 
     def admitted():
@@ -124,7 +128,13 @@ def test_a_size_in_a_values_file_is_read_rightly_or_refused(conda_tools, package
 
 def start_pod(node, bundle, name, spec, secrets):
     """Does what a kubelet would with the parts of a pod that the chart uses."""
-    (container,) = spec["containers"]
+    for container in spec.get("initContainers", []):
+        start_container(node, bundle, name, spec, container, secrets)
+        assert node.containers[name].wait(90) == 0, node.log(name)
+    start_container(node, bundle, name, spec, *spec["containers"], secrets)
+
+
+def start_container(node, bundle, name, spec, container, secrets):
     user = spec["securityContext"]["runAsUser"]
     volumes = {volume["name"]: volume for volume in spec["volumes"]}
     mounts = {}
@@ -149,11 +159,11 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
 ):
     (chart,) = packages.glob("*.tgz")
     tiers = f"--set-json=collector.args={json.dumps(SHOP_TIERS)}"
-    text = output(conda_tools / "bin/helm", "template", "s", chart, "-n=ns", IMAGE, tiers)
+    text = output(conda_tools / "bin/helm", "template", "s", chart, "-n=ns", IMAGE, tiers, ENROL)
     members = ",".join(f"s-etcd-{i}.s-etcd.ns.svc" for i in range(3))
     output(STITCH, "certs", f"--output={tmp_path}/certs", f"--etcd-hosts={members}")
     secrets = {"s-token": {"token": "0123456789abcdef"}}
-    for role in "collector", "etcd", "stitcher", "stitcher/etcd":
+    for role in "enrol", "etcd", "stitcher", "stitcher/etcd":
         files = (tmp_path / "certs" / role).glob("*.pem")
         secrets[f"s-{role.replace('/', '-')}"] = {file.name: file.read_text() for file in files}
 
@@ -164,7 +174,7 @@ def test_the_charts_pods_form_a_cluster_and_trace_other_containers(
                 name = f"{item['metadata']['name']}-{i}"
                 pods[name] = item["spec"]["template"]["spec"]
                 node.add_address(name, f"{name}.{item['spec'].get('serviceName')}.ns.svc")
-        for name, spec in pods.items():
+        for name, spec in sorted(pods.items(), key=lambda pod: "initContainers" in pod[1]):
             start_pod(node, image, name, spec, secrets)
 
         def ask(*question):

@@ -27,6 +27,9 @@ etcd:
 
 collector:
   args: []  # More flags of `stitch collect`, such as --name-routes or --tier-rule=web=port:443.
+  # Each node gets a certificate of its own, through the secret RELEASE-enrol. Otherwise all share
+  # RELEASE-collector. It is off only because releases before 0.4.0 have no such secret.
+  enrol: false
   spoolPath: /var/lib/stitch-collect  # On the node, so that a new pod sends what the last one left.
   # The collector gives up the last two at its start, to a small child that opens timers and probes.
   capabilities: [BPF, PERFMON, SYS_PTRACE, SYS_ADMIN, LEASE]

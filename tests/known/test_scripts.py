@@ -42,7 +42,7 @@ SCRIPTS = [
     script("clusters/restore_misses_streams", SLOW),
     script("clusters/restore_of_older_copy", SLOW),
     script("clusters/resumed_replay", SLOW),
-    script("clusters/shared_certificate", CERTAIN, SLOW),
+    script("clusters/shared_certificate", SLOW),
     script("clusters/start_beside_silent", SLOW),
     script("clusters/start_in_outage_partly_cut", SLOW),
     script("clusters/start_while_cut_off", SLOW),

@@ -24,13 +24,33 @@ spec:
         {{- with .Values.collector.seLinuxOptions }}
         seLinuxOptions: {{ toJson . }}
         {{- end }}
+      {{- $cluster := include "stitch.members" (list . "stitcher" 7400) }}
+      {{- $enrol := .Values.collector.enrol | default false }}
+      {{- if $enrol }}
+      initContainers:
+        - name: enrol
+          image: {{ include "stitch.image" . }}
+          args:
+            - enrol
+            - --cluster={{ $cluster }}
+            - --certs=/certs
+            - --host=$(NODE)
+            - --output=/spool/certs
+            - --or-keep
+          env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+          resources: {{ toJson .Values.collector.resources }}
+          securityContext: {{- include "stitch.confined" list | nindent 12 }}
+          volumeMounts:
+            - {name: spool, mountPath: /spool}
+            - {name: certs, mountPath: /certs, readOnly: true}
+      {{- end }}
       containers:
         - name: collector
           image: {{ include "stitch.image" . }}
           args:
             - collect
-            - --cluster={{ include "stitch.members" (list . "stitcher" 7400) }}
-            - --certs=/certs
+            - --cluster={{ $cluster }}
+            - --certs={{ ternary "/spool/certs" "/certs" $enrol }}
             - --host=$(NODE)
             - --spool=/spool
             {{- range .Values.collector.args }}
@@ -41,10 +61,12 @@ spec:
           securityContext: {{- include "stitch.confined" .Values.collector.capabilities | nindent 12 }}
           volumeMounts:
             - {name: spool, mountPath: /spool}
+            {{- if not $enrol }}
             - {name: certs, mountPath: /certs, readOnly: true}
+            {{- end }}
             - {name: pod-names, mountPath: /var/log/containers, readOnly: true}
       volumes:
         - {name: spool, hostPath: {path: {{ quote .Values.collector.spoolPath }}, type: DirectoryOrCreate}}
         # Only the names of the links there are read. The logs that they lead to are not mounted.
         - {name: pod-names, hostPath: {path: /var/log/containers, type: DirectoryOrCreate}}
-        - {name: certs, secret: {secretName: {{ .Release.Name }}-collector, defaultMode: 0400}}
+        - {name: certs, secret: {secretName: {{ .Release.Name }}-{{ ternary "enrol" "collector" $enrol }}, defaultMode: 0400}}

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -86,9 +87,17 @@ class Disk {
   virtual void Uncache(const std::string& name) = 0;
 };
 
+// What a host's own certificate says.
+struct HostIdentity {
+  std::string host;
+  uint64_t enrolment = 0;  // A random number, which a renewal keeps.
+};
+
 struct Message {
   std::string head;          // A protocol buffer.
   std::vector<Bytes> parts;  // Bulk data, which is not copied on the way to the socket.
+  // Of a request that came with such a certificate. It is never sent.
+  std::shared_ptr<const HostIdentity> caller;
 };
 
 // Calls between processes. A method's prefix says who may call it: "ingest." collectors, "query."

@@ -6,6 +6,7 @@
 #include <boost/asio/write.hpp>
 
 #include "base/core/error.h"
+#include "base/core/number.h"
 #include "base/system/expiry.h"
 #include "base/system/local_user.h"
 #include "base/system/tls_identity.h"
@@ -112,9 +113,20 @@ std::string Connection::PeerRole() {
     const std::optional<uid_t> user = UserAtOtherEnd(socket_);
     return user == 0 || user == geteuid() ? kStitcherRole : kLocalUserRole;
   }
+  return PeerName(NID_commonName);
+}
+
+std::shared_ptr<const HostIdentity> Connection::PeerHost() {
+  if (!tls_ || PeerRole() != kHostRole) return nullptr;
+  const auto identity = std::make_shared<HostIdentity>(PeerName(NID_userId));
+  ParseNumber(PeerName(NID_serialNumber), identity->enrolment);
+  return identity;
+}
+
+std::string Connection::PeerName(int kind) const {
   const X509_NAME* subject = X509_get_subject_name(SSL_get0_peer_certificate(tls_.get()));
-  const int at = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (at < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, at) >= 0) return "";
+  const int at = X509_NAME_get_index_by_NID(subject, kind, -1);
+  if (at < 0 || X509_NAME_get_index_by_NID(subject, kind, at) >= 0) return "";
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
           static_cast<size_t>(ASN1_STRING_length(name))};

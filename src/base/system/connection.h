@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/core/time.h"
+#include "base/runtime/runtime.h"
 #include "base/system/reloading.h"
 #include "base/system/security.h"
 
@@ -39,6 +40,8 @@ class Connection {
   void Shake(Side side, Done done);
   // That of its certificate. Without TLS, root and our own user have a stitcher's rights.
   std::string PeerRole();
+  // Null unless that is kHostRole.
+  std::shared_ptr<const HostIdentity> PeerHost();
   // Why the handshake refused the other end's certificate, if it did.
   std::string CertificateFault() const;
   // When that certificate, or an authority's above it, runs out.
@@ -53,6 +56,8 @@ class Connection {
 
  private:
   void Handshake(Done done);
+  // Empty unless the subject of the other end's certificate has exactly one such part.
+  std::string PeerName(int kind) const;
   // Moves ciphertext between the socket and OpenSSL's memory.
   void Fill(Done done);
   void Flush(Done done);

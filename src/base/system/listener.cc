@@ -18,6 +18,13 @@ constexpr Nanos kGreetingLimit = 10 * kSecond;
 // After a failed accept, such as for lack of descriptors.
 constexpr Nanos kAcceptPause = 100 * kMillisecond;
 
+std::string Refusal(std::string_view role, std::string_view method) {
+  if (role == kEnrolRole) return "this certificate is only good for `stitch enrol`";
+  if (role == kLocalUserRole)
+    return fmt::format("only root and the stitcher's own user may call {}", method);
+  return fmt::format("a {}'s certificate may not call {}", role, method);
+}
+
 class Callee final : public Pipe {
  public:
   Callee(EventLoop& loop, Credentials tls, bool trusts_all, const Surroundings& surroundings,
@@ -36,6 +43,7 @@ class Callee final : public Pipe {
  private:
   size_t Greeted() override {
     role_ = trusts_all_ ? kStitcherRole : connection_.PeerRole();
+    host_ = connection_.PeerHost();
     return role_ == kStitcherRole ? kMaxMessageBytes : kMaxClientMessageBytes;
   }
   void Closed(const std::string& /*why*/) override {}
@@ -49,9 +57,7 @@ class Callee final : public Pipe {
     const uint64_t call = frame.call;
     const auto handler = handlers_.find(frame.text);
     if (!MayCall(role_, frame.text)) {
-      Fail(call, role_ == kLocalUserRole
-                     ? fmt::format("only root and the stitcher's own user may call {}", frame.text)
-                     : fmt::format("a {}'s certificate may not call {}", role_, frame.text));
+      Fail(call, Refusal(role_, frame.text));
     } else if (handler == handlers_.end()) {
       Fail(call, fmt::format("it does not serve {}", frame.text));
     } else {
@@ -62,6 +68,7 @@ class Callee final : public Pipe {
   void Dispatch(const Network::Handler& handler, Frame frame) {
     WireTraffic::Flows& flows = traffic_.Of(frame.text);
     flows.in.Add(frame.message);
+    frame.message.caller = host_;
     try {
       handler(std::move(frame.message),
               [weak = weak_from_this(), call = frame.call, &flows](Message reply) {
@@ -93,6 +100,7 @@ class Callee final : public Pipe {
   const Handlers& handlers_;
   WireTraffic& traffic_;
   std::string role_;
+  std::shared_ptr<const HostIdentity> host_;
 };
 
 // The other descriptors are for files and for the process's own calls.

@@ -31,7 +31,9 @@ std::string SuspectTls(std::string_view cause) {
 bool MayCall(std::string_view role, std::string_view method) {
   const bool local = role == kLocalUserRole;
   return role == kStitcherRole ||
-         ((local || role == kCollectorRole) && method.starts_with("ingest.")) ||
+         ((local || role == kCollectorRole || role == kHostRole) &&
+          method.starts_with("ingest.")) ||
+         (role == kEnrolRole && method.starts_with("enrol.")) ||
          ((local || role == kReaderRole) && method.starts_with("query."));
 }
 

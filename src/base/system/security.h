@@ -26,6 +26,9 @@ inline constexpr const char* kStitcherRole = "stitcher";
 inline constexpr const char* kCollectorRole = "collector";
 inline constexpr const char* kReaderRole = "reader";
 inline constexpr const char* kEtcdRole = "etcd";
+inline constexpr const char* kEnrolRole = "enrol";  // It can only ask for the next.
+// A collector of one host, whose name is in the subject's UID, and its enrolment in serialNumber.
+inline constexpr const char* kHostRole = "host";
 // Without TLS, a user of this machine who is neither root nor the stitcher's own. The spaces keep
 // it apart from the roles of certificates.
 inline constexpr const char* kLocalUserRole = "another local user";

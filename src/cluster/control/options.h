@@ -12,6 +12,15 @@ namespace stitch {
 // release has its own: see docs/formats/replication.md.
 inline constexpr uint32_t kClusterFormat = 4;
 
+struct HostIdentity;
+
+// Signs the hosts' own certificates.
+struct HostAuthority {
+  Nanos expiry = 0;  // Of all that it signs.
+  // The key and the result are in PEM. Throws Error.
+  std::function<std::string(const HostIdentity&, const std::string& public_key)> sign;
+};
+
 struct NodeOptions {
   std::string address;   // At which peers and collectors reach this node.
   uint64_t machine = 0;  // As in ClockRequest.
@@ -36,7 +45,8 @@ struct NodeOptions {
   // Tests change these two, to stand for another release.
   uint32_t format = kClusterFormat;
   Nanos filing_shift = 0;
-  std::string secret;  // Becomes the cluster's, if that has none yet.
+  std::string secret;                             // Becomes the cluster's, if that has none yet.
+  std::function<HostAuthority()> host_authority;  // Throws Error if there is none.
 
   // Of the whole process, whatever the budgets count: see base/heap/cap.h.
   std::function<bool()> memory_is_tight = [] { return false; };

@@ -33,10 +33,10 @@ IngestNode::IngestNode(Loop& loop, Disk& disk, Network& network, MetaStore& meta
              {[this](pb::Beat& beat) { Describe(beat); }, [this] { Notify(); }}),
       membership_(loop, network, control_, peers_, options),
       planner_(loop, control_, peers_),
-      newcomers_(loop, network, control_, peers_),
-      enroller_(loop, network, control_, peers_, newcomers_),
-      time_service_(loop, network, control_, peers_),
-      ingest_(loop, disk, network, control_, peers_, budget, options, [this] { Notify(); }) {
+      newcomers_(loop, gate_, control_, peers_),
+      enroller_(loop, gate_, control_, peers_, newcomers_),
+      time_service_(loop, gate_, control_, peers_),
+      ingest_(loop, disk, gate_, control_, peers_, budget, options, [this] { Notify(); }) {
   control_.OnState([this] { Notify(); });
   control_.OnSeal([this] { Notify(); });
   Serve<pb::StatusRequest>(network, kStatusMethod, [this](auto request, auto, auto respond) {

@@ -3,8 +3,10 @@
 #include <vector>
 
 #include "cluster/control/enroller.h"
+#include "cluster/control/host_gate.h"
 #include "cluster/control/membership.h"
 #include "cluster/control/planner.h"
+#include "cluster/control/registrar.h"
 #include "cluster/control/time_service.h"
 #include "cluster/control/view.h"
 #include "cluster/ingest/ingest_plane.h"
@@ -90,6 +92,8 @@ class IngestNode : public ClusterView {
   Budget& budget_;
   const NodeOptions& options_;
   Control control_;
+  HostGate gate_{network_, control_};  // For all that serves collectors.
+  Registrar registrar_{loop_, network_, control_};
   Peers peers_;
   Membership membership_;
   Planner planner_;

@@ -22,7 +22,7 @@ void Pursue(const std::string& what, const std::string& if_absent, Nanos patienc
     const auto reply = Unpack<pb::AdminReply>(ask(started)).value_or(pb::AdminReply());
     const bool has_started = started.status() == pb::AdminReply::STARTED;
     if (reply.status() == pb::AdminReply::ABSENT) {
-      if (has_started) return;
+      if (has_started || if_absent.empty()) return;
       throw Error("{}; `stitch status` lists them", if_absent);
     }
     if (reply.status() == pb::AdminReply::REFUSED) {
@@ -44,9 +44,11 @@ void Pursue(const std::string& what, const std::string& if_absent, Nanos patienc
 
 }  // namespace
 
-void RetireHost(ClusterClient& client, const std::string& host, Nanos patience) {
-  Pursue(fmt::format("retiring {:?}", host), fmt::format("no host {:?} has an open stream", host),
-         patience, [&](const pb::AdminReply& started) {
+void RetireHost(ClusterClient& client, const std::string& host, Nanos patience,
+                bool may_be_absent) {
+  Pursue(fmt::format("retiring {:?}", host),
+         may_be_absent ? "" : fmt::format("no host {:?} has an open stream", host), patience,
+         [&](const pb::AdminReply& started) {
            pb::RetireRequest request;
            request.set_host(host);
            request.set_up_to_tenure(started.roster_revision());

@@ -8,7 +8,8 @@
 
 namespace stitch {
 
-void RetireHost(ClusterClient& client, const std::string& host, Nanos patience);
+void RetireHost(ClusterClient& client, const std::string& host, Nanos patience,
+                bool may_be_absent = false);
 void DrainNode(ClusterClient& client, const std::string& node, bool force, Nanos patience);
 
 }  // namespace stitch

@@ -45,7 +45,8 @@ Command::Run Declare(CLI::App& command) {
       return 0;
     }
     MakeCertificates(flags->output, flags->etcd_hosts, flags->days, flags->http_hosts);
-    Log("wrote {}/{{stitcher,collector,reader,etcd}}: give each machine only its role's folder, "
+    Log("wrote {}/{{stitcher,enrol,collector,reader,etcd}}: give each machine only its role's "
+        "folder, "
         "and pass that as --certs",
         flags->output.string());
     return 0;

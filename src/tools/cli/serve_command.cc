@@ -16,6 +16,7 @@
 #include "query/answers/local_answerer.h"
 #include "query/answers/remote.h"
 #include "tools/cli/http_flags.h"
+#include "tools/launch/host_certificates.h"
 #include "tools/launch/ports.h"
 #include "trace/collector/secret.h"
 #include "trace/protocol/methods.h"
@@ -89,6 +90,7 @@ int RunStitcher(Flags flags) {
   }
   std::atomic<int> exit_code = 0;
   flags.node.machine = BootId();
+  flags.node.host_authority = std::bind_front(LoadHostAuthority, flags.security.certs);
   flags.node.lone = flags.etcd.empty();
   flags.node.on_misconfigured = [&] { exit_code = 2; };
   std::atomic<bool> damaged = false;

@@ -1,101 +1,47 @@
 #include "tools/launch/certificates.h"
 
 #include <arpa/inet.h>
-#include <openssl/err.h>
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
 
 #include <array>
 #include <memory>
 
 #include "base/core/error.h"
 #include "base/system/system.h"
+#include "tools/launch/host_certificates.h"
+#include "tools/launch/x509.h"
 
 namespace stitch {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace x509;
 
-void Check(bool ok) {
-  if (!ok) throw Error("OpenSSL failed: {}", ERR_error_string(ERR_get_error(), nullptr));
+constexpr Nanos kDay = 86400 * kSecond;
+
+Identity IssueAuthority(const char* name, int days, Attributes extensions = {}) {
+  extensions.insert(extensions.end(), {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                       {NID_key_usage, "critical,keyCertSign"},
+                                       {NID_subject_key_identifier, "hash"}});
+  return Issue(NewKey(), {{NID_commonName, name}}, nullptr, extensions, WallClock() + days * kDay);
 }
 
-template <typename T>
-std::shared_ptr<T> Own(T* object, void (*free)(T*)) {
-  Check(object != nullptr);
-  return {object, free};
-}
-
-struct Identity {
-  std::shared_ptr<EVP_PKEY> key = Own(EVP_EC_gen("P-256"), EVP_PKEY_free);
-  std::shared_ptr<X509> certificate = Own(X509_new(), X509_free);
-};
-
-using Extensions = std::vector<std::pair<int, std::string>>;
-
-// With no `issuer` it signs itself.
-Identity Issue(const char* name, const Identity* issuer, const Extensions& extensions, int days) {
-  Identity subject;
-  const Identity& signer = issuer != nullptr ? *issuer : subject;
-  X509* const certificate = subject.certificate.get();
-  const auto serial = Own(BN_new(), BN_free);
-  Check(X509_set_version(certificate, X509_VERSION_3) &&
-        BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
-        BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) &&
-        // From yesterday, for hosts whose clocks are behind.
-        X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
-        X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) &&
-        X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC,
-                                   reinterpret_cast<const unsigned char*>(name), -1, -1, 0) &&
-        X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())) &&
-        X509_set_pubkey(certificate, subject.key.get()));
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
-  for (const auto& [kind, value] : extensions) {
-    const auto extension =
-        Own(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()), X509_EXTENSION_free);
-    Check(X509_add_ext(certificate, extension.get(), -1));
-  }
-  Check(X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0);
-  return subject;
-}
-
-Identity IssueAuthority(const char* name, int days) {
-  return Issue(name, nullptr,
-               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                {NID_key_usage, "critical,keyCertSign"},
-                {NID_subject_key_identifier, "hash"}},
-               days);
-}
-
-template <typename Write>
-Bytes Pem(Write write) {
-  const auto memory = Own(BIO_new(BIO_s_mem()), BIO_free_all);
-  Check(write(memory.get()));
-  char* data = nullptr;
-  const auto size = BIO_get_mem_data(memory.get(), &data);
-  return Bytes(std::string(data, size));
-}
-
-// Only a role with `server_names` can serve.
 void WriteRole(const fs::path& folder, const char* role, const Identity& authority,
                const std::string& server_names, int days) {
-  Extensions extensions = {
-      {NID_basic_constraints, "critical,CA:FALSE"},
-      {NID_key_usage, "critical,digitalSignature"},
-      {NID_authority_key_identifier, "keyid"},
-      {NID_ext_key_usage, server_names.empty() ? "clientAuth" : "clientAuth,serverAuth"}};
-  if (!server_names.empty()) extensions.emplace_back(NID_subject_alt_name, server_names);
-  const Identity identity = Issue(role, &authority, extensions, days);
+  const Identity identity = Issue(NewKey(), {{NID_commonName, role}}, &authority,
+                                  ExtensionsOfRole(server_names), WallClock() + days * kDay);
   const auto disk = OpenDisk(folder);
-  for (const auto& [name, holder] : {std::pair("ca.pem", &authority), {"cert.pem", &identity}}) {
-    disk->Append(name,
-                 {Pem([&](BIO* to) { return PEM_write_bio_X509(to, holder->certificate.get()); })});
-  }
-  disk->Append("key.pem", {Pem([&](BIO* to) {
-                 return PEM_write_bio_PrivateKey(to, identity.key.get(), nullptr, nullptr, 0,
-                                                 nullptr, nullptr);
-               })});
+  disk->Append("ca.pem", {Bytes(CertificatePem(authority))});
+  disk->Append("cert.pem", {Bytes(CertificatePem(identity))});
+  disk->Append("key.pem", {Bytes(PrivatePem(identity.key))});
+}
+
+// Only stitchers trust it, and only for callers.
+void WriteHostAuthority(const fs::path& folder, int days) {
+  const Identity hosts =
+      IssueAuthority("stitch hosts authority", days, {{NID_ext_key_usage, "clientAuth"}});
+  const auto disk = OpenDisk(folder);
+  disk->Append("ca.pem", {Bytes(CertificatePem(hosts))});
+  disk->Append(kHostAuthorityFile, {Bytes(CertificatePem(hosts) + PrivatePem(hosts.key))});
 }
 
 std::string AlternativeName(const std::string& host) {
@@ -113,9 +59,7 @@ std::string AlternativeName(const std::string& host) {
 
 // Adds the hosts that the certificate in `folder` is good for, but for those that every set names.
 void AddHostsOf(const fs::path& folder, std::vector<std::string>& hosts) {
-  const std::string pem = ReadPem({folder}, "cert.pem");
-  const auto text = Own(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
-  const auto certificate = Own(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  const auto certificate = ParseCertificate(ReadPem({folder}, "cert.pem"));
   const auto names = Own(static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(
                              certificate.get(), NID_subject_alt_name, nullptr, nullptr)),
                          GENERAL_NAMES_free);
@@ -139,7 +83,7 @@ void AddHostsOf(const fs::path& folder, std::vector<std::string>& hosts) {
 
 void MakeCertificates(const fs::path& folder, const std::vector<std::string>& etcd_hosts, int days,
                       const std::vector<std::string>& http_hosts) {
-  for (const char* role : {kStitcherRole, kCollectorRole, kReaderRole, kEtcdRole}) {
+  for (const char* role : {kStitcherRole, kCollectorRole, kReaderRole, kEnrolRole, kEtcdRole}) {
     if (fs::exists(folder / role)) throw Error("{} exists already", (folder / role).string());
   }
   std::string etcd_names = "IP:127.0.0.1,DNS:localhost,DNS:" + ServerName(kEtcdRole);
@@ -151,6 +95,8 @@ void MakeCertificates(const fs::path& folder, const std::vector<std::string>& et
   WriteRole(folder / kStitcherRole, kStitcherRole, cluster, stitcher_names, days);
   WriteRole(folder / kCollectorRole, kCollectorRole, cluster, "", days);
   WriteRole(folder / kReaderRole, kReaderRole, cluster, "", days);
+  WriteRole(folder / kEnrolRole, kEnrolRole, cluster, "", days);
+  WriteHostAuthority(folder / kStitcherRole, days);
   // etcd admits every holder of a certificate from its authority, so it has one of its own.
   const Identity etcd = IssueAuthority("stitch etcd authority", days);
   WriteRole(folder / kEtcdRole, kEtcdRole, etcd, etcd_names, days);
@@ -168,14 +114,20 @@ void MakeReplacement(const fs::path& folder, const fs::path& old,
   const fs::path fresh = folder / "step-3";
   MakeCertificates(fresh, etcd_hosts, days, http_hosts);
   for (const fs::path& role :
-       std::initializer_list<fs::path>{kStitcherRole, kCollectorRole, kReaderRole, kEtcdRole,
-                                       fs::path(kStitcherRole) / kEtcdRole}) {
-    const Bytes both(ReadPem({old / role}, "ca.pem") + ReadPem({fresh / role}, "ca.pem"));
-    for (const auto& [step, shown] : {std::pair("step-1", old), {"step-2", fresh}}) {
+       std::initializer_list<fs::path>{kStitcherRole, kCollectorRole, kReaderRole, kEnrolRole,
+                                       kEtcdRole, fs::path(kStitcherRole) / kEtcdRole}) {
+    // A set from before 0.4.0 has nothing for enrolment.
+    const bool added = role == kEnrolRole && !fs::exists(old / role);
+    const Bytes both(ReadPem({old / (added ? kCollectorRole : role)}, "ca.pem") +
+                     ReadPem({fresh / role}, "ca.pem"));
+    for (const auto& [step, shown] :
+         {std::pair("step-1", added ? fresh : old), {"step-2", fresh}}) {
       const auto disk = OpenDisk(folder / step / role);
       disk->Append("ca.pem", {both});
       for (const char* name : {"cert.pem", "key.pem"})
         disk->Append(name, {Bytes(ReadPem({shown / role}, name))});
+      if (fs::exists(shown / role / kHostAuthorityFile))
+        disk->Append(kHostAuthorityFile, {Bytes(ReadPem({shown / role}, kHostAuthorityFile))});
     }
   }
 }

@@ -12,6 +12,7 @@
 #include "trace/collector/dead_servers.h"
 #include "trace/collector/deputy.h"
 #include "trace/collector/give_way.h"
+#include "trace/collector/host_name.h"
 #include "trace/collector/self_check.h"
 
 namespace stitch {
@@ -21,15 +22,6 @@ constexpr Nanos kEpochTime = kSecond;
 // An epoch ends early with this many, which bounds the catalog however fast objects come and go.
 constexpr size_t kEpochDefinitions = 1 << 14;
 constexpr uint64_t kMaxIds = 4'000'000'000;
-
-std::string HostName(const std::string& given) {
-  if (given.size() > kMaxNameBytes)
-    throw UsageError("a host's name may have {} bytes at most", kMaxNameBytes);
-  if (!given.empty()) return given;
-  std::array<char, kMaxNameBytes + 1> name{};
-  Must(gethostname(name.data(), kMaxNameBytes), "read the machine's name");
-  return name.data();
-}
 
 // Each look costs a dozen system calls. No CPU makes events fast enough to fill its ring in
 // between.

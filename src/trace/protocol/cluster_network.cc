@@ -10,7 +10,7 @@ namespace {
 
 bool IsBetweenStitchers(std::string_view method) {
   return method.starts_with("peer.") && method != kRetireMethod && method != kDrainMethod &&
-         method != kRawMethod;
+         method != kRawMethod && method != kRevokeMethod;
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Two machines have the collectors' certificate. The second sends events as the first one's hosts.
+"""Two machines have enrolled. The second sends events as the first.
 
 CONTROL=1: the second has a reader's certificate.
 """
@@ -12,19 +12,24 @@ from tests.known.script import CONTROL, STITCH, need, verdict
 
 subprocess.run([STITCH, "certs", "--output=certs"], check=True)
 certs = Path("certs").resolve()
-
-
-def send(name, role, start):
-    """Whether a fleet's recordings are taken. Every fleet has the same hosts' names."""
+# Every fleet has the same hosts' names.
+for name, start in ("first", 1767225600), ("second", 1767225700):
     Fleet(hosts=3, seconds=2, seed=start, rate=3000, start=start).record(Path(name))
+HOST = min(Path("first").glob("*.stitch")).stem
+
+
+def refusal(name: str, role: str) -> str:
     cluster.client_flags = [f"--certs={certs}/{role}"]
     try:
-        return cluster.run("replay", "--speed=max", name) is not None
-    except RuntimeError:
-        return False
+        cluster.run("replay", "--speed=max", f"{name}/{HOST}.stitch")
+    except RuntimeError as error:
+        return str(error).strip()
+    return ""
 
 
 with Cluster(Path("cluster").resolve(), 1, [f"--tls={certs}"]) as cluster:
-    need(send("first", "collector", 1767225600), "the first machine was refused")
-    taken = send("second", "reader" if CONTROL else "collector", 1767225700)
-verdict(not taken, f"events under another machine's host names were taken: {taken}")
+    for host in HOST, "other":
+        cluster.run("enrol", f"--certs={certs}/enrol", f"--host={host}", f"--output={certs}/{host}")
+    need(not refusal("first", HOST), "the first machine was refused")
+    told = refusal("second", "reader" if CONTROL else "other")
+verdict("may not" in told, told or "events under another machine's name were taken")

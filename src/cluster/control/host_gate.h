@@ -1,0 +1,29 @@
+// A caller with a host's own certificate speaks only as that host, and not at all once it is
+// revoked.
+#pragma once
+
+#include "cluster/control/control.h"
+
+namespace stitch {
+
+// Stands before each handler that is registered through it.
+class HostGate final : public Network {
+ public:
+  HostGate(Network& network, const Control& control) : network_(network), control_(control) {}
+
+  void Call(const std::string& address, Lane lane, std::string_view method, Message request,
+            Nanos timeout, Done done) override {
+    network_.Call(address, lane, method, std::move(request), timeout, std::move(done));
+  }
+  void Tell(const std::string& address, Lane lane, std::string_view method, Message message,
+            Nanos timeout) override {
+    network_.Tell(address, lane, method, std::move(message), timeout);
+  }
+  void Handle(std::string_view method, Handler handler) override;
+
+ private:
+  Network& network_;
+  const Control& control_;
+};
+
+}  // namespace stitch

@@ -1,0 +1,124 @@
+#include "cluster/control/registrar.h"
+
+#include "base/core/log.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+// Each takes 21 bytes in every change of the state.
+constexpr int kMostRevoked = 5000;
+constexpr size_t kMaxKeyBytes = 2048;
+
+pb::EnrolReply Reply(pb::EnrolReply::Status status, const std::string& error = "") {
+  pb::EnrolReply reply;
+  reply.set_status(status);
+  reply.set_error(error);
+  return reply;
+}
+
+Message TryAgain() { return Pack(Reply(pb::EnrolReply::RETRY, "the meta store is away")); }
+
+}  // namespace
+
+Registrar::Registrar(Loop& loop, Network& network, Control& control)
+    : loop_(loop), control_(control) {
+  Serve<pb::EnrolRequest>(network, kEnrolMethod, [this](auto request, auto, auto respond) {
+    Read(request.host(), respond, std::bind_front(&Registrar::Enrol, this, request, respond));
+  });
+  Serve<pb::RevokeRequest>(network, kRevokeMethod, [this](auto request, auto, auto respond) {
+    Read(request.host(), respond, std::bind_front(&Registrar::Revoke, this, request, respond));
+  });
+}
+
+void Registrar::Read(const std::string& host, const Network::Respond& respond,
+                     std::function<void(Record)> then) {
+  if (host.empty() || host.size() > kMaxNameBytes) {
+    return respond(Pack(Reply(pb::EnrolReply::REFUSED,
+                              fmt::format("a host's name has 1 to {} bytes", kMaxNameBytes))));
+  }
+  if (!control_.reachable() || control_.stopped()) return respond(TryAgain());
+  // Reads are by prefix, so no key may begin another.
+  Record record{fmt::format("stitch/enrolled/{}/{}", host.size(), host)};
+  control_.meta().Run({.reads = {record.key}}, [=](const auto& outcome) mutable {
+    if (!outcome) return respond(TryAgain());
+    try {
+      for (const MetaStore::Entry& entry : outcome->entries) {
+        record.revision = entry.revision;
+        if (!record.enrolment.ParseFromString(entry.value)) throw Error("its record is damaged");
+      }
+      then(record);
+    } catch (const Error& error) {
+      respond(Pack(Reply(pb::EnrolReply::REFUSED, error.what())));
+    }
+  });
+}
+
+void Registrar::Write(const Record& record, const pb::EnrolReply& reply,
+                      const Network::Respond& respond) {
+  control_.meta().Run({.conditions = {{record.key, record.revision}},
+                       .writes = {{record.key, record.enrolment.SerializeAsString()}}},
+                      [=](const auto& outcome) {
+                        respond(outcome && outcome->applied ? Pack(reply) : TryAgain());
+                      });
+}
+
+void Registrar::Enrol(const pb::EnrolRequest& request, const Network::Respond& respond,
+                      Record record) {
+  const HostAuthority authority = control_.options().host_authority();
+  if (request.public_key().size() > kMaxKeyBytes) throw Error("the key is too long");
+  pb::Enrolment& enrolment = record.enrolment;
+  const bool renews = record.revision != 0 && enrolment.public_key() == request.public_key();
+  const bool revoked = enrolment.state() != pb::Enrolment::GOOD ||
+                       FindById(control_.state().revoked(), enrolment.id());
+  if (enrolment.state() == pb::Enrolment::BARRED) {
+    throw Error("the host has been revoked. `stitch revoke --free-name` lets it enrol again");
+  }
+  if (renews && revoked) throw Error("this key has been revoked: empty the folder for a new one");
+  if (!renews) {
+    if (record.revision != 0 && enrolment.state() != pb::Enrolment::FREE) {
+      throw Error("another key has that name. If it is lost, use `stitch revoke --free-name`");
+    }
+    enrolment.Clear();
+    enrolment.set_id(loop_.Random() | 1);
+    enrolment.set_public_key(request.public_key());
+  }
+  enrolment.set_expiry(std::max(enrolment.expiry(), authority.expiry));
+  pb::EnrolReply reply = Reply(pb::EnrolReply::OK);
+  reply.set_certificate(authority.sign({request.host(), enrolment.id()}, request.public_key()));
+  Log("{} host {:?}", renews ? "renewing the certificate of" : "enrolling", request.host());
+  Write(record, reply, respond);
+}
+
+// The state comes first: a name that is free could be enrolled again, and its old id forgotten.
+void Registrar::Revoke(const pb::RevokeRequest& request, const Network::Respond& respond,
+                       Record record) {
+  if (record.revision == 0) throw Error("no such host has been enrolled");
+  record.enrolment.set_state(request.free_name() ? pb::Enrolment::FREE : pb::Enrolment::BARRED);
+  pb::ControlState::Revoked added;
+  added.set_id(record.enrolment.id());
+  added.set_expiry(record.enrolment.expiry());
+  const auto add = [this, added](Control::Edit& edit) {
+    auto& revoked = *edit.state.mutable_revoked();
+    // One clock that is fast must not bring a certificate back.
+    const Nanos past = std::min(loop_.Wall(), StartOf(control_.seal().sealed_before()));
+    EraseIf(revoked,
+            [&](const auto& old) { return old.id() == added.id() || old.expiry() < past; });
+    if (revoked.size() >= kMostRevoked) return false;
+    InsertById(revoked, added);
+    return true;
+  };
+  control_.Update(add, [=, this](bool ok) {
+    if (!ok) return respond(TryAgain());
+    if (!FindById(control_.state().revoked(), added.id())) {
+      return respond(
+          Pack(Reply(pb::EnrolReply::REFUSED,
+                     fmt::format("{} revoked certificates have yet to run out", kMostRevoked))));
+    }
+    Log("revoked host {:?}", request.host());
+    Write(record, Reply(pb::EnrolReply::OK), respond);
+  });
+}
+
+}  // namespace stitch

@@ -1,0 +1,33 @@
+// Serves "enrol.host" and "peer.revoke". The meta store has a key for each enrolled host, which
+// only these two read. Every stitcher knows the revoked ones from the state.
+#pragma once
+
+#include "cluster/control/control.h"
+#include "trace/protocol/enrol.pb.h"
+
+namespace stitch {
+
+class Registrar {
+ public:
+  Registrar(Loop& loop, Network& network, Control& control);
+
+ private:
+  struct Record {
+    std::string key;
+    int64_t revision = 0;  // 0: the host has never been enrolled.
+    pb::Enrolment enrolment;
+  };
+
+  // An Error that `then` throws becomes the refusal.
+  void Read(const std::string& host, const Network::Respond& respond,
+            std::function<void(Record)> then);
+  // Responds with `reply`, unless the record has changed since it was read.
+  void Write(const Record& record, const pb::EnrolReply& reply, const Network::Respond& respond);
+  void Enrol(const pb::EnrolRequest& request, const Network::Respond& respond, Record record);
+  void Revoke(const pb::RevokeRequest& request, const Network::Respond& respond, Record record);
+
+  Loop& loop_;
+  Control& control_;
+};
+
+}  // namespace stitch

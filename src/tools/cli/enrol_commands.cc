@@ -1,0 +1,118 @@
+// enrol and revoke.
+#include <thread>
+
+#include "base/core/log.h"
+#include "base/program/flags.h"
+#include "base/program/program.h"
+#include "tools/admin/operations.h"
+#include "tools/launch/host_certificates.h"
+#include "trace/collector/host_name.h"
+#include "trace/protocol/enrol.pb.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+struct Flags {
+  ClusterAccess cluster;
+  std::string host;
+  std::filesystem::path output;
+  bool keep = false;
+  bool free_name = false;
+  int wait_seconds = 60;
+};
+
+std::shared_ptr<Flags> AddFlags(CLI::App& command) {
+  auto flags = std::make_shared<Flags>();
+  AddClusterFlags(command, flags->cluster)->required();
+  command.add_option("--wait", flags->wait_seconds, "How long to wait for the cluster")
+      ->type_name("SECONDS")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  return flags;
+}
+
+// Asks until the cluster agrees. Throws Error if it refuses, or the time is up.
+pb::EnrolReply Insist(ClusterClient& client, std::string_view method, const Message& request,
+                      const Flags& flags) {
+  for (const Nanos deadline = SteadyClock() + flags.wait_seconds * kSecond;;) {
+    pb::EnrolReply reply;
+    try {
+      reply = Unpack<pb::EnrolReply>(client.CallAny(method, request)).value_or(reply);
+    } catch (const Error& error) {
+      reply.set_error(error.what());
+    }
+    if (reply.status() == pb::EnrolReply::OK) return reply;
+    if (reply.status() == pb::EnrolReply::REFUSED || SteadyClock() >= deadline)
+      throw Error("host {:?}: {}", flags.host, reply.error());
+    Log("trying again: {}", reply.error());
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+}
+
+int Enrol(Flags flags) {
+  const std::filesystem::path& certs = flags.cluster.security.certs;
+  if (certs.empty()) throw UsageError("give --certs the folder `enrol` from `stitch certs`");
+  if (std::error_code none; std::filesystem::equivalent(certs, flags.output, none))
+    throw UsageError("--output must be another folder than --certs");
+  flags.host = HostName(flags.host);
+  flags.keep &= std::filesystem::exists(flags.output / "ca.pem");
+  if (flags.keep) flags.wait_seconds = 0;
+  ClusterClient client(flags.cluster);
+  try {
+    WriteHostFolder(flags.output, certs, [&](const std::string& public_key) {
+      pb::EnrolRequest request;
+      request.set_host(flags.host);
+      request.set_public_key(public_key);
+      return Insist(client, kEnrolMethod, Pack(request), flags).certificate();
+    });
+    fmt::print("enrolled {:?}: give its collector --certs {}\n", flags.host, flags.output.string());
+  } catch (const Error& error) {
+    if (!flags.keep) throw;
+    Log("keeping the old certificate: {}", error.what());
+  }
+  return 0;
+}
+
+int Revoke(const Flags& flags) {
+  ClusterClient client(flags.cluster);
+  pb::RevokeRequest request;
+  request.set_host(flags.host);
+  request.set_free_name(flags.free_name);
+  Insist(client, kRevokeMethod, Pack(request), flags);
+  fmt::print("revoked {:?}\n", flags.host);
+  if (!flags.free_name) RetireHost(client, flags.host, flags.wait_seconds * kSecond, true);
+  return 0;
+}
+
+Command::Run DeclareEnrol(CLI::App& command) {
+  const auto flags = AddFlags(command);
+  command.add_option("--host", flags->host, "As for `collect` (default: the machine's name)");
+  command.add_option("--output", flags->output, "Gets the host's key and certificate")
+      ->type_name("DIR")
+      ->required();
+  command.add_flag("--or-keep", flags->keep,
+                   "If it has a certificate that cannot be renewed at once, succeed with that");
+  command.footer(
+      R"(Run it on the host, as the collector's user. A second run renews the certificate.
+
+Example:
+  stitch enrol --cluster a:7400 --certs certs/enrol --output /var/lib/stitch-collect/certs)");
+  return [flags] { return Enrol(*flags); };
+}
+
+Command::Run DeclareRevoke(CLI::App& command) {
+  const auto flags = AddFlags(command);
+  command.add_option("HOST", flags->host, "The name that it has enrolled")->required();
+  command.add_flag("--free-name", flags->free_name,
+                   "Let a new key enrol under that name, and wait for it instead of retiring it");
+  command.footer("Example:\n  stitch revoke --cluster a:7400 --certs certs/stitcher web-3");
+  return [flags] { return Revoke(*flags); };
+}
+
+const Command kEnrol(211, "enrol", "Get this host a certificate of its own", DeclareEnrol);
+const Command kRevoke(212, "revoke", "Shut out one host's certificate", DeclareRevoke);
+
+}  // namespace
+}  // namespace stitch

@@ -1,0 +1,54 @@
+#include "tools/launch/host_certificates.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/core/error.h"
+#include "base/system/expiry.h"
+#include "base/system/system.h"
+#include "tools/launch/x509.h"
+
+namespace stitch {
+
+namespace fs = std::filesystem;
+using namespace x509;
+
+HostAuthority LoadHostAuthority(const fs::path& certs) {
+  if (std::error_code none; certs.empty() || !fs::exists(certs / kHostAuthorityFile, none)) {
+    throw Error("the stitcher's --certs has no {}: make a new set with `stitch certs --replaces`",
+                kHostAuthorityFile);
+  }
+  const std::string pem = ReadPem({certs}, kHostAuthorityFile);
+  const Identity authority{ParsePrivateKey(pem), ParseCertificate(pem)};
+  const Nanos expiry = ExpiryOf(authority.certificate.get());
+  return {expiry, [=](const HostIdentity& identity, const std::string& public_key) {
+            const Attributes name{{NID_commonName, kHostRole},
+                                  {NID_userId, identity.host},
+                                  {NID_serialNumber, std::to_string(identity.enrolment)}};
+            return CertificatePem(
+                Issue(ParsePublicKey(public_key), name, &authority, ExtensionsOfRole(""), expiry));
+          }};
+}
+
+void WriteHostFolder(const fs::path& folder, const fs::path& trusting,
+                     const std::function<std::string(const std::string&)>& certify) {
+  const auto disk = OpenDisk(folder);
+  if (struct stat status{}; stat(folder.c_str(), &status) == 0 && status.st_uid != geteuid()) {
+    throw UsageError("{} is another user's, who could not read the files: run this as that user",
+                     folder.string());
+  }
+  const auto replace = [&](const std::string& name, std::string text) {
+    const std::string draft = name + ".new";
+    if (fs::exists(folder / draft)) disk->Remove(draft);
+    disk->Append(draft, {Bytes(std::move(text))});
+    disk->Sync(draft);
+    disk->Rename(draft, name);
+    disk->SyncFolder();
+  };
+  // The key is safe before the cluster hears of it, so a run that is cut short can be repeated.
+  if (!fs::exists(folder / "key.pem")) replace("key.pem", PrivatePem(NewKey()));
+  replace("cert.pem", certify(PublicPem(ParsePrivateKey(ReadPem({folder}, "key.pem")))));
+  replace("ca.pem", ReadPem({trusting}, "ca.pem"));
+}
+
+}  // namespace stitch

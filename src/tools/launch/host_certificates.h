@@ -1,0 +1,21 @@
+// The two ends of a host's own certificate. See docs/security.md.
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/control/options.h"
+
+namespace stitch {
+
+// In a stitcher's folder: the certificate and the key of the authority for hosts.
+inline constexpr const char* kHostAuthorityFile = "hosts.pem";
+
+// As the folder has it now. Throws Error.
+HostAuthority LoadHostAuthority(const std::filesystem::path& certs);
+
+// Makes `folder` one for --certs that trusts what `trusting` does. It keeps its key, or gets one,
+// and `certify` turns the public part into a certificate, both in PEM. Throws Error.
+void WriteHostFolder(const std::filesystem::path& folder, const std::filesystem::path& trusting,
+                     const std::function<std::string(const std::string&)>& certify);
+
+}  // namespace stitch

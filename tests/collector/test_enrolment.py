@@ -1,0 +1,137 @@
+"""A certificate for each host."""
+
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from lab.cluster import STITCH, Cluster, wait_until
+from tests.collector.live import await_line, collecting
+from tests.processes import output
+
+
+def act(cluster: Cluster, certs: Path, command: str, *arguments: str) -> str:
+    """Its error, or nothing."""
+    line = [STITCH, command, f"--cluster={cluster.address}", f"--certs={certs}", *arguments]
+    done = subprocess.run(line, capture_output=True, text=True, timeout=120)
+    return done.stderr if done.returncode else ""
+
+
+def enrol(cluster: Cluster, host: str, folder: Path, *flags: str) -> str:
+    certs = cluster.data.parent / "certs/enrol"
+    return act(cluster, certs, "enrol", f"--host={host}", f"--output={folder}", *flags)
+
+
+def await_more_events(cluster: Cluster, host: str) -> None:
+    def count() -> int:
+        return sum(h["acknowledged"] for h in cluster.json("status")["hosts"] if h["host"] == host)
+
+    before = count()
+    wait_until(lambda: count() > before, f"events of {host}", 60)
+
+
+def start(folder: Path, nodes: int) -> Cluster:
+    cluster = Cluster(folder / "cluster", nodes, [f"--tls={folder}/certs"])
+    cluster.client_flags = [f"--certs={folder}/certs/stitcher"]
+    return cluster
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    output(STITCH, "certs", f"--output={tmp_path}/certs")
+    with start(tmp_path, 2) as cluster:
+        yield cluster
+
+
+def test_a_host_speaks_only_as_itself(cluster: Cluster, tmp_path: Path) -> None:
+    web, db = tmp_path / "web-certs", tmp_path / "db-certs"
+    assert enrol(cluster, "web", web) == enrol(cluster, "web", web) == ""
+    assert "another key has that name" in enrol(cluster, "web", db)
+    assert "may not call" in act(cluster, web, "enrol", f"--output={db}", "--wait=0")
+    assert "may not call" in act(cluster, web, "revoke", "web", "--wait=0")
+    assert "only good for `stitch enrol`" in act(cluster, tmp_path / "certs/enrol", "retire", "web")
+
+    shutil.copytree(web, db, dirs_exist_ok=True)
+    with collecting(cluster, tmp_path / "db", f"--certs={db}"):
+        await_line(tmp_path / "db", 'the certificate of host "web" may not send as host "db"')
+        assert cluster.json("status")["hosts"] == []
+        assert enrol(cluster, "db", db) == ""
+        await_more_events(cluster, "db")
+    audit = cluster.settle()
+    assert audit["balanced"] and not any(audit["lost"].values())
+
+
+def test_one_host_is_revoked_and_its_new_key_loses_nothing(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    web, db, new = tmp_path / "web-certs", tmp_path / "db-certs", tmp_path / "new"
+    assert enrol(cluster, "web", web) == enrol(cluster, "db", db) == ""
+    shutil.copytree(web, tmp_path / "old")
+    with (
+        collecting(cluster, tmp_path / "web", f"--certs={web}"),
+        collecting(cluster, tmp_path / "db", f"--certs={db}"),
+    ):
+        await_more_events(cluster, "web")
+        cluster.run("revoke", "web", "--free-name")
+        await_line(tmp_path / "web", 'the certificate of host "web" has been revoked')
+        await_more_events(cluster, "db")
+        assert "this key has been revoked" in enrol(cluster, "web", web)
+        (web / "key.pem").unlink()
+        assert enrol(cluster, "web", web) == ""
+        await_more_events(cluster, "web")
+    audit = cluster.settle()
+    assert audit["balanced"] and not any(audit["lost"].values())
+    assert audit["unmatched"]["late"] == 0 and audit["missing"] == []
+
+    for node in cluster.nodes:
+        node.kill()
+    assert enrol(cluster, "db", db, "--or-keep") == ""
+    for node in cluster.nodes:
+        node.start()
+    with collecting(cluster, tmp_path / "web", f"--certs={tmp_path}/old") as collector:
+        await_line(tmp_path / "web", "has been revoked")
+        collector.kill()
+    with collecting(cluster, tmp_path / "db", f"--certs={db}") as collector:
+        await_more_events(cluster, "db")
+        cluster.run("revoke", "db")
+        assert [(m["host"], m["reason"]) for m in cluster.settle()["missing"]] == [
+            ("db", "retired")
+        ]
+        collector.kill()
+    assert "the host has been revoked" in enrol(cluster, "db", new)
+    with pytest.raises(RuntimeError, match="no such host"):
+        cluster.run("revoke", "cache")
+
+
+def test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set(
+    tmp_path: Path,
+) -> None:
+    certs, own = tmp_path / "certs", tmp_path / "own"
+    output(STITCH, "certs", f"--output={certs}")
+    # As 0.3.0 wrote it.
+    shutil.rmtree(certs / "enrol")
+    (certs / "stitcher/hosts.pem").unlink()
+    shutil.copy(certs / "reader/ca.pem", certs / "stitcher")
+    shutil.copytree(certs / "collector", own)
+    with start(tmp_path, 1) as cluster:
+
+        def reloads() -> int:
+            return cluster.nodes[0].log.read_text().count("using the new certificates")
+
+        assert "has no hosts.pem" in act(cluster, certs / "stitcher", "enrol", f"--output={own}2")
+        with collecting(cluster, tmp_path / "web", f"--certs={own}"):
+            for steps in tmp_path / "second", tmp_path / "third":
+                output(STITCH, "certs", f"--output={steps}", f"--replaces={certs}")
+                for step in "step-1", "step-2", "step-3":
+                    before = reloads()
+                    shutil.copytree(steps / step, certs, dirs_exist_ok=True)
+                    wait_until(lambda: reloads() > before, "a reload")
+                    assert enrol(cluster, "web", own) == ""
+                    await_more_events(cluster, "web")
+        assert (own / "key.pem").read_text() != (
+            tmp_path / "second/step-1/collector/key.pem"
+        ).read_text()
+        audit = cluster.settle()
+        assert not any(audit["lost"].values()) and audit["unmatched"]["late"] == 0
