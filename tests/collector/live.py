@@ -8,7 +8,7 @@ from pathlib import Path
 from lab.cluster import STITCH, Cluster, wait_until
 from tests.processes import running
 
-BUSY = "sh", "-c", "while sleep 0.02; do :; done"
+BUSY = "/usr/bin/python3", "-c", "import time\nwhile True: time.sleep(0.02)"
 
 
 def await_line(spool: Path, text: str) -> None:

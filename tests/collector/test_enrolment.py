@@ -48,6 +48,7 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 def test_a_host_speaks_only_as_itself(cluster: Cluster, tmp_path: Path) -> None:
     web, db = tmp_path / "web-certs", tmp_path / "db-certs"
     assert enrol(cluster, "web", web) == enrol(cluster, "web", web) == ""
+    assert "a key that others share" in enrol(cluster, "db", tmp_path / "certs/collector")
     assert "another key has that name" in enrol(cluster, "web", db)
     assert "may not call" in act(cluster, web, "enrol", f"--output={db}", "--wait=0")
     assert "may not call" in act(cluster, web, "revoke", "web", "--wait=0")
@@ -90,6 +91,7 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
     assert enrol(cluster, "db", db, "--or-keep") == ""
     for node in cluster.nodes:
         node.start()
+    cluster.settle()
     with collecting(cluster, tmp_path / "web", f"--certs={tmp_path}/old") as collector:
         await_line(tmp_path / "web", "has been revoked")
         collector.kill()
@@ -114,24 +116,20 @@ def test_a_host_goes_from_the_shared_certificate_to_its_own_and_on_to_a_new_set(
     shutil.rmtree(certs / "enrol")
     (certs / "stitcher/hosts.pem").unlink()
     shutil.copy(certs / "reader/ca.pem", certs / "stitcher")
-    shutil.copytree(certs / "collector", own)
     with start(tmp_path, 1) as cluster:
 
         def reloads() -> int:
             return cluster.nodes[0].log.read_text().count("using the new certificates")
 
-        assert "has no hosts.pem" in act(cluster, certs / "stitcher", "enrol", f"--output={own}2")
-        with collecting(cluster, tmp_path / "web", f"--certs={own}"):
-            for steps in tmp_path / "second", tmp_path / "third":
-                output(STITCH, "certs", f"--output={steps}", f"--replaces={certs}")
+        assert "has no hosts.pem" in act(cluster, certs / "stitcher", "enrol", f"--output={own}")
+        for steps, shown in (tmp_path / "second", certs / "collector"), (tmp_path / "third", own):
+            output(STITCH, "certs", f"--output={steps}", f"--replaces={certs}")
+            with collecting(cluster, tmp_path / "web", f"--certs={shown}"):
                 for step in "step-1", "step-2", "step-3":
                     before = reloads()
                     shutil.copytree(steps / step, certs, dirs_exist_ok=True)
                     wait_until(lambda: reloads() > before, "a reload")
                     assert enrol(cluster, "web", own) == ""
                     await_more_events(cluster, "web")
-        assert (own / "key.pem").read_text() != (
-            tmp_path / "second/step-1/collector/key.pem"
-        ).read_text()
         audit = cluster.settle()
         assert not any(audit["lost"].values()) and audit["unmatched"]["late"] == 0

@@ -142,7 +142,8 @@ def test_a_program_keeps_its_tier_when_its_file_is_moved_aside(record, tmp_path)
     ],
 )
 def test_services_that_run_one_program_are_tiers_of_their_own(record, cgroup, flags, tiers):
-    units = [cgroup("cgroup2", f"{name}.service") for name in ("orders", "ledger")]
+    cgroup("cgroup2", "slice")
+    units = [cgroup("cgroup2", f"slice/{name}.service") for name in ("orders", "ledger")]
     script = "".join(f"echo $$ > {unit}/cgroup.procs; sleep 0.1; " for unit in units) + ":"
     threads = record(*flags, "--", "sh", "-c", script).finish().of("thread")
     assert {t["tier"] for t in threads if t["name"] == "sleep" and t["tier"]} == tiers

@@ -137,6 +137,8 @@ bool Connection::Distrusted() {
   const TlsContext& current = credentials_->Current();
   if (current == context_) return false;
   context_ = current;
+  renamed_ = X509_subject_name_cmp(SSL_get_certificate(tls_.get()),
+                                   SSL_CTX_get0_certificate(current->native_handle())) != 0;
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
   return X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_->native_handle()),

@@ -48,6 +48,8 @@ class Connection {
   Nanos expiry() const { return expiry_; }
   // Whether its authority has been dropped from ca.pem since the handshake.
   bool Distrusted();
+  // Whether our own certificate has another subject than at the handshake.
+  bool renamed() const { return renamed_; }
 
   void ReadSome(std::span<char> into, Done done);
   void WriteSome(const std::vector<boost::asio::const_buffer>& pieces, Done done);
@@ -70,6 +72,7 @@ class Connection {
   // Not Asio's TLS stream, which makes a system call and a packet of every 16 KiB.
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_{nullptr, SSL_free};
   Nanos expiry_ = INT64_MAX;
+  bool renamed_ = false;  // As Distrusted last saw.
   std::string plaintext_;
   std::string ciphertext_in_;
   std::string ciphertext_out_;

@@ -54,8 +54,6 @@ pb::EnrolReply Insist(ClusterClient& client, std::string_view method, const Mess
 int Enrol(Flags flags) {
   const std::filesystem::path& certs = flags.cluster.security.certs;
   if (certs.empty()) throw UsageError("give --certs the folder `enrol` from `stitch certs`");
-  if (std::error_code none; std::filesystem::equivalent(certs, flags.output, none))
-    throw UsageError("--output must be another folder than --certs");
   flags.host = HostName(flags.host);
   flags.keep &= std::filesystem::exists(flags.output / "ca.pem");
   if (flags.keep) flags.wait_seconds = 0;

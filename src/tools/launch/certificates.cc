@@ -126,8 +126,9 @@ void MakeReplacement(const fs::path& folder, const fs::path& old,
       disk->Append("ca.pem", {both});
       for (const char* name : {"cert.pem", "key.pem"})
         disk->Append(name, {Bytes(ReadPem({shown / role}, name))});
-      if (fs::exists(shown / role / kHostAuthorityFile))
-        disk->Append(kHostAuthorityFile, {Bytes(ReadPem({shown / role}, kHostAuthorityFile))});
+      if (role != kStitcherRole) continue;
+      const fs::path& signer = fs::exists(shown / role / kHostAuthorityFile) ? shown : fresh;
+      disk->Append(kHostAuthorityFile, {Bytes(ReadPem({signer / role}, kHostAuthorityFile))});
     }
   }
 }

@@ -37,6 +37,11 @@ void WriteHostFolder(const fs::path& folder, const fs::path& trusting,
     throw UsageError("{} is another user's, who could not read the files: run this as that user",
                      folder.string());
   }
+  if (fs::exists(folder / "cert.pem")) {
+    const auto old = ParseCertificate(ReadPem({folder}, "cert.pem"));
+    if (X509_NAME_get_index_by_NID(X509_get_subject_name(old.get()), NID_userId, -1) < 0)
+      throw UsageError("{} has a key that others share: give another --output", folder.string());
+  }
   const auto replace = [&](const std::string& name, std::string text) {
     const std::string draft = name + ".new";
     if (fs::exists(folder / draft)) disk->Remove(draft);

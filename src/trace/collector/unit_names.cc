@@ -62,15 +62,15 @@ Unit UnitNames::UnitOf(const std::vector<std::string>& cgroups) {
 
 Unit UnitNames::Find(const std::vector<std::string>& cgroups) {
   const std::string* longest = nullptr;
+  fs::path service;
   for (const std::string& path : cgroups) {
     if (const std::string id = ContainerId(path); !id.empty()) return ContainerOf(id);
     if (longest == nullptr || path.size() > longest->size()) longest = &path;
+    for (const fs::path& name : fs::path(path)) {
+      if (name.extension() == ".service" && !name.string().starts_with("user@")) service = name;
+    }
   }
   if (longest == nullptr) return {};
-  fs::path service;
-  for (const fs::path& name : fs::path(*longest)) {
-    if (name.extension() == ".service" && !name.string().starts_with("user@")) service = name;
-  }
   if (!service.empty()) return ServiceOf(service);
   const std::string last = fs::path(*longest).filename();
   const bool opaque = last.find_first_not_of("0123456789abcdef-") == last.npos;
