@@ -1,0 +1,103 @@
+#include "cluster/control/host_gate.h"
+
+#include <gtest/gtest.h>
+
+#include "base/sim/world.h"
+#include "cluster/control/identity.h"
+#include "trace/protocol/methods.h"
+#include "trace/protocol/rpc.h"
+
+namespace stitch {
+namespace {
+
+constexpr StreamId kOwn = 1, kOthers = 2, kOthersFormer = 3, kNew = 4;
+constexpr uint64_t kRevoked = 7;
+
+class Gate : public testing::Test, public Network {
+ protected:
+  Gate() {
+    machine_.Start([this](sim::Process& process) {
+      auto control = std::make_shared<Control>(process, process.disk(), process, options_);
+      pb::Identity identity;
+      identity.set_format(kFolderFormat);
+      control->Start(identity);
+      return control;
+    });
+    const auto fill = [](Control::Edit& edit) {
+      for (const StreamId stream : {kOwn, kOthers, kOthersFormer}) {
+        const bool left = stream == kOthersFormer;
+        pb::Tenure& tenure = left ? *edit.state.add_former() : *edit.state.add_roster();
+        tenure.set_id(stream);
+        tenure.set_stream(stream);
+        tenure.set_left_at(left);
+        tenure.set_host(stream == kOwn ? "web" : "db");
+      }
+      edit.state.add_revoked()->set_id(kRevoked);
+      return true;
+    };
+    machine_.program<Control>().Update(fill, [](bool) {});
+    world_.RunFor(kSecond);
+  }
+
+  void Call(const std::string&, Lane, std::string_view, Message, Nanos, Done) override {}
+  void Handle(std::string_view, Handler handler) override { handler_ = std::move(handler); }
+
+  bool Passes(std::string_view method, Message request, uint64_t enrolment = 1) {
+    bool passed = false;
+    HostGate gate(*this, machine_.program<Control>());
+    gate.Handle(method, [&](const Message&, const Respond&) { passed = true; });
+    request.caller = std::make_shared<HostIdentity>("web", enrolment);
+    try {
+      handler_(std::move(request), [](const Message&) {});
+    } catch (const Error&) {
+      return false;
+    }
+    return passed;
+  }
+
+  NodeOptions options_;
+  Handler handler_;
+  sim::World world_{1};
+  sim::Machine& machine_ = world_.AddMachine("node");
+};
+
+TEST_F(Gate, PassesOnlyAHostsOwnNameAndStreams) {
+  for (const StreamId stream : {kOwn, kOthers, kOthersFormer, kNew}) {
+    for (const std::string host : {"web", "db"}) {
+      const bool own = host == "web" && (stream == kOwn || stream == kNew);
+      pb::OpenRequest open;
+      open.add_streams()->set_stream(stream);
+      open.mutable_streams(0)->set_host(host);
+      pb::AccountRequest account;
+      account.set_stream(stream);
+      account.set_host(host);
+      pb::ReceiptsRequest receipts;
+      receipts.add_receipts()->set_stream(stream);
+      receipts.set_host(host);
+      EXPECT_EQ(Passes(kOpenMethod, Pack(open)), own) << stream << host;
+      EXPECT_EQ(Passes(kAccountMethod, Pack(account)), own) << stream << host;
+      EXPECT_EQ(Passes(kReceiptsMethod, Pack(receipts)), own) << stream << host;
+    }
+  }
+}
+
+TEST_F(Gate, LooksAtEachBatchOfAnAppend) {
+  const auto of = [](const char* host) {
+    return Bytes(EncodeBatch({.header = {.stream = kOwn, .host = host}}));
+  };
+  pb::AppendRequest append;
+  append.set_stream(kOwn);
+  EXPECT_TRUE(Passes(kAppendMethod, Pack(append, {of("web")})));
+  EXPECT_FALSE(Passes(kAppendMethod, Pack(append, {of("web"), of("db")})));
+  append.set_stream(kOthers);
+  append.set_unclean_end(true);
+  EXPECT_FALSE(Passes(kAppendMethod, Pack(append)));
+}
+
+TEST_F(Gate, TellsARevokedCertificateNotEvenTheTime) {
+  EXPECT_TRUE(Passes(kClockMethod, {}));
+  EXPECT_FALSE(Passes(kClockMethod, {}, kRevoked));
+}
+
+}  // namespace
+}  // namespace stitch
