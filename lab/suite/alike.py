@@ -10,10 +10,11 @@ import time
 
 from lab.grade.truth import append_lines
 from lab.suite import proxies
-from lab.suite.middle import SERVICES
+from lab.suite.middle import SERVICES, current
 from lab.suite.patterns import on_node, proxied
 from lab.suite.proxies import FRONT
-from lab.suite.run import Run, free_address
+from lab.suite.run import Run, free_address, port_of
+from lab.suite.scenario import Purpose, Shape, scenario
 
 LIMITED = "limit_req zone=all burst=2000;"
 KEPT = 'proxy_pass http://kept; proxy_http_version 1.1; proxy_set_header Connection "";'
@@ -190,3 +191,10 @@ def tasks_of_streams_on_uvloop(run: Run) -> None:
 @on_node
 def tasks_of_gevent(run: Run) -> None:
     python_shop(run, "gevent")
+
+
+@scenario(Purpose.PATTERN, Shape.SCHEDULER)
+def tasks_of_virtual_threads(run: Run) -> None:
+    address, java = free_address(), current("openjdk", "java")
+    command = java, SERVICES / "VirtualShop.java", port_of(address), port_of(store(run)), run.seed
+    load(run, run.serve(FRONT, FRONT, address, *command), requests=3000)

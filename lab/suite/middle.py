@@ -39,7 +39,7 @@ def trouble_file(run: Run) -> Path:
     return run.scratch / "trouble"
 
 
-def _current(package: str, program: str) -> str:
+def current(package: str, program: str) -> str:
     """The path of a program from conda-forge, where Debian's is too old."""
     subprocess.run([ROOT / "tools/fetch-current", package], check=True)
     return str(ROOT / "build/test-tools" / package / "bin" / program)
@@ -148,7 +148,7 @@ def _compile_java(run: Run, main: str) -> list[str]:
 
 def java(run: Run, *stages: list[Json], main: str = "Service", **settings: object) -> str:
     options = "-Xms512m", "-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC"
-    machine = _current("openjdk", "java") if settings.get("virtual") else "java"
+    machine = current("openjdk", "java") if settings.get("virtual") else "java"
     command = machine, *options, f"-Djava.io.tmpdir={run.scratch}", *_compile_java(run, main)
     return _start(run, "java", list(stages), settings, *command)
 
@@ -198,7 +198,7 @@ def php_fpm(run: Run, *stages: list[Json]) -> str:
 
 
 def go_compiler(toolchain: str) -> Path:
-    return Path("/usr/bin/go" if toolchain == "debian" else _current("go-nocgo", "go"))
+    return Path("/usr/bin/go" if toolchain == "debian" else current("go-nocgo", "go"))
 
 
 def build_go(source: Path, program: Path, toolchain: str = "debian", *options: str) -> Path:

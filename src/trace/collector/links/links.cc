@@ -166,7 +166,9 @@ bool Links::Admit(const Event& link, std::span<const Event> earlier) {
     Judge(*thread, reader, false, link.time);
     return false;
   }
-  if (same || FollowsRead(link, earlier)) Judge(*thread, reader, true, link.time);
+  // A busy loop of tasks seldom calls straight after a read.
+  const bool awaited = reader == kTasks && requests_.HasOpen(link.position);
+  if (same || awaited || FollowsRead(link, earlier)) Judge(*thread, reader, true, link.time);
   return trust.counts();
 }
 

@@ -55,10 +55,12 @@ python_step StepOfClosure(const CPython& python, uint64_t code) {
 }
 
 // Its fields have no table. The protocol is the first that is not one of uvloop's own objects.
-python_step StepOfUvTransport(const CPython& python, uint64_t transport) {
+std::optional<python_rule> RuleOfUvTransport(const CPython& python, uint64_t own_type,
+                                             uint64_t transport) {
   const uint64_t field = FindPointer(
       python, transport, 24, [&](uint64_t type) { return python.Base(type, "BaseProtocol") != 0; });
-  return field != 0 ? Field(static_cast<int32_t>(field - transport)) : python_step{};
+  if (field == 0 || python.TypeOf(transport) != own_type) return std::nullopt;
+  return python_rule{Field(static_cast<int32_t>(field - transport))};
 }
 
 python_step TowardWaiter(const CPython& python, uint64_t type, uint64_t example) {
@@ -77,7 +79,6 @@ python_step TowardWaiter(const CPython& python, uint64_t type, uint64_t example)
   // After the fields of its base come a table of methods, the value, the arguments and the spawner.
   if (python.Base(type, "gevent._gevent_cgreenlet.Greenlet") != 0)
     return {0, size(python.Base(type, "greenlet.greenlet")) + 32, LEADS_TO_SPAWNER};
-  if (python.Base(type, "uvloop.loop.UVStream") != 0) return StepOfUvTransport(python, example);
   for (const auto& [owner, attribute] : kOwnAttributes) {
     if (name == owner) return Attribute(python, type, example, attribute);
   }
@@ -153,9 +154,12 @@ std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thre
   return thread;
 }
 
-python_rule RuleFor(const CPython& python, const task_question& question, uint64_t example) {
+std::optional<python_rule> RuleFor(const CPython& python, const task_question& question,
+                                   uint64_t example) {
   if (question.asked == ASK_FOR_SOCKET) return TowardSocket(python, question.subject, example);
-  return {TowardWaiter(python, question.subject, example)};
+  if (python.Base(question.subject, "uvloop.loop.UVStream") != 0)
+    return RuleOfUvTransport(python, question.subject, example);
+  return python_rule{TowardWaiter(python, question.subject, example)};
 }
 
 }  // namespace stitch::links

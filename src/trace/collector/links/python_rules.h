@@ -9,6 +9,8 @@ namespace stitch::links {
 // Nothing if the thread runs no loop.
 std::optional<python_thread> DescribeThread(const CPython& python, uint64_t thread_pointer);
 
-python_rule RuleFor(const CPython& python, const task_question& question, uint64_t example);
+// Nothing if it takes another example.
+std::optional<python_rule> RuleFor(const CPython& python, const task_question& question,
+                                   uint64_t example);
 
 }  // namespace stitch::links

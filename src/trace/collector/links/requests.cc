@@ -77,6 +77,11 @@ Bearers* Requests::Find(Id process, uint64_t hash) {
   return found != bearers_.end() ? &found->second : nullptr;
 }
 
+bool Requests::HasOpen(Id socket) const {
+  const auto client = clients_.find(socket);
+  return client != clients_.end() && !client->second.open.empty();
+}
+
 uint32_t Requests::Later(const RequestName& name) const {
   const auto client = clients_.find(name.socket);
   return client != clients_.end() ? client->second.begun - name.number : 0;

@@ -53,6 +53,7 @@ class Requests {
 
   // Null if there are none. Valid until the next change.
   Bearers* Find(Id process, uint64_t hash);
+  bool HasOpen(Id socket) const;
   // How many requests have begun on its connection since.
   uint32_t Later(const RequestName& name) const;
   // If not, an id that seems to be one request's may be an unseen one's too.

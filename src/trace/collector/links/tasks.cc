@@ -31,6 +31,7 @@ class Tasks : public Extension {
   void Take(uint64_t kind, std::span<const std::byte> bytes) override {
     if (kind != RECORD_TASK_QUESTION) return;
     const auto record = RecordOf<task_question_record>(bytes);
+    if (record.question.asked != ASK_THREAD) hurry_until_ = SteadyClock() + kSecond / 4;
     const std::lock_guard lock(mutex_);
     if (questions_.size() == kMostQuestions) {
       bpf_map_delete_elem(rules_, &record.question);  // So it will be asked again.
@@ -39,6 +40,9 @@ class Tasks : public Extension {
     questions_.push_back(record);
     asked_.notify_one();
   }
+
+  // Each answer lets a walk go one step further, to the next question.
+  void Step(Harvest& harvest) override { harvest.hurry |= SteadyClock() < hurry_until_; }
 
  private:
   struct Process {
@@ -81,8 +85,9 @@ class Tasks : public Extension {
               const task_question_record& record) const {
     const task_question& question = record.question;
     if (question.asked != ASK_THREAD) {
-      const python_rule rule = RuleFor(CPython(record.pid, addresses), question, record.example);
-      bpf_map_update_elem(rules_, &question, &rule, BPF_ANY);
+      const auto rule = RuleFor(CPython(record.pid, addresses), question, record.example);
+      rule ? bpf_map_update_elem(rules_, &question, &*rule, BPF_ANY)
+           : bpf_map_delete_elem(rules_, &question);
       return;
     }
     if (process.looked.size() == kMostProcesses) process.looked.clear();
@@ -95,6 +100,7 @@ class Tasks : public Extension {
       bpf_map_update_elem(threads_, &question, &*thread, BPF_ANY);
   }
 
+  Nanos hurry_until_ = 0;
   int threads_ = -1;
   int rules_ = -1;
   absl::flat_hash_map<Id, Process> processes_;  // The worker's.

@@ -4,7 +4,8 @@
 #include "trace/collector/bpf/kernel.h"
 
 struct task_state {
-  bool known;  // It runs tasks of CPython.
-  u8 asked;    // How often user space has been asked about it.
-  u8 skips;    // Writes until it may be again.
+  bool known;    // It runs tasks of CPython.
+  bool carries;  // It runs virtual threads of a JVM.
+  u8 asked;      // How often it has been looked at in vain.
+  u8 skips;      // Transfers until it may be again.
 };

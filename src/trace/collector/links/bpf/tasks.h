@@ -2,6 +2,7 @@
 #pragma once
 
 #include "python.h"
+#include "trace/collector/languages/java/bpf/objects.h"
 
 enum { MOST_FOREBEARS = 4 };
 
@@ -53,7 +54,8 @@ static __always_inline bool follow_python(struct thread* thread, u64 self, u32 f
   if (!python) {
     question.subject = 0;
     if (!bpf_map_lookup_elem(&python_threads, &question)) return false;
-    thread->tasks.skips = 255;
+    // A JVM may not have been read yet.
+    thread->tasks.skips = thread->tasks.asked += thread->tasks.asked < 255;
     return true;
   }
   bool reads = thread->op == OP_READ;
@@ -75,7 +77,14 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
   const struct object* socket = find_object(thread->target.address, 0);
   u64 self = BPF_CORE_READ((struct task_struct*)bpf_get_current_task(), thread.fsbase);
   struct task_state* state = &thread->tasks;
-  if (!socket || follow_python(thread, self, fd, socket->accepted) || state->skips) return 0;
+  if (!socket) return 0;
+  u64 virtual_thread = running_virtual_thread(thread);
+  if (virtual_thread) {
+    state->carries = true;
+    if ((thread->op == OP_READ) == socket->accepted)
+      follow_task(thread, virtual_thread, fd, socket->accepted, WITNESS_TASK);
+  }
+  if (state->carries || follow_python(thread, self, fd, socket->accepted) || state->skips) return 0;
   ask_about_task(thread, self, ASK_THREAD, 0);
   state->skips = state->asked += state->asked < 255;
   return 0;
@@ -85,7 +94,7 @@ __noinline int find_tasks_client(struct thread* thread, u32 fd) {
 static __always_inline void note_whose_task_it_is(struct thread* thread, u32 fd, u32 bytes) {
   if (kernel_only || !(thread->target.moves ? bytes : thread->op == OP_CONNECT)) return;
   struct task_state* state = &thread->tasks;
-  if (likely(state->skips) && --state->skips && likely(!state->known)) return;
+  if (likely(state->skips) && --state->skips && likely(!(state->known | state->carries))) return;
   if (thread->target.id && thread->target.defined && thread->target.kind <= KIND_UNIX)
     find_tasks_client(thread, fd);
 }
