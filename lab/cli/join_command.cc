@@ -1,5 +1,4 @@
 // Times the join alone, on records that were sliced beforehand.
-#include <ctime>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -7,11 +6,10 @@
 #include "analysis/graph/packed_hop.h"
 #include "analysis/join/local_join.h"
 #include "analysis/join/remainder.h"
-#include "analysis/slice/slicer.h"
 #include "base/core/error.h"
 #include "base/program/program.h"
+#include "lab/cli/sliced.h"
 #include "query/offline/inputs.h"
-#include "trace/event/recording.h"
 
 namespace stitch {
 namespace {
@@ -27,15 +25,8 @@ struct Flags {
 using Records = std::map<Window, std::vector<Bytes>>;
 
 Records Slice(const std::vector<std::string>& paths) {
-  std::vector<SlicedWindow> windows;
-  for (const auto& path : DistinctRecordings(paths)) {
-    RecordingReader reader(path);
-    std::optional<Bytes> batch = reader.Next();
-    Slicer slicer(WindowOf(reader.header().begin + reader.header().clock_offset));
-    for (; batch; batch = reader.Next()) slicer.Push(batch->view(), windows);
-  }
   Records records;
-  for (const SlicedWindow& sliced : windows) records[sliced.window].push_back(sliced.records);
+  for (const auto& [lot, bytes] : SliceRecordings(paths)) records[lot.window].push_back(bytes);
   return records;
 }
 
@@ -47,8 +38,6 @@ struct Cost {
   double residue_bytes = 0;
   PieceHead head;
 };
-
-double CpuNanos() { return static_cast<double>(std::clock()) * kSecond / CLOCKS_PER_SEC; }
 
 // One window at a time on one thread, with a residue after each, as a cluster that keeps up does.
 Cost Join(const Records& records, const Flags& flags) {

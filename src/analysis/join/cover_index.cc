@@ -56,9 +56,8 @@ bool IsNearer(const Cover& cover, const Cover& other, Link link) {
 }
 
 CoverIndex::CoverIndex(const std::vector<Cover>& covers)
-    : buckets_(covers, covers.size() / 2, [](const Cover& cover) {
-        return Mix(cover.connection + link_time::StreamOf({cover.connection, 0, cover.stream}));
-      }) {
+    : buckets_(covers, covers.size() / 2,
+               [](const Cover& cover) { return KeyOf({cover.connection, 0, cover.stream}); }) {
   buckets_.EditEach(SortAndTrim);
 }
 

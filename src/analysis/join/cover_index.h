@@ -39,12 +39,18 @@ class CoverIndex {
   explicit CoverIndex(const std::vector<Cover>& covers);
 
   const Cover* Find(Link link) const;
+  // For two links that will be looked up, of which the first will later be given as the second.
+  void Prefetch(Link later, Link sooner) const {
+    buckets_.PrefetchIndex(KeyOf(later));
+    buckets_.PrefetchItems(KeyOf(sooner));
+  }
 
   // With no overlaps left.
   std::span<const Cover> covers() const { return buckets_.items(); }
   size_t MemoryBytes() const { return buckets_.MemoryBytes(); }
 
  private:
+  static uint64_t KeyOf(Link link) { return Mix(link.connection + link_time::StreamOf(link)); }
   const Cover* FindExactly(Link link) const;
   const Cover* FindTimed(Link link) const;
   Buckets<Cover> buckets_;

@@ -2,46 +2,19 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <random>
 #include <ranges>
 
-#include "analysis/join/testing.h"
+#include "analysis/join/tangle_test.h"
 #include "base/core/error.h"
 
 namespace stitch {
 namespace {
 
-using Records = std::map<Window, std::vector<Bytes>>;
 using Windows = std::map<Window, testing::Settled>;
 
-class Tangle {
+class Tangle : public testing::RandomRecords {
  public:
-  explicit Tangle(uint64_t seed) : random_(seed) {
-    // Some seeds crowd a few bytes of a few connections, and some reach past the horizon.
-    connections_ = 1 + Below(60);
-    const Window length = Below(3) == 0 ? 3 * kHorizonWindows : 1 + Below(20);
-    std::map<Window, std::array<HostWindowWriter, 3>> writers;
-    for (int left = Below(300); left >= 0; --left) {
-      const Window window = Below(length);
-      const Hop hop = AnyHop(window);
-      const Window open_from = window - (Below(4) == 0 ? Below(length) : Below(3));
-      for (Window open = std::max<Window>(open_from, 0); open < window; ++open) {
-        for (const Call& call : hop.calls) writers[open][0].AddOpenCall(call.link, call.size);
-        if (hop.events.count % 2 == 0) writers[open][1].AddOpenHop(hop);
-      }
-      // It may vanish, or come twice.
-      for (int copies = Below(10) == 0 ? 2 * Below(2) : 1; copies > 0; --copies) {
-        HostWindowWriter& writer = writers[window][Below(3)];
-        writer.AddHop(hop);
-        writer.ledger().arrived += hop.events;
-      }
-    }
-    for (auto& [window, hosts] : writers) {
-      for (HostWindowWriter& host : hosts) records_[window].emplace_back(host.Finish());
-    }
-    end_ = length + Below(2) * 2 * kHorizonWindows;
-    if (seed % 3 == 0) waiting_bytes_ = 100 << seed % 5;
-  }
+  using RandomRecords::RandomRecords;
 
   // With `steady`: one partition, one window at a time, and no restart.
   Windows Settle(Window lookahead, bool steady) {
@@ -53,8 +26,7 @@ class Tangle {
       if (!join || (!steady && Below(3) == 0)) {
         std::vector<Bytes> residues = join ? join->Residues() : std::vector<Bytes>();
         std::ranges::shuffle(residues, random_);
-        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder,
-                     WaitingLimits{waiting_bytes_});
+        join.emplace(steady ? 1 : 1 + Below(7), lookahead, LocalJoin::InOrder, limits());
         join->AddResidues(residues);
         added = frontier;
       }
@@ -69,32 +41,6 @@ class Tangle {
     EXPECT_TRUE(join->idle());
     return outcome;
   }
-
-  const Records& records() const { return records_; }
-  uint64_t Below(uint64_t bound) { return random_() % bound; }
-
- private:
-  Link AnyLink() { return {Below(connections_ + 1), static_cast<uint32_t>(Below(8) * 5 - 15)}; }
-
-  Hop AnyHop(Window window) {
-    testing::HopBuilder builder(Below(2) ? "a" : "b", AnyLink(),
-                                StartOf(window + 1) - Below(40 * kMillisecond));
-    for (int calls = Below(4); calls > 0; --calls) {
-      builder.Spend(static_cast<Kind>(Below(kKindNames.size())), Below(100));
-      builder.Send(AnyLink(), Below(300), Below(4) == 0 ? Below(30) : 5, Below(4) != 0);
-      if (Below(3) == 0) builder.hop().calls.back().server = testing::ServerOf(100 + Below(9));
-      if (Below(4) != 0) builder.Await(builder.hop().calls.size() - 1);
-    }
-    builder.hop().events = {1 + Below(100), random_()};
-    builder.hop().flags = Below(8) == 0 ? Below(32) : 0;
-    return builder;
-  }
-
-  std::mt19937_64 random_;
-  uint64_t connections_ = 0;
-  Records records_;
-  Window end_ = 0;
-  size_t waiting_bytes_ = kWaitingBytes;
 };
 
 std::map<Window, std::string> Heads(const Windows& outcome) {
@@ -147,13 +93,22 @@ TEST(DeterminismTest, PartitionsRunsOrderAndRestartsChangeNothing) {
   EXPECT_GT(callees, 5000);
 }
 
-// Changes a byte, or cuts the end off.
-Bytes Damage(const Bytes& bytes, Tangle& tangle) {
-  std::string damaged(bytes.view());
-  if (damaged.empty()) return bytes;
-  if (tangle.Below(4) == 0) return Bytes(damaged.substr(0, tangle.Below(damaged.size())));
-  damaged[tangle.Below(damaged.size())] ^= static_cast<char>(1 + tangle.Below(255));
-  return Bytes(damaged);
+TEST(DeterminismTest, ARestartTellsApartTwoConnectionsThatAFirewallMadeAlike) {
+  std::array<HostWindowWriter, 2> windows;
+  for (const uint32_t window : {0, 1}) {
+    const Link link{kByAddresses};
+    const Nanos start = (400 + 300 * window) * kMillisecond;
+    windows[window].AddHop(testing::HopBuilder("front", {1 + window}, start).Call(link, 50));
+    windows[1].AddHop(testing::HopBuilder("back", link, start).Spend(Kind::kCpu, 40));
+  }
+  const std::array records = {Bytes(windows[0].Finish()), Bytes(windows[1].Finish())};
+  LocalJoin before(1, kSkewWindows);
+  for (const Window window : {0, 1}) before.AddRecords(window, {&records[window], 1});
+  before.Settle({0, 1}, false);
+  LocalJoin after(1, kSkewWindows);
+  after.AddResidues(before.Residues());
+  after.AddRecords(1, {&records[1], 1});
+  EXPECT_EQ(after.Settle({1, 2}, true).at(0).head.ledger.in_graphs.count, 2);
 }
 
 TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
@@ -169,17 +124,17 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
     Tangle tangle(seed);
     for (const auto& [window, settled] : tangle.Settle(kSkewWindows, true)) {
       for (const Bytes& graphs : settled.graphs) {
-        attempt([&] { ForEachRequest(Damage(graphs, tangle).view(), [](const Request&) {}); });
+        attempt([&] { ForEachRequest(tangle.Damage(graphs).view(), [](const Request&) {}); });
       }
     }
     for (const auto& [window, records] : tangle.records()) {
       if (records.empty() || window > 10) continue;
       attempt([&] {
         LocalJoin before(2, 0);
-        before.AddRecords(window, std::vector{records[0], records[1], Damage(records[2], tangle)});
+        before.AddRecords(window, std::vector{records[0], records[1], tangle.Damage(records[2])});
         before.Settle({window, window + 1}, false);
         LocalJoin after(2, 0);
-        after.AddResidues(std::vector{Damage(before.Residues()[0], tangle)});
+        after.AddResidues(std::vector{tangle.Damage(before.Residues()[0])});
         after.Settle({window + 1, window + 2}, true);
       });
     }
@@ -190,7 +145,7 @@ TEST(DeterminismTest, DamagedBytesAreRefusedOrHarmless) {
 // Two partitions, of which the first gets one damaged share or message. False if it refuses that.
 bool SettleWithDamage(Tangle& tangle, int victim) {
   const auto to = [&](size_t partition, const Bytes& bytes) {
-    return partition == 0 && !bytes.empty() && victim-- == 0 ? Damage(bytes, tangle) : bytes;
+    return partition == 0 && !bytes.empty() && victim-- == 0 ? tangle.Damage(bytes) : bytes;
   };
   std::array<Partition, 2> partitions = {{{0, 2, kSkewWindows}, {1, 2, kSkewWindows}}};
   try {

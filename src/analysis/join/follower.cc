@@ -5,77 +5,14 @@
 namespace stitch::join {
 namespace {
 
-// Past either limit, a request's waits stay as they are.
-constexpr size_t kMaxVisits = 4096;
-constexpr size_t kMaxWaits = 256;
 // Of the waits within one hop that a segment stands behind.
 constexpr int kMaxNesting = 8;
-
-Nanos Scale(Nanos time, Nanos to, Nanos from) {
-  return from == 0 ? 0 : static_cast<Nanos>(static_cast<__int128>(time) * to / from);
-}
-
-// A loop that was idle, with no word of what it was waiting for.
-bool NamesNothing(const Segment& segment) {
-  return segment.kind == Kind::kWait && segment.holder == kNone && segment.lock == kNone &&
-         segment.doing == Kind::kUnknown;
-}
 
 }  // namespace
 
 void Follower::Begin() {
   request_.waits.clear();
-  trails_.clear();
-  visits_ = 0;
-}
-
-// `step.behind` is the wait whose trail has the segment. The last `part` of the segment is to fill
-// the step.
-void Follower::Spend(Step step, Nanos part) {
-  const Hop& hop = request_.nodes[step.node].hop;
-  const Segment& segment = hop.segments[step.segment];
-  const uint32_t outer = step.behind;
-  step = StepOf(step.duration, step.node, step.segment, outer);
-  const uint32_t node = TrailOf(step.node, segment.lead);
-  const Nanos span =
-      node != kNone ? Scale(hop.leads[segment.lead].span, part, segment.duration) : 0;
-  const uint32_t wait =
-      span > 0 && visits_ < kMaxVisits ? WaitOf(step.node, step.segment, outer) : kNone;
-  if (wait == outer || wait == kNone) return Add(step);
-
-  const Hop& trail = request_.nodes[node].hop;
-  const Nanos length = trail.end - trail.start;
-  const Nanos whole = step.duration;
-  // `at` counts from the wait's start, on the trail's clock.
-  Nanos at = span - length;
-  const auto filled = [&] { return Scale(std::max<Nanos>(at, 0), whole, span); };
-  step.duration = filled();
-  Add(step);
-  for (uint32_t index = 0; index < trail.segments.size(); ++index) {
-    const Segment& next = trail.segments[index];
-    const Nanos before = filled();
-    at += next.duration;
-    step.duration = filled() - before;
-    ++visits_;
-    if (step.duration == 0) continue;
-    if (NamesNothing(next) && TrailOf(node, next.lead) == kNone &&
-        request_.nodes[node].evidence == Evidence::kInferred) {
-      Add(step);
-    } else {
-      Spend({step.duration, {}, node, index, wait}, std::min(at, next.duration));
-    }
-  }
-}
-
-// That of the lead, or else of the first of its rivals to have one.
-uint32_t Follower::TrailOf(uint32_t node, uint32_t lead) const {
-  const std::vector<Lead>& leads = request_.nodes[node].hop.leads;
-  for (uint32_t at = lead; at < leads.size() && (at == lead || leads[at].span == 0); ++at) {
-    for (const Trail& trail : trails_) {
-      if (trail.lead == at && request_.nodes[trail.node].parent == node) return trail.node;
-    }
-  }
-  return kNone;
+  walker_.Begin();
 }
 
 Step Follower::StepOf(Nanos duration, uint32_t node, uint32_t segment, uint32_t outer) {

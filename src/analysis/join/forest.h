@@ -8,21 +8,14 @@
 
 #include "analysis/graph/bundle.h"
 #include "analysis/join/tree.h"
+#include "analysis/join/tree_builder.h"
 
 namespace stitch::join {
 
 // For reserving memory.
 inline constexpr size_t kTypicalHopBytes = 64;
 
-// In the bundles of requests, a hop's tag has its request's index and its role there. A trail
-// goes as an open hop: it is only a copy, and its link is no call's.
-enum class Role : uint8_t { kRoot, kCallee, kOpen };
-constexpr uint64_t TagOf(uint32_t request, Role role) {
-  return uint64_t{request} * 3 + static_cast<uint8_t>(role);
-}
-
-// Some requests of one window, in the bundles that their hops came in. Each hop is linked to the
-// call of its request that wrote its first byte, so no link need be sent or stored.
+// Some requests of one window, in the bundles that their hops came in.
 //
 // A tree does not depend on the order or the bundles in which its hops came. All throws Error.
 class Forest {
@@ -37,7 +30,7 @@ class Forest {
   void BreakTiesByFingerprint() { ties_by_fingerprint_ = true; }
   // For those of version 4 or older, whose ids depend on all of their roots' events.
   void HashChecksums() { hashes_checksums_ = true; }
-  // With its window, the request's id. It ends in the root's shard, which says where it is stored.
+  // With its window, the request's id.
   uint64_t HashOf(uint32_t request) const;
 
   // Valid until the next call. It is quickest to take the requests in order.
@@ -51,6 +44,10 @@ class Forest {
 
  private:
   struct Member {
+    [[gnu::always_inline]] PackedHop::Prefix prefix() const { return hop.prefix(); }
+    size_t bytes() const { return hop.body().size(); }
+    uint32_t trail_size() const;
+
     PackedHop hop;
     uint32_t request = 0;
     uint32_t bundle = 0;
@@ -58,35 +55,18 @@ class Forest {
     bool older = false;
     bool counts_partly = false;  // Link sets it on a root that leaves hops out.
   };
-  struct Callee {
-    stitch::Link link;
-    const Member* member = nullptr;
-    std::string_view calls;
-    uint32_t next_free = 0;  // Its own index until it is taken.
-  };
-  struct Caller {
-    std::string_view calls;
-    int depth = 0;
-  };
 
   std::span<const Member> MembersOf(uint32_t request) const {
     return {&members_[starts_[request]], &members_[starts_[request + 1]]};
   }
   [[gnu::always_inline]] inline void Prefetch(const Member* member) const;
-  std::tuple<Role, uint64_t, uint64_t> TieBreak(const Member& member) const;
-  void SortCallees(uint32_t request);
-  uint32_t FirstFree(uint32_t index);
-  bool Attach(Tree::CallRef call, stitch::Link first, uint32_t last);
-  void AttachTrails();
+  std::pair<uint64_t, uint64_t> TieBreak(const Member& member) const;
 
   BundleReader reader_;
   std::vector<Member> members_;   // By request: its root, and the rest as they came.
   std::vector<uint32_t> starts_;  // Of each request there, and the end.
 
-  Tree tree_;
-  std::vector<Callee> callees_;  // By link.
-  std::vector<Caller> callers_;  // One for each branch.
-  size_t bytes_ = 0;
+  TreeBuilder<Member> builder_;
   bool ties_by_fingerprint_ = false;
   bool hashes_checksums_ = false;
   bool many_labels_ = false;  // More than stay in the cache.

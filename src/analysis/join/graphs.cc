@@ -73,6 +73,18 @@ std::span<const Unserved> Findings::UnservedOf(uint32_t request) const {
   return std::ranges::equal_range(unserved, request, {}, &Unserved::request);
 }
 
+const Request& Findings::Blame(uint32_t request, Tree& tree, Window window, Blamer& blamer) const {
+  const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
+  for (const auto& [ignored, call] : UnservedOf(request)) {
+    if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
+      throw Error("{} is damaged", kWhat);
+    }
+    tree.lost.push_back(call);
+  }
+  tree.origin = OriginOf(request);
+  return blamer.Blame(tree, window);
+}
+
 Bytes StoreRequests(std::span<const uint32_t> requests, Window window, const Forest& forest,
                     const Findings& findings, BlameRules rules) {
   Findings renumbered;
@@ -132,16 +144,7 @@ std::vector<StoredRequests::Outline> StoredRequests::Outlines() const {
 
 const Request& StoredRequests::Decode(uint32_t index) {
   auto& [stored, forest, blamer] = *state_;
-  Tree& tree = forest.Link(index);
-  const std::vector<Node>& nodes = blamer.DecodeHops(tree).nodes;
-  for (const auto& [request, call] : stored.findings.UnservedOf(index)) {
-    if (call.node >= nodes.size() || call.call >= nodes[call.node].hop.calls.size()) {
-      throw Error("{} is damaged", kWhat);
-    }
-    tree.lost.push_back(call);
-  }
-  tree.origin = stored.findings.OriginOf(index);
-  blamer.Blame(tree, stored.window);
+  stored.findings.Blame(index, forest.Link(index), stored.window, blamer);
   return blamer.DecodeTheRest();
 }
 

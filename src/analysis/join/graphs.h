@@ -17,13 +17,16 @@ namespace stitch::join {
 // A call to a traced server that no callee served.
 struct Unserved {
   uint32_t request = 0;
-  Tree::CallRef call;
+  CallRef call;
+  bool operator==(const Unserved&) const = default;
 };
 
 // All that the join found out about a forest's requests, and that their hops do not say.
 struct Findings {
   Origin OriginOf(uint32_t request) const;
   std::span<const Unserved> UnservedOf(uint32_t request) const;
+  // Completes the request's tree, and takes the blamer's first two steps. Throws Error.
+  const Request& Blame(uint32_t request, Tree& tree, Window window, Blamer& blamer) const;
 
   // Both are in the order of their requests. The second lacks those from outside.
   std::vector<Unserved> unserved;

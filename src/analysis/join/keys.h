@@ -39,6 +39,15 @@ inline bool WroteBytes(const CallRange& call) {
   return call.size > 0 && call.link.connection != 0 && !call.lead;
 }
 
+// With its window, a request's id. It ends in the root's shard, which says where it is stored.
+inline uint64_t HashOfRoot(Link root, uint64_t rest) {
+  const uint64_t hash = Mix(Mix(root.connection, root.position), rest);
+  return hash - hash % kShards + ShardOf(root.connection);
+}
+inline uint64_t HashOfRequest(Link root, uint32_t low_start) {
+  return HashOfRoot(root, uint64_t{link_time::StreamOf(root)} << 32 | low_start);
+}
+
 using CallId = uint64_t;
 // Stands for calls that nothing tells apart. None of them gets the callee.
 inline constexpr CallId kAmbiguousCall = 0;

@@ -63,10 +63,9 @@ void LotStore::Take(const Fetch& fetch, PieceBuilders& pieces) {
     if (purpose != kDrop) pieces[fetch.context.window].Book(slot.hop, ReasonOf(purpose));
     return;
   }
-  const Role role = purpose == kRoot ? Role::kRoot : purpose == kOpen ? Role::kOpen : Role::kCallee;
   stored.orders.emplace_back() = {static_cast<uint32_t>(&slot - stored.slots.data()),
                                   fetch.root.partition, fetch.context.window,
-                                  TagOf(fetch.root.index, role)};
+                                  TagOf(fetch.root.index, RoleOf(purpose))};
 }
 
 // In the order of a lot, each host's labels are sent once, and memory is read front to back.

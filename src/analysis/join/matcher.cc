@@ -1,4 +1,5 @@
 #include "analysis/join/matcher.h"
+#include "analysis/join/ranges.h"
 
 #include <algorithm>
 #include <array>
@@ -9,6 +10,7 @@ namespace {
 
 // A key takes at least this many bytes of a share.
 constexpr size_t kLeastKeyBytes = 13;
+constexpr size_t kHopsAhead = 8;
 
 auto LinkOrder(const HeldHop& held) { return OrderOf(held.key.link); }
 
@@ -30,17 +32,17 @@ size_t FairShare(std::array<size_t, kShards> weights, size_t room) {
 
 }  // namespace
 
-void Matcher::AddRecords(Window window, Bytes share) {
-  unread_[window].push_back(std::move(share));
+void Matcher::AddRecords(Window window, Input input) {
+  unread_[window].push_back(std::move(input));
 }
 
-void Matcher::AddWaiting(Window window, Bytes share) {
-  waiting_[window].push_back(std::move(share));
+void Matcher::AddWaiting(Window window, Input input) {
+  waiting_[window].push_back(std::move(input));
 }
 
 void Matcher::AddResidue(const Residue& residue) {
   for (const Mark& mark : residue.marks) {
-    marks_[{mark.link.connection, mark.link.position, mark.window}] = mark.fate;
+    marks_[{mark.link.connection, mark.link.position, mark.link.stream, mark.window}] = mark.fate;
   }
   for (const SeenServer& server : residue.servers) servers_.Add(server);
   origins_.Load(residue);
@@ -67,7 +69,7 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
     }
     while (!unread_.empty() && unread_.begin()->first <= run.Visible(window)) {
       auto records = unread_.extract(unread_.begin());
-      Read(records.key(), std::move(records.mapped()));
+      Read(records.key(), records.mapped());
     }
     origins_.CallRoll(window, run.Visible(window));
     Decide(run, window, roots);
@@ -84,8 +86,8 @@ std::vector<Root> Matcher::FindRoots(const Run& run) {
 
 void Matcher::LoadResidues() {
   callers_.Load(std::exchange(residue_, {}));
-  for (auto& [window, buffers] : std::exchange(waiting_, {})) {
-    for (HeldHop& held : AddKeys(window, std::move(buffers)).hops) {
+  for (const auto& [window, inputs] : std::exchange(waiting_, {})) {
+    for (HeldHop& held : AddKeys(window, inputs).hops) {
       // Its mark was in another part of the residue. If that is lost, it may be anyone's callee.
       const Fate* marked = MarkOf(held);
       held.fate = marked != nullptr ? *marked : Fate{Fate::kOrphan};
@@ -95,21 +97,31 @@ void Matcher::LoadResidues() {
 
 const Fate* Matcher::MarkOf(const HeldHop& held) const {
   if (marks_.empty()) return nullptr;
-  const auto mark = marks_.find({held.key.link.connection, held.key.link.position, held.window()});
-  return mark == marks_.end() ? nullptr : &mark->second;
+  const Link link = held.key.link;
+  for (const uint32_t stream : {link.stream, Mark::kAnyStream}) {
+    const auto mark = marks_.find({link.connection, link.position, stream, held.window()});
+    if (mark != marks_.end()) return &mark->second;
+  }
+  return nullptr;
 }
 
-Matcher::WindowKeys& Matcher::AddKeys(Window window, std::vector<Bytes> buffers) {
-  WindowKeys& keys = windows_.emplace_back(WindowKeys{window, std::move(buffers)});
+Matcher::WindowKeys& Matcher::AddKeys(Window window, std::span<const Input> inputs) {
+  WindowKeys& keys = windows_.emplace_back(WindowKeys{window});
   std::vector<Share>& shares = keys.shares;
   size_t bytes = 0;
-  for (const Bytes& buffer : keys.buffers) {
+  for (const auto& [buffer, skeletons] : inputs) {
+    keys.buffers.insert(keys.buffers.end(), {buffer, skeletons});
+    bytes += skeletons.size() / sizeof(Skeleton) * kLeastKeyBytes;
     bytes += shares.emplace_back(Share::Decode(buffer.view())).keys.size();
     bytes += shares.back().guards.size();
     keys.lots.push_back({shares.back().origin, window});
   }
   keys.hops.reserve(bytes / kLeastKeyBytes);
   for (size_t i = 0; i < shares.size(); ++i) {
+    ForEachSkeleton(inputs[i].skeletons.view(), [&](const Skeleton& hop) {
+      (hop.traits.open ? keys.open_hops : keys.hops).emplace_back() = {HopKey::Of(hop),
+                                                                       &keys.lots[i]};
+    });
     HopKey key;
     for (WireReader in(shares[i].keys); !in.done();) {
       key.ReadNext(in);
@@ -124,19 +136,24 @@ Matcher::WindowKeys& Matcher::AddKeys(Window window, std::vector<Bytes> buffers)
   return keys;
 }
 
-void Matcher::Read(Window window, std::vector<Bytes> buffers) {
-  WindowKeys& keys = AddKeys(window, std::move(buffers));
+void Matcher::Read(Window window, std::span<const Input> inputs) {
+  WindowKeys& keys = AddKeys(window, inputs);
   keys_by_window_.emplace(window, &keys);
   std::vector<Cover> covers;
   covers.reserve(keys.hops.size());
+  const auto cover = [&](const CallRange& call) {
+    AddCovers(call, IdOf(call, window), window, covers);
+  };
   std::vector<Probe> probes;
   for (const Share& share : keys.shares) {
     for (const uint64_t server : share.servers) servers_.Add({server, window});
     for (WireReader in(share.probes); !in.done();) probes.push_back(in.Fixed<Probe>());
-    for (WireReader in(share.calls); !in.done();) {
-      const CallRange call = CallRange::Decode(in);
-      AddCovers(call, IdOf(call, window), window, covers);
-    }
+    ForEachRange(share.calls, cover);
+  }
+  for (const Input& input : inputs) {
+    ForEachSkeleton(input.skeletons.view(), [&](const Skeleton& hop) {
+      if (!hop.traits.open) ForEachRange(hop.calls(), cover);
+    });
   }
   origins_.Read(window, keys.shares, keys.open_hops);
   // It must not see aliases, which other partitions do not have yet.
@@ -162,7 +179,12 @@ void Matcher::Read(Window window, std::vector<Bytes> buffers) {
     if (held->key.guard() && held->fate.state != Fate::kPending) throw Contradiction();
     return held->fate.state == Fate::kChild;
   });
-  for (HeldHop& held : keys.hops) {
+  for (size_t index = 0; HeldHop & held : keys.hops) {
+    const auto ahead = [&](size_t by) {
+      return keys.hops[std::min(index + by, keys.hops.size() - 1)].key.link;
+    };
+    calls.Prefetch(ahead(2 * kHopsAhead), ahead(kHopsAhead));
+    ++index;
     const Fate* marked = MarkOf(held);
     held.fate =
         marked != nullptr ? *marked : fate_under(callers_.Find(held.key.link), held.key.link);
@@ -284,10 +306,13 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
   const WindowKeys* keys = KeysOf(window);
   if (keys == nullptr) return nullptr;
   const std::vector<HeldHop>& open = keys->open_hops;
+  const auto alone = [&](auto first) {
+    return first + 1 == open.end() || LinkOrder(first[1]) != LinkOrder(*first);
+  };
   if (link_time::StreamOf(call.link) != 0) {
     auto held = std::ranges::lower_bound(open, OrderOf({call.link.connection}), {}, LinkOrder);
     for (; held != open.end() && held->key.link.connection == call.link.connection; ++held) {
-      if (held->key.link.stream == call.link.stream) return &*held;
+      if (held->key.link.stream == call.link.stream) return alone(held) ? &*held : nullptr;
     }
   }
   // The second try is for a call whose positions wrap.
@@ -296,8 +321,7 @@ const HeldHop* Matcher::FindOpenHop(const CallRange& call, Window window) const 
         std::ranges::lower_bound(open, OrderOf({call.link.connection, from}), {}, LinkOrder);
     if (found != open.end() && found->key.link.connection == call.link.connection &&
         found->key.link.position - call.link.position < call.size) {
-      const bool alone = found + 1 == open.end() || LinkOrder(found[1]) != LinkOrder(*found);
-      return alone && !MeetByStream(call.link, found->key.link) &&
+      return alone(found) && !MeetByStream(call.link, found->key.link) &&
                      link_time::MayMeet(call.link, found->key.link)
                  ? &*found
                  : nullptr;
@@ -399,13 +423,13 @@ bool Matcher::idle() const { return unread_.empty() && waiting_.empty() && windo
 
 size_t Matcher::MemoryBytes() const {
   size_t bytes = callers_.MemoryBytes() + servers_.MemoryBytes() + origins_.MemoryBytes();
-  const auto add = [&](const std::vector<Bytes>& buffers) {
-    for (const Bytes& buffer : buffers) bytes += buffer.size();
+  const auto add = [&](const std::vector<Input>& inputs) {
+    for (const Input& input : inputs) bytes += input.share.size() + input.skeletons.size();
   };
-  for (const auto& [window, shares] : waiting_) add(shares);
-  for (const auto& [window, shares] : unread_) add(shares);
+  for (const auto& [window, inputs] : waiting_) add(inputs);
+  for (const auto& [window, inputs] : unread_) add(inputs);
   for (const WindowKeys& keys : windows_) {
-    add(keys.buffers);
+    for (const Bytes& buffer : keys.buffers) bytes += buffer.size();
     bytes += keys.hops.capacity() * sizeof(HeldHop);
   }
   return bytes;

@@ -37,9 +37,15 @@ class Matcher {
   Matcher(Window lookahead, WaitingLimits limits)
       : limits_(limits), callers_(std::max(lookahead, kSkewWindows)) {}
 
-  void AddRecords(Window window, Bytes share);
+  // A lot's keys and calls are either in its share, or else in skeletons beside it.
+  struct Input {
+    Bytes share;
+    Bytes skeletons;
+  };
+
+  void AddRecords(Window window, Input input);
   // The keys of a residue's hops, and the rest of a residue.
-  void AddWaiting(Window window, Bytes share);
+  void AddWaiting(Window window, Input input);
   void AddResidue(const Residue& residue);
 
   // Reads every record that the run can see.
@@ -64,6 +70,21 @@ class Matcher {
   void CheckUntraced(const Run& run, const std::map<Window, Suspects>& suspects) const;
   // Adds all that it has of the run's windows to their remainders, except for the hops' keys.
   void Leave(const Run& run, bool with_servers, PieceBuilders& pieces) const;
+  // Of the windows before `end`. Close frees the open hops of all that the run reaches.
+  void ForEachOpenHop(Window end, const auto& visit) const {
+    for (const WindowKeys& keys : windows_) {
+      if (keys.window < end) std::ranges::for_each(keys.open_hops, visit);
+    }
+  }
+  void ForEachWaiting(Window end, const auto& visit) const {
+    for (const WindowKeys& keys : windows_) {
+      if (keys.window >= end) continue;
+      for (const HeldHop& held : keys.hops) {
+        if (held.fate.state != Fate::kSettled) visit(held);
+      }
+    }
+  }
+
   // Frees the hops that are settled or have expired.
   void Close(const Run& run);
 
@@ -83,8 +104,8 @@ class Matcher {
   };
 
   void LoadResidues();
-  WindowKeys& AddKeys(Window window, std::vector<Bytes> buffers);
-  void Read(Window window, std::vector<Bytes> buffers);
+  WindowKeys& AddKeys(Window window, std::span<const Input> inputs);
+  void Read(Window window, std::span<const Input> inputs);
   const Fate* MarkOf(const HeldHop& held) const;
   void FindAliases(const WindowKeys& keys, const std::vector<Probe>& probes);
   void Decide(const Run& run, Window window, std::vector<Root>& roots);
@@ -94,11 +115,11 @@ class Matcher {
   static void Compact(WindowKeys& keys);
 
   const WaitingLimits limits_;
-  std::map<Window, std::vector<Bytes>> unread_;
+  std::map<Window, std::vector<Input>> unread_;
   // Of residues, until the first run.
-  std::map<Window, std::vector<Bytes>> waiting_;
+  std::map<Window, std::vector<Input>> waiting_;
   Residue residue_;
-  absl::flat_hash_map<std::tuple<uint64_t, uint32_t, Window>, Fate> marks_;
+  absl::flat_hash_map<std::tuple<uint64_t, uint32_t, uint32_t, Window>, Fate> marks_;
 
   Window frontier_ = INT64_MIN;  // Earlier windows are settled.
   std::list<WindowKeys> windows_;

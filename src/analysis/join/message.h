@@ -10,6 +10,7 @@
 #include "analysis/graph/ledger.h"
 #include "analysis/join/residue.h"
 #include "analysis/join/run.h"
+#include "analysis/join/tree.h"
 #include "base/core/bytes.h"
 
 namespace stitch::join {
@@ -28,6 +29,10 @@ constexpr Purpose BookAs(Unmatched reason) {
   return static_cast<Purpose>(kBook + static_cast<uint8_t>(reason));
 }
 constexpr Unmatched ReasonOf(Purpose purpose) { return static_cast<Unmatched>(purpose - kBook); }
+
+constexpr Role RoleOf(Purpose purpose) {
+  return purpose == kRoot ? Role::kRoot : purpose == kOpen ? Role::kOpen : Role::kCallee;
+}
 
 // Where a request is put together.
 struct RootPlace {

@@ -24,6 +24,11 @@ Origin Suspects::OriginOf(Guise guise, TimeSpan began) const {
   return unwatched ? Origin::kUnknown : Origin::kOutside;
 }
 
+Origin Suspects::OriginOf(Guises guises, TimeSpan began) const {
+  const Origin origin = OriginOf(guises[0], began);
+  return origin != Origin::kOutside ? origin : OriginOf(guises[1], began);
+}
+
 void Origins::Load(const Residue& residue) {
   for (const auto& [connection, process, window] : residue.clients) {
     clients_[window][connection] = process;

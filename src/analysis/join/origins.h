@@ -14,6 +14,8 @@
 #include <string>
 #include <vector>
 
+#include "analysis/graph/doubts.h"
+#include "analysis/graph/fields.h"
 #include "analysis/graph/outcome.h"
 #include "analysis/join/held_hop.h"
 #include "analysis/join/residue.h"
@@ -31,11 +33,29 @@ struct RootNote {
   bool called = false;
 };
 
+// A host that is not reporting may call ports that it never did. But on the server's own machine
+// an address tells no process from another.
+inline Guises GuisesOf(const Hop& hop) {
+  const Guise exact = GuiseOf(hop.host, hop.client, hop.server);
+  return {exact,
+          IsNextDoor(hop.client, hop.server) ? exact : GuiseOf(hop.host, hop.client, kAnyPort)};
+}
+
 // What the guises of one window's roots say, where no host has told of their connections.
 class Suspects {
  public:
   // For a hop that began within `began`.
   Origin OriginOf(Guise guise, TimeSpan began) const;
+  Origin OriginOf(Guises guises, TimeSpan began) const;
+
+  // It may read only what a Skeleton has. The guises count only if the note has no origin.
+  Origin OriginOfRoot(const auto& hop, Guises guises, const RootNote& note) const {
+    const Nanos began = WrappingSum(hop.start, hop.clock_offset);
+    const Origin origin = note.origin ? *note.origin : OriginOf(guises, {began, began});
+    // Its beginning may have been listed already, or have been a call's.
+    return origin == Origin::kOutside && hop.doubts.Has(Doubt::kStartUnseen) ? Origin::kUnknown
+                                                                             : origin;
+  }
 
  private:
   friend class Origins;

@@ -39,14 +39,14 @@ Bytes Partition::State::Unload(Window window, const Bytes& bytes) {
 }
 
 void Partition::AddRecords(Window window, Bytes share) {
-  if (!share.empty()) state_->matcher.AddRecords(window, state_->Unload(window, share));
+  if (!share.empty()) state_->matcher.AddRecords(window, {state_->Unload(window, share)});
 }
 
 void Partition::AddResidue(Bytes share) {
   const join::Residue residue = join::Residue::Decode(share.view());
   for (const auto& [bytes, window] : residue.shares) {
     if (bytes.empty()) continue;
-    state_->matcher.AddWaiting(window, state_->Unload(window, share.Share(bytes)));
+    state_->matcher.AddWaiting(window, {state_->Unload(window, share.Share(bytes))});
   }
   state_->matcher.AddResidue(residue);
 }

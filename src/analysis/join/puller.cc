@@ -8,13 +8,6 @@
 #include "base/core/error.h"
 
 namespace stitch::join {
-namespace {
-
-constexpr size_t kBatch = 16;
-// So many hops from earlier runs may not fit into memory.
-constexpr size_t kManyWaiting = 1 << 15;
-
-}  // namespace
 
 Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher, LotStore& lots,
                Trails& trails, PieceBuilders& pieces)
@@ -27,17 +20,7 @@ Puller::Puller(size_t index, size_t partitions, const Run& run, Matcher& matcher
       outbox_(partitions, MessageWriter(run)) {}
 
 Partition::Outbox Puller::Begin() {
-  const std::vector<Root> roots = matcher_.FindRoots(run_);
-  children_ = matcher_.Children();
-  const auto earlier = [&](const Matcher::Child& child) {
-    return child.window < run_.windows.begin;
-  };
-  many_wait_ =
-      std::cmp_greater_equal(std::ranges::count_if(children_.items(), earlier), kManyWaiting);
-  for (size_t i = 0; i < roots.size(); ++i) {
-    __builtin_prefetch(roots[std::min(i + kBatch, roots.size() - 1)].held->key.calls.data());
-    Start(roots[i]);
-  }
+  claimer_.ClaimRoots();
   return EndRound();
 }
 
@@ -55,7 +38,7 @@ std::map<Window, std::vector<Parcel>> Puller::Finish(std::span<const Bytes> inbo
 }
 
 size_t Puller::MemoryBytes() const {
-  size_t bytes = children_.MemoryBytes();
+  size_t bytes = claimer_.MemoryBytes();
   for (const Parcel& parcel : mail_.parcels) bytes += parcel.bundles.size();
   return bytes;
 }
@@ -66,131 +49,24 @@ void Puller::Receive(std::span<const Bytes> inbox) {
   for (const Sighting& one : std::exchange(mail_.sightings, {})) matcher_.origins().Add(one);
 }
 
-void Puller::Start(const Root& root) {
-  uint32_t index = 0;
-  if (root.purpose == kRoot) {
-    std::vector<RootNote>& notes = notes_[root.window];
-    index = notes.size();
-    notes.push_back(root.note);
-  }
-  Claim(*root.held, {index_, index}, root.window, root.purpose, 0);
-}
-
-void Puller::Claim(const HeldHop& held, RootPlace root, Window window, Purpose purpose, int depth) {
-  const auto& [origin, hop_window] = *held.lot;
-  if (!held.key.guard()) {
-    if (purpose == kGuard) throw Contradiction();
-    Send({held.key.id, root, {hop_window, window, purpose, origin.lot}}, origin.home);
-  }
-  if (depth == kMaxDepth || purpose == kDrop) return;
-  const Pull::Context context{hop_window, window, purpose == kRoot ? kCallee : purpose,
-                              static_cast<uint8_t>(depth + 1)};
-  bool leads = false;
-  for (WireReader calls(held.key.calls); !calls.done();) {
-    const Pull pull{CallRange::Decode(calls), root, context};
-    leads |= pull.call.lead;
-    if (WroteBytes(pull.call)) Ask(pull);
-  }
-  if (leads && context.purpose == kCallee) AskForTrails(held.key.calls, root, window, 0);
-}
-
 [[gnu::always_inline]] inline void Puller::Ask(const Pull& pull) {
   const size_t owner = PartitionOf(pull.call.link.connection, outbox_.size());
   owner == index_ ? mail_.pulls.push_back(pull) : outbox_[owner].Add(pull);
 }
 
-void Puller::AskForTrails(std::string_view ranges, RootPlace root, Window window, uint8_t depth) {
-  ForEachLead(ranges, depth, [&](Link link, uint32_t) {
-    Ask({{.link = link, .lead = true}, root, {window, window, kCallee, depth}});
-  });
+void Puller::Take(const HeldHop& held, RootPlace root, Window window, Purpose purpose) {
+  const auto& [origin, hop_window] = *held.lot;
+  const Fetch fetch{held.key.id, root, {hop_window, window, purpose, origin.lot}};
+  origin.home == index_ ? lots_.Take(fetch, pieces_) : outbox_[origin.home].Add(fetch);
 }
 
-void Puller::Send(const Fetch& fetch, uint32_t home) {
-  home == index_ ? lots_.Take(fetch, pieces_) : outbox_[home].Add(fetch);
-}
-
-// A slow request's callees lie in many windows. Taking the requests in turn would read every page
-// of an overflowed heap many times.
-void Puller::GroupByWindow(std::vector<Pull>& pulls) const {
-  if (!many_wait_ || pulls.size() < kManyWaiting / 8) return;
-  std::vector<std::pair<Window, size_t>> order;
-  order.reserve(pulls.size());
-  for (const Pull& pull : pulls) {
-    const CallId call = IdOf(pull.call, pull.context.call_window);
-    const auto children = children_[call];
-    const auto child = std::ranges::find(children, call, &Matcher::Child::parent);
-    order.emplace_back(child == children.end() ? 0 : child->window, order.size());
-  }
-  std::ranges::sort(order);
-  std::vector<Pull> grouped;
-  grouped.reserve(pulls.size());
-  for (const auto& [window, index] : order) grouped.push_back(pulls[index]);
-  pulls = std::move(grouped);
-}
-
-// A pull costs four cache misses, one after the other. A batch of pulls has them side by side.
-void Puller::Serve(std::span<const Pull> pulls) {
-  std::array<CallId, kBatch> ids{};
-  const std::span<CallId> calls(ids.data(), pulls.size());
-  for (size_t i = 0; i < pulls.size(); ++i) {
-    calls[i] = IdOf(pulls[i].call, pulls[i].context.call_window);
-    children_.PrefetchIndex(calls[i]);
-  }
-  for (const CallId call : calls) children_.PrefetchItems(call);
-  for (const CallId call : calls) {
-    for (const Matcher::Child& child : children_[call]) {
-      __builtin_prefetch(&child.held->key);
-      __builtin_prefetch(&child.held->fate);
-    }
-  }
-  for (const CallId call : calls) {
-    for (const Matcher::Child& child : children_[call])
-      __builtin_prefetch(child.held->key.calls.data());
-  }
-  for (size_t i = 0; i < pulls.size(); ++i) {
-    const auto& [call, root, context] = pulls[i];
-    if (call.lead) [[unlikely]] {
-      if (const PackedHop* trail = trails_.Take(pulls[i], run_)) {
-        AskForTrails(trail->prefix().calls, root, context.window, context.depth + 1);
-      }
-      continue;
-    }
-    if (context.purpose != kOpen && ClaimChildren(pulls[i], calls[i])) continue;
-    if (IsBooking(context.purpose)) continue;
-    if (const HeldHop* open = matcher_.FindOpenHop(call, run_.Visible(context.window))) {
-      if (context.purpose == kGuard) throw Contradiction();
-      Claim(*open, root, context.window, kOpen, context.depth);
-    }
-  }
-}
-
-bool Puller::ClaimChildren(const Pull& pull, CallId call) {
-  const Pull::Context& context = pull.context;
-  matcher_.Spend({pull.call.link.connection, call, context.call_window});
-  bool claimed = false;
-  for (const auto& [parent, held, window] : children_[call]) {
-    if (parent != call || held->fate.state != Fate::kChild) continue;
-    if (context.window > window + kHorizonWindows) continue;
-    const bool visible = window <= run_.Visible(context.window);
-    held->fate.state = visible || run_.Reaches(window) ? Fate::kSettled : Fate::kOrphan;
-    if (visible) {
-      claimed = true;
-      Claim(*held, pull.root, context.window, context.purpose, context.depth);
-    } else if (run_.Reaches(window)) {
-      Start({held, run_.Booking(window), BookAs(Unmatched::kUnclaimed)});
-    }
-  }
-  return claimed;
+std::string_view Puller::TakeTrail(const Pull& pull) {
+  const PackedHop* trail = trails_.Take(pull, run_);
+  return trail != nullptr ? trail->prefix().calls : "";
 }
 
 Partition::Outbox Puller::EndRound() {
-  for (std::vector<Pull> pulls; !mail_.pulls.empty(); pulls.clear()) {
-    pulls.swap(mail_.pulls);
-    GroupByWindow(pulls);
-    for (size_t i = 0; i < pulls.size(); i += kBatch) {
-      Serve(std::span(pulls).subspan(i, std::min(kBatch, pulls.size() - i)));
-    }
-  }
+  claimer_.ServeAll(mail_.pulls);
   for (const Fetch& fetch : mail_.fetches) lots_.Take(fetch, pieces_);
   mail_.fetches.clear();
   lots_.Pack(outbox_.size());

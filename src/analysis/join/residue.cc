@@ -13,32 +13,34 @@ namespace {
 constexpr uint8_t kOldestVersion = 2;
 constexpr uint8_t kVersion = 5;
 
-void Put(const Fate& fate, Window window, WireWriter& out) {
-  out.Fixed(fate.state);
-  if (fate.state != Fate::kChild) return;
-  out.Fixed(fate.parent);
-  out.Signed(fate.parent_window - window);
-}
-
-Fate GetFate(WireReader& in, Window window) {
-  const auto state = in.Fixed<Fate::State>();
-  if (state > Fate::kSettled) throw Error("the join's residue is damaged");
-  if (state != Fate::kChild) return {state};
-  return {state, in.Fixed<CallId>(), window + static_cast<int32_t>(in.Signed())};
-}
+// Added to the state of a mark.
+constexpr uint8_t kHasStream = 4;
 
 // Each item's window is written before it, by PutAll.
 void Put(const WindowBytes& some, WireWriter& out) { out.String(some.bytes); }
 void Get(WireReader& in, WindowBytes& some) { some.bytes = in.String(); }
 
 void Put(const Mark& mark, WireWriter& out) {
-  Put(mark.fate, mark.window, out);
+  const bool has_stream = mark.link.stream != Mark::kAnyStream;
+  out.Fixed<uint8_t>(mark.fate.state + (has_stream ? kHasStream : 0));
+  if (mark.fate.state == Fate::kChild) {
+    out.Fixed(mark.fate.parent);
+    out.Signed(mark.fate.parent_window - mark.window);
+  }
   out.Fixed(mark.link.connection);
   out.Fixed(mark.link.position);
+  if (has_stream) out.Varint(mark.link.stream);
 }
 void Get(WireReader& in, Mark& mark) {
-  mark.fate = GetFate(in, mark.window);
+  const auto head = in.Fixed<uint8_t>();
+  if (head >= 2 * kHasStream) throw Error("the join's residue is damaged");
+  mark.fate.state = static_cast<Fate::State>(head % kHasStream);
+  if (mark.fate.state == Fate::kChild) {
+    mark.fate.parent = in.Fixed<CallId>();
+    mark.fate.parent_window = mark.window + static_cast<int32_t>(in.Signed());
+  }
   mark.link = {in.Fixed<uint64_t>(), in.Fixed<uint32_t>()};
+  mark.link.stream = head >= kHasStream ? in.Varint() : Mark::kAnyStream;
 }
 
 void Put(const Cover& cover, WireWriter& out) {

@@ -14,6 +14,9 @@ namespace stitch::join {
 // The fate of the hops at `link` that wait, or that are in a later window, whose records will be
 // added again.
 struct Mark {
+  // In marks of releases before 0.4.0, which stand for the links of any time.
+  static constexpr uint32_t kAnyStream = UINT32_MAX;
+
   Link link;
   Window window = 0;
   Fate fate;

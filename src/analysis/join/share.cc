@@ -15,13 +15,6 @@ namespace {
 
 constexpr uint8_t kVersion = 5;
 
-// A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
-// large as it.
-uint8_t WeightBits(PackedHop hop, size_t calls) {
-  const size_t weight = hop.body().size() * (1 + calls);
-  return std::min<int>(std::bit_width(weight / HopKey::kLeastWeight), 15) << HopKey::kWeightShift;
-}
-
 }  // namespace
 
 Share Share::Decode(std::string_view bytes) {
@@ -116,8 +109,9 @@ void Splitter::AddBundles(std::string_view bundles, bool with_calls) {
     tag_.ReadNext(tag);
     if (tag_.open) return AddOpenHop(hop);
     const PackedHop::Outline outline = hop.outline();
-    const uint8_t bits = WeightBits(hop, AddCalls(outline.calls, with_calls)) |
-                         (outline.flags & kHopSetUp ? HopKey::kSetUp : 0);
+    const uint8_t bits =
+        HopKey::WeightBits(hop.body().size(), AddCalls(outline.calls, with_calls)) |
+        (outline.flags & kHopSetUp ? HopKey::kSetUp : 0);
     AddKey(outline.link, outline.guise, bits, outline.calls);
   });
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "analysis/graph/host_window.h"
+#include "analysis/graph/skeleton.h"
 #include "analysis/join/partition.h"
 #include "analysis/join/remainder.h"
 #include "base/core/bytes.h"
@@ -36,6 +37,20 @@ struct HopKey {
   bool guard() const { return id == 0; }
   // About the bytes that it keeps waiting, if it waits.
   size_t weight() const { return kLeastWeight << (bits >> kWeightShift); }
+
+  // A waiting hop keeps its callees waiting too. They are on other hosts, so each is taken to be as
+  // large as it.
+  static uint8_t WeightBits(size_t bytes, size_t calls) {
+    return std::min<int>(std::bit_width(bytes * (1 + calls) / kLeastWeight), 15) << kWeightShift;
+  }
+
+  // Its `calls` are then the skeleton's whole record, which so lasts as long as the key does.
+  static HopKey Of(const Skeleton& hop) {
+    const uint8_t bits = hop.traits.open ? kOpen
+                                         : WeightBits(hop.bytes, hop.ranges().size()) |
+                                               (hop.traits.flags & kHopSetUp ? kSetUp : 0);
+    return {hop.link, hop.record(), hop.id, hop.guises[0], bits};
+  }
 
   // Reads the key that follows this one in a share.
   [[gnu::always_inline]] void ReadNext(WireReader& in) {

@@ -3,15 +3,6 @@
 #include "analysis/join/forest.h"
 
 namespace stitch::join {
-namespace {
-
-// A request mostly ends soon after its last long wait. But a stall leaves a backlog, whose requests
-// end long after the reply that they all waited for.
-constexpr Window kWindowsKept = 2;
-constexpr Window kWindowsKeptOfStall = 20;
-constexpr Nanos kStall = 500 * kMillisecond;
-
-}  // namespace
 
 uint32_t SizeOfTrail(PackedHop trail) {
   thread_local Hop hop;
@@ -24,33 +15,29 @@ void Trails::Add(Window window, Bytes bundles) {
   if (!bundles.empty()) windows_[window].bundles.push_back(std::move(bundles));
 }
 
-void Trails::WindowTrails::Index(Window window) {
-  if (indexed == bundles.size()) return;
+std::span<const Trails::Trail> Trails::WindowTrails::Sorted(Window window) {
+  if (indexed == bundles.size()) return trails;
   for (; indexed < bundles.size(); ++indexed) {
     reader.Read(bundles[indexed].view(), [&](PackedHop hop, uint64_t) {
       const PackedHop::Outline outline = hop.outline();
-      const bool stall = outline.duration >= kStall && !(outline.flags & kHopNoReply);
-      trails.push_back({outline.link, hop, window + (stall ? kWindowsKeptOfStall : kWindowsKept)});
+      trails.push_back(
+          {outline.link, hop, LastWindowOfTrail(window, outline.duration, outline.flags)});
     });
   }
   std::ranges::sort(trails, [](const Trail& a, const Trail& b) {
     if (OrderOf(a.link) != OrderOf(b.link)) return OrderOf(a.link) < OrderOf(b.link);
-    return std::pair(a.last, a.hop.Fingerprint()) < std::pair(b.last, b.hop.Fingerprint());
+    return std::tuple(a.last, PrecedenceOf(a.hop), a.hop.Fingerprint()) <
+           std::tuple(b.last, PrecedenceOf(b.hop), b.hop.Fingerprint());
   });
+  return trails;
 }
 
 const PackedHop* Trails::Take(const Pull& pull, const Run& run) {
   const Window window = pull.context.window;
-  for (auto at = windows_.lower_bound(window - kWindowsKeptOfStall);
-       at != windows_.end() && at->first <= run.Visible(window); ++at) {
-    at->second.Index(at->first);
-    const Trail* trail = FindTrail(std::span<const Trail>(at->second.trails), pull.call.link,
-                                   [](const Trail& one) { return one.hop; });
-    if (trail == nullptr || trail->last < window) continue;
-    orders_.push_back({pull.root, window, trail->hop});
-    return &trail->hop;
-  }
-  return nullptr;
+  const auto* trail = FindTrail<Trail>(windows_, pull.call.link, window, run.Visible(window));
+  if (trail == nullptr) return nullptr;
+  orders_.push_back({pull.root, window, trail->hop});
+  return &trail->hop;
 }
 
 void Trails::Ship(size_t to, ParcelWriter& out) {
@@ -78,7 +65,7 @@ void Trails::Close(const Run& run, PieceBuilders& pieces) {
     if (run.drafts && window == run.Booking(window)) {
       for (const Bytes& some : held.bundles) pieces[window].remainder().trails.Raw(some.view());
     }
-    held.Index(window);
+    held.Sorted(window);
     const size_t gone =
         std::erase_if(held.trails, [&](const Trail& trail) { return run.Reaches(trail.last); });
     if (held.trails.empty()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "analysis/graph/bundle.h"
+#include "analysis/join/leads.h"
 #include "analysis/join/message.h"
 #include "analysis/join/piece_builder.h"
 #include "analysis/join/residue.h"
@@ -16,34 +17,7 @@
 
 namespace stitch::join {
 
-// How many leads of a hop are followed, how many of each of their trails, and so on.
-inline constexpr std::array<uint8_t, 6> kLeadsFollowed = {8, 4, 2, 1, 1, 0};
-
-// Calls `visit(link, index)` for the leads among `ranges` that are followed at this depth.
-template <typename Visit>
-void ForEachLead(std::string_view ranges, size_t depth, Visit visit) {
-  const uint32_t most = kLeadsFollowed[std::min(depth, kLeadsFollowed.size() - 1)];
-  uint32_t index = 0;
-  for (WireReader in(ranges); !in.done() && index < most;) {
-    if (const CallRange range = CallRange::Decode(in); range.lead) visit(range.link, index++);
-  }
-}
-
 uint32_t SizeOfTrail(PackedHop trail);
-
-// Of items in the order of their `link`, the one whose trail, `hop(item)`, has the byte at `lead`.
-template <typename Item, typename HopOf>
-const Item* FindTrail(std::span<const Item> items, Link lead, HopOf hop) {
-  // The second try is for a write whose positions wrap.
-  for (const uint32_t position : {lead.position, UINT32_MAX}) {
-    const auto after =
-        std::ranges::upper_bound(items, OrderOf({lead.connection, position}), {},
-                                 [](const Item& item) { return OrderOf(item.link); });
-    if (after == items.begin() || after[-1].link.connection != lead.connection) continue;
-    if (lead.position - after[-1].link.position < SizeOfTrail(hop(after[-1]))) return &after[-1];
-  }
-  return nullptr;
-}
 
 // All throws Error.
 class Trails {
@@ -67,12 +41,14 @@ class Trails {
 
  private:
   struct Trail {
+    uint32_t trail_size() const { return SizeOfTrail(hop); }
+
     Link link;
     PackedHop hop;
     Window last = 0;  // The last window whose requests may have it.
   };
   struct WindowTrails {
-    void Index(Window window);
+    std::span<const Trail> Sorted(Window window);
 
     std::vector<Bytes> bundles;
     size_t indexed = 0;  // Of those.

@@ -1,1 +1,1 @@
-stitch_library(offline DEPS join program query slice)
+stitch_library(offline DEPS program query skeleton slice)

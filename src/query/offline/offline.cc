@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "analysis/join/local_join.h"
+#include "analysis/skeleton/local_linker.h"
 #include "analysis/slice/slicer.h"
 #include "base/core/error.h"
 #include "query/offline/inputs.h"
@@ -18,8 +18,8 @@ namespace stitch {
 namespace offline {
 namespace {
 
-// Fixed, so that summaries are folded alike on every machine.
-constexpr size_t kPartitions = 8;
+using Lot = linking::LocalLinker::Lot;
+
 constexpr Window kWindowsPerStep = 2;
 
 // One recording on its way through a slicer.
@@ -29,14 +29,18 @@ class Stream {
       : reader_(path), move_(move), next_(NextBatch(reader_, move_)), slicer_(FirstWindow()) {}
 
   // Slices until every window before `end` is complete.
-  std::vector<SlicedWindow> SliceUntil(Window end) {
+  std::vector<Lot> SliceUntil(Window end) {
     std::vector<SlicedWindow> windows;
     while (next_ && slicer_.next_window() < end) {
       slicer_.Push(next_->view(), windows);
       bytes_ += next_->size();
       next_ = NextBatch(reader_, move_);
     }
-    return windows;
+    std::vector<Lot> lots;
+    lots.reserve(windows.size());
+    for (const SlicedWindow& one : windows)
+      lots.emplace_back(linking::LotId{one.window, header().stream}, one.records);
+    return lots;
   }
 
   bool ended() const { return !next_; }
@@ -88,28 +92,28 @@ std::optional<Window> FirstIncomplete(const std::deque<Stream>& streams) {
   return first;
 }
 
-void SliceUntil(Window end, std::deque<Stream>& streams, LocalJoin& join) {
-  std::vector<std::vector<SlicedWindow>> sliced(streams.size());
-  InParallel(streams.size(), [&](size_t index) { sliced[index] = streams[index].SliceUntil(end); });
-  std::map<Window, std::vector<Bytes>> records;
-  for (std::vector<SlicedWindow>& windows : sliced) {
-    for (SlicedWindow& one : windows) records[one.window].push_back(std::move(one.records));
-  }
-  for (const auto& [window, host_windows] : records) join.AddRecords(window, host_windows);
-}
-
 void Stitch(std::deque<Stream>& streams, Progress& progress, SpilledResults& results) {
-  LocalJoin join(kPartitions, kSkewWindows, InParallel);
+  linking::LocalLinker linker(InParallel);
   std::optional<Window> incomplete = FirstIncomplete(streams);
   const Window first = *incomplete;
   Window frontier = first;
   const auto settle = [&](Window end, bool everything) {
-    for (const Piece& piece : join.Settle({frontier, end}, everything)) results.Add(piece);
+    for (const Piece& piece : linker.Settle({frontier, end}, everything)) results.Add(piece);
     frontier = end;
   };
   while (incomplete) {
-    if (*incomplete - kSkewWindows > frontier) settle(*incomplete - kSkewWindows, false);
-    SliceUntil(*incomplete + kWindowsPerStep, streams, join);
+    // Linking takes one thread, so the next windows are sliced meanwhile.
+    std::vector<std::vector<Lot>> sliced(1 + streams.size());
+    InParallel(sliced.size(), [&](size_t job) {
+      if (job > 0) {
+        sliced[job] = streams[job - 1].SliceUntil(*incomplete + kWindowsPerStep);
+      } else if (*incomplete - kSkewWindows > frontier) {
+        settle(*incomplete - kSkewWindows, false);
+      }
+    });
+    for (std::vector<Lot>& lots : sliced) {
+      for (Lot& lot : lots) linker.Add(std::move(lot));
+    }
     incomplete = FirstIncomplete(streams);
     uint64_t done = 0;
     for (const Stream& stream : streams) done += stream.bytes();

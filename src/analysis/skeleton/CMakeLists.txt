@@ -1,0 +1,1 @@
+stitch_library(skeleton DEPS join)

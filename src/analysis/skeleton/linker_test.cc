@@ -1,0 +1,227 @@
+#include "analysis/skeleton/linker.h"
+
+#include <gmock/gmock.h>
+
+#include "analysis/graph/doubts.h"
+#include "analysis/join/tangle_test.h"
+#include "analysis/skeleton/testing.h"
+#include "base/core/error.h"
+
+namespace stitch::linking {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::HopBuilder;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+constexpr Nanos kMs = kMillisecond;
+
+Bytes WindowWith(const Hop& hop) {
+  HostWindowWriter writer;
+  writer.AddHop(hop);
+  writer.ledger().arrived += hop.events;
+  return Bytes(writer.Finish());
+}
+
+Arrival Pushed(LotId lot, const Bytes& host_window) {
+  return Arrival(MakePush(lot, host_window.view()).view());
+}
+
+// A gateway that calls a store, and then a server that is not traced.
+const Bytes kGateway = WindowWith(
+    HopBuilder("gateway", {1}).Spend(Kind::kCpu, kMs).Call({2}, 6 * kMs).Call({3}, 8 * kMs));
+const Bytes kStore = WindowWith(HopBuilder("store", {2}).Spend(Kind::kLock, 5 * kMs));
+
+TEST(Linker, GivesARequestItsGraphAndTiers) {
+  Linker linker;
+  linker.Add(Pushed({1, 20}, kStore));
+  linker.Add(Pushed({0, 10}, kGateway));
+  const Task task = linker.Link({0, 1}).at(0);
+  ASSERT_EQ(task.requests.size(), 1);
+  EXPECT_EQ(task.requests[0].latency, 15 * kMs);
+  EXPECT_TRUE(task.requests[0].doubts.empty());
+  EXPECT_THAT(task.hops, ElementsAre(PlannedHop{{{0, 10}, 1}},
+                                     PlannedHop{{{1, 20}, 1}, join::Role::kCallee, 0, 0}));
+  EXPECT_THAT(task.tiers, UnorderedElementsAre(TierTime{KeyOfTier("gateway"), kMs},
+                                               TierTime{KeyOfTier("network"), kMs},
+                                               TierTime{KeyOfTier("store"), 5 * kMs},
+                                               TierTime{KeyOfTier("external"), 8 * kMs}));
+}
+
+TEST(Linker, KeepsOnlyTheSkeletonOfAHopThatWaitsForItsCaller) {
+  HostWindowWriter calling;
+  calling.AddOpenCall({2}, 10);
+  const Bytes open(calling.Finish());
+  Linker before;
+  before.Add(Pushed({0, 20}, kStore));
+  for (const Window window : {0, 1}) before.Add(Pushed({window, 10}, open));
+  EXPECT_THAT(before.Link({0, 1}).at(0).requests, IsEmpty());
+  EXPECT_EQ(before.Waiting(), (HopsByLot{{{0, 20}, {1}}}));
+  const Bytes residue = before.Save().residue;
+  EXPECT_EQ(residue.view().find("worker"), std::string_view::npos);
+
+  Linker after({}, residue.view());
+  after.Add(Pushed({1, 10}, open));
+  after.Add(Pushed({2, 10}, kGateway));
+  EXPECT_EQ(after.Link({1, 3}).at(0).hops.at(1).name, (HopName{{0, 20}, 1}));
+  EXPECT_TRUE(after.idle());
+}
+
+TEST(Assembler, MakesTheSameBytesAgainAndRefusesOtherHops) {
+  const Task task = ByLinker({{{0, 10}, kGateway}, {{0, 20}, kStore}}, {0, 1}).plan.at(0);
+  const auto assemble = [&](const Bytes& store) {
+    Stocks stocks;
+    stocks.Add({0, 10}, Stock(kGateway));
+    if (!store.empty()) stocks.Add({0, 20}, Stock(store));
+    const Piece piece = Assemble(task, stocks.Supply(OrdersOf(task)));
+    return fmt::format("{}{}{}", piece.summary.view(), piece.slow_graphs.view(),
+                       piece.index.view());
+  };
+  EXPECT_EQ(assemble(kStore), assemble(kStore));
+  EXPECT_THROW(assemble({}), Error);
+  EXPECT_THROW(assemble(Bytes(HostWindowWriter().Finish())), Error);
+  EXPECT_THROW(assemble(WindowWith(HopBuilder("store", {7}))), Error);
+}
+
+TEST(Assembler, CountsOpenHopsAsThePartitionsDo) {
+  HostWindowWriter writer;
+  writer.AddOpenHop(HopBuilder("store", {2}).Spend(Kind::kLock, 5 * kSecond));
+  const Bytes hung(writer.Finish());
+  const Task task = ByLinker({{{20, 1}, hung}}, {20, 21}).plan.at(0);
+  const Parcel parcel = Stock(hung).Supply(OrdersOf(task).at(0));
+  LocalJoin join(1, kSkewWindows);
+  join.AddRecords(20, {&hung, 1});
+  const Bytes expected = join.Settle({20, 21}, true).at(0).summary;
+  EXPECT_EQ(Assemble(task, {&parcel, 1}).summary.view(), expected.view());
+  EXPECT_NE(Assemble({.window = 20}, {}).summary.view(), expected.view());
+}
+
+// Gives a tangle's hops all else that links and tiers depend on.
+void Adorn(testing::RandomRecords& dice, Hop& hop, HostWindowWriter& writer) {
+  const auto any = [&]<typename T>(std::initializer_list<T> all) {
+    return all.begin()[dice.Below(all.size())];
+  };
+  const auto any_reason = [&] {
+    using enum Reason;
+    return any({kNone, kNone, kRoundTrip, kListenQueue, kHeldBack, kNoAnswer});
+  };
+  const auto any_write = [&] { return Link{WriterKey(dice.Below(3), true), any({~1U, 2U, 6U})}; };
+  const auto any_evidence = [&] { return any({Evidence::kProven, Evidence::kInferred}); };
+  const Nanos scale = any({1, 10'000, 1'000'000});
+  const auto stretch = [&](Nanos& time) { time = hop.start + (time - hop.start) * scale; };
+  stretch(hop.end);
+  hop.host = any({"x", "y"});
+  // Some connections are behind a firewall. Others are inside TLS, where two ends differ on
+  // positions.
+  const auto vary = [](Link& link, uint32_t shift) {
+    if (link.connection % 4 == 2) link.stream = (link.position + shift) % 1024;
+    if (link.connection % 4 == 3) link = {link.connection << 24 | kByAddresses, link.position + 15};
+  };
+  vary(hop.link, 105);
+  hop.route.id = dice.Below(3);
+  hop.status = any({Status::kUnknown, Status::kFailed});
+  if (dice.Below(9) == 0) hop.doubts.Add(any({Doubt::kStartUnseen, Doubt::kAmbiguous}));
+  for (Call& call : hop.calls) {
+    stretch(call.start);
+    stretch(call.end);
+    vary(call.link, 100);
+    call.reason = any_reason();
+    call.transit = dice.Below(100) * scale;
+    if (!call.answered) call.outcome = any({Outcome::kRefused, Outcome::kClientLeft});
+  }
+  if (dice.Below(4) == 0) hop.segments.insert(hop.segments.begin(), {0, Kind::kNetwork});
+  for (Segment& segment : hop.segments) {
+    segment.duration *= scale;
+    segment.reason = any_reason();
+    if (segment.call != kNone || dice.Below(8) != 0) continue;
+    segment.lead = hop.leads.size();
+    hop.leads.push_back({any_write(), segment.duration / any({1, 3}), any_evidence()});
+  }
+  if (dice.Below(6) != 0) return;
+  HopBuilder builder(any({"c", "d"}), any_write());
+  Hop& trail = builder.hop();
+  trail.request_size = 4;
+  for (int left = any({1, 3, 6, 6, 6, 6, 6, 3000}); left > 0; --left) {
+    builder.Spend(any({Kind::kWait, Kind::kCpu, Kind::kDisk, Kind::kExternal}),
+                  any({Nanos{7}, scale, kMs, 200 * kMs}));
+    if (left > 6 || dice.Below(4) != 0) continue;
+    trail.segments.back().lead = trail.leads.size();
+    trail.leads.push_back({any_write(), any({Nanos{0}, kMs}), any_evidence()});
+  }
+  writer.AddTrail(trail);
+}
+
+TEST(Linker, LeavesTheTiersOpenWhereWaitsMayPassTheirLimit) {
+  for (const uint32_t waits : {250, 260}) {
+    HopBuilder worker("worker", {1});
+    for (uint32_t wait = 0; wait < waits; ++wait)
+      worker.Spend(Kind::kQueue, 0).Spend(Kind::kCpu, 1).hop().segments.back().behind = 2 * wait;
+    worker.Spend(Kind::kWait, kMs).hop().segments.back().lead = 0;
+    worker.hop().leads = {{{2}, kMs}};
+    Hop trail = HopBuilder("store", {2}).Spend(Kind::kCpu, kMs);
+    trail.request_size = 1;
+    HostWindowWriter writer;
+    writer.AddTrail(trail);
+    const HostWindows lots = {{{0, 1}, WindowWith(worker)}, {{0, 2}, Bytes(writer.Finish())}};
+    const Account linked = ByLinker(lots, {0, 1});
+    EXPECT_THAT(Differences(linked, ByPartitions(lots, {0, 1})), IsEmpty());
+    EXPECT_EQ(linked.plan.at(0).tiers.size(), waits == 250 ? 2 : 0);
+  }
+}
+
+HostWindows LotsOf(const testing::RandomRecords& tangle) {
+  HostWindows lots;
+  for (const auto& [window, hosts] : tangle.records()) {
+    for (StreamId stream = 0; const Bytes& host : hosts) lots[{window, ++stream}] = host;
+  }
+  return lots;
+}
+
+TEST(Linker, AgreesWithThePartitionsOnTangledRecords) {
+  const uint64_t first = GTEST_FLAG_GET(random_seed) * uint64_t{1000};
+  size_t requests = 0;
+  size_t followed = 0;
+  for (uint64_t seed = first; seed < first + 200; ++seed) {
+    SCOPED_TRACE(seed);
+    testing::RandomRecords tangle(seed, seed % 4 == 0 ? nullptr : Adorn);
+    const HostWindows lots = LotsOf(tangle);
+    const LinkerOptions options{static_cast<Window>(tangle.Below(2)), tangle.limits(), 500};
+    const Account expected = ByPartitions(lots, {0, tangle.end()}, options);
+    const Account steady = ByLinker(lots, {0, tangle.end()}, options);
+    ASSERT_THAT(Differences(steady, expected), IsEmpty());
+    ASSERT_EQ(steady.Digests(), expected.Digests());
+    const Window step = 1 << tangle.Below(6);
+    ASSERT_TRUE(ByLinker(lots, {0, tangle.end()}, options, step, true).plan == steady.plan);
+    requests += steady.with_tiers.size();
+    followed += steady.followed;
+  }
+  EXPECT_GT(requests, 10'000);
+  EXPECT_GT(followed, 500);
+}
+
+TEST(Linker, DamagedPushesAndResiduesAreRefusedOrHarmless) {
+  int refused = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    testing::RandomRecords tangle(seed, Adorn);
+    for (const auto& [lot, bytes] : LotsOf(tangle)) {
+      const Window window = lot.window;
+      if (window > 10) break;
+      const bool of_push = tangle.Below(4) != 0;
+      try {
+        const Bytes push = MakePush(lot, bytes.view());
+        Linker before;
+        before.Add(Arrival((of_push ? tangle.Damage(push) : push).view()));
+        before.Link({window, window + 1});
+        Linker({}, tangle.Damage(before.Save().residue).view())
+            .Link({window + 1, window + 2}, true);
+      } catch (const Error&) {
+        ++refused;
+      }
+    }
+  }
+  EXPECT_GT(refused, 500);
+}
+
+}  // namespace
+}  // namespace stitch::linking

@@ -1,0 +1,19 @@
+// The second half of linking: from the hops of each request to its graph and tiers, and to tasks.
+#pragma once
+
+#include "analysis/skeleton/gathering.h"
+
+namespace stitch::linking {
+
+// What is known of the whole fleet, for the requests of one window.
+struct Surroundings {
+  Window window = 0;
+  Window visible = 0;  // As in Run.
+  const join::TracedServers& servers;
+  const join::Suspects& suspects;
+};
+
+// Appends the window's tasks. Each is filled until it has `task_bytes`.
+void AddTasks(Gathering gathering, const Surroundings& surroundings, size_t task_bytes, Plan& plan);
+
+}  // namespace stitch::linking

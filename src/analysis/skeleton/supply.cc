@@ -1,0 +1,117 @@
+#include "analysis/skeleton/supply.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "analysis/graph/host_window.h"
+#include "analysis/join/share.h"
+#include "base/core/error.h"
+
+namespace stitch::linking {
+
+std::vector<Order> OrdersOf(const Task& task) {
+  std::vector<Order> orders;
+  absl::flat_hash_map<std::pair<Window, StreamId>, size_t> places;
+  const auto order_of = [&](LotId lot) -> Order& {
+    const auto [place, added] = places.try_emplace({lot.window, lot.stream}, orders.size());
+    return added ? orders.emplace_back(Order{lot}) : orders[place->second];
+  };
+  for (uint32_t request = 0; request < task.requests.size(); ++request) {
+    for (const PlannedHop& hop : task.HopsOf(request))
+      order_of(hop.name.lot).of_requests.push_back({hop.name.id, TagOf(request, hop.role)});
+  }
+  for (const HopName& hop : task.open_hops) order_of(hop.lot).open.push_back({hop.id});
+  std::ranges::sort(orders, {}, &Order::lot);
+  return orders;
+}
+
+Stock::Stock(Bytes host_window) : bytes_(std::move(host_window)) {
+  const HostWindow host = HostWindow::Decode(bytes_.view());
+  slots_.reserve(bytes_.size() / join::kTypicalHopBytes);
+  Index(host.bundle);
+  Index(host.trails);
+}
+
+void Stock::Index(std::string_view bundles) {
+  join::LotTag tag{slots_.empty() ? 0 : slots_.back().id};
+  reader_.Read(bundles, [&](PackedHop hop, uint64_t next) {
+    tag.ReadNext(next);
+    slots_.emplace_back() = {hop, tag.id};
+  });
+}
+
+const PackedHop& Stock::Find(uint32_t id) const {
+  const bool whole = !slots_.empty() && slots_.back().id == slots_.size();
+  if (whole && id - 1 < slots_.size()) return slots_[id - 1].hop;
+  const auto slot = std::ranges::lower_bound(slots_, id, {}, &Slot::id);
+  if (slot == slots_.end() || slot->id != id) throw Error("a task names a hop that its lot lacks");
+  return slot->hop;
+}
+
+// Hops and trails have labels of their own. Each kind is copied in one go, with its labels once.
+Bytes Stock::Copy(std::span<const Order::Pick> picks) const {
+  if (picks.empty()) return {};
+  WireWriter out;
+  size_t bytes = 0;
+  for (const Order::Pick& pick : picks) {
+    const PackedHop& hop = Find(pick.id);
+    bytes += hop.bytes().size() + sizeof pick.tag;
+    hop.Prefetch();
+  }
+  const Labels& first = slots_.front().hop.labels();
+  out.Open(bytes + std::min(bytes, first.bytes().size()));
+  BundleWriter writer(out);
+  for (const bool of_first : {true, false}) {
+    for (const auto& [id, tag] : picks) {
+      if (const PackedHop& hop = Find(id); (&hop.labels() == &first) == of_first)
+        writer.Add(hop, tag);
+    }
+  }
+  writer.End();
+  return Bytes(out.Take());
+}
+
+Parcel Stock::Supply(const Order& order) const {
+  return {Copy(order.of_requests), Copy(order.open)};
+}
+
+void Stock::Keep(std::span<const uint32_t> ids) {
+  // So each hop is copied once on average, however long it waits.
+  if (2 * ids.size() > slots_.size()) return;
+  std::vector<Order::Pick> picks;
+  picks.reserve(ids.size());
+  for (uint32_t previous = 0; const uint32_t id : ids)
+    picks.push_back({id, join::LotTag::OfClosed(id, std::exchange(previous, id))});
+  bytes_ = Copy(picks);
+  reader_ = {};
+  slots_ = std::vector<Slot>();
+  Index(bytes_.view());
+}
+
+void Stocks::Add(LotId lot, Stock stock) {
+  if (!stocks_.emplace(lot, std::move(stock)).second) throw Error("a stream gave a window twice");
+}
+
+std::vector<Parcel> Stocks::Supply(std::span<const Order> orders) const {
+  std::vector<Parcel> parcels;
+  parcels.reserve(orders.size());
+  for (const Order& order : orders) {
+    const auto stock = stocks_.find(order.lot);
+    if (stock == stocks_.end()) throw Error("a task names a lot that is not held here");
+    parcels.push_back(stock->second.Supply(order));
+  }
+  return parcels;
+}
+
+void Stocks::Keep(Window frontier, const HopsByLot& waiting) {
+  for (auto stock = stocks_.begin(); stock != stocks_.end() && stock->first.window < frontier;) {
+    if (const auto ids = waiting.find(stock->first); ids != waiting.end()) {
+      stock++->second.Keep(ids->second);
+    } else {
+      stock = stocks_.erase(stock);
+    }
+  }
+}
+
+}  // namespace stitch::linking

@@ -1,0 +1,138 @@
+// Holds a linker against the join's partitions, for tests and the lab.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "analysis/explain/owner.h"
+#include "analysis/join/local_join.h"
+#include "analysis/skeleton/assemble.h"
+#include "analysis/skeleton/linker.h"
+
+namespace stitch::linking {
+
+using HostWindows = std::map<LotId, Bytes>;
+
+// What a join made of some host windows, in a form that can be compared.
+struct Account {
+  void AddHead(const Piece& piece) {
+    heads[piece.window] += piece.head;
+    if (heads[piece.window].digest == 0) heads.erase(piece.window);
+  }
+
+  // From the stored graphs, by the rules that answers use.
+  void AddRequests(const Piece& piece) {
+    for (const Bytes& graphs : {piece.slow_graphs, piece.other_graphs}) {
+      ForEachRequest(graphs.view(), [&](const Request& request) {
+        std::map<TierKey, Nanos> tiers;
+        for (const Step& step : request.path) {
+          const std::string_view tier = request.nodes[step.node].hop.tier;
+          tiers[KeyOfTier(TierOf({.route = tier, .kind = step.kind, .reason = step.reason}))] +=
+              step.duration;
+        }
+        const Hop& root = request.nodes[0].hop;
+        const bool followed = request.nodes.back().followed;
+        Add(piece.window,
+            {request.id.hash, request.start, request.latency, request.events, root.route.id,
+             request.doubts, request.origin, root.outcome, root.status, followed},
+            OwnNodes(request), tiers);
+      });
+    }
+  }
+
+  void AddRequests(const Task& task) {
+    for (size_t index = 0; index < task.requests.size(); ++index) {
+      std::map<TierKey, Nanos> tiers;
+      for (const auto& [tier, ns] : task.TiersOf(index)) tiers[tier] = ns;
+      Add(task.window, task.requests[index], task.HopsOf(index), tiers);
+    }
+  }
+
+  void Add(Window window, const PlannedRequest& request, const auto& nodes,
+           const std::map<TierKey, Nanos>& tiers) {
+    std::string line = fmt::format(
+        "{} {:x} at {} for {}, events {} {:x}, endpoint {:x}, doubts {}, origin {}, end {} {}{}:",
+        window, request.hash, request.start, request.latency, request.events.count,
+        request.events.checksum, request.endpoint, request.doubts.bits,
+        fmt::underlying(request.origin), fmt::underlying(request.outcome),
+        fmt::underlying(request.status), request.followed ? ", followed" : "");
+    for (const auto& node : nodes) {
+      if (node.parent != kNone) line += fmt::format(" {}.{}", node.parent, node.call);
+    }
+    requests.insert(line);
+    followed += request.followed;
+    for (const auto& [tier, ns] : tiers) line += fmt::format(" {:x}={}", tier, ns);
+    if (request.has_tiers) with_tiers.insert(line);
+  }
+
+  // A digest covers each request's hops, trails, links and origin, and the ledger.
+  std::map<Window, uint64_t> Digests() const {
+    std::map<Window, uint64_t> digests;
+    for (const auto& [window, head] : heads) digests[window] = head.digest;
+    return digests;
+  }
+
+  std::map<Window, PieceHead> heads;
+  std::multiset<std::string> requests;
+  std::multiset<std::string> with_tiers;
+  size_t followed = 0;
+  Plan plan;
+};
+
+inline std::vector<std::string> Differences(const Account& linked, const Account& expected) {
+  std::vector<std::string> lines;
+  std::ranges::set_symmetric_difference(linked.requests, expected.requests,
+                                        std::back_inserter(lines));
+  std::ranges::set_difference(linked.with_tiers, expected.with_tiers, std::back_inserter(lines));
+  return lines;
+}
+
+inline Account ByPartitions(const HostWindows& lots, WindowRange windows,
+                            const LinkerOptions& options = {}) {
+  LocalJoin join(3, options.lookahead, LocalJoin::InOrder, options.waiting);
+  for (const auto& [lot, bytes] : lots) join.AddRecords(lot.window, {&bytes, 1});
+  Account account;
+  for (const Piece& piece : join.Settle(windows, true)) {
+    account.AddHead(piece);
+    account.AddRequests(piece);
+  }
+  return account;
+}
+
+// With `restarts`, each run of `step` windows has a new linker, and gets its pushes backwards.
+inline Account ByLinker(const HostWindows& lots, WindowRange windows,
+                        const LinkerOptions& options = {}, Window step = 1, bool restarts = false) {
+  Stocks stocks;
+  std::map<LotId, Bytes> pushes;
+  for (const auto& [lot, bytes] : lots) {
+    stocks.Add(lot, Stock(bytes));
+    pushes[lot] = MakePush(lot, bytes.view());
+  }
+  Account account;
+  std::optional<Linker> linker(options);
+  auto next = pushes.begin();
+  for (Window begin = windows.begin; begin < windows.end; begin += step) {
+    const Window end = std::min(begin + step, windows.end);
+    std::vector<Bytes> due;
+    for (; next != pushes.end() && next->first.window < end + options.lookahead; ++next)
+      due.push_back(next->second);
+    if (restarts) std::ranges::reverse(due);
+    for (const Bytes& push : due) linker->Add(Arrival(push.view()));
+    for (Task& task : linker->Link({begin, end}, end == windows.end)) {
+      account.AddHead(Assemble(task, stocks.Supply(OrdersOf(task))));
+      account.AddRequests(task);
+      account.plan.push_back(std::move(task));
+    }
+    stocks.Keep(end, linker->Waiting());
+    if (!restarts) continue;
+    linker.emplace(options, linker->Save().residue.view());
+    next = pushes.lower_bound({end});
+  }
+  return account;
+}
+
+}  // namespace stitch::linking
