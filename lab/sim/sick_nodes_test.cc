@@ -45,8 +45,13 @@ TEST(SickNode, OneThatReachesOnlyTheWatchersIsAloneMarkedDown) {
 }
 
 TEST(SickNode, APlannerThatReadsLateMarksNoOtherDown) {
-  for (const Nanos lag : {1100 * kMillisecond, 1500 * kMillisecond, 3 * kSecond}) {
-    Play({.nodes = 12}, [&](Rig& rig, Checker& checker) {
+  const std::vector<std::pair<uint64_t, Nanos>> runs = {{1, 1100 * kMillisecond},
+                                                        {1, 1500 * kMillisecond},
+                                                        {1, 3 * kSecond},
+                                                        {2, 3 * kSecond},
+                                                        {6, 3 * kSecond}};
+  for (const auto& [seed, lag] : runs) {
+    Play({.seed = seed, .nodes = 12}, [&](Rig& rig, Checker& checker) {
       checker.Watch(6 * kSecond);
       const size_t planner = InOrderOfId(rig)[0];
       rig.servers[planner].machine.read_lag = lag;

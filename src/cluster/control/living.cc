@@ -12,17 +12,17 @@ struct Links {
   int complaints = 0;         // How many of those the node has told of itself.
 };
 
-// Two watchers must miss a live member, unless this one is left alone.
-bool IsGone(const pb::Member& member, NodeId self, const Peers& peers) {
+// Two watchers must miss a live member, unless this one hears nobody who could watch.
+bool IsGone(const pb::Member& member, const Control& control, const Peers& peers) {
   if (peers.Hears(member.id())) return false;
   if (!member.live()) return true;
-  bool alone = true;
-  for (const NodeId watcher : peers.watchers()) {
-    if (watcher == self || !peers.Hears(watcher)) continue;
-    if (std::ranges::count(peers.BeatOf(watcher).misses(), member.incarnation()) > 0) return true;
-    alone = false;
-  }
-  return alone;
+  const auto is_witness = [&](NodeId node) { return node != control.self() && peers.Hears(node); };
+  const auto agrees = [&](NodeId watcher) {
+    return is_witness(watcher) &&
+           std::ranges::count(peers.BeatOf(watcher).misses(), member.incarnation()) > 0;
+  };
+  return std::ranges::any_of(peers.watchers(), agrees) ||
+         std::ranges::none_of(control.state().members(), is_witness, &pb::Member::id);
 }
 
 // The members that could be live, with the faulty links among them.
@@ -32,7 +32,7 @@ std::map<NodeId, Links> Candidates(const Control& control, const Peers& peers) {
   for (const pb::Member& member : control.state().members()) {
     const bool misses_store = peers.BeatOf(member.id()).meta_silence() > kMetaSilenceLimit &&
                               (!member.live() || control.presence() > kMetaSilenceLimit);
-    if (misses_store || IsGone(member, control.self(), peers)) continue;
+    if (misses_store || IsGone(member, control, peers)) continue;
     by_incarnation[member.incarnation()] = member.id();
     candidates[member.id()];
   }
