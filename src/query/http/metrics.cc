@@ -110,6 +110,8 @@ void Cluster(const Json& status, Exposition& out) {
 void Latency(const Json& minute, Exposition& out) {
   out.Family("last_minute_requests", "Requests of the last minute, by the tier that they entered.");
   for (const Json& tier : minute["entries"]) out.Sample("entry", tier["entry"], tier["requests"]);
+  out.Family("last_minute_origins", "Requests of the last minute, by where they came from.");
+  for (const auto& each : minute["origins"].items()) out.Sample("origin", each.key(), each.value());
   for (const std::string percentile : {"p50", "p90", "p99"}) {
     out.Family("latency_" + percentile + "_seconds", "The " + percentile + " of the last minute.");
     for (const Json& tier : minute["entries"]) {
