@@ -33,7 +33,7 @@ class ClusterResults : public Results {
                                  const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
-                                     const Traffic& only = {}) override;
+                                     const Traffic& only = kAllTraffic) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<std::vector<Bytes>> AllGraphs(std::span<const Window> windows) override;
   std::vector<std::vector<Bytes>> SlowGraphs(std::span<const Window> windows, Nanos least) override;

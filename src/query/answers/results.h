@@ -89,7 +89,7 @@ class Results {
   // The same for several ranges, which a cluster reads at the same time. They may leave out other
   // traffic than `only`, and then have room for all of that.
   virtual std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
-                                             const Traffic& only = {});
+                                             const Traffic& only = kAllTraffic);
   // Inputs for ForEachRequest.
   virtual std::vector<Bytes> Graphs(Window window, bool slow_only) = 0;
   // All of each window, which a cluster reads at the same time.

@@ -29,7 +29,7 @@ class SpilledResults : public Results {
                                  const EntryLatencies::Wanted& wanted = {}) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
-                                     const Traffic& only = {}) override;
+                                     const Traffic& only = kAllTraffic) override;
   std::vector<Bytes> Graphs(Window window, bool slow_only) override;
   std::vector<Window> WindowsThatMayHold(WindowRange range,
                                          std::span<const uint64_t> keys) override;
