@@ -96,6 +96,7 @@ struct Call {
   Status status = Status::kUnknown;  // These three as the caller saw them.
   Code code = 0;
   Route operation;
+  Nanos sent = 0;  // Its first write, which a connect may precede. Only link_time.h stores it.
 };
 
 // How many of the measured round trips a call's `transit` is. What was measured is the least of

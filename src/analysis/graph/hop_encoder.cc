@@ -148,7 +148,7 @@ uint8_t ExtrasOf(const Hop& hop) {
   char* const ranges = out.BeginString();
   for (const Call& call : hop.calls) {
     const Nanos end = WrappingSum(call.end, call.answered ? 0 : link_time::kLatestArrival);
-    const Link link = link_time::Stamped(call.link, call.start, end, hop.clock_offset);
+    const Link link = link_time::Stamped(call, end, hop.clock_offset);
     CallRange{link, call.size, call.answered}.Encode(out);
   }
   for (const Lead& lead : hop.leads) CallRange{.link = lead.link, .lead = true}.Encode(out);

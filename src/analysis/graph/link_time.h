@@ -39,9 +39,14 @@ inline Link Stamped(Link link, Nanos start, Nanos end, Nanos offset) {
   return link;
 }
 
+// Its callee begins with its first byte, however long it took to connect.
+inline Link Stamped(const Call& call, Nanos end, Nanos offset) {
+  return Stamped(call.link, call.sent != 0 ? call.sent : call.start, end, offset);
+}
+
 // The link of a call that has no end yet.
 inline Link StampedOpen(const Call& call, Nanos offset) {
-  Link link = Stamped(call.link, call.start, call.start, offset);
+  Link link = Stamped(call, call.start, offset);
   if (IsTimed(link)) link.stream |= kLongest;
   return link;
 }
