@@ -4,6 +4,7 @@
 #include "lab/fuzz/arbitrary.h"
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/routes.h"
+#include "trace/collector/lookups/dns.h"
 
 namespace stitch::fuzz {
 namespace {
@@ -13,6 +14,7 @@ using namespace std::string_view_literals;
 
 // For each protocol, how a client begins and then parts of messages. Chance alone finds few.
 const std::vector<std::vector<std::string_view>> kPhrases = {
+    {"id\1\0\0\1\0\0\0\0\0\1"sv, "id\x81\x80\0\1\0\0\0\0\0\0"sv, "\3pay", "\0\0\1\0\1"sv, "\0\0\x29\4\0\0\0\0\0\0\0"sv},
     {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "\0\0\3\1\4\0\0\0\1\x83\x86\x84"sv,
      "\0\0\7\1\5\0\0\0\3\x82\x44\4/a/b"sv, "\0\0\1\1\4\0\0\0\1\x88"sv, "\0\0\1\1\5\0\0\0\3\xbe"sv,
      "\0\0\7\0\0\0\0\0\1\0\0\0\0\2ab"sv, "\0\0\3\0\x09\0\0\0\1\2\0\0"sv,
@@ -73,7 +75,9 @@ void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view b
   if (dice == 254) layer.Evict();
   const uint32_t position = layer.next_position(side) + (dice == 253 ? 7 : dice == 252 ? -1 : 0);
   Report report;
-  layer.Take({side, position, static_cast<uint32_t>(bytes.size()), pieces},
+  const Transfer transfer = {side, position, static_cast<uint32_t>(bytes.size()), pieces};
+  lookups::MessagesIn(transfer);
+  layer.Take(transfer,
              layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
   STITCH_CHECK(layer.Footprint() < 4 << 20);
   for (const Edge& edge : report.edges) {

@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+from tests.collector import lookups
 from tests.collector import socket_states as states
 from tests.collector.tracing import Trace
 
@@ -14,9 +15,12 @@ def test_connections_states_are_reported(guest):
     with guest.record(f"--cgroup={SCOPE}") as recording:
         ports = guest.run(
             f"echo $$ >{SCOPE}/cgroup.procs; cd {Path(__file__).parents[2]}\n"
+            "/usr/bin/python3 -m tests.collector.lookups\n"
             "/usr/bin/python3 -m tests.collector.socket_states"
         )
     trace = Trace(recording.path)
     states.check_endings(trace, json.loads(ports))
     states.check_dials(trace)
     states.check_survey(trace)
+    trace.events = [e for e in trace.events if (e["object"] or {}).get("kind") == "other"]
+    lookups.check(trace, "DNS lookup")

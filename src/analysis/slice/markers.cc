@@ -56,7 +56,8 @@ void ExitWrite(Host& host, Thread& thread, Object& object, const Event& event) {
     NoteAsking(thread, object);
   }
   if (!IsConnection(object.info)) return;
-  object.info.accepted ? ExitReply(host, thread, object, event) : ExitCall(host, object, event);
+  object.info.accepted ? ExitReply(host, thread, object, event)
+                       : ExitCall(host, thread, object, event);
   NoteWrite(host, thread, object, event);
   host.contacts.NoteWrite(object.info, thread.info, host.now);
 }

@@ -270,6 +270,14 @@ TEST_P(Ends, EachRefusedConnectIsACall) {
   for (const Call& call : hop.calls) EXPECT_EQ(call.outcome, Outcome::kRefused);
 }
 
+TEST_P(Ends, SoIsEachWriteThatFindsAKeptConnectionBroken) {
+  for (const Nanos at : {10, 20}) trace.At(at), Ask().Write(loop, server, -EPIPE), Reply();
+  ASSERT_EQ(Last().calls.size(), 1);
+  const Call& call = Last().calls[0];
+  EXPECT_EQ(call.outcome, Outcome::kServerClosed);
+  EXPECT_EQ(call.server.port, 81);
+}
+
 TEST_P(Ends, ACallHasItsOutcomeAndWhatItsFramesSay) {
   const Id closing = trace.Outbound(82), silent = trace.Outbound(83);
   Ask().At(10).Write(loop, server).Frame(loop, kHttp, kWhole);

@@ -10,16 +10,18 @@ namespace stitch::slice {
 namespace {
 
 // A datagram has no arrival, so the wait is taken to end when the thread was last woken.
-void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome outcome) {
-  const Nanos woken = std::max(thread.sched.woken, thread.work.resumed);
+Nanos WokenAt(const Thread& thread) { return std::max(thread.sched.woken, thread.work.resumed); }
+
+void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome outcome, Nanos woken) {
   open.call.outcome = outcome;
   open.call.answered = outcome == Outcome::kReplied;
   TakeAnswer(host, thread, object, open, woken > open.call.start ? woken : thread.entered);
 }
 
 void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
+  const Nanos woken = WokenAt(thread);
   for (const Exchange& exchange : std::exchange(SocketOf(object).exchanges, {})) {
-    if (OpenCall* open = host.calls.Find(exchange.call)) End(host, thread, object, *open, outcome);
+    if (OpenCall* open = host.calls.Find(exchange.call)) End(host, thread, object, *open, outcome, woken);
   }
 }
 
@@ -58,7 +60,7 @@ void TakeLookupFrame(Host& host, Thread& thread, Object& object, const Event& fr
   if (open == nullptr) return;
   open->call.status = FrameDetail::Unpack(frame.syscall).status;
   open->call.code = code;
-  End(host, thread, object, *open, Outcome::kReplied);
+  End(host, thread, object, *open, Outcome::kReplied, WokenAt(thread));
 }
 
 void RefuseLookups(Host& host, Thread& thread, Object& object) {

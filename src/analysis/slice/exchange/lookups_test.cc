@@ -11,7 +11,7 @@ struct Lookups : testing::Test {
   Lookups() { trace.Receive(thread, client).At(10); }
 
   Trace& Frame(int32_t id, Status status = Status::kUnknown) {
-    return trace.Frame(thread, Framing::kUnknown, kFrameBegins | kFrameEnds, 0, id, status);
+    return trace.Frame(thread, Framing::kDns, kFrameBegins | kFrameEnds, 0, id, status);
   }
   Trace& SleepUntil(Nanos time) { return trace.Block(thread, Op::kPoll).At(time).Unblock(thread); }
   const Hop& Replied() {

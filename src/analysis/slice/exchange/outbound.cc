@@ -120,6 +120,18 @@ void GiveUp(Host& host, Thread& thread, Object& object, Ref<OpenCall> ref) {
   NoteGivenUp(host, thread, *open);
 }
 
+// A write has found the connection broken. One that follows a read of its end at once is a goodbye.
+void FailToSend(Host& host, Thread& thread, Socket& socket) {
+  OpenCall* open = LastCall(host, socket);
+  if (open == nullptr || open->call.size != 0 || open->call.end != 0 ||
+      (socket.phase == Phase::kEndRead && host.now - socket.left < kMillisecond))
+    return;
+  open->call.outcome = Outcome::kServerClosed;
+  EndWait(host, *open, std::max(host.now, open->call.start + kTick));
+  NoteGivenUp(host, thread, *open);
+  socket.calls.clear();
+}
+
 }  // namespace
 
 OpenCall& BeginCall(Host& host, Thread& thread, Object& object, Job& job, Nanos start) {
@@ -190,8 +202,9 @@ void EnterCall(Host& host, Thread& thread, Object& object) {
   BindAnnounced(socket, BeginCall(host, thread, object, *job, host.now));
 }
 
-void ExitCall(Host& host, Object& object, const Event& event) {
+void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   Socket& socket = SocketOf(object);
+  if (event.value == -EPIPE || event.value == -ECONNRESET) FailToSend(host, thread, socket);
   if (event.value <= 0) return;
   socket.write_begin = event.position;
   socket.written = event.position + event.value;
@@ -202,6 +215,7 @@ void ExitCall(Host& host, Object& object, const Event& event) {
   open->set_up = false;
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
+    call.sent = thread.entered;
     if (socket.framed == 0 && socket.unplaced != 0) [[unlikely]] {
       const uint32_t unanswered = std::exchange(socket.unplaced, 0);
       if (socket.control_end == event.position) call.link.position = unanswered;

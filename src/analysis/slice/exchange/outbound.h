@@ -12,7 +12,7 @@ void Refuse(Host& host, Socket& socket, Reason reason);
 
 // A call is noted on entry, since another thread may read the answer before the write returns.
 void EnterCall(Host& host, Thread& thread, Object& object);
-void ExitCall(Host& host, Object& object, const Event& event);
+void ExitCall(Host& host, Thread& thread, Object& object, const Event& event);
 
 // The last write, or the last read, held only set-up, a ping or a goodbye.
 void CallWasControl(Host& host, Socket& socket, bool goodbye);

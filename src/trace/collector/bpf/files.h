@@ -182,6 +182,7 @@ __noinline int open_file(struct target* target, u64 file, u32 use) {
   target->direction = use == USE_OUT;
   aim(target, object, file);
   target->moves = (use == USE_IN || use == USE_OUT) && object->kind <= KIND_EVENTFD;
+  target->datagram = (use == USE_IN || use == USE_OUT) && object->udp;
 
   if (object->kind == KIND_FILE)
     leave_shortcut(target->address, spread(target->address) + object->token, object, 0);

@@ -21,13 +21,12 @@ enum {
   SYS_IO_URING_ENTER = 426
 };
 
-// The layouts of struct flock and struct mmsghdr.
+// The layout of struct flock.
 struct user_flock {
   short type;
   short whence;
   long start;
 };
-enum { MESSAGE_BYTES = 64, MESSAGE_LENGTH_AT = 56 };
 
 // A 32-bit program's calls have other numbers, and are all reported as plain.
 static __always_inline struct syscall_rule rule_for(struct task_struct* task, u64 number) {
@@ -178,7 +177,8 @@ static __always_inline void begin_call(struct task_struct* task, struct thread* 
       begin_poll(thread, regs, rule, notes);
       break;
   }
-  if (thread->target.moves || thread->op == OP_CONNECT) notes->entry_value = fd + 1;
+  if (thread->target.moves || thread->target.datagram || thread->op == OP_CONNECT)
+    notes->entry_value = fd + 1;
 }
 
 struct message_sum {
@@ -302,18 +302,13 @@ static __always_inline void enter_plain_call(struct task_struct* task, struct th
   emit_call(thread, &event, 0, define_thread(task, thread));
 }
 
-__noinline int is_udp_object(u64 address) {
-  const struct object* object = find_object(address, 0);
-  return object && object->udp;
-}
-
 static __always_inline void note_input(struct thread* thread, u8 op, const struct target* target,
                                        u32 bytes) {
   if (op != OP_READ || !bytes || !target->id) return;
   if (target->kind > KIND_UNIX) {
     if (target->within != 0 || target->kind == KIND_EVENTFD) return;
     thread->was_told = true;
-    if (target->kind != KIND_OTHER || !is_udp_object(target->address)) return;
+    if (!target->datagram) return;
   }
   thread->has_input = true;
   struct object* process = find_process(bpf_get_current_task());
@@ -347,9 +342,10 @@ static __always_inline void exit_call(struct task_struct* task, struct thread* t
   } else if (thread->target.id) {
     defined &= close_target(&thread->target, bytes, &event);
   }
-  if (unlikely(thread->target.kind == KIND_OTHER) && thread->syscall == SYS_SENDTO && !failed &&
-      regs->r8)
-    note_addressee(&thread->target, regs->r8);
+  if (unlikely(thread->target.datagram) && thread->target.id && bytes) {
+    if (thread->syscall == SYS_SENDTO && regs->r8) note_addressee(&thread->target, regs->r8);
+    excerpt_datagram(thread, &event, &notes);
+  }
   struct pending_excerpt pending = excerpt_exit(thread, regs, &event, &notes);
   struct open_record open = begin_call_record(thread, &event, &notes, defined);
   if (pending.bytes && open.record)

@@ -19,8 +19,9 @@ struct target {
   u8 direction;
   bool moves;  // The call transfers bytes.
   bool defined;
-  bool late;   // That was at its exit.
-  bool known;  // By its shortcut.
+  bool late;      // That was at its exit.
+  bool known;     // By its shortcut.
+  bool datagram;  // The call reads or writes a UDP socket.
 };
 
 struct thread {

@@ -10,6 +10,7 @@
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/notes.h"
 #include "trace/collector/links/links.h"
+#include "trace/collector/lookups/dns.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/unread_tls.h"
 #include "trace/event/socket_delay.h"
@@ -140,7 +141,7 @@ class Framers : public Extension {
     if (const auto found = connections_.find(socket); found != connections_.end())
       return &found->second;
     const ObjectInfo* info = catalog_.FindObject(socket);
-    if (info == nullptr) return nullptr;
+    if (info == nullptr || info->kind == ObjectKind::kOther) return nullptr;
     Connection& connection =
         connections_.try_emplace(socket, info->accepted ? kIn : kOut).first->second;
     connection.tcp = info->kind == ObjectKind::kTcp;
@@ -153,7 +154,7 @@ class Framers : public Extension {
 
   void Frame(const Event& event) {
     Connection* connection = ConnectionOf(event.object);
-    if (connection == nullptr) return;
+    if (connection == nullptr) return FrameDatagram(event);
     connection->closed = false;
     connection->used = ticks_;
     if (connection->holes != holes_) {
@@ -191,6 +192,33 @@ class Framers : public Extension {
     GiveOrders(event.object, *connection);
   }
 
+  // A UDP socket has no state here but its orders, which say whether it has sent a DNS query.
+  void FrameDatagram(const Event& event) {
+    if (catalog_.FindObject(event.object) == nullptr) return;
+    const auto word = [&](uint32_t in, uint32_t out) {
+      return event.object / ORDER_SLOTS * ORDER_SLOTS | in << order_shift(0, kIn) |
+             out << order_shift(0, kOut);
+    };
+    const uint32_t of_resolver = word(COPY_HEAD, COPY_HEAD);
+    const bool resolves = programs_->bss->orders[event.object % ORDER_SLOTS] == of_resolver;
+    const bool sent = event.op == Op::kWrite;
+    const auto taken = rings_->Take(event);
+    if (!taken || taken->transfer.head().empty()) {
+      if (resolves && !sent) AddFrame(event, {.flags = kFrameLost}, Framing::kDns);
+      return;
+    }
+    const std::vector<lookups::Message> messages = lookups::MessagesIn(taken->transfer);
+    for (const auto& [edge, labels] : messages) {
+      const Event frame = AddFrame(event, edge, Framing::kDns);
+      if (!sent) continue;
+      events_.push_back({frame.time, frame.thread, frame.object, notes_.LookupOf(labels),
+                         frame.value, Type::kNote});
+    }
+    if (!messages.empty()) return SetOrders(event.object, of_resolver);
+    if (!resolves)
+      SetOrders(event.object, word(COPY_NOTHING, sent ? COPY_NOTHING : COPY_UNDECIDED));
+  }
+
   // Whether a full ring cost the layer, which has just taken the transfer, a part of that exchange.
   bool IsMissed(const Layer& layer, const Transfer& transfer) const {
     if (!transfer.crowded) return false;
@@ -200,19 +228,24 @@ class Framers : public Extension {
             (layer.framing() != Framing::kUnknown || transfer.position == 0 || layer.unseen()));
   }
 
-  void AddEdge(Event event, const Edge& edge, const Connection& connection) {
+  Event AddFrame(Event event, const Edge& edge, Framing framing) {
     const bool plaintext = (event.flags & EXCERPT_PLAINTEXT) != 0;
-    const bool of_record = !plaintext && (edge.flags & kFrameInTls) != 0;
     if (!plaintext) event.position = edge.position;
     event.value = static_cast<int32_t>(edge.stream);
     event.flags = edge.flags | (plaintext ? kFrameInTls : 0);
-    event.syscall = FrameDetail{of_record ? connection.layers[1].framing() : edge.framing,
-                                edge.status, edge.bounded, edge.incidental, edge.chunked}
-                        .Pack();
+    event.syscall =
+        FrameDetail{framing, edge.status, edge.bounded, edge.incidental, edge.chunked}.Pack();
     if (edge.code != 0)
       events_.push_back(
           {event.time, event.thread, event.object, edge.code, event.value, Type::kCode});
     if (edge.flags != 0 || edge.operation < 0) events_.push_back(event);
+    return event;
+  }
+
+  void AddEdge(const Event& transfer, const Edge& edge, const Connection& connection) {
+    const bool of_record = !(transfer.flags & EXCERPT_PLAINTEXT) && (edge.flags & kFrameInTls);
+    const Event event =
+        AddFrame(transfer, edge, of_record ? connection.layers[1].framing() : edge.framing);
     AddNotes(event, edge);
     if (edge.framing == Framing::kHttp1 || edge.framing == Framing::kHttp2)
       Link(event, edge, connection.accepted);

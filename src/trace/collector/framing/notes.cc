@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <charconv>
 #include <utility>
@@ -38,12 +40,13 @@ Notes::Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOption
       name_statements_(options.name_statements),
       served_{Routes(name_routes_)},
       called_{Routes(name_routes_)},
-      operations_{Routes(name_routes_)} {}
+      operations_{Routes(name_routes_)},
+      lookups_{Routes(name_routes_)} {}
 
 void Notes::UseSecret(const std::string& secret) {
   if (secret == secret_) return;
   secret_ = secret;
-  for (Table* table : {&served_, &called_, &operations_}) table->known.clear();
+  for (Table* table : {&served_, &called_, &operations_, &lookups_}) table->known.clear();
 }
 
 Id Notes::IdOf(Known& known, const auto& define) {
@@ -94,6 +97,18 @@ Id Notes::OperationOf(const Operation& operation) {
   return IdOf(operations_.known[hash], [&] { return Define(statement); });
 }
 
+Id Notes::LookupOf(std::span<const std::string> labels) {
+  if (name_routes_ && !labels.empty()) {
+    const std::string path(lookups_.routes.Name(
+        "GET", "/" + absl::StrJoin(labels.rbegin(), labels.rend(), "/"), false));
+    const std::vector<std::string> parts = absl::StrSplit(path, '/');
+    const std::string name =
+        "DNS lookup of " + absl::StrJoin(parts.rbegin(), parts.rend() - 1, ".");
+    if (lookups_.HasRoomFor(HashBytes(name))) return IdOfPublic(lookups_, name);
+  }
+  return IdOfPublic(lookups_, "DNS lookup");
+}
+
 // The id is the same whether it is named or not, so that its history holds when the flag is set.
 Notes::Definition Notes::Define(const statements::Statement& statement) {
   const uint64_t id = KeyedHash(secret_, statement.shape);
@@ -123,7 +138,7 @@ Id Notes::TraceOf(const RequestHead& head) {
 
 void Notes::Tick() {
   if (++ticks_ % kTicksToAge != 0) return;
-  for (Table* table : {&served_, &called_, &operations_}) {
+  for (Table* table : {&served_, &called_, &operations_, &lookups_}) {
     table->routes.Age();
     absl::erase_if(table->known,
                    [](auto& entry) { return !std::exchange(entry.second.used, false); });

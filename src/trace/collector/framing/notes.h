@@ -16,7 +16,7 @@ namespace stitch::framing {
 // where text of a message can enter a batch.
 class Notes {
  public:
-  // Of those served, of those called, and of operations.
+  // Of those served, of those called, of operations and of lookups.
   static constexpr size_t kMostEndpoints = 2048;
 
   Notes(Catalog& catalog, std::function<Id()> new_id, const CollectorOptions& options);
@@ -32,6 +32,9 @@ class Notes {
 
   // A shape has a keyed hash, and is sent only if statements are named.
   Id OperationOf(const Operation& operation);
+
+  // If routes are named it has the name, whose labels are masked as the parts of a path are.
+  Id LookupOf(std::span<const std::string> labels);
 
   // 0 for none, and unless routes are named.
   Id TraceOf(const RequestHead& head);
@@ -76,6 +79,7 @@ class Notes {
   Table served_;
   Table called_;
   Table operations_;
+  Table lookups_;
   uint32_t ticks_ = 0;
 };
 

@@ -265,8 +265,13 @@ static __always_inline u32 written_by_now(const struct target* target) {
              : 0;
 }
 
-// The part of struct msghdr from its vector on.
-enum { MESSAGE_VECTOR_AT = 16 };
+// The layouts of struct msghdr and struct mmsghdr.
+enum { MESSAGE_VECTOR_AT = 16, MESSAGE_LENGTH_AT = 56, MESSAGE_BYTES = 64 };
+
+static __always_inline void first_span_of(u64 message, struct user_span* span) {
+  bpf_probe_read_user(span, sizeof(*span), (void*)(message + MESSAGE_VECTOR_AT));
+  bpf_probe_read_user(span, sizeof(*span), (void*)span->address);
+}
 
 __noinline int excerpt_call(struct thread* thread, struct event_record* event,
                             struct call_notes* notes, u32 order) {
@@ -282,6 +287,10 @@ __noinline int excerpt_call(struct thread* thread, struct event_record* event,
   } else if (thread->buffers != BUFFERS_NONE) {
     copying->vector = given.address;
     copying->vector_left = given.bytes;
+  } else if (thread->shape == SHAPE_MESSAGES && target->kind == KIND_OTHER) {
+    // glibc sends its two DNS queries so.
+    first_span_of(given.address, &copying->spans[0]);
+    if ((u32)given.bytes > 1) first_span_of(given.address + MESSAGE_BYTES, &copying->spans[1]);
   }
   copying->written = written_by_now(target);
   copy_transfer(copying, target->id, event->position, order,
@@ -325,6 +334,14 @@ static __always_inline void finish_excerpt(const struct thread* thread,
       (struct excerpt){place, 0, bytes, transfer_bytes, written_by_now(&thread->target)};
   if (bpf_probe_read_user(pending.excerpt + 1, bytes, (void*)pending.address) != 0)
     exit->marks ^= MARK_EXCERPT | MARK_NO_EXCERPT;
+}
+
+// A UDP socket's datagrams are copied until they have proven to be no DNS lookups.
+static __always_inline void excerpt_datagram(struct thread* thread, struct event_record* exit,
+                                             struct call_notes* notes) {
+  u32 shift = order_shift(false, thread->target.direction & 1);
+  if (excerpt_mask && order_for(thread->target.id, shift, exit->value) != COPY_NOTHING)
+    excerpt_call(thread, exit, notes, COPY_HEAD);
 }
 
 // The kernel's own TLS puts other bytes on the wire than those of the call.
