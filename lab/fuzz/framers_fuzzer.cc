@@ -14,7 +14,8 @@ using namespace std::string_view_literals;
 
 // For each protocol, how a client begins and then parts of messages. Chance alone finds few.
 const std::vector<std::vector<std::string_view>> kPhrases = {
-    {"id\1\0\0\1\0\0\0\0\0\1"sv, "id\x81\x80\0\1\0\0\0\0\0\0"sv, "\3pay", "\0\0\1\0\1"sv, "\0\0\x29\4\0\0\0\0\0\0\0"sv},
+    {"id\1\0\0\1\0\0\0\0\0\1"sv, "id\x81\x80\0\1\0\0\0\0\0\0"sv, "\3pay", "\0\0\1\0\1"sv,
+     "\0\0\x29\4\0\0\0\0\0\0\0"sv},
     {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "\0\0\3\1\4\0\0\0\1\x83\x86\x84"sv,
      "\0\0\7\1\5\0\0\0\3\x82\x44\4/a/b"sv, "\0\0\1\1\4\0\0\0\1\x88"sv, "\0\0\1\1\5\0\0\0\3\xbe"sv,
      "\0\0\7\0\0\0\0\0\1\0\0\0\0\2ab"sv, "\0\0\3\0\x09\0\0\0\1\2\0\0"sv,
@@ -77,8 +78,7 @@ void Feed(FuzzedDataProvider& input, Layer& layer, Side side, std::string_view b
   Report report;
   const Transfer transfer = {side, position, static_cast<uint32_t>(bytes.size()), pieces};
   lookups::MessagesIn(transfer);
-  layer.Take(transfer,
-             layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
+  layer.Take(transfer, layer.next_position(kOut) + (dice == 251 ? 1 : 0), report);
   STITCH_CHECK(layer.Footprint() < 4 << 20);
   for (const Edge& edge : report.edges) {
     STITCH_CHECK(edge.flags != 0 || edge.operation >= 0 || edge.status != Status::kUnknown);

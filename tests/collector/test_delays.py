@@ -213,9 +213,10 @@ def test_a_closed_connection_is_told_to_be_open_while_it_is_held_and_owes_a_repl
             dropped.close()
             time.sleep(5.5)
         ports = [client.getsockname()[1] for client in (kept, left)]
-    held, gone = (surveys(recorder.trace, port) for port in ports)
-    assert held[:4] == 4 * [(OPEN, len(request), 0)]
-    assert OPEN not in [kind for kind, *_ in gone]
+    trace = recorder.trace
+    held, gone = (trace.find(state="awaited", object=trace.sockets(port)[1]) for port in ports)
+    assert [(e["position"], e.get("value", 0)) for e in held[:2]] == 2 * [(len(request), 0)]
+    assert not gone
 
 
 @pytest.mark.parametrize("answered", [False, True])

@@ -14,5 +14,12 @@ TEST(LinkTime, ACallThatOutlastsItsFieldMeetsAHopThatBeginsLate) {
   EXPECT_FALSE(BeganDuring(stream(90'000, kLongest), stream(10, 1)));
 }
 
+TEST(LinkTime, ACallMeetsTheHopOfItsFirstWriteAndNotOfItsConnect) {
+  const Link link = {kByAddresses};
+  const Link call = Stamped(Call{.link = link, .start = kSecond, .sent = 4 * kSecond}, 0, 0);
+  EXPECT_TRUE(MayMeet(call, Stamped(link, 4 * kSecond, 0, 0)));
+  EXPECT_FALSE(MayMeet(call, Stamped(link, kSecond, 0, 0)));
+}
+
 }  // namespace
 }  // namespace stitch::link_time

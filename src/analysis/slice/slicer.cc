@@ -264,12 +264,12 @@ std::unique_ptr<Slicer> Slicer::Restore(std::string_view checkpoint, As as) {
   return slicer;
 }
 
-std::string Slicer::Checkpoint() const {
+std::string Slicer::Checkpoint(As readable) const {
   WireWriter out;
   out.Fixed(kCheckpointVersion);
   out.Fixed(uint64_t{0});
   const size_t head = out.size();
-  out.String(Encode(state_->HandOver()));
+  out.String(readable == As::kAnotherRelease ? Encode(state_->HandOver()) : "");
   out.Fixed(State::Layout());
   slice::Archive archive(out);
   archive(*state_);

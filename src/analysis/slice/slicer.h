@@ -31,7 +31,7 @@ class Slicer {
   // Another release than the one that wrote the checkpoint reads only its Carry.
   enum class As : uint8_t { kThisRelease, kAnotherRelease };
   static std::unique_ptr<Slicer> Restore(std::string_view checkpoint, As as = As::kThisRelease);
-  std::string Checkpoint() const;
+  std::string Checkpoint(As readable = As::kAnotherRelease) const;
 
   // Takes the next batch, which has passed ReadBatchHeader, and appends the windows that it
   // completes, in order. Windows with nothing in them are left out. The stream's last batch

@@ -147,7 +147,9 @@ void Slicing::ReadTail(OnTail done) const {
     queue.Run({.bytes = bytes, .work = std::move(work), .done = [=] { done(std::move(*tail)); }});
   };
   if (engine_.slicer) {
-    end([saved = engine_.slicer->Checkpoint()] { return Slicer::Restore(saved); });
+    end([saved = engine_.slicer->Checkpoint(Slicer::As::kThisRelease)] {
+      return Slicer::Restore(saved);
+    });
   } else if (!engine_.packed.empty()) {
     end([packed = engine_.packed] { return UnpackSlicer(packed); });
   } else if (at_.finished() || copy_.checkpoint_location().segment == nullptr) {

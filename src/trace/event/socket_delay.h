@@ -20,8 +20,7 @@ enum class SocketDelay : uint8_t {
   kRetransmitted,
   kListenQueueFull,  // When this socket was accepted.
   // A server has written `value` bytes and read `position`, and its connection is open at both
-  // ends,
-  // or is not. These may come after a gap, and each second after a close with a reply owed.
+  // ends, or is not. These come after a gap. 0.3.0 also sent them after a close with a reply owed.
   kOpen,
   kEnded,
 };

@@ -22,11 +22,9 @@ void CloseDescriptor(Host& host, Thread& thread, Object& object, const Event& ev
 // The peer has come as far as `phase`.
 void NotePeer(Host& host, Socket& socket, Phase phase);
 
-// The server writes a reply after its client has left. One that closes only its own side, and reads
-// on, does so as soon as it has asked.
-inline void NoteReplyToNobody(const Socket& socket, OpenHop& hop) {
-  if (hop.serving && socket.left - socket.last_arrival >= kAtOnce)
-    hop.outcome = Outcome::kClientLeft;
+// A client that closes only its own side, and reads on, does so as soon as it has asked.
+inline bool HasGivenUp(const Socket& socket) {
+  return PeerHasLeft(socket) && socket.left - socket.last_arrival >= kAtOnce;
 }
 
 // The server writes no more. `closer` is null if it is not traced. `outcome` is kUnknown if nothing

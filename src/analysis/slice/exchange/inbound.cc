@@ -102,8 +102,8 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
     NoteSecondReply(host, thread, socket, *hop);
   if (!socket.records) NoteFarewell(socket, *hop);
   NoteSpurt(host, socket, *hop);
-  if (PeerHasLeft(socket)) [[unlikely]]
-    NoteReplyToNobody(socket, *hop);
+  if (HasGivenUp(socket) && hop->serving) [[unlikely]]
+    hop->outcome = Outcome::kClientLeft;
   NoteReplying(host, thread, *hop);
   socket.replied = host.now;
 }

@@ -21,7 +21,8 @@ void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome out
 void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
   const Nanos woken = WokenAt(thread);
   for (const Exchange& exchange : std::exchange(SocketOf(object).exchanges, {})) {
-    if (OpenCall* open = host.calls.Find(exchange.call)) End(host, thread, object, *open, outcome, woken);
+    if (OpenCall* open = host.calls.Find(exchange.call))
+      End(host, thread, object, *open, outcome, woken);
   }
 }
 

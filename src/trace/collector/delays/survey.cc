@@ -48,14 +48,6 @@ class Surveys : public Extension {
 
 }  // namespace
 
-void SurveyConnections(trace_bpf& programs, std::span<const Id> sockets) {
-  if (sockets.empty()) return;
-  const std::span asked(programs.bss->asked_sockets);
-  for (const Id socket : sockets) asked[socket % asked.size()] = 1;
-  Run(programs, 0);
-  std::ranges::fill(asked, 0);
-}
-
 std::unique_ptr<Extension> SurveyRegularly() { return std::make_unique<Surveys>(); }
 
 }  // namespace stitch

@@ -2,13 +2,9 @@
 // answer is a SocketDelay::kOpen or kEnded among the next events.
 #pragma once
 
-#include <span>
-
 #include "trace/collector/extension.h"
 
 namespace stitch {
-
-void SurveyConnections(trace_bpf& programs, std::span<const Id> sockets);
 
 // Reports the connections whose clients may be waiting: see trace/event/socket_state.h. After each
 // gap, it also asks about those that had packets in it or shortly before.

@@ -5,7 +5,6 @@
 
 #include <bit>
 
-#include "trace/collector/delays/survey.h"
 #include "trace/collector/framing/excerpt_rings.h"
 #include "trace/collector/framing/layer.h"
 #include "trace/collector/framing/notes.h"
@@ -13,7 +12,7 @@
 #include "trace/collector/lookups/dns.h"
 #include "trace/collector/programs.h"
 #include "trace/collector/runtimes/unread_tls.h"
-#include "trace/event/socket_delay.h"
+#include "trace/event/socket_state.h"
 
 namespace stitch {
 namespace framing {
@@ -22,7 +21,6 @@ namespace {
 constexpr size_t kMostConnections = 1 << 17;  // As many as the kernel side knows.
 constexpr size_t kMostFootprint = 64 << 20;
 constexpr uint32_t kTicksToAnswer = 60;
-constexpr uint32_t kTicksToAsk = 2;
 constexpr size_t kSmallestRing = 128 << 10;
 
 struct Connection {
@@ -81,7 +79,7 @@ class Framers : public Extension {
       if (!held_.empty() && event.op == Op::kWrite && event.type == Type::kExit) [[unlikely]]
         ReleaseLink(event);
       if (event.op == Op::kClose && event.type == Type::kExit) NoteClose(event);
-      if (event.type == Type::kSocket) [[unlikely]]
+      if (event.type == Type::kState) [[unlikely]]
         NoteReport(event);
       if (MayEndReply(event) && event.object != 0) [[unlikely]]
         MarkEndOfReply(events_.back());
@@ -109,8 +107,7 @@ class Framers : public Extension {
   void NoteReport(const Event& event) {
     const auto found = connections_.find(event.object);
     if (found != connections_.end() &&
-        static_cast<SocketDelay>(event.flags) == SocketDelay::kOpen &&
-        static_cast<uint32_t>(event.value) == found->second.layers[0].next_position(kOut))
+        static_cast<SocketState>(event.flags) == SocketState::kAwaited)
       found->second.used = ticks_;
   }
 
@@ -315,14 +312,11 @@ class Framers : public Extension {
     report_.prepared.Sweep();
     links_.Tick(now);
     size_t footprint = 0;
-    std::vector<Id> passed_on;  // Perhaps.
     absl::erase_if(connections_, [&](auto& entry) {
       auto& [socket, connection] = entry;
       // Another process may have the socket, and be at work on its request.
       const bool owed = connection.closed && connection.layers[0].reply_owed();
       const uint32_t idle = ticks_ - connection.used;
-      if (owed && connection.tcp && connection.accepted && idle <= kTicksToAsk)
-        passed_on.push_back(socket);
       if (connection.closed && idle > (owed ? kTicksToAnswer : 1)) {
         SetOrders(socket, 0);
         Forget(socket, now);
@@ -337,7 +331,6 @@ class Framers : public Extension {
       return false;
     });
     unread_tls_.Tick();
-    SurveyConnections(*programs_, passed_on);
     if (footprint > kMostFootprint || connections_.size() > kMostConnections) Shed(footprint, now);
   }
 

@@ -244,8 +244,8 @@ void WriteReplyFrame(Host& host, Thread& thread, Object& object, const Event& fr
     return;
   }
   const bool first = hop->serving;
-  if (PeerHasLeft(socket)) [[unlikely]]
-    NoteReplyToNobody(socket, *hop);
+  if (HasGivenUp(socket) && hop->serving) [[unlikely]]
+    hop->outcome = Outcome::kClientLeft;
   ClaimForReply(host, thread, *hop);
   const bool blocked = thread.slept && !(frame.flags & kFrameInTls);
   hop->end = std::max({time, blocked ? thread.sched.dispatched : 0, hop->last_read});

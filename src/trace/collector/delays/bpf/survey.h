@@ -9,11 +9,6 @@ struct tcp_sock___survey {
 };
 #pragma clang attribute pop
 
-enum { ASKED_SLOTS = 1 << 14 };
-
-// By a socket's id. A report on one that merely shares a slot is as true.
-u8 asked_sockets[ASKED_SLOTS];
-
 // For reports, which must not fill the ring. On the stack, Linux 6.12 would try each of its values.
 static volatile s32 survey_room;
 
@@ -96,10 +91,8 @@ static long survey_object(void* table, const struct object_key* key, struct obje
                           const u64* since) {
   if (object->kind > KIND_UNIX || !object->accepted || !is_settled(object)) return 0;
   u64 sk = key->address;
-  u32 id = object->id;
-  if (object->kind == KIND_TCP &&
-      (asked_sockets[id & (ASKED_SLOTS - 1)] || (*since != 0 && TCP(sk, tcp_mstamp) >= *since)))
-    survey_room -= report_connection(sk, id);
+  if (object->kind == KIND_TCP && *since != 0 && TCP(sk, tcp_mstamp) >= *since)
+    survey_room -= report_connection(sk, object->id);
   if (object->surveyed.rests != SURVEYS_OVER) survey_room -= report_if_awaited(sk, *since != 0);
   return stop_unless(survey_room > 0);
 }
