@@ -8,6 +8,7 @@
 #include "analysis/slice/exchange/lifetime.h"
 #include "analysis/slice/link/one_way.h"
 #include "analysis/slice/link/reassign.h"
+#include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/streaming.h"
 #include "analysis/slice/path/stuck.h"
 #include "analysis/slice/path/transfers.h"
@@ -103,6 +104,7 @@ void Filing::BookLoss(Nanos time, const LossCounts& lost) {
 
 void Filing::File(OpenHop& open) {
   SettleHop(host_, open);
+  AdoptLookups(host_, open);
   const std::optional<Writing> reply = TakeReply(host_, open);
   Hop* hop = builder_.Take(open);
   if (hop == nullptr) return;

@@ -59,7 +59,7 @@ void DropUnclaimedJobs(Host& host, Nanos horizon) {
     const Process* process = host.processes.Find(job.process);
     Nanos oldest = process != nullptr ? process->oldest_read : horizon;
     const Thread* thread = host.threads.Find(job.thread);
-    if (thread == nullptr || thread->work.job != job.self) {
+    if (thread == nullptr || (thread->work.job != job.self && thread->link.lookups != job.self)) {
       oldest = job.last < host.now - kAbandonedAfter ? host.now : oldest;
     }
     if (std::ssize(job.calls) > kMaxUnclaimedCalls) {

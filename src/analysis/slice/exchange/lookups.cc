@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "analysis/slice/exchange/framed/exchanges.h"
-#include "analysis/slice/exchange/outbound.h"
-#include "analysis/slice/link/notes.h"
+#include "analysis/slice/link/resolvers.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -15,7 +15,8 @@ Nanos WokenAt(const Thread& thread) { return std::max(thread.sched.woken, thread
 void End(Host& host, Thread& thread, Object& object, OpenCall& open, Outcome outcome, Nanos woken) {
   open.call.outcome = outcome;
   open.call.answered = outcome == Outcome::kReplied;
-  TakeAnswer(host, thread, object, open, woken > open.call.start ? woken : thread.entered);
+  EndWait(host, open, woken > open.call.start ? woken : thread.entered);
+  NoteLookedUp(host, thread, object, open);
 }
 
 void EndAll(Host& host, Thread& thread, Object& object, Outcome outcome) {
@@ -38,13 +39,12 @@ void Ask(Host& host, Thread& thread, Object& object, uint32_t id) {
     if (open.thread == thread.id && open.call.start == thread.entered)
       job = LiveJob(host, open.job);
   }
-  if (job == nullptr) job = JobForCall(host, thread, {.connection = object, .framed = true});
-  if (job == nullptr) return;
-  OpenCall& open = StartCall(host, thread, object, *job, thread.entered);
-  open.call.link = {Mix(Mix(object.id, id), host.now)};
-  open.call.size = 1;
-  open.framed = true;
-  AddExchange(host, object, id).call = open.self;
+  OpenCall* open = StartLookup(host, thread, object, job);
+  if (open == nullptr) return;
+  open->call.link = {Mix(Mix(object.id, id), host.now)};
+  open->call.size = 1;
+  open->framed = true;
+  AddExchange(host, object, id).call = open->self;
 }
 
 }  // namespace

@@ -53,6 +53,26 @@ TEST_F(Lookups, ASilentServerHasTheTimeThoughTheNextOneAnswers) {
   EXPECT_EQ(hop.calls[1].outcome, Outcome::kReplied);
 }
 
+TEST_F(Lookups, OneThatAPoolMakesForALoopGoesWithTheCallThatFollows) {
+  const Id worker = trace.Thread("worker"), feed = trace.Object(ObjectKind::kFutex);
+  const Id inbox = trace.Object(ObjectKind::kEventFd), callee = trace.Outbound(81);
+  trace.Read(thread, inbox, 8).Write(thread, client).Await(worker, feed);
+  for (const Nanos at : {1'000, 3'000, 5'000}) {
+    trace.At(at).Poll(thread).Receive(thread, client).Signal(thread, feed, worker);
+    trace.Block(thread, Op::kPoll).At(at + 10).Write(worker, first);
+    trace.Frame(worker, Framing::kDns, kFrameBegins | kFrameEnds, 0, 9).Block(worker, Op::kPoll);
+    trace.At(at + 900).Unblock(worker).Read(worker, first);
+    trace.Frame(worker, Framing::kDns, kFrameBegins | kFrameEnds, 0, 9).Write(worker, inbox, 8);
+    trace.Await(worker, feed).Unblock(thread).Read(thread, inbox, 8).Write(thread, callee);
+    SleepUntil(at + 950).Receive(thread, callee).Write(thread, client);
+  }
+  sliced = trace.At(kSecond / kUnit).Slice();
+  const Hop& hop = sliced.hops.at(3);
+  ASSERT_EQ(hop.calls.size(), 2);
+  EXPECT_EQ(Longest(hop).call, 0);
+  EXPECT_EQ(hop.calls[1].server.port, 81);
+}
+
 TEST_F(Lookups, AClosedPortRefuses) {
   trace.Write(thread, first), Frame(9);
   SleepUntil(50).Read(thread, first, -ECONNREFUSED).Call(thread, Op::kClose, first);

@@ -7,6 +7,7 @@
 #include "analysis/slice/link/ownership.h"
 #include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/sched/activity.h"
 
@@ -30,6 +31,7 @@ Job* Finish(Host& host, Thread& helper) {
     if (host.processes[helper.info.process].serving.empty()) return nullptr;
     job = &AddJob(host, helper, nullptr, Rule::kHandBack);
   }
+  HandBackLookups(host, helper, *job);
   job->link.ready = job->last;
   MarkOutput(host, helper, *job);
   Extend(*job, Rule::kHandBack);

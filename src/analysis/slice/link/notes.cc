@@ -7,6 +7,7 @@
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -129,6 +130,7 @@ bool ListensTo(const Thread& thread, const OpenHop& hop) {
 OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Nanos start) {
   OpenCall& call = AddCall(host, thread, job, start);
   call.turn = thread.link.turn;
+  if (thread.link.lookups || thread.link.inbox != 0) FollowLookups(host, thread, call);
   call.carries_on = std::exchange(thread.link.overheard, 0) > thread.link.idled &&
                     thread.link.reads_requests && thread.link.heard_from == connection.info.remote;
   job.link.worker = 0;

@@ -40,6 +40,7 @@ struct ThreadLink {
 
   SmallVector<Ref<Job>, 2> tasks;  // As a helper: its last few jobs since it returned one.
   Ref<Job> last_handed_back;
+  Ref<Job> lookups;  // That no step has followed yet: see resolvers.h.
   Prompts prompts;
   Nanos began = 0;  // As a worker: when it last came to a new job.
   Nanos freed = 0;  // And when it was last seen between two jobs.
@@ -121,6 +122,7 @@ struct ProcessLink {
   std::vector<Planning> planning;  // One, once it has needed it.
   Nanos overlapped = 0;            // When it last used a connection with several exchanges at once.
   bool has_helpers = false;
+  bool has_resolvers = false;
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
   Id last_writer = 0;   // Of a reply.

@@ -45,6 +45,7 @@ struct OpenCall {
   bool set_up = false;   // Frames have told that all its bytes so far only set its connection up.
   bool expired = false;  // Its caller gave up on a timer.
   Id operation = 0;      // The object that names what it asks.
+  Ref<Job> lookups;      // Those that led to it: see link/resolvers.h.
   Leg plan;
   bool unfinished = false;  // Frames have begun its answer and not ended it.
   Sequel sequel = Sequel::kNone;
