@@ -278,6 +278,17 @@ TEST_P(Ends, SoIsEachWriteThatFindsAKeptConnectionBroken) {
   EXPECT_EQ(call.server.port, 81);
 }
 
+TEST_P(Ends, OthersExchangesOnAYoungConnectionAreNotACallsHandshake) {
+  const Id other = trace.Thread("other");
+  const auto send = [&](Id thread) { trace.Write(thread, server).Frame(thread, kHttp, kWhole); };
+  const auto receive = [&] { trace.Unblock(loop).Read(loop, server).Frame(loop, kHttp, kWhole); };
+  send(other), Ask().At(10), send(loop);
+  trace.Block(loop, Op::kPoll).At(20'000).Arrive(server), receive();
+  trace.Block(loop, Op::kPoll).At(40'000), send(other);
+  trace.At(50'000).Arrive(server), receive(), Reply();
+  EXPECT_EQ(Last().calls.at(0).start, kOrigin + 10 * kUnit);
+}
+
 TEST_P(Ends, ACallHasItsOutcomeAndWhatItsFramesSay) {
   const Id closing = trace.Outbound(82), silent = trace.Outbound(83);
   Ask().At(10).Write(loop, server).Frame(loop, kHttp, kWhole);

@@ -97,7 +97,8 @@ const Reading* FindAnswer(Host& host, const Call& call);
 void LeaveOutSetUp(Host& host, Call& call);
 inline bool MayIncludeSetUp(const Call& call) {
   constexpr uint32_t kMostSetUpBytes = 8192;
-  return call.link.position - 1 < kMostSetUpBytes && call.end - call.start >= kLongWait;
+  return call.sent > call.start && call.link.position - 1 < kMostSetUpBytes &&
+         call.end - call.start >= kLongWait;
 }
 
 // The earliest time that a trail may still need of the thread's history.

@@ -277,6 +277,7 @@ void WriteCallFrame(Host& host, Thread& thread, Object& object, const Event& fra
   if (ByMessage(socket)) {
     call = CallForMessage(host, thread, object, frame);
     PlaceCall(host, object, call, frame);
+    if (call != nullptr) call->call.sent = DepartureOf(host, thread, frame);
   } else if (!(frame.flags & kFrameInTls)) {
     call = LastCall(host, socket);
     socket.unplaced = frame.position + 1;
