@@ -55,15 +55,17 @@ TEST_F(Lookups, ASilentServerHasTheTimeThoughTheNextOneAnswers) {
 
 TEST_F(Lookups, OneThatAPoolMakesForALoopGoesWithTheCallThatFollows) {
   const Id worker = trace.Thread("worker"), feed = trace.Object(ObjectKind::kFutex);
-  const Id inbox = trace.Object(ObjectKind::kEventFd), callee = trace.Outbound(81);
+  const Id inbox = trace.Object(ObjectKind::kEventFd);
   trace.Read(thread, inbox, 8).Write(thread, client).Await(worker, feed);
   for (const Nanos at : {1'000, 3'000, 5'000}) {
+    const Id callee = trace.Outbound(81);
     trace.At(at).Poll(thread).Receive(thread, client).Signal(thread, feed, worker);
     trace.Block(thread, Op::kPoll).At(at + 10).Write(worker, first);
     trace.Frame(worker, Framing::kDns, kFrameBegins | kFrameEnds, 0, 9).Block(worker, Op::kPoll);
     trace.At(at + 900).Unblock(worker).Read(worker, first);
     trace.Frame(worker, Framing::kDns, kFrameBegins | kFrameEnds, 0, 9).Write(worker, inbox, 8);
-    trace.Await(worker, feed).Unblock(thread).Read(thread, inbox, 8).Write(thread, callee);
+    trace.Await(worker, feed).Unblock(thread).Read(thread, inbox, 8);
+    trace.Call(thread, Op::kConnect, callee).Write(thread, callee);
     SleepUntil(at + 950).Receive(thread, callee).Write(thread, client);
   }
   sliced = trace.At(kSecond / kUnit).Slice();

@@ -258,7 +258,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
     if (!job->calls.empty())
       Learn(process, &hop, [&](Habits& of) { of.growth.Note(Growth(host, *job, hop)); });
     SettleHelpers(host, hop);
-    AdoptErrand(host, thread, *job, Output::kReply);
+    AdoptErrand(host, thread, *job);
     if (job->link.worker != 0) {
       CheckOrderOfStarts(host, thread, *job, hop);
       job = host.jobs.Find(hop.job);

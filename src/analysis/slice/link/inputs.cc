@@ -38,11 +38,10 @@ void AddInput(Host& host, Thread& thread, Job& job) {
   thread.link.inputs.emplace_back() = {job.self, job.link.ticket};
 }
 
-void AdoptErrand(Host& host, Thread& thread, Job& job, Output output) {
+void AdoptErrand(Host& host, Thread& thread, Job& job) {
   if (thread.link.inbox == 0 || IsErrand(job)) return;
   Job* errand = FindInput(host, thread, thread.link.round, [&](const Job& other) {
-    return IsErrand(other) && !other.parent && other.link.began >= job.last &&
-           (output == Output::kReply || other.children.empty());
+    return IsErrand(other) && !other.parent && other.link.began >= job.last;
   });
   if (errand == nullptr) return;
   errand->link.ticket = 0;

@@ -54,8 +54,7 @@ inline bool IsStray(const Job& job) { return !job.hop && !job.parent && job.link
 // Work with no calls that a pool did for a loop, such as reading a file.
 inline bool IsErrand(const Job& job) { return job.link.worker != 0 && job.calls.empty(); }
 // The loop is acting for `job`. An errand that has come back since the job's last step was its.
-// One with lookups is left to FollowLookups if a call follows.
-void AdoptErrand(Host& host, Thread& thread, Job& job, Output output);
+void AdoptErrand(Host& host, Thread& thread, Job& job);
 
 // The job that the thread last worked on, unless that is over or events were lost since.
 inline Job* CurrentJob(const Host& host, const Thread& thread) {

@@ -304,7 +304,7 @@ Job* JobForCall(Host& host, Thread& thread, const Outgoing& outgoing) {
   if (replying && job != nullptr && IsStray(*job) && thread.link.reads_requests &&
       thread.link.serving == 0 && job->waiting > 0 && thread.work.resumed != 0)
     job = nullptr;
-  if (job != nullptr) AdoptErrand(host, thread, *job, Output::kCall);
+  if (job != nullptr) AdoptErrand(host, thread, *job);
   if (job != nullptr && !job->hop) {
     Extend(*job, job->thread == thread.id ? edge : Rule::kOtherThread);
     return job;

@@ -1,9 +1,9 @@
 #include "analysis/slice/link/resolvers.h"
 
 #include "analysis/slice/link/helpers.h"
-#include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/work/calls.h"
+#include "analysis/slice/work/jobs.h"
 
 namespace stitch::slice {
 
@@ -14,10 +14,14 @@ OpenCall* StartLookup(Host& host, Thread& thread, Object& socket, Job* beside) {
   }
   Process& process = host.processes[thread.info.process];
   if (process.serving.empty()) return nullptr;
-  process.link.has_resolvers = true;
   Job* job = host.jobs.Find(thread.link.lookups);
-  if (job == nullptr || job->last < thread.link.fed)
+  if (job == nullptr || job->last < thread.link.fed) {
     job = &AddJob(host, thread, nullptr, Rule::kErrand);
+    constexpr size_t kMostKept = 64;
+    std::vector<Ref<Job>>& latest = process.link.lookups;
+    if (latest.size() == kMostKept) latest.erase(latest.begin());
+    latest.push_back(job->self);
+  }
   thread.link.lookups = job->self;
   job->last = host.now;
   OpenCall& lookup = AddCall(host, thread, *job, thread.entered);
@@ -31,23 +35,25 @@ void NoteLookedUp(Host& host, Thread& thread, const Object& socket, OpenCall& lo
 }
 
 void HandBackLookups(Host& host, Thread& worker, Job& job) {
-  if (Job* lookups = host.jobs.Find(std::exchange(worker.link.lookups, {})))
-    Attach(host, *lookups, &job, Rule::kErrand);
+  Job* lookups = host.jobs.Find(std::exchange(worker.link.lookups, {}));
+  if (lookups == nullptr) return;
+  lookups->last = host.now;
+  Attach(host, *lookups, &job, Rule::kErrand);
 }
 
 void FollowLookups(Host& host, Thread& thread, OpenCall& call) {
   call.lookups = std::exchange(thread.link.lookups, {});
-  if (thread.link.inbox == 0) return;
-  Job* errand = FindInput(host, thread, 0, [&](const Job& job) {
-    return IsErrand(job) && !job.children.empty() && job.last >= thread.link.idled;
-  });
-  if (errand == nullptr) return;
-  errand->link.ticket = 0;
-  call.lookups = errand->children[0];
+  if (thread.link.inbox == 0 || thread.op != Op::kConnect) return;
+  // One write may tell of several results. A loop does not sleep with any in hand.
+  for (Ref<Job>& ref : host.processes[thread.info.process].link.lookups) {
+    const Job* job = host.jobs.Find(ref);
+    if (job != nullptr && job->waiting == 0 && job->last >= thread.link.dozed)
+      return void(call.lookups = std::exchange(ref, {}));
+  }
 }
 
 void AdoptLookups(Host& host, OpenHop& hop) {
-  if (!host.processes[hop.process].link.has_resolvers) return;
+  if (host.processes[hop.process].link.lookups.empty()) return;
   Job& first = *host.jobs.Find(hop.job);
   std::vector<Job*> tree;
   CollectTree(host, first, tree);

@@ -122,7 +122,7 @@ struct ProcessLink {
   std::vector<Planning> planning;  // One, once it has needed it.
   Nanos overlapped = 0;            // When it last used a connection with several exchanges at once.
   bool has_helpers = false;
-  bool has_resolvers = false;
+  std::vector<Ref<Job>> lookups;  // Its pool's latest.
   bool uses_uring = false;
   int moves = 0;  // Rises when one thread reads the answer to another's call, and otherwise falls.
   Id last_writer = 0;   // Of a reply.

@@ -169,7 +169,11 @@ void PathFinder::AddHeld(Nanos begin, Nanos end, Owner owner) {
   if (activity.state == State::kSocket && activity.other != 0 && !IsTask(*holder))
     return Add(begin, end, owner);
   if (on_socket && activity.other == 0) {
-    return AddAwaited(begin, end, owner, *holder, whole);
+    // No lead goes to a datagram's sender, so that wait is named here.
+    const Reading* input = FindInput(host_, *holder, whole, whole.end + kLongestPickUp);
+    const Object* source = input != nullptr ? host_.objects.Find(input->socket) : nullptr;
+    if (source == nullptr || source->info.kind != ObjectKind::kOther || source->info.label.empty())
+      return AddAwaited(begin, end, owner, *holder, whole);
   }
   const uint8_t wait = nesting_ < kMaxNesting ? WaitIndex(owner) : 0;
   if (wait == 0) return Add(begin, end, owner);
