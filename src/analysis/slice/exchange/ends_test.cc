@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "analysis/slice/trace_test.h"
+#include "trace/event/socket_delay.h"
 
 namespace stitch {
 namespace {
@@ -278,15 +279,19 @@ TEST_P(Ends, SoIsEachWriteThatFindsAKeptConnectionBroken) {
   EXPECT_EQ(call.server.port, 81);
 }
 
-TEST_P(Ends, OthersExchangesOnAYoungConnectionAreNotACallsHandshake) {
+TEST_P(Ends, OthersExchangesOnAYoungConnectionAreNotACallsHandshakeNorItsDelay) {
   const Id other = trace.Thread("other");
   const auto send = [&](Id thread) { trace.Write(thread, server).Frame(thread, kHttp, kWhole); };
   const auto receive = [&] { trace.Unblock(loop).Read(loop, server).Frame(loop, kHttp, kWhole); };
   send(other), Ask().At(10), send(loop);
   trace.Block(loop, Op::kPoll).At(20'000).Arrive(server), receive();
-  trace.Block(loop, Op::kPoll).At(40'000), send(other);
+  trace.Block(loop, Op::kPoll).At(30'000), send(other);
+  for (const auto& [at, delay] :
+       {std::pair(30'000, SocketDelay::kHeldBack), {49'000, SocketDelay::kSent}})
+    trace.At(at).Add({0, 0, server, 0, 0, Type::kSocket, Op::kOther, static_cast<uint8_t>(delay)});
   trace.At(50'000).Arrive(server), receive(), Reply();
   EXPECT_EQ(Last().calls.at(0).start, kOrigin + 10 * kUnit);
+  for (const Segment& segment : Last().segments) EXPECT_EQ(segment.reason, Reason::kNone);
 }
 
 TEST_P(Ends, ACallHasItsOutcomeAndWhatItsFramesSay) {

@@ -45,8 +45,10 @@ bool TroubledSince(const Way* way, Nanos time) {
 
 void BeginUnsent(const Host& host, SocketPath& socket, Reason reason, const Event& event) {
   socket.followed = event.value == 1;
-  if (socket.unsent == Reason::kNone)
+  if (socket.unsent == Reason::kNone) {
     socket.unsent_since = socket.wrote != 0 ? socket.wrote : host.now;
+    socket.unsent_from = socket.position;
+  }
   socket.unsent = reason;
 }
 
@@ -56,7 +58,8 @@ void EndUnsent(Host& host, Object& object, Nanos time) {
   std::vector<Unsent>& unsent = host.path.unsent;
   if (reason == Reason::kNone || time - since < kShortestDelay) return;
   if (unsent.size() == kMaxUnsent) unsent.erase(unsent.begin(), unsent.begin() + kMaxUnsent / 2);
-  unsent.push_back({object.info.key, object.info.accepted, since, time, reason});
+  unsent.push_back(
+      {object.info.key, object.info.accepted, since, time, reason, object.path.unsent_from});
   NoteLateSend(host, object, time);
 }
 
@@ -113,13 +116,24 @@ void ForgetDelays(Host& host, Nanos horizon) {
   });
 }
 
-const Unsent* FindUnsent(const Host& host, uint64_t connection, bool by_server, Interval written) {
+const Unsent* FindUnsent(const Host& host, uint64_t connection, Interval written) {
   for (const Unsent& unsent :
        host.path.unsent | std::views::reverse | std::views::take(kUnsentSearched)) {
-    if (unsent.connection == connection && unsent.by_server == by_server &&
-        unsent.begin >= written.begin && unsent.begin <= written.end) {
+    if (unsent.connection == connection && unsent.by_server && unsent.begin >= written.begin &&
+        unsent.begin <= written.end) {
       return &unsent;
     }
+  }
+  return nullptr;
+}
+
+const Unsent* FindUnsent(const Host& host, const Call& call) {
+  for (const Unsent& unsent :
+       host.path.unsent | std::views::reverse | std::views::take(kUnsentSearched)) {
+    // The bytes of later calls may wait while this one is out.
+    if (unsent.connection == call.link.connection && !unsent.by_server && unsent.end > call.start &&
+        Ahead(unsent.position, call.link.position + call.size) < 0)
+      return &unsent;
   }
   return nullptr;
 }
@@ -132,7 +146,7 @@ Unsent UnsentAt(Host& host, Id socket, Interval written) {
       path.unsent_since <= written.end) {
     return {object->info.key, true, path.unsent_since, host.now, path.unsent};
   }
-  const Unsent* unsent = FindUnsent(host, object->info.key, true, written);
+  const Unsent* unsent = FindUnsent(host, object->info.key, written);
   return unsent != nullptr ? *unsent : Unsent();
 }
 

@@ -20,7 +20,9 @@ inline bool IsSending(const Host& host, const Object& object) {
 }
 
 // The time in which the bytes were unsent that one end of a connection wrote within `written`.
-const Unsent* FindUnsent(const Host& host, uint64_t connection, bool by_server, Interval written);
+const Unsent* FindUnsent(const Host& host, uint64_t connection, Interval written);
+// Of the call's bytes, or of those that they queued behind.
+const Unsent* FindUnsent(const Host& host, const Call& call);
 // The same for a server's socket, whose bytes may be unsent still. With none, it has no reason.
 Unsent UnsentAt(Host& host, Id socket, Interval written);
 

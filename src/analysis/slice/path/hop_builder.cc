@@ -373,7 +373,7 @@ void HopBuilder::AddDelays() {
   for (Call& call : hop_.calls) {
     if (call.end - call.start >= kShortestDelay / 2) AddEvidence(host_, call);
   }
-  const Unsent* unsent = FindUnsent(host_, hop_.link.connection, true, {hop_.start, hop_.end});
+  const Unsent* unsent = FindUnsent(host_, hop_.link.connection, {hop_.start, hop_.end});
   // Other streams' bytes may keep a connection's queue from ever being empty.
   if (unsent != nullptr && unsent->end > hop_.end && !(hop_.flags & kHopNoReply) &&
       (hop_.stream == 0 || unsent->reason == Reason::kHeldBack)) {

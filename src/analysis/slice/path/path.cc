@@ -306,12 +306,10 @@ void PathFinder::AddCall(size_t index) {
   const Call& call = work_->calls[index];
   const Nanos start = std::max(call.start, work_->start);
   const Owner owner = {.actor = thread_, .kind = Kind::kNetwork};
-  const Unsent* unsent = cursor_ - start >= kShortestDelay
-                             ? FindUnsent(host_, call.link.connection, false, {start, cursor_})
-                             : nullptr;
+  const Unsent* unsent = cursor_ - start >= kShortestDelay ? FindUnsent(host_, call) : nullptr;
   // Otherwise the callee says why it was slow to read.
   const bool held = unsent != nullptr && unsent->reason == Reason::kHeldBack;
-  const Nanos sent = held ? std::min(unsent->end, cursor_) : start;
+  const Nanos sent = held ? std::clamp(unsent->end, start, cursor_) : start;
   if (sent < cursor_)
     shares_.emplace_back() = {cursor_ - sent, owner, static_cast<uint32_t>(index)};
   if (start < sent)

@@ -35,6 +35,7 @@ struct Unsent {
   Nanos begin = 0;
   Nanos end = 0;
   Reason reason = Reason::kNone;
+  uint32_t position = 0;  // Of the first write that had to wait.
 };
 
 // What was last seen on the way to a server or a client's address, or at a port of this host.
@@ -51,6 +52,7 @@ struct SocketPath {
   uint32_t size = 0;
   Id asker = 0;  // Who made it, until the next read.
   Reason unsent = Reason::kNone;
+  uint32_t unsent_from = 0;
   Nanos unsent_since = 0;
   bool followed = false;  // The collector will say when those bytes leave, even after a close.
   Nanos closed = 0;       // When it was closed with them unsent.
