@@ -43,6 +43,10 @@ struct Thread {
 
 inline bool IsTask(const Thread& thread) { return thread.id >= kFirstTaskId; }
 
+inline bool IsHelper(const Thread& thread) {
+  return thread.link.lent || (!thread.link.reads_requests && !thread.link.replies);
+}
+
 // What the last sweep of upkeep.cc found. It only saves time, and so is not in checkpoints.
 struct Swept {
   template <typename Archive>

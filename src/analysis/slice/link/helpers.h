@@ -6,10 +6,6 @@
 
 namespace stitch::slice {
 
-inline bool IsHelper(const Thread& thread) {
-  return thread.link.lent || (!thread.link.reads_requests && !thread.link.replies);
-}
-
 // Whether a request's thread has lately given this one work, which a background thread never gets.
 bool TakesTasks(const Host& host, const Thread& thread);
 

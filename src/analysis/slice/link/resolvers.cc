@@ -1,6 +1,5 @@
 #include "analysis/slice/link/resolvers.h"
 
-#include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/notes.h"
 #include "analysis/slice/work/calls.h"
 #include "analysis/slice/work/jobs.h"

@@ -5,8 +5,6 @@
 #include <ranges>
 #include <span>
 
-#include "analysis/slice/link/helpers.h"
-
 namespace stitch::slice {
 namespace {
 
