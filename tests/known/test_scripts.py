@@ -68,7 +68,7 @@ SCRIPTS = [
     script("collectors/stop_waits_for_file_server", SLOW),
     script("collectors/thread_named_for_request", SLOW),
     script("collectors/two_scopes_count_twice", SLOW),
-    script("collectors/upload_counts_twice", OPEN, SLOW),
+    script("collectors/upload_counts_twice", SLOW),
     script("disks/damaged_record", SLOW),
     script("disks/deep_audit_after_new_disks", SLOW),
     script("disks/drain_beside_a_dead_stitcher", SLOW),

@@ -1,17 +1,18 @@
 """Two entry tiers serve GET /pay.
 
-One collector has --name-routes and the other not. `windows` and `heatmap` count only one of them
-for that name, and none of the named one for its id.
+One collector sends that name, and one of 0.2.0 only its id. `windows` and `heatmap` must count both,
+by the name or by the id.
 """
 
 import time
 
 from tests.known.cluster import Cluster
 from tests.known.readers.rig import Load, web
-from tests.known.script import CONTROL, log, need, verdict
+from tests.known.script import log, need, released, verdict
 
 cluster = Cluster(1, etcds=0)
-web(cluster, "web-1", "web", 8001, flags=["--name-routes"] * (not CONTROL))
+web(cluster, "web-1", "web", 8001)
+cluster.program = released("1a6a978")
 web(cluster, "api-1", "api", 8002)
 made = len(Load([8001, 8002], ["/pay"], 80, 4).wait())
 time.sleep(3)
