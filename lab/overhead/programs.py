@@ -22,6 +22,11 @@ SYS_BPF, BPF_ENABLE_STATS = 321, 32
 SETTLING, SECONDS = 7, 3  # Spare hooks come off after five seconds.
 
 
+def count_runs() -> int:
+    """The kernel times all programs until this descriptor is closed."""
+    return int(ctypes.CDLL(None).syscall(SYS_BPF, BPF_ENABLE_STATS, bytes(4), 4))
+
+
 def counts(pid: int) -> dict[str, tuple[int, int]]:
     """The runs and nanoseconds of each program that the process holds."""
     texts = "".join(file.read_text() for file in Path(f"/proc/{pid}/fdinfo").iterdir())
@@ -48,7 +53,7 @@ def main() -> None:
         stack.callback(load.kill)
         time.sleep(SETTLING)
         servers, earlier = family(workload.root), counts(collector.pid)
-        counting = ctypes.CDLL(None).syscall(SYS_BPF, BPF_ENABLE_STATS, bytes(4), 4)
+        counting = count_runs()
         before = replies(servers), cpu_ns(servers)
         time.sleep(SECONDS)
         requests, cpu = replies(servers) - before[0], cpu_ns(servers) - before[1]

@@ -54,7 +54,15 @@ void BackgroundUnwinder::UnwindPutOff(std::vector<PutOff>& stacks) {
 
 void BackgroundUnwinder::Want(Kept stack) {
   constexpr size_t kMostWanted = 32;
+  // Two seconds of a CPU. Such a process is served even if others have used up our share.
+  constexpr int kMostUnnamed = 200;
+  constexpr size_t kMostCounted = 4096;
   const std::lock_guard lock(asking_);
+  if (unnamed_.size() == kMostCounted) unnamed_.clear();
+  if (++unnamed_[stack.stack.process] >= kMostUnnamed && !overdue_) {
+    overdue_ = std::move(stack);
+    return;
+  }
   if (wanted_.size() == kMostWanted) wanted_.pop_front();
   wanted_.push_back(std::move(stack));
   asked_.notify_one();
@@ -74,8 +82,11 @@ void BackgroundUnwinder::Work(const std::stop_token& stop) {
       lock.lock();
       next_sweep = SteadyClock() + Unwinder::kSweepPeriod;
     }
-    if (!share.Await(asked_, lock, stop, Unwinder::kSweepPeriod, [&] { return !wanted_.empty(); }))
-      continue;
+    const bool may_work =
+        share.Await(asked_, lock, stop, Unwinder::kSweepPeriod, [&] { return !wanted_.empty(); });
+    if (!may_work && !overdue_) continue;
+    if (overdue_) wanted_.push_back(std::move(*overdue_));
+    overdue_.reset();
     const Kept next = std::move(wanted_.back());
     wanted_.pop_back();
     lock.unlock();
@@ -84,6 +95,7 @@ void BackgroundUnwinder::Work(const std::stop_token& stop) {
       unwinder_.Unwind(next.stack, Unwinder::Files::kMayRead);
     }
     lock.lock();
+    unnamed_.erase(next.stack.process);
   }
 }
 

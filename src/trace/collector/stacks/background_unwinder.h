@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -53,6 +55,8 @@ class BackgroundUnwinder {
   std::mutex asking_;
   std::condition_variable_any asked_;
   std::deque<Kept> wanted_;  // Guarded by asking_.
+  absl::flat_hash_map<Id, int> unnamed_;  // Samples, by process. Guarded by asking_.
+  std::optional<Kept> overdue_;  // Guarded by asking_.
   std::jthread worker_;
   Errands errands_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "trace/collector/languages/frames.h"
-#include "trace/collector/languages/java/machine_code.h"
 
 namespace stitch {
 namespace {
@@ -13,13 +12,9 @@ constexpr size_t kMostInlined = 64;
 
 }  // namespace
 
-const CodeBlob::Mark* CodeBlob::MarkAt(uint64_t address) const {
-  const auto found = std::ranges::lower_bound(marks, address - begin, {}, &Mark::offset);
-  return found != marks.end() && begin + found->offset == address ? &*found : nullptr;
-}
-
 CodeCache::CodeCache(const JavaVm& vm)
     : vm_(vm),
+      loops_(vm.memory()),
       low_(vm.Static("CodeCache._low_bound")),
       high_(vm.Static("CodeCache._high_bound")),
       compile_id_(vm.Offset("nmethod._compile_id")) {
@@ -140,34 +135,36 @@ CodeBlob::Methods CodeCache::MethodsOf(const CodeBlob& blob, const CodeBlob::Mar
 
 // Nothing says which of the inlined methods an instruction between two marks came from. The usual
 // guess is the next mark's, which may not have begun. This gives only those that run at both.
-CodeBlob::Methods CodeCache::MethodsBetweenMarks(const CodeBlob& blob, uint64_t address) const {
-  const auto next =
-      std::ranges::lower_bound(blob.marks, address - blob.begin, {}, &CodeBlob::Mark::offset);
-  const auto first = next - (next != blob.marks.begin()), last = next + (next != blob.marks.end());
-  for (const CodeBlob::Mark& mark : std::span(first, last)) {
-    if (LoopsThroughPoll(vm_.memory(), blob, address, blob.begin + mark.offset))
-      return MethodsOf(blob, mark);
-  }
-  if (last - first < 2) return {blob.method};
-  CodeBlob::Methods common = MethodsOf(blob, *first);
-  const CodeBlob::Methods after = MethodsOf(blob, *next);
+CodeBlob::Methods CodeCache::MethodsBetween(CodeBlob& blob, Loops::Around marks) {
+  CodeBlob::Methods common = MethodsAt(blob, blob.begin + marks.before->offset);
+  const CodeBlob::Methods after = MethodsAt(blob, blob.begin + marks.after->offset);
   const auto differ = std::mismatch(common.rbegin(), common.rend(), after.rbegin(), after.rend());
   common.erase(common.begin(), differ.first.base());
   return common;
 }
 
-const CodeBlob::Methods& CodeCache::MethodsAt(CodeBlob& blob, uint64_t address) {
-  const auto [known, added] = blob.methods.try_emplace(address);
-  if (added) {
-    const CodeBlob::Mark* mark = blob.MarkAt(address);
-    known->second = mark != nullptr ? MethodsOf(blob, *mark) : MethodsBetweenMarks(blob, address);
-    bytes_ += kBytesForName;
+CodeBlob::Methods CodeCache::MethodsAt(CodeBlob& blob, uint64_t address) {
+  constexpr uint32_t kHot = 3;  // Samples. Following its loops is not worth it for fewer.
+  if (const auto known = blob.methods.find(address); known != blob.methods.end())
+    return known->second;
+  const auto next =
+      std::ranges::lower_bound(blob.marks, address - blob.begin, {}, &CodeBlob::Mark::offset);
+  CodeBlob::Methods methods = {blob.method};
+  if (blob.MarkAt(address) != nullptr) {
+    methods = MethodsOf(blob, *next);
+  } else {
+    if (next != blob.marks.begin() && next != blob.marks.end())
+      methods = MethodsBetween(blob, {&next[-1], &*next});
+    if (++blob.unmarked_samples < kHot) return methods;
+    if (const auto marks = loops_.MarksAround(blob, address)) methods = MethodsBetween(blob, *marks);
   }
-  return known->second;
+  bytes_ += kBytesForName;
+  return blob.methods[address] = methods;
 }
 
 void CodeCache::Forget() {
   blobs_.clear();
+  loops_.Forget();
   bytes_ = 0;
 }
 

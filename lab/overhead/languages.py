@@ -1,0 +1,65 @@
+"""What naming functions costs: one busy thread of each runtime, 60 different calls deep.
+
+Give an older build too, to compare. The kernel's time includes its samples of untraced tasks.
+"""
+
+import argparse
+import os
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from statistics import median
+
+from lab.cluster import STITCH
+from lab.overhead.programs import count_runs, counts
+from lab.overhead.tracers import cpu_ns
+
+DEPTH, SETTLING, SECONDS, ROUNDS = 60, 3, 2, 5
+# The command, then the file with a hole for its functions, and the function that calls the next.
+PROGRAMS = {
+    "java Deep.java": (
+        "public class Deep { static volatile long x; public static void main(String[] a) "
+        "{ for (;;) f0(); } %s static void f60() { for (long i = 0; i < 9999; i++) x = i; } }",
+        "static void f%d() { f%d(); x++; }\n",
+    ),
+    "python3 deep.py": ("%sdef f60():\n while 1: pass\nf0()", "def f%d(): f%d()\n"),
+    "node deep.js": ("%sfunction f60() { for (;;); } f0()", "function f%d() { f%d(); }\n"),
+}
+
+
+def measure(collector: str, command: str, folder: str) -> list[float]:
+    """The sampler's time in the kernel and the collector's own, as shares of the program's."""
+    with ExitStack() as stack:
+        program = stack.enter_context(subprocess.Popen(command.split(), cwd=folder))
+        stack.callback(program.kill)
+        record = [collector, "record", "--output=/dev/null", f"--pid={program.pid}"]
+        recorder = stack.enter_context(subprocess.Popen(record, stderr=subprocess.PIPE))
+        stack.callback(recorder.kill)
+        assert recorder.stderr and b"tracing as" in recorder.stderr.readline()
+        stack.callback(os.close, count_runs())
+        looks = []
+        for pause in [SETTLING] + [SECONDS] * ROUNDS:
+            time.sleep(pause)
+            sampler = counts(recorder.pid)["on_sample_timer"][1]
+            looks.append((sampler, cpu_ns([recorder.pid]), cpu_ns([program.pid])))
+    rounds = list(zip(looks, looks[1:]))
+    return [median((b[i] - a[i]) / (b[2] - a[2]) for a, b in rounds) for i in (0, 1)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m lab.overhead.languages", description=__doc__)
+    parser.add_argument("collectors", nargs="*", default=[STITCH])
+    collectors = parser.parse_args().collectors
+    with tempfile.TemporaryDirectory() as folder:
+        for command, (whole, step) in PROGRAMS.items():
+            functions = "".join(step % (depth, depth + 1) for depth in range(DEPTH))
+            Path(folder, command.split()[1]).write_text(whole % functions)
+            for collector in collectors:
+                kernel, own = measure(collector, command, folder)
+                print(f"{command:16} kernel {kernel:.2%}, collector {own:.2%}  {collector}")
+
+
+if __name__ == "__main__":
+    main()
