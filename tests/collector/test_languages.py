@@ -12,6 +12,8 @@ from lab.cluster import STITCH, wait_until
 from lab.suite.middle import _current as current
 from tests.collector import languages
 
+RUNTIME = 1 << 6  # Among the blind spots.
+
 
 @contextmanager
 def running(*command):
@@ -24,6 +26,7 @@ def running(*command):
 
 def await_places(recorder, language):
     wanted = languages.PLACES[language]
+    recorder.await_text("batch", "--no-events")
     wait_until(lambda: wanted <= set(languages.places(Trace(recorder.path))), str(wanted))
 
 
@@ -59,8 +62,8 @@ def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_
 def test_kernel_only_reads_no_runtime(record, tmp_path):
     with running("/usr/bin/python3", *languages.arguments("python", tmp_path)) as shop:
         with record("--kernel-only", "--pid", shop.pid) as recorder:
-            wait_until(lambda: languages.places(Trace(recorder.path)).total() > 100, "samples")
-            recorder.await_text("_PyEval_EvalFrameDefault", "--no-events")
+            recorder.await_text('kind="stack"', "--no-events")
+            wait_until(lambda: languages.places(Trace(recorder.path)).total() > 300, "samples")
     assert {function for function, _ in languages.places(recorder.trace)} == {None}
 
 
@@ -73,7 +76,7 @@ def test_an_unknown_release_gets_no_names_and_is_reported(record, tmp_path):
         file.write(bytes([99]))
     with running(python, *languages.arguments("python", tmp_path)) as shop:
         with record("--pid", shop.pid) as recorder:
-            recorder.await_text('"runtime"', "--no-events")
+            recorder.await_text(f"blind={RUNTIME}", "--no-events")
         said = subprocess.check_output([STITCH, "doctor"], text=True)
     assert "BLIND    cannot see the functions of Python 3.99" in said
     assert "Python 3.99 will have no names" in recorder.log

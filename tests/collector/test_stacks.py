@@ -183,25 +183,34 @@ def test_a_stripped_program_gets_no_function(record, tmp_path):
     assert {function for function, *_ in found} == {None}
 
 
+PUBLISHER = """
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <time.h>
+#include <unistd.h>
+int main(int publishes, char** words) {
+  void (*score)(int) = mmap(0, 4096, 7, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memcpy(score, "\\xff\\xcf\\x75\\xfc\\xc3", 5);  // Counts its argument down.
+  char path[32];
+  sprintf(path, "/tmp/perf-%d.map", getpid());
+  FILE* map = fopen(path, "w");
+  if (publishes > 1) fprintf(map, "%lx 5 JS:*score /app/shop.js:1:1\\n", (long)score);
+  fclose(map);
+  for (time_t end = time(0) + 5; time(0) < end;) score(1000000);
+  unlink(path);
+}
+"""
+
+
 @pytest.mark.parametrize("publishes", [True, False])
-def test_node_is_named_by_the_map_that_it_publishes(record, tmp_path, monkeypatch, publishes):
-    monkeypatch.chdir(tmp_path)
-    script = tmp_path / "app.js"
-    script.write_text(
-        "function score(n) { let x = 0; for (let i = 0; i < n; i++) x = (x * 31 + i) % 1009;"
-        " return x; }\nfor (const end = Date.now() + 5000; Date.now() < end;) score(1e6);\n"
-        "require('fs').rmSync(`/tmp/perf-${process.pid}.map`, {force: true});"
-    )
-    flags = ["--perf-basic-prof"] if publishes else []
-    found = samples(record("--", "node", *flags, script).finish())
-    functions = {function for function, *_ in found}
+def test_another_runtime_is_named_by_the_map_that_it_publishes(record, tmp_path, publishes):
+    trace = record("--", native(tmp_path, source=PUBLISHER), *["yes"] * publishes).finish()
+    functions = {function for function, *_ in samples(trace)} - {"main"}
     assert "score" in functions if publishes else functions == {None}
 
 
-def test_a_compiled_caller_never_stands_in_for_interpreted_code(record, tmp_path, monkeypatch):
-    if subprocess.check_output(["node", "-p", "process.config.variables.node_shared"]) == b"true\n":
-        pytest.skip("Debian's libnode has no symbol for its interpreter: see the known issues")
-    monkeypatch.chdir(tmp_path)
+def test_a_compiled_caller_never_stands_in_for_interpreted_code(record, tmp_path):
     (tmp_path / "app.js").write_text(
         "const rooms = Array.from({length: 200000}, (_, id) => ({id}));\n"
         "function serve(job) { return job().length; }\n"
@@ -209,13 +218,12 @@ def test_a_compiled_caller_never_stands_in_for_interpreted_code(record, tmp_path
         "%OptimizeFunctionOnNextCall(serve);\n"
         "function save() { return JSON.stringify(rooms); }\n%NeverOptimizeFunction(save);\n"
         "for (const end = Date.now() + 8000; Date.now() < end;) serve(save);\n"
-        "require('fs').rmSync(`/tmp/perf-${process.pid}.map`, {force: true});"
     )
-    flags = ["--perf-basic-prof", "--allow-natives-syntax", "--no-sparkplug"]
+    flags = ["--allow-natives-syntax", "--no-sparkplug"]
     trace = record("--", "node", *flags, "app.js").finish()
     labels = [event["object"]["label"] for event in trace.find(type="sample") if event["object"]]
-    assert any("~[interpreted code]\n~serve\n" in label for label in labels)
-    assert not any("Json" in label and "\nserve\n" in label for label in labels)
+    assert any("\nsave\nserve\n" in label for label in labels)
+    assert all("\nsave\n" in label for label in labels if "Json" in label and "\nserve\n" in label)
 
 
 def test_a_process_has_its_unit_its_inner_pid_and_the_name_that_it_was_run_by(

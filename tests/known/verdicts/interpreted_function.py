@@ -1,12 +1,12 @@
 """In Node.js, a function that is too rare to be compiled becomes slow. Its caller is compiled.
 
-The program is stripped, as Debian's is. CONTROL=1: it has --interpreted-frames-native-stack.
+The program is stripped, as Debian's is.
 """
 
 import shutil
 import subprocess
 
-from tests.known.script import CONTROL, write
+from tests.known.script import write
 from tests.known.verdicts.rig import run
 
 APP = """const fs = require('fs');
@@ -16,18 +16,16 @@ function serve(job) { return job().length; }
 %OptimizeFunctionOnNextCall(serve);
 function save() { return fs.existsSync('incident') ? JSON.stringify(rooms) : ''; }
 %NeverOptimizeFunction(save);
-process.on('SIGTERM', () => process.exit(fs.rmSync(`/tmp/perf-${process.pid}.map`)));
 require('http').createServer((_, reply) => reply.end(`${serve(save)}`)).listen(24000);
 """
 
 
 def main(case):
-    flags = ["--perf-basic-prof", "--allow-natives-syntax", "--no-sparkplug"]
-    flags += ["--interpreted-frames-native-stack"] * CONTROL
+    flags = ["--allow-natives-syntax", "--no-sparkplug"]
     subprocess.run(["strip", "-o", "node", shutil.which("node")], check=True)
     case.trace("app-1", ["./node", *flags, write("app.js", APP)], 24000)
     case.drive(24000, lambda t: {"/": 20})
-    case.judge("save is slow, and serve only calls it", lambda c: c.get("function") != "serve")
+    case.judge("save is slow, and serve only calls it", lambda c: c.get("function") == "save")
 
 
 run(main)

@@ -68,7 +68,10 @@ class Runtimes : public Extension {
     if (kind != RECORD_GO_STACK || !go_) return;
     const auto stack = RecordOf<go_stack_record>(record);
     const std::shared_ptr<const GoNames> program = go_->NamesOf(stack.process);
-    if (program == nullptr) return;
+    if (program == nullptr) {  // It has just ended, but its events still refer to the stack.
+      if (stack.is_lock == 0) DefineStack(stack.id, {}, "");
+      return;
+    }
     const std::vector<std::string_view> functions = FunctionsOf(*program, stack);
     if (stack.is_lock == 0) return DefineStack(stack.id, functions, program->main_module());
     if (!functions.empty() && !catalog_.HasLabel(stack.id))
