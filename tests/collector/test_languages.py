@@ -9,7 +9,7 @@ import pytest
 from tracing import Trace
 
 from lab.cluster import STITCH, wait_until
-from lab.suite.middle import _current as current
+from lab.suite.middle import current
 from tests.collector import languages
 
 RUNTIME = 1 << 6  # Among the blind spots.

@@ -220,7 +220,7 @@ def test_a_compiled_caller_never_stands_in_for_interpreted_code(record, tmp_path
         "for (const end = Date.now() + 8000; Date.now() < end;) serve(save);\n"
     )
     flags = ["--allow-natives-syntax", "--no-sparkplug"]
-    trace = record("--", "node", *flags, "app.js").finish()
+    trace = record("--", "node", *flags, tmp_path / "app.js").finish()
     labels = [event["object"]["label"] for event in trace.find(type="sample") if event["object"]]
     assert any("\nsave\nserve\n" in label for label in labels)
     assert all("\nsave\n" in label for label in labels if "Json" in label and "\nserve\n" in label)

@@ -232,7 +232,7 @@ SCRIPTS = [
     script("verdicts/hung_victim_of_neighbours", SLOW),
     script("verdicts/idle_http_workers", OPEN, SLOW),
     script("verdicts/idle_queue_workers", SLOW),
-    script("verdicts/interpreted_function", OPEN, SLOW),
+    script("verdicts/interpreted_function", SLOW),
     script("verdicts/last_stall_is_calm", SLOW),
     script("verdicts/lent_reason", SLOW),
     script("verdicts/load_with_uneven_work", SLOW),

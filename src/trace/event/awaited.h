@@ -8,7 +8,7 @@ namespace stitch {
 // The futex itself is then the sleeper's own, and says nothing.
 enum class Awaited : uint8_t {
   kUnknown,
-  kLock,   // If the wait is long, `position` is the owner's tid.
+  kLock,   // `position` is the tid of its owner as the wait began, if it has one.
   kPlace,  // In a pool: a semaphore's permit, or a thing that is handed from thread to thread.
   kNews,   // A condition, latch or future.
 };

@@ -36,7 +36,7 @@ def places(trace):
 
 def asked_for_collection(trace):
     samples = trace.find(type="sample", op="sleep", bits=GARBAGE_COLLECTION)
-    return {own_function(sample) for sample in samples} - {None}
+    return {own_function(one) for one in samples if "System.gc" in str(one["object"])}
 
 
 def check_java_waits(trace):

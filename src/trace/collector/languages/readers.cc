@@ -49,6 +49,11 @@ void Readers::Open(Id process, uint32_t pid, const std::vector<File>& files) {
   }
 }
 
+bool Readers::HasRuntime(Id process) const {
+  const auto found = processes_.find(process);
+  return found != processes_.end() && found->second.state != Process::State::kNative;
+}
+
 RuntimeReader* Readers::Of(Id process) {
   const Nanos now = SteadyClock();
   if (now - trimmed_ > kSecond) Trim(now);

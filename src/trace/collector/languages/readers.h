@@ -27,6 +27,8 @@ class Readers {
   // Blocks. `files` are those of the process that may hold a runtime.
   void Open(Id process, uint32_t pid, const std::vector<File>& files);
 
+  // Even one that cannot be read.
+  bool HasRuntime(Id process) const;
   // Null if it has none.
   RuntimeReader* Of(Id process);
   void SwitchOff(Id process, std::string_view why);

@@ -17,19 +17,19 @@ namespace stitch {
 namespace {
 
 TEST(RuntimeNames, AJavaClassIsTheApplicationsUnlessItsPackageIsALibrarys) {
-  const auto frame = [](const char* type) { return JavaFrame(type, "add", "Cart.java").value(); };
+  const auto frame = [](const char* type) { return JavaFrame(type, "add", true).value(); };
   EXPECT_EQ(frame("com/shop/Cart").name, "com.shop.Cart.add");
   EXPECT_TRUE(frame("com/shop/Cart").own);
   EXPECT_TRUE(frame("javashop/Cart").own);
   EXPECT_FALSE(frame("java/util/Cart").own);
   EXPECT_FALSE(frame("io/netty/Cart").own);
-  EXPECT_FALSE(JavaFrame("com/shop/Cart$$Lambda+0x00007f3a", "run", "").has_value());
+  EXPECT_FALSE(JavaFrame("com/shop/Cart$$Lambda+0x00007f3a", "run", false).has_value());
 }
 
 TEST(RuntimeNames, ThoseMadeAtRunTimeKeepOnlyCommonWords) {
-  EXPECT_EQ(JavaFrame("check_kowalska", "run", "script.groovy").value().name, "check_*.run");
-  EXPECT_EQ(JavaFrame("Kowalska+0x7f3a", "run", "K.java").value().name, "*.run");
-  EXPECT_FALSE(JavaFrame("jdk/proxy1/$Proxy0", "run", "").value().own);
+  EXPECT_EQ(JavaFrame("check_kowalska", "run", false).value().name, "check_*.run");
+  EXPECT_EQ(JavaFrame("Kowalska+0x7f3a", "run", true).value().name, "*.run");
+  EXPECT_FALSE(JavaFrame("jdk/proxy1/$Proxy0", "run", false).value().own);
   EXPECT_EQ(FrameOf("pay_4929173065021187", Source::kApplication).name, "pay_*");
   EXPECT_EQ(FrameOf("X25519.sign", Source::kApplication).name, "X25519.sign");
   EXPECT_FALSE(FrameOf("two\nlines", Source::kApplication).named);
@@ -89,12 +89,14 @@ class GarbageStacks : public testing::TestWithParam<const char*> {
     while (count-- > 0) {
       const uint64_t page = AnyPage();
       std::vector<uint64_t> words = Page(page);
-      for (int swaps = 0; swaps < 64; ++swaps) words[random_() % kWords] = words[random_() % kWords];
+      for (int swaps = 0; swaps < 64; ++swaps)
+        words[random_() % kWords] = words[random_() % kWords];
       ASSERT_GT(pwrite(memory.get(), words.data(), 8 * kWords, static_cast<off_t>(page)), 0);
     }
   }
 
-  // Any page passes for a stack, and any place for an instruction. Returns how many frames had names.
+  // Any page passes for a stack, and any place for an instruction. Returns how many frames had
+  // names.
   int UnwindMany(Unwinder& unwinder) {
     int named = 0;
     for (int round = 0; round < 1500; ++round) {
@@ -152,10 +154,10 @@ TEST_P(GarbageStacks, InventNoFunctionAndTheirReaderOutlivesItsProcess) {
   EXPECT_EQ(UnwindMany(unwinder), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Runtimes, GarbageStacks,
-    testing::Values("exec jdb -J-XX:-UsePerfData", "exec /usr/bin/python3 -Suc 'print(); input()'",
-                    "exec node -e 'console.log(); process.stdin.resume()'"));
+INSTANTIATE_TEST_SUITE_P(Runtimes, GarbageStacks,
+                         testing::Values("exec jdb -J-XX:-UsePerfData",
+                                         "exec /usr/bin/python3 -Suc 'print(); input()'",
+                                         "exec node -e 'console.log(); process.stdin.resume()'"));
 
 }  // namespace
 }  // namespace stitch

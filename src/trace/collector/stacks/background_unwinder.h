@@ -54,9 +54,9 @@ class BackgroundUnwinder {
   Unwinder unwinder_;  // Guarded by unwinding_.
   std::mutex asking_;
   std::condition_variable_any asked_;
-  std::deque<Kept> wanted_;  // Guarded by asking_.
+  std::deque<Kept> wanted_;               // Guarded by asking_.
   absl::flat_hash_map<Id, int> unnamed_;  // Samples, by process. Guarded by asking_.
-  std::optional<Kept> overdue_;  // Guarded by asking_.
+  std::optional<Kept> overdue_;           // Guarded by asking_.
   std::jthread worker_;
   Errands errands_;
 };

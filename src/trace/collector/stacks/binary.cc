@@ -38,7 +38,8 @@ constexpr Dwfl_Callbacks kFiles = {
 // program. Each offers one of these to those who embed or extend it.
 bool IsRuntime(const SymbolTable& symbols) {
   return symbols.ExportsAny({"Py_Initialize", "napi_create_function", "JNI_CreateJavaVM",
-                             "ruby_init", "zend_execute", "Perl_sv_setsv_flags", "enif_alloc"});
+                             "JLI_Launch", "ruby_init", "zend_execute", "Perl_sv_setsv_flags",
+                             "enif_alloc"});
 }
 
 }  // namespace

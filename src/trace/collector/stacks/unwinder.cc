@@ -50,13 +50,11 @@ void TidyRuntimeFrames(std::vector<StackFrame>& frames, size_t first) {
   }
 }
 
-// The application is written in the runtime's language, so all native code is a library's.
 void FinishRuntimeFrames(RuntimeReader& reader, const StackCopy& stack,
                          std::vector<StackFrame>& frames) {
   constexpr uint64_t kRuntimesCode = 1;
   reader.Finish(stack, frames);
   for (StackFrame& frame : frames) {
-    frame.own &= frame.code == 0;
     if (frame.code == 0) frame.code = kRuntimesCode;
   }
 }
@@ -176,6 +174,8 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
   std::optional<std::pair<uint64_t, Site>> recursion;
   Registers registers(stack);
   RuntimeReader* const reader = ReaderOf(stack.process);
+  // If the application is written in a runtime's language, all native code is a library's.
+  const bool is_native = readers_ == nullptr || !readers_->HasRuntime(stack.process);
   for (size_t steps = 0; steps < kMaxSteps && frames.size() < kMaxFrames; ++steps) {
     const uint64_t instruction = registers.instruction();
     const AddressSpace::Code* code = space.CodeAt(instruction);
@@ -209,6 +209,7 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       seen.push_back(instruction);
       if (in_file) {
         AddFrames(*site, code->path, frames);
+        for (StackFrame& frame : std::span(frames).subspan(before)) frame.own &= is_native;
       } else {
         frames.push_back(code->path.empty() ? FrameOfCompiled(space.CompiledAt(instruction))
                                             : StackFrame{code->path});

@@ -35,10 +35,10 @@ struct CodeBlob {
   std::vector<Mark> marks;
   absl::flat_hash_map<uint64_t, Methods> methods;  // By the address that they were asked for at.
 
-const Mark* MarkAt(uint64_t address) const {
-  const auto found = std::ranges::lower_bound(marks, address - begin, {}, &Mark::offset);
-  return found != marks.end() && begin + found->offset == address ? &*found : nullptr;
-}
+  const Mark* MarkAt(uint64_t address) const {
+    const auto found = std::ranges::lower_bound(marks, address - begin, {}, &Mark::offset);
+    return found != marks.end() && begin + found->offset == address ? &*found : nullptr;
+  }
 };
 
 }  // namespace stitch

@@ -156,7 +156,8 @@ CodeBlob::Methods CodeCache::MethodsAt(CodeBlob& blob, uint64_t address) {
     if (next != blob.marks.begin() && next != blob.marks.end())
       methods = MethodsBetween(blob, {&next[-1], &*next});
     if (++blob.unmarked_samples < kHot) return methods;
-    if (const auto marks = loops_.MarksAround(blob, address)) methods = MethodsBetween(blob, *marks);
+    if (const auto marks = loops_.MarksAround(blob, address))
+      methods = MethodsBetween(blob, *marks);
   }
   bytes_ += kBytesForName;
   return blob.methods[address] = methods;

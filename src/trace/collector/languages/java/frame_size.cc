@@ -15,8 +15,10 @@ int32_t FrameBytesAt(const ProcessMemory& memory, const CodeBlob& blob, uint64_t
   // A method ends with `pop rbp`, `cmp rsp, [r15 + poll]`, `ja` and `ret`.
   const std::string next = memory.Bytes(address, 7);
   if (next.starts_with('\x5d')) return kAndFramePointer;
-  const bool left = next.starts_with("\x49\x3b\x67") || next.starts_with("\x49\x3b\xa7") ||
-     next.starts_with('\xc3') || ((next.starts_with("\x0f\x87") || next.starts_with("\x0f\x85")) && next.ends_with('\xc3'));
+  const bool left =
+      next.starts_with("\x49\x3b\x67") || next.starts_with("\x49\x3b\xa7") ||
+      next.starts_with('\xc3') ||
+      ((next.starts_with("\x0f\x87") || next.starts_with("\x0f\x85")) && next.ends_with('\xc3'));
   return left ? kReturnAddress : blob.frame_bytes;
 }
 

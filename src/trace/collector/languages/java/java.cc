@@ -2,9 +2,9 @@
 #include <charconv>
 
 #include "trace/collector/languages/frames.h"
-#include "trace/collector/languages/java/lock_plan.h"
-#include "trace/collector/languages/java/frame_size.h"
 #include "trace/collector/languages/java/code_cache.h"
+#include "trace/collector/languages/java/frame_size.h"
+#include "trace/collector/languages/java/lock_plan.h"
 #include "trace/collector/languages/java/methods.h"
 
 namespace stitch {

@@ -34,10 +34,31 @@ bool AnyWord(std::string_view words, const auto& test) {
   });
 }
 
+std::string SourceOf(const JavaVm& vm, uint64_t type) {
+  const uint64_t pool = vm.Get(type, "InstanceKlass._constants");
+  return vm.SymbolInPool(pool, vm.Get<uint16_t>(pool, "ConstantPool._source_file_name_index"));
+}
+
+bool IsCompiled(std::string_view source) {
+  return AnyWord(kSources, [&](auto end) { return source.ends_with(end); });
+}
+
+bool IsFromFile(const JavaVm& vm, uint64_t type, std::string_view name) {
+  constexpr int kMostNeighbours = 32;
+  if (const std::string source = SourceOf(vm, type); !source.empty()) return IsCompiled(source);
+  if (name.find("$$") != name.npos || name.find("Proxy") != name.npos) return false;
+  // Ant leaves out the source's name. Scripts have loaders of their own, which load no other kind.
+  type = vm.Get(vm.Get(type, "Klass._class_loader_data"), "ClassLoaderData._klasses");
+  for (int count = 0; count < kMostNeighbours && type != 0; ++count) {
+    if (IsCompiled(SourceOf(vm, type))) return true;
+    type = vm.Get(type, "Klass._next_link");
+  }
+  return false;
+}
+
 }  // namespace
 
-std::optional<StackFrame> JavaFrame(std::string type, std::string_view method,
-                                    std::string_view file) {
+std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, bool from_file) {
   if (type.empty() || method.empty()) return UnreadFrame();
   std::ranges::replace(type, '/', '.');
   // A hidden class has its address after its name.
@@ -45,7 +66,7 @@ std::optional<StackFrame> JavaFrame(std::string type, std::string_view method,
   if (type.find("$$Lambda") != type.npos || type.starts_with("java.lang.invoke.LambdaForm$"))
     return std::nullopt;
   Source source = Source::kApplication;
-  if (address != type.npos || !AnyWord(kSources, [&](auto end) { return file.ends_with(end); })) {
+  if (address != type.npos || !from_file) {
     source = Source::kMadeAtRunTime;
   } else if (AnyWord(kLibraries, [&](auto package) { return type.starts_with(package); })) {
     source = Source::kLibrary;
@@ -64,11 +85,11 @@ JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address) {
       vm.Get(vm.Get(type, "InstanceKlass._constants"), "ConstantPool._pool_holder") != type)
     return {UnreadFrame()};
   const uint64_t bytecodes = constant + vm.SizeOf("ConstMethod");
-  return {JavaFrame(vm.ClassName(type),
-                    vm.SymbolInPool(pool, vm.Get<uint16_t>(constant, "ConstMethod._name_index")),
-                    vm.SymbolInPool(
-                        pool, vm.Get<uint16_t>(pool, "ConstantPool._source_file_name_index"))),
-          bytecodes, bytecodes + vm.Get<uint16_t>(constant, "ConstMethod._code_size")};
+  const std::string name = vm.ClassName(type);
+  return {
+      JavaFrame(name, vm.SymbolInPool(pool, vm.Get<uint16_t>(constant, "ConstMethod._name_index")),
+                IsFromFile(vm, type, name)),
+      bytecodes, bytecodes + vm.Get<uint16_t>(constant, "ConstMethod._code_size")};
 }
 
 }  // namespace stitch

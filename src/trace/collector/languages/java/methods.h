@@ -14,8 +14,8 @@ struct JavaMethod {
 
 JavaMethod ReadJavaMethod(const JavaVm& vm, uint64_t address);
 
-// `type` is as the JVM has it, such as "com/shop/Cart", and `file` is its source's name.
-std::optional<StackFrame> JavaFrame(std::string type, std::string_view method,
-                                    std::string_view file);
+// `type` is as the JVM has it, such as "com/shop/Cart". One that is not `from_file` was made at run
+// time.
+std::optional<StackFrame> JavaFrame(std::string type, std::string_view method, bool from_file);
 
 }  // namespace stitch
