@@ -51,7 +51,7 @@ def test_java_has_functions_and_its_locks_have_owners(record, tmp_path, jdk, fla
 @pytest.mark.parametrize("program", ["/usr/bin/python3", "current", "node"])
 def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_path, program):
     language = "node" if program == "node" else "python"
-    program = current("python", "python") if program == "current" else program
+    program = current("python=3.15", "python") if program == "current" else program
     with running(program, *languages.arguments(language, tmp_path)) as shop:
         with record("--pid", shop.pid) as recorder:
             await_places(recorder, language)

@@ -36,7 +36,7 @@ public class Shop {
   static Thread start(String name, Job job) {
     var thread = new Thread(() -> {
       try {
-        while (true) job.run();
+        for (;; Thread.yield()) job.run(); // A collector finds a thread by its system calls.
       } catch (Exception error) {
         error.printStackTrace();
       }
@@ -58,14 +58,15 @@ public class Shop {
 
     var lock = new ReentrantLock();
     var never = new CountDownLatch(1);
-    for (String role : new String[] {"holds", "wants"}) {
-      block(role + " monitor", () -> { synchronized (DOCUMENT) { never.await(); } });
-      block(role + " lock", () -> { lock.lock(); never.await(); });
+    // Other words would be masked in the name of a thread that starts after input.
+    for (int turn = 1; turn <= 2; turn++) {
+      block("monitor " + turn, () -> { synchronized (DOCUMENT) { never.await(); } });
+      block("lock " + turn, () -> { lock.lock(); never.await(); });
     }
-    block("semaphore", new Semaphore(0)::acquire);
-    block("future", new CompletableFuture<>()::get);
+    block("pool", new Semaphore(0)::acquire);
+    block("task", new CompletableFuture<>()::get);
     var kept = new java.util.LinkedList<Integer>();
-    while (kept.size() < 1000000) kept.add(kept.size());
+    while (kept.size() < 200000) kept.add(kept.size());
     start("tidy", () -> { tidy(); total = kept.size(); });
   }
 }

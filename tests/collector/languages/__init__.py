@@ -15,7 +15,12 @@ PLACES = {
     "node": {("discount", False), ("save", False), ("applyRules", False), ("backOff", True)},
 }
 GARBAGE_COLLECTION = 6
-JAVA_FLAGS = ["-Xmx256m", "-XX:-UsePerfData", "-XX:+AlwaysActAsServerClassMachine"]
+JAVA_FLAGS = [
+    "-Xmx256m",
+    "-XX:-UsePerfData",
+    "-XX:+AlwaysActAsServerClassMachine",
+    "-XX:ActiveProcessorCount=2",
+]
 
 
 def arguments(language, folder):
@@ -48,11 +53,11 @@ def check_java_waits(trace):
         if "awaited" in wait
     }
     expected = {
-        "wants monitor": ("lock", "holds monitor"),
-        "wants lock": ("lock", "holds lock"),
-        "holds lock": ("news", None),
-        "semaphore": ("place", None),
-        "future": ("news", None),
+        "monitor 2": ("lock", "monitor 1"),
+        "lock 2": ("lock", "lock 1"),
+        "lock 1": ("news", None),
+        "pool": ("place", None),
+        "task": ("news", None),
     }
-    assert {name: waits.get(name) for name in expected} == expected
+    assert {name: waits.get(name) for name in expected} == expected, waits
     assert asked_for_collection(trace) == {"Shop.tidy"}

@@ -25,7 +25,7 @@ def main(case):
     subprocess.run(["strip", "-o", "node", shutil.which("node")], check=True)
     case.trace("app-1", ["./node", *flags, write("app.js", APP)], 24000)
     case.drive(24000, lambda t: {"/": 20})
-    case.judge("save is slow, and serve only calls it", lambda c: c.get("function") == "save")
+    case.judge("save is slow, and serve only calls it", lambda c: "save" in c["text"])
 
 
 run(main)

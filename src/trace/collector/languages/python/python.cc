@@ -11,7 +11,7 @@
 namespace stitch {
 namespace {
 
-constexpr uint32_t kOldest = 11, kNewest = 14;
+constexpr uint32_t kOldest = 11, kNewest = 15;
 constexpr uint32_t kFirstWithTable = 13;
 constexpr uint64_t kType = 8;  // In any object.
 
@@ -21,6 +21,7 @@ constexpr std::array<python_plan, kNewest - kOldest + 1> kLayouts = {{
     {0, 0, 72, 8, 136, 56, 0, 8, 0, 112, 128},
     {0, 0, 72, 168, 192, 0, 184, 232, 240, 280, 296},
     {0, 0, 72, 192, 216, 0, 208, 256, 264, 320, 336},
+    {0, 0, 72, 192, 240, 0, 208, 320, 328, 384, 400},
 }};
 constexpr uint64_t kInterpreters = 40;  // Likewise.
 constexpr uint64_t kFreeThreaded = 16;
