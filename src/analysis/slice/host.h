@@ -60,7 +60,7 @@ struct Object {
   Id id = 0;
   Id user = 0;  // The process that last read it.
   bool closed = false;
-  uint32_t checked_for = 0;  // See NoteCheck in link/reassign.h.
+  uint32_t checked_for = 0;  // See NoteCheck in link/model.h.
   Nanos seen = 0;
   Swept swept;
   ObjectInfo info;

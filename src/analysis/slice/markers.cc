@@ -16,8 +16,8 @@
 #include "analysis/slice/exchange/survey.h"
 #include "analysis/slice/exchange/unreported.h"
 #include "analysis/slice/link/handoff.h"
+#include "analysis/slice/link/model.h"
 #include "analysis/slice/link/named.h"
-#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
@@ -157,6 +157,8 @@ void Exit(Host& host, Thread& thread, const Event& event, uint64_t checksum) {
       if (thread.link.prompts.inherited + thread.link.prompts.taken != 0) [[unlikely]]
         NoteCheck(host, thread, event.object);
     } else if (Object* object = Touch(host, event.object)) {
+      if (event.flags & kEndsReply) [[unlikely]]
+        StampEndOfAnswer(host, thread, *object);
       if (event.value > 0) {
         ExitRead(host, thread, *object, event);
       } else if (IsConnection(object->info)) {

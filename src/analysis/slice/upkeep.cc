@@ -218,7 +218,7 @@ void Tidy(Host& host) {
   host.spans = history.Limit();
   const bool crowded = host.processes.size() > kManyObjects;
   host.processes.RemoveIf([&](const Process& process) {
-    const bool plans = !process.link.planning.empty() && !process.link.planning[0].hops.empty();
+    const bool plans = !process.link.model.empty() && !process.link.model[0].hops.empty();
     return process.serving.empty() && !plans &&
            host.now - process.seen > (crowded ? 0 : 30 * kLapse);
   });

@@ -216,6 +216,8 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
   if (call.size == 0) {
     call.link = {object.info.key, event.position};
     call.sent = thread.entered;
+    // The server may read a PROXY line together with the first request.
+    if (event.position == socket.control_end && !socket.has_read) call.link.position = 0;
     if (socket.framed == 0 && socket.unplaced != 0) [[unlikely]] {
       const uint32_t unanswered = std::exchange(socket.unplaced, 0);
       if (socket.control_end == event.position) call.link.position = unanswered;
@@ -240,6 +242,7 @@ void ExitCall(Host& host, Thread& thread, Object& object, const Event& event) {
 }
 
 void CallWasControl(Host& host, Socket& socket, bool goodbye) {
+  if (socket.write_begin == 0) socket.control_end = socket.written;
   OpenCall* open = LastCall(host, socket);
   if (open == nullptr || open->framed ||
       (open->call.link.position != socket.write_begin && socket.control_end != socket.write_begin))

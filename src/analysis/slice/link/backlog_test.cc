@@ -1,5 +1,4 @@
 #include "analysis/slice/trace_test.h"
-#include "base/core/known_bug.h"
 
 namespace stitch {
 namespace {
@@ -46,11 +45,7 @@ TEST_F(Backlog, AProxyThatIsFarBehindWorksInOrder) {
   EXPECT_EQ(WorkOff(), kRequests);
 }
 
-TEST_F(Backlog, SoDoesOneThatWasNeverSeenToKeepUp) {
-  const int right = WorkOff();
-  KnownBug("a proxy that is behind from its first traced request swaps calls",
-           [&] { EXPECT_EQ(right, kRequests); });
-}
+TEST_F(Backlog, SoDoesOneThatWasNeverSeenToKeepUp) { EXPECT_EQ(WorkOff(), kRequests); }
 
 }  // namespace
 }  // namespace stitch

@@ -6,11 +6,14 @@
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
 #include "analysis/slice/link/mends.h"
-#include "analysis/slice/link/reassign.h"
+#include "analysis/slice/link/model.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/streaming.h"
 #include "analysis/slice/link/timers.h"
+#include "analysis/slice/link/verdict.h"
+#include "analysis/slice/work/calls.h"
+#include "trace/event/window.h"
 
 namespace stitch::slice {
 namespace {
@@ -23,55 +26,36 @@ constexpr Nanos kLongestHandOff = 10 * kMillisecond;
 bool MayTake(Host& host, const Job& job, const OpenHop& hop) {
   if (job.hop || job.last < hop.read || IsBoundElsewhere(host, job, host.jobs.Find(hop.job)))
     return false;
-  if (job.link.suspect &&
-      HabitsFor(host.processes[hop.process], &hop, 0).growth.RulesOut(Growth(host, job, hop)))
-    return false;
   return !job.parent || (hop.serving && BeganAfter(host, job, hop));
 }
 
-// How well an input would do as what the reply follows from. 0 is not at all.
-int RankAsAnswer(Host& host, const Thread& thread, Process& process, Job& job, const OpenHop& hop) {
-  const bool own = HopOf(host, job) == &hop;
-  const bool ready = !AwaitsClose(host, job);
-  if (own && (job.link.alone || IsBoundElsewhere(host, job, nullptr))) return 33;
-  if (!own && !MayTake(host, job, hop)) return 0;
-  // In a backlog the pace says nothing, so a proxy's call of the right size stays where it is.
-  if (own && ready && (thread.link.serving >= kBacklog || job.edge.candidates >= kBacklog) &&
-      IsPlainProxy(process) && job.last >= thread.link.idled && !job.calls.empty() &&
-      process.link.habits.growth.Fits(Growth(host, job, hop)))
-    return 32;
-  const Rhythm& rhythm = HabitsFor(process, &hop, job.calls.size()).rhythm;
-  const bool due = rhythm.OddsOf(Output::kReply, PaceOf(thread, job)) != Odds::kRemote;
-  if (!due && job.hop) return thread.link.inbox == 0 ? 1 : 0;
-  if (!due && !own && job.link.ticket <= thread.link.round) return 0;
-  const bool fits =
-      !job.calls.empty() && HabitsFor(process, &hop, 0).growth.Fits(Growth(host, job, hop));
-  // An answer that a wrong guess has left over would otherwise take this reply, and so on.
-  const bool fresh =
-      due && job.last >= thread.link.idled && !MayReplyByTimer(host, thread, process);
-  return (due ? 16 : 0) + (fits ? 8 : 0) + (ready ? 4 : 0) + (own ? 2 : 0) + (fresh ? 1 : 0);
-}
-
-// The input that the reply follows from: the hop's own, unless another suits it better in pace or
-// in size.
+// The hop's own input, or else one that has only just come. The reply bears the first guess out if
+// the former is the oldest answer in hand, or the newest input.
 Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop, bool& from_pool) {
-  Process& process = host.processes[hop.process];
-  Job* best = nullptr;
-  int best_rank = 0;
-  size_t candidates = 0;
+  Job* own = nullptr;
+  Job* other = nullptr;
+  bool in_turn = true;
   FindInput(host, thread, thread.link.serving > 0 ? 0 : thread.link.round, [&](Job& job) {
     from_pool |= job.link.worker != 0;
     if (job.link.worker != 0) return false;
-    ++candidates;
-    const int rank = RankAsAnswer(host, thread, process, job, hop);
-    if (rank > best_rank) std::tie(best, best_rank) = std::pair(&job, rank);
+    if (HopOf(host, job) == &hop) {
+      if (own == nullptr || own->hop) own = &job;
+      return !job.hop;
+    }
+    in_turn &= own != nullptr || job.hop || job.last < thread.link.idled;
+    if (other == nullptr && job.link.ticket > thread.link.round && MayTake(host, job, hop))
+      other = &job;
     return false;
   });
-  if (best != nullptr && candidates == 1 && HopOf(host, *best) == &hop) {
-    Learn(process, &hop,
-          [&](Habits& of) { of.rhythm.Note(Output::kReply, PaceOf(thread, *best)); });
+  if (Model* model = hop.plan.pending ? ModelOf(host.processes[hop.process]) : nullptr) {
+    const bool follows =
+        own != nullptr && (IsBoundElsewhere(host, *own, nullptr) ||
+                           (own->last >= thread.link.idled &&
+                            (in_turn || thread.link.inputs.back().job == own->self)));
+    model->probation = follows ? std::max(model->probation - 1, 0) : kProbation;
   }
-  return best;
+  if (own != nullptr && !own->hop) return own;
+  return other != nullptr && own == nullptr ? other : thread.link.inbox == 0 ? own : nullptr;
 }
 
 Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
@@ -106,16 +90,17 @@ Job* FindReplyJob(Host& host, const Thread& thread, OpenHop& hop) {
   return !elsewhere && free(*current) ? current : nullptr;
 }
 
-// A request that makes no call may have been given its loop's timer's. The reply shows that, by not
-// coming straight after the answer, where it usually does.
-void DropTimersCall(Host& host, const Thread& thread, const Process& process, const OpenHop& hop) {
-  const Job& first = *host.jobs.Find(hop.job);
-  if (!thread.link.own_timer || first.children.size() != 1) return;
-  Job& job = *host.jobs.Find(first.children[0]);
-  if (job.link.suspect && job.calls.size() == 1 && job.waiting == 0 &&
-      job.link.turn != thread.link.turn && process.link.habits.rhythm.RepliesAtOnce(1)) {
-    job.link.ticket = 0;
-    Attach(host, job, nullptr, Rule::kTimer);
+// A connection that a loop has only just opened, or has only greeted, is left for a later request.
+void LeaveSetUps(Host& host, const OpenHop& hop) {
+  const auto guesses = host.jobs.Find(hop.job)->children;
+  for (const Ref<Job> ref : guesses) {
+    Job& job = *host.jobs.Find(ref);
+    for (size_t i = job.calls.size(); job.waiting > 0 && i-- > 0;) {
+      OpenCall& call = *host.calls.Find(job.calls[i]);
+      if (call.call.end == 0 && OnlySetsUp(call) && !call.plan.named.Binds() &&
+          call.thread == hop.reader && (call.set_up || host.now - call.call.start < kFilingPeriod))
+        MoveCall(host, call, AddJob(host, host.threads[hop.reader], nullptr, Rule::kConnection));
+    }
   }
 }
 
@@ -136,8 +121,6 @@ void Swap(Host& host, Job& job, OpenHop& hop) {
       continue;
     const bool fits = other != nullptr && BeganAfter(host, guess, *other);
     Attach(host, guess, fits ? other_first : nullptr, Rule::kSwap);
-    if (!fits && !guess.link.suspect && !guess.calls.empty())
-      host.processes[hop.process].link.unplaced = host.now;
   }
   if (other != nullptr) Extend(job, Rule::kSwap);
   if (&RootOf(host, job) != &first) Attach(host, job, &first, Rule::kReply);
@@ -219,15 +202,13 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   process.link.last_writer = thread.id;
   if (Migrates(process)) {
+    if (Model* model = ModelOf(process)) model->probation = kProbation;
     if (hop.serving) NoteRelay(host, thread, process, hop);
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);
   }
-  if (hop.serving) {
-    TakeBackFromTimer(host, thread, process, hop);
-    DropTimersCall(host, thread, process, hop);
-    ShareBatch(host, thread, process, hop);
-  }
+  if (hop.serving && hop.plan.pending && thread.link.juggles) LeaveSetUps(host, hop);
+  if (hop.serving) ShareBatch(host, thread, process, hop);
   Job* job = FindReplyJob(host, thread, hop);
   Job* answer = hop.streaming && (job == nullptr || HopOf(host, *job) == &hop)
                     ? FindStreamedAnswer(host, thread, hop)
@@ -264,7 +245,6 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
       job = host.jobs.Find(hop.job);
     }
     NoteRelay(host, thread, process, hop);
-    if (hop.reader == thread.id) SettleUnplaced(host, thread, process, hop);
   }
   MarkOutput(host, thread, *job);
   NoteReply(host, thread, hop);
@@ -305,7 +285,10 @@ void StopServing(Host& host, OpenHop& hop) {
     reader->link.serving -= reader->link.serving > 0;
     if (hop.writer != 0) reader->link.answered = std::max(reader->link.answered, hop.read);
   }
-  std::vector<Ref<OpenHop>>& serving = host.processes[hop.process].serving;
+  Process& process = host.processes[hop.process];
+  if ((process.link.dealt != 0 || process.link.has_helpers) && hop.writer != 0)
+    CheckCount(host, process, hop);
+  std::vector<Ref<OpenHop>>& serving = process.serving;
   // They are listed as they were opened, so by serial.
   const auto is_older = [&](Ref<OpenHop> ref) { return Ahead(ref.serial, hop.self.serial) < 0; };
   auto found =

@@ -4,8 +4,8 @@
 
 #include "analysis/slice/link/helpers.h"
 #include "analysis/slice/link/inputs.h"
+#include "analysis/slice/link/model.h"
 #include "analysis/slice/link/ownership.h"
-#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
 #include "analysis/slice/link/timers.h"
@@ -105,10 +105,8 @@ void Deliver(Host& host, Thread& thread, Object& channel, const Message& message
   if (message.finished) {
     thread.link.inbox = channel.id;
     thread.link.tasked = host.now;
-    if (IsHelper(thread) && !job->parent && !job->hop && !job->calls.empty()) {
-      GuessOwner(host, thread, *job);
+    if (IsHelper(thread) && !job->parent && !job->hop && !job->calls.empty())
       thread.link.last_handed_back = job->self;
-    }
   } else {
     job = &AddJob(host, thread, job, thread.link.reads_requests ? Rule::kOtherThread : Rule::kPipe);
     thread.link.began = thread.link.freed = host.now;

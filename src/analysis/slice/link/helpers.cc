@@ -100,25 +100,6 @@ Job* MostOwed(Host& host, const Process& process, const Endpoint& server, Nanos 
   return best;
 }
 
-// A request with more calls from helpers than is usual gives up those whose helper is still at
-// work.
-void ShedSurplus(Host& host, const Process& process, Job& first, size_t count) {
-  const size_t usual = UsualHelperCalls(host, first);
-  const auto unreturned = [&](const Job& job) {
-    const Thread* helper = host.threads.Find(job.thread);
-    return helper != nullptr &&
-           std::ranges::find(helper->link.tasks, job.self) != helper->link.tasks.end();
-  };
-  for (size_t moves = 0; count > usual + moves && moves < kMaxMoves; ++moves) {
-    Job* task = FindTask(host, first, unreturned);
-    if (task == nullptr) return;
-    const Call& call = FirstCall(host, *task);
-    Job* owed = MostOwed(host, process, call.server, call.start);
-    if (owed == nullptr || CountHelperCalls(host, *owed) >= UsualHelperCalls(host, *owed)) return;
-    Attach(host, *task, owed, Rule::kOwed);
-  }
-}
-
 }  // namespace
 
 bool TakesTasks(const Host& host, const Thread& thread) {
@@ -158,13 +139,6 @@ Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server) {
   if (thread.link.tasks.size() == kMaxMoves) thread.link.tasks.erase(thread.link.tasks.begin());
   thread.link.tasks.push_back(task.self);
   return &task;
-}
-
-void GuessOwner(Host& host, const Thread& relay, Job& result) {
-  Process& process = host.processes[relay.info.process];
-  process.link.has_helpers = result.link.task = true;
-  const Call& call = FirstCall(host, result);
-  Attach(host, result, MostOwed(host, process, call.server, call.start), Rule::kOwed);
 }
 
 bool CannotBeFor(Host& host, Job& task, Job& owner) {
@@ -218,7 +192,8 @@ bool DeliverAnswer(Host& host, Thread& loop, const Thread& waiter) {
   answered->link.ticket = 0;
   answered->link.confirmed = true;
   Extend(*answered, Rule::kWake);
-  last_call(*answered)->plan.next_in_line = hop->plan.request.serial;
+  last_call(*answered)->plan.next_in_line = 0;
+  last_call(*answered)->plan.hint = hop->plan.request.serial;
   Job& first = *host.jobs.Find(hop->job);
   Job& former = RootOf(host, *answered);
   if (&former == &first) return true;
@@ -230,7 +205,7 @@ bool DeliverAnswer(Host& host, Thread& loop, const Thread& waiter) {
   });
   if (guess != first.children.end()) {
     Job& job = *host.jobs.Find(*guess);
-    last_call(job)->plan.next_in_line = 0;
+    last_call(job)->plan.hint = 0;
     Attach(host, job, other != nullptr ? &former : nullptr, Rule::kSwap);
   }
   Attach(host, *answered, &first, Rule::kWake);
@@ -254,7 +229,6 @@ void SettleHelpers(Host& host, OpenHop& hop) {
   if (!process.link.has_helpers) return;
   Job& first = *host.jobs.Find(hop.job);
   const size_t count = CountHelperCalls(host, first);
-  ShedSurplus(host, process, first, count);
   Learn(process, &hop, [&](Habits& of) { of.helper_calls.Add(count); });
   if (count == 0) return;
   Usual& growth = process.link.habits.helper_growth;

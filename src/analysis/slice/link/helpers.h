@@ -12,10 +12,6 @@ bool TakesTasks(const Host& host, const Thread& thread);
 // The job for a call that a thread which takes tasks now begins, if a request is owed one.
 Job* JobForHelper(Host& host, Thread& thread, const Endpoint& server);
 
-// A thread that passes results on has been given one, which has calls and no request. Its owner may
-// collect it with no wake.
-void GuessOwner(Host& host, const Thread& relay, Job& result);
-
 // Whether the task began before the owner's request, or has the size of another's and not of its.
 bool CannotBeFor(Host& host, Job& task, Job& owner);
 

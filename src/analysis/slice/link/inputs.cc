@@ -6,7 +6,7 @@ namespace stitch::slice {
 namespace {
 
 constexpr size_t kMaxInputs = 256;
-constexpr size_t kMaxInputsOfProxy = 2048;
+constexpr size_t kMaxInputsOfLoop = 2048;
 constexpr uint64_t kOldestTicket = 1;
 
 // A dispatcher's inputs are answered by other threads, so it never takes them off its list.
@@ -17,8 +17,10 @@ void DropVoidInputs(Host& host, Thread& thread) {
   if (inputs.size() < 2) return;
   inputs.erase(inputs.begin(), std::ranges::find_if_not(inputs, is_void));
   if (inputs.size() < kMaxInputs) return;
-  const size_t most =
-      IsPlainProxy(host.processes[thread.info.process]) ? kMaxInputsOfProxy : kMaxInputs;
+  const Id writer = host.processes[thread.info.process].link.last_writer;
+  const size_t most = writer == 0 || (thread.link.replies && thread.link.heard != 0)
+                          ? kMaxInputsOfLoop
+                          : kMaxInputs;
   if (inputs.size() < most) return;
   std::erase_if(inputs, is_void);
   if (inputs.size() > most * 3 / 4) inputs.erase(inputs.begin(), inputs.begin() + most / 4);

@@ -28,26 +28,6 @@ Job* FindInput(const Host& host, const Thread& thread, uint64_t ticket, Test tes
   return nullptr;
 }
 
-inline Pace PaceOf(const Thread& thread, const Job& input) {
-  return {input.calls.size(), thread.link.turn - input.link.turn};
-}
-
-// A loop with so many requests in hand may be too far behind to have its usual pace.
-inline constexpr uint32_t kBacklog = 32;
-
-// Whether each request goes on in one call, whose size follows from its own, and never in a stream.
-inline bool IsPlainProxy(const Process& process) {
-  const Habits& habits = process.link.habits;
-  return habits.count.Fits(1) && habits.growth.agreement >= Usual::kAgreed &&
-         process.link.overlapped == 0;
-}
-
-// Whether the answer to the job's last call has begun, and will be whole only when its server
-// closes. A loop that waits for that goes on with other requests in between.
-inline bool AwaitsClose(const Host& host, const Job& job) {
-  return !job.calls.empty() && host.calls.Find(job.calls.back())->sequel == Sequel::kUntilClose;
-}
-
 // The loop's own work, as far as is known.
 inline bool IsStray(const Job& job) { return !job.hop && !job.parent && job.link.finished == 0; }
 

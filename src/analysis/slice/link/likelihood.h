@@ -2,7 +2,6 @@
 // ones: which step follows which, how soon, in what order among requests, and on which thread.
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "analysis/slice/work/steps.h"
@@ -11,6 +10,9 @@ namespace stitch::slice {
 
 // The negated logarithm of a likelihood, in 256ths of a bit. Integers make it equal on every node.
 using Cost = int32_t;
+inline constexpr Cost kBit = 256;
+
+class Likelihood;
 
 struct Course {
   Intake request;
@@ -18,59 +20,100 @@ struct Course {
   Nanos until = 0;  // No call for it began later.
   bool open = false;
   uint32_t size = 0;
+  const Likelihood* likelihood = nullptr;  // That of its endpoint.
 };
 
 inline constexpr size_t kMaxLegs = 32;
+inline constexpr size_t kSizedCalls = 4;
+
+// What an output follows.
+enum After : uint8_t { kAfterRequest, kAfterAnswer, kAfterCall };
 
 template <typename Number>
 struct Tables {
   static constexpr size_t kDelays = 42;  // In half octaves. The first is for a negative one.
   static constexpr int kMostSlip = 3;
+  static constexpr size_t kMostPolls = 6;
 
-  // An output, by what it follows: the request, an answer or a call.
+  // A call or a reply, by what it follows.
   struct Transition {
     std::array<Number, kDelays> delay{};
     std::array<Number, 2 * kMostSlip + 1> slip{};  // Its rank, less the one that was due.
-    std::array<Number, 2> same_thread{};
+    // The thread's polls in between; or that it slept in one; or that it is another thread.
+    std::array<Number, kMostPolls + 3> lag{};
     // Whether each of Issue::after, where there is one, names that input.
     std::array<std::array<Number, 2>, 2> named{};
   };
   std::array<Transition, 6> transitions{};
   // By the calls so far and whether one is out: an output of each sort, or an answer.
   std::array<std::array<Number, kSorts + 1>, 16> next{};
-  // Whether a first call is longer than its request by as much as the last one was.
-  std::array<Number, 2> same_growth{};
+  // Whether each of the first calls is longer than its request by as much as is usual.
+  std::array<std::array<Number, 2>, kSizedCalls> same_growth{};
 };
 
-// What a process has been seen to do.
+// What has been seen of the requests to a process, or to one of its endpoints.
 struct Experience {
-  void Learn(const Course& course, std::span<const Leg* const> legs);
-  void LearnStray(const Leg& leg);
-  // Time has passed, and older experience counts for less.
-  void Age(Nanos passed);
+  void Learn(const Course& course, std::span<const Leg* const> legs, bool sure);
 
   Tables<uint16_t> counts;
-  int32_t growth = 0;
-  int32_t growth_votes = 0;
+  std::array<int32_t, kSizedCalls> growths{};
+  std::array<uint8_t, kSizedCalls> growth_votes{};
   uint32_t courses = 0;
-  std::array<uint32_t, kServers> strays{};  // Calls for no request, within `watched`.
+};
+
+// How often a process calls each server for no request.
+struct Strays {
+  // Time has passed, and older ones count for less.
+  void Age(Nanos passed);
+  Cost Of(const Leg& leg) const;
+
+  std::array<uint32_t, kServers> counts{};
   Nanos watched = 0;
 };
 
 class Likelihood {
  public:
-  void Reset(const Experience& experience);
+  // The whole process's experience stands in for what an endpoint has yet to show.
+  void Reset(const Experience& own, const Experience& of_process);
 
   // `legs` are in the order of their calls, and within the course.
   Cost Of(const Course& course, std::span<const Leg* const> legs) const;
-  Cost OfStray(const Leg& leg) const { return strays_[leg.call.sort]; }
+  // By how much its least likely step is less likely than such a step usually is.
+  Cost Surprise(const Course& course, std::span<const Leg* const> legs) const;
+
+  // That the output followed from this input, whatever else their request did.
+  Cost OfStep(After after, const Intake& input, const Issue& output) const;
+  struct Guess {
+    Cost cost = 0;
+    bool usual = false;  // Such a request mostly goes on so.
+  };
+  // That a request which has made so many calls, and has waited since `input`, now makes this one.
+  Guess OfNext(size_t calls, const Intake& input, const Issue& call) const;
+  // The same while its `last` call is still out.
+  Guess OfNext(size_t calls, const Issue& last, const Issue& call) const;
+  Cost OfGrowth(size_t calls, int32_t growth) const {
+    return calls < kSizedCalls ? costs_.same_growth[calls][growth == growths_[calls]] : 0;
+  }
+
+  template <typename Archive>
+  void Transfer(Archive& archive) {
+    archive(costs_, patience_, growths_);
+  }
 
  private:
+  struct Step;
+  friend Experience;
+
+  template <typename Next, typename Visit>
+  static std::pair<After, Nanos> Walk(const Course& course, std::span<const Leg* const> legs,
+                                      Next next, Visit visit);
+  Cost Of(const Step& step) const;
+  Guess OfNext(size_t stage, const Step& step, uint8_t sort) const;
+
   Tables<int16_t> costs_;
   // That nothing has followed a request or an answer after so long.
   std::array<std::array<int16_t, Tables<int16_t>::kDelays>, 3> patience_{};
-  std::array<Cost, kServers> strays_{};
-  int32_t growth_ = 0;
+  std::array<int32_t, kSizedCalls> growths_{};
 };
 
 }  // namespace stitch::slice

@@ -17,12 +17,6 @@ size_t CallsBefore(const Host& host, const Job& job, Nanos time) {
   return std::ranges::lower_bound(job.calls, time, {}, start) - job.calls.begin();
 }
 
-// Whether the job has done more than set connections up.
-bool HasSent(const Host& host, const Job& job) {
-  return std::ranges::any_of(job.calls,
-                             [&](Ref<OpenCall> ref) { return !OnlySetsUp(*host.calls.Find(ref)); });
-}
-
 // The thread's finished job for another request of the hop's reader, if it has just answered that.
 Job* JobOfLastReply(const Host& host, const Thread& thread, const OpenHop& hop) {
   Job* last = thread.work.resumed == 0 ? host.jobs.Find(thread.work.job) : nullptr;
@@ -31,12 +25,6 @@ Job* JobOfLastReply(const Host& host, const Thread& thread, const OpenHop& hop) 
     return nullptr;
   if (last->hop && !last->children.empty()) last = host.jobs.Find(last->children.back());
   return last->thread == thread.id && last->waiting == 0 ? last : nullptr;
-}
-
-// A loop does not sleep with a result in hand, unless the request waits for a timer.
-bool MayLeadToReply(const Thread& loop, const Habits& habits, const Job& input) {
-  return input.last >= loop.link.idled &&
-         habits.rhythm.OddsOf(Output::kReply, PaceOf(loop, input)) != Odds::kRemote;
 }
 
 // The job with the calls since `time`, which is split off if there are earlier ones. Null for none.
@@ -65,31 +53,6 @@ Job& LeaveOutSideJob(Host& host, const Thread& worker, Process& process, Job& jo
 }
 
 }  // namespace
-
-void TakeBackFromTimer(Host& host, Thread& loop, Process& process, OpenHop& hop) {
-  if (loop.link.rang) process.link.timed_reply = host.now;
-  if (!loop.link.has_timer || loop.link.rang || MayReplyByTimer(host, loop, process)) return;
-  Job* own = FindInput(host, loop, 0, [&](Job& job) { return HopOf(host, job) == &hop; });
-  if (own == nullptr || AwaitsClose(host, *own)) return;
-  const Habits& habits = HabitsFor(host, process, *own);
-  if (MayLeadToReply(loop, habits, *own)) return;
-  Job* last = FindInput(host, loop, own->link.ticket, [&](const Job& job) {
-    return IsStray(job) && HasSent(host, job) && BeganAfter(host, job, hop) &&
-           MayLeadToReply(loop, process.link.habits, job);
-  });
-  if (last == nullptr) return;
-  const OpenCall& call = *host.calls.Find(last->calls[0]);
-  const Pace pace = {own->calls.size(), call.turn - own->link.turn};
-  // A request that let its loop sleep before any call may need none at all.
-  if (own->calls.empty() && Idled(loop, own->last, call.call.start, {State::kPoll, State::kTimer}))
-    return;
-  if (call.call.start >= own->last)
-    Learn(process, &hop, [&](Habits& of) { of.rhythm.Note(Output::kCall, pace); });
-  own->link.ticket = 0;
-  own->link.confirmed = true;
-  last->link.suspect = false;
-  Attach(host, *last, host.jobs.Find(hop.job), Rule::kTimer);
-}
 
 void ShareBatch(Host& host, Thread& thread, Process& process, OpenHop& hop) {
   Job& first = *host.jobs.Find(hop.job);
@@ -134,34 +97,6 @@ Job& LastTurn(Host& host, Process& process, Job& job, OpenHop& hop) {
   const size_t kept = surplus ? usual.value : calls;
   if (kept == job.calls.size()) return job;
   return SplitJob(host, job, *host.calls.Find(job.calls[job.calls.size() - kept]));
-}
-
-void SettleUnplaced(Host& host, Thread& loop, Process& process, OpenHop& hop) {
-  Job& first = *host.jobs.Find(hop.job);
-  const auto calls = static_cast<int32_t>(CountCalls(host, first));
-  const Habits* own = OwnHabits(process, &hop);
-  const Usual usual = (own != nullptr ? *own : process.link.habits).count;
-  Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
-  if (hop.plan.pending || (usual.agreement >= Usual::kAgreed && calls >= usual.value)) return;
-  const auto claimable = [&](const Job& job) {
-    const auto rival = [&](Ref<OpenHop> ref) {
-      return ref != hop.self && BeganAfter(host, job, *host.hops.Find(ref));
-    };
-    return MayLeadToReply(loop, process.link.habits, job) &&
-           std::ranges::any_of(process.serving | std::views::take(2), rival);
-  };
-  Job* stray = FindInput(host, loop, 0, [&](const Job& job) {
-    return IsStray(job) && !job.link.suspect && HasSent(host, job) &&
-           CallsBefore(host, job, hop.read) < job.calls.size() && !claimable(job);
-  });
-  if (stray != nullptr) {
-    Job& part = *PartSince(host, *stray, hop.read);
-    part.link.ticket = 0;
-    process.link.unplaced =
-        std::max(process.link.unplaced, host.calls.Find(part.calls[0])->call.start);
-    Attach(host, part, &first, Rule::kOwed);
-  }
-  if (process.link.unplaced >= hop.read) hop.doubts.Add(Doubt::kAmbiguous);
 }
 
 }  // namespace stitch::slice

@@ -60,7 +60,7 @@ TEST_F(Mends, APollThatFindsNothingAtOnceIsNoTimer) {
 
 TEST_F(Mends, AReplyTakesBackTheCallsThatPassedForATimers) {
   Sleep(front, 0);
-  Ask(front);
+  Next().Write(front, store, 7).Receive(front, store);
   for (int request = 0; request < 100; ++request) Serve(1);
   for (const int calls : {2, 1, 3}) Serve(calls);
   EXPECT_EQ(LastCounts(3), (Counts{2, 1, 3}));
@@ -174,7 +174,7 @@ TEST_F(Mends, NoCallsAreSharedWhereRequestsOftenMakeNone) {
   EXPECT_EQ(LastCounts(2), (Counts{2, 0}));
 }
 
-TEST_F(Mends, ACallThatFitsNoRequestIsKeptAndFlagsThoseThatMayLackIt) {
+TEST_F(Mends, ACallThatFitsNoRequestCastsDoubtOnThoseThatMayLackIt) {
   for (int request = 0; request < 40; ++request) Serve(1 + request % 2);
   Sleep(front);
   trace.Receive(front, a).Receive(front, b);
@@ -190,11 +190,10 @@ TEST_F(Mends, ACallThatFitsNoRequestIsKeptAndFlagsThoseThatMayLackIt) {
     trace.Receive(front, answer).Write(front, client);
   }
   Serve(1);
-  const Counts counts = LastCounts(3);
-  EXPECT_EQ(counts[0] + counts[1], 3);
-  EXPECT_EQ(sliced.hops.end()[-3].flags, kHopUnsplit);
-  EXPECT_EQ(sliced.hops.end()[-2].flags, kHopUnsplit);
-  EXPECT_EQ(sliced.hops.back().flags, 0);
+  EXPECT_EQ(LastCounts(3), (Counts{1, 1, 1}));
+  for (const int back : {3, 2})
+    EXPECT_TRUE(sliced.hops.end()[-back].doubts.Has(Doubt::kUnclaimedCall));
+  EXPECT_TRUE(sliced.hops.back().doubts.empty());
 }
 
 TEST_F(Mends, ARequestKeepsTheCallsOfAllItsThreads) {

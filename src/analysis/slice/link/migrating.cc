@@ -59,8 +59,7 @@ Job* DealCall(Host& host, Thread& thread, Process& process, uint32_t checked_for
     const Standing standing = StandingOf(host, hop);
     const bool owed = standing.calls < std::max<size_t>(habits.calls.Rounded(), 1);
     satisfied += owed ? 0 : 1;
-    const bool able =
-        standing.waiting == 0 || habits.rhythm.OddsOfFanOut(standing.calls) != Odds::kRemote;
+    const bool able = standing.waiting == 0;
     const bool next = &hop == own && standing.waiting == 0;
     const std::tuple rank((checked_for != 0 && hop.plan.request.serial == checked_for ? 8 : 0) +
                               (owed ? 4 : 0) + (able ? 2 : 0) + (next ? 1 : 0),
@@ -69,10 +68,6 @@ Job* DealCall(Host& host, Thread& thread, Process& process, uint32_t checked_for
       std::tie(best, chosen, best_rank) = std::tuple(&hop, standing, rank);
   }
   if (best == nullptr) return nullptr;
-  if (process.serving.size() == 1) {
-    if (chosen.waiting > 0) habits.rhythm.NoteFanOut(chosen.calls);
-    habits.rhythm.NoteCall(chosen.calls + 1);
-  }
   Job& job = AddJob(host, thread, host.jobs.Find(best->job), Rule::kDealt);
   // Nothing marks where a stage's worker left its last request for this one.
   if (thread.work.attached && !thread.link.reads_requests) ShareSlice(host, thread, job);

@@ -1,6 +1,6 @@
 // A process with a scheduler of its own, such as Go's, moves a request between threads with no
 // event. Its threads then say little, so calls are dealt to requests by order and count, until
-// reassign.h settles them. Its hops are flagged, and none of this is proven.
+// reassign.h settles them. None of this is proven.
 #pragma once
 
 #include "analysis/slice/host.h"

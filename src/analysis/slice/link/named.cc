@@ -130,7 +130,7 @@ void TakeServes(Host& host, Thread& thread, Object& connection, const Event& eve
   call->plan.named = {hop != nullptr ? hop->self : Ref<OpenHop>(), edge};
   // A connection that was opened before the request came is no part of its call.
   if (hop != nullptr && call->call.start < hop->read)
-    call->plan.call.time = call->call.start = std::max(thread.entered, hop->read);
+    call->plan.call.at.time = call->call.start = std::max(thread.entered, hop->read);
 }
 
 }  // namespace stitch::slice

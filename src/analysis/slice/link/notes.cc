@@ -8,6 +8,7 @@
 #include "analysis/slice/link/migrating.h"
 #include "analysis/slice/link/relays.h"
 #include "analysis/slice/link/resolvers.h"
+#include "analysis/slice/link/verdict.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -142,6 +143,8 @@ OpenCall& StartCall(Host& host, Thread& thread, Object& connection, Job& job, Na
     Extend(job, Rule::kConnection);
   call.call.server = connection.info.remote;
   if (!IsTask(thread)) StampCall(host, thread, connection, call);
+  if (!job.edge.Proves() && call.plan.call.at.time == 0)
+    NoteDealt(host, host.processes[thread.info.process], job);
   MarkOutput(host, thread, job);
   return call;
 }

@@ -4,8 +4,8 @@
 #include "analysis/slice/host.h"
 #include "analysis/slice/link/claim.h"
 #include "analysis/slice/link/handoff.h"
+#include "analysis/slice/link/model.h"
 #include "analysis/slice/link/ownership.h"
-#include "analysis/slice/link/reassign.h"
 #include "analysis/slice/link/timers.h"
 
 namespace stitch::slice {

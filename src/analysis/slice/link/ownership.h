@@ -1,5 +1,5 @@
 // Guesses which request a thread's output is for: that of the oldest input that it has not acted
-// on. The reply confirms or mends the guess later (claim.h).
+// on, or on a loop the likeliest. Unless that is proven, reassign.h has the last word.
 #pragma once
 
 #include "analysis/slice/host.h"
@@ -11,7 +11,6 @@ namespace stitch::slice {
 struct Choice {
   Job* job = nullptr;
   Edge edge;
-  bool alone = false;  // No other input was waiting to be acted on.
   bool timer = false;  // The output looks like a timer's, so the last job is no candidate either.
 };
 Choice ChooseJob(Host& host, Thread& thread);

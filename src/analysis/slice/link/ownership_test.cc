@@ -280,7 +280,7 @@ TEST_F(TwoRequests, AQuietLoopWithATimerProvesOnlyItsUsualCalls) {
   EXPECT_EQ(Callees(sliced.hops.back()), std::vector<uint64_t>{for_a});
 }
 
-TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
+TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrder) {
   for (Nanos time = 0; time < 40; time += 10) {
     trace.At(time).Receive(time % 20 == 0 ? front : worker, a).Write(front, for_a);
     trace.At(time + 5).Receive(worker, for_a).Write(worker, a);
@@ -296,7 +296,6 @@ TEST_F(TwoRequests, WorkThatMovesBetweenThreadsIsDealtByOrderAndFlagged) {
   sliced = trace.Slice();
   sliced.hops.erase(sliced.hops.begin(), sliced.hops.begin() + 4);
   ExpectEachHasItsCall(Evidence::kInferred);
-  EXPECT_EQ(sliced.hops[0].flags, kHopUnsplit);
 }
 
 TEST_F(TwoRequests, ADeepQueueIsSampledInProportion) {

@@ -2,20 +2,22 @@
 
 #include <algorithm>
 #include <bitset>
-#include <ranges>
+#include <utility>
 
 namespace stitch::slice {
 namespace {
 
-// A block is offered to the courses with the nearest steps before and after it, and to those
-// within a longer reach whose steps are next to it in order.
-constexpr size_t kNearest = 8;
 constexpr size_t kMostOffers = 128;
 constexpr size_t kReach = 256;
-constexpr size_t kMaxRounds = 4;
+constexpr size_t kNearest = 12;
 constexpr size_t kMaxCuts = 8;
+constexpr int kRounds = 2;
+constexpr int kPasses = 3;
+// A trade that gains less than this more often fits a flaw of the model than the truth.
+constexpr Cost kAboutAsLikely = 8 * kBit;
+constexpr Cost kUntestedOrder = 16 * kBit;
 
-// Takes the moments of the first few times that it is shown.
+// Takes the points of the first few times that it is shown.
 class Nearest {
  public:
   explicit Nearest(size_t times) : times_(times) {}
@@ -36,135 +38,162 @@ bool Follows(const Intake& intake, const Issue& issue) {
          std::abs(static_cast<int16_t>(issue.rank - intake.due[issue.sort])) <= 1;
 }
 
+// Ranks lose sight of order behind a backlog, where the first guess still has it. That breaks ties,
+// but is no evidence, and so widens no margin.
+Cost BonusInLine(const Course& course, const Leg& leg) {
+  return leg.next_in_line == course.request.serial ? 3 * kBit : 0;
+}
+
+bool Spans(const Course& course, const Leg& leg) {
+  return leg.call.at.time >= course.request.at.time && leg.call.at.time <= course.until;
+}
+
 }  // namespace
 
-void Planner::Improve(const Likelihood& likelihood, std::span<const Course> courses,
-                      std::span<const Leg> legs, std::span<uint32_t> owners) {
-  likelihood_ = &likelihood;
+void Planner::Improve(const Strays& strays, std::span<const Course> courses,
+                      std::span<const Leg> legs, std::span<uint32_t> owners, bool may_trade) {
+  may_trade_ = may_trade;
+  strays_ = &strays;
   courses_ = courses;
+  legs_ = legs;
+  owners_ = owners;
   plans_.assign(courses.size(), {});
-  strays_.clear();
-  for (size_t i = 0; i < legs.size(); ++i) {
-    const uint32_t owner = owners[i];
-    const bool fits = owner != kNobody && plans_[owner].size() < kMaxLegs &&
-                      legs[i].call.time >= courses[owner].request.time &&
-                      legs[i].call.time <= courses[owner].until;
-    (fits ? plans_[owner] : strays_).push_back(&legs[i]);
-  }
+  rivalries_.clear();
+  for (size_t i = 0; i < legs.size(); ++i) Give(&legs[i], owners[i]);
+  if (courses.empty() || std::ranges::all_of(legs, &Leg::fixed)) return;
+  ListPoints();
   // A cut that changed nothing would again change nothing, until another has.
-  std::bitset<2 * kMaxCuts> futile;
+  std::bitset<2 * kMaxCuts + 1> futile;
   const auto deal = [&](size_t number, Cut cut) {
     if (futile[number]) return false;
     const bool changed = Deal(cut);
     changed ? futile.reset() : futile.set(number);
     return changed;
   };
-  for (size_t round = 0; round < kMaxRounds; ++round) {
+  for (int round = 0; round < kRounds; ++round) {
     bool changed = deal(0, {kMaxLegs, 1});
     const size_t most = std::ranges::max_element(plans_, {}, &Legs::size)->size();
-    if (most <= 1 && strays_.empty()) break;
+    if (most <= 1 && std::ranges::count(owners, kNobody) == 0) break;
     for (size_t from = 0; from + 1 < std::min<size_t>(most, kMaxCuts); ++from) {
-      changed |= deal(2 * from + 1, {from, 1});
       changed |= deal(2 * from + 2, {from, kMaxLegs});
+      changed |= deal(2 * from + 1, {from, 1});
     }
     if (!changed) break;
   }
-  std::ranges::fill(owners, kNobody);
-  for (uint32_t course = 0; course < courses.size(); ++course) {
-    for (const Leg* leg : plans_[course]) owners[leg - legs.data()] = course;
+  TradeAll();
+}
+
+// A call that the course cannot have goes to nobody.
+void Planner::Give(const Leg* leg, uint32_t course) {
+  const bool fits =
+      course < courses_.size() && plans_[course].size() < kMaxLegs && Spans(courses_[course], *leg);
+  owners_[leg - legs_.data()] = fits ? course : kNobody;
+  if (fits) plans_[course].insert(std::ranges::upper_bound(plans_[course], leg), leg);
+}
+
+void Planner::ListPoints() {
+  inputs_.clear();
+  outputs_.clear();
+  reach_.clear();
+  uint32_t source = 0;
+  const auto list = [&](const Intake& input, const Issue& output) {
+    if (input.at.time != 0) inputs_.push_back({input.at.time, source, &input});
+    if (output.at.time != 0) outputs_.push_back({output.at.time, source, nullptr, &output});
+    ++source;
+  };
+  for (const Course& course : courses_) {
+    list(course.request, course.reply);
+    reach_.push_back(std::max(course.until, reach_.empty() ? 0 : reach_.back()));
+  }
+  for (const Leg& leg : legs_) list(leg.answer, leg.call);
+  for (auto* points : {&inputs_, &outputs_})
+    std::ranges::sort(*points, {},
+                      [](const Point& one) { return std::pair(one.time, one.source); });
+}
+
+template <typename Visit>
+void Planner::ForEachPrompt(const Issue& output, size_t nearest, Visit visit) const {
+  const Nanos time = output.at.time;
+  const size_t oldest = std::ranges::lower_bound(reach_, time) - reach_.begin();
+  if (oldest == courses_.size()) return;
+  const size_t before = std::ranges::upper_bound(inputs_, time, {}, &Point::time) - inputs_.begin();
+  Nearest near(nearest);
+  for (size_t back = 0; back < std::min(before, kReach); ++back) {
+    const Point& input = inputs_[before - 1 - back];
+    if (input.time < courses_[oldest].request.at.time) break;
+    if (input.source < courses_.size() && courses_[input.source].until < time) continue;
+    if (near.Take(input.time) || Follows(*input.intake, output)) visit(input);
   }
 }
 
 void Planner::TakeBlocks(Cut cut) {
   blocks_.clear();
-  bare_.clear();
+  costs_.clear();
+  for (size_t i = 0; i < legs_.size(); ++i) {
+    if (owners_[i] == kNobody && !legs_[i].fixed) blocks_.push_back({{&legs_[i]}});
+  }
   for (uint32_t course = 0; course < courses_.size(); ++course) {
     Legs& plan = plans_[course];
     const size_t from = cut.from == kMaxLegs ? plan.size() - 1 : cut.from;
     if (from < plan.size()) {
       const auto first = plan.begin() + from;
       const auto end = first + std::min(cut.count, plan.size() - from);
-      blocks_.push_back({{first, end}, course});
-      plan.erase(first, end);
+      const auto loose = [](const Leg* leg) { return !leg->fixed; };
+      Block block = {.owner = course};
+      std::copy_if(first, end, std::back_inserter(block.legs), loose);
+      for (const Leg* leg : block.legs) Give(leg, kNobody);
+      if (!block.legs.empty()) blocks_.push_back(std::move(block));
+      plan.erase(std::remove_if(first, end, loose), end);
     }
-    bare_.push_back(likelihood_->Of(courses_[course], plan));
+    costs_.push_back(courses_[course].likelihood->Of(courses_[course], plan));
   }
-  for (const Leg* leg : strays_) blocks_.push_back({{leg}});
-  strays_.clear();
-}
-
-void Planner::ListMoments() {
-  inputs_.clear();
-  outputs_.clear();
-  for (uint32_t index = 0; index < courses_.size(); ++index) {
-    const Course& course = courses_[index];
-    inputs_.push_back({course.request.time, index, &course.request});
-    if (course.reply.time != 0)
-      outputs_.push_back({course.reply.time, index, nullptr, &course.reply});
-    for (const Leg* leg : plans_[index]) {
-      outputs_.push_back({leg->call.time, index, nullptr, &leg->call});
-      if (leg->answer.time != 0) inputs_.push_back({leg->answer.time, index, &leg->answer});
-    }
-  }
-  for (auto* moments : {&inputs_, &outputs_})
-    std::ranges::sort(*moments, {},
-                      [](const Moment& one) { return std::pair(one.time, one.course); });
-  Nanos latest = 0;
-  for (Moment& input : inputs_)
-    input.bound = latest = std::max(latest, courses_[input.course].until);
-  Nanos earliest = INT64_MAX;
-  for (Moment& output : std::views::reverse(outputs_))
-    output.bound = earliest = std::min(earliest, courses_[output.course].request.time);
 }
 
 void Planner::Offer(const Block& block, uint32_t index) {
+  if (index == kNobody || std::exchange(offered_[index], &block) == &block) return;
   const Course& course = courses_[index];
   const Legs& plan = plans_[index];
-  if (std::exchange(offered_[index], &block) == &block ||
-      block.legs.front()->call.time < course.request.time ||
-      block.legs.back()->call.time > course.until || plan.size() + block.legs.size() > kMaxLegs)
+  if (!Spans(course, *block.legs.front()) || !Spans(course, *block.legs.back()) ||
+      plan.size() + block.legs.size() > kMaxLegs)
     return;
   std::array<const Leg*, kMaxLegs> both;
   const auto end = std::ranges::merge(plan, block.legs, both.begin()).out;
-  // Of equal plans, the one in hand stays.
-  assignment_.Allow(
-      index, likelihood_->Of(course, {both.begin(), end}) - bare_[index] - (index == block.owner));
+  Cost cost = course.likelihood->Of(course, {both.begin(), end});
+  // Of equal plans, the one in hand stays. A loop's order is worth more, until a reply tests it.
+  const bool in_order = course.open && course.request.at.thread == block.legs[0]->call.at.thread;
+  if (index == block.owner) cost -= in_order ? kUntestedOrder + 1 : 1;
+  for (const Leg* leg : block.legs) cost -= BonusInLine(course, *leg);
+  assignment_.Allow(index, cost - costs_[index]);
 }
 
 void Planner::OfferBlock(const Block& block) {
   Cost astray = 0;
-  for (const Leg* leg : block.legs) astray += likelihood_->OfStray(*leg);
+  for (const Leg* leg : block.legs) astray += strays_->Of(*leg);
   assignment_.AddRow(astray);
-  if (block.owner != kNobody) Offer(block, block.owner);
-  const Issue& call = block.legs.front()->call;
-  const size_t before =
-      std::ranges::upper_bound(inputs_, call.time, {}, &Moment::time) - inputs_.begin();
+  Offer(block, block.owner);
   const size_t nearest = block.owner == kNobody ? kMostOffers : kNearest;
-  Nearest inputs(nearest);
-  for (size_t back = 0; back < std::min(before, kReach); ++back) {
-    const Moment& input = inputs_[before - 1 - back];
-    if (input.bound < call.time) break;
-    if (courses_[input.course].until < call.time) continue;
-    if (inputs.Take(input.time) || Follows(*input.intake, call)) Offer(block, input.course);
-  }
+  ForEachPrompt(block.legs.front()->call, nearest,
+                [&](const Point& input) { Offer(block, OwnerOf(input)); });
   const Leg& last = *block.legs.back();
-  const Nanos done = last.answer.time != 0 ? last.answer.time : last.call.time;
+  const Nanos done = std::max(last.answer.at.time, last.call.at.time);
+  const auto read = [](const Course& course) { return course.request.at.time; };
+  const size_t older =
+      std::ranges::upper_bound(courses_, last.call.at.time, {}, read) - courses_.begin();
   const size_t after =
-      std::ranges::lower_bound(outputs_, done, {}, &Moment::time) - outputs_.begin();
-  Nearest outputs(nearest);
-  for (size_t i = after; i < std::min(outputs_.size(), after + kReach); ++i) {
-    const Moment& output = outputs_[i];
-    if (output.bound > call.time) break;
-    if (courses_[output.course].request.time > call.time) continue;
-    if (outputs.Take(output.time) || Follows(last.answer, *output.issue))
-      Offer(block, output.course);
+      std::ranges::lower_bound(outputs_, done, {}, &Point::time) - outputs_.begin();
+  Nearest near(nearest);
+  for (size_t i = after; older > 0 && i < std::min(outputs_.size(), after + kReach); ++i) {
+    const Point& output = outputs_[i];
+    if (output.time > reach_[older - 1]) break;
+    const uint32_t owner = OwnerOf(output);
+    if (owner < older && (near.Take(output.time) || Follows(last.answer, *output.issue)))
+      Offer(block, owner);
   }
 }
 
 // Returns whether any call changed hands.
 bool Planner::Deal(Cut cut) {
   TakeBlocks(cut);
-  ListMoments();
   offered_.assign(courses_.size(), nullptr);
   assignment_.Reset(courses_.size());
   for (const Block& block : blocks_) OfferBlock(block);
@@ -173,10 +202,129 @@ bool Planner::Deal(Cut cut) {
   for (size_t row = 0; row < blocks_.size(); ++row) {
     const uint32_t owner = assignment_.ColumnOf(row);
     changed |= owner != blocks_[row].owner;
-    Legs& plan = owner != kNobody ? plans_[owner] : strays_;
-    for (const Leg* leg : blocks_[row].legs) plan.insert(std::ranges::upper_bound(plan, leg), leg);
+    for (const Leg* leg : blocks_[row].legs) Give(leg, owner);
   }
   return changed;
+}
+
+// A rival has an input from which one of the course's outputs could have followed about as well.
+void Planner::FindRivals(uint32_t index, std::vector<Rivalry>& found) const {
+  const Course& course = courses_[index];
+  const auto look_before = [&](const Issue& output) {
+    const Intake* own = &course.request;
+    for (const Leg* leg : plans_[index]) {
+      if (&leg->call == &output) break;
+      if (leg->answer.at.time >= own->at.time && leg->answer.at.time <= output.at.time)
+        own = &leg->answer;
+    }
+    const Cost limit = course.likelihood->OfStep(
+                           own == &course.request ? kAfterRequest : kAfterAnswer, *own, output) +
+                       kAboutAsLikely;
+    ForEachPrompt(output, kNearest, [&](const Point& input) {
+      const uint32_t owner = OwnerOf(input), rival = owner != kNobody ? owner : input.source;
+      const After after = input.source < courses_.size() ? kAfterRequest : kAfterAnswer;
+      if (owner == index || (after == kAfterRequest && output.sort == kOfClient)) return;
+      const Likelihood& likelihood =
+          *courses_[owner == kNobody || output.sort == kOfClient ? index : owner].likelihood;
+      if (likelihood.OfStep(after, *input.intake, output) < limit)
+        found.push_back({std::min(index, rival), std::max(index, rival)});
+    });
+  };
+  for (const Leg* leg : plans_[index]) look_before(leg->call);
+  if (course.reply.at.time != 0) look_before(course.reply);
+  if (!plans_[index].empty()) found.push_back({index, kNobody});
+}
+
+bool Planner::Trade(Rivalry& rivalry) {
+  constexpr size_t kLongestRun = 4;
+  const std::array sides = {rivalry.one, rivalry.other};
+  const size_t number = rivalry.other - courses_.size();
+  Legs stray;
+  if (number < legs_.size() && owners_[number] == kNobody) stray.push_back(&legs_[number]);
+  const Legs& others = rivalry.other < courses_.size() ? plans_[rivalry.other] : stray;
+  std::array<const Leg*, 2 * kMaxLegs> all;
+  const size_t count =
+      std::ranges::merge(plans_[rivalry.one], others, all.begin()).out - all.begin();
+  uint64_t theirs = 0;  // A bit for each of `all`.
+  absl::InlinedVector<uint64_t, 16> loose;
+  for (size_t i = 0; i < count; ++i) {
+    theirs |= uint64_t{owners_[all[i] - legs_.data()] != rivalry.one} << i;
+    if (!all[i]->fixed) loose.push_back(uint64_t{1} << i);
+  }
+  const auto cost_of = [&](uint64_t split) {
+    Cost cost = 0, bonus = 0;
+    for (const size_t side : {0, 1}) {
+      const Course* course = sides[side] < courses_.size() ? &courses_[sides[side]] : nullptr;
+      std::array<const Leg*, kMaxLegs> plan;
+      size_t size = 0;
+      for (size_t i = 0; i < count; ++i) {
+        if ((split >> i & 1) != side) continue;
+        const bool fits = course != nullptr && size < kMaxLegs && Spans(*course, *all[i]);
+        if (fits) {
+          bonus += BonusInLine(*course, *(plan[size++] = all[i]));
+        } else {
+          cost += strays_->Of(*all[i]);
+        }
+      }
+      if (course != nullptr) cost += course->likelihood->Of(*course, {plan.data(), size});
+    }
+    return std::pair(cost, cost - bonus);
+  };
+  Cost least = INT32_MAX / 2;
+  std::pair<Cost, uint64_t> best = {least, 0};
+  const auto consider = [&](uint64_t moved) {
+    const auto [cost, in_line] = cost_of(theirs ^ moved);
+    least = std::min(least, cost);
+    best = std::min(best, {in_line, theirs ^ moved});
+  };
+  // A short run of calls changes sides, or all from one on, or one of each side.
+  for (size_t first = 0; first < loose.size(); ++first) {
+    uint64_t run = 0;
+    for (size_t last = first; last < loose.size(); ++last) {
+      run |= loose[last];
+      if (last - first < kLongestRun || last + 1 == loose.size()) consider(run);
+      const uint64_t ends = loose[first] | loose[last];
+      if (ends != run && last - first <= kLongestRun && std::has_single_bit(theirs & ends))
+        consider(ends);
+    }
+  }
+  const auto [cost, in_line] = cost_of(theirs);
+  rivalry.margin = std::max(least - cost, 0);
+  const bool rivals = rivalry.other < courses_.size();
+  if ((rivals && !may_trade_) || in_line - best.first <= (rivals ? kAboutAsLikely : 0))
+    return false;
+  for (const uint32_t side : sides) {
+    if (side < courses_.size()) plans_[side].clear();
+  }
+  for (size_t i = 0; i < count; ++i) Give(all[i], sides[best.second >> i & 1]);
+  return true;
+}
+
+void Planner::TradeAll() {
+  std::vector<Rivalry> found;
+  std::vector<int> traded(courses_.size(), 0);  // In which pass each course last did.
+  const auto since = [&](const Rivalry& pair, int pass) {
+    return traded[pair.one] >= pass || (pair.other < traded.size() && traded[pair.other] >= pass);
+  };
+  for (int pass = 1; pass <= kPasses; ++pass) {
+    found.clear();
+    std::erase_if(rivalries_, [&](const Rivalry& pair) {
+      if (since(pair, pass - 1)) found.push_back({pair.one, pair.other});
+      return since(pair, pass - 1);
+    });
+    for (uint32_t course = 0; course < courses_.size(); ++course) {
+      if (traded[course] == pass - 1) FindRivals(course, found);
+    }
+    std::ranges::sort(found);
+    found.erase(std::ranges::unique(found).begin(), found.end());
+    for (Rivalry& pair : found) {
+      const bool changed = Trade(pair);
+      if (pair.margin < kWidestMargin) rivalries_.push_back(pair);
+      if (!changed) continue;
+      traded[pair.one] = pass;
+      if (pair.other < traded.size()) traded[pair.other] = pass;
+    }
+  }
 }
 
 }  // namespace stitch::slice

@@ -10,19 +10,30 @@
 
 namespace stitch::slice {
 
-// Starts from a guess. In each round every request gives up some of its calls, and those are dealt
-// again at the least total cost.
+// Starts from a guess. Every request gives up some of its calls, and those are dealt again at the
+// least total cost. Then rivals trade calls in pairs, which also shows how close each choice was.
 class Planner {
  public:
   static constexpr uint32_t kNobody = Assignment::kNoColumn;
+  static constexpr Cost kWidestMargin = 16 * kBit;
   using Legs = absl::InlinedVector<const Leg*, 4>;
 
   // `legs` are in the order of their calls. `owners` has an index in `courses` for each, or
-  // kNobody.
-  void Improve(const Likelihood& likelihood, std::span<const Course> courses,
-               std::span<const Leg> legs, std::span<uint32_t> owners);
+  // kNobody. Unless it `may_trade`, pairs only get their margins.
+  void Improve(const Strays& strays, std::span<const Course> courses, std::span<const Leg> legs,
+               std::span<uint32_t> owners, bool may_trade);
 
   const Legs& LegsOf(uint32_t course) const { return plans_[course]; }
+
+  // The calls of two courses could be dealt another way between them, for only `margin` more.
+  struct Rivalry {
+    uint32_t one = 0;
+    uint32_t other = 0;  // Past the courses, it counts on through the legs that none has.
+    Cost margin = 0;
+
+    auto operator<=>(const Rivalry&) const = default;
+  };
+  std::span<const Rivalry> rivalries() const { return rivalries_; }
 
  private:
   struct Cut {
@@ -33,33 +44,47 @@ class Planner {
     Legs legs;
     uint32_t owner = kNobody;
   };
-  // A step that a course still has in this round.
-  struct Moment {
+  struct Point {
     Nanos time = 0;
-    uint32_t course = 0;
+    uint32_t source = 0;  // A course, or past those a leg.
     const Intake* intake = nullptr;
     const Issue* issue = nullptr;
-    // Of the inputs up to this one, the latest end of a course. Of the outputs from this one on,
-    // the earliest start.
-    Nanos bound = 0;
   };
+
+  uint32_t OwnerOf(const Point& point) const {
+    return point.source < courses_.size() ? point.source : owners_[point.source - courses_.size()];
+  }
+  void Give(const Leg* leg, uint32_t course);
+  void ListPoints();
+  // Visits the inputs that the output may follow: the nearest, and those next to it in order.
+  template <typename Visit>
+  void ForEachPrompt(const Issue& output, size_t nearest, Visit visit) const;
 
   bool Deal(Cut cut);
   void TakeBlocks(Cut cut);
-  void ListMoments();
   void OfferBlock(const Block& block);
   void Offer(const Block& block, uint32_t course);
 
-  const Likelihood* likelihood_ = nullptr;
+  void FindRivals(uint32_t course, std::vector<Rivalry>& found) const;
+  // Sets the margin, and returns whether any call has changed hands.
+  bool Trade(Rivalry& rivalry);
+  void TradeAll();
+
+  bool may_trade_ = true;
+  const Strays* strays_ = nullptr;
   std::span<const Course> courses_;
+  std::span<const Leg> legs_;
+  std::span<uint32_t> owners_;
   std::vector<Legs> plans_;
-  Legs strays_;
   std::vector<Block> blocks_;
-  std::vector<Cost> bare_;             // Of each course without its block.
+  std::vector<Cost> costs_;            // Of each course's plan.
   std::vector<const Block*> offered_;  // The last to each course.
-  std::vector<Moment> inputs_;
-  std::vector<Moment> outputs_;
+  std::vector<Point> inputs_;
+  std::vector<Point> outputs_;
+  // For the courses up to each, the latest end. Courses are in the order of their requests.
+  std::vector<Nanos> reach_;
   Assignment assignment_;
+  std::vector<Rivalry> rivalries_;
 };
 
 }  // namespace stitch::slice

@@ -51,30 +51,40 @@ TEST(Reassign, GivesEachRequestItsOwnCallInBursts) {
   }
 }
 
-TEST(Reassign, FlagsUnusualCallsAmongManyRivals) {
-  constexpr int kBurst = 16;
-  constexpr int kBursts = 12;
+// Two requests at a time call after timers, in any order. In every tenth round just one of them
+// calls, and both reply after timers, so nothing shows which it was.
+TEST(Reassign, ACloseCallMarksBothRivalsAndNoOthers) {
+  constexpr int kRounds = 400;
   Trace trace;
   const Id loop = trace.Thread("loop");
-  const Id client = trace.Inbound();
-  std::vector<Id> servers(kBurst);
-  for (Id& server : servers) server = trace.Outbound();
-  for (int burst = 0; burst < kBursts; ++burst) {
-    const Nanos start = 1000 + burst * Nanos{200'000};
-    const auto stream = [&](int i) { return 2 * (burst * kBurst + i) + 1; };
-    trace.At(start).Poll(loop).Receive(loop, client, 100 * kBurst);
-    for (int i = 0; i < kBurst; ++i) trace.Frame(loop, Framing::kHttp2, kWhole, 100 * i, stream(i));
-    const int calls = burst == kBursts - 1 ? kBurst - 1 : kBurst;
-    for (int i = 0; i < calls; ++i) trace.At(start + 100 + i).Write(loop, servers[i]);
-    for (int i = 0; i < kBurst; ++i) {
-      trace.At(start + 20'000 + i * Nanos{2000}).Poll(loop);
-      if (i < calls) trace.Receive(loop, servers[i]);
-      trace.Write(loop, client).Frame(loop, Framing::kHttp2, kWhole, 0, stream(i));
+  const std::array clients = {trace.Inbound(), trace.Inbound()};
+  const std::array servers = {trace.Outbound(), trace.Outbound()};
+  std::mt19937 random(1);
+  std::vector<uint64_t> called;
+  Nanos now = 0;
+  const auto sleep = [&](int32_t ready) -> Trace& {
+    trace.Block(loop, Op::kPoll, 0, 1, kTimed).At(now += 500 + static_cast<Nanos>(random() % 2000));
+    return trace.Unblock(loop, ready);
+  };
+  for (int round = 0; round < kRounds; ++round) {
+    const size_t crossed = random() % 2, first = random() % 2;
+    for (const Id client : clients) sleep(1).Receive(loop, client);
+    const bool single = round % 10 == 0;
+    for (const Id server : std::span(servers).first(2 - single)) sleep(0).Write(loop, server);
+    for (const size_t i : {0, 1}) called.push_back(servers[i ^ crossed]);
+    if (single) sleep(1).Receive(loop, servers[0]);
+    for (const size_t i : {first, first ^ 1}) {
+      single ? sleep(0) : sleep(1).Receive(loop, servers[i ^ crossed]);
+      trace.At(now += 20).Write(loop, clients[i]);
     }
   }
-  const Sliced sliced = trace.At(3'000'000).Slice();
-  EXPECT_EQ(std::ranges::count(sliced.hops, kHopUnsplit, &Hop::flags), 1);
-  for (const Hop& hop : sliced.hops) EXPECT_EQ(hop.flags == kHopUnsplit, hop.calls.empty());
+  const std::vector<Hop> hops = trace.At(now + 1'000'000).Slice().hops;
+  ASSERT_EQ(hops.size(), called.size());
+  for (size_t i = kRounds; i < hops.size(); ++i) {
+    const bool close = i / 2 % 10 == 0;
+    EXPECT_EQ(hops[i].doubts.Has(Doubt::kAmbiguous), close) << i;
+    EXPECT_TRUE(close || Callees(hops[i]) == std::vector{called[i]}) << i;
+  }
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "analysis/slice/link/inputs.h"
-#include "analysis/slice/link/reassign.h"
+#include "analysis/slice/link/model.h"
 
 namespace stitch::slice {
 namespace {
@@ -15,7 +15,6 @@ constexpr int kRepliesPerTry = 8192;
 constexpr Nanos kDoubtLasts = 60 * kSecond;
 constexpr int kMaxStages = 4;
 constexpr int kMaxSpans = 32;
-constexpr uint32_t kManyInHand = 4;
 
 bool HasCalls(const Host& host, const Job& job) {
   return !job.calls.empty() || std::ranges::any_of(job.children, [&](Ref<Job> child) {
@@ -73,20 +72,6 @@ bool WasFor(Host& host, const OpenCall& open, const OpenHop& hop, const Thread& 
   return spare ? there || back : there && back;
 }
 
-// A loop is answering a request that got no call, while it has a call that
-// got no request. With many in hand, each wrong guess then makes the next ones wrong.
-bool HasLostCount(const Host& host, const Process& process, const Thread& loop,
-                  const OpenHop& hop) {
-  const auto loose = [&](const Job& job) {
-    return !job.hop && !job.parent && !job.calls.empty() && job.last >= hop.read &&
-           !AwaitsClose(host, job);
-  };
-  // A proxy's calls are told by their sizes, which does better.
-  const bool sized = process.link.habits.growth.agreement >= Usual::kAgreed;
-  return !sized && !loop.link.own_timer && loop.link.inbox == 0 &&
-         loop.link.serving >= kManyInHand && FindInput(host, loop, 0, loose) != nullptr;
-}
-
 }  // namespace
 
 void NoteAnswered(Relays& relays, Ref<OpenCall> call) {
@@ -108,10 +93,7 @@ void NoteRelay(Host& host, const Thread& writer, Process& process, const OpenHop
     const OpenCall* open = host.calls.Find(ref);
     return open != nullptr && WasFor(host, *open, hop, writer);
   });
-  if (missed == relays.answered.end()) {
-    if (HasLostCount(host, process, writer, hop)) NoteOverlap(host, writer);
-    return;
-  }
+  if (missed == relays.answered.end()) return;
   *missed = {};
   NoteMiss(host, process);
 }
@@ -119,6 +101,7 @@ void NoteRelay(Host& host, const Thread& writer, Process& process, const OpenHop
 void NoteMiss(const Host& host, Process& process) {
   Relays& relays = process.link.relays;
   relays.shown = host.now;
+  if (!Migrates(process)) process.link.dealt = process.link.miscounted = host.now;
   relays.score += kPerMiss;
   if (Migrates(process))
     relays.score = std::max(relays.score - kPerMiss, kScoreToMigrate + kRepliesPerTry);

@@ -63,7 +63,7 @@ TEST_F(Stages, APipelinesCallsAreDealtByOrderOnceTheyAreMissed) {
   for (const Hop& hop : std::span(sliced.hops).last(kRequests - 5)) {
     ASSERT_EQ(hop.calls.size(), 1);
     EXPECT_EQ(hop.calls[0].evidence, Evidence::kInferred);
-    EXPECT_TRUE(hop.flags & kHopUnsplit);
+    EXPECT_TRUE(hop.doubts.empty()) << "it had no rival";
     EXPECT_EQ(Spent(hop, Kind::kNetwork), 500);
   }
 }

@@ -19,15 +19,6 @@ inline const Habits& OnlyHabitsOf(Process& process, const OpenHop& hop) {
   return habits != nullptr ? *habits : kNoHabits;
 }
 
-// The habits by which to judge the next step of a request that has made so many calls.
-inline Habits& HabitsFor(Process& process, const OpenHop* hop, size_t calls) {
-  Habits* own = process.link.routes.size() > 1 ? OwnHabits(process, hop) : nullptr;
-  return own != nullptr && own->rhythm.Knows(calls) ? *own : process.link.habits;
-}
-inline Habits& HabitsFor(const Host& host, Process& process, Job& job) {
-  return HabitsFor(process, HopOf(host, job), job.calls.size());
-}
-
 // Calls `note` with the habits of the process, and with those of the hop's endpoint.
 template <typename Note>
 void Learn(Process& process, const OpenHop* hop, Note note) {

@@ -16,7 +16,7 @@ struct Input {
   uint64_t ticket = 0;  // Counts up. The entry is void once the job holds another.
 };
 
-// What a thread's next output may follow from: see reassign.h. Inputs are named by their serials.
+// What a thread's next output may follow from: see model.h. Inputs are named by their serials.
 struct Prompts {
   Nanos prodded = 0;  // When another thread last woke it, if it has read and written nothing since.
   uint32_t taken = 0;      // Its last input.
@@ -29,6 +29,7 @@ struct ThreadLink {
   std::vector<Input> inputs;
   uint64_t round = 0;              // Inputs with a later ticket came since it last looked for work.
   uint32_t turn = 0;               // How often it has looked for work.
+  uint16_t naps = 0;               // The polls in which it has slept.
   bool timed_out = false;          // Its last poll did, and it has taken in nothing since.
   Nanos polled = 0;                // When its last poll ended.
   Nanos idled = 0;                 // And the last poll in which it slept.
@@ -49,11 +50,12 @@ struct ThreadLink {
   Nanos tasked = 0;      // When it was last given a task, or returned one.
   uint32_t serving = 0;  // Hops that it read and that have no reply.
   bool reads_requests = false;
-  bool loops = true;       // It may, for all that is known: see timers.h.
-  bool juggles = false;    // It has had several requests in hand at once.
-  bool has_timer = false;  // It has made a call while `timed_out`.
-  Endpoint timer_peer;     // Whom it last called then.
-  bool own_timer = false;  // It has called there with no request in hand, too.
+  bool loops = true;        // It may, for all that is known: see timers.h.
+  bool juggles = false;     // It has had several requests in hand at once.
+  bool has_timer = false;   // It has made a call while `timed_out`.
+  Endpoint timer_peer;      // Whom it last called then.
+  uint32_t timer_size = 0;  // Of that call.
+  bool own_timer = false;   // It has called there with no request in hand, too.
   bool replies = false;
   bool named = false;   // The collector has named the request of one of its calls.
   bool piped = false;   // It reads what another process on the host writes.
@@ -97,8 +99,19 @@ struct Relays {
   int score = 0;
 };
 
-// See reassign.h.
-struct Planning {
+struct EndpointModel {
+  uint64_t route = 0;
+  Nanos used = 0;
+  Experience experience;
+  Likelihood likelihood;
+};
+
+// See model.h.
+struct Model {
+  Nanos used = 0;         // For a call.
+  Nanos unplaced = 0;     // When there was last a call whose first guess no reply can bear out.
+  int32_t probation = 0;  // The replies that have yet to bear out theirs.
+  int32_t confusion = 0;  // See reassign.cc.
   std::vector<Ref<OpenHop>> hops;  // In hand.
   std::vector<Ref<OpenCall>> calls;
   std::vector<Endpoint> servers;
@@ -106,7 +119,9 @@ struct Planning {
   std::array<uint16_t, kSorts> issued{};
   // For each sort of output, the inputs of each sort since the last one.
   std::array<std::array<uint16_t, kSorts>, kSorts> pending{};
-  Experience experience;
+  std::vector<EndpointModel> endpoints;
+  Strays strays;
+  EndpointModel all;
 };
 
 // See routes.h.
@@ -119,8 +134,8 @@ struct RouteHabits {
 struct ProcessLink {
   Habits habits;
   Relays relays;
-  std::vector<Planning> planning;  // One, once it has needed it.
-  Nanos overlapped = 0;            // When it last used a connection with several exchanges at once.
+  std::vector<Model> model;  // One, once it has needed it.
+  Nanos overlapped = 0;      // When it last used a connection with several exchanges at once.
   bool has_helpers = false;
   std::vector<Ref<Job>> lookups;  // Its pool's latest.
   bool uses_uring = false;
@@ -128,9 +143,10 @@ struct ProcessLink {
   Id last_writer = 0;   // Of a reply.
   Nanos abandoned = 0;  // When a request was last closed with no reply.
 
-  Nanos side_job = 0;     // When a pool's worker was last found to have called for no open request.
-  Nanos timed_reply = 0;  // When a reply last followed a poll that slept until its timeout.
-  Nanos unplaced = 0;     // When a loop last had a call that fitted no request.
+  Nanos dealt =
+      0;  // When a worker's call was last given to one of several requests by count alone.
+  Nanos miscounted = 0;  // When a request then had an unusual number.
+  Nanos side_job = 0;    // When a pool's worker was last found to have called for no open request.
   std::vector<RouteHabits> routes;
 };
 

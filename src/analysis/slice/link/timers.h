@@ -25,6 +25,7 @@ inline void NoteTimeout(Thread& thread, const Event& event) {
 // `event` is the exit from a poll.
 inline void NoteReady(Thread& thread, const Event& event) {
   thread.link.polled = event.time;
+  thread.link.naps += thread.slept || (event.value == 0 && !thread.link.glances);
   if (thread.slept) {
     thread.link.idled = event.time;
     thread.link.dozed = thread.entered;
@@ -64,14 +65,10 @@ inline bool Lately(const Host& host, Nanos time) {
   return time != 0 && host.now - time < kRemembered;
 }
 
-// Whether the loop has a timeout, and that may have run out.
-inline bool TimerIsDue(const Host& host, const Thread& loop) {
-  return loop.link.alarm != 0 && host.now >= loop.link.alarm;
-}
-
-// Whether a timer may have led to the reply that the loop is writing.
-inline bool MayReplyByTimer(const Host& host, const Thread& loop, const Process& process) {
-  return Lately(host, process.link.timed_reply) && host.now >= loop.link.alarm;
+// Whether a call on the connection may be one that the loop's timer makes for no request.
+inline bool MayBeTimers(const Host& host, const Thread& thread, const Object& connection) {
+  return thread.link.own_timer && host.now >= thread.link.alarm &&
+         connection.info.remote == thread.link.timer_peer;
 }
 
 inline bool Undivided(const Host& host, const Thread& thread) {

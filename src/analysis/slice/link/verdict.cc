@@ -2,6 +2,8 @@
 
 #include "analysis/slice/link/observer.h"
 #include "analysis/slice/link/relays.h"
+#include "analysis/slice/link/routes.h"
+#include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
 namespace {
@@ -47,8 +49,28 @@ bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const 
          job.link.confirmed && call.call.answered && (left ? call.call.start : end) <= hop_end;
 }
 
+void NoteDealt(const Host& host, Process& process, const Job& job) {
+  if ((job.edge.rule == Rule::kOwed || job.edge.rule == Rule::kDealt) && process.serving.size() > 1)
+    process.link.dealt = host.now;
+}
+
+void CheckCount(Host& host, Process& process, OpenHop& hop) {
+  const auto calls = static_cast<int32_t>(CountCalls(host, *host.jobs.Find(hop.job)));
+  Learn(process, &hop, [&](Habits& of) { of.count.Note(calls); });
+  const Usual usual = OnlyHabitsOf(process, hop).count;
+  const bool dealt = process.link.dealt >= hop.read;
+  if (dealt && !usual.Fits(calls)) process.link.miscounted = host.now;
+  constexpr int32_t kNearlyAlways = 24;
+  const bool odd = usual.RulesOut(calls) && usual.agreement > kNearlyAlways;
+  if ((odd && process.serving.size() > 1) || (dealt && process.link.miscounted >= hop.read))
+    hop.doubts.Add(Doubt::kAmbiguous);
+}
+
 bool HasHiddenSteps(const Process& process, const OpenHop& hop) {
-  return hop.reader < kFirstTaskId && (process.link.uses_uring || Migrates(process));
+  // Its model came too late for this hop.
+  const bool missed =
+      Migrates(process) && !process.link.model.empty() && hop.plan.request.serial == 0;
+  return hop.reader < kFirstTaskId && (process.link.uses_uring || missed);
 }
 
 }  // namespace stitch::slice

@@ -9,6 +9,11 @@ namespace stitch::slice {
 bool IsProven(const Process& process, const OpenHop& hop, const Job& job, const OpenCall& call,
               Nanos end, Nanos hop_end);
 
+// A worker has begun a call under `job`, or the hop has its reply. Where calls are dealt by count,
+// a request with an unusual number shows a mistake, which any other in hand may have had part in.
+void NoteDealt(const Host& host, Process& process, const Job& job);
+void CheckCount(Host& host, Process& process, OpenHop& hop);
+
 // Whether its process works in ways that no event shows.
 bool HasHiddenSteps(const Process& process, const OpenHop& hop);
 

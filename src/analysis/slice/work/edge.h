@@ -24,7 +24,7 @@ enum class Rule : uint8_t {
   kSpawner,      // That task started the one that made it.
   kContent,      // It repeated something else that no other request in hand had.
   kOldestAlike,  // Or that a few had, of which this was next in line.
-  kPace,         // The input was due by its loop's habits.
+  kPace,         // The input was the likeliest on its loop.
   kTimer,        // A timer may have made the call.
   kNoMark,       // A worker went from one request to the next unseen.
   kConnection,   // The call went on where another thread or request had begun on its connection.

@@ -7,11 +7,9 @@ namespace stitch::slice {
 
 // What the rules of link/ have noted of a job.
 struct JobLink {
-  bool alone = false;      // Its first call had one input to follow from.
   bool confirmed = false;  // A reply followed from it.
   bool task = false;       // A helper did it.
   bool prompted = false;   // Only a wake began it, and it has neither called nor been returned.
-  bool suspect = false;    // Its first call may have been a timer's.
   uint64_t ticket = 0;     // Of its entry in a thread's list of inputs, or 0.
   uint32_t turn = 0;       // That thread's, when the entry was made.
   Nanos began = 0;         // When a worker took it, and when that handed it back, if it did.

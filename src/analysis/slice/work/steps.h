@@ -1,8 +1,7 @@
-// The moments of a request by which calls are assigned to it: see reassign.h.
+// The moments of a request by which link/ assigns calls to it.
 #pragma once
 
 #include <array>
-#include <cstdint>
 
 #include "analysis/slice/pool.h"
 #include "analysis/slice/work/edge.h"
@@ -16,10 +15,16 @@ inline constexpr size_t kServers = 5;
 inline constexpr size_t kSorts = kServers + 1;
 inline constexpr uint8_t kOfClient = kServers;
 
-// A request or an answer was read.
-struct Intake {
+struct Moment {
   Nanos time = 0;
   Id thread = 0;
+  uint16_t polls = 0;  // That the thread has made so far.
+  uint16_t naps = 0;   // Those in which it slept.
+};
+
+// A request or an answer was read.
+struct Intake {
+  Moment at;
   uint32_t serial = 0;  // Among all the process's inputs.
   // The rank that an output of each sort would have, if outputs followed such inputs in order.
   std::array<uint16_t, kSorts> due{};
@@ -27,9 +32,8 @@ struct Intake {
 
 // A call or a reply was written.
 struct Issue {
-  Nanos time = 0;
-  Nanos prompted = 0;  // When another thread woke this one for it, if one did. Otherwise `time`.
-  Id thread = 0;
+  Moment at;
+  Nanos prompted = 0;  // When another thread woke this one for it, if one did. Otherwise its time.
   // The serials of the thread's last input, and of the one that a chain of wakes led from. Or 0.
   std::array<uint32_t, 2> after{};
   uint16_t rank = 0;  // Among the process's outputs of its sort.
@@ -38,7 +42,7 @@ struct Issue {
 
 struct OpenHop;
 
-// The request that the collector has named for a call: see named.h.
+// The request that the collector has named for a call: see link/named.h.
 struct Naming {
   // Whether the call may go to no other request.
   bool Binds() const { return edge.rule >= Rule::kPointer && edge.rule <= Rule::kContent; }
@@ -52,7 +56,11 @@ struct Leg {
   Issue call;
   Intake answer;  // Its time is 0 if there is none yet.
   uint32_t size = 0;
-  uint32_t next_in_line = 0;  // The serial of the request that it was dealt to by order, or 0.
+  uint32_t hint = 0;          // The serial of a request that its content or a wake points to, or 0.
+  uint32_t next_in_line = 0;  // And of the one that order alone gave it to.
+  bool by_timer = false;      // Its loop had slept until a timeout, and read nothing since.
+  bool like_timers = false;   // Its loop has a timer that makes such calls, and that was due.
+  bool fixed = false;         // More than a guess has placed it.
 };
 
 struct HopPlan {
@@ -61,8 +69,6 @@ struct HopPlan {
   uint32_t index = 0;    // Among the hops in hand, at the last tick.
   bool pending = false;  // Its calls may yet change.
   bool held = false;     // It would have been filed otherwise.
-
-  uint32_t rivals = 0;  // The requests that had no reply when it was read.
 };
 
 }  // namespace stitch::slice
