@@ -106,9 +106,10 @@ std::optional<Links::Found> Links::FindByContent(const ThreadInfo& thread, const
     if (marks[mark] == 0) continue;
     Bearers* bearers = requests_.Find(thread.process, marks[mark]);
     const bool repeated = bearers != nullptr && !bearers->in_hand.empty();
-    // A health check repeats nothing, but is the same each time.
-    if (!repeated && std::exchange(server.strange[mark], marks[mark]) == marks[mark]) continue;
-    server.repeats[mark].Note(repeated);
+    // What is the same each time shows nothing: neither a health check, nor a call to `/` from a
+    // server that is asked for `/` itself.
+    if (std::exchange(server.last[mark][repeated], marks[mark]) != marks[mark])
+      server.repeats[mark].Note(repeated);
     if (best || !repeated || !server.repeats[mark].counts() || bearers->in_hand.size() > kMostTied)
       continue;
     InHand& next = NextInLine(*bearers, thread.id);

@@ -45,7 +45,8 @@ class Links {
   };
   struct Server {
     std::array<Trust, kMarks> repeats;
-    std::array<uint64_t, kMarks> strange{};  // The last that no request had.
+    // The last that no request had, and the last that one had.
+    std::array<std::array<uint64_t, 2>, kMarks> last{};
     Nanos used = 0;
   };
   struct Found {

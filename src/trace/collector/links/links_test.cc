@@ -43,8 +43,9 @@ struct Echo : testing::Test {
   }
   void PassSomeOn() {
     for (int trace = 1000; trace < 1003; ++trace) {
-      Ask(kA, Trace(trace));
-      Call(Trace(trace), "/");
+      const std::string target = fmt::format("/{}", trace);
+      Ask(kA, Trace(trace), target);
+      Call(Trace(trace), target);
       Reply(kA);
     }
   }
@@ -69,6 +70,14 @@ TEST_F(Echo, AnIdCountsOnlyOnceItHasAgreed) {
   EXPECT_EQ(last, (Event{now, kLoop, kStore, kB, 0, Type::kServes, Op::kOther, last.flags}));
   thread = kOther;
   EXPECT_EQ(Call(Trace(1, 9)), kNobody);
+}
+
+TEST_F(Echo, ATargetThatNeverVariesIsNoSignOfBeingPassedOn) {
+  for (int request = 0; request < 10; ++request) {
+    Ask(kA, {}, "/");
+    EXPECT_EQ(Call({}, "/"), kNobody);
+    Reply(kA);
+  }
 }
 
 TEST_F(Echo, OtherFormatsNameARequestToo) {
@@ -131,8 +140,8 @@ TEST_F(Echo, AnIdThatAWorkerHasKeptSwitchesIdsOff) {
 }
 
 TEST_F(Echo, AUserNarrowsATargetAndOrderBreaksTies) {
-  for (int i = 0; i < 3; ++i)
-    Ask(kA, {{"cookie", "u=0"}}), Call({{"cookie", "u=0"}}, "/"), Reply(kA);
+  for (const char* user : {"u=7", "u=8", "u=9"})
+    Ask(kA, {{"cookie", user}}), Call({{"cookie", user}}, "/"), Reply(kA);
   Ask(kA, {{"cookie", "u=1"}});
   Ask(kB, {{"cookie", "u=1"}});
   Ask(kC, {{"cookie", "u=2"}, {"cookie", "theme=dark"}});
