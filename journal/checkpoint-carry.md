@@ -17,3 +17,25 @@ Hops that were open at an upgrade get the doubt `carried`, since their threads' 
 The rest is guarded by a hash of the release and of its types, and not by a number that someone must remember to raise.
 
 Versions 4 to 8 are read by frozen descriptions of their layouts in `slice/stored/`, which include none of the slicer's structs.
+
+## What it costs
+
+Measured on recordings of 13 real services at 100 requests a second, with a checkpoint every 50 batches. Times are thread CPU.
+
+| | Carry | Rest |
+|---|---|---|
+| A Tomcat host | 0.38 to 0.52 ms, 43 to 48 kB packed | 1.2 to 1.4 ms, 122 to 125 kB |
+| All 13 | 3.0 ms, 325 kB | 9.1 ms, 778 kB |
+
+A preview never leaves its process, so its checkpoint now has no carry.
+
+It was worse on a simulated host with 1,540 threads, and seeds with a tight disk failed: 38 of 97 kB were the carry, and 30 of those were threads.
+Nearly all are asleep with nothing in hand, and their checksums and times do not compress.
+
+| For a thread that has rested for 100 ms | Packed carry |
+|---|---|
+| All fields | 38 kB |
+| Its events summed as background, one span, and one time in steps of 100 ms | 30 kB |
+| That time in powers of two, and no id stored twice | 18 kB, of 78 |
+
+The first table is from before these two steps. Leaving the carry's fields out of the rest was not tried: it would tie the exact restore to the tagged one.

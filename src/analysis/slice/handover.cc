@@ -2,6 +2,7 @@
 #include "analysis/slice/handover.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/inputs.h"
@@ -11,6 +12,7 @@ namespace {
 
 // Enough for the hops in hand and for a hang. Time before that is of unknown kind.
 constexpr size_t kCarriedSpans = 32;
+constexpr Nanos kAtRest = 100 * kMillisecond;
 
 // A carry::Choice is an index of one of these. So they only grow, at the end.
 constexpr std::array kStates = {
@@ -347,7 +349,10 @@ class Taker {
 // Makes again the lists and counts that follow from what was carried.
 void Index(const carry::Carry& carry, Taker& taker, Host& host) {
   host.jobs.ForEach([&](const Job& job) { host.slices += job.slices.size(); });
+  host.threads.ForEach(
+      [](Thread& thread) { thread.info.id = thread.info.process != 0 ? thread.id : 0; });
   host.objects.ForEach([&](Object& object) {
+    object.info.id = object.id;
     if (SocketOf(object).left != 0) SocketOf(object).phase = Phase::kPeerLeft;
     SocketOf(object).listed = !SocketOf(object).arrivals.empty();
     if (SocketOf(object).listed) host.unread.push_back(object.id);
@@ -376,6 +381,21 @@ void Index(const carry::Carry& carry, Taker& taker, Host& host) {
   }
 }
 
+// Most threads of a pool have long been asleep with nothing in hand. Their times and checksums do
+// not compress, and no open hop needs them.
+void Lighten(carry::Thread& thread, carry::Carry& carry) {
+  Tally& background = carry.unmatched[static_cast<size_t>(Unmatched::kBackground)];
+  background += std::exchange(thread.events, {});
+  background += std::exchange(thread.idle_events, {});
+  thread.before_call = {};
+  thread.job = 0;
+  thread.timeline.erase(thread.timeline.begin(), thread.timeline.end() - 1);
+  const Nanos since =
+      carry.now - static_cast<Nanos>(std::bit_floor<uint64_t>(carry.now - thread.seen));
+  thread.timeline[0].start = thread.seen = thread.entered = thread.marked = since;
+  if (thread.resumed != 0) thread.resumed = since;
+}
+
 }  // namespace
 
 void HandOver(const Host& host, carry::Carry& carry) {
@@ -385,8 +405,12 @@ void HandOver(const Host& host, carry::Carry& carry) {
     for (const Input& input : thread.link.inputs) {
       if (JobOf(host, input) != nullptr) carried->inputs.push_back(input.job.serial);
     }
-    ++carried;
+    if (host.now - thread.seen > kAtRest && host.jobs.Find(thread.work.job) == nullptr &&
+        carried->inputs.empty() && !carried->timeline.empty() && thread.sched.state >= State::kWait)
+      Lighten(*carried, carry);
+    carried++->info.id = 0;
   });
+  for (carry::Object& object : carry.objects) object.info.id = 0;
 }
 
 void TakeOver(const carry::Carry& carry, Host& host) {

@@ -102,6 +102,23 @@ TEST(Carry, AHangOutlastsAnUpgradeWithItsLockAndItsCall) {
   }
 }
 
+TEST(Carry, HasNoHistoryOfAThreadAtRest) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), feed = trace.Object(ObjectKind::kFutex);
+  trace.At(10).Await(worker, feed).At(20).Unblock(worker).At(30).Await(worker, feed).At(600'000);
+  std::vector<SlicedWindow> windows;
+  Slicer slicer(0);
+  for (const std::string& batch : trace.Encode()) {
+    if (!ReadBatchHeader(batch).last) slicer.Push(batch, windows);
+  }
+  const std::string rest = slicer.Checkpoint().substr(kVersionAndChecksum);
+  const auto carry = slice::carry::Decode(WireReader(rest).String());
+  const auto& carried = *std::ranges::find(carry.threads, worker, &slice::carry::Thread::id);
+  EXPECT_EQ(carried.info.name, "worker");
+  EXPECT_EQ(carried.timeline.size(), 1);
+  EXPECT_EQ(carried.events.count + carried.idle_events.count, 0);
+}
+
 // As a later release might write it: with fields that this one lacks, and another rest.
 TEST(Carry, IsReadFromACheckpointOfAnotherLayout) {
   const std::vector<std::string> batches = ContendedTrace().Encode();
