@@ -1,7 +1,7 @@
 # The slicer's rules in full
 
 [The manual](../docs/stitching.md) gives the outline. These are the rules with their thresholds. [Whose request](whose-request.md), [who held it](who-held-it.md)
-and [assigning calls](assigning-calls.md) say how they came about.
+and [assigning calls](assigning-calls.md) say how they came about. [Connections' states](ends-of-connections.md) have since replaced those for closes and feeds.
 
 ## Hops and calls
 
