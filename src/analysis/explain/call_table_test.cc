@@ -113,5 +113,11 @@ TEST(CallTable, AnOlderSummarysCallsAreCountedWithNoStatusOrTime) {
   EXPECT_EQ(at_db(Fate::kUnseen).latencies.Count(), 0);
 }
 
+TEST(CallTable, ACallThatIsOnlyStillOutHasFailedIfItsCallerHas) {
+  const Call call = {.answered = false, .outcome = Outcome::kUnknown};
+  EXPECT_EQ(FateOf({.status = Status::kOk}, call, nullptr), Fate::kUnseen);
+  EXPECT_EQ(FateOf({.status = Status::kFailed}, call, nullptr), Fate::kDropped);
+}
+
 }  // namespace
 }  // namespace stitch::testing

@@ -58,9 +58,16 @@ Turns TurnsOf(const Profile& profile, std::string_view endpoint, const Pool& poo
 std::optional<Pool::Occupant> OccupantOf(const Pool& pool, const Period& range,
                                          const Period& baseline) {
   std::map<std::string_view, double> held;
-  for (const auto& [name, endpoint] : range.profile.endpoints)
-    held[name] = TurnsOf(endpoint, pool).held;
-  const std::string_view endpoint = Leading(held, kMost).value_or("");
+  double missing = 0;  // Behind a queue, calls may be linked to no request or to the wrong one.
+  for (const auto& [name, each] : range.profile.endpoints) {
+    const Turns own = TurnsOf(each, pool);
+    const Turns usual = TurnsOf(baseline.profile.Of(name), pool);
+    held[name] = own.held;
+    const double lost = each.latencies.Count() * Part(usual.turns, usual.requests) - own.turns;
+    missing += std::max(lost, 0.0) * Part(usual.held, usual.turns);
+  }
+  std::string_view endpoint = Leading(held, kMost).value_or("");
+  if (missing > (1 - kNearlyAll) * held[endpoint]) endpoint = "";
   const Turns now = TurnsOf(range.profile, endpoint, pool);
   const Turns before = TurnsOf(baseline.profile, endpoint, pool);
   if (now.held == 0) return std::nullopt;

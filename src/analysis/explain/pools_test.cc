@@ -67,5 +67,17 @@ TEST(Pools, TheEndpointThatKeepsItsConnectionAcrossACallIsNamedAndNotItsVictim) 
   EXPECT_EQ(occupant.baseline.held, Ms(10));
 }
 
+TEST(Pools, NoEndpointIsNamedIfAnothersCallsWentUnlinked) {
+  const Estate estate([](Draft& request, int number, bool incident) {
+    const bool album = number % 3 == 0;
+    request.hop(0).route = album ? Route{1, "GET /album"} : Route{2, "GET /photo"};
+    if (incident) AwaitConnection(request, kDatabase);
+    for (int i = 0; i < (album && !incident ? 4 : 1); ++i) Query(request, Ms(100));
+  });
+  const Pool pool = estate.Why().causes.at(0).pool.value_or(Pool());
+  EXPECT_EQ(pool.places, 10);
+  EXPECT_EQ(pool.occupant.value_or(Pool::Occupant()).endpoint, "");
+}
+
 }  // namespace
 }  // namespace stitch::testing

@@ -300,8 +300,8 @@ BasicOwner<NameId> RequestAdder::OwnerOfStep(const Request& request, const Step&
     owner.label = callee != kNone ? VisitOf(request, callee).stop.host
                                   : intern(EndpointText(hop.calls[segment.call].server));
   }
-  if (step.kind == Kind::kWait && segment.lead != kNone && segment.holder == kNone &&
-      owner.lock == 0) {
+  if ((step.kind == Kind::kWait || step.kind == Kind::kExternal) && segment.lead != kNone &&
+      segment.holder == kNone && owner.lock == 0) {
     owner.label = intern(EndpointText(hop.leads[segment.lead].peer));
   } else if (segment.lead != kNone && segment.doing == Kind::kNetwork && &step == &last) {
     owner.awaited = intern(EndpointText(hop.leads[segment.lead].peer));

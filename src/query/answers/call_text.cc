@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstdlib>
 
 #include "query/answers/sentence.h"
 #include "query/answers/words.h"
+#include "trace/event/operation_name.h"
 
 namespace stitch {
 namespace {
@@ -47,7 +49,7 @@ std::string HowText(const Culprit& culprit) {
 }  // namespace
 
 std::string PeerText(std::string_view address, const Server& server) {
-  if (server.tier.empty()) return std::string(address);
+  if (server.tier.empty()) return fmt::format("{}{}", IsDns(address) ? "DNS at " : "", address);
   return fmt::format("{}{}{}{}", server.tier, server.host.empty() ? "" : " on ", server.host,
                      address.empty() ? "" : fmt::format(" ({})", address));
 }
@@ -76,6 +78,13 @@ std::string OccupantText(const Pool& pool, std::string_view places) {
                         Count(baseline.per_second));
   }
   return slower || more || !timed ? text : text + ", about as long and as often as before";
+}
+
+std::string NamingHint(std::string_view operation) {
+  const std::string digits(operation.substr(operation.rfind('#') + 1));
+  const std::string hint = HowToName(std::strtoull(digits.c_str(), nullptr, 16),
+                                     IsEndpointId(operation) ? "" : operation);
+  return hint.empty() ? "" : fmt::format("As for {}, {}.", Quoted(operation), hint);
 }
 
 std::string WithOperation(const Cause& cause, const std::string& text) {

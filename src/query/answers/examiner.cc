@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "analysis/detect/periods.h"
+#include "query/answers/call_text.h"
 #include "query/answers/reading.h"
 #include "query/answers/selection.h"
 
@@ -300,6 +301,10 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
 
 void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
   const Incident& about = finding.about;
+  if (const auto& causes = finding.verdict.causes; !causes.empty() && causes[0].operation) {
+    const std::string hint = NamingHint(causes[0].operation->name);
+    if (!hint.empty()) AddNote(finding.note, hint);
+  }
   gathered_.NoteShortfall(about.range, about.traffic, "range", finding.note);
   gathered_.NoteShortfall(about.baseline, about.traffic, "baseline", finding.note);
   const EntryLatencies& heads = reader_.series().total;

@@ -168,7 +168,8 @@ std::string Holder(const Cause& cause) {
 std::string Between(const Cause& cause) {
   const Owner& owner = cause.owner;
   if (owner.kind == Kind::kExternal) {
-    const bool untraced = owner.reason == Reason::kNone && cause.server.tier.empty();
+    const bool untraced =
+        owner.reason == Reason::kNone && cause.server.tier.empty() && !IsDns(owner.label);
     return fmt::format("{} waiting for {}", owner.host.empty() ? "callers" : owner.host,
                        owner.label.empty() ? "untraced peers"
                                            : (untraced ? "the untraced peer " : "") +

@@ -8,6 +8,7 @@
 #include "analysis/slice/exchange/guessed/handshake.h"
 #include "analysis/slice/exchange/socket.h"
 #include "analysis/slice/link/notes.h"
+#include "analysis/slice/path/transfers.h"
 #include "analysis/slice/work/calls.h"
 
 namespace stitch::slice {
@@ -175,6 +176,7 @@ void Refuse(Host& host, Socket& socket, Reason reason) {
   if (open == nullptr || open->call.size != 0) return;
   open->call.outcome = Outcome::kRefused;
   open->call.reason = reason;
+  NoteRefusal(host, *open);
 }
 
 void EnterCall(Host& host, Thread& thread, Object& object) {

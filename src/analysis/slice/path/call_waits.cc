@@ -99,10 +99,38 @@ size_t PathFinder::RefusedCall() {
                                                                                        : kNone;
 }
 
-// Gives the time from `begin` to the cursor to such a call. Says whether there was one.
+// A refused attempt has no bytes that tell whose it is. But one was made as the hop was put aside,
+// to the very server that the hop then went on with.
+const Refusal* PathFinder::RefusalBeforeCall(Nanos begin) const {
+  const Thread* thread = host_.threads.Find(thread_);
+  const auto next = std::ranges::lower_bound(work_->calls, cursor_, {}, &Call::start);
+  if (thread == nullptr || next == work_->calls.end() || next->start - cursor_ > kLongestTurn)
+    return nullptr;
+  const std::vector<Refusal>& all = host_.path.refusals;
+  auto at = std::ranges::lower_bound(all, std::max(work_->read, begin - kLongestTurn), {},
+                                     &Refusal::time);
+  for (; at != all.end() && at->time <= std::min(begin + kLongestTurn, cursor_ - kLongestTurn);
+       ++at) {
+    if (at->process == thread->info.process && at->server == next->server) return &*at;
+  }
+  return nullptr;
+}
+
+// Gives the time from `begin` to the cursor to a server that refused. Says whether there was one.
 bool PathFinder::AddBackOff(Nanos begin) {
-  const size_t call = cursor_ - begin >= kLongWait ? RefusedCall() : kNone;
-  if (call == kNone || work_->calls[call].end > begin) return false;
+  if (cursor_ - begin < kLongWait) return false;
+  const size_t call = RefusedCall();
+  if (call == kNone) {
+    const Refusal* refusal = RefusalBeforeCall(begin);
+    if (refusal == nullptr) return false;
+    AddDetail(begin, cursor_,
+              {.owner = {.actor = thread_, .kind = Kind::kExternal},
+               .lead = LeadIndex({{}, cursor_ - begin, Evidence::kInferred, refusal->server}),
+               .reason = Reason::kRefused});
+    cursor_ = begin;
+    return true;
+  }
+  if (work_->calls[call].end > begin) return false;
   Flush();
   shares_.push_back(
       {cursor_ - begin, {.actor = thread_, .kind = Kind::kNetwork}, static_cast<uint32_t>(call)});

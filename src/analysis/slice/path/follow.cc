@@ -32,6 +32,13 @@ bool IsRest(const Activity& activity) {
          activity.state == State::kUnborn;
 }
 
+// Whether a rest is too short to end a busy time that lasts until `time`. A worker that is clearing
+// a backlog makes calls meanwhile.
+bool IsPause(const Activity& activity, Interval rest, Nanos time) {
+  const Nanos call = activity.state == State::kSocket ? (time - rest.end) / 8 : 0;
+  return rest.end - rest.begin < std::max(kLongWait, call);
+}
+
 // Whether a poll may have been set to end by `time`. Its timeout is known to a factor of two.
 bool TimesOutBy(const Activity& poll, Nanos begin, Nanos time) {
   return poll.timeout_bits != 0 &&
@@ -62,8 +69,8 @@ uint8_t PathFinder::WaitIndex(const Owner& owner) {
 // unless an earlier one is much longer.
 uint8_t PathFinder::LeadIndex(const Reading& reading, Nanos span, Evidence evidence) {
   const Object* object = host_.objects.Find(reading.socket);
-  if (object == nullptr || object->info.key == 0) return 0;
-  const ObjectInfo& info = object->info;
+  if (object == nullptr || (object->info.key == 0 && object->info.remote.port == 0)) return 0;
+  const ObjectInfo& info = object->info;  // A datagram has no trail, but its lead names the peer.
   return LeadIndex(
       {{WriterKey(info.key, !info.accepted), reading.last}, span, evidence, info.remote});
 }
@@ -106,6 +113,13 @@ void PathFinder::AddRivals(const Reading& input, Nanos woken) {
 void PathFinder::AddAwaited(Nanos begin, Nanos end, Owner owner, const Thread& sleeper,
                             Interval sleep) {
   const Reading* input = FindInput(host_, sleeper, sleep, sleep.end + kLongestPickUp);
+  const Object* source = input != nullptr ? host_.objects.Find(input->socket) : nullptr;
+  // A datagram's sender is never traced to.
+  if (source != nullptr && source->info.kind == ObjectKind::kOther && owner.holder == 0) {
+    owner.kind = Kind::kExternal;
+    if (!source->info.label.empty()) owner.lock = source->id;  // Which names the peer.
+    return Add(begin, end, owner);
+  }
   Detail detail = {owner};
   if (input != nullptr && input->thread == sleeper.id && sleep.end - sleep.begin >= kLongWait) {
     detail.lead = LeadIndex(*input, sleep.end - std::max(begin, sleep.begin), Evidence::kProven);
@@ -122,13 +136,6 @@ void PathFinder::AddInputWait(Nanos begin, Nanos end, const Activity& activity) 
   }
   const Thread* thread = host_.threads.Find(thread_);
   if (thread == nullptr || end - begin < kLongWait) return Add(begin, end, owner);
-  const Reading* input = FindInput(host_, *thread, {begin, end}, end + kLongestPickUp);
-  const Object* source = input != nullptr ? host_.objects.Find(input->socket) : nullptr;
-  // A datagram's sender is never traced to.
-  if (source != nullptr && source->info.kind == ObjectKind::kOther) {
-    owner.kind = Kind::kExternal;
-    if (!source->info.label.empty()) owner.lock = source->id;  // Which names the peer.
-  }
   AddAwaited(begin, end, owner, *thread, {begin, end});
 }
 
@@ -290,9 +297,12 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
     if (thread == nullptr || !thread->info.traced) break;
     const Timeline& timeline = thread->sched.timeline;
     const ptrdiff_t index = timeline.Before(end);
-    if (index < 0 || timeline[index].activity.state == State::kUnknown) break;
+    if (index < 0) break;
     const Activity activity = timeline[index].activity;
     const Nanos start = timeline[index].start;
+    if (activity.state == State::kUnknown &&
+        (activity.reason != Reason::kMissedSwitch || end - start > (work_->end - end) / 2))
+      break;
     const Nanos begin = std::max(floor, start);
     if (spans == kMaxChainSpans) return SampleChain(timeline, floor, end);
     KeepOrder(begin, end);
@@ -314,7 +324,8 @@ Nanos PathFinder::WalkChain(Nanos floor, Nanos end, Nanos acted) {
       continue;
     } else if (timer != 0 && activity.state == State::kPoll && TimesOutBy(activity, start, timer)) {
       sleep();
-    } else if (end - start < kShortestRest) {
+    } else if (end - start < kShortestRest || (host_.now - end > kEveryReadingKept &&
+                                               IsPause(activity, {start, end}, work_->end))) {
       Add(begin, end, own);
     } else {
       timer = 0;
@@ -362,7 +373,8 @@ Nanos PathFinder::SampleChain(const Timeline& timeline, Nanos floor, Nanos end) 
   ptrdiff_t index = timeline.Before(end);
   for (; index > 0 && timeline[index].start > floor; --index) {
     const Span& before = timeline[index - 1];
-    if (IsRest(before.activity) && timeline[index].start - before.start >= kLongWait) break;
+    const Interval rest = {before.start, timeline[index].start};
+    if (IsRest(before.activity) && !IsPause(before.activity, rest, work_->end)) break;
   }
   floor = std::max(floor, timeline[index].start);
   timeline.Survey(floor, end, [&](Nanos begin, Nanos until, const Activity& activity, bool) {

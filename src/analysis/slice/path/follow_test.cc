@@ -302,5 +302,35 @@ TEST(DelayTest, ACallHasTheEvidenceOfItsOwnServerAlone) {
   EXPECT_EQ(calls[2].reason, Reason::kNone);
 }
 
+TEST(FollowTest, TheTrailOfAWorkerWithABacklogGoesOnPastASlowCall) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), list = trace.Outbound();
+  for (int job = 1; job <= 100; ++job) {
+    trace.Block(worker, Op::kSleep).At(10'000 * job).Unblock(worker, 0);
+    trace.At(10'000 * job + 10).Write(worker, list).Block(worker, Op::kRead, list);
+    trace.At(10'000 * job + (job == 50 ? 4'000 : 100)).Arrive(list).Unblock(worker, 100);
+  }
+  const Sliced sliced = trace.Slice();
+  const Hop last = TrailsOf(sliced).back();
+  EXPECT_GT(last.end - last.start, 950'000 * kUnit);
+}
+
+TEST(FollowTest, ALookUpByAnIdleWorkerOfALoopIsAWaitForItsPeer) {
+  Trace trace;
+  const Id loop = trace.Thread("loop"), worker = trace.Thread("worker");
+  const Id client = trace.Inbound(), other = trace.Inbound();
+  const Id work = trace.Object(ObjectKind::kFutex), done = trace.Object(ObjectKind::kPipe);
+  const Id resolver = trace.Named(ObjectKind::kOther, "10.0.0.1:53");
+  trace.Await(worker, work).At(10).Poll(loop).Receive(loop, other);
+  for (const Nanos time : {100, 100'000}) {
+    trace.At(time).Poll(loop).Receive(loop, client).At(time + 10).Signal(loop, work, worker);
+    trace.At(time + 20).Block(loop, Op::kPoll).Write(worker, resolver).Block(worker, Op::kPoll);
+    trace.At(time + 60'020).Unblock(worker).Read(worker, resolver, 45);
+    trace.Enter(worker, Op::kWrite, done).Wake(loop, worker).Exit(worker, 1).Await(worker, work);
+    trace.At(time + 60'030).On(loop).Exit(loop, 1).Read(loop, done, 1).Write(loop, client);
+  }
+  EXPECT_EQ(Spent(trace.Slice().hops.back(), Kind::kExternal), 60'000);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -36,6 +36,11 @@ bool InBackground(Host& host, const Thread& thread) {
          (thread.link.tasked == 0 || process == nullptr || !process->link.has_helpers);
 }
 
+// Whether it is a client's loop, or a thread that makes calls for others.
+bool BringsResults(Host& host, const Thread& thread) {
+  return IsHelper(thread) && (thread.sched.epolled != 0 || !InBackground(host, thread));
+}
+
 // Whether the thread was started after `since`, and has no requests of its own.
 bool IsNewWorker(const Thread& thread, Nanos since) {
   const ptrdiff_t index = thread.sched.timeline.Before(since + 1);
@@ -257,14 +262,16 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
       !object->futex.holders.empty() && object->futex.holders[0].start <= begin) {
     return AddHolders(begin, end, wait);
   }
+  const Thread* last = host_.threads.Find(wait.other);
   if (wait.state == State::kWait && object != nullptr) {
     if (!object->futex.shared) owner.lock = 0;
-    if (object->futex.relay) owner.kind = Kind::kLock;
+    // A word of the sleeper's own has stood for a lock at times, but it does for futures too.
+    const bool result = !object->futex.shared && last != nullptr && BringsResults(host_, *last);
+    if (object->futex.relay && !result) owner.kind = Kind::kLock;
   }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   owner.kind = KindOfSleep(owner.kind);
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;
-  const Thread* last = host_.threads.Find(wait.other);
   // A signal from a process that was started for the request brings its results, and frees no lock.
   // So would the signal for which an alarm came instead.
   const bool for_signal = wait.state == State::kBlocked && wait.object == 0;

@@ -6,6 +6,7 @@
 #include "analysis/slice/connections.h"
 #include "analysis/slice/link/routes.h"
 #include "analysis/slice/link/verdict.h"
+#include "analysis/slice/path/collections.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/stops.h"
 #include "analysis/slice/path/transfers.h"
@@ -318,6 +319,8 @@ void HopBuilder::ClearPath() {
 void HopBuilder::SetShares(std::vector<Share>& shares) {
   if (shares.size() > kMaxHolders) KeepHeaviestHolders(shares);
   if (work_.end - work_.start >= kMillisecond) NameStops(host_, work_, shares);
+  if (work_.end - work_.start >= kLongWait && host_.samples.has_collectors())
+    NameCollections(host_, {work_.start, work_.end}, finder_.waits(), shares);
   shares_ = &shares;
   hop_.leads = finder_.leads();
   hop_.queued = finder_.queued();

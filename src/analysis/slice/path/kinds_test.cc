@@ -1,4 +1,6 @@
 // Waits that make the same system calls as those of another kind.
+#include <sys/syscall.h>
+
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
 
@@ -49,6 +51,18 @@ TEST_F(Kinds, ASemaphoreThatSleepsOnMinusOneIsNoLock) {
   const Kind kind = OfFirstWait();
   KnownBug("a semaphore of musl up to 1.2.3 is called a lock",
            [&] { EXPECT_EQ(kind, Kind::kWait); });
+}
+
+TEST_F(Kinds, AWordThatOnceStoodForALockIsNoneWhenAClientsLoopWakesIt) {
+  AllSleep();
+  for (size_t i = 0; i < threads.size(); ++i)
+    trace.At(100 + 10 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
+  const Id loop = trace.Thread("loop");
+  Event poll = {0, loop, 0, 0, 1, Type::kEnter, Op::kPoll, 0, SYS_epoll_wait};
+  trace.At(200).Await(threads[0], words[0]).Add(poll).Off(loop, Off::kSleeping);
+  poll.type = Type::kExit;
+  trace.At(1'700).Wake(loop).On(loop).Add(poll).Signal(loop, words[0], threads[0]);
+  EXPECT_LT(Spent(trace.Write(threads[0], clients[0]).Slice().hops.at(0), Kind::kLock), 100);
 }
 
 }  // namespace

@@ -216,7 +216,9 @@ void PathFinder::WalkQueue(const Thread* thread) {
     if (in_hand_ && call == kNone) AddErrand(*timeline, ready);
     if (cursor_ - ready < kLongWait) {
       AddQueued(*timeline, ready, cursor_);
-    } else if (RefusedCall() != kNone && !WasStalled(*timeline, ready, cursor_) &&
+    } else if (thread->link.posts && IsHelper(*thread)) {
+      AddTimeOfWorker(*thread, {ready, cursor_});
+    } else if (!host_.path.refusals.empty() && !WasStalled(*timeline, ready, cursor_) &&
                AddBackOff(ready)) {
       in_hand_ = false;
     } else if (const Nanos sent = AddParkedForPool(*thread, AddClientWait(ready, cursor_), cursor_);
@@ -297,8 +299,29 @@ void PathFinder::AddErrand(const Timeline& timeline, Nanos since) {
   const Thread* worker = host_.threads.Find(woken.activity.other);
   if (worker == nullptr || !worker->link.posts || woken.activity.state != State::kPoll) return;
   AddQueued(timeline, woken.start, cursor_);
-  AddQueuedOn(worker->id, since, woken.start);
+  AddTimeOfWorker(*worker, {since, woken.start});
   cursor_ = since;
+}
+
+// A pool's worker that was woken for the hop, by the time the wait began, had nothing else to do.
+// Its time is the hop's own. Any other was busy with earlier work.
+void PathFinder::AddTimeOfWorker(const Thread& worker, Interval wait) {
+  const Timeline& timeline = worker.sched.timeline;
+  Nanos began = wait.end;
+  size_t spans = 0;
+  timeline.WalkBack(work_->read, wait.end, [&](Nanos, Nanos end, const Activity& rest) {
+    const bool idle = rest.state == State::kWait || rest.state == State::kIdle;
+    if (!idle || rest.other == 0) return ++spans < kLookBack;
+    if (end <= wait.begin + kLongWait) began = std::max(end, wait.begin);
+    return false;
+  });
+  const Id own = std::exchange(thread_, worker.id);
+  timeline.WalkBack(began, wait.end, [&](Nanos begin, Nanos end, const Activity& activity) {
+    AddOwn(begin, end, activity);
+    return true;
+  });
+  AddQueued(timeline, wait.begin, began);
+  thread_ = own;
 }
 
 void PathFinder::AddCall(size_t index) {

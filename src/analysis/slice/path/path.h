@@ -64,6 +64,7 @@ class PathFinder {
   bool FollowHelper(Nanos begin, const Activity& activity);
   bool LeaveIdleHelper(const Thread& helper);
   void AddErrand(const Timeline& timeline, Nanos since);
+  void AddTimeOfWorker(const Thread& worker, Interval wait);
   void AddCall(size_t index);
   bool AtWork(const Slice& slice) const;
 
@@ -98,6 +99,7 @@ class PathFinder {
   Nanos AddParkedForPool(const Thread& loop, Nanos from, Nanos to);
   void NoteWaitForWorker();
   size_t RefusedCall();
+  const Refusal* RefusalBeforeCall(Nanos begin) const;
   bool AddBackOff(Nanos begin);
   // The kind of the sleep in hand, which is `usual` unless it is the hop's own, for a pool.
   Kind KindOfSleep(Kind usual) const { return for_pool_ && behind_ == 0 ? Kind::kQueue : usual; }

@@ -105,5 +105,18 @@ TEST(Stall, OnAKernelLockNamesWhoEndedIt) {
   EXPECT_EQ(Spent(trace.Write(worker, client).Slice().hops.at(0), Kind::kWait, "agent"), 9'000);
 }
 
+TEST(BackOff, IsForTheServerThatRefusedWhoeverTheAttemptIsTakenFor) {
+  Trace trace;
+  const Id worker = trace.Thread("worker"), dialler = trace.Thread("dialler");
+  const Id client = trace.Inbound(), server = trace.Outbound(9);
+  trace.At(10).Receive(worker, client).At(20).Block(worker, Op::kSleep);
+  trace.At(30).Call(dialler, Op::kConnect, trace.Unconnected(), -ECONNREFUSED);
+  trace.At(90'020).Unblock(worker, 0).Write(worker, server).At(90'100).Receive(worker, server);
+  const Sliced sliced = trace.Write(worker, client).Slice();
+  const Hop& hop = sliced.hops.at(0);
+  EXPECT_EQ(Longest(hop).reason, Reason::kRefused);
+  EXPECT_EQ(hop.leads.at(Longest(hop).lead).peer.port, 9);
+}
+
 }  // namespace
 }  // namespace stitch

@@ -94,5 +94,22 @@ TEST_F(Sampled, SpinningIsAWaitForALock) {
   EXPECT_EQ(Reply(), (Spent{{"lock check - spinning on a lock", 2000}}));
 }
 
+TEST_F(Sampled, AllOfAPauseIsForTheCollectionThatOneSampleShows) {
+  const Id collector = trace.Thread("collector"), asker = trace.Thread("asker");
+  const Id barrier = trace.Object(ObjectKind::kFutex), done = trace.Object(ObjectKind::kFutex);
+  Sample(collector, 0, Reason::kGarbageCollection);
+  trace.Await(asker, barrier).At(1000).Await(waiter, barrier).At(2000).Await(other, done);
+  trace.At(9000).Signal(collector, done, other).At(10'000).Signal(other, barrier, waiter);
+  Sample(asker, parse, Reason::kGarbageCollection, 9216);
+  EXPECT_EQ(Reply(), (Spent{{"cpu - - ", 1000}, {"wait - parse a garbage collection", 9000}}));
+}
+
+TEST_F(Sampled, ALockWhoseHolderOnceCollectedStaysALock) {
+  const Id lock = trace.Object(ObjectKind::kFutex);
+  Sample(other, 0, Reason::kGarbageCollection);
+  trace.At(1000).Lock(waiter, lock).At(9000).Signal(other, lock, waiter);
+  EXPECT_EQ(Reply(), (Spent{{"cpu - - ", 1000}, {"lock - - ", 8000}}));
+}
+
 }  // namespace
 }  // namespace stitch

@@ -83,6 +83,13 @@ struct ConnectionPool {
   std::vector<Turn> turns;  // By `taken`.
 };
 
+// An attempt to connect failed.
+struct Refusal {
+  Nanos time = 0;
+  Id process = 0;
+  Endpoint server;
+};
+
 struct Crew {
   Id process = 0;
   Nanos counted = 0;
@@ -102,6 +109,7 @@ struct HostPath {
   std::vector<Way> ways;              // By key.
   std::vector<ConnectionPool> pools;  // By key.
   Nanos last_full = 0;                // Of any.
+  std::vector<Refusal> refusals;      // By the time at which each attempt began.
   std::vector<Crew> crews;
   Allowance for_replies;
   Allowance for_messages;

@@ -29,8 +29,6 @@ constexpr size_t kMaxReplies = 4096;
 
 constexpr size_t kMaxReadings = 1 << 14;
 constexpr size_t kReadingsSearched = 256;
-// A hop is filed within this time of its end, as a rule.
-constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
 // A loop takes in together what comes within this time of its wake.
 constexpr Nanos kOneTurn = kMillisecond;
 // From an arrival to the wake that it causes, and from there to a read by another thread.
@@ -143,6 +141,14 @@ void NoteLateWrite(Host& host, Thread& thread, const Object& object) {
   }
 }
 
+void NoteRefusal(Host& host, const OpenCall& attempt) {
+  const Thread* thread = host.threads.Find(attempt.thread);
+  std::vector<Refusal>& refusals = host.path.refusals;
+  if (thread == nullptr || refusals.size() == kMaxReadings) return;
+  refusals.insert(std::ranges::upper_bound(refusals, attempt.call.start, {}, &Refusal::time),
+                  {attempt.call.start, thread->info.process, attempt.call.server});
+}
+
 void ChargeForSpans(Host& host, int spans) {
   host.path.for_messages.spent_until += spans * kTimePerSpan;
 }
@@ -250,6 +256,7 @@ Nanos TrailHorizon(Host& host, const Thread& thread) {
 
 void ForgetTransfers(Host& host, Nanos horizon) {
   ForgetPools(host, horizon);
+  std::erase_if(host.path.refusals, [&](const Refusal& one) { return one.time < horizon; });
   std::erase_if(host.path.replies, [&](const Writing& reply) { return reply.time < horizon; });
   std::vector<Reading>& readings = host.path.readings;
   const auto recent =

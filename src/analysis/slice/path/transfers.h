@@ -13,6 +13,8 @@ namespace stitch::slice {
 inline constexpr Nanos kLongestTrail = 8 * kSecond;
 // A worker reads what it slept for within this time, unless it gets no CPU.
 inline constexpr Nanos kLongestPickUp = 50 * kMillisecond;
+// A hop is filed within this time of its end, as a rule.
+inline constexpr Nanos kEveryReadingKept = 200 * kMillisecond;
 
 // Before the read's arrivals are consumed.
 [[gnu::always_inline]] inline void NoteRead(Host& host, Thread& thread, Object& object,
@@ -73,6 +75,8 @@ inline void NoteAsking(const Thread& thread, Object& object) {
   }
   NoteAsking(thread, object);
 }
+
+void NoteRefusal(Host& host, const OpenCall& attempt);
 
 // A trail that took long to find leaves room for fewer others.
 void ChargeForSpans(Host& host, int spans);

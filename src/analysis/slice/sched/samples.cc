@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kMaxSamples = 8192;
 constexpr size_t kLookBack = 16;
+constexpr size_t kMaxCollectors = 1024;
+// Not all of a collector's functions are known, so a sample in one outweighs so many others.
+constexpr int kInCollector = 2;
+constexpr int kHighestScore = 16;
 
 }  // namespace
 
@@ -26,9 +30,26 @@ void Samples::Add(const Event& event, Id thread) {
       return;
     }
   }
+  if (asleep == 0) Score(sample);
   if (samples_.size() == kMaxSamples)
     samples_.erase(samples_.begin(), samples_.begin() + kMaxSamples / 4);
   samples_.push_back(sample);
+}
+
+void Samples::Score(const Sample& sample) {
+  const bool collects = sample.reason == Reason::kGarbageCollection;
+  const auto at = std::ranges::lower_bound(collectors_, sample.thread, {}, &Collector::thread);
+  if (at != collectors_.end() && at->thread == sample.thread) {
+    at->score = std::min(at->score + (collects ? kInCollector : -1), kHighestScore);
+    if (at->score == 0) collectors_.erase(at);
+  } else if (collects) {
+    collectors_.insert(at, {sample.thread, kInCollector});
+    if (collectors_.size() > kMaxCollectors) collectors_.erase(collectors_.begin());
+  }
+}
+
+bool Samples::IsCollector(Id thread) const {
+  return std::ranges::binary_search(collectors_, thread, {}, &Collector::thread);
 }
 
 std::span<const Sample> Samples::Between(Nanos begin, Nanos end) const {

@@ -28,15 +28,27 @@ class Samples {
   // May drop those that end before `time`.
   void Forget(Nanos time);
 
+  // Whether the thread has mostly been found collecting garbage when it ran.
+  bool IsCollector(Id thread) const;
+  bool has_collectors() const { return !collectors_.empty(); }
+
   size_t size() const { return samples_.size(); }
 
   template <typename Archive>
   void Transfer(Archive& archive) {
-    archive(samples_);
+    archive(samples_, collectors_);
   }
 
  private:
+  struct Collector {
+    Id thread = 0;
+    int score = 0;
+  };
+
+  void Score(const Sample& sample);
+
   std::vector<Sample> samples_;
+  std::vector<Collector> collectors_;  // By thread.
 };
 
 }  // namespace stitch::slice
