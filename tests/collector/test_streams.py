@@ -10,6 +10,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 
 import pytest
 from tracing import LIBC, Task, in_child, in_new_network, needs, reap, wait_blocked
@@ -79,6 +80,26 @@ def test_data_arrives_before_accept_and_a_fin_is_no_data(record):
     (accept,) = trace.find(type="exit", op="accept", object=server)
     assert arrival["position"] == fin["position"] == 5 and fin["time"] < accept["time"]
     assert trace.ranges("read", server) == [(0, 5)]
+
+
+def test_data_that_comes_during_an_accept_has_an_arrival(record):
+    client = """import socket, sys
+for spins in range(0, 1500, 5):
+    with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as link:
+        sum(range(spins)), link.send(b"hello"), link.recv(1)"""
+    with record() as recorder, socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        with subprocess.Popen([sys.executable, "-c", client, str(port)]):
+            for _ in range(300):
+                while not select.select([listener], [], [], 0)[0]:
+                    pass  # A sleeper would wake too late.
+                with listener.accept()[0] as link:
+                    select.select([link], [], [])
+                    link.recv(5)
+    trace = recorder.trace
+    accepted = {event["object"]["id"] for event in trace.find(type="exit", op="accept")}
+    assert len(accepted) == 300
+    assert not accepted - {event["object"]["id"] for event in trace.find(type="arrive")}
 
 
 @pytest.mark.parametrize("family", [socket.AF_INET, socket.AF_INET6])

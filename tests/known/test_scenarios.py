@@ -45,7 +45,6 @@ def test_a_lock_behind_http2_is_named(tmp_path):
     assert verdict.right, verdict.detail
 
 
-@known_bug("p99 is off the clients' in some runs, if each connection has a new process")
 def test_p99_is_the_clients(tmp_path):
     entries = Job("process_per_connection", SEED, tmp_path / "run").run().entries
     expect(entries.p99_fits(), entries)

@@ -84,13 +84,26 @@ static __always_inline void note_unix_arrival(u64 sk) {
   emit_arrival(object->id, object->arrived, define_object(sk, object, 0, false));
 }
 
+// A `shutdown` of the reading side sets the first bit too.
+static __always_inline bool has_had_fin(u64 sk) {
+  return (READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN) &&
+         (READ(sock, sk, __sk_common.skc_flags) & SOCK_DONE_BIT);
+}
+
+// Bytes that come during an accept find a socket that has an owner and no entry, as foreign ones
+// do.
+__noinline int note_arrival_in_accept(u64 sk, u32 defined) {
+  struct object* object = find_object(sk, 0);
+  if (!object || object->kind != KIND_TCP || object->key == 0 || object->arrived != 0) return 0;
+  object->arrived = READ(tcp_sock, sk, rcv_nxt) - has_had_fin(sk) - tcp_base(object, IN);
+  if (object->arrived != 0) emit_arrival(object->id, object->arrived, defined);
+  return 0;
+}
+
 static __always_inline void note_arrival(u64 sk) {
   if (is_foreign(sk)) return;
   u8 kind = socket_kind(sk);
   if (kind == KIND_UNIX) note_unix_arrival(sk);
   if (kind != KIND_TCP || READ(sock, sk, __sk_common.skc_state) == TCP_LISTEN) return;
-  // A `shutdown` of the reading side sets the first bit too.
-  bool fin = (READ(sock, sk, sk_shutdown) & RCV_SHUTDOWN) &&
-             (READ(sock, sk, __sk_common.skc_flags) & SOCK_DONE_BIT);
-  note_tcp_arrival(sk, READ(tcp_sock, sk, rcv_nxt), fin);
+  note_tcp_arrival(sk, READ(tcp_sock, sk, rcv_nxt), has_had_fin(sk));
 }

@@ -1,6 +1,7 @@
 // System calls. Only their exit has a hook, and the arguments are still in the saved registers.
 #pragma once
 
+#include "arrivals.h"
 #include "datagrams.h"
 #include "futexes.h"
 #include "positions.h"
@@ -217,6 +218,8 @@ static __always_inline long finish_call(struct thread* thread, struct pt_regs* r
     case SHAPE_LISTEN:
       if (thread->op == OP_ACCEPT) {
         open_target(&thread->target, result, USE_ACCEPTED);
+        if (thread->target.id)
+          note_arrival_in_accept(thread->target.address, thread->target.defined);
       } else {
         add_listener(socket_of(file_of(regs->di)));
       }
