@@ -47,7 +47,7 @@ Owner OccupantOf(const Owner& wait) {
           .pid = wait.holder_pid,
           .syscall = wait.doing == Kind::kCpu ? Segment::kNoSyscall : wait.syscall,
           .kind = wait.doing,
-          .reason = wait.reason,
+          .reason = wait.reason == Reason::kFullPool ? Reason::kNone : wait.reason,
           .unit = wait.holder_unit,
           .inner_pid = wait.holder_inner_pid,
           .endpoint = wait.endpoint};
@@ -197,8 +197,10 @@ class Edges {
     return shown;
   }
 
-  static std::optional<Stay> StayOf(const Owner& owner, const Amount& amount) {
+  std::optional<Stay> StayOf(const Owner& owner, const Amount& amount) const {
     if (owner.kind == Kind::kQueue) {
+      // As with a lock, the wait tells of such a holder best.
+      if (owner.reason == Reason::kFullPool && now_.work.IsHeldByAJob(owner)) return std::nullopt;
       return Stay{owner, IsUnfollowed(owner) ? std::nullopt : std::optional(OccupantOf(owner)),
                   FeltOf(owner), amount};
     }

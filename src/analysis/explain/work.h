@@ -36,6 +36,12 @@ class Work {
   // Whether the wait's holder is of a process, or else of a pool of threads, that serves requests
   // in the wait's own tier.
   bool IsHeldByItsOwn(const Owner& wait) const;
+  // Whether it is a thread that no request was seen on, as a background job that keeps a pool's
+  // places.
+  bool IsHeldByAJob(const Owner& wait) const {
+    return !wait.holder.empty() && wait.holder != wait.thread &&
+           !threads_.contains({LastTier(wait.route), wait.holder});
+  }
 
  private:
   Work() = default;

@@ -87,6 +87,7 @@ std::string What(const Cause& cause) {
     return fmt::format("waiting for input from {}", PeerText(owner.label, cause.server));
   }
   if (IsForItsTurn(owner)) return "waiting for their turn";
+  if (owner.reason == Reason::kFullPool) return "queued for a place";
   if (owner.kind == Kind::kWait && !HasHolder(owner) && !IsInKernel(owner.reason))
     return std::string(BareWait(owner.syscall));
   if (owner.kind != Kind::kLock || (owner.lock == 0 && owner.label.empty())) {

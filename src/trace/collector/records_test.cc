@@ -33,7 +33,9 @@ TEST(Records, EnumsMirrorTheEventModel) {
                     {EV_SAMPLE, kSample},
                     {EV_SOCKET, kSocket},
                     {EV_STATE, kState}});
-  ExpectSame<Reason>({{REASON_FROZEN, Reason::kFrozen}, {REASON_STOPPED, Reason::kStopped}});
+  ExpectSame<Reason>({{REASON_FROZEN, Reason::kFrozen},
+                      {REASON_STOPPED, Reason::kStopped},
+                      {REASON_OVERSLEPT, Reason::kOverslept}});
   ExpectSame<Op>({{OP_OTHER, Op::kOther},
                   {OP_READ, Op::kRead},
                   {OP_WRITE, Op::kWrite},

@@ -59,11 +59,11 @@ inline constexpr std::array<std::string_view, 25> kReasonNames = {
     "a client that is slow to send its request",
     "connections that are refused",
     "a full pool",
-    "a sleep that outlasted its timer"};
+    "a frozen cgroup, for an unknown part of a sleep"};
 
 // Whether a thread that counts as throttled was in fact held for this reason, and by no quota.
 constexpr bool IsStop(Reason reason) {
-  return reason == Reason::kFrozen || reason == Reason::kStopped;
+  return reason == Reason::kFrozen || reason == Reason::kStopped || reason == Reason::kOverslept;
 }
 
 }  // namespace stitch

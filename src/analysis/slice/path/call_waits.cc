@@ -64,6 +64,16 @@ Nanos PathFinder::AddParkedForPool(const Thread& loop, Nanos from, Nanos to) {
   return until;
 }
 
+// In a queue for a worker, that worker is the holder. Any other holder has a pool's place.
+void PathFinder::NameWaitsForPlaces() {
+  for (Share& share : shares_) {
+    const Owner& wait = share.owner;
+    if (wait.kind == Kind::kQueue && wait.holder != 0 && wait.holder != wait.actor &&
+        share.reason == Reason::kNone)
+      share.reason = Reason::kFullPool;
+  }
+}
+
 void PathFinder::NoteWaitForWorker() {
   Nanos queued = 0;
   const Thread* worker = nullptr;

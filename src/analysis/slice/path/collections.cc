@@ -62,7 +62,8 @@ void NameCollections(Host& host, Interval hop, std::span<const Detail> waits,
     if (wait == nullptr) continue;
     wait->all += share.duration;
     // A thread of the application may collect while it holds a lock, which then says more.
-    if (!collects(worker(share.owner)) || (share.behind == 0 && share.owner.kind == Kind::kLock))
+    if (!collects(worker(share.owner)) ||
+        (share.behind == 0 && share.owner.kind == Kind::kLock && share.owner.lock != 0))
       continue;
     wait->collecting += share.duration;
     const Id actor = share.owner.actor;

@@ -269,6 +269,16 @@ void PathFinder::AddWakers(Nanos begin, Nanos end, const Activity& wait) {
     const bool result = !object->futex.shared && last != nullptr && BringsResults(host_, *last);
     if (object->futex.relay && !result) owner.kind = Kind::kLock;
   }
+  if (wait.state == State::kWait && wait.awaited != Awaited::kUnknown) {
+    const Thread* waiter = host_.threads.Find(thread_);
+    // A helper that is idle awaits its next task as others do a place.
+    const bool place = wait.awaited == Awaited::kPlace && waiter != nullptr && !IsHelper(*waiter);
+    owner.kind = wait.awaited == Awaited::kLock ? Kind::kLock
+                 : place && behind_ == 0        ? Kind::kQueue
+                                                : Kind::kWait;
+    if (owner.kind == Kind::kLock && last == nullptr && waiter != nullptr && end == host_.now)
+      last = StoredOwner(host_, *waiter);
+  }
   const bool convoy = wait.state == State::kWait && owner.kind == Kind::kLock;
   owner.kind = KindOfSleep(owner.kind);
   const bool still_locked = wait.state == State::kBlocked && object != nullptr && end == host_.now;

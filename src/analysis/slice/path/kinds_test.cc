@@ -3,6 +3,7 @@
 
 #include "analysis/slice/trace_test.h"
 #include "base/core/known_bug.h"
+#include "trace/event/awaited.h"
 
 namespace stitch {
 namespace {
@@ -17,8 +18,10 @@ struct Kinds : testing::Test {
       trace.At(10 + i).Receive(threads[i], clients[i]);
     }
   }
-  void AllSleep() {
-    for (size_t i = 0; i < threads.size(); ++i) trace.At(20 + i).Await(threads[i], words[i]);
+  void AllSleep(Awaited awaited = Awaited::kUnknown) {
+    const uint8_t flags = kFutexBitset | static_cast<int>(awaited) << kAwaitedShift;
+    for (size_t i = 0; i < threads.size(); ++i)
+      trace.At(20 + i).Block(threads[i], Op::kFutexWait, words[i], 0, flags);
   }
   Kind OfFirstWait() {
     return Longest(trace.At(9'900).Write(threads[0], clients[0]).Slice().hops.at(0)).kind;
@@ -30,19 +33,17 @@ struct Kinds : testing::Test {
 };
 
 TEST_F(Kinds, APoolWhoseConnectionsReturnOneByOneIsNoLock) {
-  AllSleep();
+  AllSleep(Awaited::kPlace);
   for (size_t i = 0; i < threads.size(); ++i)
     trace.At(9'000 + 100 * i).Signal(i == 0 ? holder : threads[i - 1], words[i], threads[i]);
-  const Kind kind = OfFirstWait();
-  KnownBug("a small pool is called a lock", [&] { EXPECT_EQ(kind, Kind::kWait); });
+  EXPECT_EQ(OfFirstWait(), Kind::kQueue);
 }
 
 TEST_F(Kinds, ALockThatLetsItsReadersInTogetherIsALock) {
-  AllSleep();
+  AllSleep(Awaited::kLock);
   for (size_t i = 0; i < threads.size(); ++i)
     trace.At(9'000 + i).Signal(holder, words[i], threads[i]);
-  const Kind kind = OfFirstWait();
-  KnownBug("Java's read-write lock is called a wait", [&] { EXPECT_EQ(kind, Kind::kLock); });
+  EXPECT_EQ(OfFirstWait(), Kind::kLock);
 }
 
 TEST_F(Kinds, ASemaphoreThatSleepsOnMinusOneIsNoLock) {

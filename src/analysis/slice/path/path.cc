@@ -68,7 +68,10 @@ std::vector<Share>& PathFinder::Find(const Work& work, bool follow) {
   }
   Add(work.start, cursor_, {});
   Flush();
-  if (follow && work.end - work.start >= kLongWait) NoteWaitForWorker();
+  if (follow && work.end - work.start >= kLongWait) {
+    NameWaitsForPlaces();
+    NoteWaitForWorker();
+  }
   return shares_;
 }
 

@@ -97,6 +97,7 @@ class PathFinder {
   void NoteQueued(Nanos duration, const PoolWait& wait);
   bool AddSleepForPool(Nanos begin, Nanos end, const Activity& sleep);
   Nanos AddParkedForPool(const Thread& loop, Nanos from, Nanos to);
+  void NameWaitsForPlaces();
   void NoteWaitForWorker();
   size_t RefusedCall();
   const Refusal* RefusalBeforeCall(Nanos begin) const;

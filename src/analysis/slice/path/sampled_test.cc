@@ -21,6 +21,7 @@ struct Sampled : testing::Test {
     const auto name = [&](uint32_t stack) { return stack == kNone ? "-" : hop.stacks[stack]; };
     std::map<std::string, Nanos> spent;
     for (const Segment& one : hop.segments) {
+      if (one.duration == 0) continue;
       spent[fmt::format("{} {} {} {}", kKindNames[static_cast<int>(one.kind)], name(one.stack),
                         name(one.holder_stack), kReasonNames[static_cast<int>(one.reason)])] +=
           one.duration / kUnit;
@@ -109,6 +110,15 @@ TEST_F(Sampled, ALockWhoseHolderOnceCollectedStaysALock) {
   Sample(other, 0, Reason::kGarbageCollection);
   trace.At(1000).Lock(waiter, lock).At(9000).Signal(other, lock, waiter);
   EXPECT_EQ(Reply(), (Spent{{"cpu - - ", 1000}, {"lock - - ", 8000}}));
+}
+
+TEST_F(Sampled, ASleepThatOnlyAThawEndedIsAStop) {
+  trace.Block(waiter, Op::kSleep).At(9000).Wake(waiter).On(waiter);
+  Sample(waiter, 0, Reason::kOverslept, 1);
+  trace.Exit(waiter).At(9100).Write(waiter, client);
+  const Sliced sliced = trace.Slice();
+  EXPECT_EQ(stitch::Spent(sliced.hops.at(0), Kind::kThrottled), 9000);
+  EXPECT_EQ(Longest(sliced.hops.at(0)).reason, Reason::kOverslept);
 }
 
 }  // namespace

@@ -101,6 +101,7 @@ bool MergeRetry(Thread& thread, Nanos time, const Activity& sleep) {
 void FallAsleep(Host& host, Thread& thread, Nanos time) {
   const bool on_object = thread.op == Op::kFutexWait || thread.op == Op::kFileLock;
   Activity sleep = {0, on_object ? thread.object : 0, thread.syscall, SleepOf(host, thread)};
+  if (thread.op == Op::kFutexWait) sleep.awaited = thread.sched.awaited;
   if (thread.op == Op::kPoll && sleep.state == State::kPoll)
     sleep.timeout_bits = thread.sched.timeout_bits;
   if (thread.op == Op::kWrite && sleep.state == State::kSocket) [[unlikely]] {
@@ -197,7 +198,8 @@ bool LooksLikeLock(const Event& event) {
 // there. glibc sleeps in FUTEX_WAIT for ever, or in FUTEX_WAIT_BITSET until a deadline. Rust's and
 // others' locks use the other two forms.
 bool StoresItsOwner(const Event& wait) {
-  return (wait.flags & kFutexPi) || !(wait.flags & kFutexBitset) == !(wait.flags & kTimed);
+  return AwaitedOf(wait) == Awaited::kLock || (wait.flags & kFutexPi) ||
+         !(wait.flags & kFutexBitset) == !(wait.flags & kTimed);
 }
 
 // The futex that the call is about. A condition variable alternates between two adjacent words,
@@ -437,6 +439,15 @@ void Reclassify(Thread& thread, State from, State to) {
   if (state == from) state = to;
 }
 
+void NoteOverslept(Host& host, Id sleeper) {
+  Thread* thread = host.threads.Find(sleeper);
+  if (thread == nullptr) return;
+  Timeline& timeline = thread->sched.timeline;
+  const ptrdiff_t index = timeline.Before(thread->sched.woken);
+  if (index >= 0 && Asleep(timeline[index].activity.state))
+    timeline[index].activity = {.state = State::kThrottled, .reason = Reason::kOverslept};
+}
+
 void EndPoll(Thread& thread, const Event& exit) {
   if (IsEpoll(thread.syscall) && (thread.slept || RestsInEpoll(thread)))
     thread.sched.epolled = exit.time;
@@ -468,10 +479,12 @@ bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& re
 
 Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock) {
   if (lock.futex.acquirer != 0) return host.threads.Find(lock.futex.acquirer);
-  if (!waiter.sched.wants_lock || waiter.sched.owner_hint == 0 ||
-      waiter.entered < lock.futex.released) {
-    return nullptr;
-  }
+  const bool told = waiter.sched.wants_lock && waiter.entered >= lock.futex.released;
+  return told ? StoredOwner(host, waiter) : nullptr;
+}
+
+Thread* StoredOwner(Host& host, const Thread& waiter) {
+  if (waiter.sched.owner_hint == 0) return nullptr;
   Thread* holder = nullptr;
   host.threads.ForEach([&](Thread& thread) {
     if (thread.info.tid == waiter.sched.owner_hint && thread.info.process == waiter.info.process &&
@@ -491,7 +504,9 @@ Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event) {
   futex.counter =
       bitset ? futex.counter || !LooksLikeLock(event) : futex.counter && !LooksLikeLock(event);
   futex.may_be_rwlock = bitset && !futex.counter;
-  thread.sched.wants_lock = LooksLikeLock(event) && !futex.counter;
+  thread.sched.awaited = AwaitedOf(event);
+  thread.sched.wants_lock =
+      LooksLikeLock(event) && !futex.counter && thread.sched.awaited == Awaited::kUnknown;
   thread.sched.owner_hint = StoresItsOwner(event) ? event.position : 0;
   // A read-write lock's readers and first writer sleep on its third word, other writers on the
   // next.
@@ -512,7 +527,8 @@ void ExitFutexWait(Host& host, Thread& thread, const Event& event) {
     if (event.value == -ETIMEDOUT) RecordUnfinishedHold(host, thread, object);
     if (event.value == 0) futex.acquirer = thread.id;
     CountCallAsWait(thread, event.time);
-  } else if (event.value == -ETIMEDOUT && !futex.shared) {
+  } else if (event.value == -ETIMEDOUT && !futex.shared && thread.sched.awaited != Awaited::kLock &&
+             thread.sched.awaited != Awaited::kPlace) {
     Reclassify(thread, State::kWait, State::kTimer);
   }
   if (thread.slept && (thread.sched.wants_lock || event.value == -ETIMEDOUT))

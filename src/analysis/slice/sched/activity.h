@@ -37,6 +37,11 @@ bool NoteAlarm(Host& host, Thread& thread, const Object& source, const Event& re
 
 // Nobody has released the lock since the waiter came, so its holder can only be hinted at.
 Thread* PresentHolder(Host& host, const Thread& waiter, const Object& lock);
+// The owner that the lock named when the waiter's last wait began, or null.
+Thread* StoredOwner(Host& host, const Thread& waiter);
+
+// A freezer had caught the thread in its last sleep, which only the thaw ended.
+void NoteOverslept(Host& host, Id sleeper);
 
 Futex& EnterFutexWait(Host& host, Thread& thread, const Event& event);
 void ExitFutexWait(Host& host, Thread& thread, const Event& event);

@@ -21,6 +21,7 @@ struct ThreadSched {
 
   // Of the last system call other than Op::kOther.
   bool wants_lock = false;
+  Awaited awaited = Awaited::kUnknown;
   bool queued = false;        // It is counted among the futex's waiters.
   Id early_waker = 0;         // Woke it before it had left its CPU.
   uint32_t owner_hint = 0;    // The tid in the lock that it waits for.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "analysis/graph/hop.h"
+#include "trace/event/awaited.h"
 
 namespace stitch::slice {
 
@@ -42,6 +43,7 @@ struct Activity {
   Reason reason = Reason::kNone;  // It is blocked in a write to a connection.
   uint8_t timeout_bits = 0;       // A poll: 1 + the bits of its timeout in ms, or 0 for none.
   bool writing = false;           // A long run, much of it in writes to connections by `syscall`.
+  Awaited awaited = Awaited::kUnknown;
 
   auto operator<=>(const Activity&) const = default;
   uint64_t Hash() const {

@@ -6,6 +6,7 @@
 
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 struct task_struct___stops {
+  unsigned __state;
   unsigned frozen : 1;
 };
 #pragma clang attribute pop
@@ -29,6 +30,15 @@ static __always_inline u8 stop_reason(struct task_struct* task, u32 state) {
   return bpf_core_field_exists(flags->frozen) && BPF_CORE_READ_BITFIELD(flags, frozen)
              ? REASON_FROZEN
              : 0;
+}
+
+// The freezer of cgroup v1 takes a thread in a futex wait or a timed sleep where it lies, with no
+// switch. Only the wake of the thaw shows that, so when it began is not known.
+static __always_inline void note_thaw(struct task_struct* task, struct thread* thread) {
+  if (likely(!(((struct task_struct___stops*)task)->__state & TASK_FROZEN)) || thread->stop_reason)
+    return;
+  thread->stop_reason = REASON_OVERSLEPT;
+  thread->stopped_since = bpf_ktime_get_ns();
 }
 
 // A sample of the whole stop, with no stack, carries its reason to the requests that it held up.

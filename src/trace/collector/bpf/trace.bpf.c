@@ -112,6 +112,7 @@ int on_sched_waking(u64* arguments) {
   struct task_struct* task = (void*)arguments[0];
   struct thread* woken = find_thread(task);
   if (!woken) return 0;
+  note_thaw(task, woken);
   struct event_record event = {.object = woken->id, .type = EV_WAKE};
   struct task_struct* waker = bpf_get_current_task_btf();
   bool named = is_own_doing(waker, arguments);
