@@ -11,7 +11,9 @@ constexpr double kLeastCalls = 10;  // Fewer tell nothing of how long one takes.
 constexpr double kOnThePath = 0.75;
 // The part of calls' time in which an earlier one is still out. Two alike side by side have 0.5.
 constexpr double kSideBySide = 0.3;
-constexpr double kInARow = 0.05;
+// Of that time for each call. Some remains where calls are taken for another request's.
+constexpr double kInARow = 0.5;
+constexpr double kMostOfThem = 0.75;
 constexpr double kAsFast = 1.2;  // Three of a histogram's buckets.
 
 // The calls of one endpoint from one route to a tier, or to an untraced peer.
@@ -69,23 +71,27 @@ Amounts Take(double ns, const auto& test, Amounts& rise) {
 }
 
 std::optional<Cause> TakeInARow(const Branch& branch, const CallSums& now, const CallSums& before,
-                                double usual_requests, Amounts& rise) {
-  if (before.overlapped < kSideBySide * before.ns || now.overlapped > kInARow * now.ns ||
-      before.ns == 0) {
+                                Cause::Calls calls, double queued, Amounts& rise) {
+  const double overlap = before.PerCall(before.overlapped);
+  // A full pool lets calls through one by one, however they were made.
+  if (overlap <= kSideBySide * before.PerCall(before.ns) ||
+      now.PerCall(now.overlapped) > kInARow * overlap ||
+      calls.range < kMostOfThem * calls.baseline ||
+      queued > (1 - kMostOfThem) * overlap * now.calls) {
     return std::nullopt;
   }
   const Amounts taken = Take(
-      before.overlapped / usual_requests,
+      overlap * calls.baseline,
       [&](const Owner& owner) { return branch.Has(owner) && !owner.felt.known(); }, rise);
   Items items;
   for (const auto& entry : taken) items.push_back(&entry);
-  Cause cause{.owner = {.route = LastTier(branch.caller),
-                        .label = branch.callee.empty() ? branch.peer : branch.callee,
-                        .kind = Kind::kWait,
-                        .endpoint = branch.endpoint},
-              .ns = Total(taken),
-              .examples = BestExamples(items)};
-  return cause;
+  return Cause{.owner = {.route = LastTier(branch.caller),
+                         .label = branch.callee.empty() ? branch.peer : branch.callee,
+                         .kind = Kind::kWait,
+                         .endpoint = branch.endpoint},
+               .ns = Total(taken),
+               .examples = BestExamples(items),
+               .calls = calls};
 }
 
 void LeaveOutUsual(const Branch& branch, const CallSums& before, const Profile& baseline,
@@ -123,16 +129,13 @@ std::vector<Cause> TakeUsualBranches(const Profile& range, const Profile& baseli
     const std::map<Branch, CallSums> usual = BranchesOf(baseline, endpoint);
     const double requests = range.Of(endpoint).latencies.Count();
     const double usual_requests = baseline.Of(endpoint).latencies.Count();
-    // A full pool lets calls through one by one, however they were made.
-    const bool pooled = std::ranges::any_of(range.Of(endpoint).table, [&](const auto& row) {
-      return row.second.connections.queued >= kMillisecond * requests;
-    });
+    double queued = 0;
+    for (const auto& [key, sums] : range.Of(endpoint).table) queued += sums.connections.queued;
     for (const auto& [branch, now] : BranchesOf(range, endpoint)) {
       if (!usual.contains(branch) || TimeIn(branch, rise) <= 0) continue;
       const CallSums& before = usual.at(branch);
-      if (std::optional<Cause> cause =
-              pooled ? std::nullopt : TakeInARow(branch, now, before, usual_requests, rise)) {
-        cause->calls = {before.calls / usual_requests, now.calls / requests, true};
+      const Cause::Calls calls = {before.calls / usual_requests, now.calls / requests, true};
+      if (const auto cause = TakeInARow(branch, now, before, calls, queued, rise)) {
         causes.push_back(*cause);
         continue;
       }

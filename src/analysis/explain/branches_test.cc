@@ -42,5 +42,18 @@ TEST(Branches, CallsThatAreNowMadeInARowAreTheirCallersDoing) {
   EXPECT_GT(first.share, 0.9);
 }
 
+TEST(Branches, OneSlowCallAmongParallelOnesIsItsCalleesDoing) {
+  const Estate estate([](Draft& request, int, bool incident) {
+    for (int call = 0; call < 8; ++call) {
+      const Nanos duration = Ms(incident && call == 0 ? 2000 : 10);
+      request.Spend(request.CallHost(0, "db-1", 1, 0, duration), {duration, Kind::kSleep},
+                    call == 0);
+    }
+  });
+  const Verdict verdict = estate.Why();
+  EXPECT_THAT(verdict.causes.at(0), Blames(Kind::kSleep, "db", "db-1"));
+  EXPECT_EQ(verdict.causes.size(), 1);
+}
+
 }  // namespace
 }  // namespace stitch::testing
