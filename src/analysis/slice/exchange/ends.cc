@@ -40,7 +40,7 @@ void EndUnanswered(Host& host, Thread* closer, Socket& socket, OpenHop& hop, Out
   if (hop.request < Request::kPartial && NeededNoReply(host, socket, hop))
     return Discard(host, hop);
   if (hop.hung_up == 0) {
-    Conclude(hop, outcome);
+    Conclude(hop, LeftOnAlert(socket, hop) ? Outcome::kUnknown : outcome);
     if (outcome == Outcome::kServerClosed &&
         (IsSurelyOwedAReply(hop) || SeemsOwedAReply(host, socket, hop)))
       hop.status = Status::kFailed;

@@ -27,6 +27,11 @@ inline bool HasGivenUp(const Socket& socket) {
   return PeerHasLeft(socket) && socket.left - socket.last_arrival >= kAtOnce;
 }
 
+// The client left only after the server had written a goodbye, or a reply of that size.
+inline bool LeftOnAlert(const Socket& socket, const OpenHop& hop) {
+  return hop.alerted != 0 && socket.left >= hop.alerted;
+}
+
 // The server writes no more. `closer` is null if it is not traced. `outcome` is kUnknown if nothing
 // shows whether its client had left.
 void StopReplying(Host& host, Thread* closer, Object& object, Outcome outcome);

@@ -194,6 +194,16 @@ TEST_P(Ends, WhatSeemsAnAlertIsAReplyUnlessACloseFollows) {
   EXPECT_THAT(outcomes, ElementsAre(Outcome::kReplied, Outcome::kReplied, Outcome::kServerClosed));
 }
 
+TEST_P(Ends, AClientThatClosesOnItHasNotGivenUp) {
+  trace.Receive(loop, client).Frame(loop, Framing::kUnknown, kFrameInTls | kFrameControl);
+  trace.At(1'000).Receive(loop, client).At(21'000).Write(loop, client, 24);
+  trace.Frame(loop, Framing::kUnknown, kFrameInTls | kFrameControl | kFrameGoodbye);
+  trace.At(21'100).State(client, kPeerClosed).At(21'300), Close(client, kClosedAfter);
+  EXPECT_TRUE(Last().doubts.Has(Doubt::kWhoLeftUnseen));
+  trace.At(21'200).Write(loop, client, 24);
+  EXPECT_EQ(Last().outcome, Outcome::kReplied);
+}
+
 TEST_P(Ends, AnUnreadRequestHangsForAsLongAsItsClientWaits) {
   Ask(), Reply().Lock(loop, trace.Object(ObjectKind::kFutex)).At(1'000).Arrive(client);
   for (Nanos second = 2; second < 90; second += 8)

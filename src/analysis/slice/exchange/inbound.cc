@@ -102,7 +102,8 @@ void EnterReply(Host& host, Thread& thread, Object& object) {
     NoteSecondReply(host, thread, socket, *hop);
   if (!socket.records) NoteFarewell(socket, *hop);
   NoteSpurt(host, socket, *hop);
-  if (HasGivenUp(socket) && hop->serving) [[unlikely]]
+  // Nothing follows a goodbye, so what seemed one before this write was a reply.
+  if (HasGivenUp(socket) && hop->serving && !LeftOnAlert(socket, *hop)) [[unlikely]]
     hop->outcome = Outcome::kClientLeft;
   NoteReplying(host, thread, *hop);
   socket.replied = host.now;
