@@ -52,7 +52,7 @@ Job* FindAnswer(Host& host, const Thread& thread, const OpenHop& hop, bool& from
         own != nullptr && (IsBoundElsewhere(host, *own, nullptr) ||
                            (own->last >= thread.link.idled &&
                             (in_turn || thread.link.inputs.back().job == own->self)));
-    model->probation = follows ? std::max(model->probation - 1, 0) : kProbation;
+    NoteVerdict(host, *model, follows);
   }
   if (own != nullptr && !own->hop) return own;
   return other != nullptr && own == nullptr ? other : thread.link.inbox == 0 ? own : nullptr;
@@ -202,7 +202,7 @@ void ClaimForReply(Host& host, Thread& thread, OpenHop& hop) {
   Process& process = host.processes[hop.process];
   process.link.last_writer = thread.id;
   if (Migrates(process)) {
-    if (Model* model = ModelOf(process)) model->probation = kProbation;
+    if (Model* model = ModelOf(process)) NoteVerdict(host, *model, false);
     if (hop.serving) NoteRelay(host, thread, process, hop);
     MarkOutput(host, thread, *host.jobs.Find(hop.job));
     return NoteReply(host, thread, hop);

@@ -15,6 +15,8 @@ constexpr Nanos kInUseFor = 30 * kSecond;
 // Beyond this many hops or calls in hand, further ones keep their first guess.
 constexpr size_t kMaxInHand = 1 << 13;
 constexpr size_t kMaxEndpoints = 16;
+// So first guesses stand while about 24 replies in 25 bear them out.
+constexpr int32_t kProbationPerMiss = 24, kMostProbation = 8 * kProbationPerMiss;
 constexpr uint32_t kLessonsPerUpdate = 64;
 
 bool IsRecent(const Host& host, Nanos time) { return time != 0 && host.now - time < kInUseFor; }
@@ -157,6 +159,12 @@ void Learn(Model& model, const OpenHop& hop, const Course& course, std::span<con
   }
 }
 
+void NoteVerdict(const Host& host, Model& model, bool borne_out) {
+  model.probation =
+      std::clamp(model.probation + (borne_out ? -1 : kProbationPerMiss), 0, kMostProbation);
+  if (!borne_out) model.unplaced = host.now;
+}
+
 Issue NextIssue(const Host& host, const Thread& thread, Model& model, const Endpoint& server) {
   return IssueOf(thread, model, SortOf(model, server), host.now);
 }
@@ -227,9 +235,8 @@ void StampReply(Host& host, Thread& thread, OpenHop& hop) {
   Model& model = *ModelOf(process);
   StampIssue(thread, model, kOfClient, hop.end, reply);
   // While replies keep bearing the first guesses out, those stand as they are.
-  const bool plain = model.probation < kProbation && model.unplaced < hop.read &&
-                     (thread.link.juggles || process.serving.empty());
-  hop.plan.pending = model.used >= hop.read && !(plain && model.probation == 0);
+  const bool plain = model.unplaced < hop.read && (thread.link.juggles || process.serving.empty());
+  hop.plan.pending = model.used >= hop.read && !(plain && model.probation <= kMostProbation / 2);
   if (!hop.plan.pending || (plain && IsNovice(process))) LearnFromGuess(host, model, hop);
 }
 

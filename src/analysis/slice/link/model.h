@@ -5,9 +5,6 @@
 
 namespace stitch::slice {
 
-// After a reply that belies its first guess, so many must bear theirs out before any stands.
-inline constexpr int32_t kProbation = 100;
-
 inline Model* ModelOf(Process& process) {
   return process.link.model.empty() ? nullptr : process.link.model.data();
 }
@@ -28,6 +25,9 @@ Course CourseOf(const Host& host, const Model& model, const OpenHop& hop);
 // Only a `sure` course teaches which steps follow which. It moves the likelihoods.
 void Learn(Model& model, const OpenHop& hop, const Course& course, std::span<const Leg* const> legs,
            bool sure);
+
+// A reply has borne its first guess out, or belied it.
+void NoteVerdict(const Host& host, Model& model, bool borne_out);
 
 // What StampCall would note of a call that the thread began now.
 Issue NextIssue(const Host& host, const Thread& thread, Model& model, const Endpoint& server);

@@ -1,7 +1,5 @@
 #include "analysis/slice/link/ownership.h"
 
-#include <bit>
-#include <optional>
 #include <ranges>
 
 #include "analysis/slice/connections.h"
@@ -37,7 +35,7 @@ const Intake& LastInput(const Host& host, const Job& job, const OpenHop* hop) {
 Likelihood::Guess Weigh(Host& host, const Thread& loop, Process& process, Job& job,
                         const Leg& leg) {
   constexpr Cost kMisfit = 3 * kBit, kAnswerNotWhole = 16 * kBit;
-  constexpr uint32_t kFirstLessons = 8;
+  constexpr uint32_t kFirstLessons = 8, kBacklog = 32;
   const Model& model = *ModelOf(process);
   const OpenHop* hop = HopOf(host, job);
   const Likelihood& likelihood = LikelihoodOf(model, hop);
@@ -49,7 +47,8 @@ Likelihood::Guess Weigh(Host& host, const Thread& loop, Process& process, Job& j
   const bool sized = leg.size != 0 && hop != nullptr;
   const Cost of_size = sized ? likelihood.OfGrowth(calls, Ahead(leg.size, hop->request_size)) : 0;
   cost += of_size * (leg.like_timers ? 4 : 1);
-  if (IsNovice(process)) {
+  // In a backlog the usual delays say nothing either.
+  if (IsNovice(process) || loop.link.serving > kBacklog) {
     // Code that has not yielded goes on. Then come new inputs, further calls, and what was held.
     const bool odd = !usual && model.all.experience.courses >= kFirstLessons;
     cost = (job.last < loop.link.idled ? 2 : job.waiting > 0) + 3 * odd + 3 * (of_size > kMisfit);

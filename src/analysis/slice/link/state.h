@@ -109,7 +109,7 @@ struct EndpointModel {
 // See model.h.
 struct Model {
   Nanos used = 0;         // For a call.
-  Nanos unplaced = 0;     // When there was last a call whose first guess no reply can bear out.
+  Nanos unplaced = 0;     // When a first guess was last wrong, or such that no reply can test it.
   int32_t probation = 0;  // The replies that have yet to bear out theirs.
   int32_t confusion = 0;  // See reassign.cc.
   std::vector<Ref<OpenHop>> hops;  // In hand.
