@@ -19,8 +19,8 @@ Page LocalAnswerer::Ask(const Question& question) {
   if (question.name == "requests" || answers.contains(question.name))
     CheckNames(results_, question);
   if (question.name == "requests") {
-    lists_.acquire();
-    const absl::Cleanup release = [this] { lists_.release(); };
+    lists_.Acquire();
+    const absl::Cleanup release = [this] { lists_.Release(); };
     return AnswerRequests(results_, bookmarks_, question, now_(), kPageTime, keyed_id_);
   }
   if (const auto at = answers.find(question.name); at != answers.end()) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <semaphore>
 
+#include "base/core/semaphore.h"
 #include "query/answers/answers.h"
 #include "query/answers/bookmarks.h"
 #include "query/answers/question.h"
@@ -36,7 +36,7 @@ class LocalAnswerer : public Answerer {
   GetStatus status_;
   std::function<Nanos()> now_;
   KeyedId keyed_id_;
-  std::counting_semaphore<> lists_;
+  Semaphore lists_;
   Bookmarks bookmarks_;
 };
 

@@ -4,9 +4,9 @@
 
 #include <boost/asio.hpp>
 #include <deque>
-#include <semaphore>
 
 #include "base/core/number.h"
+#include "base/core/semaphore.h"
 #include "base/program/process.h"
 
 namespace stitch {
@@ -27,8 +27,8 @@ struct HttpServerTest : ::testing::Test, Answerer {
     if (question.name == "requests") return {.missing = question.parameters.at("missing")};
     if (question.name == "large") return {std::string(kLargeBytes, 'x')};
     if (question.name == "first" || question.name == "slow") {
-      begun.release();
-      (question.name == "first" ? first_may_end : slow_may_end).acquire();
+      begun.Release();
+      (question.name == "first" ? first_may_end : slow_may_end).Acquire();
     }
     if (question.name != "first" && question.name != "slow" && question.name != "small")
       throw NotFound("no such question");
@@ -64,9 +64,9 @@ struct HttpServerTest : ::testing::Test, Answerer {
     return {text, end};
   }
 
-  std::counting_semaphore<> begun{0};
-  std::counting_semaphore<> first_may_end{0};
-  std::counting_semaphore<> slow_may_end{0};
+  Semaphore begun{0};
+  Semaphore first_may_end{0};
+  Semaphore slow_may_end{0};
   asio::io_context io;
   HttpServer server{
       {.address = "127.0.0.1:0", .unsent_bytes = 1 << 20}, *this, [] { return true; }};
@@ -101,7 +101,7 @@ TEST_F(HttpServerTest, LargeAnswersAreRefusedWhileOthersLieUnread) {
 TEST_F(HttpServerTest, AnAnswerDoesNotWaitBehindLaterQuestions) {
   constexpr int kSlow = 16;
   tcp::socket first = Get("first");
-  begun.acquire();
+  begun.Acquire();
   std::deque<tcp::socket> later;
   for (int i = 0; i < kSlow; ++i) later.push_back(Get("slow"));
   // This one needs no answering thread, and is accepted after all of those.
@@ -109,9 +109,9 @@ TEST_F(HttpServerTest, AnAnswerDoesNotWaitBehindLaterQuestions) {
   probe.connect(first.remote_endpoint());
   asio::write(probe, asio::buffer(std::string_view("GET /healthz HTTP/1.1\r\n\r\n")));
   EXPECT_EQ(StatusOf(probe), "200");
-  first_may_end.release();
+  first_may_end.Release();
   EXPECT_EQ(StatusOf(first), "200");
-  slow_may_end.release(kSlow);
+  slow_may_end.Release(kSlow);
   for (tcp::socket& socket : later) EXPECT_EQ(StatusOf(socket), "200");
 }
 
@@ -119,7 +119,7 @@ TEST_F(HttpServerTest, NeitherIdleConnectionsNorSlowQuestionsShutOutProbes) {
   constexpr int kMany = 300;
   RaiseOpenFileLimit();
   tcp::socket first = Get("first");
-  begun.acquire();
+  begun.Acquire();
   std::deque<tcp::socket> others;
   for (int i = 0; i < kMany; ++i) others.push_back(Get("slow"));
   EXPECT_EQ(StatusOf(others.back()), "503");
@@ -130,9 +130,9 @@ TEST_F(HttpServerTest, NeitherIdleConnectionsNorSlowQuestionsShutOutProbes) {
     asio::write(probe, asio::buffer(fmt::format("GET {} HTTP/1.1\r\n\r\n", path)));
     EXPECT_EQ(StatusOf(probe), "200") << path;
   }
-  first_may_end.release();
+  first_may_end.Release();
   EXPECT_EQ(StatusOf(first), "200") << "a question under way is not closed to make room";
-  slow_may_end.release(kMany);
+  slow_may_end.Release(kMany);
 }
 
 }  // namespace
