@@ -31,7 +31,8 @@ def run_live(name: str, folder: Path, seconds: int) -> Done:
 
 
 def run_recorded(name: str, folder: Path) -> Done:
-    return _run(["timeout", "120"], name, folder, REPLAY="1")
+    """Some scripts set up their network whether they use it or not."""
+    return _run(["unshare", "--map-root-user", "--net", "timeout", "120"], name, folder, REPLAY="1")
 
 
 def last_line(done: Done) -> str:
