@@ -12,7 +12,10 @@ PLACES = {
         *(("Basket.discount", False), ("größe", False), ("apply_rules", False)),
         ("back_off", True),
     },
-    "node": {("discount", False), ("save", False), ("applyRules", False), ("backOff", True)},
+    "node": {
+        *(("discount", False), ("save", False), ("applyRules", False), ("shop.js:21", False)),
+        ("backOff", True),
+    },
 }
 GARBAGE_COLLECTION = 6
 JAVA_FLAGS = [

@@ -1,4 +1,4 @@
-// It stays in four functions. A fifth is made at run time, and is named for a customer.
+// It stays in five functions. Another is made at run time, and is named for a customer.
 const rows = Array.from({length: 50000}, (_, id) => ({id}));
 const word = new Int32Array(new SharedArrayBuffer(4));
 
@@ -24,4 +24,5 @@ setInterval(() => {
   save();
   backOff();
   applyRules();
+  for (const end = Date.now() + 10; Date.now() < end; );
 });

@@ -190,7 +190,8 @@ std::optional<std::vector<StackFrame>> Unwinder::Walk(const StackCopy& stack,
       site = &binary->SiteAt(address);
     }
     const size_t before = frames.size();
-    const auto by_runtime = reader != nullptr && !site->has_rule
+    const bool of_kernel = code != nullptr && code->path == "[vdso]";
+    const auto by_runtime = reader != nullptr && !site->has_rule && !of_kernel
                                 ? reader->Unwind(registers, in_file, frames)
                                 : std::nullopt;
     // A library that was loaded since the maps were read could pass for the runtime's code.

@@ -100,6 +100,7 @@ class PythonReader : public RuntimeReader {
       return UnreadFrame();
     const std::string file = String(file_at);
     std::string name = String(name_at);
+    if (name == "<interpreter trampoline>") return {"[Python]"};
     // A lambda or a comprehension counts as the function that it is written in.
     name.resize(std::min(name.find(".<locals>.<"), name.size()));
     if (name == "<module>" && file.ends_with(".py")) name = file.substr(file.rfind('/') + 1);

@@ -42,6 +42,7 @@ V8Heap::V8Heap(const Running& process) : memory_(process.memory) {
   function_type_ = value("type_JSFunction__") % kNoType;
   shared_type_ = value("type_SharedFunctionInfo__");
   scope_type_ = value("type_ScopeInfo__");
+  undefined_type_ = value("type_Oddball__");
   script_type_ = value("type_Script__");
 }
 
@@ -93,21 +94,43 @@ std::string V8Heap::String(uint64_t object) const {
   return parts_left < 0 ? "" : text;
 }
 
-// After its variables a scope has the function's name, and the one that the parser inferred. Which
-// numbers lie between them depends on flags that are not exported.
-std::string V8Heap::NameOf(const Definition& function) const {
+// After its variables a scope has the function's name, the one that the parser inferred, and in
+// older releases where its text begins and ends. Flags that are not exported say which are there.
+std::vector<uint64_t> V8Heap::TailOf(uint64_t scope) const {
   constexpr int kMostNamesInline = 75, kMostSlots = 6;
-  const uint64_t scope = function.name_or_scope;
-  if (TypeOf(scope) != scope_type_) return String(scope);
   const auto locals = static_cast<uint16_t>(Field(scope, kWord * (1 + scope_locals_)) >> 32);
   const int first = 1 + scope_first_ + locals + (locals < kMostNamesInline ? locals : 1);
-  for (int slot = first; slot < first + kMostSlots; ++slot) {
-    const uint64_t word = Field(scope, kWord * slot);
-    if (!IsObject(word)) continue;
-    if (!IsString(word)) break;
+  std::vector<uint64_t> tail = memory_.Words(scope - 1 + sizeof(uint64_t) * first, kMostSlots);
+  const auto is_other = [&](uint64_t word) { return IsObject(word) && !IsString(word) && TypeOf(word) != undefined_type_; };
+  tail.erase(std::ranges::find_if(tail, is_other), tail.end());
+  return tail;
+}
+
+std::string V8Heap::NameOf(const Definition& function) const {
+  if (TypeOf(function.name_or_scope) != scope_type_) return String(function.name_or_scope);
+  for (const uint64_t word : TailOf(function.name_or_scope)) {
     if (std::string name = String(word); !name.empty()) return name;
   }
   return "";
+}
+
+int64_t V8Heap::LineOf(const Definition& function) const {
+  constexpr int kStartInHead = 3, kSource = 8;
+  constexpr uint64_t kFarthest = 1 << 20;
+  if (TypeOf(function.name_or_scope) != scope_type_) return 0;
+  uint64_t start = Field(function.name_or_scope, kWord * (1 + kStartInHead));
+  if (scope_first_ == kStartInHead) {
+    const std::vector<uint64_t> tail = TailOf(function.name_or_scope);
+    if (tail.size() < 2) return 0;
+    start = tail[tail.size() - 2];
+  }
+  const uint64_t source = Field(function.script, kSource), letters = start >> 32;
+  const int type = TypeOf(source);
+  if (IsObject(start) || letters > kFarthest || type >= kFirstNonString || type % kForms != kFlat)
+    return 0;
+  const uint64_t text = source - 1 + kStringBody;
+  return 1 + (type & kOneByte ? std::ranges::count(memory_.Bytes(text, letters), '\n')
+                              : std::ranges::count(memory_.Array<char16_t>(text, letters), u'\n'));
 }
 
 std::optional<std::string> V8Heap::FileOf(const Definition& function) const {

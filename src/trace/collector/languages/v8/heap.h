@@ -28,6 +28,8 @@ class V8Heap {
 
   // Empty if it is anonymous.
   std::string NameOf(const Definition& function) const;
+  // Where its text begins, or 0 if that cannot be told.
+  int64_t LineOf(const Definition& function) const;
   // Its script's path or URL: empty for the text of an `eval`, and nothing for one of V8's own.
   std::optional<std::string> FileOf(const Definition& function) const;
 
@@ -39,6 +41,7 @@ class V8Heap {
   uint64_t Field(uint64_t object, int offset) const { return memory_.Word(object - 1 + offset); }
   int TypeOf(uint64_t object) const;
   int TypeByMap(uint64_t map) const;
+  std::vector<uint64_t> TailOf(uint64_t scope) const;
   bool IsString(uint64_t object) const;
   std::string String(uint64_t object, int& parts_left) const;
   std::string String(uint64_t object) const;
@@ -46,7 +49,7 @@ class V8Heap {
   ProcessMemory memory_;
   int shared_, context_, name_or_scope_, script_;  // Indices into Fields.
   int script_name_, scope_locals_, scope_first_;
-  int function_type_, shared_type_, scope_type_, script_type_;
+  int function_type_, shared_type_, scope_type_, script_type_, undefined_type_;
 };
 
 }  // namespace stitch

@@ -42,18 +42,19 @@ class V8Reader : public RuntimeReader {
   }
 
   StackFrame Name(const V8Heap::Definition& function) const {
-    const std::string name = heap_.NameOf(function);
+    std::string name = heap_.NameOf(function);
+    const bool anonymous = name.empty();
     const std::optional<std::string> url = heap_.FileOf(function);
     if (!url || url->starts_with("node:"))
-      return name.empty() ? StackFrame{"[Node.js]"} : FrameOf(name, Source::kLibrary);
+      return anonymous ? StackFrame{"[Node.js]"} : FrameOf(name, Source::kLibrary);
     if (!url->starts_with('/') && !url->starts_with("file:"))
-      return FrameOf(name.empty() ? "eval" : name, Source::kMadeAtRunTime);
+      return FrameOf(anonymous ? "eval" : name, Source::kMadeAtRunTime);
     const std::string path = url->substr(0, url->find_first_of("?#"));
-    return FrameOf(
-        name.empty() ? path.substr(path.rfind('/') + 1) : name,
-        absl::StrContains(path, "/node_modules/") || path.starts_with("/usr/share/nodejs/")
-            ? Source::kLibrary
-            : Source::kApplication);
+    if (anonymous) name = path.substr(path.rfind('/') + 1);
+    if (absl::StrContains(path, "/node_modules/") || path.starts_with("/usr/share/nodejs/"))
+      return FrameOf(name, Source::kLibrary);
+    if (const int64_t line = anonymous ? heap_.LineOf(function) : 0) name += fmt::format(":{}", line);
+    return FrameOf(name, Source::kApplication);
   }
 
   V8Heap heap_;
