@@ -14,9 +14,9 @@ from statistics import median
 
 from lab.cluster import STITCH
 from lab.overhead.programs import count_runs, counts
-from lab.overhead.tracers import cpu_ns
+from lab.overhead.tracers import cpu_ns, family, threads
 
-DEPTH, SETTLING, SECONDS, ROUNDS = 60, 3, 2, 5
+DEPTH, SETTLING, SECONDS, ROUNDS = 60, 5, 2, 5
 # The command, then the file with a hole for its functions, and the function that calls the next.
 PROGRAMS = {
     "java Deep.java": (
@@ -30,27 +30,31 @@ PROGRAMS = {
 
 
 def measure(collector: str, command: str, folder: str) -> list[float]:
-    """The sampler's time in the kernel and the collector's own, as shares of the program's."""
+    """As shares of the program's CPU time: the sampler in the kernel, and the thread that reads."""
     with ExitStack() as stack:
-        program = stack.enter_context(subprocess.Popen(command.split(), cwd=folder))
-        stack.callback(program.kill)
-        record = [collector, "record", "--output=/dev/null", f"--pid={program.pid}"]
-        recorder = stack.enter_context(subprocess.Popen(record, stderr=subprocess.PIPE))
-        stack.callback(recorder.kill)
+        record = [collector, "record", "--output=/dev/null", "--", *command.split()]
+        recorder = stack.enter_context(subprocess.Popen(record, cwd=folder, stderr=subprocess.PIPE))
+        stack.callback(recorder.terminate)
         assert recorder.stderr and b"tracing as" in recorder.stderr.readline()
         stack.callback(os.close, count_runs())
         looks = []
         for pause in [SETTLING] + [SECONDS] * ROUNDS:
             time.sleep(pause)
             sampler = counts(recorder.pid)["on_sample_timer"][1]
-            looks.append((sampler, cpu_ns([recorder.pid]), cpu_ns([program.pid])))
+            reading = sum(
+                int((thread / "schedstat").read_text().split()[0])
+                for thread in threads(recorder.pid)
+                if (thread / "comm").read_text() == "stitch-errands\n"
+            )
+            program = [pid for pid in family(recorder.pid) if pid != recorder.pid]
+            looks.append((sampler, reading, cpu_ns(program)))
     rounds = list(zip(looks, looks[1:]))
     return [median((b[i] - a[i]) / (b[2] - a[2]) for a, b in rounds) for i in (0, 1)]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m lab.overhead.languages", description=__doc__)
-    parser.add_argument("collectors", nargs="*", default=[STITCH])
+    parser.add_argument("collectors", nargs="*", type=os.path.abspath, default=[STITCH])
     collectors = parser.parse_args().collectors
     with tempfile.TemporaryDirectory() as folder:
         for command, (whole, step) in PROGRAMS.items():
@@ -58,7 +62,7 @@ def main() -> None:
             Path(folder, command.split()[1]).write_text(whole % functions)
             for collector in collectors:
                 kernel, own = measure(collector, command, folder)
-                print(f"{command:16} kernel {kernel:.2%}, collector {own:.2%}  {collector}")
+                print(f"{command:16} kernel {kernel:.2%}, reader {own:.2%}  {collector}")
 
 
 if __name__ == "__main__":

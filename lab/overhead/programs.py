@@ -29,7 +29,7 @@ def count_runs() -> int:
 
 def counts(pid: int) -> dict[str, tuple[int, int]]:
     """The runs and nanoseconds of each program that the process holds."""
-    texts = "".join(file.read_text() for file in Path(f"/proc/{pid}/fdinfo").iterdir())
+    texts = subprocess.getoutput(f"cat /proc/{pid}/fdinfo/*")  # Some may close meanwhile.
     found = {}
     for number in set(re.findall(r"prog_id:\s+(\d+)", texts)):
         shown = subprocess.check_output(["/usr/sbin/bpftool", "-j", "prog", "show", "id", number])

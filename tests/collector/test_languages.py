@@ -84,11 +84,11 @@ def test_an_unknown_release_gets_no_names_and_is_reported(record, tmp_path):
 
 
 def test_a_process_that_becomes_another_runtime_is_read_as_that(record, tmp_path):
-    python, node = (languages.arguments(name, tmp_path)[0] for name in ("python", "node"))
+    python, node = (languages.arguments(name, tmp_path)[-1] for name in ("python", "node"))
     (tmp_path / "start.py").write_text(
         "import os, runpy, sys, threading\n"
         f"threading.Thread(target=runpy.run_path, args=['{python}']).start()\n"
-        f"sys.stdin.readline(); os.execlp('node', 'node', '{node}')"
+        f"sys.stdin.readline(); os.execlp('node', 'node', '--no-turbo-inlining', '{node}')"
     )
     with running("/usr/bin/python3", tmp_path / "start.py") as shop:
         with record("--pid", shop.pid) as recorder:

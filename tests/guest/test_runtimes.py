@@ -15,7 +15,7 @@ def test_three_runtimes_have_functions_and_javas_locks_have_owners(guest):
     guest.run(f"mkdir /run/shop; cp *.class {languages.HERE}/shop.* /run/shop; mkfifo /run/input")
     commands = {
         "python": "python3 /run/shop/shop.py",
-        "node": "node /run/shop/shop.js",
+        "node": "node --no-turbo-inlining /run/shop/shop.js",
         "java": f"java {shlex.join(languages.JAVA_FLAGS)} -cp /run/shop Shop <>/run/input",
     }
 

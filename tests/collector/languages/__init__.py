@@ -27,8 +27,10 @@ JAVA_FLAGS = [
 
 
 def arguments(language, folder):
-    if language != "java":
-        return [HERE / ("shop.py" if language == "python" else "shop.js")]
+    if language == "python":
+        return [HERE / "shop.py"]
+    if language == "node":  # What it inlines has no name, and when it does so is chance.
+        return ["--no-turbo-inlining", HERE / "shop.js"]
     subprocess.run(["javac", "--release", "17", "-d", folder, HERE / "Shop.java"], check=True)
     return [*JAVA_FLAGS, "-cp", folder, "Shop"]
 

@@ -24,5 +24,5 @@ setInterval(() => {
   save();
   backOff();
   applyRules();
-  for (const end = Date.now() + 10; Date.now() < end; );
+  for (const end = Date.now() + 10; Date.now() < end;);
 });

@@ -1,5 +1,7 @@
 #include "trace/collector/stacks/errands.h"
 
+#include <pthread.h>
+
 namespace stitch {
 
 bool Errands::Run(std::function<void()> errand, Nanos most) {
@@ -13,6 +15,7 @@ bool Errands::Run(std::function<void()> errand, Nanos most) {
 }
 
 void Errands::Work(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "stitch-errands");
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return errand_ != nullptr; })) {
     lock.unlock();

@@ -101,7 +101,9 @@ std::vector<uint64_t> V8Heap::TailOf(uint64_t scope) const {
   const auto locals = static_cast<uint16_t>(Field(scope, kWord * (1 + scope_locals_)) >> 32);
   const int first = 1 + scope_first_ + locals + (locals < kMostNamesInline ? locals : 1);
   std::vector<uint64_t> tail = memory_.Words(scope - 1 + sizeof(uint64_t) * first, kMostSlots);
-  const auto is_other = [&](uint64_t word) { return IsObject(word) && !IsString(word) && TypeOf(word) != undefined_type_; };
+  const auto is_other = [&](uint64_t word) {
+    return IsObject(word) && !IsString(word) && TypeOf(word) != undefined_type_;
+  };
   tail.erase(std::ranges::find_if(tail, is_other), tail.end());
   return tail;
 }

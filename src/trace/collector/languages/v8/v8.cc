@@ -24,16 +24,35 @@ class V8Reader : public RuntimeReader {
       if (in_file) return std::nullopt;
       frames.push_back({"[V8]"});
     } else {
-      frames.push_back(FrameAt(function ? heap_.SharedOf(*function, *context) : 0));
+      const Call call = {function.value_or(0), *context, registers.instruction()};
+      const bool placed = std::ranges::any_of(frames, &StackFrame::own);
+      frames.push_back(placed ? RecentFrameOf(call) : FrameOfCall(call));
     }
     return registers.Return({});
   }
 
-  void Forget() override { names_ = {}; }
-  size_t MemoryBytes() const override { return names_.size() * kBytesForName; }
+  void Forget() override {
+    names_ = {};
+    recent_ = {};
+  }
+  size_t MemoryBytes() const override { return (names_.size() + recent_.size()) * kBytesForName; }
 
  private:
-  StackFrame FrameAt(uint64_t shared) {
+  using Call = std::tuple<uint64_t, uint64_t, uint64_t>;  // Its closure, context and instruction.
+
+  // For the callers of the application's function, which are many and mostly the same.
+  const StackFrame& RecentFrameOf(const Call& call) {
+    if (const Nanos now = SteadyClock(); now - recent_since_ > kSecond) {
+      recent_.clear();
+      recent_since_ = now;
+    }
+    const auto [known, added] = recent_.try_emplace(call);
+    if (added) known->second = FrameOfCall(call);
+    return known->second;
+  }
+
+  StackFrame FrameOfCall(const Call& call) {
+    const uint64_t shared = heap_.SharedOf(std::get<0>(call), std::get<1>(call));
     const V8Heap::Definition definition = heap_.DefinitionOf(shared);
     const auto known = names_.find(shared);
     if (known != names_.end() && known->second.first == definition) return known->second.second;
@@ -53,11 +72,14 @@ class V8Reader : public RuntimeReader {
     if (anonymous) name = path.substr(path.rfind('/') + 1);
     if (absl::StrContains(path, "/node_modules/") || path.starts_with("/usr/share/nodejs/"))
       return FrameOf(name, Source::kLibrary);
-    if (const int64_t line = anonymous ? heap_.LineOf(function) : 0) name += fmt::format(":{}", line);
+    if (const int64_t line = anonymous ? heap_.LineOf(function) : 0)
+      name += fmt::format(":{}", line);
     return FrameOf(name, Source::kApplication);
   }
 
   V8Heap heap_;
+  absl::flat_hash_map<Call, StackFrame> recent_;
+  Nanos recent_since_ = 0;
   absl::flat_hash_map<uint64_t, std::pair<V8Heap::Definition, StackFrame>> names_;
 };
 
