@@ -15,4 +15,5 @@ def test_the_units_trace_a_server_into_a_stitcher(guest):
         lines = guest.run("stitch requests --json", check=False).splitlines()
         return [json.loads(line) for line in lines if line.startswith("{")]
 
-    wait_until(lambda: any("busybox" in one["tiers"] for one in listed()), "a request", 300)
+    # The guest runs our commands in shell.service, which names their tier.
+    wait_until(lambda: any("shell" in one["tiers"] for one in listed()), "a request", 300)
