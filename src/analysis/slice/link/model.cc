@@ -162,7 +162,7 @@ void Learn(Model& model, const OpenHop& hop, const Course& course, std::span<con
 void NoteVerdict(const Host& host, Model& model, bool borne_out) {
   model.probation =
       std::clamp(model.probation + (borne_out ? -1 : kProbationPerMiss), 0, kMostProbation);
-  if (!borne_out) model.unplaced = host.now;
+  if (!borne_out) model.belied = host.now;
 }
 
 Issue NextIssue(const Host& host, const Thread& thread, Model& model, const Endpoint& server) {
@@ -235,8 +235,10 @@ void StampReply(Host& host, Thread& thread, OpenHop& hop) {
   Model& model = *ModelOf(process);
   StampIssue(thread, model, kOfClient, hop.end, reply);
   // While replies keep bearing the first guesses out, those stand as they are.
-  const bool plain = model.unplaced < hop.read && (thread.link.juggles || process.serving.empty());
-  hop.plan.pending = model.used >= hop.read && !(plain && model.probation <= kMostProbation / 2);
+  const bool plain = model.belied < host.now && model.unplaced < hop.read &&
+                     (thread.link.juggles || process.serving.empty());
+  hop.plan.pending = model.used >= hop.read &&
+                     !(plain && model.belied < hop.read && model.probation <= kMostProbation / 2);
   if (!hop.plan.pending || (plain && IsNovice(process))) LearnFromGuess(host, model, hop);
 }
 

@@ -108,10 +108,11 @@ struct EndpointModel {
 
 // See model.h.
 struct Model {
-  Nanos used = 0;         // For a call.
-  Nanos unplaced = 0;     // When a first guess was last wrong, or such that no reply can test it.
-  int32_t probation = 0;  // The replies that have yet to bear out theirs.
-  int32_t confusion = 0;  // See reassign.cc.
+  Nanos used = 0;                  // For a call.
+  Nanos unplaced = 0;              // When there was last a first guess that no reply can test.
+  Nanos belied = 0;                // And when one failed its test.
+  int32_t probation = 0;           // The replies that have yet to bear out theirs.
+  int32_t confusion = 0;           // See reassign.cc.
   std::vector<Ref<OpenHop>> hops;  // In hand.
   std::vector<Ref<OpenCall>> calls;
   std::vector<Endpoint> servers;
