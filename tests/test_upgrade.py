@@ -139,9 +139,7 @@ def test_nothing_is_lost_and_old_results_read_as_before(
         await_final(cluster, time.time_ns())
 
         if RELEASE == "f5fd572":
-            assert "back-1, front-1 should be upgraded: collectors of 0.1.0" in cluster.run(
-                "status"
-            )
+            assert "should be upgraded: collectors of 0.1.0" in cluster.run("status")
 
         # From now on stitchers can be replaced one at a time.
         for node in cluster.nodes:

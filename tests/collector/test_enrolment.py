@@ -78,9 +78,8 @@ def test_one_host_is_revoked_and_its_new_key_loses_nothing(
         cluster.run("revoke", "web", "--free-name")
         await_line(tmp_path / "web", 'the certificate of host "web" has been revoked')
         await_more_events(cluster, "db")
-        assert "this key has been revoked" in enrol(cluster, "web", web)
-        (web / "key.pem").unlink()
         assert enrol(cluster, "web", web) == ""
+        assert "another key has that name" in enrol(cluster, "web", tmp_path / "old")
         await_more_events(cluster, "web")
     audit = cluster.settle()
     assert audit["balanced"] and not any(audit["lost"].values())

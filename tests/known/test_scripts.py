@@ -29,9 +29,11 @@ def script(name, *marks):
 SCRIPTS = [
     script("clusters/callees_previewed", SLOW),
     script("clusters/catch_up", OPEN, SLOW),
+    script("clusters/clock_is_stepped", SLOW),
     script("clusters/etcd_disk_moves", SLOW),
     script("clusters/etcd_gets_certificates", SLOW),
     script("clusters/etcd_restarts_with_certificates", SLOW),
+    script("clusters/force_after_a_restart", SLOW),
     script("clusters/force_makes_backlog_late", SLOW),
     script("clusters/hosts_keep_returning", SLOW),
     script("clusters/moved_etcd", SLOW),

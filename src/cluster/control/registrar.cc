@@ -70,14 +70,14 @@ void Registrar::Enrol(const pb::EnrolRequest& request, const Network::Respond& r
   if (request.public_key().size() > kMaxKeyBytes) throw Error("the key is too long");
   pb::Enrolment& enrolment = record.enrolment;
   const bool renews = record.revision != 0 && enrolment.public_key() == request.public_key();
-  const bool revoked = enrolment.state() != pb::Enrolment::GOOD ||
-                       FindById(control_.state().revoked(), enrolment.id());
-  if (enrolment.state() == pb::Enrolment::BARRED) {
+  const bool free = record.revision == 0 || enrolment.state() == pb::Enrolment::FREE;
+  if (enrolment.state() == pb::Enrolment::BARRED ||
+      (!free && FindById(control_.state().revoked(), enrolment.id()))) {
     throw Error("the host has been revoked. `stitch revoke --free-name` lets it enrol again");
   }
-  if (renews && revoked) throw Error("this key has been revoked: empty the folder for a new one");
+  if (renews && free) return respond(Pack(Reply(pb::EnrolReply::OK)));
   if (!renews) {
-    if (record.revision != 0 && enrolment.state() != pb::Enrolment::FREE) {
+    if (!free) {
       throw Error("another key has that name. If it is lost, use `stitch revoke --free-name`");
     }
     enrolment.Clear();

@@ -23,7 +23,8 @@ std::string StateName(const pb::Tenure& tenure, const Peers& peers) {
 // A collector from before 0.4.0 does not tell, but each release had its own batches.
 std::string VersionOf(const pb::Tenure& tenure, const pb::Mark& acknowledged) {
   const uint32_t batches = acknowledged.batch_version();
-  if (!tenure.version().empty() || !tenure.has_origin() || batches == 0) return tenure.version();
+  const bool replay = tenure.replayed() || tenure.shift() != 0;
+  if (!tenure.version().empty() || replay || batches == 0) return tenure.version();
   return fmt::format("0.{}.0", batches - 1);
 }
 

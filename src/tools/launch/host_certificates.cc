@@ -51,8 +51,13 @@ void WriteHostFolder(const fs::path& folder, const fs::path& trusting,
     disk->SyncFolder();
   };
   // The key is safe before the cluster hears of it, so a run that is cut short can be repeated.
-  if (!fs::exists(folder / "key.pem")) replace("key.pem", PrivatePem(NewKey()));
-  replace("cert.pem", certify(PublicPem(ParsePrivateKey(ReadPem({folder}, "key.pem")))));
+  const auto ask = [&](bool new_key) {
+    if (new_key) replace("key.pem", PrivatePem(NewKey()));
+    return certify(PublicPem(ParsePrivateKey(ReadPem({folder}, "key.pem"))));
+  };
+  std::string certificate = ask(!fs::exists(folder / "key.pem"));
+  while (certificate.empty()) certificate = ask(true);
+  replace("cert.pem", certificate);
   replace("ca.pem", ReadPem({trusting}, "ca.pem"));
 }
 

@@ -13,8 +13,9 @@ inline constexpr const char* kHostAuthorityFile = "hosts.pem";
 // As the folder has it now. Throws Error.
 HostAuthority LoadHostAuthority(const std::filesystem::path& certs);
 
-// Makes `folder` one for --certs that trusts what `trusting` does. It keeps its key, or gets one,
-// and `certify` turns the public part into a certificate, both in PEM. Throws Error.
+// Makes `folder` one for --certs that trusts what `trusting` does. It keeps its key, or gets one.
+// `certify` turns the public part into a certificate, both in PEM, or returns none to ask for a new
+// key. Throws Error.
 void WriteHostFolder(const std::filesystem::path& folder, const std::filesystem::path& trusting,
                      const std::function<std::string(const std::string&)>& certify);
 
