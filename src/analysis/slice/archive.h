@@ -2,9 +2,12 @@
 // cannot be forgotten; a class lists its members in `Transfer`.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <boost/pfr/core.hpp>
 #include <memory>
 #include <ranges>
+#include <span>
 #include <type_traits>
 #include <typeinfo>
 
@@ -33,6 +36,12 @@ class Archive {
 
  private:
   static constexpr bool kLoading = std::is_same_v<Stream, WireReader>;
+  static constexpr size_t kBlockRows = 256;
+  template <typename T>
+  static constexpr bool kIsPlainStruct =
+      std::is_aggregate_v<T> && !std::ranges::range<T> && !std::is_same_v<T, Route> &&
+      !requires(T& value, Archive& archive) { value.Transfer(archive); } &&
+      !requires(T& value, WireReader& in) { value.Load(in); };
 
   template <typename T>
   void Transfer(std::unique_ptr<T>& value) {
@@ -41,6 +50,37 @@ class Archive {
   }
 
   void Transfer(Route& route) { Transfer(route.id); }
+
+  // A table goes column by column, which compresses far better, in blocks that stay in the cache.
+  template <typename T>
+  void Transfer(std::vector<std::unique_ptr<T>>& table)
+    requires(!kDescribing)
+  {
+    TransferSize(table);
+    for (size_t first = 0; first < table.size(); first += kBlockRows) {
+      const auto rows = std::span(table).subspan(first, std::min(kBlockRows, table.size() - first));
+      if constexpr (kLoading) std::ranges::generate(rows, [] { return std::make_unique<T>(); });
+      TransferColumnsOf(rows, [](const auto& row) { return row.get(); });
+    }
+  }
+
+  template <typename Row, typename Pick>
+  void TransferColumnsOf(std::span<Row> rows, Pick pick) {
+    std::array<std::invoke_result_t<Pick, Row&>, kBlockRows> cells;
+    std::ranges::transform(rows, cells.begin(), pick);
+    TransferColumns(std::span(cells.data(), rows.size()));
+  }
+
+  template <typename T>
+  void TransferColumns(std::span<T*> cells) {
+    if constexpr (kIsPlainStruct<T>) {
+      [&]<size_t... index>(std::index_sequence<index...>) {
+        (TransferColumnsOf(cells, [](T* cell) { return &boost::pfr::get<index>(*cell); }), ...);
+      }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+    } else {
+      for (T* cell : cells) Transfer(*cell);
+    }
+  }
 
   template <typename T>
   void Transfer(T& value)
