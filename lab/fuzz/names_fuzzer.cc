@@ -58,7 +58,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   STITCH_CHECK(StackLabel(frames).size() <= kMaxStackBytes);
   const std::string cgroups = Compose(input, {"\0"sv, "a.service", "user@", ".slice", "session-",
                                               "..", "-", "0123456789abcdef0123456789abcdef"});
-  STITCH_CHECK(UnitNames("/nonexistent").UnitOf(CgroupPaths(cgroups)).size() <= cgroups.size());
+  STITCH_CHECK(UnitNames("/nonexistent").UnitOf(CgroupPaths(cgroups)).name.size() <=
+               cgroups.size());
   return 0;
 }
 
