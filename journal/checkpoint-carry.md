@@ -39,3 +39,15 @@ Nearly all are asleep with nothing in hand, and their checksums and times do not
 | That time in powers of two, and no id stored twice | 18 kB, of 78 |
 
 The first table is from before these two steps. Leaving the carry's fields out of the rest was not tried: it would tie the exact restore to the tagged one.
+
+## Tables in columns
+
+The rest shrank too, for the same host. We first guessed at closed sockets, and leaving them out gave nothing: there were three.
+
+| The rest, as a mean of its checkpoints in one run | KB | ms to write and compress, on a busy machine |
+|---|--:|--:|
+| Row by row | 49.8 | 3.2 |
+| Tables in columns, 256 rows at a time (chosen) | 38.2 | 2.3 |
+| The same, with differences between neighbours | 35.7 | 2.5 |
+
+With columns alone, one of 300 seeds still failed. With the smaller carry too, none of 1,200 did.
