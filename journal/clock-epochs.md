@@ -21,7 +21,7 @@ Three pairs of real servers took 60 requests a second, and a lone stitcher's clo
 | Step | 0.3.0 | Now |
 |---|---|---|
 | 3 s | 66 callees listed as requests, of 1,789 | All 1,804 whole |
-| 20 s | 162, of 4,927 | None. 14 of 4,747 requests lack their callee |
+| 20 s | 162, of 4,927 | None. In two runs, 14 of 4,747 and 6 of 4,873 requests lack their callee. The second checked that they say so |
 
 The first row is the slew alone, and the second the common step and the epoch.
 

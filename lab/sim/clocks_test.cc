@@ -71,6 +71,7 @@ TEST(WrongClocks, ThatAreSteppedForwardKeepCollectorsTogether) {
                                     {3, 20 * kSecond}}) {
     Play({.nodes = nodes, .duration = 2 * kSecond}, [step = step](Rig& rig, Checker&) {
       std::vector<std::string> cluster;
+      cluster.reserve(rig.servers.size());
       for (const Rig::Server& server : rig.servers) cluster.push_back(server.machine.address());
       std::vector<const Listener*> listeners;
       for (int i = 1; i <= 6; ++i) listeners.push_back(&Listen(rig, cluster, i));

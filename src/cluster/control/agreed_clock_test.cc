@@ -8,6 +8,7 @@ namespace {
 constexpr Nanos kRight = 1'000'000 * kSecond;
 constexpr Nanos kHour = 3600 * kSecond;
 constexpr uint32_t kEpoch = 7;
+constexpr Nanos kSlewOfASecond = kSecond / kSlewDivisor;
 
 class Agreement : public ::testing::Test {
  protected:
@@ -93,15 +94,14 @@ TEST_F(Agreement, OfTwoIsRightIfOneFellBehindDuringAStop) {
   for (const Nanos lag : {4 * kSecond, 600 * kSecond}) {
     clock_ = {};
     HearRunningCollector();
-    EXPECT_NEAR(Tell(3, {kRight - lag, kRight}).time, kRight, kSecond / kSlewDivisor);
+    EXPECT_NEAR(Tell(3, {kRight - lag, kRight}).time, kRight, kSlewOfASecond);
     EXPECT_EQ(clock_.kept().reading()->epoch, kEpoch);
   }
 }
 
 TEST_F(Agreement, OfTwoThatAreBothWrongMakesNoStep) {
   HearRunningCollector();
-  EXPECT_NEAR(Tell(3, {kRight - 3 * kSecond, kRight + kSecond}).time, kRight,
-              kSecond / kSlewDivisor);
+  EXPECT_NEAR(Tell(3, {kRight - 3 * kSecond, kRight + kSecond}).time, kRight, kSlewOfASecond);
 }
 
 TEST_F(Agreement, RisesNoFasterThanCollectorsFollowTogether) {
