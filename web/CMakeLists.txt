@@ -1,5 +1,5 @@
 file(GLOB files CONFIGURE_DEPENDS page/*)
-list(APPEND files /usr/share/nodejs/d3/dist/d3.min.js)
+list(APPEND files /usr/share/nodejs/d3/dist/d3.min.js /usr/share/nodejs/dagre/dist/dagre.min.js)
 set(table ${CMAKE_BINARY_DIR}/generated/web/files.inc)
 add_custom_command(
   OUTPUT ${table}

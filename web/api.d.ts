@@ -1,7 +1,8 @@
 // The parts of docs/api.md that the page reads.
 
-// Debian ships d3 without its types.
+// Debian ships these without their types.
 declare const d3: any;
+declare const dagre: any;
 
 type Counts = Record<string, number>;
 
@@ -99,6 +100,26 @@ interface OtherRise extends Period {
   entry: string|null;
   endpoint: string|null;
   text: string;
+}
+
+interface CallSums {
+  calls: number;
+  per_second: number;
+  failed: number;
+  refused: number;
+  unseen: number;
+  p50_ns: number;
+  p99_ns: number;
+  slowest?: string;
+  slowest_failed?: string;
+}
+
+interface Edge extends CallSums, Period {
+  caller: string|null;
+  callee: string;
+  traced: boolean;
+  operation?: string|null;
+  of_callee: CallSums;
 }
 
 interface Incident extends Period {

@@ -34,6 +34,17 @@ export const percent = (part) => {
   return `${part < 1 ? Math.min(Math.round(100 * part), 99) : 100}%`;
 };
 
+/**
+ * For shares that matter even when they are small.
+ * @type {(part: number) => string}
+ */
+export const share = (part) =>
+    part < 0.1 ? `${Number((100 * part).toPrecision(2))}%` : percent(part);
+
+/** @type {(perSecond: number) => string} */
+export const rate = (perSecond) =>
+    perSecond < 1 ? `${perSecond.toPrecision(2)} /s` : scaled(perSecond, '/s');
+
 /** @type {(ns: number) => string} */
 const iso = (ns) => new Date(Math.round(ns / 1e6)).toISOString();
 

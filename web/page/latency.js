@@ -1,6 +1,7 @@
 // The first view: did latency rise, and why?
 import {ask, askList, askStatus} from './api.js';
 import {button, card, chip, el, field, form, link, menu, set} from './dom.js';
+import {failureChart} from './failures.js';
 import {caveat, requestList} from './find.js';
 import {clock, day, days, duration, rangeText, typedRange} from './format.js';
 import {clusterBanners, lateHosts} from './health.js';
@@ -210,6 +211,7 @@ export function latencyView(route) {
         el('div'),
         (/** @type {EndpointRow[]} */ rows) =>
             rows.length > 0 && card('Endpoints', endpoints(rows))),
+    failures: slot(el('div'), failureChart),
     tiers: slot(el('div'), tierMap),
     slowest: slot(el('div'), slowest),
     incidents: slot(el('div'), incidentList),
@@ -220,7 +222,7 @@ export function latencyView(route) {
       el('div.view', slots.verdict.element,
          el('section.card',
             el('div.bar', el('h2', 'Latency ', slots.date.element), slots.menus.element),
-            chart.element, el('div.bar', heatmapKey(), hint),
+            chart.element, slots.failures.element, el('div.bar', heatmapKey(), hint),
             el('div.bar', periods(route, chart), slots.actions.element)),
          slots.incidents.element,
          el('div.columns',
@@ -301,6 +303,7 @@ export function latencyView(route) {
     asOf = at ? why.at_ns ?? Date.parse(at) * 1e6 : 0;
     slots.banners.show(map, status, asOf);
     chart.show(map, {baseline: why.baseline, range: why.range});
+    slots.failures.show(map);
     const present = !at && (!range || Math.abs(why.range.to_ns - map.newest_ns) < STALE_NS);
     slots.verdict.show(why, {...map, live: map.live && present}, status ? lateHosts(status) : []);
     const moves = map.to_ns > map.newest_ns - STALE_NS;

@@ -8,6 +8,7 @@ import {latencyView} from './latency.js';
 import {withLinks} from './notes.js';
 import {requestView} from './request.js';
 import {changed, currentRoute} from './route.js';
+import {servicesView} from './services.js';
 import {slot, textIsSelected} from './slot.js';
 
 /**
@@ -157,9 +158,11 @@ class Refresher {
   }
 }
 
+/** @type {Record<string, (route: import('./route.js').Route) => View>} */
 const VIEWS = {
   latency: latencyView,
   request: requestView,
+  services: servicesView,
   find: findView,
   fleet: fleetView
 };
@@ -176,7 +179,7 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       client: '',
       failed: '',
       slower_than: '',
-      ...name === 'find' && view !== 'find' &&
+      ...['find', 'services'].includes(name) && view !== name &&
           {
             endpoint: '', entry: '', tier: '', host: ''
           }
@@ -185,7 +188,7 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
         changed({view, ...own}), name === (view || 'latency') ? 'a.tab.current' : 'a.tab', text);
   };
   return [
-    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Find', 'find'),
+    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Services', 'services'), tab('Find', 'find'),
     tab('Fleet', 'fleet')
   ];
 });
@@ -195,9 +198,7 @@ function show() {
   showing = new AbortController();
   if (textIsSelected()) getSelection()?.removeAllRanges();
   const route = currentRoute();
-  const name = route.request                          ? 'request' :
-      route.view === 'fleet' || route.view === 'find' ? route.view :
-                                                        'latency';
+  const name = route.request ? 'request' : Object.keys(VIEWS).find(each => each === route.view && each !== 'request') ?? 'latency';
   const view = VIEWS[name](route);
   const moved = !document.title.startsWith(view.title);
   const top = moved ? history.state?.top ?? 0 : 0;

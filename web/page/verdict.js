@@ -1,7 +1,7 @@
 // The answer to "why": its sentence, how far to trust it, and its causes.
 import {chip, el, fact, link, meter, set, table} from './dom.js';
 import {flameGraph} from './flame.js';
-import {callsText, clock, counted, day, days, duration, during, percent, rangeText, scaled, someOf} from './format.js';
+import {callsText, clock, counted, day, days, duration, during, percent, rangeText, rate, someOf} from './format.js';
 import {originChip} from './marks.js';
 import {withLinks} from './notes.js';
 import {chain, evidenceChip, kindClass} from './owners.js';
@@ -163,10 +163,7 @@ export function endpoints(rows) {
   return table(rows, {
     'Endpoint': ({endpoint}) => link(changed({endpoint}), 'a', endpoint),
     '>Latency': row => both(row, side => duration(side.latency_ns)),
-    '>Rate': row => both(
-        row,
-        side => side.per_second < 1 ? `${side.per_second.toPrecision(2)} /s` :
-                                      scaled(side.per_second, '/s')),
+    '>Rate': row => both(row, side => rate(side.per_second)),
     '>Failed': row => both(row, side => percent(side.failed / side.requests)),
   });
 }

@@ -85,6 +85,13 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
   return range;
 }
 
+WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
+                       std::string& note) {
+  auto& [begin, end] = extent.windows;
+  if (extent.live && !parameters.Text("range")) begin = std::max(begin, end - WindowOf(900 * kSecond));
+  return RangeToList(results, parameters, extent, note);
+}
+
 void ForEachWindow(Results& results, WindowRange range,
                    const std::function<bool(WindowInfo&)>& visit, Window first_part,
                    const EntryLatencies::Wanted& wanted) {

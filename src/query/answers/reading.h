@@ -35,6 +35,10 @@ bool AsksPastTheResults(const Parameters& parameters, const Extent& extent);
 WindowRange RangeToList(Results& results, const Parameters& parameters, const Extent& extent,
                         std::string& note);
 
+// The same, but by default only a live cluster's latest 15 minutes.
+WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
+                       std::string& note);
+
 // The hosts that some window of `range` was sealed without, in order.
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);
 // Adds a sentence to `note` if there are any.

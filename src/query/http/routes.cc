@@ -149,8 +149,8 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     return {.type = kText, .body = std::move(page.lines), .note = page.note};
   }
   question.name = path;
-  if (path == "requests" || path == "windows" || path == "blame" || path == "samples")
-    return List(question);
+  constexpr std::array kLists = {"requests", "windows", "blame", "samples", "incidents", "services"};
+  if (std::ranges::count(kLists, path) > 0) return List(question);
   if (path.starts_with(kRequest)) {
     path.remove_prefix(kRequest.size());
     const bool trace = path.ends_with(kTrace);

@@ -2,6 +2,7 @@
 // are already printable.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,9 @@ std::string WhyText(std::string_view line);
 std::string ShowText(std::string_view line);
 std::string AuditText(std::string_view line);
 std::string StatusText(std::string_view line);
+
+// These take all lines.
+std::string ServicesText(std::span<const std::string> lines);
 
 // Of an audit.
 bool Balances(std::string_view line);

@@ -1,4 +1,4 @@
-// why, incidents, requests, show, windows, audit and status.
+// The commands that ask a question and print its answer.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -44,6 +44,15 @@ class Printer : public Source {
     });
     FlushOutput();
     return last;
+  }
+
+  // For a table whose columns are as wide as their widest cell.
+  void PrintWhole(std::string (*render)(std::span<const std::string> lines)) {
+    if (json_) return void(Print());
+    std::vector<std::string> lines;
+    ForEachLine(Open(), question(), [&](std::string_view line) { lines.emplace_back(line); });
+    fmt::print("{}", render(lines));
+    FlushOutput();
   }
 
   // A cluster that fails to answer for a while is what one watches for, so that ends nothing.
@@ -124,6 +133,21 @@ Example:
   };
 }
 
+Command::Run DeclareServices(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, nullptr);
+  printer->AddRange();
+  printer->AddParameter("tier", "NAME", "Only calls to and from this tier, by operation");
+  command.footer(
+      R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
+
+Example:
+  stitch services --cluster 127.0.0.1:7400 --tier postgres)");
+  return [=] {
+    printer->PrintWhole(ServicesText);
+    return 0;
+  };
+}
+
 Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
@@ -175,6 +199,7 @@ Command::Run DeclareStatus(CLI::App& command) {
 
 const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
 const Command kIncidents(1, "incidents", "List incidents with their causes", DeclareIncidents);
+const Command kServices(1, "services", "Sum calls by caller and callee", DeclareServices);
 const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
 const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);
 const Command kWindows(4, "windows", "List time windows, final or provisional", DeclareWindows);

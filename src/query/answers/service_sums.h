@@ -1,0 +1,42 @@
+// The table of calls, summed by tier: who calls whom, how often, and how that went.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "analysis/explain/summary.h"
+
+namespace stitch {
+
+// Stands for the names that a bounded table has dropped.
+inline constexpr std::string_view kOthers = "(other)";
+
+struct ServiceEdge {
+  std::string callee;  // A tier, or else an address.
+  std::string caller;  // Empty from outside.
+  std::string operation{};
+  bool traced = true;
+
+  auto operator<=>(const ServiceEdge&) const = default;
+};
+
+struct ServiceSums {
+  ServiceSums& operator+=(const ServiceSums& other);
+
+  uint64_t calls = 0;
+  uint64_t failed = 0;
+  uint64_t refused = 0;
+  uint64_t unseen = 0;
+  Nanos ns = 0;
+  Histogram latencies;
+  Example slowest;
+  Example slowest_failed;
+};
+
+using ServiceTable = std::map<ServiceEdge, ServiceSums>;
+
+// Of requests of every origin.
+ServiceTable ServicesIn(const Summary& summary);
+
+}  // namespace stitch

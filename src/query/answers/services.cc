@@ -1,0 +1,51 @@
+#include "query/answers/answers.h"
+#include "query/answers/reading.h"
+#include "query/answers/request_json.h"
+#include "query/answers/service_sums.h"
+
+namespace stitch {
+namespace {
+
+void WriteSums(JsonWriter& json, const ServiceSums& sums, WindowRange range) {
+  json.Field("calls", sums.calls)
+      .Field("per_second", Rounded(1.0 * sums.calls * kSecond / StartOf(range.end - range.begin)))
+      .Field("failed", sums.failed)
+      .Field("refused", sums.refused)
+      .Field("unseen", sums.unseen);
+  for (const auto& [key, percentile] : {std::pair("p50_ns", 50), {"p99_ns", 99}})
+    json.Field(key, sums.latencies.Percentile(percentile, sums.slowest.ns - 1));
+  if (sums.slowest.ns > 0) json.Field("slowest", IdText(sums.slowest.id));
+  if (sums.slowest_failed.ns > 0) json.Field("slowest_failed", IdText(sums.slowest_failed.id));
+}
+
+}  // namespace
+
+Page AnswerServices(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "tier"}, now);
+  const std::optional<std::string> tier = parameters.Text("tier");
+  Page page;
+  const WindowRange range = RangeToSum(results, parameters, results.GetExtent(), page.note);
+  ServiceTable shown;
+  std::map<std::string, ServiceSums> of_callee;
+  for (const auto& [key, sums] : ServicesIn(results.Summarize(range))) {
+    of_callee[key.callee] += sums;
+    if (tier && key.caller != tier && key.callee != tier) continue;
+    shown[{key.callee, key.caller, tier ? key.operation : "", key.traced}] += sums;
+    if (sums.latencies.Count() < sums.calls)
+      AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
+  }
+  JsonWriter json(page.lines);
+  for (const auto& [edge, sums] : shown) {
+    json.Line([&] {
+      json.Optional("caller", edge.caller).Field("callee", edge.callee).Field("traced", edge.traced);
+      if (tier) json.Optional("operation", edge.operation);
+      WriteSums(json, sums, range);
+      json.Object("of_callee", [&] { WriteSums(json, of_callee[edge.callee], range); })
+          .Field("from_ns", StartOf(range.begin))
+          .Field("to_ns", StartOf(range.end));
+    });
+  }
+  return page;
+}
+
+}  // namespace stitch

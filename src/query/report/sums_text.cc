@@ -1,0 +1,63 @@
+// `services` and `profile`.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "query/answers/sentence.h"
+#include "query/answers/words.h"
+#include "query/report/report.h"
+#include "query/report/table.h"
+
+namespace stitch {
+namespace {
+
+std::string PeriodText(const Json& row) {
+  return fmt::format("{}..{}", TimeText(row.at("from_ns")), TimeText(row.at("to_ns")));
+}
+
+// Only statuses that were seen count.
+std::string ShareCell(const Json& sums, const char* key) {
+  const double seen = sums.at("calls").get<double>() - sums.at("unseen").get<double>();
+  const double hits = sums.at(key);
+  if (seen == 0) return "unseen";
+  return seen == hits && sums.at("unseen") > 0
+             ? Percent(hits / sums.at("calls").get<double>()) + "+"
+             : Percent(hits / seen);
+}
+
+std::vector<std::string> ServiceRow(std::string callee, std::string caller, const Json& sums) {
+  return {std::move(callee),
+          std::move(caller),
+          CountText(sums.at("calls")),
+          Count(sums.at("per_second")),
+          ShareCell(sums, "failed"),
+          ShareCell(sums, "refused"),
+          DurationCell(sums.at("p50_ns")),
+          DurationCell(sums.at("p99_ns")),
+          sums.contains("operation") ? Cell(sums.at("operation")) : ""};
+}
+
+}  // namespace
+
+std::string ServicesText(std::span<const std::string> lines) {
+  if (lines.empty()) return "No request ended in this range.\n";
+  std::vector<Json> edges;
+  std::multiset<std::string> callees;
+  for (const std::string& line : lines)
+    callees.insert(Cell(edges.emplace_back(Json::parse(line)).at("callee")));
+  Table table("<<>>>>>><");
+  table.Add({"CALLEE", "CALLER", "CALLS", "A SECOND", "FAILED", "REFUSED", "P50", "P99",
+             edges[0].contains("operation") ? "OPERATION" : ""});
+  std::string last;
+  for (const Json& edge : edges) {
+    const std::string callee = edge.at("callee");
+    std::string name = std::exchange(last, callee) == callee ? "" : callee;
+    if (!name.empty() && callees.count(callee) > 1)
+      table.Add(ServiceRow(std::exchange(name, ""), "(all)", edge.at("of_callee")));
+    const Json& caller = edge.at("caller");
+    table.Add(ServiceRow(name, caller.is_null() ? "(outside)" : Cell(caller), edge));
+  }
+  return fmt::format("{}\nrange  {}\n", table.Text(), PeriodText(edges[0]));
+}
+
+}  // namespace stitch
