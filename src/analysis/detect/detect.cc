@@ -165,6 +165,14 @@ std::vector<Searched> TrafficsOf(const EntryLatencies& heads, const Search& sear
   return traffics;
 }
 
+std::vector<Incident> Hangs(const Series& series, const Search& search) {
+  std::vector<Incident> found;
+  for (const OpenRequests& open : series.open) {
+    if (const auto hang = HangOf(series, open, search.percentile)) found.push_back(*hang);
+  }
+  return found;
+}
+
 std::vector<Incident> Detect(const Series& series, const Search& search) {
   std::vector<Incident> found;
   for (const Searched& searched : TrafficsOf(series.total, search)) {
@@ -180,9 +188,7 @@ std::vector<Incident> Detect(const Series& series, const Search& search) {
     }
   }
   if (search.sites) std::ranges::move(LocalRises(series, search), std::back_inserter(found));
-  for (const OpenRequests& open : series.open) {
-    if (const auto hang = HangOf(series, open, search.percentile)) found.push_back(*hang);
-  }
+  std::ranges::move(Hangs(series, search), std::back_inserter(found));
   if (series.heard_until) AddStops(series, search, found);
   std::ranges::stable_sort(found, {}, &Incident::began);
   return found;

@@ -12,6 +12,9 @@ namespace stitch {
 // delays.
 std::vector<Incident> Detect(const Series& series, const Search& search);
 
+// The part of that which rests on Series::open.
+std::vector<Incident> Hangs(const Series& series, const Search& search);
+
 struct Searched {
   Traffic traffic;
   uint64_t requests = 0;

@@ -101,6 +101,9 @@ struct Policy {
   static constexpr Nanos kPlainHang = 5 * kSecond;
   static constexpr std::array<size_t, 2> kHangsTried = {64, 6};  // Of tiers, and of endpoints.
 
+  // Jobs and the polls that take them may differ in number by this part (chosen).
+  static constexpr double kUnpaired = 0.25;
+
   // Traffic that stops (bug-dead-server-was-calm.md, bug-last-stall-taken-for-long-polls.md).
   static constexpr double kMissedRequests = 50;
   static constexpr Window kSilenceSpan = 64;  // So a stop is told for up to 85 minutes.

@@ -90,14 +90,22 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
 
 // A few lucky requests make a usual slow path look new. They do show the middle request, though. If
 // that rose later, and what came before is no rise by itself, the incident began then.
-void DistrustAThinBaseline(Incident& rise, TimeBlocks blocks, double searches) {
+void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, double searches) {
+  if (!rise.gauge.is_latency()) return;
   const double tail = rise.usual.histogram.Count() * (1 - rise.gauge.percentile / 100);
-  if (!rise.gauge.is_latency() || tail >= Policy::kThinTail) return;
   const Gauge middle = Gauge::Latency(50);
   const History history(blocks, middle, searches);
   for (const Rise& later : history.rises()) {
     const TimeBlocks between = BlocksIn(blocks, {rise.range.begin, later.began});
-    if (!Meet(later.windows, rise.range) || later.began < rise.range.begin + Policy::kLull ||
+    if (!Meet(later.windows, rise.range) || between.empty()) continue;
+    // The usual slow requests of its first blocks only came close together.
+    if (rise.began == rise.range.begin &&
+        rise.gauge.Level(between) < rise.gauge.Level(rise.usual) + Policy::kLeastHeight) {
+      rise.began = rise.range.begin = later.began;
+      rise.now = SumOf(BlocksIn(blocks, rise.range));
+      return;
+    }
+    if (tail >= Policy::kThinTail || later.began < rise.range.begin + Policy::kLull ||
         TestRise(rise.gauge, between, BlocksIn(blocks, rise.baseline), searches * blocks.size())
             .is_rise()) {
       continue;
@@ -130,7 +138,7 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     rise.usual = SumOf(calm);
     rise.precision = track.span;
     rise.earlier = each.earlier;
-    if (index == 0) DistrustAThinBaseline(rise, track.timeline, searches);
+    if (index == 0) DateByTheMiddleRequest(rise, track.timeline, searches);
     rise.Weigh();
     if (index > 0) {
       const auto judged = [&](const Track& other) {

@@ -31,6 +31,9 @@ class ClusterResults : public Results {
                                   const EntryLatencies::Wanted& wanted = {}) override;
   std::vector<WindowInfo> Totals(WindowRange range, Window span,
                                  const EntryLatencies::Wanted& wanted = {}) override;
+  std::vector<std::vector<WindowInfo>> TotalsEach(std::span<const WindowRange> ranges,
+                                                  std::span<const Window> spans,
+                                                  const EntryLatencies::Wanted& wanted) override;
   Summary Summarize(WindowRange range) override;
   std::vector<Summary> SummarizeEach(std::span<const WindowRange> ranges,
                                      const Traffic& only = kAllTraffic) override;

@@ -157,7 +157,8 @@ bool Examiner::FindWhatIsUsual(OpenRequests& open) {
 }
 
 // An endpoint may have too few of its tier's requests to move their percentile, even if all hang.
-std::vector<OpenRequests> Examiner::CountOpen() {
+std::vector<OpenRequests> Examiner::CountOpen(const Incident& next) {
+  Fetch({next.range, next.baseline, End()});
   std::vector<OpenRequests> all;
   std::array<size_t, 2> tried{};
   for (const auto& [traffic, start] : OpenAtTheEnd()) {
@@ -215,11 +216,14 @@ Finding Examiner::ExamineAt(const Incident& incident, double percentile) {
       verdict.mix && !verdict.causes.empty() && !verdict.causes[0].calls
           ? PartOfItsTime(range.profile, verdict.mix->endpoint.name, verdict.causes[0].owner)
           : 0;
+  const std::optional<Supply> supply =
+      verdict.causes.empty() ? std::nullopt : FallenSupply(verdict.causes[0], range, baseline);
   return {.about = incident,
           .percentile = percentile,
           .verdict = std::move(verdict),
           .entries = BusiestFirst(entries),
           .through = std::string(asked_.host.empty() ? asked_.tier : asked_.host),
+          .supply = supply,
           .lost_events = reader_.LostEventsIn(incident.range),
           .more_flow = FlowingPartOf(incident.traffic, incident.range) /
                        FlowingPartOf(incident.traffic, incident.baseline),

@@ -25,8 +25,8 @@ class Examiner {
                   asked.traffic.endpoint ? TrafficSums::kWork : TrafficSums::kUnaskedWork) {}
 
   Period Read(WindowRange range, const Traffic& traffic);
-  // At the range's end, for Series::open.
-  std::vector<OpenRequests> CountOpen();
+  // At the range's end, for Series::open. The summaries of `next` are fetched in the same round.
+  std::vector<OpenRequests> CountOpen(const Incident& next);
   // The one from which most requests get there.
   std::string_view EntryOf(const Site& site);
 

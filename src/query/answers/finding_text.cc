@@ -87,6 +87,7 @@ std::string SilenceText(const Finding& finding) {
 std::string CalmText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   if (verdict.range.requests == 0) return "No request finished in this range";
+  if (finding.supply && finding.about.test.height >= Policy::kLeastHeight) return SupplyText(finding);
   const std::string now =
       fmt::format("{} is {}", Subject(finding), DurationText(verdict.range.latency));
   if (verdict.baseline.requests == 0) return now + ", and there is no baseline to compare it with";
@@ -185,6 +186,13 @@ std::string Sentence(const Finding& finding) {
   text += OriginText(*finding.about.traffic.origin);
   const std::vector<std::string> doubts = DoubtsOf(finding);
   return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));
+}
+
+std::string SupplyText(const Finding& finding) {
+  const Supply& supply = *finding.supply;
+  return fmt::format("At {}, {} only waits longer for work: {} fell from {} to {} a second",
+                     finding.entry(), EndpointText(supply.taker), EndpointText(supply.bringer),
+                     Count(supply.baseline), Count(supply.range));
 }
 
 std::string_view StateOf(const Finding& finding) {

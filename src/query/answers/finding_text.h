@@ -18,4 +18,7 @@ std::string_view StateOf(const Finding& finding);
 
 std::string Listed(std::span<const std::string_view> names);  // The first few.
 
+// It must have a `supply`.
+std::string SupplyText(const Finding& finding);
+
 }  // namespace stitch

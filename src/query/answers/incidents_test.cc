@@ -224,6 +224,37 @@ TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
   EXPECT_EQ(why(Kind::kLock)["state"], "hang");
 }
 
+TEST(Incidents, UsualSlowRequestsJustBeforeOneDoNotDateIt) {
+  const auto slow_every = [](int requests, Nanos ms) {
+    return With(Calls(kRead, 30), [=, count = std::make_shared<int>()](Nanos, Request& request) {
+      if (++*count % requests == 0) Workload::Spend(request, 1, {ms * kMillisecond, Kind::kSleep, 0});
+    });
+  };
+  FakeResults results;
+  results.Add(slow_every(50, 100), 0, 20).Add(slow_every(8, 100), 20, 24);
+  EXPECT_NEAR(Seconds(results.Add(slow_every(1, 150), 24, 40).Why()["began_ns"]), 24, 1);
+}
+
+TEST(Incidents, WorkersThatPollForFewerJobsAreNone) {
+  const auto why = [](double jobs) {
+    const auto polls = [](double rate) {
+      return With(Calls({3, "GET /next"}, rate), [=](Nanos, Request& request) {
+        const auto wait = static_cast<Nanos>(8 * kSecond / rate);
+        request.nodes.resize(1);
+        request.nodes[0].hop.calls.clear();
+        request.nodes[0].hop.segments = {{wait, Kind::kWait}};
+        request.path = {{request.latency = wait, Kind::kWait}};
+      });
+    };
+    FakeResults results;
+    results.Add(polls(100), 0, 30).Add(Calls(kPay, 100), 0, 30);
+    return results.Add(polls(20), 30, 60).Add(Calls(kPay, jobs), 30, 60).Why();
+  };
+  EXPECT_EQ(why(20)["state"], "calm");
+  EXPECT_THAT(why(20).dump(), HasSubstr("GET /next only waits longer for work: POST /pay fell"));
+  EXPECT_EQ(why(100)["state"], "rise") << "as many jobs come, and are not handed out";
+}
+
 // Of so many ledgers, one has `trouble`.
 Workload Fleet(int ledgers, const std::function<void(Request&)>& trouble = {}) {
   return {

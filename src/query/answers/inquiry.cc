@@ -106,14 +106,18 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
       asked_(asked),
       reader_(results, extent, asked),
       examiner_(results, extent_, asked_, reader_) {
-  reader_.series().open = examiner_.CountOpen();
-  incidents_ = Detect(reader_.series(), reader_.search());
+  Series& series = reader_.series();
+  incidents_ = Detect(series, reader_.search());
   for (Incident& each : incidents_) {
     if (each.site) each.traffic.entry = examiner_.EntryOf(*each.site);
   }
   std::erase_if(incidents_, [&](const Incident& each) {
     return asked.traffic.entry && each.traffic.entry != asked.traffic.entry;
   });
+  const std::vector<Incident> ranked = Ranked(incidents_);
+  series.open = examiner_.CountOpen(
+      ranked.empty() ? CompareMain(series, reader_.search(), reader_.searching()) : ranked[0]);
+  std::ranges::move(Hangs(series, reader_.search()), std::back_inserter(incidents_));
 }
 
 // The greatest first, each with the part of its range that the question is about.
@@ -226,7 +230,9 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
   std::vector<Finding> events;
   for (size_t blips = 0; !pending.empty() && events.size() < most_examined;) {
     Finding finding = TakeEvent(pending);
-    if (finding.about.test.is_rise()) {
+    if (finding.supply && !finding.failures && finding.verdict.hang.requests == 0) {
+      idle_ = SupplyText(finding);
+    } else if (finding.about.test.is_rise()) {
       SplitUnlikePauses(finding, pending);
       SplitWhereItsCauseWent(finding, pending);
       events.push_back(std::move(finding));
@@ -307,7 +313,8 @@ Finding Inquiry::Why() {
                         ? examiner_.Examine(CompareMain(series, search, reader_.searching()))
                         : std::move(events[0]);
   if (events.empty()) {
-    if (finding.rose() && !blip_.empty() && finding.verdict.rise < Policy::kGreatRise)
+    const bool blip = !blip_.empty() && finding.verdict.rise < Policy::kGreatRise;
+    if (finding.rose() && (blip || finding.supply))
       finding.about.test.result = RiseTest::Result::kWithinNoise;
   } else {
     events.erase(events.begin());
@@ -326,7 +333,8 @@ Finding Inquiry::Why() {
   NoteOthers(events, finding);
   AddWhatIsUnheard(finding);
   if (!blip_.empty()) AddNote(finding.note, blip_);
-  if (!finding.about.test.is_rise() && blip_.empty()) AddHints(finding);
+  if (!idle_.empty() && !finding.supply) AddNote(finding.note, idle_ + ".");
+  if (!finding.about.test.is_rise() && blip_.empty() && idle_.empty()) AddHints(finding);
   AddSilences(SilencesOf(incidents_, results_, extent_, reader_, examiner_), finding);
   examiner_.NoteWhatIsLeftOut(finding);
   return finding;

@@ -33,6 +33,7 @@ class Inquiry {
   std::vector<Incident> incidents_;
   bool splits_ = false;  // A rise that goes on is cut in two where its cause changed.
   std::string blip_;     // The greatest, as a note.
+  std::string idle_;  // The same for requests that only wait for work.
 };
 
 }  // namespace stitch

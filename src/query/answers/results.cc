@@ -27,6 +27,15 @@ std::vector<WindowInfo> Results::Totals(WindowRange range, Window span,
   return totals;
 }
 
+std::vector<std::vector<WindowInfo>> Results::TotalsEach(std::span<const WindowRange> ranges,
+                                                         std::span<const Window> spans,
+                                                         const EntryLatencies::Wanted& wanted) {
+  std::vector<std::vector<WindowInfo>> each(ranges.size());
+  for (size_t i = 0; i < ranges.size(); ++i)
+    each[i] = spans[i] == 1 ? Windows(ranges[i], wanted) : Totals(ranges[i], spans[i], wanted);
+  return each;
+}
+
 std::vector<Summary> Results::SummarizeEach(std::span<const WindowRange> ranges, const Traffic&) {
   std::vector<Summary> summaries;
   summaries.reserve(ranges.size());

@@ -85,6 +85,10 @@ class Results {
   // quick with a multiple of a power of kSpanFactor.
   virtual std::vector<WindowInfo> Totals(WindowRange range, Window span,
                                          const EntryLatencies::Wanted& wanted = {});
+  // Several of those, which a cluster reads at the same time. A span of 1 gives Windows.
+  virtual std::vector<std::vector<WindowInfo>> TotalsEach(std::span<const WindowRange> ranges,
+                                                          std::span<const Window> spans,
+                                                          const EntryLatencies::Wanted& wanted);
   virtual Summary Summarize(WindowRange range) = 0;
   // The same for several ranges, which a cluster reads at the same time. They may leave out other
   // traffic than `only`, and then have room for all of that.

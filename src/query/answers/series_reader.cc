@@ -1,5 +1,7 @@
 #include "query/answers/series_reader.h"
 
+#include <ranges>
+
 #include "analysis/detect/rises.h"
 #include "query/answers/reading.h"
 #include "query/answers/traffic_sums.h"
@@ -45,99 +47,101 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
   const Window horizon =
       std::max(first, range.begin - (looks_back ? std::max(Policy::kLookBack, Length(range)) : 0));
 
-  Scale main = ReadMain(asked, horizon);
+  ReadScales(asked, horizon);
   if (watch_.left_out_any()) {
     // Again, with the endpoints that matter most.
     const Summary last = results.Summarize(Common(range, {range.end - kOpenWindows, range.end}));
     std::set<std::string_view> wanted = {asked.traffic.endpoint.value_or("")};
     for (const OpenWait& wait : last.Read({""}).open) wanted.insert(wait.owner.endpoint);
     EntryLatencies all;
-    for (const WindowRange read : main.read) all += HeadsOf(results, read, AnyEndpoint);
+    for (const WindowRange read : series_.main().read) all += HeadsOf(results, read, AnyEndpoint);
     watch_ = EndpointWatch(all.Only({}), wanted);
-    main = ReadMain(asked, horizon);
+    ReadScales(asked, horizon);
   }
-  for (Window span = 1; span < main.span && !asked.baseline; span *= kSpanFactor) {
-    Read(series_.scales.emplace_back(span),
-         {std::max(horizon, (range.end / span - 2 * Policy::kRangeBlocks) * span), range.end});
-  }
-  series_.main_scale = series_.scales.size();
-  series_.total = main.SumOver({0, INT64_MAX});
-  series_.scales.push_back(std::move(main));
-  ReadLonger();
+  series_.total = series_.main().SumOver({0, INT64_MAX});
   // A late host holds back the seal, but not the other hosts' results.
   if (extent.live && range.end >= end && range.begin < end)
     series_.heard_until = std::max(extent.final_before, end - kOpenWindows);
 }
 
-Scale SeriesReader::ReadMain(const Asked& asked, Window horizon) {
+void SeriesReader::ReadScales(const Asked& asked, Window horizon) {
   const WindowRange range = search_.range;
-  Scale main{SpanFor(asked)};
+  series_ = {};
   infos_.clear();
-  if (const auto& baseline = asked.baseline) {
-    Read(main, Common(*baseline, {0, range.begin}));
-    Read(main, Common(*baseline, {range.end, INT64_MAX}));
-  }
+  for (Window span = 1; span < SpanFor(asked) && !asked.baseline; span *= kSpanFactor)
+    series_.scales.emplace_back(span);
+  series_.main_scale = series_.scales.size();
+  Scale& main = series_.scales.emplace_back(SpanFor(asked));
   const Window cut = main.span == 1 ? horizon : range.begin;
-  Read(main, {horizon, cut});
-  Read(main, {cut, range.end}, &infos_);
+  Plan plan = {{&main, {horizon, cut}}, {&main, {cut, range.end}}};
+  if (const auto& baseline = asked.baseline) {
+    plan.emplace_back(&main, Common(*baseline, {0, range.begin}));
+    plan.emplace_back(&main, Common(*baseline, {range.end, INT64_MAX}));
+  }
+  PlanLonger(horizon, plan);
+  for (Scale& scale : series_.scales | std::views::take(series_.main_scale)) {
+    const Window begin = (range.end / scale.span - 2 * Policy::kRangeBlocks) * scale.span;
+    plan.push_back({&scale, {std::max(horizon, begin), range.end}});
+  }
+  Read(std::move(plan));
   if (!searching_ && !asked.baseline && main.BusyWindowsIn({horizon, range.begin}) == 0) {
     sought_ = range.end + kMinuteWindows;
-    Read(main, {range.end, std::min(extent_.windows.end, sought_)});
+    Read({{&main, {range.end, std::min(extent_.windows.end, sought_)}}});
   }
-  return main;
 }
 
-// All that has been read may be one incident. So ever longer stretches are read in ever longer
+// All that the main scale has may be one incident. So ever longer stretches are read in ever longer
 // blocks.
-void SeriesReader::ReadLonger() {
+void SeriesReader::PlanLonger(Window horizon, Plan& plan) {
   const Window first = extent_.windows.begin;
   const Window end = search_.range.end;
-  const Scale& main = series_.main();
-  Window reached = search_.baseline ? first : std::min(main.from, end);
-  for (Window span = main.span * kSpanFactor; span <= kLongestSpan; span *= kSpanFactor) {
+  Window reached = search_.baseline ? first : std::min(horizon, end);
+  for (Window span = series_.main().span * kSpanFactor; span <= kLongestSpan; span *= kSpanFactor) {
     const Window begin = std::max(first, (end / span - Policy::kPastBlocks) * span);
     if (begin < reached) {
-      Read(series_.scales.emplace_back(span), {reached = begin, end});
+      plan.push_back({&series_.scales.emplace_back(span), {reached = begin, end}});
     } else if (span == kSpanFactor && search_.sites) {
       Scale& scale = series_.scales.emplace_back(span);
-      for (const WindowRange read : main.read) Read(scale, read);
+      for (const auto& [main, range] : Plan(plan)) plan.emplace_back(&scale, range);
     }
   }
-  if (search_.baseline || reached > first || main.from <= first) return;
+  if (search_.baseline || reached > first || horizon <= first) return;
   for (Window span = series_.scales.back().span; span > 1; span /= kSpanFactor) {
-    Read(series_.start.emplace_back(span / kSpanFactor),
-         {first, std::min((first / span + kFirstBlocks) * span, end)});
+    plan.push_back({&series_.start.emplace_back(span / kSpanFactor),
+                    {first, std::min((first / span + kFirstBlocks) * span, end)}});
   }
 }
 
-void SeriesReader::Read(Scale& scale, WindowRange range, std::vector<WindowInfo>* infos) {
-  if (range.begin >= range.end) return;
-  scale.read.push_back(range);
-  scale.from = std::min(scale.from, range.begin);
-  const auto add = [&](WindowInfo& info) {
-    Sites sites = info.head.latencies.TakeSites();
-    scale.blocks.push_back({Common({info.window, info.window + scale.span}, range),
-                            std::move(info.head.latencies),
-                            scale.span > 1 ? std::move(sites) : Sites()});
-    if (infos != nullptr) infos->push_back(std::move(info));
-    return true;
-  };
-  const auto watched = std::bind_front(&EndpointWatch::Admits, &watch_);
-  if (scale.span == 1) {
-    ForEachWindow(results_, range, add, kFirstPart, watched);
-  } else {
-    std::vector<WindowInfo> totals = results_.Totals(range, scale.span, watched);
-    std::ranges::for_each(totals, add);
+void SeriesReader::Read(Plan plan) {
+  std::erase_if(plan, [](const auto& each) { return Length(each.second) <= 0; });
+  std::vector<WindowRange> ranges;
+  std::vector<Window> spans;
+  for (const auto& [scale, range] : plan) {
+    ranges.push_back(range);
+    spans.push_back(scale->span);
   }
-  const auto begin = [](const Scale::Block& block) { return block.windows.begin; };
-  if (!std::ranges::is_sorted(scale.blocks, {}, begin)) std::ranges::sort(scale.blocks, {}, begin);
+  auto totals = results_.TotalsEach(ranges, spans, std::bind_front(&EndpointWatch::Admits, &watch_));
+  for (size_t i = 0; i < plan.size(); ++i) {
+    Scale& scale = *plan[i].first;
+    scale.read.push_back(ranges[i]);
+    scale.from = std::min(scale.from, ranges[i].begin);
+    for (WindowInfo& info : std::exchange(totals[i], {})) {
+      Sites sites = info.head.latencies.TakeSites();
+      scale.blocks.push_back({Common({info.window, info.window + scale.span}, ranges[i]),
+                              std::move(info.head.latencies),
+                              scale.span > 1 ? std::move(sites) : Sites()});
+      if (&scale == &series_.main() && Meet(ranges[i], search_.range)) infos_.push_back(std::move(info));
+    }
+    const auto begin = [](const Scale::Block& block) { return block.windows.begin; };
+    if (!std::ranges::is_sorted(scale.blocks, {}, begin)) std::ranges::sort(scale.blocks, {}, begin);
+  }
 }
 
 const Scale& SeriesReader::CloseUp(WindowRange range, Window span) {
   range = Common(range, {extent_.windows.begin, search_.range.end});
   const Scale* known = series_.ShortestOver(range);
   if (known != nullptr && known->span == span) return *known;
-  Read(series_.closeups.emplace_back(span), range);
+  Read({{&series_.closeups.emplace_back(span), range}});
   return series_.closeups.back();
 }
 

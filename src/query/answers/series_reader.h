@@ -30,9 +30,11 @@ class SeriesReader {
   std::vector<std::string> WaitingFor(WindowRange range);
 
  private:
-  Scale ReadMain(const Asked& asked, Window horizon);
-  void ReadLonger();
-  void Read(Scale& scale, WindowRange range, std::vector<WindowInfo>* infos = nullptr);
+  using Plan = std::vector<std::pair<Scale*, WindowRange>>;
+
+  void ReadScales(const Asked& asked, Window horizon);
+  void PlanLonger(Window horizon, Plan& plan);
+  void Read(Plan plan);
 
   Results& results_;
   Extent extent_;

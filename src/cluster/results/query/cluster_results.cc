@@ -62,37 +62,10 @@ std::vector<std::string> WaitingFor(const wire::Survey& home, Window window) {
   return hosts;
 }
 
-std::map<Window, WindowInfo> ReadTotals(const Gatherer& gatherer, WindowRange range, Window span,
-                                        const EntryLatencies::Wanted& wanted) {
-  const Window final_before = EndOf(gatherer.catalogs().sealed);
-  std::map<Window, WindowInfo> sums;
-  const auto add = [&](Window window, PieceHead head) {
-    head.latencies.KeepEndpoints(wanted);
-    const Window first = RoundDown(window, span);
-    if (!sums.empty() && sums.rbegin()->first == first)
-      return void(sums.rbegin()->second.head += head);
-    if (sums.size() == ClusterResults::kMostWindows) {
-      throw UsageError("the range has more than {} windows", sums.size());
-    }
-    const bool final = std::min(first + span, range.end) <= final_before;
-    sums.emplace_hint(sums.end(), first, WindowInfo{first, final, std::move(head)});
-  };
-  gatherer.Read({.reduction = wire::ReadRequest::HEADS, .span = span}, range,
-                [&](const Entry& run) { ForEachHead(run, add); });
-  return sums;
-}
-
-std::vector<WindowInfo> InOrder(std::map<Window, WindowInfo> windows) {
-  std::vector<WindowInfo> list;
-  list.reserve(windows.size());
-  for (auto& [window, info] : windows) list.push_back(std::move(info));
-  return list;
-}
-
-std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range,
-                                    const EntryLatencies::Wanted& wanted) {
+// Provisional windows that wait for a host are listed even if they have nothing.
+void AddWaiting(const Gatherer& gatherer, WindowRange range,
+                std::map<Window, WindowInfo>& windows) {
   const Extent extent = ExtentOf(gatherer);
-  std::map<Window, WindowInfo> windows = ReadTotals(gatherer, range, 1, wanted);
   range = Overlap(range, Overlap(extent.windows, {extent.final_before, extent.windows.end}));
   for (auto at = windows.lower_bound(range.begin); at != windows.end(); ++at) {
     at->second.waiting_for = WaitingFor(gatherer.home(), at->first);
@@ -103,7 +76,36 @@ std::vector<WindowInfo> ListWindows(const Gatherer& gatherer, WindowRange range,
     WindowInfo empty{.window = window, .waiting_for = WaitingFor(gatherer.home(), window)};
     if (!empty.waiting_for.empty()) windows[window] = std::move(empty);
   }
-  return InOrder(std::move(windows));
+}
+
+std::vector<std::vector<WindowInfo>> ReadTotals(const Gatherer& gatherer,
+                                                std::span<const WindowRange> ranges,
+                                                std::span<const Window> spans,
+                                                const EntryLatencies::Wanted& wanted,
+                                                bool with_waiting) {
+  const Window final_before = EndOf(gatherer.catalogs().sealed);
+  std::vector<std::map<Window, WindowInfo>> each(ranges.size());
+  const auto add = [&](size_t index, Window window, PieceHead head) {
+    const auto& [sums, range, span] = std::tie(each[index], ranges[index], spans[index]);
+    head.latencies.KeepEndpoints(wanted);
+    const Window first = RoundDown(window, span);
+    if (!sums.empty() && sums.rbegin()->first == first)
+      return void(sums.rbegin()->second.head += head);
+    if (sums.size() == ClusterResults::kMostWindows) {
+      throw UsageError("the range has more than {} windows", sums.size());
+    }
+    const bool final = std::min(first + span, range.end) <= final_before;
+    sums.emplace_hint(sums.end(), first, WindowInfo{first, final, std::move(head)});
+  };
+  gatherer.ReadEach(
+      {.reduction = wire::ReadRequest::HEADS, .spans = spans}, ranges,
+      [&](size_t index, const Entry& run) { ForEachHead(run, std::bind_front(add, index)); });
+  std::vector<std::vector<WindowInfo>> lists(ranges.size());
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (with_waiting && spans[i] == 1) AddWaiting(gatherer, ranges[i], each[i]);
+    for (auto& [window, info] : each[i]) lists[i].push_back(std::move(info));
+  }
+  return lists;
 }
 
 std::vector<Bytes> ReadGraphs(const Gatherer& gatherer, Gatherer::Query query, Window window,
@@ -177,14 +179,21 @@ Extent ClusterResults::GetExtent() { return Retrying(Survey::kNew, ExtentOf); }
 
 std::vector<WindowInfo> ClusterResults::Windows(WindowRange range,
                                                 const EntryLatencies::Wanted& wanted) {
-  return Retrying(Survey::kLatest,
-                  [&](const Gatherer& gatherer) { return ListWindows(gatherer, range, wanted); });
+  return std::move(TotalsEach({&range, 1}, std::array<Window, 1>{1}, wanted)[0]);
 }
 
 std::vector<WindowInfo> ClusterResults::Totals(WindowRange range, Window span,
                                                const EntryLatencies::Wanted& wanted) {
   return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
-    return InOrder(ReadTotals(gatherer, range, span, wanted));
+    return std::move(ReadTotals(gatherer, {&range, 1}, {&span, 1}, wanted, false)[0]);
+  });
+}
+
+std::vector<std::vector<WindowInfo>> ClusterResults::TotalsEach(
+    std::span<const WindowRange> ranges, std::span<const Window> spans,
+    const EntryLatencies::Wanted& wanted) {
+  return Retrying(Survey::kLatest, [&](const Gatherer& gatherer) {
+    return ReadTotals(gatherer, ranges, spans, wanted, true);
   });
 }
 

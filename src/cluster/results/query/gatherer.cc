@@ -115,7 +115,7 @@ std::optional<Gatherer::Request> Gatherer::NextRead(const Query& query, Item& it
     } else {
       Query shown = query;
       if (item.span.draft) shown.fields &= ~Bit(Field::kHeldGraphs);
-      return RequestFor(shown, series, windows.begin, source);
+      return RequestFor(shown, series, windows.begin, source, item.range);
     }
   }
   return std::nullopt;
@@ -141,14 +141,14 @@ std::pair<Series, Inventory::Source> Gatherer::Choose(const Query& query, const 
 }
 
 Gatherer::Request Gatherer::RequestFor(const Query& query, const Series& series, Window begin,
-                                       const Inventory::Source& source) {
+                                       const Inventory::Source& source, size_t range) {
   wire::ReadRequest request;
   *request.mutable_series() = ToWire(series);
   *request.mutable_windows() = ToWire(WindowRange{begin, source.reach});
   request.set_fields(query.fields);
   request.set_reduction(query.reduction);
   request.set_hash(query.hash);
-  request.set_span(query.span);
+  request.set_span(query.spans.empty() ? 1 : query.spans[range]);
   request.set_least_ns(query.least);
   request.mutable_keys()->Assign(query.keys.begin(), query.keys.end());
   return {source.node->address, {request}};

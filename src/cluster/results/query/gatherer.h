@@ -54,7 +54,7 @@ class Gatherer {
     uint32_t fields = 0;
     wire::ReadRequest::Reduction reduction = wire::ReadRequest::NONE;
     uint64_t hash = 0;
-    Window span = 1;
+    std::span<const Window> spans;  // Of heads, for each range.
     Nanos least = 0;
     std::span<const uint64_t> keys;
 
@@ -93,7 +93,7 @@ class Gatherer {
   std::optional<Request> NextRead(const Query& query, Item& item) const;
   std::pair<Series, Inventory::Source> Choose(const Query& query, const Item& item) const;
   static Request RequestFor(const Query& query, const Series& series, Window begin,
-                            const Inventory::Source& source);
+                            const Inventory::Source& source, size_t range = 0);
   Bytes SummarizeSplit(const Query& query, const Series& series, WindowRange windows) const;
   Window NextHeld(const Series& series, WindowRange windows) const;
   [[noreturn]] void FailAsUnknown(const Series& series, WindowRange windows) const;
