@@ -52,17 +52,17 @@ std::optional<Incident> HangOf(const Series& series, const OpenRequests& open, d
          before.histogram.Count() < Policy::kLeastRequests) {
     before += hang.usual;
   }
-  if (const RiseTest test = TestRise(hang.gauge, now, before, surprise, series.open.size());
-      test.is_rise()) {
-    hang.test = test;
-    hang.Weigh();
-    return hang;
-  }
   // Too few hang to move the percentile, but they are several, and nothing usual takes so long.
-  hang.gauge.percentile = 100;
   const bool plain = far_longer && known >= Policy::kLeastRequests &&
                      hung >= Policy::kSeveralHung && age >= Policy::kPlainHang;
-  return plain ? std::optional(hang) : std::nullopt;
+  hang.test = TestRise(hang.gauge, now, before, surprise, series.open.size());
+  if (plain && (!hang.test.is_rise() || 2 * now.histogram.Percentile(percentile) < age)) {
+    const double height = std::log(age / (before.slowest + Policy::kLatencySlack));
+    hang.gauge.percentile = 100;
+    hang.test = {RiseTest::Result::kRise, 0, height, Policy::kOfAPart * std::cbrt(hung) * height};
+  }
+  hang.Weigh();
+  return hang.test.is_rise() ? std::optional(hang) : std::nullopt;
 }
 
 // Its servers may be gone, or its clients.

@@ -255,6 +255,15 @@ TEST(Incidents, WorkersThatPollForFewerJobsAreNone) {
   EXPECT_EQ(why(100)["state"], "rise") << "as many jobs come, and are not handed out";
 }
 
+TEST(Incidents, AFewHungRequestsAndAnUnrelatedRiseAreTwo) {
+  for (const Nanos ms : {4, 300}) {
+    FakeResults results;
+    results.Add(Calls(kPay, 400), 0, 25).Add(Sleeping(Calls(kPay, 400), ms), 25, 40);
+    const std::string told = results.AddHang("gateway", 8, 22, 40, kPay).Why().dump();
+    EXPECT_THAT(told, AllOf(HasSubstr("have hung"), HasSubstr("sleeping"))) << ms;
+  }
+}
+
 // Of so many ledgers, one has `trouble`.
 Workload Fleet(int ledgers, const std::function<void(Request&)>& trouble = {}) {
   return {

@@ -34,6 +34,14 @@ bool MayBeOneEvent(const Incident& a, const Incident& b) {
          (Meet(a.range, b.lasted()) || Meet(a.lasted(), b.range));
 }
 
+bool MayHaveItsOwnCause(const Incident& other, const Incident& lead) {
+  // A few requests that hang move no percentile, so they are no part of a rise.
+  if (other.kind != lead.kind)
+    return !lead.of_failures() && std::max(other.gauge.percentile, lead.gauge.percentile) == 100;
+  return other.kind == kSlow &&
+         !(BeganTogether(other, lead) && (IsOfAPart(other) || !other.traffic.endpoint));
+}
+
 bool HasCause(const Finding& finding, const Owner& owner) {
   const auto is_it = [&](const Cause& cause) {
     return cause.share >= Policy::kGoneShare && MayBeOne(cause.owner, owner);
@@ -206,12 +214,11 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
       } else if (!finding.failing && !finding.about.of_failures()) {
         examiner_.AddFailures(other, finding);
       }
-    } else if (other.kind == kSlow && finding.about.kind == kSlow &&
-               !(together && (IsOfAPart(other) || !other.traffic.endpoint)) &&
+    } else if (MayHaveItsOwnCause(other, finding.about) &&
                ++compared <= Policy::kCausesCompared) {
       Incident beside = other;
       // Those periods' summaries are at hand.
-      if (together)
+      if (together && other.kind == finding.about.kind)
         std::tie(beside.range, beside.baseline) =
             std::pair(finding.about.range, finding.about.baseline);
       const Finding its = examiner_.Examine(beside);
