@@ -102,6 +102,13 @@ interface OtherRise extends Period {
   text: string;
 }
 
+interface Cost extends Cause, Period {
+  gain_ns: number;
+  percentile: number;
+  latency_ns: number;
+  requests: number;
+}
+
 interface CallSums {
   calls: number;
   per_second: number;

@@ -58,7 +58,8 @@ export function flameGraph(stacks, caption) {
   const root = merge(stacks);
   return root.range_ns > 0 &&
       el('div.flame',
-         el('small', caption,
-            ' Callers above callees. Width is time in the range; red rose since the baseline, and blue fell.'),
+         el('small', caption, ' Callers above callees. Width is time in the range',
+            root.range_ns !== root.baseline_ns && '; red rose since the baseline, and blue fell',
+            '.'),
          calleesOf(root, root.range_ns));
 }

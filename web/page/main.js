@@ -6,6 +6,7 @@ import {fleetView} from './fleet.js';
 import {clock} from './format.js';
 import {latencyView} from './latency.js';
 import {withLinks} from './notes.js';
+import {profileView} from './profile.js';
 import {requestView} from './request.js';
 import {changed, currentRoute} from './route.js';
 import {servicesView} from './services.js';
@@ -163,6 +164,7 @@ const VIEWS = {
   latency: latencyView,
   request: requestView,
   services: servicesView,
+  profile: profileView,
   find: findView,
   fleet: fleetView
 };
@@ -188,7 +190,7 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
         changed({view, ...own}), name === (view || 'latency') ? 'a.tab.current' : 'a.tab', text);
   };
   return [
-    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Services', 'services'), tab('Find', 'find'),
+    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Services', 'services'), tab('Profile', 'profile'), tab('Find', 'find'),
     tab('Fleet', 'fleet')
   ];
 });

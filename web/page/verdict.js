@@ -142,14 +142,17 @@ export function causes(why, live) {
         'p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
         ' Choose another range to ask about another time.');
   }
-  return why.causes.map((cause, rank) => {
+  return why.causes.map((cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live));
+}
+
+/** @type {(cause: Cause, figure: string, open: boolean, live: boolean) => HTMLElement} */
+export function causeDetails(cause, figure, open, live) {
     const summary =
         el('summary', el('b.share', d3.format('.0%')(cause.share)),
            meter(cause.share, kindClass(cause.kind)), el('span', cause.text),
-           el('span.muted.number', `+${duration(cause.ns)}`));
+           el('span.muted.number', figure));
     const details = el('details.cause', summary, chain(cause, 'several'), causeBody(cause, live));
-    return set(details, {open: rank === 0});
-  });
+    return set(details, {open});
 }
 
 /** @param {EndpointRow[]} rows */

@@ -309,6 +309,25 @@ std::vector<StackTime> Heaviest(const ByStack& by_stack, const Profile& range) {
 
 }  // namespace
 
+std::vector<StackTime> StacksOf(const Owner& cause, bool of_holder, const Period& period,
+                                Bands bands, double ns) {
+  const auto times_in = [&](Bands some) {
+    ByStack by_stack = TimesByStack(cause, of_holder, period, period, some);
+    for (auto& [stack, times] : by_stack) times = {times.range, 0, times.variance / 2};
+    return by_stack;
+  };
+  ByStack by_stack = times_in({});
+  if (IsMostlyUnsampled(cause, by_stack, period.profile) || !Sum(by_stack).rose()) return {};
+  const auto requests = static_cast<double>(period.profile.latencies.Count());
+  if (ByStack own = times_in(bands);
+      Sum(own).rose() || kLeastFactor * Sum(by_stack).range < ns * requests) {
+    by_stack = std::move(own);
+  }
+  std::vector<StackTime> stacks = Heaviest(by_stack, period.profile);
+  for (StackTime& time : stacks) time.baseline = time.range *= ns * requests / Sum(by_stack).range;
+  return stacks;
+}
+
 std::vector<Located> Locate(const Owner& cause, bool of_holder, const Period& range,
                             const Period& baseline, std::vector<Bands> tries) {
   std::vector<Located> located(1);

@@ -37,4 +37,9 @@ struct Bands {
 std::vector<Located> Locate(const Owner& cause, bool of_holder, const Period& range,
                             const Period& baseline, std::vector<Bands> tries);
 
+// With no baseline: the heaviest stacks of a cause that takes `ns` of each request in `bands`.
+// Those of all requests have more samples, and are used if the cause takes about as long in them.
+std::vector<StackTime> StacksOf(const Owner& cause, bool of_holder, const Period& period,
+                                Bands bands, double ns);
+
 }  // namespace stitch

@@ -35,20 +35,6 @@ double Coverage(const Amounts& amounts) {
   return known > 0 ? known / Total(amounts) : 0;
 }
 
-TierHosts HostsOf(const Period& range, const Period& baseline) {
-  TierHosts hosts;
-  for (const Profile* profile : {&range.profile, &baseline.profile}) {
-    for (const auto& [index, band] : profile->bands) {
-      for (const auto& row : band.rows) {
-        if (row.owner.host.empty()) continue;
-        hosts[TierOf(row.owner)].insert(row.owner.host);
-        hosts[LastTier(row.owner.route)].insert(row.owner.host);
-      }
-    }
-  }
-  return hosts;
-}
-
 // Behind an event loop, it is inferred which request a call was made for. A mistake there swaps the
 // like calls of two requests, and leaves the sums as they are. It matters for a call that requests
 // seldom make, a hop that may hold several requests, and a place that only a followed wait leads
@@ -234,6 +220,20 @@ void NameOperation(const Comparison& periods, double percentile, Cause& cause) {
 }
 
 }  // namespace
+
+TierHosts HostsOf(const Period& range, const Period& baseline) {
+  TierHosts hosts;
+  for (const Profile* profile : {&range.profile, &baseline.profile}) {
+    for (const auto& [index, band] : profile->bands) {
+      for (const auto& row : band.rows) {
+        if (row.owner.host.empty()) continue;
+        hosts[TierOf(row.owner)].insert(row.owner.host);
+        hosts[LastTier(row.owner.route)].insert(row.owner.host);
+      }
+    }
+  }
+  return hosts;
+}
 
 Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, double percentile) {
   Verdict verdict{.range = Measure(range, percentile),

@@ -41,6 +41,8 @@ struct Verdict {
   std::optional<Cause> more_calls;  // Calls that multiplied, but do not account for the time.
 };
 
+TierHosts HostsOf(const Period& range, const Period& baseline);
+
 // Both periods must have been read for `traffic`.
 Verdict Explain(const Traffic& traffic, Period range, const Period& baseline, double percentile);
 

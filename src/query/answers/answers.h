@@ -13,6 +13,7 @@ class ClusterStatus;
 
 Page AnswerWhy(Results& results, const Question& question, Nanos now);
 Page AnswerIncidents(Results& results, const Question& question, Nanos now);
+Page AnswerProfile(Results& results, const Question& question, Nanos now);
 Page AnswerServices(Results& results, const Question& question, Nanos now);
 // The id that a collector without --name-routes gives a name. Only a cluster has the secret.
 using KeyedId = std::function<uint64_t(std::string_view name)>;

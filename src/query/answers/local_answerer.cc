@@ -11,9 +11,10 @@ namespace stitch {
 
 Page LocalAnswerer::Ask(const Question& question) {
   static const std::map<std::string, Page (*)(Results&, const Question&, Nanos now)> answers = {
-      {"why", AnswerWhy},         {"show", AnswerShow},       {"windows", AnswerWindows},
-      {"heatmap", AnswerHeatmap}, {"audit", AnswerAudit},     {"extent", AnswerExtent},
-      {"blame", AnswerBlame},     {"samples", AnswerSamples}, {"incidents", AnswerIncidents}, {"services", AnswerServices}};
+      {"why", AnswerWhy},           {"show", AnswerShow},       {"windows", AnswerWindows},
+      {"heatmap", AnswerHeatmap},   {"audit", AnswerAudit},     {"extent", AnswerExtent},
+      {"blame", AnswerBlame},       {"samples", AnswerSamples}, {"incidents", AnswerIncidents},
+      {"services", AnswerServices}, {"profile", AnswerProfile}};
   const Nanos now = now_();
   bookmarks_.Expire(now);
   if (question.name == "requests" || answers.contains(question.name))

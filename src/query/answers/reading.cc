@@ -88,8 +88,16 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
 WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
                        std::string& note) {
   auto& [begin, end] = extent.windows;
-  if (extent.live && !parameters.Text("range")) begin = std::max(begin, end - WindowOf(900 * kSecond));
+  if (extent.live && !parameters.Text("range"))
+    begin = std::max(begin, end - WindowOf(900 * kSecond));
   return RangeToList(results, parameters, extent, note);
+}
+
+void RequireGraphs(WindowRange range, const Extent& extent) {
+  if (range.begin == range.end || range.end > extent.graphs_from) return;
+  throw NotFound(
+      "requests in {} cannot be picked by tier or host, since graphs from before {} have expired",
+      RangeText(range), TimeText(StartOf(extent.graphs_from)));
 }
 
 void ForEachWindow(Results& results, WindowRange range,

@@ -39,6 +39,10 @@ WindowRange RangeToList(Results& results, const Parameters& parameters, const Ex
 WindowRange RangeToSum(Results& results, const Parameters& parameters, Extent extent,
                        std::string& note);
 
+// Requests are picked by their graphs, which expire before their sums do. Throws NotFound if the
+// range has none left.
+void RequireGraphs(WindowRange range, const Extent& extent);
+
 // The hosts that some window of `range` was sealed without, in order.
 std::vector<std::string> SealedWithout(WindowRange range, const Extent& extent);
 // Adds a sentence to `note` if there are any.

@@ -39,19 +39,14 @@ WindowRange Beside(WindowRange baseline, WindowRange range) {
                          : WindowRange{range.end, baseline.end};
 }
 
-// Requests are picked by their graphs, which expire before their sums do.
 void KeepWhatHasGraphs(Asked& asked, const Extent& extent, std::string& note) {
-  const std::string expired =
-      fmt::format("graphs from before {} have expired", TimeText(StartOf(extent.graphs_from)));
   for (std::optional<WindowRange>* period : {&asked.range, &asked.baseline}) {
     if (!*period || (*period)->begin == (*period)->end) continue;
-    if ((*period)->end <= extent.graphs_from) {
-      throw NotFound("requests in {} cannot be picked by tier or host, since {}",
-                     RangeText(**period), expired);
-    }
+    RequireGraphs(**period, extent);
     (*period)->begin = std::max((*period)->begin, extent.graphs_from);
   }
-  AddNote(note, fmt::format("The {}, so earlier requests do not count.", expired));
+  AddNote(note, fmt::format("The graphs from before {} have expired, so earlier requests do not count.",
+                            TimeText(StartOf(extent.graphs_from))));
 }
 
 Window EndAt(const std::string& at, const Parameters& parameters, const Extent& extent) {

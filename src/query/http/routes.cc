@@ -149,7 +149,7 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     return {.type = kText, .body = std::move(page.lines), .note = page.note};
   }
   question.name = path;
-  constexpr std::array kLists = {"requests", "windows", "blame", "samples", "incidents", "services"};
+  constexpr std::array kLists = {"requests", "windows", "blame", "samples", "incidents", "services", "profile"};
   if (std::ranges::count(kLists, path) > 0) return List(question);
   if (path.starts_with(kRequest)) {
     path.remove_prefix(kRequest.size());

@@ -14,6 +14,7 @@ std::string AuditText(std::string_view line);
 std::string StatusText(std::string_view line);
 
 // These take all lines.
+std::string ProfileText(std::span<const std::string> lines);
 std::string ServicesText(std::span<const std::string> lines);
 
 // Of an audit.

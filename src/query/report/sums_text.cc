@@ -39,6 +39,30 @@ std::vector<std::string> ServiceRow(std::string callee, std::string caller, cons
 
 }  // namespace
 
+std::string ProfileText(std::span<const std::string> lines) {
+  constexpr double kLeastShare = 0.01;
+  if (lines.empty()) return "No such request ended in this range.\n";
+  Table table(">>><");
+  table.Add({"SHARE", "TIME", "GAIN", "CAUSE"});
+  double rest = 1;
+  for (const std::string& line : lines) {
+    const Json cost = Json::parse(line);
+    const double share = cost.at("share");
+    if (share < kLeastShare && cost.at("kind") != "lock") continue;
+    rest -= share;
+    table.Add({Percent(share), DurationCell(cost.at("ns")), DurationCell(cost.at("gain_ns")),
+               Cell(cost.at("text"))});
+  }
+  if (rest >= kLeastShare) table.Add({Percent(rest), "", "", "smaller ones"});
+  const Json first = Json::parse(lines[0]);
+  return fmt::format(
+      "p{} is {}, of {} requests in {}.\n\n{}\nGAIN is the most that such a request gains if only "
+      "that "
+      "cause is removed.\n",
+      first.at("percentile").dump(), DurationCell(first.at("latency_ns")),
+      CountText(first.at("requests")), PeriodText(first), table.Text());
+}
+
 std::string ServicesText(std::span<const std::string> lines) {
   if (lines.empty()) return "No request ended in this range.\n";
   std::vector<Json> edges;

@@ -148,6 +148,23 @@ Example:
   };
 }
 
+Command::Run DeclareProfile(CLI::App& command) {
+  auto printer = std::make_shared<Printer>(command, nullptr);
+  printer->AddRange();
+  printer->AddParameter("percentile", "P", "Of the requests to explain; by default 50");
+  printer->AddEntry();
+  printer->AddPlaces();
+  command.footer(
+      R"(With no --range, it takes a live cluster's latest 15 minutes, or all of recordings.
+
+Example:
+  stitch profile --cluster 127.0.0.1:7400 --endpoint 'POST /checkout' --percentile 99)");
+  return [=] {
+    printer->PrintWhole(ProfileText);
+    return 0;
+  };
+}
+
 Command::Run DeclareRequests(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, RequestRow);
   printer->AddRange();
@@ -200,6 +217,7 @@ Command::Run DeclareStatus(CLI::App& command) {
 const Command kWhy(1, "why", "Say what made a latency percentile rise", DeclareWhy);
 const Command kIncidents(1, "incidents", "List incidents with their causes", DeclareIncidents);
 const Command kServices(1, "services", "Sum calls by caller and callee", DeclareServices);
+const Command kProfile(1, "profile", "Say where the time of requests goes", DeclareProfile);
 const Command kRequests(2, "requests", "List requests with their blame", DeclareRequests);
 const Command kShow(3, "show", "Show one request as a waterfall", DeclareShow);
 const Command kWindows(4, "windows", "List time windows, final or provisional", DeclareWindows);
