@@ -109,6 +109,12 @@ interface Cost extends Cause, Period {
   requests: number;
 }
 
+interface Launch {
+  tier: string;
+  host: string;
+  at_ns: number;
+}
+
 interface CallSums {
   calls: number;
   per_second: number;
@@ -138,6 +144,7 @@ interface Incident extends Period {
 }
 
 interface Why {
+  peers?: number;
   origin?: string;
   hung: number;
   state?: string;
@@ -178,6 +185,7 @@ interface Column {
 
 interface Heatmap extends Period {
   step_ns: number;
+  started: Launch[];
   oldest_ns: number;
   newest_ns: number;
   final_before_ns: number;

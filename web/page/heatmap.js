@@ -15,9 +15,9 @@ const LEAST_DRAG_PX = 4;
 const LEAST_NS = 1000;
 const LINES = /** @type {const} */ (['p50', 'p90', 'p99']);
 
-export const heatmapKey = () =>
-    el('div.keys', LINES.map(p => el('span.key', el(`i.line.${p}`), p)),
-       el('span.key', el('i.density'), 'few to many requests'));
+export const heatmapKey = () => el(
+    'div.keys', LINES.map(p => el('span.key', el(`i.line.${p}`), p)),
+    el('span.key', el('i.density'), 'few to many requests'), el('span.key', '▾ a program started'));
 
 export class HeatmapChart {
   canvas = document.createElement('canvas');
@@ -121,6 +121,7 @@ export class HeatmapChart {
     for (const [name, period] of Object.entries(this.periods)) this.drawPeriod(name, period, 14);
     this.drawPeriod('provisional', {from_ns: map.final_before_ns, to_ns: map.to_ns}, BOTTOM - 6);
     this.drawLines(map);
+    for (const launch of map.started) this.drawLaunch(launch);
     this.overlay.attr('width', Math.max(width - MARGIN.left - MARGIN.right, 0));
   }
 
@@ -185,6 +186,13 @@ export class HeatmapChart {
     label.attr('x', Math.min(start, this.x.range()[1] - length));
   }
 
+  /** @param {Launch} launch */
+  drawLaunch({at_ns}) {
+    this.marks.append('path')
+        .attr('class', 'launch')
+        .attr('d', `M${this.x(at_ns)},${BOTTOM}V${MARGIN.top + 7}l-4,-7h8l-4,7`);
+  }
+
   /** @param {Heatmap} map */
   drawLines(map) {
     // A line breaks where there were no requests for a while.
@@ -214,7 +222,9 @@ export class HeatmapChart {
     fill(
         this.tip, el('b', clock(column.start_ns), !column.final && ', provisional'),
         el('div', counted(column.requests * 1e9 / step, 'request'), '/s'),
-        LINES.map(name => el('div', `${name} ${duration(column[`${name}_ns`] ?? 0)}`)));
+        LINES.map(name => el('div', `${name} ${duration(column[`${name}_ns`] ?? 0)}`)),
+        this.map?.started.filter(({at_ns}) => Math.abs(this.x(at_ns) - left) <= LEAST_DRAG_PX)
+            .map(({tier, host}) => el('div', `${tier} started on ${host}`)));
     const flip = left > this.element.clientWidth / 2;
     styled(this.tip, {left: `${flip ? left - this.tip.offsetWidth - 14 : left + 14}px`});
   }

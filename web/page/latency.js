@@ -70,6 +70,12 @@ function actions(route, map, why) {
       link(changed({range: '', baseline: '', span: ''}), 'a.button', 'Clear selection');
   const permalink =
       link(changed({...question(route, map, why), span: rangeText(map)}), 'a.button', 'Permalink');
+  if (why.peers) {
+    return [link(changed({against: ''}), 'a.button', 'Compare with before'), link(changed({range: rangeText(range), span: rangeText(map)}), 'a.button', 'Permalink'), clear, ...filters];
+  }
+  const host = route.host || why.causes[0]?.host || why.failures?.host;
+  const against = {against: 'peers', range: route.range || !map.live ? rangeText(range) : '', baseline: '', endpoint: ''};
+  const peers = !!host && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
   if (range.requests === 0) return [(why.stopped || why.hung > 0) && permalink, clear, ...filters];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
@@ -83,7 +89,7 @@ function actions(route, map, why) {
       link(changed({...fixed, baseline: rangeText(before)}), 'a.button', 'Compare with yesterday') :
       set(el('button', 'No results from yesterday'), {disabled: true});
   return [
-    yesterday, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'), permalink,
+    yesterday, peers, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'), permalink,
     clear, ...filters
   ];
 }
@@ -238,7 +244,7 @@ export function latencyView(route) {
     const scope = {range: rangeText(why.range), entry: shown};
     if (scope.range === listed) return;
     const none = {rows: [], note: ''};
-    const summed = {...scope, endpoint: why.endpoint ?? ''};
+    const summed = {...scope, endpoint: why.peers ? '' : why.endpoint ?? ''};
     const [blame, all, requests] =
         why.range.requests === 0 ? [none, why.range, none] : await Promise.all([
           askList('blame', summed, signal),
@@ -274,7 +280,7 @@ export function latencyView(route) {
       return status;
     });
     const explained =
-        ask('why', {range, baseline, at, percentile, entry, endpoint, tier, host}, signal);
+        ask('why', {range, baseline, at, percentile, entry, endpoint, tier, host, against: host && route.against}, signal);
     /** @type {() => Promise<Heatmap>} */
     const mapOfEntry = () =>
         ask('heatmap', {range: span || around, entry: shown, endpoint}, signal);
@@ -291,7 +297,7 @@ export function latencyView(route) {
     /** @type {Why} */
     const why = await explained;
     // The map and the slowest requests follow the verdict's entry tier.
-    if (shown !== (why.entry ?? '')) {
+    if (shown !== (why.entry ?? '') && !why.peers) {
       shown = why.entry ?? '';
       listed = '';
       if (map.entry || map.entries.length > 1) map = await mapOfEntry();
@@ -302,7 +308,7 @@ export function latencyView(route) {
     }
     asOf = at ? why.at_ns ?? Date.parse(at) * 1e6 : 0;
     slots.banners.show(map, status, asOf);
-    chart.show(map, {baseline: why.baseline, range: why.range});
+    chart.show(map, {...!why.peers && {baseline: why.baseline}, range: why.range});
     slots.failures.show(map);
     const present = !at && (!range || Math.abs(why.range.to_ns - map.newest_ns) < STALE_NS);
     slots.verdict.show(why, {...map, live: map.live && present}, status ? lateHosts(status) : []);

@@ -76,7 +76,8 @@ export function verdict(why, map, late) {
              .filter(doubt => !why.verdict.includes(doubt))
              .map(doubt => el('p.doubt', withLinks(doubt))),
          why.note && el('p.muted', withLinks(why.note)), (why.others ?? []).map(otherRise)),
-      el('div.sides', side('Baseline', why.baseline), side('Range', why.range)));
+      el('div.sides', side(why.peers ? 'Peers' : 'Baseline', why.baseline),
+         side(why.peers ? 'Host' : 'Range', why.range)));
 }
 
 /**
@@ -142,17 +143,18 @@ export function causes(why, live) {
         'p.muted', NO_CAUSE[why.state ?? 'calm'] ?? 'No one cause stands out.',
         ' Choose another range to ask about another time.');
   }
-  return why.causes.map((cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live));
+  return why.causes.map(
+      (cause, rank) => causeDetails(cause, `+${duration(cause.ns)}`, rank === 0, live));
 }
 
 /** @type {(cause: Cause, figure: string, open: boolean, live: boolean) => HTMLElement} */
 export function causeDetails(cause, figure, open, live) {
-    const summary =
-        el('summary', el('b.share', d3.format('.0%')(cause.share)),
-           meter(cause.share, kindClass(cause.kind)), el('span', cause.text),
-           el('span.muted.number', figure));
-    const details = el('details.cause', summary, chain(cause, 'several'), causeBody(cause, live));
-    return set(details, {open});
+  const summary =
+      el('summary', el('b.share', d3.format('.0%')(cause.share)),
+         meter(cause.share, kindClass(cause.kind)), el('span', cause.text),
+         el('span.muted.number', figure));
+  const details = el('details.cause', summary, chain(cause, 'several'), causeBody(cause, live));
+  return set(details, {open});
 }
 
 /** @param {EndpointRow[]} rows */

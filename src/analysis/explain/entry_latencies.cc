@@ -94,6 +94,7 @@ EntryLatencies& EntryLatencies::operator+=(const EntryLatencies& other) {
     for (const Entry& entry : other.entries_[origin]) At(entries_[origin], entry.name) += entry;
   }
   sites_ += other.sites_;
+  launches_ += other.launches_;
   return *this;
 }
 
@@ -164,6 +165,7 @@ void EntryLatencies::Encode(WireWriter& out) const {
     }
   }
   sites_.Encode(out);
+  launches_.Encode(out);
 }
 
 EntryLatencies EntryLatencies::Decode(WireReader& in) {
@@ -195,6 +197,7 @@ EntryLatencies EntryLatencies::Decode(WireReader& in) {
   if (current) {
     std::ranges::for_each(decoded.entries_, read_entries);
     decoded.sites_ = Sites::Decode(in);
+    decoded.launches_ = Launches::Decode(in);
   } else {
     read_entries(decoded.entries_[static_cast<size_t>(Origin::kOutside)]);
   }

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "analysis/explain/launches.h"
 #include "analysis/explain/profile.h"
 #include "analysis/explain/sites.h"
 
@@ -60,10 +61,12 @@ class EntryLatencies {
     const Hop& root = request.nodes.front().hop;
     Add(root.tier, request.latency, root.route, FateOf(root), root.code, request.origin);
     sites_.Add(request);
+    launches_.Add(request);
   }
   EntryLatencies& operator+=(const EntryLatencies& other);
   // One that wants no endpoint gets no sites either.
   void KeepEndpoints(const Wanted& wanted);
+  const Launches& launches() const { return launches_; }
   Sites TakeSites() { return std::exchange(sites_, {}); }
   // The requests of one origin, or of all, as if they were from outside.
   EntryLatencies Only(std::optional<Origin> origin) const;
@@ -94,6 +97,7 @@ class EntryLatencies {
 
   std::array<std::vector<Entry>, 3> entries_;  // By origin.
   Sites sites_;
+  Launches launches_;
 };
 
 }  // namespace stitch

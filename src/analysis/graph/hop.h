@@ -182,9 +182,10 @@ struct Hop {
   Doubts doubts;
   Outcome outcome = Outcome::kReplied;
   Code code = 0;
-  uint64_t parent_span = 0;  // With `trace`: the application's span that called it, if known.
-  bool sampled = true;       // With `parent_span`: the application records this trace.
-  Queued queued;             // The longest such wait.
+  uint64_t parent_span = 0;       // With `trace`: the application's span that called it, if known.
+  bool sampled = true;            // With `parent_span`: the application records this trace.
+  bool first_of_program = false;  // The first to be served by a program that was seen to start.
+  Queued queued;                  // The longest such wait.
 };
 
 }  // namespace stitch

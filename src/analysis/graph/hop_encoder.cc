@@ -70,7 +70,8 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
   const bool replied = !(hop.flags & kHopNoReply);
   const bool doubted = !hop.doubts.empty() && hop.doubts != DoubtsOfFlags(hop.flags);
   const uint8_t rare = EndingOf(hop, replied) | (hop.queued.ns != 0 ? kWasQueued : 0) |
-                       (doubted ? kHasDoubts : 0) | (hop.parent_span != 0 ? kHasParentSpan : 0) |
+                       (doubted || hop.first_of_program ? kHasDoubts : 0) |
+                       (hop.parent_span != 0 ? kHasParentSpan : 0) |
                        (hop.sampled ? 0 : kIsUnsampled);
   if (rare == static_cast<uint8_t>(UsualOutcome(replied))) return std::nullopt;
   return rare;
@@ -84,7 +85,8 @@ std::optional<uint8_t> RareFieldsOf(const Hop& hop) {
     out.Varint(uint64_t{hop.queued.places} << 1 | hop.queued.server.has_value());
     if (hop.queued.server) EncodeEndpoint(*hop.queued.server, out);
   }
-  if (rare & kHasDoubts) out.Varint(hop.doubts.bits);
+  const Doubts doubts = hop.doubts.empty() ? DoubtsOfFlags(hop.flags) : hop.doubts;
+  if (rare & kHasDoubts) out.Varint(uint64_t{doubts.bits} << 1 | hop.first_of_program);
   if (rare & kHasParentSpan) out.Fixed(hop.parent_span);
 }
 

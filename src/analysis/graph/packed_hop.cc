@@ -136,6 +136,7 @@ struct Opening {
   hop.doubts = DoubtsOfFlags(bits);
   hop.parent_span = 0;
   hop.sampled = true;
+  hop.first_of_program = false;
   if (!(bits & kHasExtras)) return 0;
   if (const auto extras = in.Fixed<uint8_t>(); extras != kRareFieldsFollow) return extras;
   const uint8_t rare = GetEnding(in, hop);
@@ -145,7 +146,11 @@ struct Opening {
     hop.queued.places = places / 2;
     if (places % 2 == 1) in.Read(hop.queued.server.emplace());
   }
-  if (rare & kHasDoubts) hop.doubts.bits = in.Varint();
+  if (rare & kHasDoubts) {
+    const uint64_t marks = in.Varint();
+    hop.doubts.bits = marks >> 1;
+    hop.first_of_program = marks % 2 == 1;
+  }
   if (rare & kHasParentSpan) hop.parent_span = in.Fixed<uint64_t>();
   hop.sampled = !(rare & kIsUnsampled);
   Check(in);

@@ -77,6 +77,7 @@ struct Process {
   std::vector<Ref<OpenHop>> serving;  // Hops with no reply, the oldest first.
   Nanos oldest_read = 0;              // Of its open hops, as of the last upkeep.
   Nanos wrote_late = 0;               // When it last wrote something that might get a trail.
+  Nanos new_program = 0;              // When its program was started, until that has served.
   Passages passages;
   ProcessLink link;
   ProcessTasks tasks;

@@ -21,6 +21,7 @@
 #include "analysis/slice/link/timers.h"
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/programs.h"
 #include "analysis/slice/sched/activity.h"
 #include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
@@ -249,9 +250,11 @@ void ApplyOther(Host& host, Thread& thread, const Event& event, uint64_t checksu
   } else if constexpr (type == Type::kFork) {
     if (event.object == thread.id) return;
     NoteSharing(host, thread, event.object);
+    InheritProgram(host, thread, host.threads[event.object]);
     NoteBirth(host.threads[event.object], thread, event.time);
     Fork(host, thread, host.threads[event.object]);
   } else if constexpr (type == Type::kExec) {
+    BeginProgram(host, thread);
     thread.parent = 0;
   } else if constexpr (type == Type::kEnd) {
     CloseSlice(host, thread);

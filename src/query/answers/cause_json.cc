@@ -116,6 +116,10 @@ void WriteCause(JsonWriter& json, const Cause& cause) {
       .Objects("via", cause.via, [&](const Cause& via) { WriteShare(json, via); });
 }
 
+void WriteLaunch(JsonWriter& json, const Launch& launch) {
+  json.Field("tier", launch.tier).Field("host", launch.host).Field("at_ns", StartOf(launch.window));
+}
+
 void WriteFailures(JsonWriter& json, const Failures& failures) {
   json.Optional("endpoint", failures.endpoint)
       .Optional("tier", failures.tier)

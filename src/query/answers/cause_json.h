@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "analysis/explain/launches.h"
 #include "analysis/explain/verdict.h"
 #include "query/answers/json_writer.h"
 
@@ -12,6 +13,7 @@ inline double Rounded(double value) { return std::round(value * 1e4) / 1e4; }
 
 void WriteCause(JsonWriter& json, const Cause& cause);
 void WriteCalls(JsonWriter& json, const Cause& cause);  // If they multiplied.
+void WriteLaunch(JsonWriter& json, const Launch& launch);
 void WriteFailures(JsonWriter& json, const Failures& failures);
 
 }  // namespace stitch

@@ -303,6 +303,28 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   }
 }
 
+// One that served through all of the baseline is no news.
+void Examiner::AddLaunch(Finding& finding) const {
+  Place guilty;
+  if (finding.failures) guilty = {finding.failures->tier, finding.failures->host};
+  if (finding.rose() && !finding.verdict.causes.empty() && !finding.failures_first)
+    guilty = PlaceOf(finding.verdict.causes[0].owner);
+  const Incident& about = finding.about;
+  const Window from = std::max(about.lasted().begin - Policy::kBaselineWindows,
+                               about.baseline.begin + Policy::kLull);
+  for (const Scale& scale : reader_.series().scales) {
+    const EntryLatencies heads = scale.SumOver({from, about.range.end});
+    for (const Launch& launch : heads.launches().list()) {
+      if (launch.tier == guilty.tier && (guilty.host.empty() || launch.host == guilty.host) &&
+          launch.window >= from && launch.window < about.range.end) {
+        finding.launch = launch;
+        return;
+      }
+    }
+    if (scale.from <= from) return;
+  }
+}
+
 void Examiner::NoteWhatIsLeftOut(Finding& finding) const {
   const Incident& about = finding.about;
   if (const auto& causes = finding.verdict.causes; !causes.empty() && causes[0].operation) {

@@ -32,6 +32,7 @@ class Examiner {
 
   Finding Examine(const Incident& incident);
   void AddFailures(const Incident& failing, Finding& finding);
+  void AddLaunch(Finding& finding) const;
   void NoteWhatIsLeftOut(Finding& finding) const;
 
  private:

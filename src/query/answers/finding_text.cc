@@ -58,13 +58,13 @@ std::string FailureText(const Finding& finding) {
         "{} refused with a client error{}", over ? "were" : "are",
         failing.now.refusal == 0 ? "" : fmt::format(" such as {}", CodeText(failing.now.refusal)));
   }
-  std::string text =
-      fmt::format("{} of {} {}{}, against {} before", Percent(now),
-                  failing.site                ? WorkAt(*failing.site)
-                  : failures.endpoint.empty() ? "requests"
-                                              : EndpointText(failures.endpoint),
-                  verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "",
-                  usual == 0 ? "none" : Percent(usual));
+  std::string text = fmt::format(
+      "{} of {} {}{}, against {} {}", Percent(now),
+      failing.site                ? WorkAt(*failing.site)
+      : failures.endpoint.empty() ? "requests"
+                                  : EndpointText(failures.endpoint),
+      verb, over && finding.rose() ? " until " + TimeText(StartOf(*failing.ended)) : "",
+      usual == 0 ? "none" : Percent(usual), finding.peers > 0 ? "on its peers" : "before");
   const std::string cause = FailureCause(failures);
   return cause.empty() ? text : fmt::format("{}; {}", text, cause);
 }
@@ -84,15 +84,40 @@ std::string SilenceText(const Finding& finding) {
                      TimeText(StartOf(finding.silence->range.begin)));
 }
 
+std::string AgainstPeers(const Finding& finding) {
+  return fmt::format("{} at {} on {} is {} against {} on its {}", Subject(finding), finding.entry(),
+                     finding.through, DurationText(finding.verdict.range.latency),
+                     DurationText(finding.verdict.baseline.latency),
+                     finding.peers == 1 ? "peer" : CountText(finding.peers) + " peers");
+}
+
+std::string DifferenceText(const Finding& finding) {
+  const Verdict& verdict = finding.verdict;
+  std::string text = AgainstPeers(finding);
+  if (const std::optional<MixShift>& mix = verdict.mix) {
+    text += fmt::format("; it gets {} {} a second, and a peer {}",
+                        Count(mix->endpoint.range.per_second), EndpointText(mix->endpoint.name),
+                        Count(mix->endpoint.baseline.per_second));
+  } else if (ChangeOf(finding) == "load") {
+    text += fmt::format("; it gets {} requests a second, and a peer {}",
+                        Count(verdict.range.per_second), Count(verdict.baseline.per_second));
+  }
+  if (verdict.causes.empty()) return text;
+  return fmt::format("{}; {} of the difference is {}", text, Percent(verdict.causes[0].share),
+                     Describe(verdict.causes[0]));
+}
+
 std::string CalmText(const Finding& finding) {
   const Verdict& verdict = finding.verdict;
   if (verdict.range.requests == 0) return "No request finished in this range";
-  if (finding.supply && finding.about.test.height >= Policy::kLeastHeight) return SupplyText(finding);
+  if (finding.supply && finding.about.test.height >= Policy::kLeastHeight)
+    return SupplyText(finding);
   const std::string now =
       fmt::format("{} is {}", Subject(finding), DurationText(verdict.range.latency));
   if (verdict.baseline.requests == 0) return now + ", and there is no baseline to compare it with";
-  const std::string both =
-      fmt::format("{} against {} in the baseline", now, DurationText(verdict.baseline.latency));
+  const std::string both = finding.peers > 0 ? AgainstPeers(finding)
+                                             : fmt::format("{} against {} in the baseline", now,
+                                                           DurationText(verdict.baseline.latency));
   switch (finding.about.test.result) {
     case RiseTest::Result::kTooLittleData:
       return fmt::format("{}, from {} and {} requests: too few slow ones to tell", both,
@@ -103,11 +128,11 @@ std::string CalmText(const Finding& finding) {
     case RiseTest::Result::kSmallRise:
       return both + ": a small rise, though more than noise";
     case RiseTest::Result::kFall:
-      return both + ": it fell";
+      return both + (finding.peers > 0 ? ": it is faster" : ": it fell");
     default:
       break;
   }
-  return both + ": no rise beyond noise";
+  return both + (finding.peers > 0 ? ": no difference beyond noise" : ": no rise beyond noise");
 }
 
 std::string When(const Finding& finding) {
@@ -169,7 +194,10 @@ std::vector<std::string> DoubtsOf(const Finding& finding) {
 
 std::string Sentence(const Finding& finding) {
   std::vector<std::string> parts;
-  if (finding.rose()) parts.push_back(RiseText(finding) + SiteText(finding.about) + When(finding));
+  if (finding.rose())
+    parts.push_back(finding.peers > 0
+                        ? DifferenceText(finding)
+                        : RiseText(finding) + SiteText(finding.about) + When(finding));
   if (finding.failures) {
     parts.insert(finding.failures_first ? parts.begin() : parts.end(),
                  FailureText(finding) + (finding.rose() ? "" : When(finding)));
@@ -183,6 +211,10 @@ std::string Sentence(const Finding& finding) {
                     IsOfAPart(finding) ? "one of them" : "it"));
   }
   std::string text = parts.empty() ? CalmText(finding) : fmt::to_string(fmt::join(parts, "; "));
+  if (const std::optional<Launch>& launch = finding.launch) {
+    text += fmt::format("; {} on {} was started anew, and has served since {}", launch->tier,
+                        launch->host, TimeText(StartOf(launch->window)));
+  }
   text += OriginText(*finding.about.traffic.origin);
   const std::vector<std::string> doubts = DoubtsOf(finding);
   return doubts.empty() ? text : fmt::format("{} (but {})", text, fmt::join(doubts, ", and "));

@@ -214,8 +214,7 @@ Finding Inquiry::TakeEvent(std::vector<Incident>& pending) {
       } else if (!finding.failing && !finding.about.of_failures()) {
         examiner_.AddFailures(other, finding);
       }
-    } else if (MayHaveItsOwnCause(other, finding.about) &&
-               ++compared <= Policy::kCausesCompared) {
+    } else if (MayHaveItsOwnCause(other, finding.about) && ++compared <= Policy::kCausesCompared) {
       Incident beside = other;
       // Those periods' summaries are at hand.
       if (together && other.kind == finding.about.kind)
@@ -338,7 +337,7 @@ Finding Inquiry::Why() {
     events.erase(failing);
   }
   NoteOthers(events, finding);
-  AddWhatIsUnheard(finding);
+  AddCircumstances(finding);
   if (!blip_.empty()) AddNote(finding.note, blip_);
   if (!idle_.empty() && !finding.supply) AddNote(finding.note, idle_ + ".");
   if (!finding.about.test.is_rise() && blip_.empty() && idle_.empty()) AddHints(finding);
@@ -351,7 +350,7 @@ std::vector<Finding> Inquiry::Incidents(size_t most) {
   splits_ = true;
   std::vector<Finding> events = Events(incidents_, most);
   events.resize(std::min(events.size(), most));
-  for (Finding& event : events) AddWhatIsUnheard(event);
+  for (Finding& event : events) AddCircumstances(event);
   for (const Silence& silence : SilencesOf(incidents_, results_, extent_, reader_, examiner_)) {
     if (silence.is_outage()) events.push_back({.about = silence, .silence = silence});
   }
@@ -359,8 +358,9 @@ std::vector<Finding> Inquiry::Incidents(size_t most) {
   return events;
 }
 
-void Inquiry::AddWhatIsUnheard(Finding& finding) {
+void Inquiry::AddCircumstances(Finding& finding) {
   const WindowRange range = finding.about.range;
+  examiner_.AddLaunch(finding);
   finding.lacks_hosts = !reader_.WaitingFor(range).empty();
   finding.absent_hosts = SealedWithout(range, extent_).size();
   finding.late_hosts =

@@ -23,7 +23,7 @@ class Inquiry {
   void SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending);
   void SplitWhereItsCauseWent(Finding& finding, std::vector<Incident>& pending);
   void AddHints(Finding& finding);
-  void AddWhatIsUnheard(Finding& finding);
+  void AddCircumstances(Finding& finding);
 
   Results& results_;
   Extent extent_;

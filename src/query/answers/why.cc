@@ -7,6 +7,7 @@
 
 #include "analysis/detect/periods.h"
 #include "query/answers/answers.h"
+#include "query/answers/canary.h"
 #include "query/answers/cause_json.h"
 #include "query/answers/cut_off.h"
 #include "query/answers/finding_text.h"
@@ -163,6 +164,8 @@ void WriteFinding(JsonWriter& json, const Finding& finding) {
   WriteTime(json, "began_ns", about.test.is_rise() ? about.began : std::nullopt);
   WriteTime(json, "ended_ns", about.ended);
   WriteSite(json, about.site);
+  if (finding.launch) json.Object("started", [&] { WriteLaunch(json, *finding.launch); });
+  json.IfAny("peers", finding.peers);
   if (!about.earlier.empty()) {
     json.Field("times", about.earlier.size() + 1)
         .Field("period_ns", StartOf(PeriodOf(about.earlier, about.range)));
@@ -195,6 +198,44 @@ bool IsFinal(const Finding& finding, Window sought, const Extent& extent) {
   const bool growing = extent.live || extent.draining;
   return about.range.begin < about.range.end && end <= extent.final_before &&
          !(growing && end == extent.windows.end);
+}
+
+void DropCausesOfNoise(Finding& finding) {
+  if (finding.rose()) return;
+  finding.verdict.causes.clear();
+  finding.verdict.mix.reset();
+  finding.verdict.more_calls.reset();
+}
+
+void WriteState(JsonWriter& json, bool final, std::span<const std::string> waiting_for,
+                std::span<const std::string> sealed_without, const std::string& note) {
+  json.Field("final", final).Values("waiting_for", waiting_for).Values("sealed_without", sealed_without).Optional("note", note);
+}
+
+Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Extent& extent) {
+  const auto [against, host, tier, entry, endpoint] =
+      std::tuple(*parameters.Text("against"), parameters.Text("host").value_or(""), parameters.Text("tier").value_or(""),
+                 parameters.Text("entry"), parameters.Text("endpoint"));
+  if (against != "peers") throw UsageError("against: \"{}\" is not \"peers\"", Printable(against));
+  if (host.empty()) throw UsageError("against: give the host to compare, with --host");
+  if (parameters.Text("baseline") || parameters.Text("at"))
+    throw UsageError("against: the peers are the baseline, over the same range");
+  std::string note;
+  const auto [first, end] = extent.windows;
+  const WindowRange usual = {extent.live ? std::max(first, end - kMinuteWindows) : first, end};
+  const WindowRange range = Kept(parameters.Range("range", extent.windows).value_or(usual), extent, note);
+  const Canary canary(results, extent, {.traffic = {entry, endpoint}, .percentile = parameters.Percentile(), .range = range, .tier = tier, .host = host});
+  Finding finding = canary.Compare();
+  DropCausesOfNoise(finding);
+  if (extent.live && AsksPastTheResults(parameters, extent)) finding.stale_since = end;
+  const std::vector<WindowInfo> last = results.Windows({range.end - 1, range.end});
+  Page page;
+  JsonWriter json(page.lines);
+  json.Line([&] {
+    WriteFinding(json, finding);
+    WriteState(json, IsFinal(finding, 0, extent), last.empty() ? std::vector<std::string>() : last[0].waiting_for, SealedWithout(range, extent), note);
+  });
+  return page;
 }
 
 struct Answer {
@@ -252,13 +293,9 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   Inquiry inquiry(picks ? selected : results, extent, asked);
   Finding finding = inquiry.Why();
   SeriesReader& reader = inquiry.reader();
-  if (!finding.rose()) {
-    if (endpoint && !finding.failures)
+  if (!finding.rose() && endpoint && !finding.failures)
       CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
-    finding.verdict.causes.clear();
-    finding.verdict.mix.reset();
-    finding.verdict.more_calls.reset();
-  }
+  DropCausesOfNoise(finding);
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
     finding.lost_before = known_from;
   // With no collector left, the last incident is worth telling, but a calm says nothing of now.
@@ -289,10 +326,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, finding);
-    json.Field("final", final)
-        .Values("waiting_for", reader.WaitingFor(finding.about.range))
-        .Values("sealed_without", SealedWithout(finding.about.range, extent))
-        .Optional("note", note);
+    WriteState(json, final, reader.WaitingFor(finding.about.range), SealedWithout(finding.about.range, extent), note);
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
   return {std::move(page), StateOf(finding) == "hang",
@@ -329,9 +363,10 @@ Window AskedFrom(const Parameters& parameters, const Extent& extent) {
 // A result that is lost fails the questions about its time, and not those whose search gets there.
 Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(
-      question, {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at"},
+      question, {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at", "against"},
       now);
   const Extent extent = results.GetExtent();
+  if (parameters.Text("against")) return AnswerAgainstPeers(results, parameters, extent);
   for (std::optional<Window> known_from;;) {
     try {
       return AnswerFrom(results, parameters, extent, known_from);

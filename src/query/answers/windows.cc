@@ -4,6 +4,7 @@
 #include <map>
 
 #include "query/answers/answers.h"
+#include "query/answers/cause_json.h"
 #include "query/answers/endpoint_watch.h"
 #include "query/answers/json_writer.h"
 #include "query/answers/list_bounds.h"
@@ -14,6 +15,7 @@
 namespace stitch {
 namespace {
 
+constexpr size_t kLaunchesInAColumn = 4;
 constexpr size_t kPageWindows = 4096;
 constexpr uint64_t kMaxColumns = 2000;
 constexpr Window kDefaultHeatmap = 900 * kSecond / kWindowLength;
@@ -169,9 +171,13 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
                              ? extent.final_before
                              : std::max(extent.final_before, WindowOf(now));
   EntryLatencies all;
+  std::vector<Launch> launches;
   for (WindowInfo& column : columns) {
     column.final &= std::min(column.window + step, asked ? asked->end : kOpenEnd) <= settled;
     all += column.head.latencies;
+    std::ranges::copy(
+        column.head.latencies.launches().list() | std::views::take(kLaunchesInAColumn),
+        std::back_inserter(launches));
   }
   const Outcomes outcomes = OutcomesOf(all, traffic);
   NoteLimits(all, traffic, note);
@@ -195,6 +201,7 @@ Page AnswerHeatmap(Results& results, const Question& question, Nanos now) {
         WriteLatencies(json.Field("endpoint", its.name), its, bounded);
       });
     });
+    json.Objects("started", launches, [&](const Launch& launch) { WriteLaunch(json, launch); });
     json.Objects("columns", columns,
                  [&](const WindowInfo& column) { WriteColumn(json, column, traffic, extent); });
   });

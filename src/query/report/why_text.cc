@@ -80,7 +80,7 @@ std::string WhyText(std::string_view line) {
   if (why.at("endpoints").size() > 1) text += Endpoints(why) + '\n';
   Table facts("<<");
   facts.Add({"range", Side(why, "range")});
-  facts.Add({"baseline", Side(why, "baseline")});
+  facts.Add({why.contains("peers") ? "peers" : "baseline", Side(why, "baseline")});
   if (!why.at("began_ns").is_null()) {
     facts.Add(
         {"began",

@@ -100,6 +100,7 @@ Command::Run DeclareWhy(CLI::App& command) {
   printer->AddParameter("percentile", "P", "The percentile to explain; by default 99");
   printer->AddEntry();
   printer->AddPlaces();
+  printer->AddParameter("against", "peers", "Compare --host with the other hosts of its tier");
   auto* watch =
       command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
   command.footer(
@@ -108,6 +109,7 @@ Command::Run DeclareWhy(CLI::App& command) {
 Examples:
   stitch why --cluster 127.0.0.1:7400 --watch
   stitch why --cluster 127.0.0.1:7400 --range -5m..now --baseline -1h..-30m --percentile 99.9
+  stitch why --cluster 127.0.0.1:7400 --host checkout-3 --against peers
   stitch why --input recordings/)");
   return [=] {
     if (watch->as<bool>()) printer->Watch();

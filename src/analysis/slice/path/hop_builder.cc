@@ -10,6 +10,7 @@
 #include "analysis/slice/path/delays.h"
 #include "analysis/slice/path/stops.h"
 #include "analysis/slice/path/transfers.h"
+#include "analysis/slice/programs.h"
 #include "analysis/slice/tasks/carriers.h"
 #include "analysis/slice/work/jobs.h"
 
@@ -108,6 +109,8 @@ Hop* HopBuilder::Take(OpenHop& open) {
     Describe(open, true);
     if (!host_.path.unsent.empty() || !host_.path.ways.empty()) AddDelays();
     PackShares();
+    hop_.first_of_program =
+        !(open.flags & kHopSetUp) && ServesItsFirst(host_, host_.processes[open.process]);
     if (!(open.flags & kHopSetUp))
       Learn(host_.processes[open.process], &open, [&](Habits& of) { of.calls.Add(calls_.size()); });
   }
@@ -323,6 +326,7 @@ void HopBuilder::SetShares(std::vector<Share>& shares) {
     NameCollections(host_, {work_.start, work_.end}, finder_.waits(), shares);
   shares_ = &shares;
   hop_.leads = finder_.leads();
+  hop_.first_of_program = false;
   hop_.queued = finder_.queued();
 }
 

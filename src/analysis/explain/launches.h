@@ -1,0 +1,45 @@
+// When programs that were newly started began to serve, as after a deploy or a restart.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "analysis/graph/request.h"
+#include "base/core/wire.h"
+
+namespace stitch {
+
+struct Launch {
+  Window window = 0;
+  std::string tier;
+  std::string host;
+
+  auto operator<=>(const Launch&) const = default;
+};
+
+// The latest of each tier and host, and of those the latest few. So a sum does not depend on the
+// order of its parts.
+class Launches {
+ public:
+  static constexpr size_t kMost = 64;
+
+  void Add(const Request& request) {
+    for (const Node& node : request.nodes) {
+      if (node.hop.first_of_program) [[unlikely]]
+        Add(Launch{WindowOf(request.start), std::string(node.hop.tier),
+                   std::string(node.hop.host)});
+    }
+  }
+  void Add(Launch launch);
+  Launches& operator+=(const Launches& other);
+
+  const std::vector<Launch>& list() const { return list_; }  // Oldest first.
+
+  void Encode(WireWriter& out) const;
+  static Launches Decode(WireReader& in);
+
+ private:
+  std::vector<Launch> list_;
+};
+
+}  // namespace stitch
