@@ -3,6 +3,8 @@
 // Debian ships these without their types.
 declare const d3: any;
 declare const dagre: any;
+// Only in a saved file.
+declare var savedAnswers: Record<string, Listed<any>>|undefined;
 
 type Counts = Record<string, number>;
 
@@ -136,6 +138,7 @@ interface Edge extends CallSums, Period {
 }
 
 interface Incident extends Period {
+  link: string;
   state: string;
   began_ns: number;
   ended_ns: number|null;
@@ -154,7 +157,7 @@ interface Why {
   at_ns?: number;
   stopped?: {entry: string, since_ns: number, per_second: number};
   doubts?: string[];
-  failures?: Change&{ended_ns: number | null}|null;
+  failures?: Change&{host: string | null, ended_ns: number|null}|null;
   endpoints?: EndpointRow[];
   others?: OtherRise[];
   entry: string|null;
@@ -174,6 +177,7 @@ interface Why {
 }
 
 interface Column {
+  failed: number;
   start_ns: number;
   final: boolean;
   requests: number;
@@ -185,6 +189,7 @@ interface Column {
 
 interface Heatmap extends Period {
   step_ns: number;
+  failed: number;
   started: Launch[];
   oldest_ns: number;
   newest_ns: number;

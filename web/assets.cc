@@ -21,6 +21,12 @@ std::string_view TypeOf(std::string_view name) {
 
 }  // namespace
 
+std::vector<std::string_view> AssetNames() {
+  std::vector<std::string_view> names;
+  for (const File& file : kFiles) names.push_back(file.name);
+  return names;
+}
+
 std::optional<Asset> FindAsset(std::string_view path) {
   if (!path.starts_with('/')) return std::nullopt;
   const std::string_view name = path == "/" ? "index.html" : path.substr(1);

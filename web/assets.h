@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace stitch::web {
 
@@ -13,5 +14,7 @@ struct Asset {
 
 // `path` is "/" or "/NAME". The files hold no data, so they need no token.
 std::optional<Asset> FindAsset(std::string_view path);
+
+std::vector<std::string_view> AssetNames();
 
 }  // namespace stitch::web

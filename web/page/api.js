@@ -30,6 +30,7 @@ export function useToken(token) {
  * @param {AbortSignal} [signal]
  */
 async function call(question, parameters, signal) {
+  if (globalThis.savedAnswers) throw new ApiError(404, 'That was not saved in this file.');
   const token = sessionStorage.getItem(TOKEN);
   /** @type {Record<string, string>} */
   const headers = token ? {Authorization: `Bearer ${token}`} : {};
@@ -51,6 +52,8 @@ async function call(question, parameters, signal) {
  * @type {(...args: Parameters<typeof call>) => Promise<Listed<any>>}
  */
 export async function askList(...args) {
+  const saved = globalThis.savedAnswers?.[args[0]];
+  if (saved) return saved;
   const reply = await call(...args);
   const text = await reply.text().catch(() => {
     throw new ApiError(0, NO_ANSWER);
@@ -74,10 +77,11 @@ export const askStatus = (signal) => ask('status', {}, signal).catch(error => {
 
 /**
  * A plain link could not carry the token.
- * @type {(question: string, file: string) => Promise<void>}
+ * @type {(question: string, file: string, parameters?: import('./route.js').Route) =>
+ *     Promise<void>}
  */
-export async function download(question, file) {
-  const href = URL.createObjectURL(await (await call(question, {})).blob());
+export async function download(question, file, parameters = {}) {
+  const href = URL.createObjectURL(await (await call(question, parameters)).blob());
   Object.assign(document.createElement('a'), {href, download: file}).click();
   URL.revokeObjectURL(href);
 }

@@ -1,15 +1,20 @@
-// The incidents in the heat map's span. Each leads to its own verdict.
-import {card, chip, el, link} from './dom.js';
-import {clock, rangeText} from './format.js';
-import {changed} from './route.js';
+// Lists of incidents. Each leads to its own verdict.
+import {ask, askList} from './api.js';
+import {card, chip, el, field, form, link} from './dom.js';
+import {caveat} from './find.js';
+import {clock, day, typedRange} from './format.js';
+import {changed, go} from './route.js';
+import {slot} from './slot.js';
 
 const MOST_SHOWN = 20;
 
 /** @type {(incident: Incident, live: boolean) => HTMLElement} */
 function row(incident, live) {
   const {began_ns, ended_ns, entry, state, verdict} = incident;
-  const href = changed({range: rangeText(incident), baseline: '', entry: entry ?? ''});
-  const when = ended_ns ? `${clock(began_ns)} to ${clock(ended_ns)}` : `Since ${clock(began_ns)}`;
+  const own = Object.fromEntries(new URLSearchParams(incident.link.slice(1)));
+  const href = changed({view: '', range: '', baseline: '', ...own});
+  const began = `${day(began_ns)} ${clock(began_ns)}`;
+  const when = ended_ns ? `${began} to ${clock(ended_ns)}` : `Since ${began}`;
   return el(
       'li', link(href, 'a', when), ' ',
       chip(live && !ended_ns ? 'bad' : 'plain', `${state} at ${entry}`), ' ', verdict);
@@ -21,3 +26,29 @@ export const incidentList = (incidents, live) => incidents.length > 0 &&
          el('ul.incidents', incidents.slice(-MOST_SHOWN).reverse().map(each => row(each, live))),
          incidents.length > MOST_SHOWN &&
              el('p.muted', `${incidents.length - MOST_SHOWN} earlier ones are left out.`));
+
+/** @type {(listed: Listed<Incident>, live: boolean) => import('./dom.js').Child} */
+const wholeList = ({rows, note}, live) =>
+    [caveat(note),
+     rows.length > 0 ? el('ul.incidents', rows.map(each => row(each, live)).reverse()) :
+                       el('p.muted', 'No incident was found.')];
+
+/**
+ * @param {import('./route.js').Route} route
+ * @returns {import('./main.js').View}
+ */
+export function incidentsView({range, percentile}) {
+  const list = slot(el('div'), wholeList);
+  const choice = form(
+      'form.fields', go, field('Range (UTC)', 'range', typedRange(range ?? ''), 'the latest week'),
+      el('button', 'Show'));
+
+  /** @param {AbortSignal} signal */
+  async function refresh(signal) {
+    const [listed, extent] = await Promise.all(
+        [askList('incidents', {range, percentile}, signal), ask('extent', {range}, signal)]);
+    list.show(listed, extent.live && extent.to_ns >= extent.newest_ns);
+    return false;
+  }
+  return {title: 'Incidents', element: card('Incidents', choice, list.element), refresh};
+}

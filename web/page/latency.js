@@ -1,5 +1,5 @@
 // The first view: did latency rise, and why?
-import {ask, askList, askStatus} from './api.js';
+import {ask, askList, askStatus, download} from './api.js';
 import {button, card, chip, el, field, form, link, menu, set} from './dom.js';
 import {failureChart} from './failures.js';
 import {caveat, requestList} from './find.js';
@@ -71,11 +71,21 @@ function actions(route, map, why) {
   const permalink =
       link(changed({...question(route, map, why), span: rangeText(map)}), 'a.button', 'Permalink');
   if (why.peers) {
-    return [link(changed({against: ''}), 'a.button', 'Compare with before'), link(changed({range: rangeText(range), span: rangeText(map)}), 'a.button', 'Permalink'), clear, ...filters];
+    return [
+      link(changed({against: ''}), 'a.button', 'Compare with before'),
+      link(changed({range: rangeText(range), span: rangeText(map)}), 'a.button', 'Permalink'),
+      clear, ...filters
+    ];
   }
   const host = route.host || why.causes[0]?.host || why.failures?.host;
-  const against = {against: 'peers', range: route.range || !map.live ? rangeText(range) : '', baseline: '', endpoint: ''};
-  const peers = !!host && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
+  const against = {
+    against: 'peers',
+    range: route.range || !map.live ? rangeText(range) : '',
+    baseline: '',
+    endpoint: ''
+  };
+  const peers =
+      !!host && link(changed({...against, host}), 'a.button', `Compare ${host} with its peers`);
   if (range.requests === 0) return [(why.stopped || why.hung > 0) && permalink, clear, ...filters];
   const margin = range.to_ns - range.from_ns;
   const around = rangeText({from_ns: range.from_ns - margin, to_ns: range.to_ns + margin});
@@ -84,13 +94,25 @@ function actions(route, map, why) {
     baseline: baseline.requests ? rangeText(baseline) : '',
     entry: entries.length > 1 ? entry ?? '' : route.entry
   };
+  const {percentile, endpoint, tier} = route;
+  const saved = {
+    ...question(route, map, why),
+    percentile,
+    entry: route.entry,
+    endpoint,
+    tier,
+    host: route.host
+  };
+  const file = `incident-${day(range.from_ns)}-${clock(range.from_ns).replaceAll(':', '')}.html`;
+  const save = button(
+      'Save as a file', () => download('report', file, saved).catch(error => alert(error.message)));
   const before = {from_ns: range.from_ns - DAY_NS, to_ns: range.to_ns - DAY_NS};
   const yesterday = before.to_ns > map.oldest_ns ?
       link(changed({...fixed, baseline: rangeText(before)}), 'a.button', 'Compare with yesterday') :
       set(el('button', 'No results from yesterday'), {disabled: true});
   return [
-    yesterday, peers, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'), permalink,
-    clear, ...filters
+    yesterday, peers, link(changed({...fixed, span: around}), 'a.button', 'Zoom to range'), save,
+    permalink, clear, ...filters
   ];
 }
 
@@ -250,7 +272,15 @@ export function latencyView(route) {
           askList('blame', summed, signal),
           unfiltered(route) ? ask('heatmap', {...summed, columns: '1'}, signal) : why.range,
           askList(
-              'requests', {...scope, endpoint, tier, host, slowest: String(SLOWEST), brief: 'true'},
+              'requests', {
+                ...scope,
+                origin: why.origin,
+                endpoint,
+                tier,
+                host,
+                slowest: String(SLOWEST),
+                brief: 'true'
+              },
               signal),
         ]);
     slots.tiers.show(blame.rows, why, all.requests, unfiltered(route));
@@ -280,7 +310,18 @@ export function latencyView(route) {
       return status;
     });
     const explained =
-        ask('why', {range, baseline, at, percentile, entry, endpoint, tier, host, against: host && route.against}, signal);
+        ask('why', {
+          range,
+          baseline,
+          at,
+          percentile,
+          entry,
+          endpoint,
+          tier,
+          host,
+          against: host && route.against
+        },
+            signal);
     /** @type {() => Promise<Heatmap>} */
     const mapOfEntry = () =>
         ask('heatmap', {range: span || around, entry: shown, endpoint}, signal);

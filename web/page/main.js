@@ -4,6 +4,7 @@ import {el, fill, form, link, set} from './dom.js';
 import {findView} from './find.js';
 import {fleetView} from './fleet.js';
 import {clock} from './format.js';
+import {incidentsView} from './incidents.js';
 import {latencyView} from './latency.js';
 import {withLinks} from './notes.js';
 import {profileView} from './profile.js';
@@ -163,6 +164,7 @@ class Refresher {
 const VIEWS = {
   latency: latencyView,
   request: requestView,
+  incidents: incidentsView,
   services: servicesView,
   profile: profileView,
   find: findView,
@@ -181,6 +183,7 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
       client: '',
       failed: '',
       slower_than: '',
+      ...view === 'incidents' && {range: ''},
       ...['find', 'services'].includes(name) && view !== name &&
           {
             endpoint: '', entry: '', tier: '', host: ''
@@ -190,8 +193,9 @@ const tabs = slot(nav, (/** @type {string} */ name) => {
         changed({view, ...own}), name === (view || 'latency') ? 'a.tab.current' : 'a.tab', text);
   };
   return [
-    tab('Latency', ''), name === 'request' && el('a.current', 'Request'), tab('Services', 'services'), tab('Profile', 'profile'), tab('Find', 'find'),
-    tab('Fleet', 'fleet')
+    tab('Latency', ''), name === 'request' && el('a.current', 'Request'),
+    tab('Incidents', 'incidents'), tab('Services', 'services'), tab('Profile', 'profile'),
+    tab('Find', 'find'), tab('Fleet', 'fleet')
   ];
 });
 
@@ -200,7 +204,9 @@ function show() {
   showing = new AbortController();
   if (textIsSelected()) getSelection()?.removeAllRanges();
   const route = currentRoute();
-  const name = route.request ? 'request' : Object.keys(VIEWS).find(each => each === route.view && each !== 'request') ?? 'latency';
+  const name = route.request ?
+      'request' :
+      Object.keys(VIEWS).find(each => each === route.view && each !== 'request') ?? 'latency';
   const view = VIEWS[name](route);
   const moved = !document.title.startsWith(view.title);
   const top = moved ? history.state?.top ?? 0 : 0;

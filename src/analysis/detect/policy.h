@@ -26,6 +26,10 @@ struct Policy {
   static constexpr Window kLeastPeriodBlocks = 16;              // unless a period then has fewer.
   static constexpr Window kPastBlocks = 160;                    // Of each longer length.
 
+  // A list looks again at so many stretches, and at what has so few blocks (past-incidents.md).
+  static constexpr size_t kMostSuspects = 24;
+  static constexpr Window kFewBlocks = 8;
+
   // What is high enough to matter (one-test-for-noise.md; for shares, incidents.md).
   static constexpr double kLeastHeight = 0.2;
   static constexpr double kSmallHeight = 0.1;  // If it is certain, it is told as small.

@@ -98,10 +98,12 @@ void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, double searches) 
   for (const Rise& later : history.rises()) {
     const TimeBlocks between = BlocksIn(blocks, {rise.range.begin, later.began});
     if (!Meet(later.windows, rise.range) || between.empty()) continue;
-    // The usual slow requests of its first blocks only came close together.
-    if (rise.began == rise.range.begin &&
-        rise.gauge.Level(between) < rise.gauge.Level(rise.usual) + Policy::kLeastHeight) {
-      rise.began = rise.range.begin = later.began;
+    // The usual slow requests of its first blocks only came close together. It may begin in the
+    // last.
+    const TimeBlocks early = between.first(between.size() - 1);
+    if (rise.began == rise.range.begin && !early.empty() &&
+        rise.gauge.Level(early) < rise.gauge.Level(rise.usual) + Policy::kLeastHeight) {
+      rise.began = rise.range.begin = between.back().windows.begin;
       rise.now = SumOf(BlocksIn(blocks, rise.range));
       return;
     }
@@ -214,6 +216,17 @@ std::vector<Incident> Tracks::Rises(const Gauge& gauge, const Search& search,
 
 WindowRange AroundItsStart(const Incident& rise) {
   return {std::max(rise.baseline.end, *rise.began - rise.precision), *rise.began + rise.precision};
+}
+
+void RedateEnd(Incident& rise, TimeBlocks blocks) {
+  const Window rough = rise.range.end;
+  for (const TimeBlock& block : blocks) {
+    if (Above(rise.gauge, Halfway(rise))(block) && block.windows.end > rise.range.begin) {
+      rise.ended = rise.range.end = block.windows.end;
+    } else if (block.windows.begin >= rough) {
+      return;
+    }
+  }
 }
 
 void Redate(Incident& rise, TimeBlocks blocks, Window span) {

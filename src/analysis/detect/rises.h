@@ -33,6 +33,8 @@ class Tracks {
 
 // Dates a rise by shorter blocks, each of `span`, than those in which it was found.
 void Redate(Incident& rise, TimeBlocks blocks, Window span);
+// The same for its end. The blocks begin within the rise.
+void RedateEnd(Incident& rise, TimeBlocks blocks);
 // Where its start lies.
 WindowRange AroundItsStart(const Incident& rise);
 

@@ -113,6 +113,23 @@ TEST(Incidents, TwoInARangeStayTwo) {
   EXPECT_EQ(Incidents(results, {{"range", Between(200, 400)}}).size(), 1);
 }
 
+TEST(Incidents, OfADayKeepTheirOwnTimesHoweverShort) {
+  const Workload usual = Calls(kRead, 2, 20 * kMillisecond);
+  // The first two share a block, and the third is lost in one.
+  const std::vector<std::pair<double, double>> times = {
+      {3000, 3060}, {3200, 3260}, {9000, 9020}, {12'010, 17'030}};
+  FakeResults results;
+  double now = 0;
+  for (const auto& [began, ended] : times)
+    results.Add(usual, std::exchange(now, ended), began).Add(Sleeping(usual, 200), began, ended);
+  const std::vector<Json> list = Incidents(results.Add(usual, now, 40'000));
+  ASSERT_EQ(list.size(), times.size());
+  for (size_t i = 0; i < list.size(); ++i) {
+    EXPECT_NEAR(Seconds(list[i]["began_ns"]), times[i].first, 3);
+    EXPECT_NEAR(Seconds(list[i]["ended_ns"]), times[i].second, 3);
+  }
+}
+
 TEST(Incidents, PausesWithUnlikeCausesDoNotRecur) {
   const Workload usual = Calls(kRead, 200);
   FakeResults results;
@@ -227,7 +244,8 @@ TEST(Why, DoesNotKnowWhetherTheFirstLongPollsHang) {
 TEST(Incidents, UsualSlowRequestsJustBeforeOneDoNotDateIt) {
   const auto slow_every = [](int requests, Nanos ms) {
     return With(Calls(kRead, 30), [=, count = std::make_shared<int>()](Nanos, Request& request) {
-      if (++*count % requests == 0) Workload::Spend(request, 1, {ms * kMillisecond, Kind::kSleep, 0});
+      if (++*count % requests == 0)
+        Workload::Spend(request, 1, {ms * kMillisecond, Kind::kSleep, 0});
     });
   };
   FakeResults results;

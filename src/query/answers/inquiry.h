@@ -1,5 +1,6 @@
 #pragma once
 
+#include "analysis/detect/suspects.h"
 #include "query/answers/examiner.h"
 
 namespace stitch {
@@ -11,6 +12,10 @@ class Inquiry {
 
   // The greatest, with the others beside it. Or else the comparison that shows none.
   Finding Why();
+  // Leaves some stretches to inquiries of their own.
+  std::vector<Suspect> TakeSuspects(size_t most) {
+    return stitch::TakeSuspects(reader_.series(), reader_.search(), most, incidents_);
+  }
   // The `most` greatest, oldest first.
   std::vector<Finding> Incidents(size_t most);
 
@@ -33,7 +38,7 @@ class Inquiry {
   std::vector<Incident> incidents_;
   bool splits_ = false;  // A rise that goes on is cut in two where its cause changed.
   std::string blip_;     // The greatest, as a note.
-  std::string idle_;  // The same for requests that only wait for work.
+  std::string idle_;     // The same for requests that only wait for work.
 };
 
 }  // namespace stitch

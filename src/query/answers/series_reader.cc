@@ -35,7 +35,8 @@ SeriesReader::SeriesReader(Results& results, const Extent& extent, const Asked& 
               .among = asked.among,
               .percentile = asked.percentile,
               .baseline = asked.baseline,
-              .sites = !asked.traffic.endpoint && asked.tier.empty() && asked.host.empty(),
+              .sites = asked.sites && !asked.traffic.endpoint && asked.tier.empty() &&
+                       asked.host.empty(),
               .cut_off = searching_ && !extent.live} {
   const auto [first, end] = extent.windows;
   const Window latest = extent.live ? kMinuteWindows : Policy::kLongestScan;
@@ -120,7 +121,8 @@ void SeriesReader::Read(Plan plan) {
     ranges.push_back(range);
     spans.push_back(scale->span);
   }
-  auto totals = results_.TotalsEach(ranges, spans, std::bind_front(&EndpointWatch::Admits, &watch_));
+  auto totals =
+      results_.TotalsEach(ranges, spans, std::bind_front(&EndpointWatch::Admits, &watch_));
   for (size_t i = 0; i < plan.size(); ++i) {
     Scale& scale = *plan[i].first;
     scale.read.push_back(ranges[i]);
@@ -130,10 +132,12 @@ void SeriesReader::Read(Plan plan) {
       scale.blocks.push_back({Common({info.window, info.window + scale.span}, ranges[i]),
                               std::move(info.head.latencies),
                               scale.span > 1 ? std::move(sites) : Sites()});
-      if (&scale == &series_.main() && Meet(ranges[i], search_.range)) infos_.push_back(std::move(info));
+      if (&scale == &series_.main() && Meet(ranges[i], search_.range))
+        infos_.push_back(std::move(info));
     }
     const auto begin = [](const Scale::Block& block) { return block.windows.begin; };
-    if (!std::ranges::is_sorted(scale.blocks, {}, begin)) std::ranges::sort(scale.blocks, {}, begin);
+    if (!std::ranges::is_sorted(scale.blocks, {}, begin))
+      std::ranges::sort(scale.blocks, {}, begin);
   }
 }
 
@@ -149,6 +153,12 @@ void SeriesReader::Sharpen(Incident& rise) {
   while (rise.precision > 1 && rise.began && !rise.site) {
     const Window span = rise.precision / kSpanFactor;
     Redate(rise, CloseUp(AroundItsStart(rise), span).Of(rise.traffic), span);
+  }
+  if (rise.site || rise.ended != rise.range.end) return;
+  const Scale* known = series_.ShortestOver({rise.range.end - 1, rise.range.end});
+  for (Window span = known != nullptr ? known->span : 1; span > 1; span /= kSpanFactor) {
+    const WindowRange around = {rise.range.end - span, rise.range.end + span};
+    RedateEnd(rise, BlocksIn(CloseUp(around, span / kSpanFactor).Of(rise.traffic), around));
   }
 }
 

@@ -22,7 +22,7 @@ class SeriesReader {
 
   // Blocks of `span` over `range`.
   const Scale& CloseUp(WindowRange range, Window span);
-  // Makes the start of a rise that was found in long blocks as exact as the series allow.
+  // Makes the times of a rise that was found in long blocks as exact as the series allow.
   void Sharpen(Incident& rise);
 
   uint64_t LostEventsIn(WindowRange range) const;

@@ -204,4 +204,8 @@ std::string InLocalZone(const std::string& text, const std::function<Nanos()>& n
   return local_from == from && local_to == to ? text : local_from + ".." + local_to;
 }
 
+std::string UnixRange(Nanos from, Nanos to) {
+  return fmt::format("{:.1f}..{:.1f}", 1.0 * from / kSecond, 1.0 * to / kSecond);
+}
+
 }  // namespace stitch

@@ -18,4 +18,7 @@ WindowRange ParseRange(const std::string& name, const std::string& text, Nanos n
 // the end of the results, and is called only for a time of day.
 std::string InLocalZone(const std::string& text, const std::function<Nanos()>& newest);
 
+// As ParseRange reads it, whatever the zone.
+std::string UnixRange(Nanos from, Nanos to);
+
 }  // namespace stitch

@@ -1,21 +1,18 @@
-// Reads the questions `why` and `incidents`, and writes their answers.
 #include <algorithm>
 #include <cmath>
 #include <functional>
 #include <numeric>
 #include <ranges>
 
-#include "analysis/detect/periods.h"
 #include "query/answers/answers.h"
 #include "query/answers/canary.h"
-#include "query/answers/cause_json.h"
 #include "query/answers/cut_off.h"
+#include "query/answers/finding_json.h"
 #include "query/answers/finding_text.h"
 #include "query/answers/inquiry.h"
 #include "query/answers/known_names.h"
 #include "query/answers/parameters.h"
 #include "query/answers/reading.h"
-#include "query/answers/request_json.h"
 #include "query/answers/selection.h"
 #include "query/answers/sentence.h"
 #include "query/answers/typed_range.h"
@@ -23,10 +20,7 @@
 namespace stitch {
 namespace {
 
-constexpr size_t kEndpointsListed = 32;
 constexpr Window kLongIncident = 30 * kMinuteWindows;
-constexpr Window kListed = 60 * kMinuteWindows;  // On a live cluster, by default.
-constexpr size_t kMostIncidents = 100;
 
 // Both were widened to whole windows. The one that they share may hold the incident's first burst,
 // so it is the range's.
@@ -46,8 +40,9 @@ void KeepWhatHasGraphs(Asked& asked, const Extent& extent, std::string& note) {
     RequireGraphs(**period, extent);
     (*period)->begin = std::max((*period)->begin, extent.graphs_from);
   }
-  AddNote(note, fmt::format("The graphs from before {} have expired, so earlier requests do not count.",
-                            TimeText(StartOf(extent.graphs_from))));
+  AddNote(note,
+          fmt::format("The graphs from before {} have expired, so earlier requests do not count.",
+                      TimeText(StartOf(extent.graphs_from))));
 }
 
 Window EndAt(const std::string& at, const Parameters& parameters, const Extent& extent) {
@@ -63,128 +58,6 @@ void GoBackTo(Window end, Extent& extent) {
   extent.windows.end = end;
   extent.final_before = std::min(extent.final_before, end);
   extent.live = true;
-}
-
-void WriteTime(JsonWriter& json, const char* key, std::optional<Window> window) {
-  json.Optional(key, StartOf(window.value_or(0)));
-}
-
-void WriteSide(JsonWriter& json, const char* key, WindowRange range, const Verdict::Side& side,
-               double unstalled = 1) {
-  json.Object(key, [&] {
-    json.Field("from_ns", StartOf(range.begin))
-        .Field("to_ns", StartOf(range.end))
-        .Field("requests", side.requests)
-        .Field("per_second", Rounded(side.per_second * unstalled))
-        .Field("incomplete", side.incomplete)
-        .Field("latency_ns", side.latency);
-  });
-}
-
-void WriteSite(JsonWriter& json, const std::optional<Site>& site) {
-  if (!site) return;
-  json.Object("site", [&] {
-    json.Field("tier", site->tier)
-        .Optional(site->sort == Site::kHost ? "host" : "callee", site->name);
-  });
-}
-
-void WriteCounts(JsonWriter& json, const Finding& finding) {
-  if (const std::optional<Cause>& more = finding.verdict.more_calls) WriteCalls(json, *more);
-  if (const std::optional<Failures>& failures = finding.failures) {
-    json.Object("failures", [&] {
-      WriteFailures(json, *failures);
-      WriteTime(json, "ended_ns", finding.failing->ended);
-      json.Field("refusals", finding.failing->kind == Incident::Kind::kRefusals);
-      WriteSite(json, finding.failing->site);
-    });
-  } else {
-    json.Field("failures", nullptr);
-  }
-  const auto side = [&](const char* key, const EndpointCounts::Side& counts, double unstalled) {
-    json.Object(key, [&] {
-      json.Field("requests", counts.requests)
-          .Field("per_second", Rounded(counts.per_second * unstalled))
-          .Field("failed", counts.failed)
-          .Optional("latency_ns", counts.latency);
-    });
-  };
-  json.Objects("endpoints", finding.verdict.endpoints | std::views::take(kEndpointsListed),
-               [&](const EndpointCounts& endpoint) {
-                 json.Field("endpoint", endpoint.name);
-                 side("range", endpoint.range, finding.verdict.unstalled);
-                 side("baseline", endpoint.baseline, 1);
-               });
-}
-
-// An event lasts as long as its delays or its failures do.
-void WriteIncident(JsonWriter& json, const Finding& finding) {
-  const Incident& about = finding.about;
-  const Incident& failing = finding.failing ? *finding.failing : about;
-  json.Optional("entry", about.traffic.entry.value_or(""))
-      .Optional("endpoint", about.traffic.endpoint.value_or(""))
-      .Field("origin", kOriginNames[static_cast<size_t>(*about.traffic.origin)])
-      .Field("from_ns", StartOf(about.range.begin))
-      .Field("to_ns", StartOf(about.range.end));
-  WriteTime(json, "began_ns", std::min(about.lasted().begin, failing.lasted().begin));
-  WriteTime(json, "ended_ns",
-            about.ended && failing.ended ? std::max(about.ended, failing.ended) : std::nullopt);
-  WriteSite(json, about.site);
-  // Beyond the first few, `why` explains none.
-  if (finding.entries.empty() && !finding.silence && finding.verdict.causes.empty()) return;
-  json.Field("state", StateOf(finding)).Field("verdict", Sentence(finding));
-}
-
-void WriteOther(JsonWriter& json, const Finding& other) {
-  const std::array<std::string, 5> texts = {fmt::format("p{} rose", other.percentile),
-                                            "failures rose", "refusals rose", "requests hang",
-                                            "requests have stopped"};
-  WriteIncident(json, other);
-  json.Field("text",
-             fmt::format("{} at {}", texts[static_cast<size_t>(other.about.kind)], other.entry()));
-  if (other.silence) json.Field("per_second", Rounded(other.silence->per_second));
-}
-
-void WriteFinding(JsonWriter& json, const Finding& finding) {
-  const Incident& about = finding.about;
-  const Verdict& verdict = finding.verdict;
-  json.Field("verdict", Sentence(finding))
-      .Field("state", StateOf(finding))
-      .Optional("change", ChangeOf(finding))
-      .Values("doubts", DoubtsOf(finding))
-      .Field("percentile", finding.percentile)
-      .Optional("entry", about.traffic.entry.value_or(""))
-      .Optional("endpoint", about.traffic.endpoint.value_or(""))
-      .Field("origin", kOriginNames[static_cast<size_t>(*about.traffic.origin)])
-      .Values("entries", finding.entries)
-      .Field("coverage", Rounded(verdict.coverage))
-      .Field("rise_ns", verdict.rise)
-      .Field("z", Rounded(about.test.z))
-      .Field("hung", verdict.hang.requests);
-  WriteTime(json, "began_ns", about.test.is_rise() ? about.began : std::nullopt);
-  WriteTime(json, "ended_ns", about.ended);
-  WriteSite(json, about.site);
-  if (finding.launch) json.Object("started", [&] { WriteLaunch(json, *finding.launch); });
-  json.IfAny("peers", finding.peers);
-  if (!about.earlier.empty()) {
-    json.Field("times", about.earlier.size() + 1)
-        .Field("period_ns", StartOf(PeriodOf(about.earlier, about.range)));
-  }
-  if (const std::optional<Silence>& silence = finding.silence; finding.is_down()) {
-    json.Object("stopped", [&] {
-      json.Field("entry", silence->entry())
-          .Field("since_ns", StartOf(silence->range.begin))
-          .Field("per_second", Rounded(silence->per_second));
-    });
-  }
-  WriteSide(json, "range", about.range, verdict.range, verdict.unstalled);
-  WriteSide(json, "baseline", about.baseline, verdict.baseline);
-  json.Objects("causes", verdict.causes, [&](const Cause& cause) { WriteCause(json, cause); });
-  WriteCounts(json, finding);
-  json.Objects("others", finding.others, [&](const Finding& other) { WriteOther(json, other); });
-  if (const auto since = finding.stale_since ? finding.stale_since : finding.unseen_since)
-    json.Field("unheard_since_ns", StartOf(*since));
-  json.Field("lost_events", finding.lost_events);
 }
 
 // A range that was cut off at the newest result will grow until every stream is ended and sealed.
@@ -209,13 +82,16 @@ void DropCausesOfNoise(Finding& finding) {
 
 void WriteState(JsonWriter& json, bool final, std::span<const std::string> waiting_for,
                 std::span<const std::string> sealed_without, const std::string& note) {
-  json.Field("final", final).Values("waiting_for", waiting_for).Values("sealed_without", sealed_without).Optional("note", note);
+  json.Field("final", final)
+      .Values("waiting_for", waiting_for)
+      .Values("sealed_without", sealed_without)
+      .Optional("note", note);
 }
 
 Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Extent& extent) {
-  const auto [against, host, tier, entry, endpoint] =
-      std::tuple(*parameters.Text("against"), parameters.Text("host").value_or(""), parameters.Text("tier").value_or(""),
-                 parameters.Text("entry"), parameters.Text("endpoint"));
+  const auto [against, host, tier, entry, endpoint] = std::tuple(
+      *parameters.Text("against"), parameters.Text("host").value_or(""),
+      parameters.Text("tier").value_or(""), parameters.Text("entry"), parameters.Text("endpoint"));
   if (against != "peers") throw UsageError("against: \"{}\" is not \"peers\"", Printable(against));
   if (host.empty()) throw UsageError("against: give the host to compare, with --host");
   if (parameters.Text("baseline") || parameters.Text("at"))
@@ -223,8 +99,14 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   std::string note;
   const auto [first, end] = extent.windows;
   const WindowRange usual = {extent.live ? std::max(first, end - kMinuteWindows) : first, end};
-  const WindowRange range = Kept(parameters.Range("range", extent.windows).value_or(usual), extent, note);
-  const Canary canary(results, extent, {.traffic = {entry, endpoint}, .percentile = parameters.Percentile(), .range = range, .tier = tier, .host = host});
+  const WindowRange range =
+      Kept(parameters.Range("range", extent.windows).value_or(usual), extent, note);
+  const Canary canary(results, extent,
+                      {.traffic = {entry, endpoint},
+                       .percentile = parameters.Percentile(),
+                       .range = range,
+                       .tier = tier,
+                       .host = host});
   Finding finding = canary.Compare();
   DropCausesOfNoise(finding);
   if (extent.live && AsksPastTheResults(parameters, extent)) finding.stale_since = end;
@@ -233,7 +115,9 @@ Page AnswerAgainstPeers(Results& results, const Parameters& parameters, const Ex
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, finding);
-    WriteState(json, IsFinal(finding, 0, extent), last.empty() ? std::vector<std::string>() : last[0].waiting_for, SealedWithout(range, extent), note);
+    WriteState(json, IsFinal(finding, 0, extent),
+               last.empty() ? std::vector<std::string>() : last[0].waiting_for,
+               SealedWithout(range, extent), note);
   });
   return page;
 }
@@ -294,7 +178,7 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   Finding finding = inquiry.Why();
   SeriesReader& reader = inquiry.reader();
   if (!finding.rose() && endpoint && !finding.failures)
-      CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
+    CheckEndpointGoesOn(reader.series(), reader.search(), finding.about.range);
   DropCausesOfNoise(finding);
   if (known_from > finding.about.range.begin - kLongIncident && !finding.about.test.is_rise())
     finding.lost_before = known_from;
@@ -326,7 +210,8 @@ Answer AnswerFrom(Results& results, const Parameters& parameters, Extent extent,
   JsonWriter json(page.lines);
   json.Line([&] {
     WriteFinding(json, finding);
-    WriteState(json, final, reader.WaitingFor(finding.about.range), SealedWithout(finding.about.range, extent), note);
+    WriteState(json, final, reader.WaitingFor(finding.about.range),
+               SealedWithout(finding.about.range, extent), note);
     if (!asked.range && extent.live) json.Field("at_ns", StartOf(extent.windows.end));
   });
   return {std::move(page), StateOf(finding) == "hang",
@@ -363,7 +248,8 @@ Window AskedFrom(const Parameters& parameters, const Extent& extent) {
 // A result that is lost fails the questions about its time, and not those whose search gets there.
 Page AnswerWhy(Results& results, const Question& question, Nanos now) {
   const Parameters parameters(
-      question, {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at", "against"},
+      question,
+      {"range", "baseline", "percentile", "entry", "endpoint", "tier", "host", "at", "against"},
       now);
   const Extent extent = results.GetExtent();
   if (parameters.Text("against")) return AnswerAgainstPeers(results, parameters, extent);
@@ -379,43 +265,6 @@ Page AnswerWhy(Results& results, const Question& question, Nanos now) {
       known_from = std::min(std::max(unknown.windows.end, least), asked_from);
     }
   }
-}
-
-Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "percentile", "entry", "endpoint"}, now);
-  const std::optional<std::string> entry = parameters.Text("entry");
-  const std::optional<std::string> endpoint = parameters.Text("endpoint");
-  Asked asked{{entry, endpoint}, parameters.Percentile()};
-  Extent extent = results.GetExtent();
-  Page page;
-  const WindowRange all = RangeToList(results, parameters, extent, page.note);
-  if (parameters.Text("range")) {
-    asked.range = all;
-  } else if (extent.live) {
-    asked.range = Common(all, {all.end - kListed, all.end});
-  }
-  std::optional<Inquiry> inquiry;
-  try {
-    inquiry.emplace(results, extent, asked);
-  } catch (const ResultsUnknown&) {
-    if (!asked.range) throw;
-    extent.windows.begin = asked.range->begin;
-    AddNote(page.note, "Some earlier results cannot be read, so what began before is missing.");
-    inquiry.emplace(results, extent, asked);
-  }
-  std::vector<Finding> incidents = inquiry->Incidents(kMostIncidents);
-  if (incidents.size() >= kMostIncidents)
-    AddNote(page.note, fmt::format("Only the {} greatest are listed.", kMostIncidents));
-  JsonWriter json(page.lines);
-  for (Finding& each : incidents) {
-    each.tells_end = true;
-    json.Line([&] {
-      WriteIncident(json, each);
-      json.Field("baseline_from_ns", StartOf(each.about.baseline.begin))
-          .Field("baseline_to_ns", StartOf(each.about.baseline.end));
-    });
-  }
-  return page;
 }
 
 }  // namespace stitch

@@ -12,6 +12,7 @@
 #include "query/answers/json_writer.h"
 #include "query/export/files.h"
 #include "query/http/metrics.h"
+#include "query/http/saved_page.h"
 #include "web/assets.h"
 
 namespace stitch {
@@ -148,6 +149,7 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     Page page = FoldedStacks(answerer_, question);
     return {.type = kText, .body = std::move(page.lines), .note = page.note};
   }
+  if (path == "report") return {.type = "text/html; charset=utf-8", .body = SavedPage(answerer_, question)};
   question.name = path;
   constexpr std::array kLists = {"requests", "windows", "blame", "samples", "incidents", "services", "profile"};
   if (std::ranges::count(kLists, path) > 0) return List(question);

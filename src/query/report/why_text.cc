@@ -115,9 +115,10 @@ std::string WhyText(std::string_view line) {
 std::string IncidentRow(std::string_view line) {
   const Json incident = Json::parse(line);
   const Json& ended = incident.at("ended_ns");
-  return fmt::format("{:<26}{:<26}{:<10}{}: {}\n", TimeText(incident.at("began_ns")),
-                     ended.is_null() ? "goes on" : TimeText(ended), Cell(incident.at("state")),
-                     Cell(incident.at("entry")), Cell(incident.at("verdict")));
+  return fmt::format(
+      "{:<26}{:<26}{:<10}{}: {}\n{:62}on the page: /{}\n", TimeText(incident.at("began_ns")),
+      ended.is_null() ? "goes on" : TimeText(ended), Cell(incident.at("state")),
+      Cell(incident.at("entry")), Cell(incident.at("verdict")), "", Cell(incident.at("link")));
 }
 
 }  // namespace stitch

@@ -2,11 +2,14 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/core/log.h"
 #include "base/program/program.h"
+#include "query/answers/typed_range.h"
+#include "query/http/saved_page.h"
 #include "query/report/report.h"
 #include "tools/cli/source.h"
 
@@ -93,6 +96,12 @@ Command::Run Printing(std::shared_ptr<Printer> printer, std::string_view heading
   };
 }
 
+void Save(Answerer& answerer, const Question& why, const std::string& file) {
+  const std::string page = SavedPage(answerer, why);
+  if (!(std::ofstream(file) << page << std::flush))
+    throw Error("cannot write {}: {}", file, std::strerror(errno));
+}
+
 Command::Run DeclareWhy(CLI::App& command) {
   auto printer = std::make_shared<Printer>(command, WhyText);
   printer->AddRange();
@@ -103,6 +112,10 @@ Command::Run DeclareWhy(CLI::App& command) {
   printer->AddParameter("against", "peers", "Compare --host with the other hosts of its tier");
   auto* watch =
       command.add_flag("--watch")->description("Ask again every second")->excludes("--input");
+  auto* save = command.add_option("--save")
+                   ->type_name("FILE")
+                   ->description("Also write the verdict as one HTML file")
+                   ->excludes(watch);
   command.footer(
       R"(With no --range, it takes a live cluster's latest minute, or finds the rise in recordings.
 
@@ -113,7 +126,9 @@ Examples:
   stitch why --input recordings/)");
   return [=] {
     if (watch->as<bool>()) printer->Watch();
-    return Printing(printer)();
+    printer->Print();
+    if (*save) Save(printer->Open(), printer->question(), save->as<std::string>());
+    return 0;
   };
 }
 
@@ -123,14 +138,24 @@ Command::Run DeclareIncidents(CLI::App& command) {
   printer->AddParameter("percentile", "P", "The percentile to watch; by default 99");
   printer->AddEntry();
   printer->AddParameter("endpoint", "NAME", "Only requests for this endpoint, by its name or id");
-  command.footer(
-      R"(With no --range, it takes a live cluster's latest hour, or the last two of recordings.
+  auto* save = command.add_option("--save")->type_name("FILE")->description(
+      "Write the last one that is listed as one HTML file");
+  command.footer(R"(With no --range, it takes the latest week of results.
 
-Example:
-  stitch incidents --cluster 127.0.0.1:7400 --range -1d..now)");
+Examples:
+  stitch incidents --cluster 127.0.0.1:7400
+  stitch incidents --cluster 127.0.0.1:7400 --range 08:00..08:30 --save postmortem.html)");
   return [=] {
-    if (printer->Print(kIncidentsHeading).empty() && !printer->json())
-      fmt::print("No incident was found.\n");
+    const std::string last = printer->Print(kIncidentsHeading);
+    if (last.empty() && *save) throw NotFound("there is no incident to save");
+    if (last.empty() && !printer->json()) fmt::print("No incident was found.\n");
+    if (!*save) return 0;
+    const auto incident = nlohmann::json::parse(last);
+    Question why = printer->question();
+    why.parameters["range"] = UnixRange(incident["from_ns"], incident["to_ns"]);
+    if (incident["state"] == "stopped") why.parameters.erase("range");
+    if (incident["entry"].is_string()) why.parameters["entry"] = incident["entry"];
+    Save(printer->Open(), why, save->as<std::string>());
     return 0;
   };
 }

@@ -1,0 +1,96 @@
+#include "analysis/detect/suspects.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "analysis/detect/detect.h"
+
+namespace stitch {
+namespace {
+
+using Hints = std::vector<std::pair<double, Suspect>>;
+
+// With room for an incident to be seen to end.
+WindowRange Widened(WindowRange range) {
+  return {range.begin - kMinuteWindows, range.end + kMinuteWindows};
+}
+
+// Blocks that have far more slow or failed requests than the middle one.
+void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
+  const auto middle = [](std::vector<double> values) {
+    const auto at = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, at);
+    return *at;
+  };
+  const int slow = Histogram::BucketOf(
+      std::llround(std::exp(middle(gauge.Levels(blocks)) + Policy::kLeastHeight)));
+  std::vector<double> shares;
+  for (const TimeBlock& block : blocks) {
+    const Histogram& all = block.outcomes.histogram;
+    shares.push_back(
+        1.0 * (gauge.is_latency() ? all.CountFrom(slow) : gauge.ShareIn(block.outcomes).hits) /
+        all.Count());
+  }
+  const double usual = middle(shares);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    const double more = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
+    if (more >= Policy::kLeastRequests) hints.push_back({more, {blocks[i].windows}});
+  }
+}
+
+}  // namespace
+
+std::vector<Suspect> TakeSuspects(const Series& series, const Search& search, size_t most,
+                                  std::vector<Incident>& incidents) {
+  if (series.main().span <= Policy::kLull) return {};
+  const auto is_vague = [](const Incident& each) {
+    return each.precision > Policy::kLull && each.ended &&
+           Length(each.lasted()) <= Policy::kFewBlocks * each.precision;
+  };
+  const auto around = [](const Incident& each) {
+    return WindowRange{each.lasted().begin - each.precision, each.lasted().end + each.precision};
+  };
+  Hints hints;
+  for (const Incident& each : incidents | std::views::filter(is_vague))
+    hints.push_back(
+        {each.gauge.Harmed(each.now, each.usual), {around(each), each.site.has_value()}});
+  for (const Searched& searched : TrafficsOf(series.total, search)) {
+    Timeline timeline = series.main().Of(searched.traffic);
+    std::erase_if(timeline, [&](const TimeBlock& block) {
+      return !Meet(block.windows, search.range) ||
+             std::ranges::any_of(incidents, [&](const Incident& each) {
+               return !is_vague(each) && each.traffic.entry == searched.traffic.entry &&
+                      Meet(each.lasted(), block.windows);
+             });
+    });
+    if (timeline.empty()) continue;
+    for (const Gauge& gauge : GaugesOf(timeline, search.percentile))
+      AddHints(timeline, gauge, hints);
+  }
+
+  std::ranges::stable_sort(hints, std::greater(), &Hints::value_type::first);
+  std::vector<Suspect> suspects;
+  for (auto [harmed, next] : hints) {
+    next.range = Common(Widened(next.range), search.range);
+    std::erase_if(suspects, [&next = next](const Suspect& other) {
+      if (!Meet(other.range, next.range)) return false;
+      next = {{std::min(next.range.begin, other.range.begin),
+               std::max(next.range.end, other.range.end)},
+              next.sites || other.sites};
+      return true;
+    });
+    if (suspects.size() < most) suspects.push_back(next);
+  }
+  // No shorter blocks would be read for one so long.
+  std::erase_if(suspects,
+                [&](const Suspect& each) { return 2 * Length(each.range) > Length(search.range); });
+  std::erase_if(incidents, [&](const Incident& each) {
+    return is_vague(each) && std::ranges::any_of(suspects, [&](const Suspect& suspect) {
+             return suspect.sites >= each.site.has_value() &&
+                    Length(Common(suspect.range, each.lasted())) == Length(each.lasted());
+           });
+  });
+  return suspects;
+}
+
+}  // namespace stitch

@@ -1,0 +1,21 @@
+// A short incident is lost in a long block's percentile, and two of them may share one. So a list
+// for a long range looks again where its blocks hint at any.
+#pragma once
+
+#include <vector>
+
+#include "analysis/detect/incident.h"
+#include "analysis/detect/series.h"
+
+namespace stitch {
+
+struct Suspect {
+  WindowRange range;
+  bool sites = false;  // A host or an edge stood out.
+};
+
+// At most `most` stretches, which do not overlap. The incidents that they stand for are taken out.
+std::vector<Suspect> TakeSuspects(const Series& series, const Search& search, size_t most,
+                                  std::vector<Incident>& incidents);
+
+}  // namespace stitch

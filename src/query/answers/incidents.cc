@@ -1,0 +1,119 @@
+#include "query/answers/answers.h"
+#include "query/answers/finding_json.h"
+#include "query/answers/inquiry.h"
+#include "query/answers/reading.h"
+#include "query/answers/typed_range.h"
+
+namespace stitch {
+namespace {
+
+constexpr Window kWeek = 7 * 24 * 60 * kMinuteWindows;
+constexpr size_t kMostIncidents = 100;
+
+// To the page's view of it.
+std::string LinkTo(const Finding& finding) {
+  const WindowRange range = finding.about.range;
+  // Traffic that has stopped is told only as of some present.
+  std::string link =
+      finding.silence
+          ? fmt::format("#at={}&entry=", StartOf(range.end) / kSecond)
+          : fmt::format("#range={}&entry=", UnixRange(StartOf(range.begin), StartOf(range.end)));
+  for (const unsigned char byte : finding.entry())
+    link += std::isalnum(byte) != 0 || byte == '-' ? std::string(1, static_cast<char>(byte))
+                                                   : fmt::format("%{:02X}", byte);
+  return link;
+}
+
+class List {
+ public:
+  List(Results& results, const Extent& extent) : results_(results), extent_(extent) {}
+
+  // Those that began before `from` are left to the search of a longer range.
+  void Search(Asked asked, Window from = 0) {
+    std::vector<Suspect> suspects;
+    {
+      Inquiry inquiry(results_, extent_, asked);
+      suspects = inquiry.TakeSuspects(looks_);
+      looks_ -= suspects.size();
+      const size_t known = rows_.size();
+      for (Finding& each : inquiry.Incidents(kMostIncidents - std::min(known, kMostIncidents))) {
+        if (each.about.lasted().begin >= from && !IsAmongTheFirst(known, each)) Add(each);
+      }
+    }
+    for (const Suspect& suspect : suspects) {
+      std::tie(asked.range, asked.sites) = std::tie(suspect.range, suspect.sites);
+      Search(asked, suspect.range.begin);
+    }
+  }
+
+  void Write(Page& page) {
+    if (rows_.size() >= kMostIncidents)
+      AddNote(page.note, fmt::format("Only {} are listed. Ask for a shorter range.", rows_.size()));
+    if (looks_ == 0) AddNote(page.note, "Short incidents may be missing. Ask for a shorter range.");
+    std::ranges::stable_sort(rows_, {}, &Row::began);
+    for (const Row& row : rows_) page.lines += row.line;
+  }
+
+ private:
+  struct Row {
+    Window began = 0;
+    Window precision = 0;
+    std::string entry;
+    std::string line{};
+  };
+
+  bool IsAmongTheFirst(size_t count, const Finding& finding) const {
+    return std::ranges::any_of(std::span(rows_).first(count), [&](const Row& row) {
+      return row.entry == finding.entry() && std::abs(row.began - finding.about.lasted().begin) <=
+                                                 Policy::kLongestLull + row.precision;
+    });
+  }
+
+  void Add(Finding& finding) {
+    const Incident& about = finding.about;
+    finding.tells_end = true;
+    rows_.push_back({about.lasted().begin, about.precision, std::string(finding.entry())});
+    JsonWriter json(rows_.back().line);
+    json.Line([&] {
+      WriteIncident(json, finding);
+      json.Field("baseline_from_ns", StartOf(about.baseline.begin))
+          .Field("baseline_to_ns", StartOf(about.baseline.end))
+          .Field("link", LinkTo(finding));
+    });
+  }
+
+  Results& results_;
+  Extent extent_;
+  size_t looks_ = Policy::kMostSuspects;
+  std::vector<Row> rows_;
+};
+
+}  // namespace
+
+Page AnswerIncidents(Results& results, const Question& question, Nanos now) {
+  const Parameters parameters(question, {"range", "percentile", "entry", "endpoint"}, now);
+  const std::optional<std::string> entry = parameters.Text("entry");
+  const std::optional<std::string> endpoint = parameters.Text("endpoint");
+  Extent extent = results.GetExtent();
+  Page page;
+  WindowRange range = RangeToList(results, parameters, extent, page.note);
+  if (!parameters.Text("range")) range.begin = std::max(range.begin, range.end - kWeek);
+  while (true) {
+    try {
+      Asked asked{{entry, endpoint}, parameters.Percentile(), range};
+      // As for `why`, the end of recordings then cuts off what was open.
+      if (!extent.live && !parameters.Text("range") && Length(range) <= Policy::kLongestScan)
+        asked.range.reset();
+      List list(results, extent);
+      list.Search(asked);
+      list.Write(page);
+      return page;
+    } catch (const ResultsUnknown& unknown) {
+      if (unknown.windows.end <= extent.windows.begin || unknown.windows.end >= range.end) throw;
+      extent.windows.begin = range.begin = std::max(range.begin, unknown.windows.end);
+      AddNote(page.note, "Some results cannot be read, so what began before them is missing.");
+    }
+  }
+}
+
+}  // namespace stitch
