@@ -12,6 +12,12 @@ namespace stitch {
 // Stands for the names that a bounded table has dropped.
 inline constexpr std::string_view kOthers = "(other)";
 
+// Of the histograms that Prometheus gets.
+inline constexpr std::array kBucketBounds = {
+    kMillisecond,      5 * kMillisecond,    10 * kMillisecond,  25 * kMillisecond,
+    50 * kMillisecond, 100 * kMillisecond,  250 * kMillisecond, 500 * kMillisecond,
+    kSecond,           2500 * kMillisecond, 10 * kSecond};
+
 struct ServiceEdge {
   std::string callee;  // A tier, or else an address.
   std::string caller;  // Empty from outside.

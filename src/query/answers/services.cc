@@ -1,4 +1,7 @@
+#include <cmath>
+
 #include "query/answers/answers.h"
+#include "query/answers/cause_json.h"
 #include "query/answers/reading.h"
 #include "query/answers/request_json.h"
 #include "query/answers/service_sums.h"
@@ -18,11 +21,23 @@ void WriteSums(JsonWriter& json, const ServiceSums& sums, WindowRange range) {
   if (sums.slowest_failed.ns > 0) json.Field("slowest_failed", IdText(sums.slowest_failed.id));
 }
 
+void WriteBuckets(JsonWriter& json, const ServiceSums& sums) {
+  const Histogram& all = sums.latencies;
+  json.Field("ns", sums.ns).Array("buckets", kBucketBounds, [&](Nanos bound) {
+    const int at = Histogram::BucketOf(bound);
+    const auto [low, high] = std::pair(Histogram::LowerBound(at), Histogram::LowerBound(at + 1));
+    const double within =
+        1.0 * (all.CountFrom(at) - all.CountFrom(at + 1)) * (bound - low) / (high - low);
+    json.Value(all.Count() - all.CountFrom(at) + std::llround(within));
+  });
+}
+
 }  // namespace
 
 Page AnswerServices(Results& results, const Question& question, Nanos now) {
-  const Parameters parameters(question, {"range", "tier"}, now);
+  const Parameters parameters(question, {"range", "tier", "buckets"}, now);
   const std::optional<std::string> tier = parameters.Text("tier");
+  const bool buckets = parameters.Switch("buckets");
   Page page;
   const WindowRange range = RangeToSum(results, parameters, results.GetExtent(), page.note);
   ServiceTable shown;
@@ -30,15 +45,19 @@ Page AnswerServices(Results& results, const Question& question, Nanos now) {
   for (const auto& [key, sums] : ServicesIn(results.Summarize(range))) {
     of_callee[key.callee] += sums;
     if (tier && key.caller != tier && key.callee != tier) continue;
-    shown[{key.callee, key.caller, tier ? key.operation : "", key.traced}] += sums;
+    shown[{key.callee, key.caller, tier || (buckets && key.caller.empty()) ? key.operation : "",
+           key.traced}] += sums;
     if (sums.latencies.Count() < sums.calls)
       AddNote(page.note, "Results of 0.3.0 or earlier have no times, and no untraced callees.");
   }
   JsonWriter json(page.lines);
   for (const auto& [edge, sums] : shown) {
     json.Line([&] {
-      json.Optional("caller", edge.caller).Field("callee", edge.callee).Field("traced", edge.traced);
-      if (tier) json.Optional("operation", edge.operation);
+      json.Optional("caller", edge.caller)
+          .Field("callee", edge.callee)
+          .Field("traced", edge.traced);
+      if (tier || buckets) json.Optional("operation", edge.operation);
+      if (buckets) WriteBuckets(json, sums);
       WriteSums(json, sums, range);
       json.Object("of_callee", [&] { WriteSums(json, of_callee[edge.callee], range); })
           .Field("from_ns", StartOf(range.begin))

@@ -15,10 +15,10 @@ class Exposition {
   using Json = nlohmann::ordered_json;
 
   // A name that ends in _total is a counter.
-  Exposition& Family(std::string_view name, std::string_view help) {
+  Exposition& Family(std::string_view name, std::string_view help, const char* type = "gauge") {
     name_ = fmt::format("stitch_{}", name);
     text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
+                         name.ends_with("_total") ? "counter" : type);
     return *this;
   }
   void Sample(double value) { text_ += fmt::format("{} {}\n", name_, value); }
@@ -26,7 +26,7 @@ class Exposition {
     Sample(Json{{label, name}}, value);
   }
   // A label that is not a string is left out.
-  void Sample(const Json& labels, double value) {
+  void Sample(const Json& labels, double value, const char* suffix = "") {
     std::string list;
     for (const auto& [label, name] : labels.items()) {
       if (!name.is_string()) continue;
@@ -35,7 +35,7 @@ class Exposition {
       list += fmt::format("{}{}={}", list.empty() ? "" : ",", label,
                           cut.dump(-1, ' ', false, Json::error_handler_t::ignore));
     }
-    text_ += fmt::format("{}{{{}}} {}\n", name_, list, value);
+    text_ += fmt::format("{}{}{{{}}} {}\n", name_, suffix, list, value);
   }
   void Reasons(const Json& counts) {
     for (const auto& [reason, count] : counts.items()) Sample("reason", reason, count);

@@ -7,6 +7,7 @@
 #include "base/heap/heap.h"
 #include "base/system/expiry.h"
 #include "query/http/cause_metrics.h"
+#include "query/http/counters.h"
 
 namespace stitch {
 namespace {
@@ -137,7 +138,7 @@ void Audit(const Json& audit, Exposition& out) {
 
 }  // namespace
 
-std::string Metrics(Answerer& answerer, bool ready) {
+std::string Metrics(Answerer& answerer, Counters& counters, bool ready) {
   Exposition out;
   out.Family("build_info", "Always 1.").Sample("version", STITCH_VERSION, 1);
   out.Family("ready", "1 if this stitcher serves.").Sample(ready);
@@ -176,6 +177,7 @@ std::string Metrics(Answerer& answerer, bool ready) {
     // With no stream open, `why` is about the past.
     if (minute["live"] == true) WriteVerdicts(answerer, status, out);
   });
+  add([&] { counters.Write(answerer, status, out); });
   out.Family("answering", "1 if the questions behind this scrape were answered.").Sample(answered);
   return out.Take();
 }

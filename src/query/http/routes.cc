@@ -11,6 +11,7 @@
 #include "base/system/security.h"
 #include "query/answers/json_writer.h"
 #include "query/export/files.h"
+#include "query/http/counters.h"
 #include "query/http/metrics.h"
 #include "query/http/saved_page.h"
 #include "web/assets.h"
@@ -64,6 +65,7 @@ HttpReply ErrorReply(int status, std::string_view message) {
 
 Routes::Routes(const HttpOptions& options, Answerer& answerer, std::function<bool()> ready)
     : answerer_(answerer),
+      counters_(std::make_shared<Counters>()),
       ready_(std::move(ready)),
       repair_deadline_(SteadyClock() + options.repair_patience),
       askers_(options),
@@ -131,7 +133,7 @@ HttpReply Routes::Answer(const HttpRequest& request) const try {
   }
   if (path == "/metrics") {
     return {.type = "text/plain; version=0.0.4; charset=utf-8",
-            .body = Metrics(answerer_, ready_())};
+            .body = Metrics(answerer_, *counters_, ready_())};
   }
   return AnswerApi(path.substr(kApi.size()), QuestionOf(request.target));
 } catch (const UsageError& error) {
@@ -149,9 +151,11 @@ HttpReply Routes::AnswerApi(std::string_view path, Question question) const {
     Page page = FoldedStacks(answerer_, question);
     return {.type = kText, .body = std::move(page.lines), .note = page.note};
   }
-  if (path == "report") return {.type = "text/html; charset=utf-8", .body = SavedPage(answerer_, question)};
+  if (path == "report")
+    return {.type = "text/html; charset=utf-8", .body = SavedPage(answerer_, question)};
   question.name = path;
-  constexpr std::array kLists = {"requests", "windows", "blame", "samples", "incidents", "services", "profile"};
+  constexpr std::array kLists = {"requests",  "windows",  "blame",  "samples",
+                                 "incidents", "services", "profile"};
   if (std::ranges::count(kLists, path) > 0) return List(question);
   if (path.starts_with(kRequest)) {
     path.remove_prefix(kRequest.size());

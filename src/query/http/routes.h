@@ -10,6 +10,8 @@
 
 namespace stitch {
 
+class Counters;
+
 struct HttpReply {
   int status = 200;
   std::string type = "application/json";
@@ -39,6 +41,7 @@ class Routes {
   HttpReply List(Question question, std::string missing = "") const;
 
   Answerer& answerer_;
+  std::shared_ptr<Counters> counters_;
   std::function<bool()> ready_;
   Nanos repair_deadline_;
   // Stays true, so that a later repair does not take every stitcher out of service at once.

@@ -1,0 +1,103 @@
+#include "query/http/counters.h"
+
+#include <ranges>
+
+#include "query/answers/service_sums.h"
+#include "query/answers/typed_range.h"
+
+namespace stitch {
+namespace {
+
+using Json = Exposition::Json;
+
+constexpr Nanos kIdle = 6 * 3600 * kSecond;  // A series then gives up its place.
+// The values of a series. Its buckets follow them.
+constexpr std::array kFields = {"calls", "ns", "failed", "refused", "unseen"};
+constexpr size_t kValues = kFields.size() + kBucketBounds.size();
+
+}  // namespace
+
+void Counters::Add(Answerer& answerer, Nanos from, Nanos to, Values Series::* part) {
+  if (from >= to) return;
+  std::vector<Json> rows;
+  ForEachLine(
+      answerer, {"services", {{"range", UnixRange(from, to)}, {"buckets", "true"}}},
+      [&](std::string_view line) { rows.push_back(Json::parse(line)); }, [](auto) {});
+  std::ranges::sort(rows, std::greater(),
+                    [](const Json& row) { return row["calls"].get<uint64_t>(); });
+  for (const Json& row : rows) {
+    const auto text = [&](const char* key) {
+      return row[key].is_null() ? "" : row[key].get<std::string>();
+    };
+    const bool edge = !row["caller"].is_null();
+    Names names =
+        edge ? Names{text("caller"), text("callee")} : Names{text("callee"), text("operation")};
+    auto& all = series_[edge ? 1 : 0];
+    // The last quarter of the places is for the rest of each tier.
+    if (!all.contains(names) && 4 * all.size() >= 3 * kMostSeries) names.second = kOthers;
+    if (!all.contains(names) && all.size() + 1 >= kMostSeries) names.first = kOthers;
+    Series& series =
+        all.try_emplace(names, Values(kValues), Values(kValues), Values(kValues)).first->second;
+    series.used = to;
+    for (size_t i = 0; i < kValues; ++i)
+      (series.*part)[i] +=
+          (i < kFields.size() ? row[kFields[i]] : row["buckets"][i - kFields.size()]).get<double>();
+  }
+}
+
+void Counters::Update(Answerer& answerer, const Json& status) {
+  const Json extent = Json::parse(answerer.Ask({"extent"}).lines);
+  const Nanos oldest = extent["oldest_ns"];
+  const Nanos newest = extent["newest_ns"];
+  if (newest <= oldest) return;
+  // What it counted before a restart must not count again.
+  if (counted_until_ == 0 && status.contains("now_ns"))
+    counted_until_ = StartOf(WindowOf(newest - (SteadyClock() - started_)));
+  const Nanos from = std::max(counted_until_, oldest);
+  const Nanos final = std::max(from, std::min(extent["final_before_ns"].get<Nanos>(), newest));
+  if (status.value("results_lost", false)) counted_until_ = final;  // It may never be read.
+  Add(answerer, from, final, &Series::final);
+  counted_until_ = final;
+  for (auto& [names, series] : series_ | std::views::join) series.provisional = 0;
+  Add(answerer, final, newest, &Series::provisional);
+  for (auto& all : series_) {
+    std::erase_if(all, [&](const auto& each) { return each.second.used + kIdle < newest; });
+    for (auto& [names, series] : all) {
+      for (size_t i = 0; i < kValues; ++i)
+        series.shown[i] = std::max(series.shown[i], series.final[i] + series.provisional[i]);
+    }
+  }
+}
+
+void Counters::Write(Answerer& answerer, const Json& status, Exposition& out) {
+  const std::lock_guard lock(mutex_);
+  Update(answerer, status);
+  for (const bool edge : {false, true}) {
+    const std::string_view noun = edge ? "call" : "request";
+    const auto labels = [&](const Names& names) {
+      return Json{{edge ? "caller" : "entry", names.first},
+                  {edge ? "callee" : "endpoint", names.second}};
+    };
+    const auto& all = series_[edge ? 1 : 0];
+    out.Family(fmt::format("{}_duration_seconds", noun), "How long they took.", "histogram");
+    for (const auto& [names, series] : all) {
+      Json bucket = labels(names);
+      for (size_t i = 0; i <= kBucketBounds.size(); ++i) {
+        const bool last = i == kBucketBounds.size();
+        bucket["le"] = last ? "+Inf" : fmt::to_string(Seconds(kBucketBounds[i]));
+        out.Sample(bucket, series.shown[last ? 0 : kFields.size() + i], "_bucket");
+      }
+      out.Sample(labels(names), Seconds(series.shown[1]), "_sum");
+      out.Sample(labels(names), series.shown[0], "_count");
+    }
+    constexpr std::array kHelp = {"Those with a server's error or no reply.",
+                                  "Those with a client's error, other than not found.",
+                                  "Those whose status was not seen."};
+    for (size_t i = 0; i < kHelp.size(); ++i) {
+      out.Family(fmt::format("{}s_{}_total", noun, kFields[2 + i]), kHelp[i]);
+      for (const auto& [names, series] : all) out.Sample(labels(names), series.shown[2 + i]);
+    }
+  }
+}
+
+}  // namespace stitch
