@@ -119,3 +119,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate ({{ $labels.use }}) runs out in {{ $value | humanizeDuration }}, and its connections then end; run `stitch certs --replaces`"
+  # Two objectives for each endpoint, over 30 days: 99.9% of requests do not fail, and 99% take under
+  # 0.5 s. Set your own in the two recording rules. docs/metrics.md has the bounds that `le` may have.
+  - name: stitch-objectives
+    rules:
+      - record: stitch:budget_spent:rate2m
+        labels: {objective: success}
+        expr: max by (job, entry, endpoint) (rate(stitch_requests_failed_total[2m])) / (1 - 0.999)
+      - record: stitch:budget_spent:rate2m
+        labels: {objective: latency}
+        expr: |
+          max by (job, entry, endpoint) (rate(stitch_request_duration_seconds_count[2m])
+            - ignoring (le) rate(stitch_request_duration_seconds_bucket{le="0.5"}[2m])) / (1 - 0.99)
+      - record: stitch:requests:rate2m
+        expr: max by (job, entry, endpoint) (rate(stitch_request_duration_seconds_count[2m]))
+      - alert: StitchBudgetBurns
+        # At 14.4 times the even rate, an hour spends 2% of the budget. Five minutes show that it goes on.
+        expr: |
+          sum_over_time(stitch:budget_spent:rate2m[1h]) / ignoring (objective) group_left sum_over_time(stitch:requests:rate2m[1h]) > 14.4
+          and
+          sum_over_time(stitch:budget_spent:rate2m[5m]) / ignoring (objective) group_left sum_over_time(stitch:requests:rate2m[5m]) > 14.4
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ or $labels.endpoint "Traffic" }} at {{ $labels.entry }} spends its {{ $labels.objective }} budget {{ $value | printf "%.0f" }} times too fast;
+            {{ $cause := "stitch_verdict_cause_ratio{rank='1'," }}{{ if eq $labels.objective "success" }}{{ $cause = "stitch_verdict_failed_ratio{text!=''," }}{{ end -}}
+            {{ with printf "topk(1, %sjob=%q,entry=%q})" $cause $labels.job $labels.entry | query -}}
+            the cause: {{ first . | label "text" }}
+            {{- else -}}
+            no cause is new, so run `stitch profile` and `stitch services`
+            {{- end }}

@@ -110,3 +110,20 @@ tests:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         eval_time: 13m
         exp_samples: [{labels: '{alertname="StitchDoesNotAnswer", job="s"}', value: 1}]
+  # After an hour, a fifth of one endpoint's requests fail. One stitcher restarts meanwhile.
+  - interval: 30s
+    input_series:
+      - {series: 'stitch_request_duration_seconds_count{job="s", instance="a", entry="web", endpoint="POST /pay"}', values: 0+1000x200}
+      - {series: 'stitch_request_duration_seconds_count{job="s", instance="b", entry="web", endpoint="POST /pay"}', values: 0+1000x99 0+1000x100}
+      - {series: 'stitch_request_duration_seconds_bucket{job="s", instance="a", entry="web", endpoint="POST /pay", le="0.5"}', values: 0+980x200}
+      - {series: 'stitch_requests_failed_total{job="s", instance="a", entry="web", endpoint="POST /pay"}', values: 0x119 0+200x40 8000x40}
+      - {series: 'stitch_verdict_failed_ratio{job="s", entry="web", text="connections to fraud are refused"}', values: _x120 0.2x40}
+    alert_rule_test:
+      - {alertname: StitchBudgetBurns, eval_time: 63m}
+      - alertname: StitchBudgetBurns
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {job: s, entry: web, endpoint: POST /pay, objective: success, severity: warning}
+            exp_annotations:
+              summary: "POST /pay at web spends its success budget 31 times too fast; the cause: connections to fraud are refused"
+      - {alertname: StitchBudgetBurns, eval_time: 90m}

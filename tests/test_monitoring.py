@@ -40,15 +40,14 @@ def start_pager(stack):
 
 @pytest.fixture(scope="module")
 def watched(tools, tmp_path_factory):
-    """A cluster with an incident from its eighth second on. The rules differ only in patience."""
+    """A cluster with an incident from its eighth second on. The rules are stricter and quicker."""
     folder = tmp_path_factory.mktemp("monitoring")
     with ExitStack() as stack:
         cluster = stack.enter_context(Cluster(folder / "cluster", nodes=1))
         webhook, alerts = start_pager(stack)
         prometheus, manager = f"127.0.0.1:{free_port()}", f"127.0.0.1:{free_port()}"
-        rules = yaml.safe_load((PACKAGING / "alerts.yml").read_text())
-        for rule in rules["groups"][0]["rules"]:
-            rule["for"] = "2s"
+        text = re.sub(r"for: \w+", "for: 2s", (PACKAGING / "alerts.yml").read_text())
+        rules = yaml.safe_load(text.replace('le="0.5"', 'le="0.01"').replace("0.99)", "0.9999)"))
         files = {
             "rules": rules,
             "scraper": {
@@ -111,16 +110,15 @@ def watched(tools, tmp_path_factory):
         yield SimpleNamespace(cluster=cluster, alerts=alerts, query=query)
 
 
-def test_the_page_that_alertmanager_sends_names_the_cause(watched):
+@pytest.mark.parametrize("name", ["StitchLatencyRose", "StitchBudgetBurns"])
+def test_the_page_that_alertmanager_sends_names_the_cause(watched, name):
     def paged():
-        return [a for a in watched.alerts if "compactor" in a["annotations"]["summary"]]
+        alerts = [alert for alert in watched.alerts if alert["labels"]["alertname"] == name]
+        return [alert for alert in alerts if "compactor" in alert["annotations"]["summary"]]
 
     alert = wait_until(paged, "an alert with the cause")[0]
     cause = watched.cluster.json("why")["causes"][0]
-    assert (alert["labels"]["alertname"], alert["labels"]["entry"]) == (
-        "StitchLatencyRose",
-        "gateway",
-    )
+    assert alert["labels"]["entry"] == "gateway"
     assert f"on {cause['host']} waiting on lock {cause['lock']}" in alert["annotations"]["summary"]
 
 
@@ -146,7 +144,7 @@ def test_the_metrics_are_well_formed_and_are_those_that_the_rules_use(watched, t
     )
     output(tools / "promtool", "check", "metrics", input=metrics)
     for name in re.findall(r"stitch_\w+", (PACKAGING / "alerts.yml").read_text()):
-        assert f"# TYPE {name} " in metrics
+        assert f"# TYPE {re.sub('_(bucket|count)$', '', name)} " in metrics
 
 
 def test_alerts_fire_on_trouble_only(tools):

@@ -1,5 +1,7 @@
 """Picking requests by where they went and who sent them."""
 
+from collections import Counter
+
 import pytest
 
 from tests.replays import lines, record_lock_incident, replayed, stitch
@@ -47,12 +49,25 @@ def test_why_can_be_asked_of_one_host(recordings, cluster):
         ("windows", "--entry=Gateway", "gateway"),
         ("stacks", "--entry=gate", "gateway"),
         ("requests", "--tier=ledgers", "ledger"),
+        ("services", "--tier=Ledger", "ledger"),
+        ("profile", "--entry=gatway", "gateway"),
         ("why", "--host=Order_2", "order-2"),
     ],
 )
 def test_a_name_that_nothing_has_gets_the_nearest(recordings, cluster, command, flag, nearest):
     for source in (["--input", recordings], ["--cluster", cluster.address]):
         assert f": {nearest}" in stitch(command, *source, flag, code=1)
+
+
+def test_recordings_and_a_cluster_sum_alike(recordings, cluster):
+    requests = lines("requests", "--input", recordings)
+    hops = Counter(hop["tier"] for request in requests for hop in request["hops"])
+    cause = cluster.json("why")["causes"][0]
+    for source in (["--input", recordings], ["--cluster", cluster.address]):
+        assert {edge["callee"]: edge["calls"] for edge in lines("services", *source)} == hops
+        (against,) = lines("why", *source, f"--host={cause['host']}", "--against=peers")
+        for first in lines("profile", *source, "--percentile=99")[0], against["causes"][0]:
+            assert (first["lock"], first["holder"]["thread"]) == (cause["lock"], "compactor")
 
 
 def test_incidents_lists_what_why_tells(recordings, cluster):

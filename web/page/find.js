@@ -2,6 +2,7 @@
 import {ask, askList} from './api.js';
 import {card, el, field, form, link, set, table} from './dom.js';
 import {count, days, duration, during, instant, percent, rangeText, typedRange} from './format.js';
+import {originChip} from './marks.js';
 import {kindLabel, tierBar, tierLabel} from './owners.js';
 import {changed, go} from './route.js';
 import {slot} from './slot.js';
@@ -44,7 +45,9 @@ export function requestList(requests, wide) {
       {'Endpoint': request => request.endpoint} :
       {};
   const rows = table(requests, {
-    'Start': request => link(changed({request: request.id}), 'a', instant(request.start_ns)),
+    'Start': request =>
+        [link(changed({request: request.id}), 'a', instant(request.start_ns)),
+         originChip(request.origin)],
     '>Latency':
         request => [duration(request.latency_ns), request.failed && el('b.failed', ' failed')],
     ...named,
@@ -94,6 +97,7 @@ export function findView(route) {
     const filters = Object.fromEntries(FIELDS.map(([, name]) => [name, route[name]]));
     const question = {
       ...filters,
+      origin: 'all',
       failed: route.failed,
       range: rangeText(period),
       slowest: String(MOST_FOUND),

@@ -129,7 +129,8 @@ void WriteVerdicts(Answerer& answerer, const Json& status, Exposition& out) {
     out.Sample({{"entry", EntryOf(why)},
                 {"endpoint", failures["endpoint"]},
                 {"tier", failures["tier"]},
-                {"host", failures["host"]}},
+                {"host", failures["host"]},
+                {"text", failures.value("/causes/0/text"_json_pointer, Json())}},
                failures["range"]);
   }
 }

@@ -1,0 +1,61 @@
+#include "query/http/counters.h"
+
+#include <gmock/gmock.h>
+
+#include "query/answers/fake_results_test.h"
+#include "query/answers/local_answerer.h"
+
+namespace stitch {
+namespace {
+
+using testing::Calls;
+using testing::FakeResults;
+
+// The values of one metric's series.
+std::vector<double> Scrape(Counters& counters, FakeResults& results) {
+  LocalAnswerer answerer(results);
+  Exposition out;
+  counters.Write(answerer, Exposition::Json::object(), out);
+  std::istringstream lines(out.Take());
+  std::vector<double> values;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("stitch_request_duration_seconds_count"))
+      values.push_back(std::stod(line.substr(line.rfind(' '))));
+  }
+  return values;
+}
+
+double RequestsIn(FakeResults& results) {
+  return results.Summarize(results.extent.windows).RequestsOf({});
+}
+
+TEST(Counters, CountProvisionalRequestsOnceAndNeverFall) {
+  Counters counters;
+  FakeResults results;
+  const double first = RequestsIn(results.Add(Calls({1, "GET /a"}, 100), 0, 10));
+  EXPECT_EQ(Scrape(counters, results), std::vector{first});
+
+  FakeResults fewer;
+  fewer.Add(Calls({1, "GET /a"}, 1), 0, 10).extent = results.extent;
+  EXPECT_EQ(Scrape(counters, fewer), std::vector{first});
+
+  results.Add(Calls({1, "GET /a"}, 100), 10, 20);
+  EXPECT_EQ(Scrape(counters, results), std::vector{RequestsIn(results)});
+}
+
+TEST(Counters, HaveABoundOnSeriesAndLoseNoRequestToIt) {
+  Counters counters;
+  FakeResults results;
+  std::vector<double> values;
+  for (uint64_t id = 1; id <= 400; ++id) {
+    const uint64_t turn = (id - 1) / 20;
+    results.Add(Calls({id}, 10), 5.0 * turn, 5.0 * turn + 1);
+    if (id % 20 == 0) values = Scrape(counters, results);
+  }
+  EXPECT_THAT(values.size(),
+              ::testing::AllOf(::testing::Gt(100), ::testing::Le(Counters::kMostSeries)));
+  EXPECT_EQ(std::reduce(values.begin(), values.end()), RequestsIn(results));
+}
+
+}  // namespace
+}  // namespace stitch
