@@ -279,12 +279,13 @@ void Examiner::AddFailures(const Incident& failing, Finding& finding) {
   Fetch({failing.range, failing.baseline});
   Traffic traffic{failing.traffic.entry, asked_.traffic.endpoint, failing.traffic.origin};
   finding.failing = failing;
-  Failures& failures = finding.failures.emplace();
-  if (failing.kind == Incident::Kind::kFailures) {
-    failures = DescribeFailures(Read(failing.range, traffic), Read(failing.baseline, traffic));
-  } else {
-    failures.endpoint = failing.traffic.endpoint.value_or("");
+  std::string_view at;
+  if (failing.site) {
+    const Site& site = *sites_.insert(*failing.site).first;
+    at = site.sort == Site::kHost ? site.tier : site.name;
   }
+  Failures& failures = finding.failures.emplace(DescribeFailures(
+      Read(failing.range, traffic), Read(failing.baseline, traffic), failing.gauge.fate, at));
   if (failing.site &&
       (failures.tier.empty() || (failures.host.empty() && failing.site->sort == Site::kHost &&
                                  failures.tier == failing.site->tier))) {

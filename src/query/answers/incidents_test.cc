@@ -139,6 +139,21 @@ TEST(Incidents, PausesWithUnlikeCausesDoNotRecur) {
   EXPECT_EQ(Incidents(results).size(), 2);
 }
 
+TEST(Incidents, OutagesRecurOnlyWithOneCulprit) {
+  const Workload usual = Calls(kPay, 200);
+  const auto failing_down_to = [&](int last) {
+    return With(usual, [=](Nanos, Request& request) {
+      for (int node = 0; node <= last; ++node) request.nodes[node].hop.status = Status::kFailed;
+    });
+  };
+  for (const int second : {1, 2}) {
+    FakeResults results;
+    results.Add(usual, 0, 100).Add(failing_down_to(2), 100, 110).Add(usual, 110, 140);
+    const std::string verdict = results.Add(failing_down_to(second), 140, 150).Why()["verdict"];
+    EXPECT_EQ(verdict.find("has come 2 times") != verdict.npos, second == 2) << verdict;
+  }
+}
+
 TEST(Incidents, ASecondCauseAtAnotherEndpointIsTold) {
   const auto others = [](const Workload& paying) {
     FakeResults results;

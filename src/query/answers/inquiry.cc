@@ -73,6 +73,12 @@ bool HasItsOwnCause(const Finding& one, const Finding& other) {
          !other.verdict.causes.empty() && !HasCause(one, other.verdict.causes[0].owner);
 }
 
+bool FailAlike(const Failures& one, const Failures& other) {
+  if (one.culprits.empty() || other.culprits.empty()) return true;
+  const auto& [a, b] = std::tie(one.culprits[0], other.culprits[0]);
+  return a.tier == b.tier && (!a.tier.empty() || a.peer == b.peer);
+}
+
 // A range that has both would pass one off as the other.
 bool HasTwoInTurn(const std::vector<Finding>& events) {
   return std::ranges::any_of(events, [&](const Finding& other) {
@@ -261,14 +267,18 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
 // Pauses of like height recur only if they have one cause.
 void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending) {
   Incident& latest = finding.about;
-  if (latest.earlier.empty() || !finding.rose()) return;
+  if (latest.earlier.empty()) return;
   const auto pause_at = [&](WindowRange range) {
     Incident pause = latest;
     pause.earlier.clear();
     std::tie(pause.range, pause.began, pause.ended) = std::tuple(range, range.begin, range.end);
     return pause;
   };
-  if (!HasItsOwnCause(examiner_.Examine(pause_at(latest.earlier.back())), finding)) return;
+  Finding before = examiner_.Examine(pause_at(latest.earlier.back()));
+  if (latest.of_failures()) examiner_.AddFailures(before.about, before);
+  if (latest.of_failures() ? FailAlike(*before.failures, *finding.failures)
+                           : !HasItsOwnCause(before, finding))
+    return;
   for (const WindowRange range : std::exchange(latest.earlier, {})) {
     if (Meet(range, reader_.search().range)) pending.push_back(pause_at(range));
   }
