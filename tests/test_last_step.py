@@ -99,7 +99,7 @@ def test_the_page_finds_requests(page, shop):
     found(client="192.0.2.1").see(".card", "No request .* matches")
     found(trace_id=TRACE, client="127.0.0.1").see(".card", "1 found.*failed.*POST /checkout")
     page.find("tbody a").click()
-    page.see(".card", f"^A request for POST /checkout.*Failed.*trace {TRACE}")
+    page.see(".card", f"^A request for POST /checkout.*failed, 503.*trace {TRACE}")
 
 
 def test_spans_land_in_the_applications_own_trace(tools, shop):

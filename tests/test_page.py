@@ -162,7 +162,8 @@ def test_a_live_fleet_of_a_thousand_hosts_names_the_late_one(page, tmp_path):
             page.find("[type=search]").send_keys("ledger-29")
             page.see("tbody tr:first-child", "^ledger-29")
             assert len(page.texts(".squares i")) == 11
-            page.find(".squares i").click()
+            page.see(".squares i")
+            page.script("document.querySelector('.squares i').click()")
             page.see("tbody", r"^ledger-29\s")
             assert len(page.texts(".squares i")) == 1
             for typed, shown in ("LEDGER-299", "ledger-299"), ("nobody", "No host's name matches"):
