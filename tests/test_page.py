@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 from collections.abc import Iterator
+from itertools import combinations
 from pathlib import Path
 
 import pytest
@@ -205,6 +206,24 @@ def test_on_a_phone_a_swipe_scrolls_and_a_button_makes_it_choose(page, url):
             })"""
         )
         assert len(ticks) > 1 and all(a["right"] < b["left"] for a, b in zip(ticks, ticks[1:]))
+
+
+def test_the_map_of_sixty_services_has_each_in_full_size_and_apart(page, cluster, url):
+    row = cluster.lines("services")[0]
+    pairs = {(caller, tier) for tier in range(1, 60) for caller in (tier // 3, tier // 4)}
+    body = "\n".join(json.dumps(row | {"caller": f"t{a}", "callee": f"t{b}"}) for a, b in pairs)
+    stand_in = f"""const real = fetch;
+        window.fetch = async (url, options) =>
+            url.includes('services') ? new Response({json.dumps(body)}) : real(url, options);"""
+    page.open_with(f"{url}#view=services", stand_in)
+    page.see(".tier")
+    boxes = page.script(
+        "return [...document.querySelectorAll('.tier rect')].map(e => e.getBoundingClientRect())"
+    )
+    assert len(boxes) == 60 and len(page.texts(".call")) == len(pairs) and page.fits()
+    for a, b in combinations(boxes, 2):
+        assert a["height"] > 33
+        assert abs(a["x"] - b["x"]) > a["width"] or abs(a["y"] - b["y"]) > a["height"]
 
 
 def test_the_map_of_tiers_marks_the_way_to_the_cause(page, url):

@@ -9,6 +9,7 @@ const BOX = {
 const LETTER_WIDTH = 6.5;
 const NAME_LENGTH = 18;
 const HEAD = 7;
+const MOST_LABELS = 30;
 
 /**
  * @typedef {{name: string, label: string, title: string, role?: string, href?: string}} Box
@@ -25,15 +26,17 @@ function layOut(boxes, arrows, letters) {
   const shape = JSON.stringify([names, pairs, letters]);
   if (shape === last.shape) return last.layout;
   const graph = new dagre.graphlib.Graph();
-  graph.setGraph({rankdir: 'LR', nodesep: 14, edgesep: 6, ranksep: 36, marginx: 2, marginy: 4});
+  graph.setGraph(
+      {rankdir: 'LR', nodesep: 14, edgesep: 6, ranksep: letters ? 36 : 90, marginx: 2, marginy: 4});
   names.forEach((_, number) => graph.setNode(number, {...BOX}));
   for (const [from, to] of pairs)
-    graph.setEdge(from, to, {width: letters * LETTER_WIDTH, height: 14, labelpos: 'c'});
+    graph.setEdge(from, to, {width: letters * LETTER_WIDTH, height: letters && 14, labelpos: 'c'});
   dagre.layout(graph);
   /** @type {(name: string) => number} */
   const number = (name) => names.indexOf(name);
   const layout = {
     ...graph.graph(),
+    labelled: letters > 0,
     box: (/** @type {string} */ name) => graph.node(number(name)),
     arrow: (/** @type {Arrow} */ {from, to}) => graph.edge(number(from), number(to)),
   };
@@ -51,11 +54,17 @@ function drawArrow(svg, arrow, layout) {
   const enters = Math.sign(inner.at(-1)[0] - to.x) || 1;
   const tip = to.x + enters * BOX.width / 2;
   const neck = tip + enters * HEAD;
-  const course = [[from.x + leaves * BOX.width / 2, from.y], ...inner, [neck, to.y]];
+  // Every other point is only room for a label.
+  const bends =
+      inner.filter((/** @type {any} */ _, /** @type {number} */ i) => layout.labelled || i % 2);
+  const course = [[from.x + leaves * BOX.width / 2, from.y], ...bends, [neck, to.y]];
+  /** @type {(source: number[], target: number[]) => string} */
+  const curve = (source, target) => d3.linkHorizontal()({source, target});
   const group = svg.append('g').attr('class', `call ${arrow.role ?? ''}`);
-  group.append('path').attr('d', d3.line().curve(d3.curveBasis)(course));
+  group.append('path').attr('d', d3.pairs(course, curve).join(''));
+  group.attr('data-from', arrow.from).attr('data-to', arrow.to);
   group.append('polygon').attr('points', `${neck},${to.y - 4} ${tip},${to.y} ${neck},${to.y + 4}`);
-  group.append('text').attr('x', x).attr('y', y + 4).text(arrow.label);
+  if (layout.labelled) group.append('text').attr('x', x).attr('y', y + 4).text(arrow.label);
   group.append('title').text(arrow.title);
 }
 
@@ -64,6 +73,7 @@ function drawBox(svg, {name, label, title, role, href}, layout) {
   const {x, y} = layout.box(name);
   const box = svg.append('a')
                   .attr('href', href || null)
+                  .attr('data-name', name)
                   .attr('class', `tier ${role ?? ''}`)
                   .attr('transform', `translate(${x - BOX.width / 2},${y - BOX.height / 2})`);
   box.append('rect').attr('width', BOX.width).attr('height', BOX.height).attr('rx', 7);
@@ -78,11 +88,11 @@ function drawBox(svg, {name, label, title, role, href}, layout) {
 }
 
 /**
- * Each arrow has room for a label of so many `letters`.
+ * Each arrow has room for a label of so many `letters`, unless they are many.
  * @type {(boxes: Box[], arrows: Arrow[], letters: number) => HTMLElement}
  */
 export function drawGraph(boxes, arrows, letters) {
-  const layout = layOut(boxes, arrows, letters);
+  const layout = layOut(boxes, arrows, arrows.length <= MOST_LABELS ? letters : 0);
   const svg = d3.create('svg')
                   .attr('viewBox', `0 0 ${layout.width} ${layout.height}`)
                   .style('max-width', `${layout.width}px`)
@@ -93,3 +103,11 @@ export function drawGraph(boxes, arrows, letters) {
   for (const box of boxes) drawBox(svg, box, layout);
   return el('div.scroll.tiers', svg.node());
 }
+
+// A box under the pointer shows which arrows are its own.
+addEventListener('pointermove', ({target}) => {
+  const name = target instanceof Element && target.closest('.tier')?.getAttribute('data-name');
+  for (const arrow of document.querySelectorAll('.tiers .call'))
+    arrow.classList.toggle(
+        'lit', ['data-from', 'data-to'].some(end => arrow.getAttribute(end) === name));
+});

@@ -53,7 +53,7 @@ function serviceMap(edges) {
   }
   const arrows = drawn.map(edge => {
     const [from, to] = [edge.caller ?? OUTSIDE, edge.callee];
-    const title = `${from} calls ${to}: p99 ${duration(edge.p99_ns)}, failed ${failedText(edge)}`;
+    const title = `${from} calls ${to}: ${rate(edge.per_second)}, failed ${failedText(edge)}`;
     return {from, to, title, label: rate(edge.per_second), role: roleOf(edge)};
   });
   const hidden = edges.length - drawn.length;
