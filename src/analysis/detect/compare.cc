@@ -139,8 +139,10 @@ std::optional<Incident> Remainder(const Series& series, const Incident& rise, Wi
   rest.test = TestRise(gauge, blocks, BlocksIn(before, rise.baseline), 1);
   const double level = gauge.Level(blocks);
   // A backlog that drains is best told by what brought it about.
+  const auto middle = [&](TimeBlocks some) { return Quantile(gauge.Levels(some), 0.5); };
+  const size_t third = blocks.size() / 3 + 1;
   if (!rest.test.is_rise() ||
-      gauge.Level(blocks.last(blocks.size() / 3 + 1)) < level - Policy::kDyingAway) {
+      middle(blocks.last(third)) < middle(blocks.first(third)) - Policy::kDyingAway) {
     return std::nullopt;
   }
   // The first may hold the last requests of what came before.

@@ -64,6 +64,12 @@ double Gauge::Harmed(const Outcomes& range, const Outcomes& baseline) const {
   return (share(range).value() - share(baseline).value()) * share(range).trials;
 }
 
+double Quantile(std::vector<double> values, double part) {
+  const auto at = values.begin() + static_cast<ptrdiff_t>((values.size() - 1) * part);
+  std::ranges::nth_element(values, at);
+  return *at;
+}
+
 std::vector<Gauge> GaugesOf(TimeBlocks blocks, double percentile) {
   std::vector<Gauge> gauges = {Gauge::Latency(percentile)};
   Fates all;

@@ -40,6 +40,9 @@ struct Gauge {
   double slack = Policy::kLatencySlack;
 };
 
+// There must be some.
+double Quantile(std::vector<double> values, double part);
+
 inline constexpr std::array kIllFates = {Fate::kError, Fate::kDropped, Fate::kRefused};
 
 // That of latency, and one for each ill fate that the blocks have.

@@ -10,12 +10,6 @@
 namespace stitch {
 namespace {
 
-double Quantile(std::vector<double> levels, double part) {
-  const auto at = levels.begin() + static_cast<ptrdiff_t>((levels.size() - 1) * part);
-  std::ranges::nth_element(levels, at);
-  return *at;
-}
-
 // An incident may fill most of the time, but then the start is calm.
 double CalmLevel(const std::vector<double>& levels) {
   const auto start = static_cast<ptrdiff_t>(std::min<size_t>(levels.size(), 6));

@@ -33,6 +33,8 @@ struct Policy {
   // What is high enough to matter (one-test-for-noise.md; for shares, incidents.md).
   static constexpr double kLeastHeight = 0.2;
   static constexpr double kSmallHeight = 0.1;  // If it is certain, it is told as small.
+  static constexpr double kMiddleHeight =
+      0.4;  // Of the median, to vouch for a tail (incidents.md).
   static constexpr double kLatencySlack = 1.5 * kMillisecond;
   static constexpr double kShareSlack = 0.01;
   static constexpr double kSlackFailures = 10;  // In a block, where that is a smaller share.
@@ -123,6 +125,7 @@ struct Policy {
   static constexpr double kOfEndpoint = 0.7;
   static constexpr double kOfAPart = 0.3;
   static constexpr double kOver = 0.15;
+  static constexpr double kBetweenTimes = 0.3;  // Of a pause that recurs.
   static constexpr double kOld = 0.5;
   static constexpr double kVeryOld = 0.1;
 

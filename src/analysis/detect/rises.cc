@@ -90,11 +90,9 @@ std::optional<Window> EndOf(const Incident& rise, const Track& track, Window now
 
 // A few lucky requests make a usual slow path look new. They do show the middle request, though. If
 // that rose later, and what came before is no rise by itself, the incident began then.
-void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, double searches) {
-  if (!rise.gauge.is_latency()) return;
+void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, const History& history,
+                            double searches) {
   const double tail = rise.usual.histogram.Count() * (1 - rise.gauge.percentile / 100);
-  const Gauge middle = Gauge::Latency(50);
-  const History history(blocks, middle, searches);
   for (const Rise& later : history.rises()) {
     const TimeBlocks between = BlocksIn(blocks, {rise.range.begin, later.began});
     if (!Meet(later.windows, rise.range) || between.empty()) continue;
@@ -119,9 +117,29 @@ void DateByTheMiddleRequest(Incident& rise, TimeBlocks blocks, double searches) 
         std::pair(BlocksIn(blocks, rise.range), BlocksIn(blocks, rise.baseline));
     std::tie(rise.now, rise.usual) = std::pair(SumOf(now), SumOf(usual));
     rise.test = TestRise(rise.gauge, now, usual, 1);
-    if (!rise.test.is_rise()) std::tie(rise.gauge, rise.test) = std::pair(middle, later.test);
+    if (!rise.test.is_rise())
+      std::tie(rise.gauge, rise.test) = std::pair(Gauge::Latency(50), later.test);
     return;
   }
+}
+
+// Each with its baseline. Where the tail is often as slow, only the middle request can show that a
+// higher percentile is more than noise.
+std::vector<std::pair<Rise, WindowRange>> RisesOf(const History& own, const History& middle,
+                                                  TimeBlocks blocks, const Gauge& gauge) {
+  std::vector<std::pair<Rise, WindowRange>> all;
+  for (const Rise& rise : own.rises()) all.emplace_back(rise, *own.CalmBefore(rise.windows));
+  for (const Rise& rise : middle.rises()) {
+    const WindowRange calm = *middle.CalmBefore(rise.windows);
+    const auto meets = [&](const Rise& other) { return Meet(other.windows, rise.windows); };
+    if (Length(rise.windows) >= Policy::kLull && rise.test.height >= Policy::kMiddleHeight &&
+        std::ranges::none_of(own.rises(), meets) &&
+        gauge.Level(BlocksIn(blocks, rise.windows)) >=
+            gauge.Level(BlocksIn(blocks, calm)) + Policy::kLeastHeight) {
+      all.emplace_back(rise, calm);
+    }
+  }
+  return all;
 }
 
 void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, const Search& search,
@@ -129,9 +147,11 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
   const Track& track = tracks[index];
   const auto shorter = tracks.first(index);
   const History history(track.timeline, gauge, searches);
-  for (const Rise& each : history.rises()) {
+  const bool of_tail = index == 0 && gauge.is_latency() && gauge.percentile > 50;
+  const History middle(of_tail ? track.timeline : TimeBlocks(), Gauge::Latency(50), searches);
+  for (const auto& [each, before] : RisesOf(history, middle, track.timeline, gauge)) {
     if (!Meet({each.began, each.windows.end + track.span - 1}, search.range)) continue;
-    TimeBlocks calm = BlocksIn(track.timeline, *history.CalmBefore(each.windows));
+    TimeBlocks calm = BlocksIn(track.timeline, before);
     // It may have begun late in the last block.
     if (track.span > 1 && calm.size() > 1) calm = calm.first(calm.size() - 1);
     Incident rise{Incident::KindOf(gauge), gauge,     {},        each.windows,
@@ -140,7 +160,7 @@ void AddRises(std::span<const Track> tracks, size_t index, const Gauge& gauge, c
     rise.usual = SumOf(calm);
     rise.precision = track.span;
     rise.earlier = each.earlier;
-    if (index == 0) DateByTheMiddleRequest(rise, track.timeline, searches);
+    DateByTheMiddleRequest(rise, track.timeline, middle, searches);
     rise.Weigh();
     if (index > 0) {
       const auto judged = [&](const Track& other) {

@@ -17,13 +17,8 @@ WindowRange Widened(WindowRange range) {
 
 // Blocks that have far more slow or failed requests than the middle one.
 void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
-  const auto middle = [](std::vector<double> values) {
-    const auto at = values.begin() + std::ssize(values) / 2;
-    std::ranges::nth_element(values, at);
-    return *at;
-  };
   const int slow = Histogram::BucketOf(
-      std::llround(std::exp(middle(gauge.Levels(blocks)) + Policy::kLeastHeight)));
+      std::llround(std::exp(Quantile(gauge.Levels(blocks), 0.5) + Policy::kLeastHeight)));
   std::vector<double> shares;
   for (const TimeBlock& block : blocks) {
     const Histogram& all = block.outcomes.histogram;
@@ -31,7 +26,7 @@ void AddHints(TimeBlocks blocks, const Gauge& gauge, Hints& hints) {
         1.0 * (gauge.is_latency() ? all.CountFrom(slow) : gauge.ShareIn(block.outcomes).hits) /
         all.Count());
   }
-  const double usual = middle(shares);
+  const double usual = Quantile(shares, 0.5);
   for (size_t i = 0; i < blocks.size(); ++i) {
     const double more = (shares[i] - 2 * usual) * blocks[i].outcomes.histogram.Count();
     if (more >= Policy::kLeastRequests) hints.push_back({more, {blocks[i].windows}});

@@ -36,10 +36,12 @@ bool HasCallee(const Profile& profile, std::string_view tier) {
 }
 
 // Those that are not at hand yet are fetched together.
-void Examiner::Fetch(std::initializer_list<WindowRange> ranges) {
+void Examiner::Fetch(const std::vector<WindowRange>& ranges) {
   std::vector<WindowRange> missing;
+  std::set<std::pair<Window, Window>> met;
   std::ranges::copy_if(ranges, std::back_inserter(missing), [&](WindowRange range) {
-    return !summaries_.contains({range.begin, range.end});
+    return !summaries_.contains({range.begin, range.end}) &&
+           met.emplace(range.begin, range.end).second;
   });
   if (missing.empty()) return;
   std::vector<Summary> fetched = results_.SummarizeEach(missing);
@@ -157,8 +159,9 @@ bool Examiner::FindWhatIsUsual(OpenRequests& open) {
 }
 
 // An endpoint may have too few of its tier's requests to move their percentile, even if all hang.
-std::vector<OpenRequests> Examiner::CountOpen(const Incident& next) {
-  Fetch({next.range, next.baseline, End()});
+std::vector<OpenRequests> Examiner::CountOpen(std::vector<WindowRange> next) {
+  next.push_back(End());
+  Fetch(next);
   std::vector<OpenRequests> all;
   std::array<size_t, 2> tried{};
   for (const auto& [traffic, start] : OpenAtTheEnd()) {

@@ -26,7 +26,7 @@ class Examiner {
 
   Period Read(WindowRange range, const Traffic& traffic);
   // At the range's end, for Series::open. The summaries of `next` are fetched in the same round.
-  std::vector<OpenRequests> CountOpen(const Incident& next);
+  std::vector<OpenRequests> CountOpen(std::vector<WindowRange> next);
   // The one from which most requests get there.
   std::string_view EntryOf(const Site& site);
 
@@ -36,7 +36,7 @@ class Examiner {
   void NoteWhatIsLeftOut(Finding& finding) const;
 
  private:
-  void Fetch(std::initializer_list<WindowRange> ranges);
+  void Fetch(const std::vector<WindowRange>& ranges);
   void FillIn(const Summary& summary, const Traffic& traffic, Period& period);
   EntryLatencies HeadsOver(WindowRange range) const;
   double FlowingPartOf(const Traffic& traffic, WindowRange range) const;

@@ -139,6 +139,44 @@ TEST(Incidents, PausesWithUnlikeCausesDoNotRecur) {
   EXPECT_EQ(Incidents(results).size(), 2);
 }
 
+TEST(Incidents, OnlyPausesOfOneCauseCountAsItsTimes) {
+  const Workload usual = Calls(kRead, 200);
+  FakeResults results;
+  results.Add(usual, 0, 100).Add(Calls(kRead, 200, 200 * kMillisecond), 100, 103);
+  results.Add(usual, 103, 130).Add(Sleeping(usual, 200), 130, 133).Add(usual, 133, 160);
+  const Json why = results.Add(Sleeping(usual, 200), 160, 163).Add(usual, 163, 170).Why();
+  EXPECT_THAT(why["verdict"], HasSubstr("has come 2 times"));
+  EXPECT_NEAR(Seconds(why["began_ns"]), 130, 1);
+}
+
+TEST(Incidents, ATailThatIsOftenAsSlowHidesNoneThatSlowsAllRequests) {
+  const Workload usual = Calls(kRead, 30, 30 * kMillisecond);
+  FakeResults results;
+  for (int second = 0; second < 40; second += 8) {
+    results.Add(usual, second + 3, second + 8);
+    results.Add(With(usual,
+                     [](Nanos now, Request& request) {
+                       if (now % 5 == 0)
+                         Workload::Spend(request, 1, {140 * kMillisecond, Kind::kRunqueue, 0});
+                     }),
+                second, second + 3);
+  }
+  const Json why = results.Add(Sleeping(usual, 190), 40, 48).Why();
+  ASSERT_EQ(why["state"], "rise");
+  EXPECT_EQ(why["causes"][0]["kind"], "sleep");
+  EXPECT_NEAR(Seconds(why["began_ns"]), 40, 1);
+}
+
+TEST(Incidents, OneSlowMomentDoesNotPassThePresentCauseOffAsABacklog) {
+  const Workload usual = Calls(kRead, 80);
+  FakeResults results;
+  results.Add(usual, 0, 12)
+      .Add(Calls(kRead, 80, 150 * kMillisecond), 12, 18)
+      .Add(Sleeping(usual, 30), 18, 45);
+  results.Add(Sleeping(usual, 50), 45, 45.5).Add(Sleeping(usual, 30), 45.5, 52);
+  EXPECT_EQ(results.Why()["causes"][0]["kind"], "sleep");
+}
+
 TEST(Incidents, OutagesRecurOnlyWithOneCulprit) {
   const Workload usual = Calls(kPay, 200);
   const auto failing_down_to = [&](int last) {

@@ -73,6 +73,11 @@ bool HasItsOwnCause(const Finding& one, const Finding& other) {
          !other.verdict.causes.empty() && !HasCause(one, other.verdict.causes[0].owner);
 }
 
+bool SlowAlike(const Finding& one, const Finding& other) {
+  const auto& [a, b] = std::tie(one.verdict.causes, other.verdict.causes);
+  return !a.empty() && !b.empty() && HasCause(one, b[0].owner) && HasCause(other, a[0].owner);
+}
+
 bool FailAlike(const Failures& one, const Failures& other) {
   if (one.culprits.empty() || other.culprits.empty()) return true;
   const auto& [a, b] = std::tie(one.culprits[0], other.culprits[0]);
@@ -129,8 +134,13 @@ Inquiry::Inquiry(Results& results, const Extent& extent, const Asked& asked)
     return asked.traffic.entry && each.traffic.entry != asked.traffic.entry;
   });
   const std::vector<Incident> ranked = Ranked(incidents_);
-  series.open = examiner_.CountOpen(
-      ranked.empty() ? CompareMain(series, reader_.search(), reader_.searching()) : ranked[0]);
+  std::vector<WindowRange> next;
+  if (!ranked.empty()) next = {ranked[0].range, ranked[0].baseline};
+  if (ranked.empty() || !reader_.searching()) {
+    const Incident main = CompareMain(series, reader_.search(), reader_.searching());
+    next.insert(next.end(), {main.range, main.baseline});
+  }
+  series.open = examiner_.CountOpen(std::move(next));
   std::ranges::move(Hangs(series, reader_.search()), std::back_inserter(incidents_));
 }
 
@@ -141,7 +151,10 @@ std::vector<Incident> Inquiry::Ranked(std::vector<Incident> incidents) const {
   std::erase_if(incidents, [](const Incident& each) { return each.kind == kStop; });
   for (Incident& each : incidents) {
     const Window age = each.kind == kHang ? 0 : range.begin - each.lasted().begin;
-    each.rank *= (each.traffic.endpoint ? Policy::kOfEndpoint : 1) *
+    const bool rests =
+        !each.ended && !each.earlier.empty() && each.range.end + Policy::kLongestLull <= range.end;
+    each.rank *= (rests && of_now ? Policy::kBetweenTimes : 1) *
+                 (each.traffic.endpoint ? Policy::kOfEndpoint : 1) *
                  (IsOfAPart(each) ? Policy::kOfAPart : 1) *
                  (each.ended && (of_now || asked_.range) ? Policy::kOver : 1) *
                  (age > 60 * kMinuteWindows ? Policy::kVeryOld
@@ -245,9 +258,17 @@ std::vector<Finding> Inquiry::Events(std::vector<Incident> incidents, size_t mos
     if (finding.supply && !finding.failures && finding.verdict.hang.requests == 0) {
       idle_ = SupplyText(finding);
     } else if (finding.about.test.is_rise()) {
+      const bool went_on = !finding.about.ended;
       SplitUnlikePauses(finding, pending);
+      if (finding.about.of_failures()) finding.failing = finding.about;
+      if (went_on && finding.about.ended && finding.tells_end) finding.about.rank *= Policy::kOver;
       SplitWhereItsCauseWent(finding, pending);
-      events.push_back(std::move(finding));
+      // An earlier one may have turned out to be over.
+      const auto lesser = std::ranges::find_if(events, [&](const Finding& other) {
+        return other.about.ended && !other.failures_first &&
+               other.about.rank < finding.about.rank && !finding.about.ended && other.tells_end;
+      });
+      events.insert(lesser, std::move(finding));
     } else if (++blips > most_examined) {
       std::erase_if(pending, [](const Incident& each) {
         return each.kind == kSlow && Length(each.range) <= Policy::kBrief;
@@ -274,16 +295,26 @@ void Inquiry::SplitUnlikePauses(Finding& finding, std::vector<Incident>& pending
     std::tie(pause.range, pause.began, pause.ended) = std::tuple(range, range.begin, range.end);
     return pause;
   };
-  Finding before = examiner_.Examine(pause_at(latest.earlier.back()));
-  if (latest.of_failures()) examiner_.AddFailures(before.about, before);
-  if (latest.of_failures() ? FailAlike(*before.failures, *finding.failures)
-                           : !HasItsOwnCause(before, finding))
-    return;
-  for (const WindowRange range : std::exchange(latest.earlier, {})) {
+  const auto is_unlike = [&](WindowRange range) {
+    Finding before = examiner_.Examine(pause_at(range));
+    if (!latest.of_failures()) return !SlowAlike(before, finding);
+    examiner_.AddFailures(before.about, before);
+    return !FailAlike(*before.failures, *finding.failures);
+  };
+  std::vector<WindowRange>& earlier = latest.earlier;
+  const std::array tried = {earlier.front(), earlier.back(), std::ranges::max(earlier, {}, Length)};
+  if (std::ranges::none_of(tried, is_unlike)) return;
+  const Window examined_from =
+      earlier[earlier.size() - std::min(earlier.size(), 2 * Policy::kCausesCompared)].begin;
+  std::erase_if(earlier, [&](WindowRange range) {
+    if (range.begin < examined_from) return true;
+    if (!is_unlike(range)) return false;
     if (Meet(range, reader_.search().range)) pending.push_back(pause_at(range));
-  }
-  latest.began = latest.range.begin;
-  if (latest.range.end + Policy::kLull <= reader_.search().range.end)
+    return true;
+  });
+  latest.began = earlier.empty() ? latest.range.begin : earlier[0].begin;
+  if (latest.range.end + Policy::kLull + 2 * PeriodOf(earlier, latest.range) <=
+      reader_.search().range.end)
     latest.ended = latest.range.end;
 }
 

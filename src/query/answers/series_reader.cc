@@ -179,12 +179,14 @@ std::vector<std::string> SeriesReader::WaitingFor(WindowRange range) {
                     return true;
                   });
   }
-  std::set<std::string> hosts;
+  absl::flat_hash_set<std::string_view> hosts;
   for (const WindowInfo& info : provisional_ ? *provisional_ : infos_) {
     if (info.window >= range.begin && info.window < range.end)
       hosts.insert(info.waiting_for.begin(), info.waiting_for.end());
   }
-  return {hosts.begin(), hosts.end()};
+  std::vector<std::string> sorted(hosts.begin(), hosts.end());
+  std::ranges::sort(sorted);
+  return sorted;
 }
 
 }  // namespace stitch
