@@ -51,7 +51,7 @@ def contents(folder):
 
 def every_answer(cluster, requests):
     answers = [cluster.run(command) for command in ("requests", "windows", "stacks", "status")]
-    for request in {one.get("endpoint"): one for one in requests}.values():
+    for request in {one.get("endpoint", one["id"]): one for one in requests}.values():
         commands = ["show"], ["show", "--json"], ["trace"]
         answers += [cluster.run(*command, request["id"]) for command in commands]
     for path in "api/v1/blame", "api/v1/samples", "api/v1/why", "metrics":
