@@ -21,6 +21,12 @@ constexpr uint32_t kLessonsPerUpdate = 64;
 
 bool IsRecent(const Host& host, Nanos time) { return time != 0 && host.now - time < kInUseFor; }
 
+// What may be one learns its ways before it has several requests.
+bool IsLoop(const ThreadLink& link, const Process& process) {
+  return link.serving > 0 &&
+         (link.juggles || link.has_timer || (link.loops && link.polled != 0 && IsNovice(process)));
+}
+
 Moment MomentOf(const Thread& thread, Nanos time) {
   return {time, thread.id, static_cast<uint16_t>(thread.link.turn), thread.link.naps};
 }
@@ -95,9 +101,7 @@ void LearnFromGuess(Host& host, Model& model, OpenHop& hop) {
 bool IsModelled(const Host& host, const Thread& thread, const Process& process,
                 const Object& connection) {
   const ThreadLink& link = thread.link;
-  if (Migrates(process) || (link.serving > 0 && (link.juggles || link.has_timer))) return true;
-  // What may be a loop learns its ways before it has several requests.
-  if (link.serving > 0 && link.loops && link.polled != 0 && IsNovice(process)) return true;
+  if (Migrates(process) || IsLoop(link, process)) return true;
   // A pool's worker waits for the answer itself, and its reply says whose that is.
   const bool own = link.replies && !link.reads_requests && !link.streams && !ByMessage(connection);
   return !own && IsRecent(host, process.link.overlapped);
@@ -172,6 +176,10 @@ Issue NextIssue(const Host& host, const Thread& thread, Model& model, const Endp
 void StampRequest(Host& host, Thread& thread, Process& process, OpenHop& hop) {
   Model* model = ModelOf(process);
   if (model == nullptr || !IsRecent(host, model->used) || IsTask(thread)) return;
+  // A request whose calls the model will not see would teach it that requests make none.
+  if (!IsLoop(thread.link, process) && !Migrates(process) &&
+      !IsRecent(host, process.link.overlapped))
+    return;
   StampIntake(host, thread, *model, kOfClient, hop.plan.request);
   TakeInHand(*model, hop);
 }

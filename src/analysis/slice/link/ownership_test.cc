@@ -244,6 +244,14 @@ TEST_F(TwoRequests, ALoopsHealthCheckIsNeverProven) {
   EXPECT_EQ(sliced.hops.back().calls.at(1).evidence, Evidence::kInferred);
 }
 
+TEST_F(TwoRequests, ALoopStillProvesAfterItsFirstOverlapHasComeLate) {
+  ServeOneAtATime(40'000);
+  trace.At(50'000).Poll(front).Receive(front, a).Receive(front, b).Write(front, a).Write(front, b);
+  trace.At(60'000).Poll(front).Receive(front, a).Write(front, for_a);
+  sliced = trace.At(60'005).Poll(front).Receive(front, for_a).Write(front, a).Slice();
+  EXPECT_EQ(sliced.hops.back().calls.at(0).evidence, Evidence::kProven);
+}
+
 TEST_F(TwoRequests, ATimersCallIsForNoRequest) {
   trace.At(10).Poll(front).Receive(front, a).Write(front, for_a);
   trace.At(11).Receive(front, b).Write(front, for_b).Block(front, Op::kPoll);
