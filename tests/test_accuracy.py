@@ -117,6 +117,15 @@ def test_a_timers_call_in_place_of_a_requests_is_never_proven(tracing_works, tmp
     assert report.counts["right"] > 100
 
 
+@pytest.mark.parametrize(
+    "name, least", [("tasks_of_streams_on_uvloop", 0.5), ("tasks_of_gevent", 0.15)]
+)
+def test_tasks_prove_calls_that_no_timing_tells_apart(tracing_works, tmp_path, name, least):
+    """A busy collector takes longer to learn the types. Greenlets' children prove nothing."""
+    counts = run_scenario(name, tmp_path)[0].counts
+    assert counts["right_proven"] >= least * counts["links"]
+
+
 def test_a_message_that_needs_no_reply_is_no_long_request(tracing_works, tmp_path):
     _, graphs = run_scenario("calm_one_way_messages", tmp_path)
     unanswered = [graph for graph in graphs if "no_reply" in graph["hops"][0]["flags"]]

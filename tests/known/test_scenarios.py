@@ -18,7 +18,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("tracing_works")]
 
 
 @known_bug("some runtimes get too few graphs exactly right")
-@pytest.mark.parametrize("name", ["java_grpc_streams", "gunicorn_greenlets", "haproxy_busy"])
+@pytest.mark.parametrize("name", ["java_grpc_streams", "uvicorn_lock"])
 def test_graphs_are_exact(name, tmp_path):
     report = Job(name, SEED, tmp_path / name).run()
     least = EXACT_TARGETS[SCENARIOS[name].shape] / 100 * report.counts["requests"]

@@ -1,4 +1,4 @@
-"""A JVM's pause behind HTTP/2 puts calls under other requests, and the graphs are `complete`.
+"""A JVM's pause behind HTTP/2 puts calls under other requests, and no graph is `complete`.
 
 HAProxy calls two Node.js servers, which call Jetty and a pipelined Redis.
 """
