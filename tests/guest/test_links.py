@@ -1,4 +1,4 @@
-"""nginx's own pointers are read with the packaged collector's rights, and not with --kernel-only."""
+"""The packaged collector reads nginx's own pointers, but not with --kernel-only."""
 
 WORDS = "orders users items cart search account login status".split()
 FRONT = """
@@ -28,7 +28,8 @@ def test_nginx_says_whose_each_call_is(guest):
         kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
         folders = "".join(f"{kind}_temp_path /tmp/{name};" for kind in kinds)
         (guest.folder / f"{name}.conf").write_text(
-            f"daemon off; pid {name}.pid; events {{}} http {{ access_log off; {folders} {servers} }}"
+            f"daemon off; pid {name}.pid; events {{}}"
+            f"http {{ access_log off; {folders} {servers} }}"
         )
         guest.start(f"/usr/sbin/nginx -p $PWD -e stderr -c {name}.conf -g 'user root;'", port=port)
 
