@@ -32,7 +32,13 @@ PROGRAMS = {
 def measure(collector: str, command: str, folder: str) -> list[float]:
     """As shares of the program's CPU time: the sampler in the kernel, and the thread that reads."""
     with ExitStack() as stack:
-        record = [collector, "record", "--output=/dev/null", "--", *command.split()]
+        record = [
+            os.path.abspath(collector),
+            "record",
+            "--output=/dev/null",
+            "--",
+            *command.split(),
+        ]
         recorder = stack.enter_context(subprocess.Popen(record, cwd=folder, stderr=subprocess.PIPE))
         stack.callback(recorder.terminate)
         assert recorder.stderr and b"tracing as" in recorder.stderr.readline()
@@ -54,7 +60,7 @@ def measure(collector: str, command: str, folder: str) -> list[float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m lab.overhead.languages", description=__doc__)
-    parser.add_argument("collectors", nargs="*", type=os.path.abspath, default=[STITCH])
+    parser.add_argument("collectors", nargs="*", default=[STITCH])
     collectors = parser.parse_args().collectors
     with tempfile.TemporaryDirectory() as folder:
         for command, (whole, step) in PROGRAMS.items():
