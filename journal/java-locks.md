@@ -25,3 +25,4 @@ None of those was built. The owner is the one at the wait's start, so a waiter t
 Two threads that only park and wake each other took 5.3 to 7.4 µs a wait with these reads, and 8.0 to 8.9 µs with `--kernel-only`, which has none: the fastest batch in each of three runs, on a busy machine. So the cost is below what that could show.
 
 **Sleeps.** `Thread.sleep` and `System.gc()` are futex waits too, and shared 30 samples a second with every idle worker of every pool. A wait with no monitor and no parked-on object now uses the allowance of timers.
+Locks and pools have one of their own, after a recording of Tomcat had 1,254 samples of idle threads and about 16 of the monitor that was the cause.

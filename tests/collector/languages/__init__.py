@@ -14,7 +14,7 @@ PLACES = {
     },
     "node": {
         *(("discount", False), ("save", False), ("applyRules", False), ("shop.js:21", False)),
-        ("backOff", True),
+        ("backOff (shop.js:14)", True),
     },
 }
 GARBAGE_COLLECTION = 6

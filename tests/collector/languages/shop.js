@@ -10,8 +10,8 @@ class Basket {
   }
 }
 
-function backOff() {
-  Atomics.wait(word, 0, 0, 10);
+function backOff(pause) {
+  [0].forEach((index) => Atomics.wait(word, index, 0, pause));
 }
 
 function applyRules() {
@@ -22,7 +22,7 @@ setInterval(() => {
   const save = () => JSON.stringify(rows);  // A new closure each time.
   new Basket().discount();
   save();
-  backOff();
+  backOff(10);
   applyRules();
   for (const end = Date.now() + 10; Date.now() < end;);
 });

@@ -35,7 +35,7 @@ struct thread {
   u64 sampled_sleep;  // The start of a sleep whose user stack is wanted.
   u32 unsampled_sleep;
   u8 sleep_kind;
-  bool pauses;          // Its runtime says that its futex wait is for no lock or news.
+  u8 futex_sleep;       // The kind that its runtime gives its futex wait, or 0.
   u8 stop_reason;       // See stops.h.
   bool in_tls_library;  // And has used no socket there yet: see openssl.h.
   // The system call in progress, once its entry has been reported, or else the last one.

@@ -21,7 +21,7 @@ namespace {
 
 // Not a round number, so that it keeps step with no program's timer.
 constexpr Nanos kSamplePeriod = 10'310 * kMicrosecond;
-constexpr std::array<int, SLEEP_KINDS> kSleepsPerSecond = {100, 30, 50};
+constexpr std::array<int, SLEEP_KINDS> kSleepsPerSecond = {100, 30, 50, 30};
 constexpr Nanos kJustStarted = 2 * kSecond;
 constexpr Nanos kDeepFor = 5 * kSecond;
 constexpr size_t kMostStacks = 4096;

@@ -96,7 +96,7 @@ std::string V8Heap::String(uint64_t object) const {
 
 // After its variables a scope has the function's name, the one that the parser inferred, and in
 // older releases where its text begins and ends. Flags that are not exported say which are there.
-std::vector<uint64_t> V8Heap::TailOf(uint64_t scope) const {
+V8Heap::Tail V8Heap::TailOf(uint64_t scope) const {
   constexpr int kMostNamesInline = 75, kMostSlots = 6;
   const auto locals = static_cast<uint16_t>(Field(scope, kWord * (1 + scope_locals_)) >> 32);
   const int first = 1 + scope_first_ + locals + (locals < kMostNamesInline ? locals : 1);
@@ -104,16 +104,27 @@ std::vector<uint64_t> V8Heap::TailOf(uint64_t scope) const {
   const auto is_other = [&](uint64_t word) {
     return IsObject(word) && !IsString(word) && TypeOf(word) != undefined_type_;
   };
-  tail.erase(std::ranges::find_if(tail, is_other), tail.end());
-  return tail;
+  const auto other = std::ranges::find_if(tail, is_other);
+  return {{tail.begin(), other}, other != tail.end() && TypeOf(*other) == scope_type_ ? *other : 0};
 }
 
 std::string V8Heap::NameOf(const Definition& function) const {
   if (TypeOf(function.name_or_scope) != scope_type_) return String(function.name_or_scope);
-  for (const uint64_t word : TailOf(function.name_or_scope)) {
+  for (const uint64_t word : TailOf(function.name_or_scope).words) {
     if (std::string name = String(word); !name.empty()) return name;
   }
   return "";
+}
+
+std::string V8Heap::NameAround(const Definition& function) const {
+  constexpr int kMostScopes = 6;
+  std::string name;
+  uint64_t scope = TypeOf(function.name_or_scope) == scope_type_ ? function.name_or_scope : 0;
+  for (int count = 0; count < kMostScopes && scope != 0 && name.empty(); ++count) {
+    scope = TailOf(scope).outer;
+    name = NameOf({scope});
+  }
+  return name;
 }
 
 int64_t V8Heap::LineOf(const Definition& function) const {
@@ -122,7 +133,7 @@ int64_t V8Heap::LineOf(const Definition& function) const {
   if (TypeOf(function.name_or_scope) != scope_type_) return 0;
   uint64_t start = Field(function.name_or_scope, kWord * (1 + kStartInHead));
   if (scope_first_ == kStartInHead) {
-    const std::vector<uint64_t> tail = TailOf(function.name_or_scope);
+    const std::vector<uint64_t> tail = TailOf(function.name_or_scope).words;
     if (tail.size() < 2) return 0;
     start = tail[tail.size() - 2];
   }

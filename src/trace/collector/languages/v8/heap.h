@@ -28,6 +28,8 @@ class V8Heap {
 
   // Empty if it is anonymous.
   std::string NameOf(const Definition& function) const;
+  // That of a function which it is written in, if any closure uses that one's variables.
+  std::string NameAround(const Definition& function) const;
   // Where its text begins, or 0 if that cannot be told.
   int64_t LineOf(const Definition& function) const;
   // Its script's path or URL: empty for the text of an `eval`, and nothing for one of V8's own.
@@ -37,11 +39,15 @@ class V8Heap {
 
  private:
   using Fields = std::array<uint64_t, 6>;
+  struct Tail {
+    std::vector<uint64_t> words;
+    uint64_t outer;  // The scope around it, or 0.
+  };
 
   uint64_t Field(uint64_t object, int offset) const { return memory_.Word(object - 1 + offset); }
   int TypeOf(uint64_t object) const;
   int TypeByMap(uint64_t map) const;
-  std::vector<uint64_t> TailOf(uint64_t scope) const;
+  Tail TailOf(uint64_t scope) const;
   bool IsString(uint64_t object) const;
   std::string String(uint64_t object, int& parts_left) const;
   std::string String(uint64_t object) const;

@@ -74,6 +74,8 @@ class V8Reader : public RuntimeReader {
       return FrameOf(name, Source::kLibrary);
     if (const int64_t line = anonymous ? heap_.LineOf(function) : 0)
       name += fmt::format(":{}", line);
+    if (const std::string around = anonymous ? heap_.NameAround(function) : ""; !around.empty())
+      name = fmt::format("{} ({})", around, name);
     return FrameOf(name, Source::kApplication);
   }
 

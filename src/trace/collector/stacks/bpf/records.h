@@ -43,4 +43,4 @@ struct outer_stack {
 };
 
 // Each kind of sleep has an allowance of its own, so that idle threads cannot crowd out a disk.
-enum { SLEEP_IN_KERNEL, SLEEP_ON_FUTEX, SLEEP_OTHER, SLEEP_KINDS };
+enum { SLEEP_IN_KERNEL, SLEEP_ON_FUTEX, SLEEP_OTHER, SLEEP_ON_LOCK, SLEEP_KINDS };

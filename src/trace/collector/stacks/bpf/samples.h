@@ -86,9 +86,9 @@ static __always_inline void note_sleep(struct thread* thread, u32 state, u64 now
   bool listens = thread->op == OP_POLL || thread->op == OP_ACCEPT || thread->op == OP_URING ||
                  (thread->op == OP_READ && thread->target.kind <= KIND_UNIX);
   if (!in_kernel && listens) return;
-  thread->sleep_kind = in_kernel                                        ? SLEEP_IN_KERNEL
-                       : thread->op == OP_FUTEX_WAIT && !thread->pauses ? SLEEP_ON_FUTEX
-                                                                        : SLEEP_OTHER;
+  thread->sleep_kind = in_kernel                     ? SLEEP_IN_KERNEL
+                       : thread->op == OP_FUTEX_WAIT ? (thread->futex_sleep ?: SLEEP_ON_FUTEX)
+                                                     : SLEEP_OTHER;
   thread->asleep_since = now;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "trace/collector/languages/java/bpf/objects.h"
+#include "trace/collector/stacks/bpf/records.h"
 
 // As trace/event/awaited.h has them in an event's flags.
 enum { AWAITS_LOCK = 1 << 5, AWAITS_PLACE = 2 << 5, AWAITS_NEWS = 3 << 5, AWAITS_ANY = 3 << 5 };
@@ -82,7 +83,7 @@ __noinline u64 monitor_owner(const struct java_plan* plan, u64 monitor) {
 // Adds to the entry of a futex wait.
 __noinline int note_java_wait(struct thread* thread, struct event_record* entry) {
   if (!thread || !entry) return 0;
-  thread->pauses = false;
+  thread->futex_sleep = 0;
   const struct runtime_plan* found = entry->position ? 0 : plan_of(thread, PLAN_JAVA);
   if (!found) return 0;
   const struct java_plan* plan = &found->java;
@@ -97,11 +98,13 @@ __noinline int note_java_wait(struct thread* thread, struct event_record* entry)
   } else {
     u64 blocker = java_field(plan, java_handle(plan, self + plan->object), plan->blocker);
     int awaited = blocker ? awaited_by_class(plan, blocker) : 0;
-    thread->pauses = !blocker;
+    if (!blocker) thread->futex_sleep = SLEEP_OTHER;
     entry->flags |= awaited & AWAITS_ANY;
     u64 object = awaited & 1 ? java_field(plan, blocker, plan->lock_owner) : 0;
     if (object) owner = runtime_word(object + plan->native_thread);
   }
+  u8 kind = entry->flags & AWAITS_ANY;
+  if (kind == AWAITS_LOCK || kind == AWAITS_PLACE) thread->futex_sleep = SLEEP_ON_LOCK;
   if (owner && owner != self)
     entry->position = runtime_word(runtime_word(owner + plan->os_thread) + plan->tid);
   return 0;
