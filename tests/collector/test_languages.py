@@ -24,6 +24,11 @@ def running(*command):
             process.kill()
 
 
+def await_many_samples(recorder):
+    recorder.await_text('kind="stack"', "--no-events")
+    wait_until(lambda: languages.places(Trace(recorder.path)).total() > 300, "samples")
+
+
 def await_places(recorder, language):
     wanted = languages.PLACES[language]
     recorder.await_text("batch", "--no-events")
@@ -62,8 +67,7 @@ def test_scripts_have_functions_but_none_that_was_named_at_run_time(record, tmp_
 def test_kernel_only_reads_no_runtime(record, tmp_path):
     with running("/usr/bin/python3", *languages.arguments("python", tmp_path)) as shop:
         with record("--kernel-only", "--pid", shop.pid) as recorder:
-            recorder.await_text('kind="stack"', "--no-events")
-            wait_until(lambda: languages.places(Trace(recorder.path)).total() > 300, "samples")
+            await_many_samples(recorder)
     assert {function for function, _ in languages.places(recorder.trace)} == {None}
 
 
@@ -77,6 +81,7 @@ def test_an_unknown_release_gets_no_names_and_is_reported(record, tmp_path):
     with running(python, *languages.arguments("python", tmp_path)) as shop:
         with record("--pid", shop.pid) as recorder:
             recorder.await_text(f"blind={RUNTIME}", "--no-events")
+            await_many_samples(recorder)
         said = subprocess.check_output([STITCH, "doctor"], text=True)
     assert "BLIND    cannot see the functions of Python 3.99" in said
     assert "Python 3.99 will have no names" in recorder.log
